@@ -77,6 +77,7 @@ def from_kafka(cluster: Cluster, third: int, form: str, partition_count: int, fl
             "edges",
             "--format",
             form,
+            *["--trust-table"] * (form == "debezium" and "--row-key" not in flags and "--trust-table" not in flags),
             *shlex.split(flags),
         ]
         carry(f"Kafka, {form}", cluster, words, 3 * third, has_digest(cluster, range(third, 2 * third)))

@@ -21,6 +21,7 @@ from typing import Any
 from services import Kafka
 
 _OUT_OF_RANGE, _UNKNOWN_TOPIC, _UNSUPPORTED_VERSION, _FENCED, _CONCURRENT_TRANSACTIONS = 1, 3, 35, 47, 51
+_NOT_LEADER = 6
 _PRODUCE, _FETCH, _VERSIONS, _END_TRANSACTION, _PRODUCER_ID = 0, 1, 18, 26, 1
 _TRANSACTIONAL, _CONTROL = 16, 32
 
@@ -36,6 +37,15 @@ def _text(text: str | None) -> bytes:
 def _array(items: Iterable[bytes]) -> bytes:
     items = list(items)
     return _pack("i", len(items)) + b"".join(items)
+
+
+def _crc32c(data: bytes) -> int:
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    return crc ^ 0xFFFFFFFF
 
 
 class _Request:
@@ -64,6 +74,7 @@ class Partition:
     """Earlier records count as discarded."""
     end: int = 0
     open_from: int | None = None
+    has_leader: bool = True
     aborted: list[range] = field(default_factory=list)
 
     def append(self, batch: bytes) -> int:
@@ -118,7 +129,8 @@ class ModelBroker(Kafka):
         # The one record of a control batch. Its lengths are doubled, as varints are.
         record = b"\x20\0\0\0\x08" + _pack("hh", 0, is_commit) + b"\x0c" + _pack("hi", 0, 0) + b"\0"
         with self.lock:
-            head = _pack("ibIhiqqqhii", 0, 2, 0, _TRANSACTIONAL | _CONTROL, 0, 0, 0, _PRODUCER_ID, self._epoch, -1, 1)
+            head = _pack("hiqqqhii", _TRANSACTIONAL | _CONTROL, 0, 0, 0, _PRODUCER_ID, self._epoch, -1, 1)
+            head = _pack("ibI", 0, 2, _crc32c(head + record)) + head
             for partition in (partition for topic in self.topics.values() for partition in topic):
                 if partition.open_from is not None:
                     partition.append(_pack("qi", 0, len(head + record)) + head + record)
@@ -197,6 +209,8 @@ class ModelBroker(Kafka):
     def _fetch(self, request: _Request) -> bytes:
         def read(partition: Partition) -> bytes:
             (start, bytes_max), end = request.get("qi"), partition.visible_end(is_committed)
+            if not partition.has_leader:
+                return _pack("hqqii", _NOT_LEADER, -1, -1, 0, 0)
             if not partition.start <= start <= partition.end:
                 return _pack("hqqii", _OUT_OF_RANGE, -1, -1, 0, 0)
             batches = [batch for offsets, batch in partition.batches if start < offsets.stop <= end]
@@ -213,6 +227,8 @@ class ModelBroker(Kafka):
     def _list_offsets(self, request: _Request) -> bytes:
         def offset(partition: Partition) -> bytes:
             is_oldest = request.get("q") == (-2,)
+            if not partition.has_leader:
+                return _pack("hqq", _NOT_LEADER, -1, -1)
             return _pack("hqq", 0, -1, partition.start if is_oldest else partition.visible_end(is_committed))
 
         _, is_committed = request.get("i?")

@@ -81,11 +81,11 @@ def age_position(cluster: Cluster, hours: int) -> bool:
     return edit_position(cluster, "compat", "offers", caught_up_s=int(time.time()) - 3600 * hours)
 
 
-@pytest.mark.parametrize(("policy", "hours_away"), [("compact", 25), ("compact", 23), ("delete", 25)])
+@pytest.mark.parametrize(("policy", "hours_away"), [("compact", 25), ("compact", 23), ("delete", 25), ("unknown", 25)])
 def test_it_stops_at_a_gap_if_deletes_may_have_expired(
     cluster: Cluster, broker: ModelBroker, connect: Connect, policy: str, hours_away: int
 ) -> None:
-    broker.topic_settings["cleanup.policy"] = policy
+    set_policy(broker, policy)
     broker.create("offers")
     broker.write("offers", inserts(0, 1))
     words = ("from-kafka", *on(broker, "offers"), "--format", "csv")
@@ -96,7 +96,7 @@ def test_it_stops_at_a_gap_if_deletes_may_have_expired(
     broker.topics["offers"][0].end += 1  # The delete that has expired.
     broker.write("offers", inserts(1, 1))
     connector = connect(cluster, *words)
-    if (policy, hours_away) == ("compact", 25):
+    if policy != "delete" and hours_away == 25:
         assert "may have lost deletes" in connector.failure()
     else:
         eventually("a newer position", lambda: saved(cluster)["caught_up_s"] > time.time() - 3600)
@@ -129,10 +129,10 @@ def test_a_gap_stops_only_the_graphs_that_have_yet_to_pass_it(
     # Unless the table is trusted, the row of the record that goes must still have another.
     for load in range(4) if is_trusted else [0, 2, 2, 3]:
         write(load)
-    flags = ("--format", "debezium", *["--trust-table"] * is_trusted, "--graph-field", "market")
+    flags = ("--format", "debezium", "--trust-table" if is_trusted else "--row-key=src", "--graph-field", "market")
     words = ("from-kafka", *on(broker, "offers"), *flags, "--graph")
     await_berlin(connect(cluster, *words, "berlin,compat"), 4)
-    restored = {"offsets": [1], "caught_up_s": int(time.time()) - 3600 * hours_away, "rows": {"sum": 0}}
+    restored = {"offsets": [1], "caught_up_s": int(time.time()) - 3600 * hours_away, "row_sum": 0, "tails": ""}
     eventually("an older position", lambda: edit_position(cluster, "compat", "offers", **restored))
     del broker.topics["offers"][0].batches[1]
     why = connect(cluster, *words, "berlin,compat").failure()
@@ -233,15 +233,18 @@ def test_a_delete_of_debezium_that_was_compacted_away_still_counts(
     broker.write("offers", [(key(1), json.dumps(change("d", (1, 40), None))), (key(1), None)])
     broker.topics["offers"][0].end += 1
     broker.write("offers", [(key(2), tombstone)])
-    words = ("from-kafka", *on(broker, "offers"), *DEBEZIUM)
+    words = ("from-kafka", *on(broker, "offers"), *UNDECLARED)
     # The gap may as well have had a second row's insert.
-    assert "--trust-table" in connect(cluster, *words).failure() and cluster.saved_updates() == 0
+    assert (
+        "no longer has all" in connect(cluster, *words, "--row-key", "load").failure() and cluster.saved_updates() == 0
+    )
     connect(cluster, *words, "--trust-table")
     eventually("the edges", lambda: client.matching().graph_digest == digest([(3, 40)]))
     assert cluster.saved_updates() == 5
 
 
-DEBEZIUM = ("--format", "debezium", "--src", "load", "--dst", "carrier")
+UNDECLARED = ("--format", "debezium", "--src", "load", "--dst", "carrier")
+DEBEZIUM, BY_ID = (*UNDECLARED, "--trust-table"), (*UNDECLARED, "--row-key", "id")
 
 
 def set_policy(broker: ModelBroker, policy: str) -> None:
@@ -418,9 +421,9 @@ def test_an_edge_goes_with_its_last_row_although_a_restart_comes_between(
     broker.create("offers")
     for serial, load in enumerate([1, 1, 2, 2], 1):
         write_row(broker, key, "c", id=serial, load=load, carrier=40)
-    words = ("from-kafka", *on(broker, "offers"), *DEBEZIUM)
-    # With that flag it saves what 0.1.0 did.
-    connector = connect(cluster, *words, *["--trust-keys"] * is_upgrade)
+    words = ("from-kafka", *on(broker, "offers"), *BY_ID)
+    # With those flags it saves no checksum of the rows, as 0.1.0 did not.
+    connector = connect(cluster, *((*words[:-2], "--trust-table", "--trust-keys") if is_upgrade else words))
     eventually("the inserts", lambda: cluster.saved_updates() == 4)
     connector.kill()
     for serial, load in enumerate([1, 1, 2], 1):
@@ -430,22 +433,22 @@ def test_an_edge_goes_with_its_last_row_although_a_restart_comes_between(
     eventually("the edges", lambda: client.matching().graph_digest == digest([(2, 40), (3, 40)]))
 
 
-@pytest.mark.parametrize("are_ends_the_key", [False, True])
-def test_it_goes_on_without_the_records_of_live_rows_only_if_the_ends_are_known_to_be_the_key(
-    cluster: Cluster, broker: ModelBroker, connect: Connect, are_ends_the_key: bool
+@pytest.mark.parametrize("is_live", [False, True])
+def test_it_goes_on_without_the_records_of_live_rows_only_if_the_table_is_trusted(
+    cluster: Cluster, broker: ModelBroker, connect: Connect, is_live: bool
 ) -> None:
     broker.create("offers")
-    key, words = ["load", "carrier"], ("from-kafka", *on(broker, "offers"), *DEBEZIUM)
-    for op, load, price in [("c", 1, 900), ("c", 2, 900), ("d", 2, 0 if are_ends_the_key else 900)]:
-        write_row(broker, key, op, load=load, carrier=40, price=price)
-    connector = connect(cluster, *words)
+    key, words = ["load", "carrier"], ("from-kafka", *on(broker, "offers"))
+    for op, load in [("c", 2), ("c", 1), ("d", 2)]:
+        write_row(broker, key, op, id=load, load=load, carrier=40)
+    connector = connect(cluster, *words, *BY_ID)
     eventually("the records", lambda: cluster.saved_updates() == 3)
     connector.kill()
-    broker.topics["offers"][0].start = 2
-    write_row(broker, key, "c", load=3, carrier=40, price=900)
-    if not are_ends_the_key:
-        assert "--trust-table" in connect(cluster, *words).failure() and cluster.saved_updates() == 3
-    connect(cluster, *words, *["--trust-table"] * (not are_ends_the_key))
+    broker.topics["offers"][0].start = 1 + is_live
+    write_row(broker, key, "c", id=3, load=3, carrier=40)
+    if is_live:
+        assert "--trust-table" in connect(cluster, *words, *BY_ID).failure() and cluster.saved_updates() == 3
+    connect(cluster, *words, *(DEBEZIUM if is_live else BY_ID))
     eventually("the next", lambda: cluster.saved_updates() == 4)
 
 
@@ -454,7 +457,7 @@ def test_rows_with_a_numeric_weight_in_base64_are_followed_across_a_restart(
 ) -> None:
     broker.create("offers")
     client.create_graph("bids", weighted=True)
-    words = ("from-kafka", *on(broker, "offers"), *DEBEZIUM, "--graph", "bids")
+    words = ("from-kafka", *on(broker, "offers"), *BY_ID, "--graph", "bids")
     for op, serial, digits, weight in [("c", 1, "A4Q=", 900), ("c", 2, "BQ==", 5), ("d", 2, "BQ==", 900)]:
         write_row(broker, ["id"], op, id=serial, load=1, carrier=40, weight={"scale": 0, "value": digits})
         connector = connect(cluster, *words)
@@ -462,24 +465,71 @@ def test_rows_with_a_numeric_weight_in_base64_are_followed_across_a_restart(
         connector.kill()
 
 
-def test_nothing_is_saved_if_an_update_without_its_old_row_changes_an_end(
-    cluster: Cluster, broker: ModelBroker, connect: Connect
+def test_an_update_without_its_old_row_moves_an_edge_once_the_key_is_named(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
 ) -> None:
     broker.create("offers")
     for op, carrier in [("c", 40), ("u", 41)]:
         write_row(broker, ["load", "carrier"], op, id=7, load=1, carrier=carrier)
-    why = connect(cluster, "from-kafka", *on(broker, "offers"), *DEBEZIUM).failure()
-    assert "may have changed an end" in why and cluster.saved_updates() == 0
+    words = ("from-kafka", *on(broker, "offers"))
+    for flags in ([], ["--trust-keys"]):
+        assert "pg_index" in connect(cluster, *words, *UNDECLARED, *flags).failure()
+    assert "lacks a column" in connect(cluster, *words, *UNDECLARED, "--row-key", "serial").failure()
+    assert cluster.saved_updates() == 0
+    connect(cluster, *words, *BY_ID)
+    eventually("the edge", lambda: client.matching().graph_digest == digest([(1, 41)]))
 
 
-def test_a_key_that_the_table_gets_later_excuses_no_earlier_move(
+def test_a_row_that_moves_unseen_to_another_partition_stops_it(
     cluster: Cluster, broker: ModelBroker, connect: Connect
 ) -> None:
+    broker.create("offers", 2)
+    for partition, op in enumerate("cu"):
+        ends = {"load": 1, "carrier": 40 + partition}
+        write_to(broker, partition, ends, {"op": op, "after": {"id": 7, **ends}})
+    why = connect(cluster, "from-kafka", *on(broker, "offers"), *BY_ID).failure()
+    assert "never there" in why and cluster.saved_updates() == 0
+
+
+def write_changes(broker: ModelBroker, *changes: tuple[str, int, int]) -> None:
+    """Each is an op, a load and a place in the log."""
+    for op, load, lsn in changes:
+        ends, source = {"load": load, "carrier": 40 + load}, {"lsn": lsn, "ts_ms": lsn}
+        write_to(
+            broker, 0, ends, {"op": op, "before" if op == "d" else "after": {"id": load, **ends}, "source": source}
+        )
+
+
+@pytest.mark.parametrize("flags", [DEBEZIUM, BY_ID], ids=["trusted", "by id"])
+def test_repeated_records_end_no_claim_although_a_restart_comes_between(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, flags: tuple[str, ...]
+) -> None:
     broker.create("offers")
-    for op, serial, carrier in [("c", 7, 40), ("u", 7, 41), ("d", 0, 41)]:
-        write_row(broker, ["load", "carrier"], op, id=serial, load=1, carrier=carrier)
-    why = connect(cluster, "from-kafka", *on(broker, "offers"), *DEBEZIUM).failure()
-    assert "may have changed an end" in why and cluster.saved_updates() == 0
+    changes, words = [("c", 1, 100), ("d", 1, 200), ("c", 1, 300), ("c", 2, 400)], ("from-kafka", *on(broker, "offers"))
+    write_changes(broker, *changes)
+    connector = connect(cluster, *words, *flags)
+    eventually("the edges", lambda: client.matching().edges == 2)
+    assert client.claim(1, 41, owner=7).granted
+    connector.kill()
+    write_changes(broker, *changes, ("c", 3, 500))
+    connect(cluster, *words, *flags)
+    eventually("the next edge", lambda: client.matching().edges == 3)
+    assert client.matching().claimed == 1
+
+
+@pytest.mark.parametrize(("op", "why"), [("r", "a new snapshot"), ("c", "is there already")])
+def test_a_doubt_about_the_table_outlasts_its_record(
+    cluster: Cluster, broker: ModelBroker, connect: Connect, op: str, why: str
+) -> None:
+    broker.create("offers")
+    write_changes(broker, ("r", 1, 100))
+    words = ("from-kafka", *on(broker, "offers"), *DEBEZIUM)
+    connector = connect(cluster, *words)
+    eventually("the row", lambda: cluster.saved_updates() == 1)
+    write_changes(broker, (op, 1, 900), ("d", 1, 950))
+    assert why in connector.failure()
+    del broker.topics["offers"][0].batches[1]
+    assert "stopped for good" in connect(cluster, *words).failure() and cluster.saved_updates() == 1
 
 
 def test_debeziums_serial_key_is_refused_before_any_row_is_deleted(
@@ -497,7 +547,7 @@ def test_nothing_is_saved_if_debezium_has_filled_a_deletes_key_with_zeros(
     broker.create("offers")
     zeros = {"load": 0, "carrier": 0}
     write_to(broker, 0, {"load": 1, "carrier": 40}, change("c", None, (1, 40)))
-    write_to(broker, 0, zeros, {"op": "d", "before": {"id": 7, **zeros}})
+    write_to(broker, 0, zeros, change("d", None, None) | {"before": {"id": 7, **zeros}})
     why = connect(cluster, "from-kafka", *on(broker, "offers"), *DEBEZIUM).failure()
     assert "REPLICA IDENTITY FULL" in why and cluster.saved_updates() == 0
 
@@ -522,7 +572,9 @@ def test_a_restart_does_not_let_through_a_key_of_another_kind(
     write_to(broker, 1, 40, {"src": 12, "dst": 40})
     assert "out of order" in connector.failure()
     assert "out of order" in connect(cluster, "from-kafka", *on(broker, "offers")).failure()
-    assert cluster.saved_updates() == 1
+    assert cluster.saved_updates() == 1 and "stopped" in saved(cluster)
+    connect(cluster, "from-kafka", *on(broker, "offers"), "--trust-keys")
+    eventually("the other record", lambda: cluster.saved_updates() == 2)
 
 
 def test_a_restart_brings_back_no_edge_whose_delete_has_overtaken(

@@ -81,6 +81,8 @@ struct With<T: clap::Args> {
 struct Context {
     client: roundhouse_client::Client,
     metrics: Metrics,
+    /// How the saved verdicts begin that the flags overrule.
+    lifted: Option<&'static str>,
 }
 
 impl Connector {
@@ -110,7 +112,8 @@ impl Connector {
 
 impl<T: clap::Args> With<T> {
     async fn run(self, connector: impl AsyncFnOnce(T, Context) -> Result<()>) -> Result<()> {
-        let context = Context { client: self.cluster.client()?, metrics: Metrics::serve(self.metrics).await? };
+        let context =
+            Context { client: self.cluster.client()?, metrics: Metrics::serve(self.metrics).await?, lifted: None };
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         tokio::select! {
             outcome = connector(self.own, context) => outcome,

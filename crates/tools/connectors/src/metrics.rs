@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
@@ -21,6 +22,8 @@ pub struct Metrics {
     pub lag: Gauge,
     pub batch: Gauge,
     progress: Gauge,
+    /// Whether a part of the source does not answer, although another may.
+    is_blind: Arc<AtomicBool>,
 }
 
 impl Metrics {
@@ -42,11 +45,20 @@ impl Metrics {
 
     /// Notes that both systems have just answered. The lag cannot be measured while one does not.
     pub fn note_progress(&self) {
-        self.progress.set(SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs() as i64));
+        if !self.is_blind.load(Relaxed) {
+            self.progress.set(SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs() as i64));
+        }
+    }
+
+    /// Notes the lag. While that is unknown, nothing counts as progress.
+    #[cfg(feature = "kafka")]
+    pub fn note_lag(&self, lag: Option<i64>) {
+        self.is_blind.store(lag.is_none(), Relaxed);
+        self.lag.set(lag.unwrap_or(self.lag.get()));
     }
 
     fn registry(&self) -> Registry {
-        let Self { updates, rejects, retries, lag, batch, progress } = self.clone();
+        let Self { updates, rejects, retries, lag, batch, progress, .. } = self.clone();
         let mut registry = Registry::with_prefix("roundhouse_connector");
         registry.register("updates", "Updates saved in the cluster, or changes written out", updates);
         registry.register("rejects", "Bad records written to the file of rejects", rejects);

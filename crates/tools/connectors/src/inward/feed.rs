@@ -106,7 +106,7 @@ impl<P: Place> Feed<P> {
         let saved: Saved<P> = serde_json::from_str(&found.position).with_context(|| {
             format!("the source {source} is lost, or belongs to another kind of client: {}", found.position)
         })?;
-        if let Some(why) = saved.stopped {
+        if let Some(why) = saved.stopped.filter(|why| !context.lifted.is_some_and(|lifted| why.starts_with(lifted))) {
             fatal!("the source {source} of {} has stopped for good: {why}", graph.name());
         }
         Ok(Some((found.version, saved.position)))
@@ -302,7 +302,7 @@ mod tests {
         let client = Client::new([listener.local_addr().unwrap().to_string()]).unwrap();
         tokio::spawn(axum::serve(listener, gateway_with_a_rival()).into_future());
         let graphs = roundhouse_client::Graph::FIRST.map(|id| Graph { id, definition: Definition::matching(false) });
-        let context = Context { client, metrics: Default::default() };
+        let context = Context { client, metrics: Default::default(), lifted: None };
         for feed in Feed::<Value>::take_over(&context, &graphs, "s", None).await.unwrap() {
             assert!(feed.look().await.unwrap(), "{} was lost", feed.graph.name());
         }

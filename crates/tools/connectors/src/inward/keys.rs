@@ -10,6 +10,7 @@ use std::borrow::Cow;
 use std::cmp::Reverse;
 
 use roundhouse_client::{Id, NamedUpdate, Op, Update, VertexId};
+use roundhouse_model::Shape;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -35,15 +36,70 @@ const NO_SCHEME: u8 = (1 << SCHEMES.len()) - 1;
 #[cfg(feature = "kafka")]
 const MOVED_KEY: u8 = 1 << SCHEMES.len();
 
+/// The habits by which a producer may write one key in several ways. Each has a bit for each way, and one of those must explain all keys.
+///
+/// The first two are the width to which a number is padded with zeros. The others have two ways each.
+const WIDTHS: [u64; 2] = [0xff_ffff, 0xff_ffff << 24];
+const SIGN: u64 = 3 << 48;
+const ESCAPES: u64 = 3 << 50;
+const QUOTES: [u64; 3] = [3 << 52, 3 << 54, 3 << 56];
+/// Which end comes first. With both ways, one key is of two edges.
+const ORDER: u64 = 3 << 58;
+
+/// The way of a habit that a key rules out, by having or lacking a trait.
+fn other_way(habit: u64, has_trait: bool) -> u64 {
+    1 << (habit.trailing_zeros() + u32::from(has_trait))
+}
+
 /// One record's key.
 pub struct Key<'a> {
     /// If it is a JSON object, the text before, between and after its values.
-    pub layout: Vec<&'a [u8]>,
+    layout: Vec<&'a [u8]>,
     /// Its text, without the names of JSON's fields. There is none if those names show that it is not made of the edge.
     pub values: Option<String>,
+    /// The ways of quoting and escaping that it rules out.
+    ruled_out: u64,
 }
 
-impl Key<'_> {
+impl<'a> Key<'a> {
+    pub fn json(bytes: &[u8], layout: Vec<&'a [u8]>, values: Option<String>) -> Self {
+        let may_escape = values.as_ref().is_some_and(|values| !values.is_ascii());
+        Self { layout, values, ruled_out: if may_escape { other_way(ESCAPES, bytes.is_ascii()) } else { 0 } }
+    }
+
+    /// One that is any other text. Its fields lose their quotes, as in CSV.
+    pub fn plain(text: Option<&str>) -> Self {
+        let (mut is_within, mut ruled_out, mut habits) = (false, 0, QUOTES.into_iter());
+        let parts_fields = |c| {
+            is_within ^= c == '"';
+            c == ',' && !is_within
+        };
+        let unquote = |field: &str| {
+            let inner = field.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
+            // Some writers quote a field for its spaces.
+            if let Some(habit) = habits.next().filter(|_| !inner.unwrap_or(field).contains([',', '"', ' '])) {
+                ruled_out |= other_way(habit, inner.is_some());
+            }
+            inner.map_or(field.into(), |inner| inner.replace("\"\"", "\""))
+        };
+        let values = text.map(|text| Vec::from_iter(text.split(parts_fields).map(unquote)).join(","));
+        Self { layout: Vec::new(), values, ruled_out }
+    }
+
+    /// The ways of writing a key that this one rules out.
+    fn spelling(&self, graph: &Graph, named: &NamedUpdate) -> u64 {
+        let (mut ruled_out, ends) = (self.ruled_out, [named.update.src, named.update.dst]);
+        for ((number, width), habit) in self.runs(graph, named).into_iter().flatten().zip(WIDTHS) {
+            let exactly = 1 << (habit.trailing_zeros() + width.min(habit.count_ones()) - 1);
+            let is_padded = width > number.checked_ilog10().unwrap_or(0) + 1;
+            ruled_out |= habit & !if is_padded { exactly } else { 2 * exactly - 1 };
+            if ends.iter().any(|&end| end > 1 << 63 && spell(&[number], &[end])) && ends[0] != ends[1].wrapping_neg() {
+                ruled_out |= other_way(SIGN, ends.contains(&number));
+            }
+        }
+        ruled_out
+    }
+
     /// Its values, with the numbers of `update` in place of its names, where those stand as whole words.
     fn by_number(&self, update: &NamedUpdate) -> Option<Cow<'_, str>> {
         let (values, Some(names)) = (self.values.as_deref()?, update.names()) else {
@@ -65,8 +121,14 @@ impl Key<'_> {
 
     /// The numbers in it, apart from any in the graph's name.
     fn numbers(&self, graph: &Graph, update: &NamedUpdate) -> Option<Vec<u64>> {
+        Some(self.runs(graph, update)?.into_iter().map(|(number, _)| number).collect())
+    }
+
+    /// The same, each with the count of its digits.
+    fn runs(&self, graph: &Graph, update: &NamedUpdate) -> Option<Vec<(u64, u32)>> {
         let values = self.by_number(update)?.replacen(graph.name(), " ", 1);
-        values.split(|c: char| !c.is_ascii_digit()).filter(|run| !run.is_empty()).map(|run| run.parse().ok()).collect()
+        let runs = values.split(|c: char| !c.is_ascii_digit()).filter(|run| !run.is_empty());
+        runs.map(|run| Some((run.parse().ok()?, run.len() as u32))).collect()
     }
 
     /// A checksum of all but its numbers and the graph's name. A partitioner hashes the bytes, so their order counts too.
@@ -88,13 +150,19 @@ impl Key<'_> {
     }
 
     /// Whether it names all that `update` sets, so that a later record with this key makes that needless.
-    pub fn identifies(&self, graph: &Graph, named: &NamedUpdate, is_one_of_many: bool) -> bool {
+    pub fn identifies(&self, known: &mut Keying, graph: &Graph, named: &NamedUpdate, is_one_of_many: bool) -> bool {
         let (Some(numbers), update) = (self.numbers(graph, named), named.update) else { return false };
         let has = |ids: &[u64]| numbers.windows(ids.len()).any(|numbers| spell(numbers, ids));
         let has_graph = !is_one_of_many || self.values.as_ref().is_some_and(|values| values.contains(graph.name()));
         has_graph
             && match update.op {
-                Op::Insert | Op::Delete => has(&[update.src, update.dst]) || has(&[update.dst, update.src]),
+                Op::Insert | Op::Delete => {
+                    let (is_forward, is_backward) = (has(&[update.src, update.dst]), has(&[update.dst, update.src]));
+                    if is_forward != is_backward && graph.definition.shape() != Shape::Undirected {
+                        known.2 |= other_way(ORDER, is_forward);
+                    }
+                    (is_forward || is_backward) && known.2 & ORDER != ORDER
+                }
                 Op::Capacity => spell(&numbers, &[update.src]),
                 _ => false,
             }
@@ -107,11 +175,12 @@ fn spell(numbers: &[u64], ids: &[u64]) -> bool {
         && numbers.iter().zip(ids).all(|(&number, &id)| number == id || number == id.wrapping_neg())
 }
 
-/// What a topic's keys have shown so far: a bit for each scheme that is ruled out, one for a key that moved, and the first key's frame.
+/// What a topic's keys have shown so far: a bit for each scheme that is ruled out, one for a key that moved, the first key's frame,
+/// and the ways of writing a key that are ruled out.
 ///
 /// It is saved with the offsets, or a restart would let through the record that was refused.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub struct Keying(u8, Option<u16>);
+pub struct Keying(u8, Option<u16>, #[serde(default)] u64);
 
 impl Keying {
     #[cfg(feature = "kafka")]
@@ -134,7 +203,13 @@ impl Keying {
 
     /// What both have shown.
     pub fn and(self, other: Self) -> Self {
-        Self(self.0 | other.0, self.1.or(other.1))
+        Self(self.0 | other.0, self.1.or(other.1), self.2 | other.2)
+    }
+
+    /// The same with no frame, which the next key then sets.
+    #[cfg(feature = "kafka")]
+    pub fn without_frame(self) -> Self {
+        Self(self.0, None, self.2)
     }
 
     /// What is known after one more update, unless it may be in another partition than one whose order with it matters.
@@ -145,7 +220,11 @@ impl Keying {
         if update.op == Op::Capacity && numbers.as_ref().is_some_and(|numbers| spell(numbers, &[update.src])) {
             return Some(self);
         }
-        let is = |ids: &[u64]| self.1.or(frame) == frame && numbers.as_ref().is_some_and(|numbers| spell(numbers, ids));
+        let spelling = self.2 | key.map_or(0, |key| key.spelling(graph, named));
+        let is_spelt_alike =
+            WIDTHS.iter().chain(&QUOTES).chain(&[SIGN, ESCAPES]).all(|habit| spelling & habit != *habit);
+        let is_alike = is_spelt_alike && self.1.or(frame) == frame;
+        let is = |ids: &[u64]| is_alike && numbers.as_ref().is_some_and(|numbers| spell(numbers, ids));
         let (Update { op, .. }, [src, dst]) = (update, named.ends());
         let [src, dst] = <[Id; 2]>::from(graph.definition.shape().ordered(src, dst)).map(|id| id.digest_id());
         let is_on_edge = op.is_on_edge();
@@ -158,6 +237,6 @@ impl Keying {
             Scheme::Any => op == Op::Insert && !graph.is_weighted(),
         };
         let ruled_out = SCHEMES.into_iter().filter(|&scheme| !fits(scheme)).map(|scheme| 1 << scheme as u8).sum();
-        Some(self.and(Self(ruled_out, frame))).filter(|known| known.0 & NO_SCHEME != NO_SCHEME)
+        Some(self.and(Self(ruled_out, frame, spelling))).filter(|known| known.0 & NO_SCHEME != NO_SCHEME)
     }
 }

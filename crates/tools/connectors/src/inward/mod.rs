@@ -12,9 +12,9 @@ pub mod keys;
 pub mod records;
 mod rejects;
 #[cfg(any(feature = "kafka", test))]
-pub mod rows;
-#[cfg(any(feature = "kafka", test))]
 pub mod scratch;
+#[cfg(any(feature = "kafka", test))]
+pub mod table;
 
 use std::time::Duration;
 

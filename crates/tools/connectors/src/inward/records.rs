@@ -1,6 +1,6 @@
 //! From the bytes of a Kafka record to updates.
 
-pub mod images;
+pub mod changes;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -16,8 +16,9 @@ use super::debezium_decimals::spelt_out;
 use super::keys::{Key, Keying};
 use crate::graphs::{Graph, amount, signed_or_not, unsigned};
 
-const NO_OLD_ROW: &str = "has no old row, and its key lacks an end, so it does not say which edge went. \
-    The table needs REPLICA IDENTITY FULL";
+const NO_OLD_ROW: &str = "has the old ends neither in its old row nor in its key, so it does not say which edge went. \
+    The table needs REPLICA IDENTITY FULL, or the connector --row-key";
+const NO_EDGE_IN_KEY: &str = "has no old row, and its key is not its edge, so it does not say which edge went";
 
 /// How records are written.
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -61,10 +62,49 @@ pub struct Mapping {
     // journal/bugs/ids-written-in-two-ways.md has the same matter for `from-postgres`.
     #[arg(long)]
     signed_ids: bool,
+    /// For Debezium: vouches that the table has one row for each edge at every moment, and logs the ends of old rows.
+    // The connector then keeps no map of the rows, and takes a topic that has discarded records. It is off because records
+    // cannot show it, and with another table the graph would be wrong. Turn it on for a table that is made as
+    // docs/connectors.md says. See journal/debezium.md.
+    #[arg(long, conflicts_with = "row_key")]
+    trust_table: bool,
+    /// For Debezium: the columns of the table's primary key, if an edge may have several rows, or old ends are not logged.
+    #[arg(long, value_delimiter = ',', value_name = "A,B,..")]
+    row_key: Vec<String>,
+}
+
+impl Mapping {
+    /// The place of a field in a line of CSV. As in JSON, `Op` is `op`.
+    fn column(&self, name: &str) -> Option<usize> {
+        let find =
+            |is_same: fn(&str, &str) -> bool| self.columns.iter().position(|column| is_same(column.trim(), name));
+        find(|one, other| one == other).or_else(|| find(str::eq_ignore_ascii_case))
+    }
+
+    /// The fields that make an edge.
+    fn edge_fields(&self) -> impl Iterator<Item = &str> {
+        [&self.src, &self.dst].into_iter().chain(&self.graph_field).map(String::as_str)
+    }
+
+    /// A hash of all that could give a record other updates.
+    #[cfg(feature = "kafka")]
+    pub fn hash(&self) -> u32 {
+        let (op, weight) = (self.op.as_deref().unwrap_or("op"), self.weight.as_deref());
+        let weights = weight.map_or(vec!["cost", "weight"], |weight| vec![weight]);
+        let describe = |name: &str| {
+            let column = self.column(name).filter(|_| self.format == Format::Csv);
+            format!("{} {}\n", name.to_ascii_lowercase(), column.map_or(0, |place| place + 1))
+        };
+        let text = String::from_iter(self.edge_fields().chain([op]).chain(weights).map(describe));
+        xxhash_rust::xxh3::xxh3_64_with_seed(text.as_bytes(), self.format as u64) as u32
+    }
 }
 
 /// An update, and the index of its graph.
 pub type Routed = (usize, NamedUpdate);
+
+/// A field, if the record has one of that name, and its value, unless that is null.
+type Entry<'a> = Option<Option<&'a [u8]>>;
 
 /// Why a record cannot be applied.
 #[derive(Debug, PartialEq)]
@@ -74,6 +114,8 @@ pub enum Flaw {
     HalfBad(String),
     /// Rows went, and it does not say which. To go on would leave their edges in the graph.
     Gap(&'static str),
+    /// It is a row of Debezium's, and nobody has said what identifies one.
+    Undeclared,
 }
 
 impl<T: Into<String>> From<T> for Flaw {
@@ -90,22 +132,57 @@ pub struct Decoder {
 
 impl Decoder {
     pub fn new(mapping: Mapping, graphs: Vec<Graph>) -> Result<Self> {
-        let Mapping { format, src, dst, weight, op, graph_field, columns, .. } = &mapping;
+        let Mapping { format, src, dst, weight, op, graph_field, row_key, .. } = &mapping;
         ensure!(src != dst, "--src and --dst are the same field");
         ensure!(graphs.len() == 1 || graph_field.is_some(), "with several graphs, give --graph-field");
         ensure!(weight.is_none() || graphs.iter().any(Graph::is_weighted), "--weight needs a graph that has weights");
         ensure!(op.is_none() || *format != Format::Debezium, "Debezium's records have their own op");
+        ensure!(row_key.is_empty() || *format == Format::Debezium, "--row-key needs --format debezium");
         for name in [src, dst].into_iter().chain(weight).chain(op).chain(graph_field) {
-            ensure!(*format != Format::Csv || columns.contains(name), "--columns has no {name}");
+            ensure!(*format != Format::Csv || mapping.column(name).is_some(), "--columns has no {name}");
         }
         Ok(Self { mapping, graphs, csv: csv_core::Reader::new() })
+    }
+
+    pub fn graphs(&self) -> &[Graph] {
+        &self.graphs
+    }
+
+    pub fn has_row_key(&self) -> bool {
+        !self.mapping.row_key.is_empty()
+    }
+
+    /// Whether the records are changes to a table. It fails if they are, and nobody has said what identifies a row.
+    #[cfg(feature = "kafka")]
+    pub fn follows_table(&self) -> Result<bool> {
+        let is_declared = self.mapping.trust_table || self.has_row_key();
+        ensure!(is_declared || self.mapping.format != Format::Debezium, "{}", self.how_to_declare());
+        Ok(is_declared && self.mapping.format != Format::Csv)
+    }
+
+    #[cfg(feature = "kafka")]
+    pub fn how_to_declare(&self) -> String {
+        format!(
+            "Debezium's records do not show what identifies a row, so you must say it. This lists the table's keys:\n\n    \
+             SELECT pg_get_indexdef(indexrelid), indisprimary, relreplident FROM pg_index JOIN pg_class ON oid = indrelid\n    \
+             WHERE oid = 'TABLE'::regclass AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL;\n\n\
+             Give --trust-table if ({0}) is the primary key and relreplident is d or f, or if it is another key and \
+             relreplident is f. In an undirected graph, no edge may have a row for each direction. Otherwise, if relreplident \
+             is d or f and the rows are not unwrapped, give the primary key's columns as --row-key. \
+             Or use from-postgres, which looks at the table itself",
+            self.edge_fields()
+        )
     }
 
     /// Makes `updates` those of one record. After a flaw, none of them is to be applied, unless it says so.
     pub fn decode(&mut self, key: Option<&[u8]>, value: Option<&[u8]>, updates: &mut Vec<Routed>) -> Result<(), Flaw> {
         let outcome = self.decode_plain(key, value, updates);
-        // Base64 is no number, so only a record that has failed needs the slow look at its schema.
-        let Some(value) = value.filter(|_| outcome.is_err()).and_then(spelt_out) else { return outcome };
+        // Base64 is no number, so only a record that has failed needs the slow look at its schema. But it is a text id.
+        let may_pass =
+            |value| self.graphs.iter().any(Graph::has_text_ids) && text(value).is_ok_and(|it| it.contains("\"scale\""));
+        let Some(value) = value.filter(|value| outcome.is_err() || may_pass(value)).and_then(spelt_out) else {
+            return outcome;
+        };
         self.decode_plain(key.and_then(spelt_out).as_deref().or(key), Some(&value), updates)
     }
 
@@ -120,9 +197,9 @@ impl Decoder {
             (Format::Debezium, Some(value)) => self.debezium(key, value, updates)?,
             // It follows the record of the delete.
             (Format::Debezium, None) => {}
-            (Format::Json, Some(value)) => self.json(value, None, updates)?,
+            (Format::Json, Some(value)) => self.json(key, value, None, updates)?,
             (Format::Csv, Some(value)) => self.csv(value, None, updates)?,
-            (Format::Json, None) => self.json(key.unwrap_or_default(), Some(Op::Delete), updates)?,
+            (Format::Json, None) => self.json(key, key.unwrap_or_default(), Some(Op::Delete), updates)?,
             (Format::Csv, None) => self.csv(key.unwrap_or_default(), Some(Op::Delete), updates)?,
         }
         match NamedUpdate::size_of(updates.iter().map(|(_, update)| update)) {
@@ -142,18 +219,18 @@ impl Decoder {
     /// The delete that Debezium's record without a value stands for, if its key says. Compaction leaves only that record.
     fn compacted_delete(&self, key: Option<&[u8]>) -> Option<Routed> {
         let key = Object::payload(key.filter(|_| self.mapping.format == Format::Debezium)?).ok()?;
-        self.update(Some(Op::Delete), |name| key.field(name)).ok()
+        self.update(Some(Op::Delete), |name| key.entry(name)).ok()
     }
 
     /// Whether compaction loses nothing if a later record with this key takes the place of one with these `updates`.
-    pub fn may_be_compacted(&self, key: Option<&[u8]>, updates: &[Routed]) -> bool {
+    pub fn may_be_compacted(&self, known: &mut Keying, key: Option<&[u8]>, updates: &[Routed]) -> bool {
         // Only a record with a key takes the place of another.
         let Some(bytes) = key else { return true };
         if self.mapping.format == Format::Debezium {
             return self.compacted_delete(key).is_some();
         }
         let key = self.key(bytes);
-        updates.iter().all(|(graph, update)| key.identifies(&self.graphs[*graph], update, self.graphs.len() > 1))
+        updates.iter().all(|(graph, update)| key.identifies(known, &self.graphs[*graph], update, self.graphs.len() > 1))
     }
 
     /// What is known of the keys after this record, unless they do not keep an edge's updates in one partition.
@@ -172,13 +249,18 @@ impl Decoder {
     /// The names of the fields that make an edge, as a list.
     #[cfg(feature = "kafka")]
     fn edge_fields(&self) -> String {
-        let Mapping { src, dst, graph_field, .. } = &self.mapping;
-        Vec::from_iter([src, dst].into_iter().chain(graph_field).map(String::as_str)).join(",")
+        Vec::from_iter(self.mapping.edge_fields()).join(",")
     }
 
     fn is_of_edge(&self, name: &Name) -> bool {
-        let Mapping { src, dst, graph_field, .. } = &self.mapping;
-        [src, dst].into_iter().chain(graph_field).any(|field| field.eq_ignore_ascii_case(&name.0))
+        self.mapping.edge_fields().any(|field| without_payload(field).eq_ignore_ascii_case(&name.0))
+    }
+
+    /// Whether a key of Debezium's has the fields of an edge, and no others.
+    fn is_edge(&self, key: Option<&[u8]>) -> bool {
+        key.and_then(|key| Object::payload(key).ok()).is_some_and(|Object(fields)| {
+            fields.len() == self.mapping.edge_fields().count() && fields.keys().all(|name| self.is_of_edge(name))
+        })
     }
 
     /// What to do about a topic that is refused for its keys.
@@ -205,22 +287,37 @@ impl Decoder {
 
     fn key<'a>(&self, bytes: &'a [u8]) -> Key<'a> {
         let Some(Object(fields)) = bytes.starts_with(b"{").then(|| Object::payload(bytes).ok()).flatten() else {
-            return Key { layout: Vec::new(), values: text(bytes).ok().map(Into::into) };
+            return Key::plain(text(bytes).ok());
         };
         // A serial id may equal an end by chance, but Debezium's key has the names of the table's columns.
         let may_be_of_edge = self.mapping.format != Format::Debezium || fields.keys().all(|name| self.is_of_edge(name));
         let value = |value: &&RawValue| String::from_utf8_lossy(&unescaped(unquoted(value.get()))).into_owned() + " ";
         let values = || fields.values().map(value).collect();
         let layout = around(bytes, fields.values().map(|value| unquoted(value.get())).collect());
-        Key { layout, values: may_be_of_edge.then(values) }
+        Key::json(bytes, layout, may_be_of_edge.then(values))
     }
 
-    fn json(&self, bytes: &[u8], op: Option<Op>, updates: &mut Vec<Routed>) -> Result<(), String> {
+    fn json(&self, key: Option<&[u8]>, bytes: &[u8], op: Option<Op>, updates: &mut Vec<Routed>) -> Result<(), Flaw> {
+        let [of_src, of_dst] = [&self.mapping.src, &self.mapping.dst].map(|path| Some(path.rsplit_once('.')?.0));
+        let home = of_src.filter(|_| of_src == of_dst);
         for object in serde_json::Deserializer::from_str(text(bytes)?).into_iter::<Object>() {
             let object = object.map_err(|error| format!("it is no JSON object: {error}"))?;
-            // Debezium's transform that unwraps rows may mark a delete like this.
-            let op = op.or((object.field("__deleted") == Some(b"true")).then_some(Op::Delete));
-            updates.push(self.update(op, |name| object.field(name))?);
+            // A field may also be beside the ends, or in what Kafka Connect has wrapped with its schema.
+            let payload = object.0.contains_key("schema").then(|| object.object("payload")).flatten();
+            let entry = |name: &str| {
+                let unwrapped = || payload.as_ref().unwrap_or(&object).entry(without_payload(name));
+                object.entry(name).or_else(|| object.entry(&format!("{}.{name}", home?))).or_else(unwrapped)
+            };
+            let op = match is_deleted(entry) {
+                None if op.is_some() && self.mapping.edge_fields().any(|name| entry(name).is_none()) => {
+                    return Err(Flaw::Gap(NO_EDGE_IN_KEY));
+                }
+                None => op,
+                Some(_) if !self.mapping.trust_table => return Err(Flaw::Undeclared),
+                Some(_) if !self.is_edge(key) => return Err(Flaw::Gap(NO_EDGE_IN_KEY)),
+                Some(is_deleted) => op.or(is_deleted.then_some(Op::Delete)),
+            };
+            updates.push(self.update(op, entry)?);
         }
         Ok(())
     }
@@ -244,14 +341,14 @@ impl Decoder {
                 Some(_) => [Some(&self.mapping.src), Some(&self.mapping.dst), self.mapping.graph_field.as_ref()]
                     .iter()
                     .position(|field| field.is_some_and(|field| field == name)),
-                None => self.mapping.columns.iter().position(|column| column == name),
+                None => self.mapping.column(name),
             };
-            let field = |name: &str| {
-                let place = place(name).filter(|&place| place < field_count)?;
+            let field = |place: usize| {
+                let end = *ends[..field_count].get(place)?;
                 let start = place.checked_sub(1).map_or(0, |before| ends[before]);
-                Some(line[start..ends[place]].trim_ascii()).filter(|field| !field.is_empty())
+                Some(&line[start..end]).filter(|field| !field.is_empty())
             };
-            updates.push(self.update(op, field)?);
+            updates.push(self.update(op, |name| place(name).map(field))?);
             (line_bytes, field_count) = (0, 0);
         }
     }
@@ -260,10 +357,13 @@ impl Decoder {
         let change = Object::payload(value)?;
         let new = || {
             let row = change.object("after").ok_or("after is missing")?;
-            self.update(Some(Op::Insert), |name| row.field(name))
+            self.update(Some(Op::Insert), |name| row.entry(name))
         };
         match change.field("op") {
             Some(b"c" | b"r") => updates.push(new()?),
+            // The map of the rows has the old edge.
+            Some(b"u") if self.has_row_key() => updates.push(new()?),
+            Some(b"d") if self.has_row_key() => {}
             Some(b"d") => updates.push(self.old_row(key, &change)?),
             Some(b"u") => match (self.old_row(key, &change), new()) {
                 (Ok(old), Ok(new)) => {
@@ -286,7 +386,7 @@ impl Decoder {
 
     /// The delete of the edge that a change of Debezium's removes or replaces.
     fn old_row(&self, key: Option<&[u8]>, change: &Object) -> Result<Routed, Flaw> {
-        let delete = |row: &Object| self.update(Some(Op::Delete), |name| row.field(name));
+        let delete = |row: &Object| self.update(Some(Op::Delete), |name| row.entry(name));
         let key = key.and_then(|key| Object::payload(key).ok());
         let keyed = key.as_ref().and_then(|key| delete(key).ok());
         let Some(before) = change.object("before") else {
@@ -297,16 +397,25 @@ impl Decoder {
         let is_filled_in = |key: Object| {
             keyed.is_none() && before.0.iter().all(|(name, value)| key.0.contains_key(name) || is_blank(value))
         };
-        let old = delete(&before).or_else(|why| keyed.clone().ok_or(why))?;
-        if key.is_some_and(is_filled_in) {
-            return Err("its old row has only the key and zeros. The table needs REPLICA IDENTITY FULL".into());
+        let old = delete(&before).or_else(|why| keyed.clone().ok_or(why));
+        let lacks_ends =
+            || self.has_blank_identity(&before) || self.mapping.edge_fields().any(|it| before.entry(it).is_none());
+        if key.is_some_and(is_filled_in) || old.is_err() && lacks_ends() {
+            return Err(Flaw::Gap(NO_OLD_ROW));
         }
-        Ok(old)
+        // Any other row that is bad has had no edge.
+        Ok(old?)
     }
 
     /// The update with these fields. If `op` is given, theirs does not count.
-    fn update<'a>(&self, op: Option<Op>, field: impl Fn(&str) -> Option<&'a [u8]>) -> Result<Routed, String> {
+    fn update<'a>(&self, op: Option<Op>, entry: impl Fn(&str) -> Entry<'a>) -> Result<Routed, String> {
         let mapping = &self.mapping;
+        let field = |name: &str| match entry(name)?? {
+            text if mapping.format == Format::Csv => Some(text.trim_ascii()).filter(|text| !text.is_empty()),
+            text => Some(text),
+        };
+        // Spaces are part of a text id.
+        let text_id = |name: &str| entry(name).flatten().ok_or_else(|| format!("{name} is missing"));
         let required = |name: &str| field(name).ok_or_else(|| format!("{name} is missing"));
         let chosen =
             |name: &Option<String>, usual| name.as_deref().map_or(Ok(field(usual)), |name| required(name).map(Some));
@@ -321,12 +430,13 @@ impl Decoder {
             None => chosen(&mapping.op, "op")?.map_or(Ok(Op::Insert), op_named)?,
         };
         let id = if mapping.signed_ids || mapping.format == Format::Debezium { signed_or_not } else { unsigned };
-        let id = |name: &str| if graph.has_text_ids() { required(name).map(|_| 0) } else { id(name, required(name)?) };
+        let id = |name: &str| if graph.has_text_ids() { text_id(name).map(|_| 0) } else { id(name, required(name)?) };
         let src = id(&mapping.src)?;
         let mut fields = Fields { dst: op.is_on_edge().then(|| id(&mapping.dst)).transpose()?, ..Fields::default() };
         // In a record with both ends, the right vertex is dst, and the op would hit another that has the left one's id.
         let has_capacity_apart = mapping.dst != "capacity" && field("capacity").is_some();
-        let has_duration_in_place = op.needs_term() && mapping.format == Format::Csv && field("ttl_ms").is_none();
+        let has_duration_in_place =
+            op.needs_term() && mapping.format == Format::Csv && field("ttl_ms").or(field("until_ms")).is_none();
         let is_on_right = op.is_on_right() && !has_duration_in_place && (op != Op::Capacity || has_capacity_apart);
         if is_on_right && field(&mapping.dst).is_some() {
             let Mapping { src, dst, .. } = mapping;
@@ -334,18 +444,32 @@ impl Decoder {
         }
         // In the lines of the HTTP API, a capacity has the place of dst, and an owner that of the weight. A duration comes last.
         let number = |name, place: &str| {
-            let in_place = || field(place).filter(|_| mapping.format == Format::Csv);
-            field(name).or_else(in_place).map(|text| amount(name, text)).transpose()
+            let in_place = field(place).filter(|_| mapping.format == Format::Csv && field(name).is_none());
+            if in_place.is_some() && place == mapping.dst {
+                // Then dst may as well be a vertex.
+                let is_spoken_for = |column: &str| {
+                    let op = mapping.op.as_deref().unwrap_or("op");
+                    mapping.edge_fields().chain([op]).any(|name| name.eq_ignore_ascii_case(column))
+                };
+                let later = mapping.columns.iter().skip(mapping.column(place).unwrap_or(0)).map(|column| column.trim());
+                let mut others = later.chain(["weight", "cost"]).chain(mapping.weight.as_deref());
+                if let Some(other) = others.find(|column| !is_spoken_for(column) && field(column).is_some()) {
+                    return Err(format!("this op takes its {name} from {place}, so it must have no {other}"));
+                }
+            }
+            field(name).or(in_place).map(|text| amount(name, text)).transpose()
         };
         match op {
             Op::Insert if graph.is_weighted() => {
-                let usual = if graph.has_costs() && field("cost").is_some() { "cost" } else { "weight" };
+                let usual = if graph.has_costs() && entry("cost").is_some() { "cost" } else { "weight" };
                 fields.weight = graph.weight("the weight", chosen(&mapping.weight, usual)?)?;
             }
             Op::Capacity => fields.capacity = number("capacity", &mapping.dst)?,
             Op::Release => fields.owner = number("owner", "weight")?,
             _ if op.needs_term() => {
-                fields.ttl_ms = number("ttl_ms", if op.is_on_edge() { "weight" } else { &mapping.dst })?;
+                if has_duration_in_place || field("ttl_ms").is_some() {
+                    fields.ttl_ms = number("ttl_ms", if op.is_on_edge() { "weight" } else { &mapping.dst })?;
+                }
                 fields.until_ms = field("until_ms").map(|text| amount("until_ms", text)).transpose()?;
             }
             _ => {}
@@ -354,7 +478,7 @@ impl Decoder {
             return Ok((index, graph.update(op, src, fields)?.into()));
         }
         let name =
-            |name| required(name).map(|text| if mapping.format == Format::Csv { text.into() } else { unescaped(text) });
+            |name| text_id(name).map(|text| if mapping.format == Format::Csv { text.into() } else { unescaped(text) });
         let (src, dst) = (name(&mapping.src)?, fields.dst.map(|_| name(&mapping.dst)).transpose()?);
         let dst = dst.as_deref().map(|dst| (mapping.dst.as_str(), dst));
         Ok((index, graph.named_update(op, (&mapping.src, &src), dst, fields)?))
@@ -364,6 +488,16 @@ impl Decoder {
 /// A record's value. Debezium's transform that unwraps rows, and some converters, write the lack of one as `null`.
 fn unless_null(value: Option<&[u8]>) -> Option<&[u8]> {
     value.filter(|value| *value != b"null")
+}
+
+/// Whether a row that Debezium has unwrapped is deleted, if it is such a row.
+fn is_deleted<'a>(entry: impl Fn(&str) -> Entry<'a>) -> Option<bool> {
+    let (mark, op) = (entry("__deleted"), entry("__op"));
+    mark.or(op).map(|_| mark.flatten() == Some(b"true") || op.flatten() == Some(b"d"))
+}
+
+fn without_payload(path: &str) -> &str {
+    path.strip_prefix("payload.").unwrap_or(path)
 }
 
 /// Whether Debezium may have put this for a column that was not logged.
@@ -427,14 +561,24 @@ impl<'a> Object<'a> {
         serde_json::from_str(self.0.get(name)?.get()).ok()
     }
 
-    /// The value at `path` without its quotes, unless it is missing or null. `Op` is `op`, or its deletes would be inserts.
+    /// The value at `path` without its quotes, unless it is missing or null.
     fn field(&self, path: &str) -> Option<&'a [u8]> {
+        self.entry(path).flatten()
+    }
+
+    /// `Op` is `op`, or its deletes would be inserts.
+    fn raw(&self, name: &str) -> Option<&'a RawValue> {
         let in_another_case =
-            || self.0.iter().find(|(name, _)| name.0.eq_ignore_ascii_case(path)).map(|(_, value)| value);
-        match self.0.get(path).or_else(in_another_case).map(|value| value.get()) {
-            Some("null") => None,
-            Some(value) => Some(unquoted(value)),
-            None => path.split_once('.').and_then(|(outer, inner)| self.object(outer)?.field(inner)),
+            || self.0.iter().find(|(own, _)| own.0.eq_ignore_ascii_case(name)).map(|(_, value)| value);
+        self.0.get(name).or_else(in_another_case).copied()
+    }
+
+    /// The field at `path`.
+    fn entry(&self, path: &str) -> Entry<'a> {
+        match self.raw(path).map(RawValue::get) {
+            Some("null") => Some(None),
+            Some(value) => Some(Some(unquoted(value))),
+            None => path.split_once('.').and_then(|(outer, inner)| self.object(outer)?.entry(inner)),
         }
     }
 }

@@ -20,7 +20,7 @@ use rdkafka::{Message, Offset, TopicPartitionList};
 
 use crate::sessions::fatal;
 
-/// Their offsets fit a source's position, with up to 13 digits each.
+/// Their offsets fit a source's position, with up to 10 digits each.
 const PARTITIONS_MAX: usize = 250;
 /// How long a question to the brokers may take.
 pub const TIMEOUT: Duration = Duration::from_secs(10);
@@ -46,12 +46,8 @@ const USUAL_FOR_READING: &[(&str, &str)] = &[
 pub const COMMITTED: (&str, &str) = ("isolation.level", "read_committed");
 pub const UNCOMMITTED: (&str, &str) = ("isolation.level", "read_uncommitted");
 /// What the connectors' promises rest on.
-const FIXED_FOR_READING: &[(&str, &str)] = &[
-    ("enable.auto.commit", "false"),
-    ("auto.offset.reset", "error"),
-    COMMITTED,
-    ("allow.auto.create.topics", "false"),
-];
+const FIXED_FOR_READING: &[(&str, &str)] =
+    &[("enable.auto.commit", "false"), ("auto.offset.reset", "error"), COMMITTED, ("check.crcs", "true")];
 
 /// Which brokers to talk to, and about which topic.
 #[derive(Clone, clap::Args)]
@@ -77,21 +73,41 @@ impl BrokerFlags {
         self.client(USUAL_FOR_READING, &[FIXED_FOR_READING, fixed].concat())
     }
 
-    /// Hands `take` the records from each partition's offset in `starts` up to its end. Returns the consumer that read them.
+    /// Hands `take` the records from each partition's offset in `starts` up to its end, which a busy partition never reaches.
     pub fn read_to_end(
         &self,
         isolation: (&str, &str),
         starts: Vec<Offset>,
         mut take: impl FnMut(&BorrowedMessage) -> Result<()>,
+    ) -> Result<()> {
+        self.read_while(isolation, starts.into_iter().enumerate(), |record| take(record).map(|()| true)).map(drop)
+    }
+
+    /// The same for some partitions, each only for as long as `take` says that it wants more. Returns the consumer that read them.
+    pub fn read_while(
+        &self,
+        isolation: (&str, &str),
+        starts: impl Iterator<Item = (usize, Offset)>,
+        mut take: impl FnMut(&BorrowedMessage) -> Result<bool>,
     ) -> Result<Consumer> {
-        let mut unfinished: BTreeSet<i32> = (0..starts.len() as i32).collect();
+        let (mut list, mut unfinished) = (TopicPartitionList::new(), BTreeSet::new());
+        for (partition, start) in starts {
+            list.add_partition_offset(&self.topic, partition as i32, start)?;
+            unfinished.insert(partition as i32);
+        }
         let consumer = self.consumer(&[("enable.partition.eof", "true"), isolation])?;
-        consumer.assign(&partitions_at(&self.topic, starts)?)?;
+        consumer.assign(&list)?;
         while !unfinished.is_empty() {
-            match consumer.poll(3 * TIMEOUT).with_context(|| format!("cannot read {} to its end", self.topic))? {
-                Ok(record) => take(&record)?,
-                Err(KafkaError::PartitionEOF(partition)) => drop(unfinished.remove(&partition)),
-                Err(error) => bail!("cannot read {} to its end: {error}", self.topic),
+            let finished = match consumer.poll(3 * TIMEOUT).with_context(|| format!("cannot read {}", self.topic))? {
+                Ok(record) if !unfinished.contains(&record.partition()) || take(&record)? => continue,
+                Ok(record) => record.partition(),
+                Err(KafkaError::PartitionEOF(partition)) => partition,
+                Err(error) => bail!("cannot read {}: {error}", self.topic),
+            };
+            if unfinished.remove(&finished) {
+                let mut list = TopicPartitionList::new();
+                list.add_partition(&self.topic, finished);
+                consumer.pause(&list)?;
             }
         }
         Ok(consumer)
@@ -99,38 +115,41 @@ impl BrokerFlags {
 
     /// Hands `take` the committed records between each partition's offsets in `starts` and `ends`, each with the offset that
     /// was expected next.
-    pub fn read_again(
+    pub fn read_between(
         &self,
         starts: &[i64],
         ends: &[i64],
         mut take: impl FnMut(&BorrowedMessage, i64) -> Result<()>,
     ) -> Result<()> {
-        let mut unfinished = BTreeSet::from_iter((0..starts.len()).filter(|&at| starts[at] < ends[at]));
-        if unfinished.is_empty() {
+        let (wanted, mut next) = ((0..starts.len()).filter(|&at| starts[at] < ends[at]), starts.to_vec());
+        if wanted.clone().next().is_none() {
             return Ok(());
         }
-        let count: i64 = unfinished.iter().map(|&at| ends[at] - starts[at]).sum();
-        tracing::info!("reading up to {count} records of {} again, to check the next ones against them", self.topic);
-        let (consumer, mut next) = (self.consumer(&[("enable.partition.eof", "true")])?, starts.to_vec());
-        consumer.assign(&partitions_at(&self.topic, starts.iter().copied().map(Offset::Offset))?)?;
-        while !unfinished.is_empty() {
-            let finished =
-                match consumer.poll(3 * TIMEOUT).with_context(|| format!("cannot read {} again", self.topic))? {
-                    Ok(record) if record.offset() < ends[record.partition() as usize] => {
-                        take(&record, std::mem::replace(&mut next[record.partition() as usize], record.offset() + 1))?;
-                        continue;
-                    }
-                    Ok(record) => record.partition(),
-                    Err(KafkaError::PartitionEOF(partition)) => partition,
-                    Err(error) => bail!("cannot read {} again: {error}", self.topic),
-                };
-            if unfinished.remove(&(finished as usize)) {
-                let mut list = TopicPartitionList::new();
-                list.add_partition(&self.topic, finished);
-                consumer.pause(&list)?;
+        let reading = self.read_while(COMMITTED, wanted.map(|at| (at, Offset::Offset(starts[at]))), |record| {
+            let (at, offset) = (record.partition() as usize, record.offset());
+            if (next[at]..ends[at]).contains(&offset) {
+                take(record, std::mem::replace(&mut next[at], offset + 1))?;
             }
+            Ok(offset + 1 < ends[at])
+        });
+        reading.map(drop)
+    }
+
+    /// The same for a stretch that may take a while.
+    pub fn read_again(
+        &self,
+        starts: &[i64],
+        ends: &[i64],
+        take: impl FnMut(&BorrowedMessage, i64) -> Result<()>,
+    ) -> Result<()> {
+        let count: i64 = starts.iter().zip(ends).map(|(start, end)| (end - start).max(0)).sum();
+        if count > 0 {
+            tracing::info!(
+                "reading up to {count} records of {} again, to check the next ones against them",
+                self.topic
+            );
         }
-        Ok(())
+        self.read_between(starts, ends, take)
     }
 
     /// A client of any kind. The user's settings override the `usual` ones, and not the `fixed` ones.
@@ -141,6 +160,8 @@ impl BrokerFlags {
         let owned = |&(name, value): &(&str, &str)| (name.to_owned(), value.to_owned());
         let settings = USUAL.iter().chain(usual).map(owned).chain(self.settings()?).chain(fixed.iter().map(owned));
         let mut config = ClientConfig::from_iter(settings);
+        // The brokers would make it with their own defaults, and so without compaction.
+        config.set("allow.auto.create.topics", "false");
         config.set("bootstrap.servers", &self.brokers).set_log_level(RDKafkaLogLevel::Error);
         config.create_with_context(Listener::default()).map_err(|error| match error {
             // The library's own message has the value, which may be a secret under a misspelt name.

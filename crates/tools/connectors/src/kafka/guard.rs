@@ -1,5 +1,7 @@
 //! Refusing a topic whose partitions or compaction would leave a wrong graph. [`crate::inward::keys`] has the rules.
 
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
 use rdkafka::message::BorrowedMessage;
 use rdkafka::{Message, Offset};
@@ -10,13 +12,17 @@ use super::gaps::Gaps;
 use super::moves::{Moves, Placing};
 use super::tombstones::Retention;
 use crate::inward::keys::Keying;
-use crate::inward::records::{Decoder, Routed};
-use crate::inward::rows::{Doubt, Rows, Summary};
+use crate::inward::records::{Decoder, Flaw, Routed};
+use crate::inward::table::{Doubt, RECENT_MAX, Shown, Spot, Table};
 use crate::sessions::{fatal, lost};
 
+/// How each verdict begins that `--trust-keys` lifts.
+pub const UNSOUND_KEYS: &str = "unsound keys";
 const RECORDS_GONE: Doubt = "it no longer has all the records that say which rows the table has";
 /// A survey ends after this many records, which take about a second. Later ones are checked as they are read.
 const SURVEY_RECORDS_MAX: usize = 200_000;
+/// For so long it also reads beyond the ends that the partitions had at its start, which a broker may understate.
+const SURVEY_GRACE: Duration = Duration::from_secs(1);
 
 /// Checks a topic's records, in the order in which they are read.
 pub struct Guard {
@@ -24,71 +30,65 @@ pub struct Guard {
     pub moves: Moves,
     pub retention: Retention,
     pub gaps: Gaps,
-    /// For Debezium, unless its table is trusted.
-    pub rows: Option<Rows>,
+    /// For Debezium.
+    pub table: Option<Table>,
 }
 
 impl Guard {
-    pub fn new(keying: Keying, placing: Placing, rows: Option<Rows>) -> Self {
-        Self { keying, moves: Moves::new(placing), retention: Retention::default(), gaps: Gaps::default(), rows }
+    pub fn new(keying: Keying, placing: Placing, table: Option<Table>) -> Self {
+        Self { keying, moves: Moves::new(placing), retention: Retention::default(), gaps: Gaps::default(), table }
     }
 
-    /// Checks the records that a topic has from `offsets` on, so that none is saved if the topic will be refused.
-    /// Says whether they show that the ends are the key of Debezium's table.
-    pub fn survey(mut self, brokers: &BrokerFlags, decoder: &mut Decoder, offsets: &[i64]) -> Result<bool> {
-        let (mut updates, mut count, mut next, mut doubt) = (Vec::new(), 0, offsets.to_vec(), None);
-        let (mut is_whole, mut has_moved_row) = (offsets.iter().all(|&offset| offset == 0), false);
-        let outcome = brokers.read_to_end(COMMITTED, offsets.iter().copied().map(Offset::Offset).collect(), |record| {
-            count += 1;
-            anyhow::ensure!(count <= SURVEY_RECORDS_MAX, "enough is read");
-            if decoder.decode(record.key(), record.payload(), &mut updates).is_err() {
-                updates.clear();
-            }
-            if record.offset() > next[record.partition() as usize] {
-                is_whole = false;
-                decoder.fill_gap(record.key(), record.payload(), &mut updates);
-            }
-            if let Some(loss) = self.check(brokers, decoder, record, &updates, &next, 0)? {
-                fatal!("{loss}");
-            }
-            // One doubt is enough, so no further gap is looked into.
-            let expected = if doubt.is_some() { record.offset() } else { next[record.partition() as usize] };
-            let found = self.follow_rows(brokers, decoder, record, expected, |_| true, &mut updates)?;
-            doubt = doubt.take().or(found);
-            // The ends were not the key then, whatever they are later.
-            has_moved_row |= is_whole && self.rows.as_ref().is_some_and(|rows| rows.has_unlisted_row);
-            next[record.partition() as usize] = record.offset() + 1;
-            Ok(())
-        });
-        if count <= SURVEY_RECORDS_MAX {
-            outcome?;
-        }
-        match (doubt, !has_moved_row && self.rows.is_some_and(|rows| rows.is_keyed())) {
-            (Some(doubt), false) => fatal!("{doubt}"),
-            (_, is_keyed) => Ok(is_keyed),
-        }
+    /// Checks the records that a topic has from `offsets` to `ends`, so that none is saved if the topic will be refused.
+    pub fn survey(mut self, brokers: &BrokerFlags, decoder: &mut Decoder, offsets: &[i64], ends: &[i64]) -> Result<()> {
+        let (mut updates, mut count, mut next, began) = (Vec::new(), 0, offsets.to_vec(), Instant::now());
+        let reading =
+            brokers.read_while(COMMITTED, offsets.iter().copied().map(Offset::Offset).enumerate(), |record| {
+                let (partition, offset) = (record.partition() as usize, record.offset());
+                match decoder.decode(record.key(), record.payload(), &mut updates) {
+                    Err(Flaw::Undeclared) => fatal!("{}", decoder.how_to_declare()),
+                    Err(Flaw::Bad(_) | Flaw::Gap(_)) => updates.clear(),
+                    Ok(()) | Err(Flaw::HalfBad(_)) => {}
+                }
+                if offset > next[partition] {
+                    decoder.fill_gap(record.key(), record.payload(), &mut updates);
+                }
+                if let Some(loss) = self.check(brokers, decoder, record, &updates, &next, 0)? {
+                    fatal!("{loss}");
+                }
+                if let Some(doubt) = self.follow_table(brokers, decoder, record, &next, |_| true, &mut updates)? {
+                    fatal!("{doubt}");
+                }
+                (next[partition], count) = (offset + 1, count + 1);
+                Ok(count < SURVEY_RECORDS_MAX && (next[partition] < ends[partition] || began.elapsed() < SURVEY_GRACE))
+            });
+        reading.map(drop)
     }
 
-    /// Does [`Rows::take`], if rows are followed. Says why the feed must stop before this record, if it must.
-    pub fn follow_rows(
+    /// Does [`Table::take`], if there is a table. Says why the feed must stop before this record, if it must.
+    pub fn follow_table(
         &mut self,
         brokers: &BrokerFlags,
         decoder: &Decoder,
         record: &BorrowedMessage,
-        expected: i64,
+        next: &[i64],
         is_due: impl Fn(usize) -> bool,
         updates: &mut Vec<Routed>,
     ) -> Result<Option<String>> {
-        let Some(rows) = &mut self.rows else { return Ok(None) };
+        let Some(table) = &mut self.table else { return Ok(None) };
         let (topic, partition, offset) = (&brokers.topic, record.partition() as usize, record.offset());
-        let follows_hole = offset > expected
-            && !rows.is_keyed()
-            && self.gaps.has_lost_records(brokers, partition, expected..offset)?;
-        let doubt = rows.take(decoder, partition, record.key(), record.payload(), is_due, updates)?;
-        Ok(follows_hole.then_some(RECORDS_GONE).or(doubt).map(|doubt: Doubt| {
+        let mut follows_hole = false;
+        if offset > next[partition] {
+            table.note_gap(partition);
+            follows_hole =
+                decoder.has_row_key() && self.gaps.has_lost_records(brokers, partition, next[partition]..offset)?;
+        }
+        let spot = Spot { partition, is_only_partition: next.len() == 1 };
+        let doubt = table.take(decoder, spot, decoder.change(record.key(), record.payload()), is_due, updates)?;
+        Ok(follows_hole.then_some(RECORDS_GONE).or(doubt).map(|doubt| {
             format!(
-                "cannot follow {topic} at offset {offset} of partition {partition}: {doubt}. {}",
-                decoder.how_to_vouch()
+                "cannot follow {topic} at offset {offset} of partition {partition}: {doubt}. \
+                 Mend the cause, and have Debezium fill a new topic, or use from-postgres"
             )
         }))
     }
@@ -113,10 +113,10 @@ impl Guard {
         let compacted = || {
             format!("{topic} must not be compacted, but has lost records before {}. {}", key(), decoder.how_to_key())
         };
-        if !decoder.may_be_compacted(record.key(), updates) {
+        if !decoder.may_be_compacted(&mut self.keying, record.key(), updates) {
             if self.retention.is_compacted(brokers)? == Some(true) {
-                fatal!(
-                    "{topic} must not be compacted, as {} does not name what its record sets. {}",
+                lost!(
+                    "{UNSOUND_KEYS}: {topic} must not be compacted, as {} does not name what its record sets. {}",
                     key(),
                     decoder.how_to_key()
                 );
@@ -136,8 +136,8 @@ impl Guard {
         }
         if count > 1 {
             let Some(keying) = decoder.keying_after(self.keying, record.key(), updates) else {
-                fatal!(
-                    "{topic} has {count} partitions, and with {} the updates of one edge may be in several, \
+                lost!(
+                    "{UNSOUND_KEYS}: {topic} has {count} partitions, and with {} the updates of one edge may be in several, \
                      and be applied out of order. {}",
                     key(),
                     decoder.how_to_key()
@@ -159,36 +159,54 @@ impl Guard {
     }
 }
 
-/// Finds the rows of Debezium's table again, for graphs with these offsets and summaries. The topic's records begin at `lows`.
-pub fn recall_rows(
+/// Finds out again what is known of Debezium's table, for graphs with these offsets and checksums of rows.
+/// The topic's records begin at `lows`, and have `shown` this by the least of those offsets.
+pub fn recall_table(
     brokers: &BrokerFlags,
-    decoder: &Decoder,
+    decoder: &mut Decoder,
     lows: &[i64],
-    saved: &[(Vec<i64>, Option<Summary>)],
-) -> Result<Rows> {
-    if saved.iter().any(|(_, summary)| *summary == Some(Summary::Keyed)) {
-        return Ok(Rows::keyed());
-    }
-    let mut rows = Rows::new(saved.len());
-    let ends = (0..lows.len()).map(|partition| saved.iter().map(|saved| saved.0[partition]).max().unwrap_or(0));
+    saved: &[(Vec<i64>, Option<u32>)],
+    mut shown: Shown,
+) -> Result<Table> {
+    let offsets = |partition: usize| saved.iter().map(move |saved| saved.0[partition]);
+    let reach = if decoder.has_row_key() { i64::MAX } else { (RECENT_MAX / lows.len()) as i64 };
+    let starts = Vec::from_iter((0..lows.len()).map(|at| lows[at].max(offsets(at).min().unwrap_or(0) - reach)));
+    let ends = Vec::from_iter((0..lows.len()).map(|at| offsets(at).max().unwrap_or(0)));
+    let (mut table, mut gaps, mut next) = (Table::new(decoder), Gaps::default(), vec![0; lows.len()]);
     // Without a checksum, only a topic that is whole will do.
-    let is_unchecked = saved.iter().any(|(_, summary)| summary.is_none());
-    let (mut doubt, mut gaps) = (lows.iter().any(|&low| low > 0).then_some(RECORDS_GONE), Gaps::default());
-    brokers.read_again(lows, &Vec::from_iter(ends), |record, expected| {
+    let must_be_whole = decoder.has_row_key() && saved.iter().any(|(_, sum)| sum.is_none());
+    let mut doubt = (must_be_whole && lows.iter().any(|&low| low > 0)).then_some(RECORDS_GONE);
+    brokers.read_again(&starts, &ends, |record, expected| {
         let (partition, offset) = (record.partition() as usize, record.offset());
-        let must_look = is_unchecked && doubt.is_none() && !rows.is_keyed() && offset > expected;
+        if std::mem::replace(&mut next[partition], offset + 1) < offset {
+            table.note_gap(partition);
+        }
+        let must_look = must_be_whole && doubt.is_none() && offset > expected;
         if must_look && gaps.has_lost_records(brokers, partition, expected..offset)? {
             doubt = Some(RECORDS_GONE);
         }
-        let is_due = |graph: usize| offset < saved[graph].0[partition];
-        doubt = doubt.or(rows.take(decoder, partition, record.key(), record.payload(), is_due, &mut Vec::new())?);
-        Ok(())
-    })?;
-    let differs = |graph: usize| saved[graph].1.is_some_and(|summary| summary != rows.summary(graph));
-    match doubt.filter(|_| is_unchecked).or((0..saved.len()).any(differs).then_some(RECORDS_GONE)) {
-        Some(doubt) if !rows.is_keyed() => {
-            fatal!("cannot follow {}: {doubt}. {}", brokers.topic, decoder.how_to_vouch())
+        let mut updates = Vec::new();
+        if let Err(Flaw::Bad(_) | Flaw::Gap(_)) = decoder.decode(record.key(), record.payload(), &mut updates) {
+            updates.clear();
         }
-        _ => Ok(rows),
+        let (spot, change) =
+            (Spot { partition, is_only_partition: lows.len() == 1 }, decoder.change(record.key(), record.payload()));
+        if let Some(change) = change.as_ref().filter(|_| offsets(partition).all(|end| offset < end)) {
+            shown.note(change, partition);
+        }
+        // These records have been judged already.
+        table.take(decoder, spot, change, |graph| offset < saved[graph].0[partition], &mut updates).map(drop)
+    })?;
+    (0..lows.len()).filter(|&at| next[at] < ends[at]).for_each(|at| table.note_gap(at));
+    table.shown = shown;
+    let differs = |graph: usize| saved[graph].1.zip(table.sum(graph)).is_some_and(|(saved, found)| saved != found);
+    // This stays true while the flags do, so it is not saved.
+    if let Some(doubt) = doubt.or((0..saved.len()).any(differs).then_some(RECORDS_GONE)) {
+        fatal!(
+            "cannot follow {} by this --row-key: {doubt}. Have Debezium fill a new topic, unless --trust-table will do. {}",
+            brokers.topic,
+            decoder.how_to_declare()
+        );
     }
+    Ok(table)
 }

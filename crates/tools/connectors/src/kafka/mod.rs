@@ -7,6 +7,7 @@ mod moves;
 mod partitioner;
 mod sink;
 mod source;
+mod tails;
 mod tombstones;
 mod witness;
 

@@ -68,11 +68,10 @@ impl Run {
             Ok(Offset::Offset(written.get(&partition).map_or(low, |&last| last.clamp(low, high))))
         };
         let starts = (0..partition_count as i32).map(start).collect::<Result<_>>()?;
-        let reading = brokers.read_to_end(UNCOMMITTED, starts, |record| match header(record, RUN_HEADER) {
+        brokers.read_to_end(UNCOMMITTED, starts, |record| match header(record, RUN_HEADER) {
             Some(id) if id != self.id => fatal!("{topic} was taken over by another connector"),
             _ => Ok(()),
-        });
-        reading.map(drop)
+        })
     }
 }
 

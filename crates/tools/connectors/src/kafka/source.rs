@@ -26,20 +26,23 @@ use tokio::time::timeout;
 use super::brokers::{
     BrokerFlags, COMMITTED, Consumer, first_contact, partition_count, partitions_at, positions, watermarks,
 };
-use super::guard::{Guard, recall_rows};
+use super::guard::{Guard, UNSOUND_KEYS, recall_table};
 use super::moves::Placing;
+use super::tails::{SavedTails, Tails};
 use super::tombstones::{SAVED_STEP_S, now_s};
 use super::witness::{Probe, Witness};
 use crate::graphs::Graph;
 use crate::inward::keys::Keying;
 use crate::inward::records::{Decoder, Flaw, Mapping, Routed};
-use crate::inward::rows::{Rows, Summary};
+use crate::inward::table::{Shown, Table};
 use crate::inward::{Feed, Groups, IDLE_TICK, Place, RejectFlags, Rejects};
 use crate::sessions::{Lost, Retries, fatal, lost};
 use crate::{Context, Metrics};
 
 /// How long it waits for a further record before it sends those that it has.
 const LINGER: Duration = Duration::from_millis(2);
+/// See [`Position::version`].
+const VERSION: u32 = 1;
 /// What to do once a graph can no longer be brought up to date.
 const START_AFRESH: &str =
     "Drop the graph and create it again or, to go on from the oldest records, choose another --source";
@@ -65,12 +68,6 @@ pub struct FromKafka {
     // one partition, and none is compacted away by another edge's. There is no gain to measure. See journal/kafka-keys.md.
     #[arg(long)]
     trust_keys: bool,
-    /// Takes Debezium's table to have one row for each edge at every moment, and to log the ends of old rows.
-    // The connector then keeps no record of the rows, reads nothing again when it starts, and takes a topic that has discarded
-    // records. It is off because with another table the graph would silently be wrong. Turn it on for a table that is made as
-    // docs/connectors.md says. See journal/kafka-keys.md.
-    #[arg(long)]
-    trust_table: bool,
     #[command(flatten)]
     rejects: RejectFlags,
     #[command(flatten)]
@@ -82,9 +79,16 @@ pub struct FromKafka {
 /// How far a topic has been read.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Position {
+    /// It rises when a field changes its meaning. Release 0.2.0 wrote none.
+    #[serde(default)]
+    version: u32,
     topic: String,
+    /// The [`Mapping::hash`] by which the records were read. A position without one takes the next connector's.
+    mapping: Option<u32>,
     /// For each partition, the offset of the next record. A partition that is not listed is new, and begins at 0.
     offsets: Vec<i64>,
+    #[serde(default)]
+    tails: SavedTails,
     /// The latest timestamp of any record that was read.
     newest_ms: i64,
     witness: Option<Witness>,
@@ -98,7 +102,10 @@ struct Position {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     placing: Option<Placing>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    rows: Option<Summary>,
+    table: Option<Shown>,
+    /// With `--row-key`, the checksum of the graph's rows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    row_sum: Option<u32>,
 }
 
 /// It has no room for a second set of offsets. So a new session takes those deletes to reach as far as the topic does.
@@ -115,6 +122,27 @@ impl Place for Position {
 impl Position {
     fn offset(&self, partition: usize) -> i64 {
         self.offsets.get(partition).copied().unwrap_or(0)
+    }
+
+    fn tails(&self) -> Tails {
+        self.tails.at(&self.offsets)
+    }
+
+    /// Release 0.2.0 took the quotes of CSV for a part of the keys' frame.
+    fn keys(&self) -> Keying {
+        if self.version == 0 { self.keys.without_frame() } else { self.keys }
+    }
+
+    /// Fails unless a connector with this topic and mapping may go on from here.
+    fn must_suit(&self, topic: &str, mapping: u32, source: &str) -> Result<()> {
+        ensure!(self.version <= VERSION, "the source {source} was saved by a later release of the connector");
+        ensure!(self.topic == topic, "the source {source} has the offsets of another topic; choose another --source");
+        ensure!(
+            self.mapping.is_none_or(|saved| saved == mapping),
+            "the source {source} was read with another --format, --src, --dst, --weight, --op, --graph-field or --columns. \
+             Put the flags right, or: {START_AFRESH}"
+        );
+        Ok(())
     }
 
     /// What its records say of where keys are, now that the topic has `count` partitions.
@@ -143,9 +171,10 @@ impl Gap {
 struct Chunk {
     /// For each graph.
     updates: Vec<Groups>,
-    /// For each graph, its rows after those.
-    rows: Vec<Option<Summary>>,
+    /// For each graph, the checksum of its rows after those.
+    row_sums: Vec<Option<u32>>,
     offsets: Vec<i64>,
+    tails: Tails,
     newest_ms: i64,
     /// The last record of this session.
     latest: Option<Witness>,
@@ -157,8 +186,8 @@ struct Chunk {
     watched: Arc<Mutex<Watched>>,
 }
 
-/// Updates and a [`Position::rows`] for each graph, and the position after them.
-type Request = (Vec<(Groups, Option<Summary>)>, Position);
+/// Updates and a [`Position::row_sum`] for each graph, and the position after them.
+type Request = (Vec<(Groups, Option<u32>)>, Position);
 
 #[derive(Default)]
 struct Watched {
@@ -183,25 +212,28 @@ fn lock(watched: &Mutex<Watched>) -> MutexGuard<'_, Watched> {
 struct Reader {
     brokers: BrokerFlags,
     decoder: Decoder,
+    mapping: u32,
     rejects: Rejects,
     metrics: Metrics,
     trusts_keys: bool,
-    follows_rows: bool,
-    /// The rows as the last session left them, and the offsets that it had come to.
-    kept_rows: Option<(Rows, Vec<i64>)>,
+    /// The table as the last session left it, and the offsets that it had come to.
+    kept_table: Option<(Table, Vec<i64>)>,
 }
 
 impl FromKafka {
-    pub(crate) async fn run(mut self, context: Context) -> Result<()> {
+    pub(crate) async fn run(mut self, mut context: Context) -> Result<()> {
+        context.lifted = self.trust_keys.then_some(UNSOUND_KEYS);
         self.graph.sort_unstable();
         self.graph.dedup();
         let graphs = try_join_all(self.graph.iter().map(|name| Graph::find(&context.client, name))).await?;
+        let mapping = self.mapping.hash();
         let (decoder, rejects) = (Decoder::new(self.mapping, graphs.clone())?, self.rejects.open(&context.metrics)?);
+        decoder.follows_table()?;
         let topic = self.brokers.topic.clone();
         let source = self.source.unwrap_or_else(|| topic.clone());
         let mut reader = Reader {
-            follows_rows: decoder.is_debezium() && !self.trust_keys && !self.trust_table,
-            kept_rows: None,
+            kept_table: None,
+            mapping,
             brokers: self.brokers,
             decoder,
             rejects,
@@ -209,18 +241,15 @@ impl FromKafka {
             trusts_keys: self.trust_keys,
         };
 
-        let (mut first, has_records) = block_in_place(|| reader.beginning())?;
-        let mut is_new = true;
+        let (first, ends) = block_in_place(|| reader.beginning())?;
+        let (has_records, mut is_new) = (first.offsets != ends, true);
         for graph in &graphs {
             // The claims are counted first, so that none is on an edge from a second connector that has begun meanwhile.
             let is_at_risk = has_records && !self.replay && graph.has_claims(&context.client).await?;
             let saved = Feed::<Position>::peek(&context, graph, &source).await?;
             is_new &= saved.is_none();
             match saved {
-                Some(saved) => ensure!(
-                    saved.topic == topic,
-                    "the source {source} has the offsets of another topic; choose another --source"
-                ),
+                Some(saved) => saved.must_suit(&topic, mapping, &source)?,
                 None => ensure!(
                     !is_at_risk,
                     "{} has claims, and no offsets under the name {source}. If it has had the records of {topic} before, \
@@ -230,10 +259,11 @@ impl FromKafka {
             }
         }
         if is_new && has_records && !self.trust_keys {
-            let rows = reader.follows_rows.then(|| Rows::new(graphs.len()));
-            let guard = Guard::new(first.keys, first.placing(first.offsets.len()), rows);
-            let is_keyed = block_in_place(|| guard.survey(&reader.brokers, &mut reader.decoder, &first.offsets))?;
-            first.rows = is_keyed.then_some(Summary::Keyed);
+            block_in_place(|| {
+                let table = reader.table_at(&vec![first.clone(); graphs.len()], &first.offsets)?;
+                let guard = Guard::new(first.keys, first.placing(first.offsets.len()), table);
+                guard.survey(&reader.brokers, &mut reader.decoder, &first.offsets, &ends)
+            })?;
         }
         let mut feeds = Feed::take_over(&context, &graphs, &source, Some(first)).await?;
         let mut retries = Retries::new(&context.metrics);
@@ -268,14 +298,20 @@ async fn save(
             all_saved = Instant::now();
         }
         let due = feeds.iter_mut().zip(&updates).filter(|(_, (updates, _))| is_for_all || !updates.is_empty());
-        try_join_all(due.map(|(feed, (updates, rows))| {
+        try_join_all(due.map(|(feed, (updates, row_sum))| {
             let saved = feed.position();
             let offsets =
                 read.offsets.iter().enumerate().map(|(partition, &offset)| offset.max(saved.offset(partition)));
-            let mut position = Position { offsets: offsets.collect(), rows: *rows, ..read.clone() };
+            let mut position = Position { offsets: offsets.collect(), row_sum: *row_sum, ..read.clone() };
+            // Flags that have made no update yet may still be put right.
+            if updates.is_empty() && saved.version > 0 && !feed.has_backlog() {
+                position.mapping = saved.mapping;
+            }
             // A graph that is ahead is no staler for another's being behind.
             if position.offsets != read.offsets {
                 position.caught_up_s = saved.caught_up_s;
+                position.tails = read.tails().and(&saved.tails(), &position.offsets).saved(&position.offsets);
+                position.table.clone_from(&saved.table);
             }
             feed.save(updates, position)
         }))
@@ -305,27 +341,30 @@ async fn next_request(
 }
 
 impl Reader {
-    /// The oldest records that the topic has, and whether it has any.
-    fn beginning(&self) -> Result<(Position, bool)> {
+    /// The oldest records that the topic has, and where its partitions end.
+    fn beginning(&self) -> Result<(Position, Vec<i64>)> {
         let (consumer, topic) = (self.brokers.consumer(&[])?, &self.brokers.topic);
         let count = first_contact(&consumer, topic)?.with_context(|| format!("there is no topic {topic}"))?;
         let (offsets, ends): (Vec<i64>, Vec<i64>) = watermarks(&consumer, topic, count)?.into_iter().unzip();
-        let has_records = offsets != ends;
         let placing = Some(Placing { began: offsets.iter().sum(), ..Placing::default() });
         let (topic, caught_up_s) = (topic.clone(), now_s());
         Ok((
             Position {
+                version: VERSION,
                 topic,
+                mapping: None,
                 offsets,
+                tails: SavedTails::default(),
                 newest_ms: 0,
                 witness: None,
                 caught_up_s,
                 is_overtaken: false,
                 keys: Keying::default(),
                 placing,
-                rows: None,
+                table: None,
+                row_sum: None,
             },
-            has_records,
+            ends,
         ))
     }
 
@@ -343,11 +382,12 @@ impl Reader {
         let mut chunk = self.resume(saved, &ends, &probe)?;
         consumer.assign(&partitions_at(&topic, chunk.offsets.iter().copied().map(Offset::Offset))?)?;
         let start: i64 = chunk.offsets.iter().sum();
-        self.metrics.lag.set(lag(&ends, start));
+        self.metrics.note_lag(Some(lag(&ends, start)));
         let carried = move || progress.has_changed().ok().map(|_| progress.borrow().unwrap_or(start));
         watch_topic(consumer.clone(), probe, &chunk, carried, self.metrics.clone());
         let outcome = self.poll(&consumer, saved, &mut chunk, chunks);
-        self.kept_rows = chunk.guard.rows.map(|rows| (rows, chunk.offsets));
+        // After a failure it may have taken a record that the offsets lack.
+        self.kept_table = chunk.guard.table.filter(|_| outcome.is_ok()).map(|table| (table, chunk.offsets));
         outcome
     }
 
@@ -360,12 +400,16 @@ impl Reader {
     ) -> Result<()> {
         let topic = self.brokers.topic.clone();
         let (mut routed, mut sent, mut is_empty) = (Vec::new(), Instant::now(), true);
-        let mut passed = sent;
+        let (mut passed, mut was_cut_off) = (sent, false);
         while !lock(&chunk.watched).is_changed && !chunks.is_closed() {
             if lock(&chunk.watched).is_remade {
                 return made_anew(&topic);
             }
             let polled = consumer.poll(if is_empty { IDLE_TICK / 10 } else { LINGER });
+            if matches!(polled, Some(Ok(_))) && std::mem::take(&mut was_cut_off) {
+                self.check_tails(&chunk.tails, &watermarks(consumer, &topic, chunk.offsets.len())?)?;
+            }
+            was_cut_off |= matches!(polled, Some(Err(_)));
             let outcome = match &polled {
                 Some(Ok(record)) => self.take(record, saved, &mut routed, chunk, chunks),
                 Some(Err(error)) => outlast(error, &topic),
@@ -406,9 +450,14 @@ impl Reader {
         if offsets.iter().zip(watermarks).any(|(offset, (low, _))| offset < low) {
             fatal!("{}", lacks_next(topic));
         }
-        let rows = self.follows_rows.then(|| self.rows_at(saved, &offsets, watermarks)).transpose()?;
+        let tails_before = |ends: &[i64]| {
+            saved.iter().fold(Tails::unknown(ends.len()), |tails, saved| tails.and(&saved.tails(), ends))
+        };
+        self.check_tails(&tails_before(&vec![i64::MAX; offsets.len()]), watermarks)?;
+        let table = self.table_at(saved, &lows(watermarks))?;
         Ok(Chunk {
-            rows: (0..saved.len()).map(|graph| rows.as_ref().map(|rows| rows.summary(graph))).collect(),
+            row_sums: (0..saved.len()).map(|graph| table.as_ref()?.sum(graph)).collect(),
+            tails: tails_before(&offsets),
             updates: vec![Groups::default(); saved.len()],
             offsets,
             newest_ms: saved.iter().map(|saved| saved.newest_ms).max().unwrap_or(0),
@@ -416,9 +465,9 @@ impl Reader {
             caught_up_s: saved.iter().map(|saved| saved.caught_up_s).min().unwrap_or(0),
             overtakers_ends: if saved.iter().any(Place::is_overtaken) { highs(watermarks) } else { Vec::new() },
             guard: Guard::new(
-                saved.iter().map(|saved| saved.keys).fold(Keying::default(), Keying::and),
+                saved.iter().map(Position::keys).fold(Keying::default(), Keying::and),
                 saved.iter().map(|saved| saved.placing(watermarks.len())).reduce(Placing::and).unwrap_or_default(),
-                rows,
+                table,
             ),
             watched: Arc::new(Mutex::new(Watched {
                 trusted: witnesses.pop_last(),
@@ -428,20 +477,27 @@ impl Reader {
         })
     }
 
-    /// The rows of Debezium's table at the `saved` positions, the least of whose offsets are `least`.
-    fn rows_at(&mut self, saved: &[Position], least: &[i64], watermarks: &[(i64, i64)]) -> Result<Rows> {
-        if let Some((rows, _)) = self.kept_rows.take().filter(|(_, offsets)| least.starts_with(offsets)) {
-            return Ok(rows);
+    /// Debezium's table at the `saved` positions, if the records are of one. The partitions begin at `lows`.
+    fn table_at(&mut self, saved: &[Position], lows: &[i64]) -> Result<Option<Table>> {
+        if !self.decoder.follows_table()? {
+            return Ok(None);
         }
-        let lows = Vec::from_iter(watermarks.iter().map(|&(low, _)| low));
+        let is_current = |(_, offsets): &(Table, Vec<i64>)| saved.iter().all(|saved| saved.offsets == *offsets);
+        if let Some((table, _)) = self.kept_table.take().filter(is_current) {
+            return Ok(Some(table));
+        }
+        let shown = saved.iter().map(|saved| saved.table.clone().unwrap_or_default()).reduce(Shown::and);
         let offsets = |saved: &Position| (0..lows.len()).map(|partition| saved.offset(partition)).collect();
-        let saved = Vec::from_iter(saved.iter().map(|saved| (offsets(saved), saved.rows)));
-        let rows = recall_rows(&self.brokers, &self.decoder, &lows, &saved)?;
-        if !rows.is_keyed() {
-            let (topic, how) = (&self.brokers.topic, self.decoder.how_to_vouch());
-            tracing::warn!("this connector may refuse to start again once {topic} has discarded records. {how}");
+        let saved = Vec::from_iter(saved.iter().map(|saved| (offsets(saved), saved.row_sum)));
+        recall_table(&self.brokers, &mut self.decoder, lows, &saved, shown.unwrap_or_default()).map(Some)
+    }
+
+    /// Fails for good if the topic has other records in the place of those that were read last.
+    fn check_tails(&self, tails: &Tails, watermarks: &[(i64, i64)]) -> Result<()> {
+        if tails.are_replaced(&self.brokers, &lows(watermarks))? {
+            made_anew(&self.brokers.topic)?;
         }
-        Ok(rows)
+        Ok(())
     }
 
     /// Whether the topic ends before one of the `saved` offsets.
@@ -455,8 +511,10 @@ impl Reader {
         };
         let mut ends = highs(watermarks);
         if !reaches(&ends) {
-            let consumer =
-                self.brokers.read_to_end(COMMITTED, ends.iter().copied().map(Offset::Offset).collect(), |_| Ok(()))?;
+            let starts = ends.iter().copied().map(Offset::Offset).enumerate();
+            let consumer = self.brokers.read_while(COMMITTED, starts, |record| {
+                Ok(saved.iter().any(|saved| record.offset() < saved.offset(record.partition() as usize)))
+            })?;
             for (partition, next) in positions(&consumer) {
                 ends[partition] = next.max(ends[partition]);
             }
@@ -516,6 +574,7 @@ impl Reader {
             let why = match flaw {
                 // Compaction may take the record away, and the edges would still be there.
                 Flaw::Gap(why) => lost!("{} {why}. {START_AFRESH}", place()),
+                Flaw::Undeclared => fatal!("{}", self.decoder.how_to_declare()),
                 Flaw::HalfBad(why) => why,
                 Flaw::Bad(why) => {
                     routed.clear();
@@ -534,9 +593,11 @@ impl Reader {
         {
             return Gap { partition, end: offset }.lost(&loss);
         }
-        let (expected, is_due) = (chunk.offsets[partition], |graph: usize| offset >= saved[graph].offset(partition));
-        if let Some(doubt) = chunk.guard.follow_rows(&self.brokers, &self.decoder, record, expected, is_due, routed)? {
-            fatal!("{doubt}");
+        let is_due = |graph: usize| offset >= saved[graph].offset(partition);
+        if let Some(doubt) =
+            chunk.guard.follow_table(&self.brokers, &self.decoder, record, &chunk.offsets, is_due, routed)?
+        {
+            return Gap { partition, end: offset + 1 }.lost(&doubt);
         }
         let size = NamedUpdate::size_of(routed.iter().map(|(_, update)| update));
         if chunk.updates.iter().any(|updates| updates.size() + size > Body::UPDATES_MAX) {
@@ -546,17 +607,18 @@ impl Reader {
         routed.sort_by_key(|&(graph, _)| graph);
         for group in routed.chunk_by(|one, next| one.0 == next.0) {
             chunk.updates[group[0].0].push(group.iter().map(|(_, update)| update.clone()));
-            chunk.rows[group[0].0] = chunk.guard.rows.as_ref().map(|rows| rows.summary(group[0].0));
+            chunk.row_sums[group[0].0] = chunk.guard.table.as_ref().and_then(|table| table.sum(group[0].0));
         }
         routed.clear();
         chunk.offsets[partition] = offset + 1;
+        chunk.tails.note(record);
         chunk.newest_ms = chunk.latest.insert(Witness::of(record, chunk.newest_ms)).newest_ms;
         Ok(())
     }
 
     fn send(&mut self, chunk: &mut Chunk, chunks: &mpsc::Sender<Request>) -> Result<()> {
         self.rejects.sync()?;
-        let updates = chunk.updates.iter_mut().map(std::mem::take).zip(chunk.rows.iter().copied()).collect();
+        let updates = chunk.updates.iter_mut().map(std::mem::take).zip(chunk.row_sums.iter().copied()).collect();
         let witness = {
             let mut watched = lock(&chunk.watched);
             (watched.candidate, watched.trusted) = (chunk.latest, watched.trusted.or(chunk.latest));
@@ -569,7 +631,10 @@ impl Reader {
         let caught_up_s = chunk.caught_up_s - chunk.caught_up_s % SAVED_STEP_S;
         let is_overtaken = offsets.iter().zip(&chunk.overtakers_ends).any(|(offset, end)| offset < end);
         let position = Position {
+            version: VERSION,
             topic,
+            mapping: Some(self.mapping),
+            tails: chunk.tails.saved(&offsets),
             offsets,
             newest_ms: chunk.newest_ms,
             witness,
@@ -577,14 +642,17 @@ impl Reader {
             is_overtaken,
             keys: chunk.guard.keying,
             placing: (!self.trusts_keys).then_some(chunk.guard.moves.placing),
-            rows: None,
+            table: chunk.guard.table.as_ref().map(|table| table.shown.clone()),
+            row_sum: None,
         };
         chunks.blocking_send((updates, position)).ok().context("nothing is saved any more")
     }
 }
 
 fn made_anew(topic: &str) -> Result<()> {
-    lost!("{topic} does not have the records that were read from it, so it was made anew. {START_AFRESH}")
+    lost!(
+        "{topic} does not have the records that were read from it, so it was made anew, or has lost its last ones. {START_AFRESH}"
+    )
 }
 
 fn lacks_next(topic: &str) -> String {
@@ -599,6 +667,10 @@ fn outlast(error: &KafkaError, topic: &str) -> Result<()> {
         Some(AutoOffsetReset | OffsetOutOfRange) => lost!("{}", lacks_next(topic)),
         _ => Err(error.clone().into()),
     }
+}
+
+fn lows(watermarks: &[(i64, i64)]) -> Vec<i64> {
+    watermarks.iter().map(|&(low, _)| low).collect()
 }
 
 fn highs(watermarks: &[(i64, i64)]) -> Vec<i64> {
@@ -625,8 +697,10 @@ fn watch_topic(
             let is_changed = partition_count(&consumer, &probe.topic).ok().flatten() != Some(count);
             lock(&watched).is_changed |= is_changed;
             let asked_s = now_s();
-            if let (Ok(ends), Some(carried)) = (watermarks(&consumer, &probe.topic, count), carried()) {
-                metrics.lag.set(lag(&ends, carried));
+            let ends = watermarks(&consumer, &probe.topic, count).ok();
+            let Some(carried) = carried() else { return };
+            metrics.note_lag(ends.as_ref().map(|ends| lag(ends, carried)));
+            if let Some(ends) = ends {
                 let mut watched = lock(&watched);
                 watched.ends.get_or_insert((asked_s, highs(&ends)));
                 watched.latest_ends = highs(&ends);

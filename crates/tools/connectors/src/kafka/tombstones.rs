@@ -15,6 +15,8 @@ use super::brokers::{BrokerFlags, Listener, TIMEOUT};
 pub const SAVED_STEP_S: u64 = 60;
 /// Transactions leave gaps too. So that a mere restart does not look like a loss, no retention counts as less than this.
 const RETENTION_MIN: Duration = Duration::from_secs(2 * SAVED_STEP_S);
+/// Kafka's default, which counts if the setting cannot be read.
+const RETENTION_USUAL: Duration = Duration::from_secs(24 * 3600);
 /// Brokers look for work for their cleaner every 15 seconds.
 const ANSWER_LIFE: Duration = Duration::from_secs(10);
 
@@ -30,7 +32,7 @@ impl Retention {
     /// Whether a delete that was written after `since_s` may be gone.
     pub fn has_passed(&mut self, since_s: u64, brokers: &BrokerFlags) -> Result<bool> {
         let age = Duration::from_secs(now_s().saturating_sub(since_s));
-        Ok(age > RETENTION_MIN && self.get(brokers)?.is_some_and(|retention| age > retention))
+        Ok(age > RETENTION_MIN && age > self.get(brokers)?.unwrap_or(RETENTION_USUAL))
     }
 
     /// Whether the topic is compacted, if its settings can be read.
@@ -45,10 +47,7 @@ impl Retention {
         }
         let found = ask(brokers)?;
         if found.is_none() && self.0.is_none() {
-            tracing::warn!(
-                "cannot read the settings of {}, so deletes that have expired would go unnoticed",
-                brokers.topic
-            );
+            tracing::warn!("cannot read the settings of {}, so it is taken to keep deletes for a day", brokers.topic);
         }
         Ok(self.0.insert((found, Instant::now())).0)
     }

@@ -20,7 +20,7 @@ use super::brokers::{BrokerFlags, Consumer, TIMEOUT};
 pub struct Witness {
     partition: i32,
     offset: i64,
-    hash: u32,
+    pub hash: u32,
     /// No record that was read until then had a later timestamp.
     pub newest_ms: i64,
 }

@@ -29,6 +29,8 @@ fn decode(flags: &str, key: Option<&str>, value: &str) -> String {
         Err(Flaw::Bad(why)) => format!("! {why}"),
         Err(Flaw::HalfBad(why)) => format!("{lines} ! {why}"),
         Err(Flaw::Gap(NO_OLD_ROW)) => "! no old row".into(),
+        Err(Flaw::Gap(NO_EDGE_IN_KEY)) => "! no edge in the key".into(),
+        Err(Flaw::Undeclared) => "! undeclared".into(),
         Err(Flaw::Gap(_)) => "! truncation".into(),
     }
 }
@@ -50,7 +52,7 @@ fn records_become_their_updates_or_are_refused_whole() {
         (csv, "insert,1,2\ninsert,1,2,3,4", "! a line has more fields than op,src,dst,weight"),
         (debezium, DEBEZIUM, "delete,1,2 insert,1,3,9"),
         (debezium, &DEBEZIUM.replace('3', "2"), "insert,1,2,9"),
-        (debezium, r#"{"op":"d","before":{"id":5,"src":null,"dst":null}}"#, "! src is missing"),
+        (debezium, r#"{"op":"d","before":{"id":5,"src":null,"dst":null}}"#, "! no old row"),
         (debezium, r#"{"op":"t"}"#, "! truncation"),
     ] {
         assert_eq!(decode(flags, None, value), expected, "{flags} {value}");
@@ -61,7 +63,6 @@ fn records_become_their_updates_or_are_refused_whole() {
 fn a_change_of_debezium_says_which_edge_went_or_is_refused() {
     let (id, ends) = (Some(r#"{"id":5}"#), Some(r#"{"schema":{},"payload":{"src":1,"dst":3}}"#));
     let (old, new) = (r#"{"id":5,"src":1,"dst":2}"#, r#"{"id":5,"src":1,"dst":3}"#);
-    let zeros = "! its old row has only the key and zeros. The table needs REPLICA IDENTITY FULL";
     for (key, op, before, after, expected) in [
         (id, "u", "null", new, "! no old row"),
         (None, "u", "null", new, "! no old row"),
@@ -71,7 +72,7 @@ fn a_change_of_debezium_says_which_edge_went_or_is_refused() {
         (id, "u", r#"{"src":1,"dst":null}"#, new, "insert,1,3 ! dst is missing"),
         (id, "d", "null", "null", "! no old row"),
         (ends, "d", r#"{"id":5,"src":null}"#, "null", "delete,1,3"),
-        (id, "d", r#"{"id":5,"src":0,"dst":0,"note":""}"#, "null", zeros),
+        (id, "d", r#"{"id":5,"src":0,"dst":0,"note":""}"#, "null", "! no old row"),
         (id, "d", r#"{"id":5,"src":0,"dst":0,"note":"real"}"#, "null", "delete,0,0"),
         (Some(r#"{"src":0,"dst":0}"#), "d", r#"{"src":0,"dst":0}"#, "null", "delete,0,0"),
     ] {
@@ -117,7 +118,7 @@ fn fields_are_read_as_other_programs_write_them() {
         (r#"{"src": 1, "dst": 2, "__deleted": "true"}"#, "delete,1,2"),
         ("null", "delete,1,2"),
     ] {
-        assert_eq!(decode("", key, value), expected, "{value}");
+        assert_eq!(decode("--trust-table", key, value), expected, "{value}");
     }
 }
 
@@ -129,6 +130,11 @@ fn keyed<'a>(decoder: &mut Decoder, records: &'a str) -> Vec<(Option<&'a [u8]>, 
         (key, updates)
     };
     records.split(' ').map(|record| record.split_once('=').unwrap()).map(decoded).collect()
+}
+
+fn suit_partitions(decoder: &mut Decoder, records: &str) -> bool {
+    let mut records = keyed(decoder, records).into_iter();
+    records.try_fold(Keying::default(), |known, (key, updates)| decoder.keying_after(known, key, &updates)).is_some()
 }
 
 #[test]
@@ -157,10 +163,7 @@ fn several_partitions_need_keys_that_follow_from_the_edge() {
     ] {
         let mut decoder = decoder("--format csv");
         decoder.graphs[0].definition = definition.clone();
-        let known = keyed(&mut decoder, records)
-            .iter()
-            .try_fold(Keying::default(), |known, (key, updates)| decoder.keying_after(known, *key, updates));
-        assert_eq!(known.is_some(), is_taken, "{records}");
+        assert_eq!(suit_partitions(&mut decoder, records), is_taken, "{records}");
     }
 }
 
@@ -172,8 +175,77 @@ fn compaction_needs_keys_that_name_what_their_records_set() {
     ] {
         let mut decoder = decoder("--format csv");
         for (key, updates) in keyed(&mut decoder, records) {
-            assert_eq!(decoder.may_be_compacted(key, &updates), is_safe, "{updates:?}");
+            assert_eq!(decoder.may_be_compacted(&mut Keying::default(), key, &updates), is_safe, "{updates:?}");
         }
+    }
+}
+
+#[test]
+fn compaction_needs_one_order_of_the_ends_unless_the_graph_is_undirected() {
+    for (mut decoder, is_safe) in [(decoder("--format csv"), false), (undirected_decoder("--format csv"), true)] {
+        let (records, mut known) = (keyed(&mut decoder, "1,2=insert,1,2 1,2=insert,2,1"), Keying::default());
+        assert_eq!(records.iter().all(|(key, updates)| decoder.may_be_compacted(&mut known, *key, updates)), is_safe);
+    }
+}
+
+#[test]
+fn one_edge_has_one_spelling_of_its_key() {
+    for (has_names, records, is_taken) in [
+        (false, "0012,040=insert,12,40 12345,100=insert,12345,100 0012,040=delete,12,40", true),
+        (false, "12,40=insert,12,40 0012,40=delete,12,40", false),
+        (false, "012,40=insert,12,40 0012,40=delete,12,40", false),
+        (false, "-1,40=insert,-1,40 18446744073709551615,40=delete,-1,40", false),
+        (true, r#"a,b=insert,a,b "c,""d",e=insert,"c,""d",e"#, true),
+        (true, r#""a","b"=insert,a,b "c,d","e"=insert,"c,d",e"#, true),
+        (true, r#"a,b=insert,a,b "a",b=delete,a,b"#, false),
+        (true, r#"{"src":"ü"}=insert,ü,b {"src":"\u00fc"}=delete,ü,b"#, false),
+    ] {
+        let mut decoder = if has_names { text_decoder } else { decoder }("--format csv --signed-ids");
+        assert_eq!(suit_partitions(&mut decoder, records), is_taken, "{records}");
+    }
+}
+
+#[test]
+fn unwrapped_rows_need_a_trusted_table_and_a_key_of_the_edge() {
+    let wrapped = |row: &str| format!(r#"{{"schema":{{}},"payload":{row}}}"#);
+    let (ends, gone) = (r#"{"src":1,"dst":2}"#, r#"{"id":5,"src":1,"dst":2,"__deleted":"true"}"#);
+    for (flags, key, value, expected) in [
+        ("", ends, gone, "! undeclared"),
+        ("--trust-table", r#"{"id":5}"#, gone, "! no edge in the key"),
+        ("", r#"{"id":5}"#, "null", "! no edge in the key"),
+        ("--trust-table", ends, r#"{"src":1,"dst":2,"__op":"d"}"#, "delete,1,2"),
+        ("--trust-table", &wrapped(ends), &wrapped(gone), "delete,1,2"),
+        ("--trust-table --src payload.src --dst payload.dst", &wrapped(ends), &wrapped(gone), "delete,1,2"),
+    ] {
+        assert_eq!(decode(flags, Some(key), value), expected, "{flags} {key} {value}");
+    }
+}
+
+#[test]
+fn no_field_is_missed_or_taken_for_another() {
+    let csv = |columns| format!("--format csv --columns {columns}");
+    for (flags, value, expected) in [
+        (csv("Op,SRC,Dst,Weight"), "delete,1,2\ninsert,1,3,9", "delete,1,2 insert,1,3,9"),
+        (
+            csv("op,src,dst,weight"),
+            "retire_right,12,40,60000",
+            "! this op takes its ttl_ms from dst, so it must have no weight",
+        ),
+        (
+            csv("op,src,dst,price"),
+            "capacity,13,41,0",
+            "! this op takes its capacity from dst, so it must have no price",
+        ),
+        (
+            csv("op,src,dst,until_ms"),
+            "retire_right,12,40,9",
+            "! this op takes its right vertex from src, so it must have no dst",
+        ),
+        (csv("src,dst,op"), "41,3,capacity", "capacity,41,3"),
+        ("--src e.a --dst e.b".into(), r#"{"e":{"op":"delete","a":1,"b":2}}"#, "delete,1,2"),
+        ("--src load.id".into(), r#"{"load":{"id":1,"weight":900},"dst":2}"#, "insert,1,2"),
+    ] {
+        assert_eq!(decode(&flags, None, value), expected, "{flags} {value}");
     }
 }
 
@@ -227,6 +299,10 @@ fn a_graph_with_costs_takes_a_cost_before_a_weight() {
     let records = br#"{"src":1,"dst":2,"weight":90,"cost":1} {"src":1,"dst":3,"weight":5}"#;
     decoder.decode(None, Some(records), &mut updates).unwrap();
     assert_eq!(updates, [(0, Update::weighted(1, 2, 99).into()), (0, Update::weighted(1, 3, 95).into())]);
+    assert!(decoder.decode(None, Some(br#"{"src":1,"dst":2,"weight":3,"cost":null}"#), &mut updates).is_err());
+    assert!(
+        cost_decoder("--format csv --columns src,dst,weight,cost").decode(None, Some(b"1,2,3,"), &mut updates).is_err()
+    );
 }
 
 pub fn undirected_decoder(flags: &str) -> Decoder {
@@ -253,6 +329,12 @@ fn text_ids_come_as_they_are_meant_in_each_format() {
     for (flags, value, expected) in [
         ("", r#"{"src": "Z\u00fcrich \"A\"", "dst": 40, "weight": 7}"#, Some(r#"insert,"Zürich ""A""",40,7"#)),
         ("--format csv", "insert,\"a,b\",c\\d,7\ncapacity,c,3", Some("insert,\"a,b\",c\\d,7 capacity,c,3")),
+        ("--format csv", "insert,A-7 ,b, 7", Some("insert,A-7 ,b,7")),
+        (
+            "--format debezium",
+            r#"{"op":"d","before":{"src":{"scale":0,"value":"BQ=="},"dst":"b"}}"#,
+            Some("delete,5,b"),
+        ),
         ("--format debezium", DEBEZIUM, Some("delete,1,2 insert,1,3,9")),
         ("", r#"{"src": "a\tb", "dst": "c"}"#, None),
         ("", r#"{"src": "", "dst": "c"}"#, None),

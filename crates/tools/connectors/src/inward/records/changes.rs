@@ -1,0 +1,127 @@
+//! What a record of Debezium's says beyond its edges: which row it is of, and where it is in the database's log.
+
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
+
+use super::{Decoder, Format, Object, Routed, is_blank, unless_null};
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    /// A row of a snapshot that lists the whole table.
+    Listed,
+    /// A row as it is now, which may be new or not: one of an incremental snapshot, or one that is unwrapped.
+    Stated,
+    Inserted,
+    Updated,
+    Deleted,
+}
+
+/// A change's place in the database's log, and the time of its commit. A repeat has the same. What a record does not say is 0.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Moment {
+    pub place: [u64; 3],
+    pub time_ms: u64,
+}
+
+impl Moment {
+    /// Neither part is enough alone. Clocks go back, and a new server's log may begin at a lesser place.
+    pub fn is_before(self, other: Self) -> bool {
+        self.place != [0; 3] && self.time_ms != 0 && self.place < other.place && self.time_ms <= other.time_ms
+    }
+
+    /// Whether it was also committed before.
+    pub fn is_well_before(self, other: Self) -> bool {
+        self.is_before(other) && self.time_ms < other.time_ms
+    }
+
+    fn of<'a>(field: impl Fn(&str) -> Option<&'a [u8]>, time_ms: Option<&[u8]>) -> Self {
+        let text = |name| str::from_utf8(field(name)?).ok();
+        let number = |name| text(name)?.parse().ok();
+        let postgres_or_oracle = || Some([0, 0, number("lsn").or_else(|| number("scn"))?]);
+        let mysql = || Some([text("file")?.rsplit('.').next()?.parse().ok()?, number("pos")?, number("row")?]);
+        let sql_server = || {
+            let parts = text("change_lsn")?.split(':').map(|part| u64::from_str_radix(part, 16).ok());
+            parts.collect::<Option<Vec<_>>>()?.try_into().ok()
+        };
+        Self {
+            place: postgres_or_oracle().or_else(mysql).or_else(sql_server).unwrap_or_default(),
+            time_ms: time_ms.and_then(|text| str::from_utf8(text).ok()?.parse().ok()).unwrap_or(0),
+        }
+    }
+}
+
+/// A change to one row.
+pub struct Change {
+    pub kind: Kind,
+    pub moment: Moment,
+    /// A hash of the names of its table, and of its key's columns.
+    pub table: u32,
+    /// Hashes of the row's values of `--row-key` before and after, where the record has them.
+    pub old_key: Option<u128>,
+    pub new_key: Option<u128>,
+    /// Whether all that identifies the old row is what Debezium puts for columns that were not logged.
+    pub is_old_blank: bool,
+}
+
+fn hash<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> u128 {
+    let mut hasher = Xxh3::new();
+    parts.into_iter().flat_map(|part| [part, b"\n"]).for_each(|part| hasher.update(part));
+    hasher.digest128()
+}
+
+impl Decoder {
+    /// A hash of an update's edge and its graph.
+    pub fn edge_hash(&self, (graph, update): &Routed) -> u128 {
+        let (graph, [src, dst]) = (&self.graphs[*graph], update.ends());
+        let (src, dst) = graph.definition.shape().ordered(src, dst);
+        xxh3_128(format!("{}\n{src}\n{dst}", graph.name()).as_bytes())
+    }
+
+    /// The change in a record, if that is one of Debezium's.
+    pub fn change(&self, key: Option<&[u8]>, value: Option<&[u8]>) -> Option<Change> {
+        let (change, key) = (Object::payload(unless_null(value)?).ok()?, key.and_then(|key| Object::payload(key).ok()));
+        let key_names = key.iter().flat_map(|key| key.0.keys()).map(|name| name.0.as_bytes());
+        if self.mapping.format != Format::Debezium {
+            let added = |name: &str| change.field(&format!("__source_{name}")).or(change.field(&format!("__{name}")));
+            return Some(Change {
+                kind: if super::is_deleted(|name| change.entry(name))? { Kind::Deleted } else { Kind::Stated },
+                moment: Moment::of(added, change.field("__source_ts_ms")),
+                table: hash(key_names) as u32,
+                old_key: None,
+                new_key: None,
+                is_old_blank: self.has_blank_identity(&change),
+            });
+        }
+        let [source, before, after] = ["source", "before", "after"].map(|name| change.object(name));
+        let source = |name: &str| source.as_ref()?.field(name);
+        let is_incremental = source("snapshot") == Some(b"incremental");
+        let kind = match change.field("op")? {
+            b"r" if is_incremental => Kind::Stated,
+            b"r" => Kind::Listed,
+            b"c" => Kind::Inserted,
+            b"u" => Kind::Updated,
+            b"d" => Kind::Deleted,
+            _ => return None,
+        };
+        let row_key = |row: &Option<Object>| {
+            let values = self.mapping.row_key.iter().map(|name| row.as_ref()?.field(name));
+            values.collect::<Option<Vec<_>>>().map(hash)
+        };
+        Some(Change {
+            kind,
+            moment: if is_incremental { Moment::default() } else { Moment::of(source, source("ts_ms")) },
+            table: hash(["schema", "table"].into_iter().filter_map(source).chain(key_names)) as u32,
+            // An update has no old row if its key stays.
+            old_key: row_key(&before).or_else(|| row_key(&key)).or_else(|| row_key(&after)),
+            new_key: row_key(&after),
+            is_old_blank: before.is_some_and(|row| self.has_blank_identity(&row)),
+        })
+    }
+
+    pub(super) fn has_blank_identity(&self, row: &Object) -> bool {
+        let is_blank = |name: &String| row.raw(name).is_none_or(is_blank);
+        match &self.mapping.row_key[..] {
+            [] => is_blank(&self.mapping.src) && is_blank(&self.mapping.dst),
+            names => names.iter().all(is_blank),
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! Following the table behind Debezium's records.
+//!
+//! Records cannot show what identifies a row, so the operator says it. With `--trust-table` it is the edge, and each record's
+//! updates follow from that record. With `--row-key` they follow from [`Rows`]. Either way, repeats are left out.
+//! All else here is checks, which can only stop the feed.
+
+mod recent;
+mod rows;
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use roundhouse_client::Op;
+use roundhouse_model::mix;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use super::records::changes::{Change, Kind, Moment};
+use super::records::{Decoder, Routed};
+use crate::sessions::fatal;
+#[cfg(feature = "kafka")]
+pub use recent::RECENT_MAX;
+use recent::{Last, Recent};
+use rows::Rows;
+
+/// Why the records do not say which edges the table has.
+pub type Doubt = &'static str;
+const OTHER_TABLE: Doubt = "a record is of another table than those before it, or has other columns in its key";
+const SECOND_SNAPSHOT: Doubt = "a new snapshot begins, which does not say which rows went before it";
+const SECOND_ROW: Doubt = "a row is inserted that is there already, so what should identify a row does not";
+const NO_ROW: Doubt = "a row is changed that was never there, as when the table lacks REPLICA IDENTITY FULL";
+
+/// What the records have shown so far. It is saved with the offsets, so that the checks outlast the records.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Shown {
+    /// Their [`Change::table`].
+    name: Option<u32>,
+    /// A hash of the snapshot's place, which all its rows share.
+    snapshot: Option<u32>,
+    /// A bit for each partition that has got past the snapshot.
+    past: [u64; 4],
+}
+
+impl Shown {
+    /// What holds at the lesser offsets of the two.
+    #[cfg(feature = "kafka")]
+    pub fn and(self, other: Self) -> Self {
+        let past = std::array::from_fn(|word| self.past[word] & other.past[word]);
+        Self { name: self.name.or(other.name), snapshot: self.snapshot.or(other.snapshot), past }
+    }
+
+    pub fn note(&mut self, change: &Change, partition: usize) -> Option<Doubt> {
+        let is_other = self.name.replace(change.table).is_some_and(|name| name != change.table);
+        let (past, bit) = (&mut self.past[partition / 64], 1 << (partition % 64));
+        if change.kind == Kind::Listed {
+            let place = change.moment.place.iter().fold(0, |hash, part| mix(hash ^ part)) as u32;
+            if self.snapshot.replace(place).is_some_and(|first| first != place) || *past & bit != 0 {
+                return Some(SECOND_SNAPSHOT);
+            }
+        } else {
+            *past |= bit;
+        }
+        is_other.then_some(OTHER_TABLE)
+    }
+}
+
+pub struct Table {
+    pub shown: Shown,
+    recent: Recent,
+    /// With `--row-key`.
+    rows: Option<Rows>,
+    /// For each graph, a checksum of those.
+    sums: Vec<u32>,
+    /// For each partition, the number of its current run of records without a gap.
+    runs: BTreeMap<usize, u32>,
+    run_count: u32,
+    /// Whether it has been given every row that the topic ever had.
+    is_whole: bool,
+    snapshot: Option<Moment>,
+}
+
+/// Where a record is.
+#[derive(Clone, Copy)]
+pub struct Spot {
+    pub partition: usize,
+    pub is_only_partition: bool,
+}
+
+impl Table {
+    pub fn new(decoder: &Decoder) -> Self {
+        Self {
+            shown: Shown::default(),
+            recent: Recent::default(),
+            rows: decoder.has_row_key().then(Rows::default),
+            sums: vec![0; decoder.graphs().len()],
+            runs: BTreeMap::new(),
+            run_count: 0,
+            is_whole: true,
+            snapshot: None,
+        }
+    }
+
+    /// The checksum of a graph's rows, if those are kept.
+    pub fn sum(&self, graph: usize) -> Option<u32> {
+        self.rows.as_ref().map(|_| self.sums[graph])
+    }
+
+    /// Notes that records may be missing before the partition's next.
+    pub fn note_gap(&mut self, partition: usize) {
+        self.is_whole = false;
+        self.runs.remove(&partition);
+    }
+
+    /// Turns the decoded `updates` of a record into what its `change` does to the graphs that it `is_due` for.
+    /// It says why the feed must stop before this record, if it must.
+    pub fn take(
+        &mut self,
+        decoder: &Decoder,
+        spot: Spot,
+        change: Option<Change>,
+        is_due: impl Fn(usize) -> bool,
+        updates: &mut Vec<Routed>,
+    ) -> Result<Option<Doubt>> {
+        let Some(change) = change else {
+            if self.rows.is_some() {
+                updates.clear();
+            } else if !updates.is_empty() {
+                self.note_gap(spot.partition);
+            }
+            return Ok(None);
+        };
+        let doubt = self.shown.note(&change, spot.partition);
+        if change.kind == Kind::Listed {
+            self.snapshot = Some(change.moment);
+        }
+        let run = *self.runs.entry(spot.partition).or_insert_with(|| {
+            self.run_count = self.run_count.wrapping_add(1);
+            self.run_count
+        });
+        if self.rows.is_some() {
+            return Ok(doubt.or(self.take_by_key(decoder, spot, run, &change, is_due, updates)?));
+        }
+        // Its new row is set aside.
+        self.is_whole &= change.kind == Kind::Deleted || updates.iter().any(|(_, it)| it.update.op == Op::Insert);
+        let (mut doubt, mut has_old) = (doubt, matches!(change.kind, Kind::Updated | Kind::Deleted));
+        updates.retain(|routed| {
+            // An update that keeps its edge has only the insert.
+            let (is_old, is_insert) = (std::mem::take(&mut has_old), routed.1.update.op == Op::Insert);
+            is_due(routed.0) && {
+                let edge = decoder.edge_hash(routed);
+                let is_stranger = is_old && self.recent.get(edge).is_none() && self.must_be_known(&change);
+                doubt = doubt.or(is_stranger.then_some(NO_ROW)).or(self.second_row(edge, run, &change));
+                self.recent.admit(edge, Last { moment: change.moment, alive_in: is_insert.then_some(run) })
+            }
+        });
+        Ok(doubt)
+    }
+
+    fn take_by_key(
+        &mut self,
+        decoder: &Decoder,
+        spot: Spot,
+        run: u32,
+        change: &Change,
+        is_due: impl Fn(usize) -> bool,
+        updates: &mut Vec<Routed>,
+    ) -> Result<Option<Doubt>> {
+        let insert = updates.pop().map(|insert| (decoder.edge_hash(&insert), insert));
+        let old = matches!(change.kind, Kind::Updated | Kind::Deleted).then_some(change.old_key);
+        let new = (change.kind != Kind::Deleted).then_some(change.new_key);
+        if [old, new].contains(&Some(None)) {
+            fatal!("a row lacks a column of --row-key");
+        }
+        let (mut doubt, mut is_known) = (None, old.is_none());
+        for (index, graph) in decoder.graphs().iter().enumerate() {
+            if !is_due(index) {
+                is_known = true;
+                continue;
+            }
+            // Partitions have no order among them. A row that moves is deleted from one, and inserted into another.
+            let home = xxh3_128_with_seed(graph.name().as_bytes(), spot.partition as u64);
+            let [old, new] = [old, new].map(|key| Some(key?? ^ home));
+            doubt = doubt.or(new.and_then(|key| self.second_row(key, run, change)));
+            let (rows, sum) = (self.rows.as_mut().expect("it has a key"), &mut self.sums[index]);
+            if let Some(key) = old {
+                is_known |= self.recent.get(key).is_some() || rows.has(key)?;
+            }
+            let last = |alive_in| Last { moment: change.moment, alive_in };
+            let gone = old.filter(|&key| old != new && self.recent.admit(key, last(None)));
+            let new = new.filter(|&key| self.recent.admit(key, last(Some(run))));
+            let own = insert.as_ref().filter(|(_, routed)| new.is_some() && routed.0 == index);
+            for key in gone.into_iter().chain(new) {
+                // An edge that stays is not deleted, as that ends a claim.
+                let left = rows.remove(key, sum)?.filter(|(edge, _)| own.is_none_or(|own| own.0 != *edge));
+                updates.extend(left.map(|(_, update)| (index, update)));
+            }
+            if let Some(key) = new.filter(|_| own.is_some() || insert.is_none()) {
+                rows.add(key, own.map(|(edge, routed)| (*edge, &routed.1)), sum)?;
+                updates.extend(own.map(|(_, routed)| routed.clone()));
+            }
+        }
+        // It may be in another partition, and would keep its edge there.
+        let is_stranger = !is_known && (!spot.is_only_partition || self.must_be_known(change));
+        Ok(doubt.or(is_stranger.then_some(NO_ROW)))
+    }
+
+    /// Whether the old row of `change` has surely been seen. Changes may begin a little before the snapshot, or without one.
+    fn must_be_known(&self, change: &Change) -> bool {
+        let follows_snapshot = self.snapshot.is_some_and(|snapshot| snapshot.is_well_before(change.moment));
+        self.is_whole && !self.recent.may_have_forgotten() && (follows_snapshot || change.is_old_blank)
+    }
+
+    fn second_row(&self, row: u128, run: u32, change: &Change) -> Option<Doubt> {
+        let last = self.recent.get(row).filter(|_| change.kind == Kind::Inserted)?;
+        (last.alive_in == Some(run) && last.moment.is_well_before(change.moment)).then_some(SECOND_ROW)
+    }
+}
+
+#[cfg(test)]
+mod tests;

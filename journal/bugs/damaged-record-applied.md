@@ -1,0 +1,13 @@
+# from-kafka applied a damaged record
+
+**Found by** a tester of the connectors.
+
+**How it showed.** A batch with one flipped bit deleted another edge.
+
+**Cause.** librdkafka checks no checksum unless it is told to.
+
+**Fix.** `check.crcs` is always on.
+
+**Test.** `test_a_damaged_record_is_not_applied`.
+
+**Cost.** A checksum of each batch.
