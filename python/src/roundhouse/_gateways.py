@@ -150,7 +150,7 @@ class Gateways:
         """
         deadline, failures, last_word = time.monotonic() + self.patience_s, 0, "silence"
         early_deadline = time.monotonic() + _FIRST_CONTACT_PATIENCE_S
-        ticket = {_TICKET: self._ticket} if body is not None and is_repeatable else {}
+        ticket = {_TICKET: self._ticket} if (body is not None or method is not None) and is_repeatable else {}
         # The client's ticket may be from after an overdue request was forgotten, and have it applied again.
         if writes_to not in self._taken_over or _is_overdue(numbered):
             ticket[_TICKET] = "renew"

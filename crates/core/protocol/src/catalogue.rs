@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, Grid, LayoutId, NodeId, Since};
+use roundhouse_model::{Batch, FormatVersion, Grid, LayoutId, NodeId, Since};
 use roundhouse_rounds::{Definition, Kinds, Layout, Measure};
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +12,19 @@ use crate::{FromLeader, LayoutPlacement, LogIndex, Publishing};
 /// Ends the name of a graph that has been dropped and is still kept. No client can give such a name.
 const DROPPED: &str = " (dropped)";
 
+/// Tells the lives of one graph apart, and orders them. It is the batch of the undrop that began it, or 0 for the first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Life(pub Batch);
+
+impl Life {
+    /// The first format in which an undrop begins a new one, and in which undrops, purges and quotas take tickets.
+    pub const FORMAT: FormatVersion = FormatVersion(16);
+}
+
 /// One graph of the catalogue.
+///
+/// Its `id` identifies it for good. Its name holds only for one [`Life`], as an undrop may give it another. So whoever has
+/// found a graph by its name must go by that life too, and a higher id does not say which of two namesakes had the name last.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GraphEntry {
     /// What clients call it.
@@ -29,12 +41,15 @@ pub struct GraphEntry {
     pub since: Batch,
     /// The numbers that it had on those.
     pub former_ids: Vec<LayoutId>,
+    /// Which of its lives this is.
+    #[serde(with = "Since::<16>")]
+    pub life: Life,
 }
 
 impl GraphEntry {
     /// The first graph of its name, on its first layout.
     pub fn new(name: String, definition: Definition, layout: Layout, created: Batch) -> Self {
-        Self { name, id: 0, definition, layout, created, since: created, former_ids: Vec::new() }
+        Self { name, id: 0, definition, layout, created, since: created, former_ids: Vec::new(), life: Life::default() }
     }
 
     /// Whether a recovery knows its files only by a [`NotedLayout`](crate::NotedLayout). No other graph can have had the number of
@@ -84,6 +99,15 @@ call!(30, CreateGraph => FromLeader<Result<Created, CreateError>>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetQuota(pub String, pub Option<u64>);
 call!(155, SetQuota => FromLeader<bool>);
+
+/// The same, unless this [ticket](crate::Ticket) is void. It takes [`Life::FORMAT`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetQuotaWithTicket(pub SetQuota, pub u64);
+call!(231, SetQuotaWithTicket => FromLeader<Result<bool, VoidTicket>>);
+
+/// Says that a call's ticket is void, and that this one is honoured now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoidTicket(pub u64);
 
 /// How a graph lay in the cluster that a backup was taken of. It shows that the graphs fit an equal one, and how.
 #[derive(Clone, Debug, Serialize, Deserialize)]

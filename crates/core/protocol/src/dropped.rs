@@ -1,10 +1,10 @@
 //! Graphs that have been dropped, and can be brought back.
 
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, Since};
 use roundhouse_rounds::Definition;
 use serde::{Deserialize, Serialize};
 
-use crate::{CreateError, DropError, DropGraph, FromLeader};
+use crate::{CreateError, DropError, DropGraph, FromLeader, VoidTicket};
 
 /// Asks the leader to drop a graph, and to keep it on the disks for a day.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,6 +40,9 @@ pub struct Undrop {
     pub id: Option<u64>,
     /// The name that it is to have.
     pub new_name: String,
+    /// With a [ticket](crate::Ticket), it undoes no drop that has come since that was handed out.
+    #[serde(with = "Since::<16>")]
+    pub ticket: Option<u64>,
 }
 call!(153, Undrop => FromLeader<Result<Batch, UndropError>>);
 
@@ -63,3 +66,9 @@ pub struct Purge {
     pub id: Option<u64>,
 }
 call!(154, Purge => FromLeader<u32>);
+
+/// The same, unless a graph of that name has been dropped since this [ticket](crate::Ticket) was handed out. It takes
+/// [`Life::FORMAT`](crate::Life::FORMAT).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PurgeWithTicket(pub Purge, pub u64);
+call!(232, PurgeWithTicket => FromLeader<Result<u32, VoidTicket>>);

@@ -60,11 +60,11 @@ pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
 pub use bookmarks::{Bookmark, HasLost};
 pub use catalogue::{
-    CreateError, CreateGraph, Created, DropError, DropGraph, GetGraph, GraphEntry, GraphInfo, Placing, SetQuota, Watch,
-    Watched,
+    CreateError, CreateGraph, Created, DropError, DropGraph, GetGraph, GraphEntry, GraphInfo, Life, Placing, SetQuota,
+    SetQuotaWithTicket, VoidTicket, Watch, Watched,
 };
 pub use changes::PackedChanges;
-pub use dropped::{DropAndKeep, DroppedGraph, ListDropped, Purge, Undrop, UndropError};
+pub use dropped::{DropAndKeep, DroppedGraph, ListDropped, Purge, PurgeWithTicket, Undrop, UndropError};
 pub use edges::{CellEdges, ReadEdges, Terms};
 pub use feed::{CheckpointOrder, Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex, Weigh};
 pub use forward::Forward;

@@ -3,7 +3,7 @@
 use roundhouse_model::{Batch, CellId, LayoutId, Records, Since};
 use serde::{Deserialize, Serialize};
 
-use crate::{FromLeader, SourceStep};
+use crate::{FromLeader, Life, SourceStep};
 
 /// Asks the leader to save a request. A receipt means that it is on the disks of a majority, and the bookmark includes it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,6 +49,9 @@ pub struct Request {
     /// Whether any of its updates runs out.
     #[serde(with = "Since::<15>")]
     pub durations: Durations,
+    /// The life in which the graph had the name that the client gave. In any other, the request is refused.
+    #[serde(with = "Since::<16>")]
+    pub life: Life,
 }
 
 /// What a request has that runs out. Its cells then need its batch's time, and it may get room that inserts do not.
@@ -94,6 +97,7 @@ impl Request {
             diagonal_updates: Vec::new(),
             job_share: 0,
             durations: Durations::None,
+            life: Life::default(),
         }
     }
 

@@ -205,6 +205,11 @@ impl ClusterState {
             Command::SetQuota(name, max_bytes) => {
                 answer = if self.set_quota(name, *max_bytes) { Answer::Noted } else { Answer::Declined }
             }
+            Command::SetQuotaWithTicket(name, max_bytes, ticket) => match self.check_ticket(*ticket, name) {
+                Ok(()) if self.set_quota(name, *max_bytes) => self.tickets.void_for_name(name),
+                Ok(()) => answer = Answer::Declined,
+                Err(void) => answer = Answer::Void(void),
+            },
             Command::Drop(call) => answer = Answer::Dropped(self.admit_drop(call).map(|it| self.remove_graph(it))),
             Command::DropAndKeep(call) => answer = Answer::Dropped(self.drop_and_keep(call)),
             Command::WindDown(measure) => self.wind_down(*measure),

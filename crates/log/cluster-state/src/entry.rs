@@ -3,7 +3,7 @@
 use roundhouse_model::{Batch, FormatVersion, LayoutId, Since};
 use roundhouse_protocol::{
     AdminError, CreateError, Created, DropError, DropGraph, Finished, LayoutPlacement, LogIndex, Provenance, Receipt,
-    Refusal, Request, Undrop, UndropError,
+    Refusal, Request, Undrop, UndropError, VoidTicket,
 };
 use roundhouse_rounds::Need;
 use serde::{Deserialize, Serialize};
@@ -118,6 +118,8 @@ pub enum Command {
     Recover(Box<Recovery>),
     /// Holds copies of old requests that are still needed, so that the log can be cut past them.
     Carry(Carrier),
+    /// As [`Command::SetQuota`], unless this ticket is void. It then makes that void.
+    SetQuotaWithTicket(String, Option<u64>, u64),
 }
 
 /// What goes with the end of a batch.
@@ -155,6 +157,8 @@ pub enum Answer {
     Undropped(Result<Batch, UndropError>),
     /// A [`Command::MigrationPlan`] or a [`Command::Resize`] no longer fitted, and did nothing.
     Declined,
+    /// A [`Command::SetQuotaWithTicket`] came too late, and did nothing.
+    Void(VoidTicket),
     /// Any other command was carried out, as far as it still made sense.
     Noted,
 }

@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use roundhouse_cluster_state::leader::Survey;
 use roundhouse_cluster_state::{Answer, ClusterState, Command, NewGraph};
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{
-    CreateError, CreateGraph, Created, FromLeader, GetGraph, NotServed, PlacementNews, SetQuota, Watch, Watched,
+    CreateError, CreateGraph, Created, FromLeader, GetGraph, NotServed, PlacementNews, SetQuota, SetQuotaWithTicket,
+    VoidTicket, Watch, Watched,
 };
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -32,7 +34,13 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let (server, turn) = (log_node.clone(), Arc::new(Mutex::new(())));
     log_node.serve_rare(ask_again, move |call| create(server.clone(), turn.clone(), call));
     let server = log_node.clone();
-    log_node.serve_rare(ask_again, move |call| set_quota(server.clone(), call));
+    log_node.serve_rare(ask_again, move |SetQuota(name, max_bytes)| {
+        set_quota(server.clone(), Command::SetQuota(name, max_bytes)).map_ok(|answer| answer == Ok(true))
+    });
+    let server = log_node.clone();
+    log_node.serve_rare(ask_again, move |SetQuotaWithTicket(SetQuota(name, max_bytes), ticket)| {
+        set_quota(server.clone(), Command::SetQuotaWithTicket(name, max_bytes, ticket))
+    });
     let server = log_node.clone();
     log_node
         .serve_rare(ask_again, move |GetGraph(name)| read_confirmed(server.clone(), move |it| it.graph_state(&name)));
@@ -70,10 +78,13 @@ async fn create(
     }
 }
 
-async fn set_quota(log_node: Arc<LogNode>, SetQuota(name, max_bytes): SetQuota) -> FromLeader<bool> {
-    let answer = log_node.propose(Command::SetQuota(name, max_bytes)).await?;
+async fn set_quota(log_node: Arc<LogNode>, command: Command) -> FromLeader<Result<bool, VoidTicket>> {
+    let answer = log_node.propose(command).await?;
+    if let Answer::Void(void) = answer {
+        return Ok(Err(void));
+    }
     await_gateways(&log_node).await;
-    Ok(answer == Answer::Noted)
+    Ok(Ok(answer == Answer::Noted))
 }
 
 /// Whether room may be about to come: a dropped graph's cells are stopping, or some workers have yet to be heard.

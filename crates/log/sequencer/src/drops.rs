@@ -2,10 +2,14 @@
 
 use std::sync::Arc;
 
+use futures::TryFutureExt;
 use roundhouse_cluster_state::leader::Survey;
 use roundhouse_cluster_state::{Answer, Command};
 use roundhouse_model::Batch;
-use roundhouse_protocol::{CreateError, DropAndKeep, DropError, FromLeader, ListDropped, Purge, Undrop, UndropError};
+use roundhouse_protocol::{
+    CreateError, DropAndKeep, DropError, FromLeader, ListDropped, Purge, PurgeWithTicket, Undrop, UndropError,
+    VoidTicket,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::catalogue::{LONG_ROOM_WAIT, ROOM_PAUSE, announce, await_gateways, may_get_room};
@@ -21,7 +25,9 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let server = log_node.clone();
     log_node.serve_rare(ask_again, move |call| undrop(server.clone(), call));
     let server = log_node.clone();
-    log_node.serve_rare(ask_again, move |call| purge(server.clone(), call));
+    log_node.serve_rare(ask_again, move |call| purge(server.clone(), call, None).map_ok(Result::unwrap_or_default));
+    let server = log_node.clone();
+    log_node.serve_rare(ask_again, move |PurgeWithTicket(call, ticket)| purge(server.clone(), call, Some(ticket)));
     let server = log_node.clone();
     log_node.serve_rare(ask_again, move |ListDropped| {
         let server = server.clone();
@@ -36,7 +42,9 @@ async fn drop_graph(log_node: Arc<LogNode>, command: Command) -> FromLeader<Resu
     let Answer::Dropped(answer) = log_node.propose(command).await? else {
         unreachable!("a graph is dropped or not");
     };
-    await_gateways(&log_node).await;
+    if !matches!(answer, Err(DropError::Void(_))) {
+        await_gateways(&log_node).await;
+    }
     Ok(answer)
 }
 
@@ -47,6 +55,7 @@ async fn undrop(log_node: Arc<LogNode>, call: Undrop) -> FromLeader<Result<Batch
         match try_undrop(&log_node, &call).await? {
             Err(NO_ROOM | UndropError::Busy) if Instant::now() < deadline => sleep(ROOM_PAUSE).await,
             Err(NO_ROOM) if log_node.lead(may_get_room)? => return Ok(Err(UndropError::Busy)),
+            void @ Err(UndropError::Refused(CreateError::Void(_))) => return Ok(void),
             answer => {
                 await_gateways(&log_node).await;
                 return Ok(answer);
@@ -76,11 +85,21 @@ async fn try_undrop(log_node: &LogNode, call: &Undrop) -> FromLeader<Result<Batc
     Ok(answer)
 }
 
-async fn purge(log_node: Arc<LogNode>, Purge { name, id }: Purge) -> FromLeader<u32> {
+async fn purge(
+    log_node: Arc<LogNode>,
+    Purge { name, id }: Purge,
+    ticket: Option<u64>,
+) -> FromLeader<Result<u32, VoidTicket>> {
     log_node.confirm().await?;
-    let found = log_node.lead(|cluster_state, _| cluster_state.find_dropped(&name, id))?;
+    let (found, void) = log_node.lead(|cluster_state, _| {
+        let void = ticket.and_then(|ticket| cluster_state.check_ticket(ticket, &name).err());
+        (cluster_state.find_dropped(&name, id), void)
+    })?;
+    if let Some(void) = void.filter(|_| !found.is_empty()) {
+        return Ok(Err(void));
+    }
     for &measure in &found {
         log_node.propose(Command::Purge(measure)).await?;
     }
-    Ok(found.len() as u32)
+    Ok(Ok(found.len() as u32))
 }

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use roundhouse_environment::{Call, Host};
-use roundhouse_model::NodeId;
+use roundhouse_model::{FormatVersion, NodeId};
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{FromLeader, GetLogObstacle, GetStatus, GetVitals, LogClient, LogObstacle, Status, Vitals};
 
 use crate::coalesce::Coalesced;
+use crate::error::Error;
 use crate::graphs::Graphs;
 use crate::read::{Backlogs, Cells, EdgeReader, Names};
 use crate::routes::{TURNS_PER_FETCH, Traffic, WaitingClaims};
@@ -84,7 +85,15 @@ impl Gateway {
         has_caught_up
     }
 
-    /// Whether it has ever said so, or knows all that it can while the log has no leader.
+    /// Whether the cluster has reached `format`. Only the leader can say that it has not.
+    pub async fn has_reached(&self, format: FormatVersion) -> Result<bool, Error> {
+        if self.host.format() < format {
+            self.graphs.confirm().await?;
+        }
+        Ok(self.host.format() >= format)
+    }
+
+    /// Whether it has ever caught up, or knows all that it can while the log has no leader.
     pub fn serves_stale_reads(&self) -> bool {
         self.was_caught_up.load(Ordering::Relaxed)
             || (self.is_leaderless.load(Ordering::Relaxed) && self.graphs.is_known())

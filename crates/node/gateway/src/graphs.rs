@@ -3,6 +3,7 @@
 //! One call at a time waits at the log's leader, and brings both the catalogue and the new results of all graphs.
 
 use std::any::Any;
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
@@ -29,6 +30,11 @@ const FOLLOW_WAIT: Duration = Duration::from_millis(250);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const STALE_PAUSE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+tokio::task_local! {
+    /// The graph that the running route has last found by its name. When the route ends, that name may be another's.
+    pub(crate) static FOUND: Cell<Option<Arc<Graph>>>;
+}
 
 /// One graph: the way in for its updates, and the way out for its measure's results.
 pub(crate) struct Graph {
@@ -193,7 +199,9 @@ impl Graphs {
 
     /// The graph that was last heard to have `name`.
     pub fn known(&self, name: &str) -> Option<Arc<Graph>> {
-        self.heard.lock().by_id.values().find(|graph| graph.entry.name == name).cloned()
+        let graph = self.heard.lock().by_id.values().find(|graph| graph.entry.name == name).cloned()?;
+        let _outside_a_route = FOUND.try_with(|found| found.set(Some(graph.clone())));
+        Some(graph)
     }
 
     /// The same, with the contract's answer if there is none.
@@ -273,7 +281,12 @@ impl Graphs {
             let mut old = std::mem::take(&mut heard.by_id);
             for (id, entry) in entries {
                 let former = entry.former_ids.iter().rev().find_map(|id| heard.by_id.get(id).or(old.get(id))).cloned();
-                let Some(graph) = self.graph(id, entry, old.remove(&id).or(former.clone())) else { continue };
+                // This gateway may have missed a drop and an undrop. Those who read the earlier life must see it end.
+                let is_this_life =
+                    |known: &Arc<Graph>| (&known.entry.name, known.entry.life) == (&entry.name, entry.life);
+                let former = former.filter(is_this_life);
+                let known = old.get(&id).is_some_and(is_this_life).then(|| old.remove(&id)).flatten();
+                let Some(graph) = self.graph(id, entry, known.or(former.clone())) else { continue };
                 former.inspect(|former| drop(former.successor.set(graph.clone())));
                 heard.by_id.insert(id, graph);
             }
@@ -302,7 +315,7 @@ impl Graphs {
             ),
         };
         let (kind, measure) = (self.kinds.get(&entry.definition.measure)?.clone(), entry.measure(&self.kinds)?);
-        let packer = Packer::new(entry.definition.rules(kind.is_bipartite()), id, &entry.name, measure.clone());
+        let packer = Packer::new(entry.definition.rules(kind.is_bipartite()), id, &entry, measure.clone());
         let pager = if kind.is_urgent() { &self.urgent_pager } else { &self.other_pager }.clone();
         let (successor, is_superseded) = Default::default();
         Some(Arc::new(Graph { id, entry, kind, measure, packer, results, followers, pager, successor, is_superseded }))

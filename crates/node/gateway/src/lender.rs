@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use roundhouse_protocol::{Refusal, Ticket, VoidTicket};
 use tokio::time::{Instant, sleep};
 
 use crate::error::Error;
@@ -46,8 +47,8 @@ struct Tickets {
 }
 
 /// A ticket for one request.
-pub(crate) struct Loan {
-    pub ticket: u64,
+struct Loan {
+    ticket: u64,
     /// Until when the request is surely so fresh that it may have a newer one.
     fresh_until: Instant,
 }
@@ -86,8 +87,24 @@ impl Lender {
         tickets.before_pause.filter(|&(_, until)| arrival() < until).map(|(ticket, _)| ticket)
     }
 
+    /// Has `ask` put a change of the catalogue to the log, with the ticket that its client has `shown`, or else with a lent one.
+    pub async fn with_ticket<T, F>(&self, shown: Option<Ticket>, ask: impl Fn(u64) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<Result<T, VoidTicket>, Error>>,
+    {
+        let shown = shown.map(|ticket| if let Ticket::Held(ticket) = ticket { ticket } else { 0 });
+        let mut loan = self.lend();
+        loop {
+            match ask(shown.unwrap_or(loan.ticket)).await? {
+                Ok(answer) => return Ok(answer),
+                Err(VoidTicket(ticket)) if shown.is_some() => return Err(Refusal::Void { ticket }.into()),
+                Err(VoidTicket(ticket)) => loan.exchange(ticket)?,
+            }
+        }
+    }
+
     /// A ticket for the request that is being routed.
-    pub fn lend(&self) -> Loan {
+    fn lend(&self) -> Loan {
         let arrival = arrival();
         let at_arrival = self.0.lock().heard.iter().find(|&&(_, at)| at <= arrival).map_or(0, |&(ticket, _)| ticket);
         match self.before_pause() {
@@ -113,7 +130,7 @@ impl Tickets {
 
 impl Loan {
     /// Exchanges a void ticket for `ticket`, unless the client may have moved on.
-    pub fn exchange(&mut self, ticket: u64) -> Result<(), Error> {
+    fn exchange(&mut self, ticket: u64) -> Result<(), Error> {
         self.ticket = ticket;
         if Instant::now() < self.fresh_until { Ok(()) } else { Err(outdated()) }
     }

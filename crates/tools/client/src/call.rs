@@ -132,7 +132,7 @@ struct Standing {
 
 impl Standing {
     fn at_first(call: &Call, ticket: u64) -> Self {
-        let ticket = (call.body.is_some() && call.repeat != Repeat::Unsafe).then_some(ticket);
+        let ticket = (call.method != Method::GET && call.repeat != Repeat::Unsafe).then_some(ticket);
         // The client's ticket may be from after an overdue request was forgotten, and have it applied again.
         let is_owed = call.repeat == Repeat::Owed || call.is_overdue();
         Self { ticket, is_renewing: call.repeat == Repeat::TakingOver || call.is_overdue(), in_doubt: is_owed, is_owed }

@@ -94,7 +94,7 @@ impl ClusterState {
     /// What would become of `request` if it were the next to be applied. It does not look at the records.
     pub fn judge(&self, request: &Request, now_ms: u64) -> Verdict {
         let by_history = match (&request.source, &request.producer) {
-            (Some(_), _) if !self.is_graph(request.measure) => Verdict::Refuse(Obstacle::NoGraph),
+            (Some(_), _) if !self.has_graph_of(request) => Verdict::Refuse(Obstacle::NoGraph),
             (Some(step), _) => self.judge_source(request.measure, step),
             (None, Some(producer)) => match self.producers.judge(producer) {
                 // The receipt may be for updates that a forced recovery has lost. Writers are told to send those again,
@@ -110,11 +110,16 @@ impl ClusterState {
             Verdict::Accept => self.obstacle(request, now_ms).map_or(Verdict::Accept, Verdict::Refuse),
             // A late copy of this request could be accepted once there is a place for its producer or source. So a
             // renewal of the ticket, which rules that out, must get through.
-            Verdict::Refuse(obstacle @ (Obstacle::Sources | Obstacle::Producers)) if self.is_graph(request.measure) => {
+            Verdict::Refuse(obstacle @ (Obstacle::Sources | Obstacle::Producers)) if self.has_graph_of(request) => {
                 Verdict::Refuse(self.ticket_obstacle(request).unwrap_or(obstacle))
             }
             verdict => verdict,
         }
+    }
+
+    /// Whether the graph that `request` was packed for still has that layout, and the name that its gateway knew it by.
+    fn has_graph_of(&self, request: &Request) -> bool {
+        self.is_graph(request.measure) && self.placement().measures[&request.measure].graph.life == request.life
     }
 
     /// Whether a forced recovery has replaced the request that got `receipt` by a checkpoint which may lack it.
@@ -267,7 +272,7 @@ impl ClusterState {
     }
 
     fn obstacle(&self, request: &Request, now_ms: u64) -> Option<Obstacle> {
-        let Some(layout_state) = self.states.layouts.get(&request.measure).filter(|_| self.is_graph(request.measure))
+        let Some(layout_state) = self.states.layouts.get(&request.measure).filter(|_| self.has_graph_of(request))
         else {
             return Some(Obstacle::NoGraph);
         };

@@ -9,7 +9,8 @@
 //! | a producer is forgotten | everything | its first request would be taken for a new one |
 //! | a graph is created | writes to it | a write that was refused for want of the graph would be applied |
 //! | a client asks for a renewal | writes to that graph | a killed load's request would land behind those of the next |
-//! | a graph is dropped | creating that name | the graph would come back |
+//! | a graph is brought back | writes to it, and dropping it | the drop would be done again |
+//! | a graph is dropped, or given a quota | creating, undropping or purging that name, and its quota | the graph would come back or go for good, or get its old quota |
 //!
 //! The refusal names a ticket that is honoured, so a client that is still there loses one round trip, and one that has gone
 //! is heard no more. The producer's history is asked first, so the refusal also proves that no earlier copy was applied.
@@ -17,7 +18,7 @@
 use std::collections::BTreeMap;
 
 use roundhouse_model::{Batch, mix};
-use roundhouse_protocol::{Request, Ticket};
+use roundhouse_protocol::{Request, Ticket, VoidTicket};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterState, Obstacle};
@@ -55,12 +56,12 @@ impl Tickets {
         self.void_all();
     }
 
-    pub fn note_drop(&mut self, name: &str) {
+    pub fn void_for_name(&mut self, name: &str) {
         let ticket = self.raise();
         self.oldest_to_create.insert(hash(name), ticket);
     }
 
-    pub fn may_create(&self, ticket: u64, name: &str) -> bool {
+    pub fn honours_for_name(&self, ticket: u64, name: &str) -> bool {
         self.honours(ticket, self.oldest_to_create.get(&hash(name)).copied().unwrap_or_default())
     }
 
@@ -76,6 +77,11 @@ fn hash(name: &str) -> u8 {
 }
 
 impl ClusterState {
+    /// Fails if a graph called `name` has been dropped, or given a quota, since `ticket` was handed out.
+    pub fn check_ticket(&self, ticket: u64, name: &str) -> Result<(), VoidTicket> {
+        self.tickets.honours_for_name(ticket, name).then_some(()).ok_or(VoidTicket(self.tickets.newest))
+    }
+
     /// What is wrong with the ticket of `request`, whose graph exists.
     pub(crate) fn ticket_obstacle(&self, request: &Request) -> Option<Obstacle> {
         let is_honoured = match request.ticket? {

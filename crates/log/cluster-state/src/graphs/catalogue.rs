@@ -97,7 +97,7 @@ impl ClusterState {
         match self.find(&new.name).map(|measure| &self.placement().measures[&measure].graph) {
             Some(old) if old.definition == new.definition => Some(Ok(Created { batch: old.created, is_new: false })),
             Some(old) => Some(Err(CreateError::Taken(old.definition.clone()))),
-            None if new.ticket.is_some_and(|ticket| !self.tickets.may_create(ticket, &new.name)) => {
+            None if new.ticket.is_some_and(|ticket| !self.tickets.honours_for_name(ticket, &new.name)) => {
                 Some(Err(CreateError::Void(self.tickets.newest)))
             }
             None => (self.graphs().count() >= GRAPHS_MAX).then_some(Err(CreateError::TooMany(GRAPHS_MAX as u32))),
@@ -192,7 +192,7 @@ impl ClusterState {
         if call.ticket.is_some_and(|ticket| !self.tickets.honours(ticket, self.graph(measure).oldest_ticket)) {
             return Err(DropError::Void(self.tickets.newest));
         }
-        self.tickets.note_drop(&call.name);
+        self.tickets.void_for_name(&call.name);
         Ok(measure)
     }
 

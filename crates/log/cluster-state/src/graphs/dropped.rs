@@ -10,7 +10,9 @@
 use std::sync::Arc;
 
 use roundhouse_model::{Batch, LayoutId};
-use roundhouse_protocol::{CreateError, DropError, DropGraph, DroppedGraph, LayoutPlacement, Undrop, UndropError};
+use roundhouse_protocol::{
+    CreateError, DropError, DropGraph, DroppedGraph, LayoutPlacement, Life, Undrop, UndropError,
+};
 
 use crate::limits::{ENTRIES_MAX, GRAPHS_MAX};
 use crate::placement::member::Member;
@@ -96,25 +98,31 @@ impl ClusterState {
 
     /// Drops the graph that `call` means, and keeps it unless it has never been written to.
     pub(crate) fn drop_and_keep(&mut self, call: &DropGraph) -> Result<(), DropError> {
-        let (measure, now_ms) = (self.admit_drop(call)?, self.now_ms);
-        let (graph, layout_state) = self.states_mut(measure);
-        if graph.saved.updates == 0 && graph.sources.is_empty() {
-            self.remove_graph(measure);
-            return Ok(());
-        }
-        (graph.created_ms, layout_state.needs.promised_bytes) = (Some(now_ms), 0);
-        self.precedence.take_if(|first| first.measure == measure);
-        self.rename(measure, &self.placement().measures[&measure].graph.dropped_name());
+        let measure = self.admit_drop(call)?;
+        self.set_aside(measure);
         self.wind_down(measure);
         Ok(())
     }
 
-    fn rename(&mut self, measure: LayoutId, name: &str) {
+    /// Takes a graph's name from it, and begins its day.
+    pub(crate) fn set_aside(&mut self, measure: LayoutId) {
+        let (entry, now_ms) = (self.placement().measures[&measure].graph.clone(), self.now_ms);
+        let (graph, layout_state) = self.states_mut(measure);
+        if graph.saved.updates == 0 && graph.sources.is_empty() {
+            return self.remove_graph(measure);
+        }
+        (graph.created_ms, layout_state.needs.promised_bytes) = (Some(now_ms), 0);
+        self.precedence.take_if(|first| first.measure == measure);
+        self.rename(measure, &entry.dropped_name(), entry.life);
+    }
+
+    pub(crate) fn rename(&mut self, measure: LayoutId, name: &str, life: Life) {
         let old_layout = self.placement().migration_to(measure).map(|migration| migration.from);
         for (_, part) in
             self.placement_state.edit_catalogue().iter_mut().filter(|it| *it.0 == measure || Some(*it.0) == old_layout)
         {
-            Arc::make_mut(&mut part.graph).name = name.into();
+            let graph = Arc::make_mut(&mut part.graph);
+            (graph.name, graph.life) = (name.into(), life);
         }
     }
 
@@ -205,6 +213,9 @@ impl ClusterState {
         match (self.find_dropped(&call.name, call.id).first(), namesake) {
             (None, Some((measure, graph))) if call.id == Some(graph.id) => Err(Ok(self.newest_job(measure))),
             (None, _) => Err(Err(UndropError::Missing)),
+            _ if call.ticket.is_some_and(|ticket| self.check_ticket(ticket, &call.name).is_err()) => {
+                refused(CreateError::Void(self.tickets.newest))
+            }
             (_, Some((_, graph))) => refused(CreateError::Taken(graph.definition.clone())),
             _ if self.graphs().count() >= GRAPHS_MAX => refused(CreateError::TooMany(GRAPHS_MAX as u32)),
             (Some(&measure), None) => Ok(measure),
@@ -235,7 +246,8 @@ impl ClusterState {
         if !self.runs(measure) {
             self.place_again(measure, placement)?;
         }
-        self.rename(measure, &call.new_name);
+        let life = if self.format() >= Life::FORMAT { Life(self.open_batch) } else { Life::default() };
+        self.rename(measure, &call.new_name, life);
         // Say that this graph's last result is 40, and another graph has since published 90 under the same name.
         // Readers must not go back to 40, so they wait for a new result.
         bound.push(measure);

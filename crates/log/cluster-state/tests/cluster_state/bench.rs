@@ -124,6 +124,7 @@ pub fn delete(measure: LayoutId) -> Request {
         has_deletes: true,
         job_share: 0,
         durations: Default::default(),
+        life: Default::default(),
         reserve_bytes: vec![],
         diagonal_updates: vec![1],
     }

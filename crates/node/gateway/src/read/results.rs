@@ -44,6 +44,8 @@ pub(crate) struct Results {
     catalog: watch::Sender<Catalog>,
     /// What readers are told once the graph has been dropped.
     ending: Mutex<Option<Error>>,
+    /// The results that it had then, for the answers that were under way.
+    last_catalog: Mutex<Catalog>,
     /// The numbers that forced recoveries have given up.
     lost_batches: Mutex<Vec<Range<Batch>>>,
     /// The latest batch that readers are waiting for, and until when the leader is to be told so.
@@ -58,6 +60,7 @@ impl Results {
         Self {
             catalog: watch::Sender::default(),
             ending: Mutex::default(),
+            last_catalog: Mutex::default(),
             lost_batches: Mutex::default(),
             awaited: Mutex::default(),
             confirmer,
@@ -75,7 +78,8 @@ impl Results {
     /// Notes that the graph has been dropped, and has all readers told `why`.
     pub fn end(&self, why: Error) {
         *self.ending.lock() = Some(why);
-        self.catalog.send_replace(Catalog::default());
+        let mut last_catalog = self.last_catalog.lock();
+        *last_catalog = self.catalog.send_replace(Catalog::default());
     }
 
     /// What readers are told, if it has been dropped.
@@ -108,6 +112,11 @@ impl Results {
     /// The result of `batch`, if this gateway has it.
     pub fn readable(&self, batch: Batch) -> Option<Published> {
         if let Standing::Readable(result) = self.catalog.borrow().standing(batch) { Some(result) } else { None }
+    }
+
+    /// The result of `batch` that an answer has been made from, even if the graph has been dropped since.
+    pub fn shown(&self, batch: Batch) -> Option<Published> {
+        self.readable(batch).or_else(|| self.last_catalog.lock().back_to(batch).find(|it| it.batch == batch).cloned())
     }
 
     /// Up to `count` of the results before `batch`, newest first, and none before `oldest`.

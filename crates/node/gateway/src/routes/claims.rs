@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, to_bytes};
+use axum::body::{Body, HttpBody, to_bytes};
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
@@ -41,6 +41,8 @@ const RESERVATION_BYTES_MAX: usize = 4 << 10;
 /// The most claims in one request of [`import`], and the most that its body can then take.
 const IMPORTED_MAX: usize = 256;
 const IMPORT_BYTES_MAX: usize = IMPORTED_MAX * 128;
+/// With text ids, an import holds its body, the unpacked updates with their names, the records, and a frame of those.
+const IMPORT_BYTES_PER_BYTE: usize = 8;
 
 /// The memory for claims that are saved and not yet answered.
 pub(crate) struct WaitingClaims {
@@ -140,10 +142,15 @@ pub(super) async fn claim(
     let unread = |cause| Error::larger_than(RESERVATION_BYTES_MAX).or_unreadable(cause);
     let body = to_bytes(body, RESERVATION_BYTES_MAX).await.map_err(unread)?;
     let parse = |has_text_ids| parse_claim(&body, has_text_ids);
-    let (graph, (updates, ends)) = match parsed_for(&gateway, graph, &name, parse).await {
-        Ok(parsed) => parsed,
-        Err(absence) => {
-            let receipt = recall_either(&gateway, &name, sender, |it| Ok(parse(it)?.0), absence).await?;
+    let saved = async {
+        let (graph, (updates, ends)) = parsed_for(&gateway, graph, &name, parse).await?;
+        let receipt = save(&gateway, &graph, sender.clone(), ticket, &updates).await?;
+        Ok((graph, updates, ends, receipt))
+    };
+    let (graph, updates, ends, receipt) = match saved.await {
+        Ok(saved) => saved,
+        Err(refusal) => {
+            let receipt = recall(&gateway, &name, sender, |it| Ok(parse(it)?.0), refusal).await?;
             return Ok(respond(
                 receipt,
                 Outcome { batch: receipt.batch.0, granted: false, reason: Some(Reason::NotHeld) },
@@ -151,7 +158,6 @@ pub(super) async fn claim(
         }
     };
     drop(body);
-    let receipt = save(&gateway, &graph, sender, ticket, &updates).await?;
     let claim = updates.into_iter().next_back().expect("the claim follows its names");
 
     let is_published = graph.results.at_hand().is_some_and(|newest| newest.batch >= receipt.batch);
@@ -249,8 +255,7 @@ async fn save(
     let claims_per_job_max = layout.matching()?.claims_per_job_max();
     if claims.iter().filter(|update| update.op != Op::Name).count() > claims_per_job_max as usize {
         let message = format!("this graph's cells have the memory to judge only {claims_per_job_max} claims at once");
-        let refusal = Error::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message);
-        return recall(gateway, &graph.entry.name, sender, claims, refusal).await;
+        return Err(Error::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message));
     }
     let request = layout.packer.pack_claims(claims, claims_per_job_max, sender);
     match gateway.writer.submit(Request { ticket, ..request }).await {
@@ -259,31 +264,23 @@ async fn save(
     }
 }
 
-/// The receipt, if `claims` repeat a request to a graph that has been dropped or has moved since. Otherwise the `refusal`.
+/// The receipt, if this repeats a request to a graph that has been dropped or has moved since. Otherwise the `refusal`.
+///
+/// It is not known which kind of ids that graph had, and a request's fingerprint depends on it.
 async fn recall(
-    gateway: &Gateway,
-    name: &str,
-    sender: Option<(String, u64)>,
-    claims: &[Update],
-    refusal: Error,
-) -> Result<roundhouse_protocol::Receipt, Error> {
-    let Some(sender) = sender.filter(|_| refusal.status().is_client_error()) else { return Err(refusal) };
-    gateway.writer.recall(name, sender, claim_lines(claims).into()).await?.ok_or(refusal)
-}
-
-/// The same for a request that no present graph takes. It is not known which kind of ids the earlier one had.
-async fn recall_either(
     gateway: &Gateway,
     name: &str,
     sender: Option<(String, u64)>,
     parse: impl Fn(bool) -> Result<Vec<Update>, Error>,
     refusal: Error,
 ) -> Result<roundhouse_protocol::Receipt, Error> {
+    // The log gives any other refusal only to a `seq` that is new.
+    let may_repeat = matches!(refusal.status().as_u16(), 400 | 404 | 409 | 413);
+    let Some(sender) = sender.filter(|_| may_repeat) else { return Err(refusal) };
     for has_text_ids in [false, true] {
-        let Ok(claims) = parse(has_text_ids) else { continue };
-        match recall(gateway, name, sender.clone(), &claims, refusal.clone()).await {
-            Err(error) if error.status().is_client_error() => {}
-            recalled => return recalled,
+        let Ok(lines) = parse(has_text_ids).map(|claims| claim_lines(&claims)) else { continue };
+        if let Some(receipt) = gateway.writer.recall_lines(name, sender.clone(), lines).await? {
+            return Ok(receipt);
         }
     }
     Err(refusal)
@@ -349,14 +346,18 @@ pub(super) async fn import(
     let sender = sender.checked()?;
     format.must_be(Format::Csv, "text/csv")?;
     let unread = |cause| Error::larger_than(IMPORT_BYTES_MAX).or_unreadable(cause);
+    let body_bytes = body.size_hint().exact().map_or(IMPORT_BYTES_MAX, |bytes| IMPORT_BYTES_MAX.min(bytes as usize));
+    let _memory =
+        gateway.writer.reserve(IMPORT_BYTES_PER_BYTE * body_bytes + IMPORT_BYTES_MAX, sender.is_some()).await?;
     let body = to_bytes(body, IMPORT_BYTES_MAX).await.map_err(unread)?;
     let parse = |has_text_ids| parse_lines(&body, has_text_ids);
-    let receipt = match parsed_for(&gateway, graph, &name, parse).await {
-        Ok((graph, claims)) => {
-            drop(body);
-            save(&gateway, &graph, sender, ticket, &claims).await?
-        }
-        Err(absence) => recall_either(&gateway, &name, sender, parse, absence).await?,
+    let saved = async {
+        let (graph, claims) = parsed_for(&gateway, graph, &name, parse).await?;
+        save(&gateway, &graph, sender.clone(), ticket, &claims).await
+    };
+    let receipt = match saved.await {
+        Ok(receipt) => receipt,
+        Err(refusal) => recall(&gateway, &name, sender, parse, refusal).await?,
     };
     Ok(Json(receipt.into()))
 }

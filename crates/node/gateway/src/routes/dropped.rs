@@ -4,12 +4,14 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use roundhouse_keys::Grant;
-use roundhouse_protocol::{CreateError, DroppedGraph, ListDropped, Purge, Undrop, UndropError};
+use roundhouse_protocol::{
+    CreateError, DroppedGraph, Life, ListDropped, Purge, PurgeWithTicket, Undrop, UndropError, VoidTicket,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{Params, Segment};
+use super::extract::{Params, Segment, Shown};
 use super::graphs::{LOG_TIMEOUT, is_graph_name};
 use crate::error::{Error, ErrorBody};
 
@@ -83,6 +85,7 @@ pub(super) struct Undropped {
         (status = 400, description = "A name is wrong.", body = ErrorBody),
         (status = 404, description = "No such graph is kept.", body = ErrorBody),
         (status = 409, description = "Another graph has the name.", body = ErrorBody),
+        (status = 412, description = "Its `Roundhouse-Ticket` is void, and the answer's is not. Not applied.", body = ErrorBody),
         (status = 503, description = "The outcome is unknown: send it again.", body = ErrorBody),
         (status = 507, description = "There is no room for it. It is still kept.", body = ErrorBody),
     ),
@@ -91,17 +94,26 @@ pub(super) async fn undrop(
     State(gateway): Shared,
     Segment(name): Segment,
     Params(options): Params<UndropOptions>,
+    Shown(ticket): Shown,
     grant: Option<Extension<Grant>>,
 ) -> Result<Json<Undropped>, Error> {
-    let call = Undrop { new_name: options.r#as.unwrap_or_else(|| name.clone()), name, id: options.graph_id };
-    let Undrop { name, new_name, .. } = &call;
+    let call =
+        &Undrop { new_name: options.r#as.unwrap_or_else(|| name.clone()), name, id: options.graph_id, ticket: None };
+    let Undrop { name, new_name, .. } = call;
     if !is_graph_name(new_name) {
         return Err(Error::bad_request("a graph's name is 1 to 64 of a-z0-9_-"));
     }
     if grant.is_some_and(|grant| !grant.covers(new_name)) {
         return Err(Error::new(StatusCode::FORBIDDEN, "forbidden", format!("this token is not for {new_name}")));
     }
-    let batch = gateway.log.ask_once(&call, LOG_TIMEOUT).await?.map_err(|error| match error {
+    let log = &gateway.log;
+    let ask = |ticket| async move {
+        Ok(match log.ask_once(&Undrop { ticket: Some(ticket), ..call.clone() }, LOG_TIMEOUT).await? {
+            Err(UndropError::Refused(CreateError::Void(ticket))) => Err(VoidTicket(ticket)),
+            answer => Ok(answer),
+        })
+    };
+    let batch = gateway.graphs.lender.with_ticket(ticket, ask).await?.map_err(|error| match error {
         UndropError::Missing => not_kept(name),
         UndropError::Busy => Error::unavailable(format!("{name} is waiting for room or for a batch: send it again")),
         UndropError::Refused(CreateError::Taken(_)) => {
@@ -135,6 +147,7 @@ pub(super) struct Purged {
     responses(
         (status = 200, description = "They are purged.", body = Purged),
         (status = 404, description = "No such graph is kept.", body = ErrorBody),
+        (status = 412, description = "Its `Roundhouse-Ticket` is void, and the answer's is not. Not applied.", body = ErrorBody),
         (status = 503, description = "The outcome is unknown: send it again.", body = ErrorBody),
     ),
 )]
@@ -142,8 +155,16 @@ pub(super) async fn purge(
     State(gateway): Shared,
     Segment(name): Segment,
     Params(PurgeOptions { graph_id }): Params<PurgeOptions>,
+    Shown(ticket): Shown,
 ) -> Result<Json<Purged>, Error> {
-    match gateway.log.ask_once(&Purge { name: name.clone(), id: graph_id }, LOG_TIMEOUT).await? {
+    let (gateway, call) = (&gateway, &Purge { name: name.clone(), id: graph_id });
+    let ask = |ticket| async move {
+        Ok(match gateway.has_reached(Life::FORMAT).await? {
+            true => gateway.log.ask_once(&PurgeWithTicket(call.clone(), ticket), LOG_TIMEOUT).await?,
+            false => Ok(gateway.log.ask_once(call, LOG_TIMEOUT).await?),
+        })
+    };
+    match gateway.graphs.lender.with_ticket(ticket, ask).await? {
         0 => Err(not_kept(&name)),
         count => Ok(Json(Purged { count })),
     }

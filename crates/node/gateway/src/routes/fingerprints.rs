@@ -3,6 +3,9 @@
 //! If every disk is put back from a snapshot, no node can tell, and numbers are used again. Only a client that remembers what
 //! it was shown can.
 
+use std::cell::Cell;
+use std::pin::pin;
+
 use axum::extract::Request;
 use axum::http::{HeaderValue, Method};
 use axum::middleware::Next;
@@ -15,7 +18,7 @@ use super::hex;
 use super::matching::figures;
 use crate::Gateway;
 use crate::error::Error;
-use crate::graphs::Graph;
+use crate::graphs::{FOUND, Graph};
 use crate::write::decimal;
 
 /// Longer than any graph's name. A read keeps it while it waits.
@@ -37,8 +40,11 @@ pub(super) async fn identify(gateway: &Gateway, request: Request, next: Next) ->
         Some(seen) if gateway.graphs.bookmarks.verify(seen, request.method() == Method::GET).await? => None,
         seen => seen,
     };
-    let mut response = next.run(request).await;
-    if let Some(graph) = name.filter(|_| response.status().is_success()).and_then(|name| gateway.graphs.known(&name)) {
+    let mut route = pin!(FOUND.scope(Cell::default(), next.run(request)));
+    let mut response = route.as_mut().await;
+    // A route that only asks the log finds none.
+    let graph = route.take_value().and_then(Cell::into_inner).or_else(|| gateway.graphs.known(&name?));
+    if let Some(graph) = graph.filter(|_| response.status().is_success()) {
         stamp(gateway, &graph, from, &mut response);
     }
     // A leader may have come while the read waited. If not, the client must keep its bookmark until one has judged it.
@@ -63,7 +69,7 @@ fn label(response: &Response) -> Option<u64> {
 /// Adds those headers. An answer that is given later does not pass [`identify`].
 pub(super) fn stamp(gateway: &Gateway, graph: &Graph, from: Option<u64>, response: &mut Response) {
     let batch = label(response);
-    if let Some(result) = batch.and_then(|batch| graph.results.readable(Batch(batch))) {
+    if let Some(result) = batch.and_then(|batch| graph.results.shown(Batch(batch))) {
         response.headers_mut().insert(TIME, result.time_ms.into());
     }
     let of = |batch: Option<u64>| fingerprint(gateway, graph, Batch(batch?));
@@ -87,7 +93,7 @@ fn fingerprint(gateway: &Gateway, graph: &Graph, batch: Batch) -> Option<String>
     if batch == graph.entry.created && gateway.plan.cluster().manual_batches {
         return None;
     }
-    let result = graph.results.readable(batch)?;
+    let result = graph.results.shown(batch)?;
     let graph_digest = hex(graph.kind.figures(&result.summary)?.graph_digest);
     Some(match graph.matching().and_then(|_| figures(&result)) {
         Ok(matching) => format!("{graph_digest},{},{}", hex(matching.matching_digest), matching.claimed),

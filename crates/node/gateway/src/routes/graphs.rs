@@ -10,7 +10,7 @@ use axum::{Extension, Json};
 use roundhouse_keys::Grant;
 use roundhouse_protocol::{
     CreateError, CreateGraph, DropAndKeep, DropError, DropGraph, GetGraph, GraphEntry, GraphInfo, Placing, Refusal,
-    Ticket,
+    Ticket, VoidTicket,
 };
 use roundhouse_rounds::{Costs, Kinds};
 use serde::{Deserialize, Serialize};
@@ -141,20 +141,17 @@ pub(super) async fn create_graph(
         .and_then(|it| gateway.graphs.kinds.with_ids(it, ids == Ids::Text))
         .map_err(Error::bad_request)?;
     let max_bytes = max_bytes.map(|Number(bytes)| checked(bytes)).transpose()?;
-    let shown = match ticket {
-        Some(Ticket::Held(ticket)) => Some(ticket),
-        Some(_) => return Err(Error::bad_request("only a write can renew a ticket")),
-        None => None,
+    if ticket == Some(Ticket::Renewal) {
+        return Err(Error::bad_request("only a write can renew a ticket"));
+    }
+    let (log, call) = (&gateway.log, &CreateGraph { name: name.clone(), definition, max_bytes, ticket: None, placing });
+    let ask = |ticket| async move {
+        Ok(match log.ask_once(&CreateGraph { ticket: Some(ticket), ..call.clone() }, LOG_TIMEOUT).await? {
+            Err(CreateError::Void(ticket)) => Err(VoidTicket(ticket)),
+            created => Ok(created),
+        })
     };
-    let mut loan = gateway.graphs.lender.lend();
-    let created = loop {
-        let (ticket, placing) = (shown.or(Some(loan.ticket)), placing.clone());
-        let call = CreateGraph { name: name.clone(), definition: definition.clone(), max_bytes, ticket, placing };
-        match gateway.log.ask_once(&call, LOG_TIMEOUT).await? {
-            Err(CreateError::Void(ticket)) if shown.is_none() => loan.exchange(ticket)?,
-            created => break created,
-        }
-    };
+    let created = gateway.graphs.lender.with_ticket(ticket, ask).await?;
     let created = created.map_err(|error| {
         let (status, code) = match error {
             CreateError::Taken(_) | CreateError::OtherQuota => (StatusCode::CONFLICT, "conflict"),
@@ -197,6 +194,7 @@ pub(super) struct DropOptions {
         (status = 200, description = "It is dropped. Its room comes back within two minutes.", body = Dropped),
         (status = 404, description = "There is no such graph.", body = ErrorBody),
         (status = 409, description = "It has been written to since `saved_updates`, or has a source.", body = ErrorBody),
+        (status = 412, description = "Its `Roundhouse-Ticket` is void, and the answer's is not. Not applied.", body = ErrorBody),
         (status = 503, description = "The outcome is unknown: send it again.", body = ErrorBody),
     ),
 )]
@@ -205,28 +203,29 @@ pub(super) async fn drop_graph(
     Segment(name): Segment,
     Params(meant): Params<Meant>,
     Params(DropOptions { saved_updates, purge }): Params<DropOptions>,
+    Shown(ticket): Shown,
 ) -> Result<Json<Dropped>, Error> {
     if !is_graph_name(&name) {
         return Err(Error::no_graph(&name));
     }
-    let mut loan = gateway.graphs.lender.lend();
-    loop {
-        let ticket = meant.graph_id.is_none().then_some(loan.ticket);
-        let call = DropGraph { name: name.clone(), id: meant.graph_id, saved_updates, ticket };
+    let (log, name) = (&gateway.log, &name);
+    let ask = |ticket| async move {
+        let call = DropGraph { name: name.clone(), id: meant.graph_id, saved_updates, ticket: Some(ticket) };
         let answer = match purge {
-            true => gateway.log.ask_once(&call, LOG_TIMEOUT).await?,
-            false => gateway.log.ask_once(&DropAndKeep(call), LOG_TIMEOUT).await?,
+            true => log.ask_once(&call, LOG_TIMEOUT).await?,
+            false => log.ask_once(&DropAndKeep(call), LOG_TIMEOUT).await?,
         };
         match answer {
-            Ok(()) => return Ok(Json(Dropped { name })),
-            Err(DropError::Void(ticket)) => loan.exchange(ticket)?,
-            Err(DropError::Missing) => return Err(meant.absence(&name)),
+            Ok(()) => Ok(Ok(Json(Dropped { name: name.clone() }))),
+            Err(DropError::Void(ticket)) => Ok(Err(VoidTicket(ticket))),
+            Err(DropError::Missing) => Err(meant.absence(name)),
             Err(DropError::Changed) => {
                 let message = format!("the graph {name} is not dropped: it has been written to, or has a source");
-                return Err(Error::new(StatusCode::CONFLICT, "conflict", message));
+                Err(Error::new(StatusCode::CONFLICT, "conflict", message))
             }
         }
-    }
+    };
+    gateway.graphs.lender.with_ticket(ticket, ask).await
 }
 
 /// The catalogue.

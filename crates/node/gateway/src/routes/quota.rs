@@ -2,12 +2,12 @@
 
 use axum::Json;
 use axum::extract::State;
-use roundhouse_protocol::SetQuota;
+use roundhouse_protocol::{Life, SetQuota, SetQuotaWithTicket, Ticket};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{GraphName, Params, Segment};
+use super::extract::{GraphName, Params, Segment, Shown};
 use super::graphs::{LOG_TIMEOUT, is_graph_name};
 use crate::Gateway;
 use crate::error::{Error, ErrorBody};
@@ -45,6 +45,7 @@ pub(super) struct Quota {
         (status = 200, description = "It is set.", body = Quota),
         (status = 400, description = "It is too small.", body = ErrorBody),
         (status = 404, description = "There is no such graph.", body = ErrorBody),
+        (status = 412, description = "Its `Roundhouse-Ticket` is void, and the answer's is not. Not applied.", body = ErrorBody),
         (status = 503, description = "The outcome is unknown: send it again.", body = ErrorBody),
     ),
 )]
@@ -52,8 +53,9 @@ pub(super) async fn set_quota(
     State(gateway): Shared,
     Segment(name): Segment,
     Params(NewQuota { max_bytes }): Params<NewQuota>,
+    Shown(ticket): Shown,
 ) -> Result<Json<Quota>, Error> {
-    change(&gateway, name, Some(checked(max_bytes)?)).await
+    change(&gateway, name, Some(checked(max_bytes)?), ticket).await
 }
 
 /// Let a graph take any amount of memory.
@@ -62,15 +64,32 @@ pub(super) async fn set_quota(
     responses(
         (status = 200, description = "It has no quota.", body = Quota),
         (status = 404, description = "There is no such graph.", body = ErrorBody),
+        (status = 412, description = "Its `Roundhouse-Ticket` is void, and the answer's is not. Not applied.", body = ErrorBody),
         (status = 503, description = "The outcome is unknown: send it again.", body = ErrorBody),
     ),
 )]
-pub(super) async fn lift_quota(State(gateway): Shared, Segment(name): Segment) -> Result<Json<Quota>, Error> {
-    change(&gateway, name, None).await
+pub(super) async fn lift_quota(
+    State(gateway): Shared,
+    Segment(name): Segment,
+    Shown(ticket): Shown,
+) -> Result<Json<Quota>, Error> {
+    change(&gateway, name, None, ticket).await
 }
 
-async fn change(gateway: &Gateway, name: String, max_bytes: Option<u64>) -> Result<Json<Quota>, Error> {
-    match is_graph_name(&name) && gateway.log.ask_once(&SetQuota(name.clone(), max_bytes), LOG_TIMEOUT).await? {
+async fn change(
+    gateway: &Gateway,
+    name: String,
+    max_bytes: Option<u64>,
+    ticket: Option<Ticket>,
+) -> Result<Json<Quota>, Error> {
+    let call = &SetQuota(name.clone(), max_bytes);
+    let ask = |ticket| async move {
+        Ok(match gateway.has_reached(Life::FORMAT).await? {
+            true => gateway.log.ask_once(&SetQuotaWithTicket(call.clone(), ticket), LOG_TIMEOUT).await?,
+            false => Ok(gateway.log.ask_once(call, LOG_TIMEOUT).await?),
+        })
+    };
+    match is_graph_name(&name) && gateway.graphs.lender.with_ticket(ticket, ask).await? {
         true => Ok(Json(Quota { max_bytes })),
         false => Err(Error::no_graph(&name)),
     }

@@ -1,11 +1,11 @@
 //! Sources: positions in other systems, which are saved in the log together with the updates that were read there.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use roundhouse_model::LayoutId;
-use roundhouse_protocol::{GetSource, ListSources, Request, SOURCE_POSITION_BYTES_MAX, SourceState, SourceStep};
+use roundhouse_protocol::{GetSource, ListSources, SOURCE_POSITION_BYTES_MAX, SourceState, SourceStep};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -14,6 +14,7 @@ use super::extract::{Segment, Segments};
 use super::updates::is_name;
 use crate::Gateway;
 use crate::error::{Error, ErrorBody};
+use crate::graphs::Graph;
 
 const LOG_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -78,7 +79,7 @@ impl From<SourceState> for Source {
     ),
 )]
 pub(super) async fn list_sources(State(gateway): Shared, Segment(graph): Segment) -> Result<Json<SourceNames>, Error> {
-    let sources = gateway.log.ask(&ListSources(present_id(&gateway, &graph).await?), LOG_TIMEOUT).await?;
+    let sources = gateway.log.ask(&ListSources(present(&gateway, &graph).await?.id), LOG_TIMEOUT).await?;
     Ok(Json(SourceNames { sources }))
 }
 
@@ -110,23 +111,23 @@ pub(super) async fn get_source(State(gateway): Shared, names: Segments) -> Resul
     ),
 )]
 pub(super) async fn forget_source(State(gateway): Shared, names: Segments) -> Result<Json<Source>, Error> {
-    let (measure, name, state) = find(&gateway, names).await?;
+    let (graph, name, state) = find(&gateway, names).await?;
     let step = SourceStep { name, version: state.version(), position: None, fingerprint: 0 };
-    gateway.writer.submit(Request::of_source(measure, step)).await?;
+    gateway.writer.submit(graph.newest().packer.pack_step(step)).await?;
     Ok(Json(state.into()))
 }
 
 /// This gateway may have missed both a drop and a new graph of the same name, and a dropped graph has no sources.
-async fn present_id(gateway: &Gateway, graph: &str) -> Result<LayoutId, Error> {
+async fn present(gateway: &Gateway, graph: &str) -> Result<Arc<Graph>, Error> {
     gateway.graphs.confirm().await?;
-    Ok(gateway.graphs.get(graph).await?.id)
+    gateway.graphs.get(graph).await
 }
 
-async fn find(gateway: &Gateway, names: Segments) -> Result<(LayoutId, String, SourceState), Error> {
+async fn find(gateway: &Gateway, names: Segments) -> Result<(Arc<Graph>, String, SourceState), Error> {
     let [graph, name] = names.0.try_into().expect("the route has two segments");
-    let measure = present_id(gateway, &graph).await?;
-    match gateway.log.ask(&GetSource(measure, name.clone()), LOG_TIMEOUT).await? {
-        Some(state) => Ok((measure, name, state)),
+    let found = present(gateway, &graph).await?;
+    match gateway.log.ask(&GetSource(found.id, name.clone()), LOG_TIMEOUT).await? {
+        Some(state) => Ok((found, name, state)),
         None => {
             let message = format!("the graph {graph} has no source {name}");
             Err(Error::new(axum::http::StatusCode::NOT_FOUND, "no_source", message))

@@ -22,7 +22,7 @@ use roundhouse_model::LayoutId;
 use roundhouse_protocol::{
     Fate, LogClient, NotServed, Producer, Receipt, Refusal, Request, SourceStep, Submit, SubmitEach, Ticket,
 };
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::BODY_BYTES_MAX;
@@ -73,6 +73,16 @@ impl Writer {
         Self { host, log, graphs, memory: Semaphore::new(memory_bytes), memory_bytes, claims }
     }
 
+    /// Waits for memory for a request, which `may_repeat` an earlier one.
+    pub async fn reserve(&self, bytes: usize, may_repeat: bool) -> Result<SemaphorePermit<'_>, Error> {
+        let turn = timeout(TURN_TIMEOUT, self.memory.acquire_many(bytes.min(self.memory_bytes) as u32)).await;
+        turn.ok().and_then(Result::ok).ok_or_else(|| {
+            let busy = "this gateway has too many requests in hand";
+            // Only the log knows whether this repeats an applied request, and a repeat is never refused.
+            if may_repeat { Error::unavailable(busy) } else { Refusal::Behind(busy.into()).into() }
+        })
+    }
+
     /// Has the log save `body`.
     pub async fn write(
         &self,
@@ -89,17 +99,12 @@ impl Writer {
         // The body, and its records. The server has all of the body, so this is never held
         // while a client dawdles.
         let charge_bytes = (body_bytes + packer.packing_bytes(body_bytes) + overhead_bytes).min(self.memory_bytes);
-        let Ok(Ok(mut memory)) = timeout(TURN_TIMEOUT, self.memory.acquire_many(charge_bytes as u32)).await else {
-            let busy = "this gateway has too many requests in hand";
-            // Only the log knows whether this repeats an applied request, and a repeat is never refused.
-            let may_repeat = sender.is_some() || source.is_some();
-            return Err(if may_repeat { Error::unavailable(busy) } else { Refusal::Behind(busy.into()).into() });
-        };
+        let mut memory = self.reserve(charge_bytes, sender.is_some() || source.is_some()).await?;
         let (body, packer) = (collect(body, body_bytes).await?, packer.clone());
         let pack = move || {
             let producer = sender.map(|(name, seq)| Producer { name, seq, fingerprint: packer.fingerprint(&body) });
             match source.map(|step| SourceStep { fingerprint: packer.fingerprint(&body) as u64, ..step }) {
-                Some(step) if body.is_empty() => Ok(Request::of_source(packer.id, step)),
+                Some(step) if body.is_empty() => Ok(packer.pack_step(step)),
                 source => match packer.pack(format, &body) {
                     Ok(request) => Ok(Request { producer, source, ..request }),
                     Err(why) => Err((why, producer)),
@@ -130,10 +135,20 @@ impl Writer {
         (producer, seq): (String, u64),
         body: Body,
     ) -> Result<Option<Receipt>, Error> {
-        let turn = timeout(TURN_TIMEOUT, self.memory.acquire_many(BODY_BYTES_MAX.min(self.memory_bytes) as u32)).await;
-        let memory = turn.map_err(|_| Error::unavailable("this gateway has too many requests in hand"))?;
+        let memory = self.reserve(BODY_BYTES_MAX, true).await?;
         let fingerprint = pack::fingerprint(name, &collect(body, 0).await?);
         drop(memory);
+        self.receipt_of(Some(Producer { name: producer, seq, fingerprint })).await
+    }
+
+    /// The same for the [`claim_lines`] of a request that has its memory already.
+    pub async fn recall_lines(
+        &self,
+        name: &str,
+        (producer, seq): (String, u64),
+        lines: String,
+    ) -> Result<Option<Receipt>, Error> {
+        let fingerprint = pack::fingerprint(name, &lines.into_bytes());
         self.receipt_of(Some(Producer { name: producer, seq, fingerprint })).await
     }
 

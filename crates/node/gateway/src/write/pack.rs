@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use roundhouse_model::{CellId, LayoutId, NameReader, Op, RecordsBuilder, Rules, Update};
-use roundhouse_protocol::{Durations, Producer, Request};
+use roundhouse_protocol::{Durations, GraphEntry, Life, Producer, Request, SourceStep};
 use roundhouse_rounds::{Measure, Namer};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
@@ -49,8 +49,9 @@ fn durations_of(update: &Update) -> Durations {
 /// Packs one graph's updates.
 #[derive(Clone)]
 pub(crate) struct Packer {
-    pub id: LayoutId,
+    id: LayoutId,
     name: Arc<str>,
+    life: Life,
     rules: Rules,
     measure: Arc<dyn Measure>,
     /// For each lane, the diagonals that are handed its updates, as a set of bits.
@@ -58,7 +59,7 @@ pub(crate) struct Packer {
 }
 
 impl Packer {
-    pub fn new(rules: Rules, id: LayoutId, name: &str, measure: Arc<dyn Measure>) -> Self {
+    pub fn new(rules: Rules, id: LayoutId, graph: &GraphEntry, measure: Arc<dyn Measure>) -> Self {
         let grid = measure.setup().grid;
         let mut diagonals = Vec::new();
         for cell in grid.cells() {
@@ -67,7 +68,7 @@ impl Packer {
                 diagonals[lane] |= 1 << grid.diagonal(cell);
             }
         }
-        Self { id, name: name.into(), rules, measure, diagonals: diagonals.into() }
+        Self { id, name: graph.name.as_str().into(), life: graph.life, rules, measure, diagonals: diagonals.into() }
     }
 
     /// The memory that a request needs whatever its size.
@@ -102,6 +103,11 @@ impl Packer {
         });
         let job_share = (Request::WHOLE_JOB.div_ceil(claims_per_job_max)).saturating_mul(request.update_count);
         Request { job_share, ..request }
+    }
+
+    /// The request that only moves a source on.
+    pub fn pack_step(&self, step: SourceStep) -> Request {
+        Request { life: self.life, ..Request::of_source(self.id, step) }
     }
 
     /// The same request for this layout, when it was packed for an earlier one.
@@ -152,6 +158,7 @@ impl Packer {
         };
         Ok(Request {
             measure: self.id,
+            life: self.life,
             producer,
             source: None,
             ticket: None,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use roundhouse_environment::Crew;
 use roundhouse_model::{Batch, CellId, LayoutId, NodeId};
-use roundhouse_protocol::{Holding, NotedLayout, Placement};
+use roundhouse_protocol::{GraphEntry, Holding, NotedLayout, Placement};
 use roundhouse_store::layouts;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -60,15 +60,17 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
 /// A log that has lost a move knows nothing of the new layout, and the old one's checkpoints are gone. One that ends in a
 /// move or a drop which was never committed has forgotten the old one. Only the checkpoint replicas of a layout's first cell note it: no
 /// checkpoint is whole without one of them.
-async fn note_layouts(shared: &Shared, placement: &Placement, noted: &mut Vec<LayoutId>) {
+async fn note_layouts(shared: &Shared, placement: &Placement, noted: &mut Vec<(LayoutId, Arc<GraphEntry>)>) {
     let kept = placement.measures.iter().filter(|(_, part)| part.checkpoint_replicas[0].contains(&shared.host.id()));
     // A recovery must not revive a graph that has been dropped.
-    let due = Vec::from_iter(kept.filter(|(_, part)| !part.graph.is_dropped()).map(|(&measure, _)| measure));
+    let live = kept.filter(|(_, part)| !part.graph.is_dropped());
+    // A drop and an undrop may both come between two looks, and change nothing but the entry.
+    let due = Vec::from_iter(live.map(|(&measure, part)| (measure, part.graph.clone())));
     // A stale placement may be older than the notes on the disk, which a forced recovery would then need.
     if due == *noted || placement.version == shared.stale_placement_version.load(Ordering::Relaxed) {
         return;
     }
-    let note = |&measure| NotedLayout { measure, part: placement.measures[&measure].clone() };
+    let note = |&(measure, _): &(LayoutId, _)| NotedLayout { measure, part: placement.measures[&measure].clone() };
     let (notes, disk, history) = (Vec::from_iter(due.iter().map(note)), shared.host.disk().clone(), placement.history);
     let format = placement.format();
     // If it fails, it is tried again at the next look.

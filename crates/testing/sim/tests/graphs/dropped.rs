@@ -1,6 +1,6 @@
 //! A dropped graph comes back whole.
 
-use axum::http::Method;
+use axum::http::{HeaderMap, Method};
 use roundhouse_model::NodeId;
 use roundhouse_plan::Cluster;
 use roundhouse_sim::Simulation;
@@ -152,4 +152,108 @@ fn a_dropped_graph_whose_cells_could_make_no_last_checkpoint_comes_back_from_the
     story.sim.await_health();
     story.write("graphs/berlin/undrop", "");
     story.assert_whole("berlin");
+}
+
+/// A cluster whose `berlin` has text ids and one edge, and a gateway that is not the leader, nor that of the story.
+fn with_a_follower() -> (Story, NodeId) {
+    let cluster = Cluster { round_delay_ms: 50, ..Cluster::of_size(3) };
+    let mut story = Story { sim: Simulation::start(&cluster, 1), is_manual: false };
+    let leader = story.sim.await_health().leader;
+    story.insist(Method::PUT, "graphs/berlin", r#"{"measure": "matching", "ids": "text"}"#);
+    story.publish("berlin", "insert,1,40");
+    story.sim.run_for(SECOND);
+    (story, NodeId(if leader == Some(NodeId(2)) { 1 } else { 2 }))
+}
+
+#[test]
+fn a_gateway_that_missed_an_undrop_neither_writes_nor_reads_the_graph_by_its_old_name() {
+    let (mut story, stale) = with_a_follower();
+    story.sim.machines.world.partition(&[stale], &story.sim.machines.nodes());
+    story.insist(Method::DELETE, "graphs/berlin", "");
+    story.insist(Method::PUT, "graphs/berlin", r#"{"measure": "matching"}"#);
+    story.write("graphs/berlin/undrop?as=old", "");
+    let requests = [
+        (Method::POST, "updates?producer=a&seq=1", "insert,2,41"),
+        (Method::POST, "updates?source=s&source_version=0&source_position=p", ""),
+        (Method::POST, "matching/claims/import?producer=b&seq=1", "1,40,7"),
+        (Method::GET, "matching?min_batch=NEXT&wait_ms=10000", ""),
+    ];
+    let next = story.read("graphs/old/matching")["batch"].to_string();
+    let tasks = requests.map(|(method, path, body)| {
+        let url = format!("/v1/graphs/berlin/{}", path.replace("NEXT", &next));
+        story.sim.machines.send_plain(stale, method, &url, body.into()).unwrap()
+    });
+    story.sim.machines.world.heal();
+    story.sim.run_for(12 * SECOND);
+    let statuses = tasks.map(|mut task| task.poll().flatten().flatten().unwrap().0);
+    assert!(statuses.iter().all(|status| [429, 503].contains(status)), "{statuses:?}");
+    let old = story.read("graphs/old/state");
+    assert_eq!(json!([old["saved_updates"], old["sources"]]), json!([1, 0]));
+    assert_eq!(ask(&mut story.sim, stale.0, Method::POST, "graphs/old/updates", "insert,2,41").0, 200);
+}
+
+impl Story {
+    fn showing(&mut self, ticket: &str, method: &Method, path: &str) -> (u16, HeaderMap) {
+        let (url, ticket) = (format!("/v1/graphs/berlin{path}"), Some(ticket.into()));
+        let mut task = self.sim.machines.send_showing(ticket, NodeId(0), method.clone(), &url, "".into()).unwrap();
+        self.sim.run_for(8 * SECOND);
+        let (status, headers, _) = task.poll().flatten().flatten().unwrap();
+        (status, headers)
+    }
+}
+
+#[test]
+fn a_late_copy_of_a_drop_an_undrop_a_purge_or_a_quota_changes_nothing() {
+    let (mut story, _) = with_a_follower();
+    let id = story.read("graphs/berlin/state")["id"].clone();
+    let calls = [
+        (Method::PUT, "/quota?max_bytes=9000000".to_owned(), (Method::DELETE, "graphs/berlin/quota")),
+        (Method::DELETE, format!("?graph_id={id}"), (Method::POST, "graphs/berlin/undrop")),
+        (Method::POST, format!("/undrop?graph_id={id}"), (Method::DELETE, "graphs/berlin")),
+    ];
+    let mut ticket = String::new();
+    for (method, path, (undoing_method, undoing_path)) in calls {
+        if method == Method::POST {
+            story.insist(Method::DELETE, "graphs/berlin", "");
+        }
+        ticket = story.showing("0", &method, &path).1["roundhouse-ticket"].to_str().unwrap().into();
+        assert_eq!(story.showing(&ticket, &method, &path).0, 200, "{path}");
+        story.insist(undoing_method, undoing_path, "");
+        assert_eq!(story.showing(&ticket, &method, &path).0, 412, "{path}");
+    }
+    assert_eq!(story.showing(&ticket, &Method::POST, &format!("/purge?graph_id={id}")).0, 412);
+    story.write("graphs/berlin/undrop", "");
+    assert_eq!(story.read("graphs/berlin/state")["max_bytes"], Value::Null);
+}
+
+#[test]
+fn a_read_that_races_a_drop_is_stamped_from_the_graph_that_it_read() {
+    let (mut story, gateway) = with_a_follower();
+    let mut reads = Vec::new();
+    for step in 0..200 {
+        if step == 20 {
+            drop(story.sim.machines.send_plain(NodeId(0), Method::DELETE, "/v1/graphs/berlin", "".into()));
+        }
+        for url in ["/v1/graphs/berlin/matching/left/1", "/v1/graphs/%62erlin/matching/left/1"] {
+            reads.extend(story.sim.machines.send_plain(gateway, Method::GET, url, "".into()));
+        }
+        story.sim.step();
+    }
+    story.sim.run_for(10 * SECOND);
+    let mut answers = Vec::from_iter(reads.iter_mut().map(|read| read.poll().flatten().flatten().unwrap()));
+    answers.retain(|answer| answer.0 == 200);
+    assert!((20..reads.len()).contains(&answers.len()));
+    for name in ["roundhouse-ids", "roundhouse-result", "roundhouse-time", "roundhouse-bookmark"] {
+        assert!(answers.iter().all(|(_, headers, _)| headers.contains_key(name)), "{name}");
+    }
+}
+
+#[test]
+fn a_repeated_import_gets_its_receipt_from_a_namesake_with_other_ids() {
+    let (mut story, _) = with_a_follower();
+    let path = "graphs/berlin/matching/claims/import?producer=a&seq=1";
+    let receipt = story.write(path, "1,40,7");
+    story.insist(Method::DELETE, "graphs/berlin", "");
+    story.create_with("insert,1,40,5");
+    assert_eq!(story.write(path, "1,40,7"), receipt);
 }
