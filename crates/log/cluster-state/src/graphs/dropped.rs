@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, LayoutId};
+use roundhouse_model::{Batch, LayoutId, NodeId};
 use roundhouse_protocol::{
     CreateError, DropError, DropGraph, DroppedGraph, LayoutPlacement, Life, Undrop, UndropError,
 };
@@ -38,7 +38,7 @@ impl ClusterState {
     }
 
     /// The newest layout of each dropped graph that is kept, the last dropped first.
-    fn dropped(&self) -> Vec<LayoutId> {
+    pub(crate) fn dropped(&self) -> Vec<LayoutId> {
         let is_newest = |&id: &LayoutId| self.is_dropped(id) && self.placement().migration_from(id).is_none();
         let mut dropped = Vec::from_iter(self.measures().filter(is_newest));
         dropped.sort_by_key(|&id| std::cmp::Reverse((self.graph(id).created_ms, id)));
@@ -265,17 +265,22 @@ impl ClusterState {
         if !self.can_place(assignments.clone(), &self.reservations(), &mut self.placement_state.members.clone()) {
             return Err(UndropError::Refused(CreateError::Room));
         }
-        let (kept, next_measure) = (self.placement().measures[&measure].clone(), self.placement().next_measure);
-        let LayoutPlacement { replica_nodes, relays, .. } = LayoutPlacement::unplaced(kept.graph.clone(), kept.stable);
-        self.placement_state.add_graph(measure, LayoutPlacement { replica_nodes, relays, ..kept }, assignments);
-        self.placement_state.skip_to(next_measure);
+        self.run_again(measure, assignments);
         self.yield_spare_room();
         Ok(())
     }
 
+    /// Gives nodes to the cells and relays of a graph that has been stopped.
+    pub(crate) fn run_again(&mut self, measure: LayoutId, assignments: impl Iterator<Item = (NodeId, Assignment)>) {
+        let (kept, next_measure) = (self.placement().measures[&measure].clone(), self.placement().next_measure);
+        let LayoutPlacement { replica_nodes, relays, .. } = LayoutPlacement::unplaced(kept.graph.clone(), kept.stable);
+        self.placement_state.add_graph(measure, LayoutPlacement { replica_nodes, relays, ..kept }, assignments);
+        self.placement_state.skip_to(next_measure);
+    }
+
     /// The entries that purge the dropped graphs which a forced recovery cannot keep as they are, by a log that is cut at `cut`.
     ///
-    /// They come before the adoptions. If the lost history has brought such a graph back, it is then revived like a new one.
+    /// They come before the adoptions. A graph that the lost history has brought back is not among them.
     pub fn purges_before_recovery(&self, remains: &Remains, cut: u64) -> Vec<Command> {
         let is_intact = |measure| {
             let (part, layout_state) = (&self.placement().measures[&measure], self.layout_state(measure));
@@ -288,6 +293,10 @@ impl ClusterState {
                     .noted_checkpoints()
                     .all(|(batch, layout, _)| layout != measure || batch <= self.newest_job(measure))
         };
-        self.dropped().into_iter().filter(|&measure| !is_intact(measure)).map(Command::Purge).collect()
+        self.dropped()
+            .into_iter()
+            .filter(|&measure| !is_intact(measure) && self.later_life(measure, remains).is_none())
+            .map(Command::Purge)
+            .collect()
     }
 }

@@ -178,7 +178,7 @@ impl ClusterState {
     }
 
     /// The assignments that `noted` gives out. Those whose nodes have all left go round the workers, and the leader moves them on.
-    fn assignments_as_noted(&self, measure: LayoutId, noted: &LayoutPlacement) -> Vec<(NodeId, Assignment)> {
+    pub(super) fn assignments_as_noted(&self, measure: LayoutId, noted: &LayoutPlacement) -> Vec<(NodeId, Assignment)> {
         let is_worker = |node: &NodeId| self.placement_state.is_worker(*node);
         let (mut stand_ins, mut assignments) =
             (self.placement_state.members.keys().copied().filter(is_worker).cycle(), Vec::new());

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{GraphEntry, LayoutPlacement, NotedLayout, Provenance};
 
-use super::remains::{Grade, is_same_graph};
+use super::remains::Grade;
 use crate::{ClusterState, Remains};
 
 /// How a checkpoint stands to the log, the worst first.
@@ -72,10 +72,11 @@ impl ClusterState {
     pub(crate) fn bases(&self, measure: LayoutId, remains: &Remains, cut: u64) -> Vec<Base> {
         let (parts, oldest) = (&self.placement().measures, self.oldest_layout(measure));
         let part = &parts[&oldest];
-        let (stable_batch, form) = match part.replica_nodes.is_empty() {
-            true => (self.newest_job(oldest), Form::Export(part.stable.batch)),
-            false => (part.stable.batch, if part.has_checkpoint() { Form::Checkpoint } else { Form::Empty }),
-        };
+        let (stable_batch, form) =
+            match part.replica_nodes.is_empty() && (oldest != measure || !self.is_dropped(measure)) {
+                true => (self.newest_job(oldest), Form::Export(part.stable.batch)),
+                false => (part.stable.batch, if part.has_checkpoint() { Form::Checkpoint } else { Form::Empty }),
+            };
         let base = |(batch, layout, part), grade| {
             let saved = remains.provenances.get(&(layout, batch));
             let has_job = [measure, oldest].into_iter().any(|id| self.has_job_of(id, batch, saved));
@@ -96,7 +97,7 @@ impl ClusterState {
             |id| [measure, oldest].contains(&id) && !remains.layouts.contains_key(&id) && !self.needs_note(id);
         let layouts = remains.layouts.iter().chain(parts.iter().filter(|&(&id, _)| is_unnoted(id)));
         let mut bases = Vec::from_iter(stable);
-        for (&layout, part) in layouts.filter(|(_, it)| is_same_graph(&it.graph, &parts[&measure].graph)) {
+        for (&layout, part) in layouts.filter(|(_, it)| self.is_noted_as(measure, &it.graph)) {
             bases.extend(remains.checkpoints_of(layout, part).map(|(batch, grade)| base((batch, layout, part), grade)));
         }
         bases

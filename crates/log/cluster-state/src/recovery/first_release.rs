@@ -6,8 +6,9 @@ use roundhouse_model::{Batch, FormatVersion, LayoutId};
 use roundhouse_protocol::{NotedLayout, Provenance};
 
 use super::adoption::policy_on;
+use super::remains::is_same_graph;
 use crate::memory::needs::Depth;
-use crate::{ClusterState, Command};
+use crate::{ClusterState, Command, Revival};
 
 impl ClusterState {
     /// Applies one step, unless it has come twice, or after its generation began.
@@ -23,8 +24,22 @@ impl ClusterState {
             {
                 self.replay_adoption(measure, batch, provenance.as_ref())
             }
-            Command::Revive(ref revival) => _ = self.revive(revival),
+            Command::Revive(ref revival) => self.replay_revival(revival),
             _ => {}
+        }
+    }
+
+    /// That release has no undrop, so a namesake with a lower id has been dropped. A later one that nothing proves was never created.
+    fn replay_revival(&mut self, revival: &Revival) {
+        let graph = &revival.noted.part.graph;
+        let namesake = self.find(&graph.name);
+        let gives_way = namesake.is_none_or(|id| {
+            let other = &self.placement().measures[&id].graph;
+            (other.id <= graph.id || !self.is_proved(id)) && !is_same_graph(other, graph)
+        });
+        if gives_way && self.has_place_for(&revival.noted) && self.is_of_this_history(graph, revival.batch) {
+            namesake.into_iter().for_each(|id| self.remove_graph(id));
+            self.revive(revival);
         }
     }
 

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{GraphEntry, Receipt};
 
-use super::remains::is_same_graph;
 use crate::{ClusterState, Remains};
 
 /// The numbers of layouts would not last for all generations at this rate, so the later ones get fewer.
@@ -38,8 +37,7 @@ impl ClusterState {
     /// Gives other numbers to the layouts whose own the lost history has given to other graphs.
     pub(super) fn vacate_contested(&mut self, remains: &Remains) {
         for measure in self.graphs() {
-            let graph = &self.placement().measures[&measure].graph;
-            if remains.layouts.get(&measure).is_some_and(|noted| !is_same_graph(&noted.graph, graph)) {
+            if remains.layouts.get(&measure).is_some_and(|noted| !self.is_noted_as(measure, &noted.graph)) {
                 self.vacate(measure, remains.first_unused().max(self.placement().next_measure));
             }
         }

@@ -9,6 +9,7 @@
 //! | [`bases`] | how does each stand to the log? A [`salvage`] needs no more |
 //! | [`adoption`] | how does a graph go on from a later one than the log names? |
 //! | [`revival`] | how does a graph come back that the log has never heard of? |
+//! | [`names`] | which graph has which name, after drops and undrops? |
 //! | [`adopted_room`] | do they fit their nodes? |
 //! | [`generation`] | which numbers must never be used again? |
 //! | [`first_release`] | how does a log replay in which 0.1.0 has recovered? |
@@ -18,16 +19,16 @@ mod adoption;
 mod bases;
 mod first_release;
 mod generation;
+mod names;
 mod remains;
 mod revival;
 mod salvage;
 
-use std::collections::BTreeSet;
 use std::mem::take;
 
-use roundhouse_model::{Batch, FormatVersion, LayoutId};
+use roundhouse_model::{Batch, FormatVersion, LayoutId, Since};
 use roundhouse_plan::Policy;
-use roundhouse_protocol::{GraphEntry, NotedLayout, Provenance};
+use roundhouse_protocol::{GraphEntry, Life, NotedLayout, Provenance};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +44,7 @@ use crate::{ClusterState, Command};
 pub struct Draft {
     before: ClusterState,
     after: ClusterState,
+    displaced: Vec<LayoutId>,
     /// Whether some graph has found no checkpoint to go on from.
     pub strands_a_graph: bool,
     /// A checkpoint that a graph goes on from, although it is unknown which of its sources' records that has.
@@ -55,6 +57,9 @@ pub struct Recovery {
     number: u16,
     cluster_state: ClusterState,
     unchanged: Vec<LayoutId>,
+    /// The graphs whose names have passed to others. They are dropped, and kept, once the generation has begun.
+    #[serde(with = "Since::<16>")]
+    displaced: Vec<LayoutId>,
 }
 
 impl Draft {
@@ -62,7 +67,7 @@ impl Draft {
     pub fn of(cluster_state: &ClusterState) -> Self {
         let mut before = cluster_state.clone();
         (before.producers, before.skips) = Default::default();
-        Self { after: before.clone(), before, strands_a_graph: false, unread: None }
+        Self { after: before.clone(), before, displaced: Vec::new(), strands_a_graph: false, unread: None }
     }
 
     /// The cluster state after the changes so far.
@@ -75,6 +80,7 @@ impl Draft {
     /// The log is cut at the entry `cut`. `blank` says how a graph is run, and what its measure makes of no edges. A graph
     /// without a checkpoint is *stranded*: it takes no updates, as it could never publish them.
     pub fn merge(&mut self, remains: &Remains, cut: u64, blank: impl Fn(&GraphEntry) -> Option<(Policy, Outcome)>) {
+        let returned = self.after.take_later_lives(remains);
         self.after.vacate_contested(remains);
         for measure in self.after.graphs() {
             match self.after.best_base(measure, remains, cut) {
@@ -85,14 +91,20 @@ impl Draft {
                 None => (self.after.layout_state_mut(measure).is_stranded, self.strands_a_graph) = (true, true),
             }
         }
-        let mut revived = BTreeSet::new();
-        for Base { noted, batch, .. } in remains.unheard_of(Some(&self.before)).into_iter().rev() {
-            let (layout, graph) = (noted.measure, noted.part.graph.clone());
-            let Some((policy, empty)) = blank(&graph).filter(|_| !revived.contains(&graph.name)) else { continue };
+        for Base { noted, batch, .. } in
+            returned.into_iter().chain(remains.unheard_of(Some(&self.before)).into_iter().rev())
+        {
+            let (layout, graph, after) = (noted.measure, &noted.part.graph, &mut self.after);
+            let is_due = after.has_place_for(&noted) && !after.measures().any(|id| after.is_noted_as(id, graph));
+            let Some((policy, empty)) = blank(graph).filter(|_| is_due) else { continue };
             let revival = Revival { noted, batch, provenance: remains.provenance(layout, batch), policy, empty };
-            if self.after.revive(&revival) {
-                revived.insert(graph.name.clone());
-                self.unread = self.unread.or(revival.provenance.is_none().then_some((layout, batch)));
+            after.revive(&revival);
+            self.unread = self.unread.or(revival.provenance.is_none().then_some((layout, batch)));
+        }
+        for measure in self.after.displaced(remains) {
+            match self.after.is_proved(measure) && self.after.format() >= Life::FORMAT {
+                true => self.displaced.push(measure),
+                false => self.after.remove_graph(measure),
             }
         }
     }
@@ -126,7 +138,7 @@ impl Draft {
         unchanged.retain(|id| bytes(&cluster_state.states, id) == bytes(&before, id));
         cluster_state.states.graphs.retain(|id, _| !unchanged.contains(id));
         cluster_state.states.layouts.retain(|id, _| !unchanged.contains(id));
-        Command::Recover(Box::new(Recovery { number, cluster_state, unchanged }))
+        Command::Recover(Box::new(Recovery { number, cluster_state, unchanged, displaced: self.displaced }))
     }
 }
 
@@ -142,6 +154,9 @@ impl ClusterState {
             (next.end, next.producers, next.skips) = (self.end, take(&mut self.producers), take(&mut self.skips));
             *self = next;
             self.begin(recovery.number);
+            for &measure in &recovery.displaced {
+                self.heir(measure).into_iter().for_each(|heir| self.set_aside(heir));
+            }
         }
         is_due
     }

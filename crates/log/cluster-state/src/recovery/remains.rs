@@ -1,9 +1,10 @@
 //! The checkpoints that are left on the workers' disks, whatever a log says of them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use roundhouse_model::{Batch, CellId, LayoutId};
-use roundhouse_protocol::{GraphEntry, Holding, Inventory, LayoutPlacement, Provenance};
+use roundhouse_protocol::{GraphEntry, Holding, Inventory, LayoutPlacement, NotedLayout, Provenance};
 
 /// How far a checkpoint can be relied on, the least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,9 +52,28 @@ impl Remains {
         for noted in layouts.into_iter().flatten() {
             // An old layout that has been stopped has no replica nodes left to go by.
             if !noted.part.replica_nodes.is_empty() {
-                self.layouts.insert(noted.measure, noted.part);
+                self.note(noted);
             }
         }
+    }
+
+    /// Takes in a note. Workers may have noted a graph at different times, and all its layouts get the latest name.
+    fn note(&mut self, NotedLayout { measure, mut part }: NotedLayout) {
+        let age = |part: &LayoutPlacement| (part.graph.life, part.stable.batch);
+        let rename = |part: &mut LayoutPlacement, like: &GraphEntry| {
+            part.graph =
+                Arc::new(GraphEntry { name: like.name.clone(), life: like.life, ..GraphEntry::clone(&part.graph) });
+        };
+        for (&id, other) in &mut self.layouts {
+            let differs = (&other.graph.name, other.graph.life) != (&part.graph.name, part.graph.life);
+            match age(other) > age(&part) {
+                _ if !differs || !is_same_graph(&other.graph, &part.graph) => {}
+                true if id == measure => return,
+                true => rename(&mut part, &other.graph),
+                false => rename(other, &part.graph),
+            }
+        }
+        self.layouts.insert(measure, part);
     }
 
     /// The sound checkpoints of all layouts that are noted.
@@ -93,9 +113,9 @@ impl Remains {
     }
 }
 
-/// Whether two entries are of one graph. Numbers do not tell: the last entries of a log may never have been committed, and the
-/// lost history has then given their numbers to others.
+/// Whether two entries are of one graph. Ids alone do not tell: the last entries of a log may never have been committed, and the
+/// lost history has then given their ids to others. Names do not tell either, as an undrop changes them.
 pub(crate) fn is_same_graph(one: &GraphEntry, other: &GraphEntry) -> bool {
     let marks = |graph: &GraphEntry| (graph.id, graph.created.in_generation(0));
-    (&one.name, &one.definition, marks(one)) == (&other.name, &other.definition, marks(other))
+    (&one.definition, marks(one)) == (&other.definition, marks(other))
 }

@@ -7,7 +7,6 @@ use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
 use super::adoption::policy_on;
-use super::remains::is_same_graph;
 use crate::graphs::graph_state::GraphState;
 use crate::graphs::layout_state::LayoutState;
 use crate::limits::GRAPHS_MAX;
@@ -29,13 +28,10 @@ pub struct Revival {
 }
 
 impl Remains {
-    /// The sound checkpoints of the graphs that the `log` has never heard of. Of those with one name, the best comes last.
+    /// The sound checkpoints of the graphs that the `log` has never heard of. Of those of one graph, the best comes last.
     pub(super) fn unheard_of(&self, log: Option<&ClusterState>) -> Vec<Base> {
-        let is_unheard = |&(batch, layout, part): &(_, _, &LayoutPlacement)| {
-            // A node may have stopped before it took a dropped graph out of its notes.
-            let is_dropped = |log: &ClusterState| log.is_dropped(layout) && batch <= log.newest_job(layout);
-            log.is_none_or(|log| log.has_missed(&part.graph, batch) && !is_dropped(log))
-        };
+        let is_unheard =
+            |&(batch, _, part): &(_, _, &LayoutPlacement)| log.is_none_or(|log| log.has_missed(&part.graph, batch));
         let mut unheard = Vec::from_iter(self.noted_checkpoints().filter(is_unheard).map(Base::unheard));
         unheard.sort_by_key(|base| (base.graph().id, base.batch));
         unheard
@@ -47,38 +43,37 @@ impl ClusterState {
     fn has_missed(&self, graph: &GraphEntry, batch: Batch) -> bool {
         // A graph that has a checkpoint from after this log's end is none that the log has dropped. But closes that were
         // never committed may have run ahead of it.
-        self.may_revive(graph, batch)
+        self.is_of_this_history(graph, batch)
+            && !self.measures().any(|measure| self.is_noted_as(measure, graph))
             && (batch >= self.open_batch || (self.has_never_had(graph) && batch > self.last_proved()))
     }
 
     /// Whether the log has not given out the first number of `graph`, or has given it to another that no checkpoint proves.
     fn has_never_had(&self, graph: &GraphEntry) -> bool {
         let (first, placement) = (LayoutId(graph.id as u32), self.placement());
-        let is_anothers = |part: &LayoutPlacement| !part.has_checkpoint() && !is_same_graph(&part.graph, graph);
+        let is_anothers = |part: &LayoutPlacement| !part.has_checkpoint() && !self.is_noted_as(first, graph);
         // All graphs that the cluster began with have the id 0.
         graph.id != 0 && (first >= placement.next_measure || placement.measures.get(&first).is_some_and(is_anothers))
     }
 
-    /// An older graph of its name has been dropped to make way for it, and a newer one that nothing proves was never created.
-    fn may_revive(&self, graph: &GraphEntry, batch: Batch) -> bool {
-        let has_place = match self.find(&graph.name).map(|id| (id, &self.placement().measures[&id])) {
-            Some((id, other)) => {
-                let is_proved = self.has_reported(id) || other.has_checkpoint();
-                (other.graph.id <= graph.id || !is_proved) && !is_same_graph(&other.graph, graph)
-            }
-            None => self.graphs().count() < GRAPHS_MAX,
-        };
-        has_place && batch > graph.created && !self.is_lost(batch) && batch.generation() >= self.generation()
+    /// Whether no earlier recovery has given up the checkpoint of `graph` at `batch`.
+    pub(super) fn is_of_this_history(&self, graph: &GraphEntry, batch: Batch) -> bool {
+        batch > graph.created && !self.is_lost(batch) && batch.generation() >= self.generation()
     }
 
-    /// Adds a graph to the catalogue at its checkpoint, and says whether it could have its name and its number.
-    pub(super) fn revive(&mut self, Revival { noted, batch, provenance, policy, empty }: &Revival) -> bool {
-        let (graph, namesake) = (&noted.part.graph, self.find(&noted.part.graph.name));
-        if (self.has(noted.measure) && namesake != Some(noted.measure)) || !self.may_revive(graph, *batch) {
-            return false;
+    /// Whether the `noted` graph can have its number and a place in the catalogue, if need be those of its namesake.
+    pub(super) fn has_place_for(&self, noted: &NotedLayout) -> bool {
+        match self.has(noted.measure) {
+            true => self.is_graph(noted.measure) && self.name(noted.measure) == noted.part.graph.name,
+            false => self.find(&noted.part.graph.name).is_some() || self.graphs().count() < GRAPHS_MAX,
         }
-        if let Some(namesake) = namesake {
-            self.remove_graph(namesake);
+    }
+
+    /// Adds a graph that [has a place](Self::has_place_for) to the catalogue, at its checkpoint.
+    pub(super) fn revive(&mut self, Revival { noted, batch, provenance, policy, empty }: &Revival) {
+        let graph = &noted.part.graph;
+        if self.has(noted.measure) {
+            self.remove_graph(noted.measure);
         }
         let policy = policy_on(&noted.part, *policy);
         let mut graph_state = GraphState::new(policy.grid, empty, graph.created, self.end.index);
@@ -87,6 +82,5 @@ impl ClusterState {
         // Other graphs may have the numbers of its former layouts here.
         self.add_noted(noted, GraphEntry { former_ids: Vec::new(), ..GraphEntry::clone(graph) }, states);
         self.skip_to_checkpoint(noted.measure, *batch, provenance.as_ref());
-        true
     }
 }

@@ -1,12 +1,13 @@
 //! What a salvage makes each graph from: its newest sound [`Base`] of the best fit, and the log's requests after that.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use roundhouse_model::{Batch, LayoutId};
-use roundhouse_protocol::{LogIndex, Positions};
+use roundhouse_protocol::{GraphEntry, LogIndex, Positions};
 
 use super::remains::Grade;
-use crate::{Base, ClusterState, Fit, Mark, Remains};
+use crate::{Base, ClusterState, Fit, Form, Mark, Remains};
 
 /// What is left of one graph.
 #[derive(Clone, Debug)]
@@ -22,32 +23,53 @@ pub struct Salvageable {
 impl Remains {
     /// What is left of each graph, by its name. With the cluster state comes the entry through which its log is cut.
     pub fn salvageable(&self, log: Option<(&ClusterState, u64)>) -> BTreeMap<String, Salvageable> {
-        let saved_positions =
-            |base: &Base| self.provenance(base.noted.measure, base.batch).unwrap_or_default().positions;
-        let mut found = BTreeMap::new();
-        if let Some((cluster_state, cut)) = log {
-            for measure in cluster_state.graphs() {
-                let sound =
-                    cluster_state.bases(measure, self, cut).into_iter().filter(|base| base.grade == Grade::Sound);
-                let base = sound.max_by_key(|base| (base.fit, base.batch));
-                let positions = match &base {
-                    Some(base) if base.fit != Fit::Joined => saved_positions(base),
-                    _ => cluster_state.graph(measure).sources.positions(),
-                };
-                found.insert(
-                    cluster_state.name(measure).to_owned(),
-                    Salvageable { measure: Some(measure), base, positions },
-                );
+        let cluster_state = log.map(|(cluster_state, _)| cluster_state);
+        let mut found = BTreeMap::<String, (Arc<GraphEntry>, bool, Salvageable)>::new();
+        let mut offer = |graph: Arc<GraphEntry>, is_proved: bool, mut left: Salvageable| {
+            if let Some(base) = &mut left.base {
+                Arc::make_mut(&mut base.noted.part.graph).name.clone_from(&graph.name);
             }
-        } else {
-            let nothing = Salvageable { measure: None, base: None, positions: Positions::new() };
-            found.extend(self.layouts.values().map(|part| (part.graph.name.clone(), nothing.clone())));
+            let namesake = found.get(&graph.name);
+            if namesake.is_none_or(|(other, is_other_proved, _)| {
+                (is_proved, self.is_named_later(&graph, other)) > (*is_other_proved, false)
+            }) {
+                found.insert(graph.name.clone(), (graph, is_proved, left));
+            }
+        };
+        if let Some((cluster_state, cut)) = log {
+            for measure in cluster_state.graphs().chain(cluster_state.dropped()) {
+                let part =
+                    cluster_state.later_life(measure, self).unwrap_or(&cluster_state.placement().measures[&measure]);
+                if !part.graph.is_dropped() {
+                    let left = self.left_of(measure, cluster_state, cut);
+                    let has_files = left.base.as_ref().is_some_and(|base| base.form != Form::Empty);
+                    offer(part.graph.clone(), has_files || cluster_state.is_proved(measure), left);
+                }
+            }
         }
-        for base in self.unheard_of(log.map(|(cluster_state, _)| cluster_state)) {
-            let (name, positions) = (base.graph().name.clone(), saved_positions(&base));
-            found.insert(name, Salvageable { measure: None, base: Some(base), positions });
+        for base in self.unheard_of(cluster_state).into_iter().rev() {
+            let (graph, positions) = (base.graph().clone(), self.saved_positions(&base));
+            offer(graph, true, Salvageable { measure: None, base: Some(base), positions });
         }
-        found
+        for part in self.layouts.values().filter(|_| log.is_none()) {
+            offer(part.graph.clone(), true, Salvageable { measure: None, base: None, positions: Positions::new() });
+        }
+        found.into_iter().map(|(name, (.., left))| (name, left)).collect()
+    }
+
+    fn saved_positions(&self, base: &Base) -> Positions {
+        self.provenance(base.noted.measure, base.batch).unwrap_or_default().positions
+    }
+
+    /// What is left of the graph that the log has under `measure`.
+    fn left_of(&self, measure: LayoutId, cluster_state: &ClusterState, cut: u64) -> Salvageable {
+        let sound = cluster_state.bases(measure, self, cut).into_iter().filter(|base| base.grade == Grade::Sound);
+        let base = sound.max_by_key(|base| (base.fit, base.batch));
+        let positions = match &base {
+            Some(base) if base.fit != Fit::Joined => self.saved_positions(base),
+            _ => cluster_state.graph(measure).sources.positions(),
+        };
+        Salvageable { measure: Some(measure), base, positions }
     }
 }
 
@@ -71,6 +93,11 @@ impl ClusterState {
             }
         }
         marks
+    }
+
+    /// The quota of the graph under `measure`.
+    pub fn max_bytes(&self, measure: LayoutId) -> Option<u64> {
+        self.graph(measure).max_bytes
     }
 
     /// The summary of the newest result of `measure`, if that has all of the graph.

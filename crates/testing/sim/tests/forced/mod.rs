@@ -3,6 +3,7 @@
 mod adopted;
 mod older_members;
 mod survivors;
+mod undropped;
 
 use std::time::Duration;
 

@@ -94,7 +94,7 @@ impl Salvage {
             )?,
             None => Bookings::default(),
         };
-        let max_bytes = log.and_then(|(cluster_state, _)| cluster_state.graph_state(&base.graph().name)?.max_bytes);
+        let max_bytes = log.and_then(|(cluster_state, id)| cluster_state.max_bytes(id));
         let mut contents = Contents::of(base.graph(), max_bytes)?;
         let (claims, bookings) = (bookings.claims(), makings.is_timed()?.then_some(bookings));
         makings.store(draft, &mut contents, (claims, bookings), found.positions.clone(), scratch).await?;

@@ -1,0 +1,99 @@
+//! A recovery and a salvage give each name the graph that had it last, whichever drops and undrops the surviving log lacks.
+
+use std::time::Duration;
+
+use axum::http::Method;
+use roundhouse_plan::Cluster;
+use roundhouse_sim::Simulation;
+use serde_json::Value;
+
+use super::{log_of, recover_from, send, start};
+use crate::cases::side_by_side;
+
+fn insist(sim: &mut Simulation, method: Method, path: &str, body: &str) -> Value {
+    for _ in 0..100 {
+        match send(sim, method.clone(), &format!("/v1/{path}"), body) {
+            (200 | 201, answer) => return serde_json::from_str(&answer).unwrap(),
+            (429 | 503, _) => sim.run_for(Duration::from_millis(500)),
+            refusal => panic!("{path} gets {refusal:?}"),
+        }
+    }
+    panic!("{path} gets no answer")
+}
+
+/// Sends `updates`, and returns how many edges the graph then has.
+fn edges_after(sim: &mut Simulation, name: &str, updates: &str) -> u64 {
+    let batch = insist(sim, Method::POST, &format!("graphs/{name}/updates"), updates)["batch"].clone();
+    insist(sim, Method::POST, "batches", "");
+    insist(sim, Method::GET, &format!("graphs/{name}/matching?min_batch={batch}"), "")["edges"].as_u64().unwrap()
+}
+
+fn take_step(sim: &mut Simulation, step: &str) {
+    match Vec::from_iter(step.split(' '))[..] {
+        ["create", name] => _ = insist(sim, Method::PUT, &format!("graphs/{name}"), r#"{"measure": "matching"}"#),
+        ["drop", name] => _ = insist(sim, Method::DELETE, &format!("graphs/{name}"), ""),
+        ["undrop", name, new] => _ = insist(sim, Method::POST, &format!("graphs/{name}/undrop?as={new}"), ""),
+        ["fill", name, count] => {
+            let lines = (0..count.parse().unwrap()).map(|id: u64| format!("insert,{id},{id}\n"));
+            edges_after(sim, name, &String::from_iter(lines));
+            take_step(sim, "rest");
+        }
+        ["rest"] => sim.run_for(Duration::from_secs(5)),
+        ["has", name, count] => assert_eq!(edges_after(sim, name, "delete,0,1").to_string(), count, "{name}"),
+        _ => panic!("there is no step {step}"),
+    }
+}
+
+/// Goes through `story`, in which `recover` is from the log as it was at `copy`.
+fn tell(story: &str) {
+    side_by_side([false, true], |manual_batches| {
+        let cluster = Cluster { checkpoint_every_bytes: Some(200), manual_batches, ..Cluster::of_size(3) };
+        let ((mut sim, [.., kept]), mut log) = (start(cluster), None);
+        for step in story.split(", ") {
+            match step {
+                "copy" => log = Some(log_of(&mut sim, kept)),
+                "recover" => recover_from(&mut sim, kept, log.take().unwrap()),
+                _ => take_step(&mut sim, step),
+            }
+        }
+        sim.await_health();
+    });
+}
+
+#[test]
+fn an_undropped_graph_displaces_a_namesake_with_a_higher_id() {
+    tell(
+        "create a, fill a 100, drop a, create a, fill a 50, copy, drop a?purge=true, undrop a a, fill a 200, recover, has a 200",
+    );
+}
+
+#[test]
+fn a_graph_takes_the_name_that_the_lost_history_gave_it() {
+    tell(
+        "create a, fill a 100, copy, drop a, rest, undrop a b, fill b 200, create a, fill a 50, recover, has b 200, has a 50",
+    );
+}
+
+#[test]
+fn a_graph_that_has_been_idle_since_its_undrop_stays_undropped() {
+    for lost in ["copy, drop a, rest", "drop a, copy, rest", "drop a, rest, copy"] {
+        tell(&format!("create a, fill a 100, {lost}, undrop a b, rest, recover, has b 100"));
+    }
+}
+
+#[test]
+fn graphs_that_were_quickly_swapped_keep_their_new_names() {
+    let swap = "drop a, undrop a old, drop b, undrop b a, fill a 200";
+    for lost in [format!("copy, {swap}"), format!("{swap}, copy, fill a 200")] {
+        tell(&format!("create a, create b, fill a 50, fill b 100, {lost}, recover, has a 200, has old 50"));
+    }
+}
+
+#[test]
+fn a_graph_whose_name_has_passed_to_another_is_kept_among_the_dropped() {
+    for pause in ["", "rest, rest, "] {
+        tell(&format!(
+            "create a, fill a 100, copy, fill a 150, drop a, create a, fill a 50, recover, has a 50, {pause}undrop a b, has b 150"
+        ));
+    }
+}
