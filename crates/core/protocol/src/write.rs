@@ -52,6 +52,9 @@ pub struct Request {
     /// The life in which the graph had the name that the client gave. In any other, the request is refused.
     #[serde(with = "Since::<16>")]
     pub life: Life,
+    /// Whether its gateway has found it to be part of an admin's restore. Format 15 does not say.
+    #[serde(with = "Since::<16>")]
+    pub is_admins_restore: Option<bool>,
 }
 
 /// What a request has that runs out. Its cells then need its batch's time, and it may get room that inserts do not.
@@ -98,6 +101,7 @@ impl Request {
             job_share: 0,
             durations: Durations::None,
             life: Life::default(),
+            is_admins_restore: None,
         }
     }
 
@@ -106,9 +110,10 @@ impl Request {
         self.source.is_some() && self.update_count == 0
     }
 
-    /// Whether its producer is restoring a backup.
+    /// Whether it is restoring a backup, and so may pass its graph's quota and take the room that others must leave.
     pub fn is_restore(&self) -> bool {
-        self.producer.as_ref().is_some_and(|producer| producer.name.starts_with(RESTORE_PREFIX))
+        let by_name = || self.producer.as_ref().is_some_and(|producer| producer.name.starts_with(RESTORE_PREFIX));
+        self.is_admins_restore.unwrap_or_else(by_name)
     }
 
     /// At least what it takes in memory or in the log.
@@ -132,7 +137,7 @@ pub enum Ticket {
     Lent(u64),
 }
 
-/// A producer whose name begins so is restoring a backup, and may use the room that is kept for that.
+/// Under format 15, a producer whose name begins so is taken to be restoring a backup.
 pub const RESTORE_PREFIX: &str = "restore.";
 
 /// Which of a producer's requests this is.

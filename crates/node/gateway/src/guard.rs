@@ -42,8 +42,8 @@ async fn check(State(tokens): State<Arc<Tokens>>, mut request: Request, next: Ne
         || format!("this needs a token with the right to {}, as `Authorization: Bearer TOKEN`", needed.name());
     match header.and_then(|header| granted(&tokens, header)) {
         Some(grant) if !reaches(&grant, request.uri().path()) => {
-            let graphs = grant.graphs.unwrap_or_default().join(", ");
-            Error::new(StatusCode::FORBIDDEN, "forbidden", format!("this token is only for the graphs {graphs}"))
+            // Its graphs are not named: a slip in the file of tokens may have put a token in their place.
+            Error::new(StatusCode::FORBIDDEN, "forbidden", "this token is only for some graphs: see /v1/graphs")
                 .into_response()
         }
         Some(grant) if grant.right >= needed => {
@@ -75,31 +75,30 @@ fn until_revoked(body: Body, tokens: Arc<Tokens>, shown: Box<[u8]>, grant: Grant
     }))
 }
 
-/// Whether `path` is open to `grant`. The status, the metrics and the console tell of all graphs, and batches are everyone's.
+/// Whether `path` is open to `grant`. The status, the metrics and the console tell of all graphs, and a skip changes all. A batch's time is everyone's.
 fn reaches(grant: &Grant, path: &str) -> bool {
     match path.strip_prefix("/v1/graphs/") {
         // A name that is percent-encoded is covered only if its plain beginning is, which decoding leaves as it is.
         Some(rest) => grant.covers(rest.split('/').next().unwrap_or_default()),
-        None if path.starts_with("/v1/batches/") => true,
+        None if path.starts_with("/v1/batches/") && path != SKIP => true,
         None => grant.graphs.is_none() || ["/v1/graphs", "/v1/dropped", "/openapi.json"].contains(&path),
     }
 }
 
-/// How the routes end that a token for writing may post to.
-const WRITES: [&str; 3] = ["/updates", "/matching/claims", "/matching/claims/import"];
+/// The routes of a graph that a token for writing may post to.
+const WRITES: [&str; 3] = ["updates", "matching/claims", "matching/claims/import"];
 
-/// Every restore begins with this, and a token for writing its graphs is enough for one.
+/// Every restore begins with this, and a token for writing all graphs is enough for one.
 const SKIP: &str = "/v1/batches/skip";
 
 /// A new route that changes anything is for administrators until it is listed here.
 fn needed(method: &Method, path: &str) -> Option<Right> {
+    let of_graph = path.strip_prefix("/v1/graphs/").and_then(|rest| rest.split_once('/'));
     match *method {
         // Load balancers ask for it, and it tells nothing of the data.
         Method::GET | Method::HEAD if matches!(path, "/healthz" | "/readyz") => None,
         Method::GET | Method::HEAD => Some(Right::Read),
-        Method::POST if path.starts_with("/v1/graphs/") && WRITES.iter().any(|end| path.ends_with(end)) => {
-            Some(Right::Write)
-        }
+        Method::POST if of_graph.is_some_and(|(_, route)| WRITES.contains(&route)) => Some(Right::Write),
         Method::POST if path == SKIP => Some(Right::Write),
         _ => Some(Right::Admin),
     }
@@ -127,6 +126,27 @@ mod tests {
     use roundhouse_keys::Keys;
 
     use super::*;
+
+    #[test]
+    fn a_token_in_a_comment_grants_nothing_and_one_in_the_wrong_place_is_not_quoted() {
+        const TOKEN: &str = "Q2hvc2VuLUJ5LUEtVmF1bHQ=";
+        let folder = tempfile::tempdir().unwrap();
+        let (keys, write) =
+            (Keys::at(folder.path()), |name, text| std::fs::write(folder.path().join(name), text).unwrap());
+        keys.make_missing(&[]).unwrap();
+        for start in ["#", "# ", "\u{feff}#", "  ##"] {
+            write("write.token", format!("{start}{TOKEN}\nthe#successor-of-it # since May\n"));
+            write("limited.tokens", format!("{start}{TOKEN} admin berlin\n"));
+            let tokens = keys.tokens().unwrap();
+            for shown in [TOKEN.into(), format!("{}{TOKEN}", start.trim_start())] {
+                assert_eq!(granted(&tokens, &format!("Bearer {shown}")), None, "{shown}");
+            }
+            assert!(granted(&tokens, "Bearer the#successor-of-it").is_some());
+        }
+        write("limited.tokens", format!("\nberlin,paris admin {TOKEN}"));
+        let error = format!("{:?}", keys.tokens().err().unwrap());
+        assert!(error.contains("line 2") && !error.contains(TOKEN), "{error}");
+    }
 
     #[test]
     fn no_header_without_a_token_grants_anything() {

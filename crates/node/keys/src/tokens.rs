@@ -50,6 +50,11 @@ pub struct Grant {
 }
 
 impl Grant {
+    /// Whether it allows everything, to all graphs.
+    pub fn is_unrestricted(&self) -> bool {
+        self.right == Right::Admin && self.graphs.is_none()
+    }
+
     /// Whether it is for the graph called `name`.
     pub fn covers(&self, name: &str) -> bool {
         let matches =
@@ -101,12 +106,27 @@ pub(crate) fn parse_graphs(list: &str) -> Result<Arc<[String]>, Cause> {
     }
 }
 
-/// One line of the file of limited tokens, like `TOKEN write berlin,acme-*`.
+/// What is left of a line of a token file without its comment, which begins at a word that begins with `#`.
+fn uncommented(line: &str) -> &str {
+    let begins_word = |&(at, _): &(usize, _)| line[..at].chars().next_back().is_none_or(char::is_whitespace);
+    line.match_indices('#').find(begins_word).map_or(line, |(at, _)| &line[..at]).trim()
+}
+
+/// The lines of a token file that say anything, with their numbers.
+fn lines(text: &str) -> impl Iterator<Item = (&str, usize)> {
+    text.trim_start_matches('\u{feff}').lines().map(uncommented).zip(1..).filter(|(line, _)| !line.is_empty())
+}
+
+fn words(text: &str) -> impl Iterator<Item = &str> {
+    lines(text).flat_map(|(line, _)| line.split_whitespace())
+}
+
+/// One line of the file of limited tokens, like `TOKEN write berlin,acme-*`. An error quotes nothing, as any field may be the token.
 fn parse_limited(line: &str) -> Result<(Grant, String), Cause> {
     let form = "a line is a token, then read, write or admin, and then its graphs, like berlin,acme-*";
     let [token, right, graphs] = line.split_whitespace().collect::<Vec<_>>()[..] else { return Err(form.into()) };
     let right = Right::ALL.into_iter().find(|known| known.name() == right).ok_or(form)?;
-    Ok((Grant { right, graphs: Some(parse_graphs(graphs)?) }, checked(token)?))
+    Ok((Grant { right, graphs: Some(parse_graphs(graphs).or(Err(form))?) }, checked(token)?))
 }
 
 fn checked(token: &str) -> Result<String, Cause> {
@@ -120,7 +140,7 @@ impl Keys {
     /// One of the tokens that have just this `right`.
     pub fn token(&self, right: Right) -> Result<String, KeyError> {
         self.with_file(&right.file_name(), |path| {
-            Ok(std::fs::read_to_string(path)?.split_whitespace().next().ok_or("it has no token")?.to_owned())
+            Ok(words(&std::fs::read_to_string(path)?).next().ok_or("it has no token")?.to_owned())
         })
     }
 
@@ -129,7 +149,7 @@ impl Keys {
         let mut tokens = Vec::new();
         for right in Right::ALL {
             self.with_file(&right.file_name(), |path| {
-                for token in std::fs::read_to_string(path)?.split_whitespace() {
+                for token in words(&std::fs::read_to_string(path)?) {
                     tokens.push((Grant { right, graphs: None }, checked(token)?));
                 }
                 Ok(())
@@ -137,9 +157,10 @@ impl Keys {
         }
         self.with_file(LIMITED_FILE, |path| {
             let text = if path.try_exists()? { std::fs::read_to_string(path)? } else { String::new() };
-            text.lines()
-                .filter(|line| !line.trim().is_empty())
-                .try_for_each(|line| parse_limited(line).map(|it| tokens.push(it)))
+            for (line, number) in lines(&text) {
+                tokens.push(parse_limited(line).map_err(|cause| format!("line {number}: {cause}"))?);
+            }
+            Ok(())
         })?;
         Ok(Tokens { honoured: tokens.into(), version: AtomicU64::new(0) })
     }

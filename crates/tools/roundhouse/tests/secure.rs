@@ -294,3 +294,88 @@ async fn running_gateways_honour_a_new_token_and_end_its_subscription_when_it_is
         assert!(!String::from_utf8_lossy(&chunk).contains("event: changes"));
     }
 }
+
+impl Site {
+    /// Running nodes, and a token of each right for `compat` alone.
+    fn with_limited_tokens(number: u8) -> (Self, [String; 3]) {
+        let mut tokens = None;
+        let site = Self::with_keys_and(number, |site| {
+            let made = |right| site.run(&format!("keys --token {right} --graphs compat")).stdout;
+            tokens = Some(RIGHTS.map(|right| String::from_utf8(made(right)).unwrap().trim().to_owned()));
+        });
+        (site, tokens.unwrap())
+    }
+
+    /// A client that repeats nothing, once the cluster serves.
+    async fn plain_client(&self) -> reqwest::Client {
+        self.client(Some(self.token("read"))).matching(At::Latest).await.unwrap();
+        let tls = client_tls(Some(&self.dir.path().join("keys/ca.pem"))).unwrap();
+        reqwest::Client::builder().tls_backend_preconfigured(tls).no_proxy().build().unwrap()
+    }
+}
+
+const RIGHTS: [&str; 3] = ["read", "write", "admin"];
+
+#[tokio::test]
+async fn every_route_takes_just_the_tokens_that_it_should() {
+    let (site, limited) = Site::with_limited_tokens(48);
+    let (http, url) = (site.plain_client().await, |path: &str| format!("https://{}{path}", site.gateway()));
+    let get = async |path| http.get(url(path)).bearer_auth(site.token("read")).send().await.unwrap();
+    let policy = get("/").await.headers()["content-security-policy"].clone();
+    assert!(policy.to_str().unwrap().contains("frame-ancestors 'none'"));
+    let api: Value = serde_json::from_slice(&get("/openapi.json").await.bytes().await.unwrap()).unwrap();
+    let described = api["paths"].as_object().unwrap().iter();
+    let routes = described.flat_map(|(path, it)| it.as_object().unwrap().keys().map(|method| (&**method, &**path)));
+    let routes = Vec::from_iter(routes.chain([("get", "/"), ("get", "/console.js"), ("get", "/openapi.json")]));
+    assert!(routes.len() > 35);
+    for (method, path) in routes {
+        let of_graph = path.strip_prefix("/v1/graphs/{graph}");
+        let needed = match (method, of_graph.unwrap_or(path)) {
+            ("get", "/healthz" | "/readyz") => None,
+            ("get", _) => Some(0),
+            ("post", "/updates" | "/matching/claims" | "/matching/claims/import" | "/v1/batches/skip") => Some(1),
+            _ => Some(2),
+        };
+        let is_everyones = ["/v1/graphs", "/v1/dropped", "/v1/batches/{batch}", "/openapi.json"].contains(&path);
+        for graph in ["compat", "compat2", "updates", "routes%2F..%2Fcompat"] {
+            // No route knows this parameter, so a request that is let in gets 400, and does nothing.
+            let url = url(&format!("{}?unknown=1", path.replace("{graph}", graph).replace(['{', '}'], "")));
+            let request = || http.request(method.to_uppercase().parse().unwrap(), &url);
+            let is_in_reach = is_everyones || (of_graph.is_some() && graph == "compat");
+            let mut cases = vec![(request(), 401), (request().bearer_auth("0".repeat(32)), 401)];
+            for (right, name) in RIGHTS.into_iter().enumerate() {
+                for (token, reaches) in [(&site.token(name), true), (&limited[right], is_in_reach)] {
+                    let status = |right| if reaches && Some(right) >= needed { 400 } else { 403 };
+                    cases.push((request().bearer_auth(token), status(right)));
+                    cases.push((request().basic_auth("", Some(token)), status(0)));
+                }
+            }
+            for (case, (request, status)) in cases.into_iter().enumerate() {
+                assert_eq!(
+                    request.send().await.unwrap().status(),
+                    needed.map_or(400, |_| status),
+                    "{method} {url}: {case}"
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn only_the_admins_restore_passes_a_quota() {
+    let (site, [_, writer, limited_admin]) = Site::with_limited_tokens(49);
+    let http = site.plain_client().await;
+    site.client(Some(site.token("admin"))).set_quota(Graph::Compat, Some(1 << 20)).await.unwrap();
+    let url = format!("https://{}/v1/graphs/compat/updates?producer=restore.x&seq=1&restore=true", site.gateway());
+    let lines = String::from_iter((0..40_000).map(|id| format!("insert,{id},{id}\n")));
+    for (token, expected) in
+        [(writer, 507), (limited_admin, 507), (site.token("write"), 507), (site.token("admin"), 200)]
+    {
+        let request = || http.post(&url).bearer_auth(&token).header("content-type", "text/csv").body(lines.clone());
+        let mut status = 503;
+        while status == 503 {
+            status = request().send().await.unwrap().status().as_u16();
+        }
+        assert_eq!(status, expected);
+    }
+}

@@ -13,6 +13,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use futures::future::try_join;
+use roundhouse_keys::Grant;
 use roundhouse_matching::{Side, Table};
 use roundhouse_model::{Batch, Op, Term, Update, leading_csv_field};
 use roundhouse_protocol::{Published, Request, Ticket};
@@ -120,10 +121,12 @@ const JUDGED_REASONS: [Reason; 4] = [Reason::NoEdge, Reason::LeftTaken, Reason::
     responses(
         (status = 200, description = "It was judged, and has used up `seq`.", body = Outcome),
         (status = 400, description = "The body or a parameter is wrong. Not judged.", body = ErrorBody),
+        (status = 404, description = "There is no such graph with a matching.", body = ErrorBody),
         (status = 409, description = "`seq` is old, skips ahead, or repeats with another body.", body = ErrorBody),
         (status = 412, description = "Its `Roundhouse-Ticket` is void, and the answer's is not. Not applied.", body = ErrorBody),
         (status = 429, description = "The cluster is behind. Not judged: retry after `Retry-After`.", body = ErrorBody),
         (status = 503, description = "The outcome is unknown: repeat it until it gets 200.", body = ErrorBody),
+        (status = 507, description = "There is no room for its duration. Not judged.", body = ErrorBody),
     ),
 )]
 #[expect(clippy::too_many_arguments, reason = "each is a part of the request")]
@@ -144,7 +147,7 @@ pub(super) async fn claim(
     let parse = |has_text_ids| parse_claim(&body, has_text_ids);
     let saved = async {
         let (graph, (updates, ends)) = parsed_for(&gateway, graph, &name, parse).await?;
-        let receipt = save(&gateway, &graph, sender.clone(), ticket, &updates).await?;
+        let receipt = save(&gateway, &graph, sender.clone(), ticket, false, &updates).await?;
         Ok((graph, updates, ends, receipt))
     };
     let (graph, updates, ends, receipt) = match saved.await {
@@ -249,6 +252,7 @@ async fn save(
     graph: &Graph,
     sender: Option<(String, u64)>,
     ticket: Option<Ticket>,
+    is_restore: bool,
     claims: &[Update],
 ) -> Result<roundhouse_protocol::Receipt, Error> {
     let layout = graph.newest();
@@ -258,7 +262,7 @@ async fn save(
         return Err(Error::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message));
     }
     let request = layout.packer.pack_claims(claims, claims_per_job_max, sender);
-    match gateway.writer.submit(Request { ticket, ..request }).await {
+    match gateway.writer.submit(Request { ticket, is_admins_restore: Some(is_restore), ..request }).await {
         Ok(receipt) => Ok(receipt),
         Err(refusal) => Err(explain(gateway, graph, refusal).await),
     }
@@ -328,12 +332,15 @@ async fn outcome(
     responses(
         (status = 200, description = "They are on the disks of a majority.", body = Receipt),
         (status = 400, description = "A line or a parameter is wrong. None is judged.", body = ErrorBody),
+        (status = 404, description = "There is no such graph with a matching.", body = ErrorBody),
+        (status = 413, description = "They are more than a batch takes. None is judged.", body = ErrorBody),
         (status = 409, description = "`seq` is old, skips ahead, or repeats with another body.", body = ErrorBody),
         (status = 412, description = "Its `Roundhouse-Ticket` is void, and the answer's is not. Not applied.", body = ErrorBody),
         (status = 429, description = "The cluster is behind. None is judged: retry after `Retry-After`.", body = ErrorBody),
         (status = 503, description = "Whether they are saved is unknown: retry with the same `seq`.", body = ErrorBody),
     ),
 )]
+#[expect(clippy::too_many_arguments, reason = "each is a part of the request")]
 pub(super) async fn import(
     State(gateway): Shared,
     graph: Result<OfMeasure, Error>,
@@ -341,8 +348,10 @@ pub(super) async fn import(
     Params(sender): Params<Sender>,
     Shown(ticket): Shown,
     format: Declared,
+    grant: Option<Extension<Grant>>,
     body: Body,
 ) -> Result<Json<Receipt>, Error> {
+    let is_restore = sender.is_restore(grant);
     let sender = sender.checked()?;
     format.must_be(Format::Csv, "text/csv")?;
     let unread = |cause| Error::larger_than(IMPORT_BYTES_MAX).or_unreadable(cause);
@@ -353,7 +362,7 @@ pub(super) async fn import(
     let parse = |has_text_ids| parse_lines(&body, has_text_ids);
     let saved = async {
         let (graph, claims) = parsed_for(&gateway, graph, &name, parse).await?;
-        save(&gateway, &graph, sender.clone(), ticket, &claims).await
+        save(&gateway, &graph, sender.clone(), ticket, is_restore, &claims).await
     };
     let receipt = match saved.await {
         Ok(receipt) => receipt,

@@ -19,10 +19,10 @@ const FILES: [(&str, &str, &str); 9] = [
 /// The page, and the parameters in its address that choose which graphs it shows.
 pub(super) const PAGE: (&str, &[&str]) = ("/", &["matching", "betweenness"]);
 
-/// The console's files. The browser is told to fetch nothing from anywhere else.
+/// The console's files. The browser is told to fetch nothing from anywhere else, and to let no other page frame them.
 pub(super) fn files<S: Clone + Send + Sync + 'static>() -> Router<S> {
     FILES.into_iter().fold(Router::new(), |router, (path, media_type, text)| {
-        let policy = (CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:");
+        let policy = (CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:; frame-ancestors 'none'");
         router.route(path, get(([(CONTENT_TYPE, media_type), policy], text)))
     })
 }

@@ -104,6 +104,7 @@ pub(super) async fn create_graph(
     State(gateway): Shared,
     Segment(name): Segment,
     Shown(ticket): Shown,
+    grant: Option<Extension<Grant>>,
     body: Body,
 ) -> Result<(StatusCode, Json<Creation>), Error> {
     if !is_graph_name(&name) {
@@ -144,6 +145,8 @@ pub(super) async fn create_graph(
     if ticket == Some(Ticket::Renewal) {
         return Err(Error::bad_request("only a write can renew a ticket"));
     }
+    // A placing sets memory aside, and may take the spare room of all graphs.
+    let placing = placing.filter(|_| grant.is_none_or(|grant| grant.is_unrestricted()));
     let (log, call) = (&gateway.log, &CreateGraph { name: name.clone(), definition, max_bytes, ticket: None, placing });
     let ask = |ticket| async move {
         Ok(match log.ask_once(&CreateGraph { ticket: Some(ticket), ..call.clone() }, LOG_TIMEOUT).await? {

@@ -55,6 +55,8 @@ pub(crate) struct Marks {
     /// The step that its source takes.
     pub source: Option<SourceStep>,
     pub ticket: Option<Ticket>,
+    /// Whether an admin has said that it is part of a restore.
+    pub is_restore: bool,
 }
 
 /// Packs requests and submits them, within a budget of memory.
@@ -88,7 +90,7 @@ impl Writer {
         &self,
         packer: &Packer,
         format: Format,
-        Marks { sender, source, ticket }: Marks,
+        Marks { sender, source, ticket, is_restore }: Marks,
         body: Body,
     ) -> Result<Receipt, Error> {
         let body_bytes = body.size_hint().exact().map_or(BODY_BYTES_MAX, |bytes| bytes as usize);
@@ -123,7 +125,7 @@ impl Writer {
         };
         // What is left is the records, and their copy in a frame.
         drop(memory.split(charge_bytes.saturating_sub(2 * request.records.as_bytes().len() + overhead_bytes)));
-        self.submit(Request { ticket, ..request }).await
+        self.submit(Request { ticket, is_admins_restore: Some(is_restore), ..request }).await
     }
 
     /// The receipt, if `body` repeats the latest request of a producer to the graph `name`, which has been dropped since.

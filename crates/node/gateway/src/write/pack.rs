@@ -159,6 +159,7 @@ impl Packer {
         Ok(Request {
             measure: self.id,
             life: self.life,
+            is_admins_restore: Some(false),
             producer,
             source: None,
             ticket: None,
