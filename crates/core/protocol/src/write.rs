@@ -52,9 +52,9 @@ pub struct Request {
     /// The life in which the graph had the name that the client gave. In any other, the request is refused.
     #[serde(with = "Since::<16>")]
     pub life: Life,
-    /// Whether its gateway has found it to be part of an admin's restore. Format 15 does not say.
+    /// Whether its client's token is less than the admin's, so that it gets no room that is kept for restores.
     #[serde(with = "Since::<16>")]
-    pub is_admins_restore: Option<bool>,
+    pub is_restricted: bool,
 }
 
 /// What a request has that runs out. Its cells then need its batch's time, and it may get room that inserts do not.
@@ -101,7 +101,7 @@ impl Request {
             job_share: 0,
             durations: Durations::None,
             life: Life::default(),
-            is_admins_restore: None,
+            is_restricted: false,
         }
     }
 
@@ -112,8 +112,12 @@ impl Request {
 
     /// Whether it is restoring a backup, and so may pass its graph's quota and take the room that others must leave.
     pub fn is_restore(&self) -> bool {
-        let by_name = || self.producer.as_ref().is_some_and(|producer| producer.name.starts_with(RESTORE_PREFIX));
-        self.is_admins_restore.unwrap_or_else(by_name)
+        !self.is_restricted && self.asks_to_restore()
+    }
+
+    /// Whether its producer is named like a restore's.
+    pub fn asks_to_restore(&self) -> bool {
+        self.producer.as_ref().is_some_and(|producer| producer.name.starts_with(RESTORE_PREFIX))
     }
 
     /// At least what it takes in memory or in the log.
@@ -137,7 +141,7 @@ pub enum Ticket {
     Lent(u64),
 }
 
-/// Under format 15, a producer whose name begins so is taken to be restoring a backup.
+/// A producer whose name begins so asks for the room that is kept for restores. Only the admin's token gets it.
 pub const RESTORE_PREFIX: &str = "restore.";
 
 /// Which of a producer's requests this is.

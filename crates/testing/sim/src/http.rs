@@ -115,6 +115,15 @@ pub(crate) async fn call(routes: Router, ask: Ask, request: Request<Body>) -> An
 /// A status, the label or the ticket if there is one, and the body. `None` if no whole answer came.
 pub type Reply = Option<(u16, Option<u64>, String)>;
 
+/// The same with all headers.
+pub type WholeReply = Option<(u16, axum::http::HeaderMap, String)>;
+
+pub(crate) fn abridged(reply: WholeReply) -> Reply {
+    let (status, headers, body) = reply?;
+    let label = headers.get("roundhouse-batch").or(headers.get(TICKET));
+    Some((status, label.and_then(|label| label.to_str().ok()?.parse().ok()), body))
+}
+
 /// Has a gateway's routes answer a request for which there is no [`Ask`].
 pub(crate) async fn call_plain(
     routes: Router,
@@ -122,15 +131,13 @@ pub(crate) async fn call_plain(
     url: String,
     ticket: Option<String>,
     body: String,
-) -> Reply {
+) -> WholeReply {
     let kind = if body.starts_with('{') { "application/json" } else { "text/csv" };
     let request = Request::builder().method(method).uri(url).header("content-type", kind);
     let request = ticket.into_iter().fold(request, |request, it| request.header(TICKET, it)).body(Body::from(body));
     let Ok(response) = routes.oneshot(request.expect("the request is well formed")).await;
     let (head, body) = response.into_parts();
-    let label = head.headers.get("roundhouse-batch").or(head.headers.get(TICKET));
-    let label = label.and_then(|label| label.to_str().ok()?.parse().ok());
-    Some((head.status.as_u16(), label, String::from_utf8(to_bytes(body, usize::MAX).await.ok()?.into()).ok()?))
+    Some((head.status.as_u16(), head.headers, String::from_utf8(to_bytes(body, usize::MAX).await.ok()?.into()).ok()?))
 }
 
 fn content(what: What, body: &str) -> Content {

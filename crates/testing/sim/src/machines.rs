@@ -195,7 +195,16 @@ impl Machines {
         url: &str,
         body: String,
     ) -> Option<Task<Reply>> {
-        let call = |_| http::call_plain(self.routes[&gateway].clone(), method, url.into(), ticket, body);
+        let call = |_| {
+            let reply = http::call_plain(self.routes[&gateway].clone(), method, url.into(), ticket, body);
+            async { http::abridged(reply.await) }
+        };
+        self.world.is_up(gateway).then(|| self.world.spawn(gateway, call))
+    }
+
+    /// The same for a read whose headers matter.
+    pub fn read_whole(&self, gateway: NodeId, url: &str) -> Option<Task<http::WholeReply>> {
+        let call = |_| http::call_plain(self.routes[&gateway].clone(), Method::GET, url.into(), None, String::new());
         self.world.is_up(gateway).then(|| self.world.spawn(gateway, call))
     }
 

@@ -250,7 +250,7 @@ impl Restore {
 }
 
 fn new_producer(client: &Client) -> Result<Producer> {
-    Ok(client.resume_producer(&format!("{RESTORE_PREFIX}{}", client.producer().name()), 1)?.taking_over().restoring())
+    Ok(client.resume_producer(&format!("{RESTORE_PREFIX}{}", client.producer().name()), 1)?.taking_over())
 }
 
 async fn does_worker_stay_silent(client: &Client) -> Result<bool> {

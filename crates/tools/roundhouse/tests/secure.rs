@@ -366,7 +366,7 @@ async fn only_the_admins_restore_passes_a_quota() {
     let (site, [_, writer, limited_admin]) = Site::with_limited_tokens(49);
     let http = site.plain_client().await;
     site.client(Some(site.token("admin"))).set_quota(Graph::Compat, Some(1 << 20)).await.unwrap();
-    let url = format!("https://{}/v1/graphs/compat/updates?producer=restore.x&seq=1&restore=true", site.gateway());
+    let url = format!("https://{}/v1/graphs/compat/updates?producer=restore.x&seq=1", site.gateway());
     let lines = String::from_iter((0..40_000).map(|id| format!("insert,{id},{id}\n")));
     for (token, expected) in
         [(writer, 507), (limited_admin, 507), (site.token("write"), 507), (site.token("admin"), 200)]

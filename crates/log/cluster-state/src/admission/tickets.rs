@@ -77,9 +77,11 @@ fn hash(name: &str) -> u8 {
 }
 
 impl ClusterState {
-    /// Fails if a graph called `name` has been dropped, or given a quota, since `ticket` was handed out.
+    /// Fails if a graph called `name` has been created, dropped, brought back or given a quota since `ticket` was handed out.
     pub fn check_ticket(&self, ticket: u64, name: &str) -> Result<(), VoidTicket> {
-        self.tickets.honours_for_name(ticket, name).then_some(()).ok_or(VoidTicket(self.tickets.newest))
+        let oldest = self.find(name).map_or(0, |measure| self.graph(measure).oldest_ticket);
+        let is_honoured = self.tickets.honours(ticket, oldest) && self.tickets.honours_for_name(ticket, name);
+        is_honoured.then_some(()).ok_or(VoidTicket(self.tickets.newest))
     }
 
     /// What is wrong with the ticket of `request`, whose graph exists.

@@ -210,12 +210,11 @@ impl ClusterState {
     pub fn to_undrop(&self, call: &Undrop) -> Result<LayoutId, Result<Batch, UndropError>> {
         let namesake = self.find(&call.new_name).map(|measure| (measure, &self.placement().measures[&measure].graph));
         let refused = |error| Err(Err(UndropError::Refused(error)));
+        let is_void = |name| call.ticket.is_some_and(|ticket| self.check_ticket(ticket, name).is_err());
         match (self.find_dropped(&call.name, call.id).first(), namesake) {
             (None, Some((measure, graph))) if call.id == Some(graph.id) => Err(Ok(self.newest_job(measure))),
             (None, _) => Err(Err(UndropError::Missing)),
-            _ if call.ticket.is_some_and(|ticket| self.check_ticket(ticket, &call.name).is_err()) => {
-                refused(CreateError::Void(self.tickets.newest))
-            }
+            _ if is_void(&call.name) || is_void(&call.new_name) => refused(CreateError::Void(self.tickets.newest)),
             (_, Some((_, graph))) => refused(CreateError::Taken(graph.definition.clone())),
             _ if self.graphs().count() >= GRAPHS_MAX => refused(CreateError::TooMany(GRAPHS_MAX as u32)),
             (Some(&measure), None) => Ok(measure),

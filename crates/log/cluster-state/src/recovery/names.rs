@@ -39,8 +39,9 @@ impl ClusterState {
     /// Whether `noted` is the graph under `measure`. A creation that was never committed may differ from another in its name alone.
     pub(super) fn is_noted_as(&self, measure: LayoutId, noted: &GraphEntry) -> bool {
         let own = &self.placement().measures[&measure].graph;
+        let may_be_renamed = self.format() < Life::FORMAT && self.is_proved(measure);
         is_same_graph(own, noted)
-            && (own.former_name() == noted.former_name() || own.life != noted.life || self.is_proved(measure))
+            && (own.former_name() == noted.former_name() || own.life != noted.life || may_be_renamed)
     }
 
     /// The note which shows that the lost history has brought back the graph under `measure`, if there is one.

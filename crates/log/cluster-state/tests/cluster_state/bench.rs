@@ -125,7 +125,7 @@ pub fn delete(measure: LayoutId) -> Request {
         job_share: 0,
         durations: Default::default(),
         life: Default::default(),
-        is_admins_restore: None,
+        is_restricted: false,
         reserve_bytes: vec![],
         diagonal_updates: vec![1],
     }

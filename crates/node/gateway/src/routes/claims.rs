@@ -13,7 +13,6 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use futures::future::try_join;
-use roundhouse_keys::Grant;
 use roundhouse_matching::{Side, Table};
 use roundhouse_model::{Batch, Op, Term, Update, leading_csv_field};
 use roundhouse_protocol::{Published, Request, Ticket};
@@ -23,7 +22,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
-use super::extract::{GraphName, OfMeasure, Params, Segment, Shown};
+use super::extract::{GraphName, OfMeasure, Params, Restricted, Segment, Shown};
 use super::fingerprints::stamp;
 use super::partners::first_entry;
 use super::updates::{Declared, Receipt, Sender, explain};
@@ -147,7 +146,7 @@ pub(super) async fn claim(
     let parse = |has_text_ids| parse_claim(&body, has_text_ids);
     let saved = async {
         let (graph, (updates, ends)) = parsed_for(&gateway, graph, &name, parse).await?;
-        let receipt = save(&gateway, &graph, sender.clone(), ticket, false, &updates).await?;
+        let receipt = save(&gateway, &graph, sender.clone(), ticket, true, &updates).await?;
         Ok((graph, updates, ends, receipt))
     };
     let (graph, updates, ends, receipt) = match saved.await {
@@ -252,7 +251,7 @@ async fn save(
     graph: &Graph,
     sender: Option<(String, u64)>,
     ticket: Option<Ticket>,
-    is_restore: bool,
+    is_restricted: bool,
     claims: &[Update],
 ) -> Result<roundhouse_protocol::Receipt, Error> {
     let layout = graph.newest();
@@ -262,7 +261,7 @@ async fn save(
         return Err(Error::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message));
     }
     let request = layout.packer.pack_claims(claims, claims_per_job_max, sender);
-    match gateway.writer.submit(Request { ticket, is_admins_restore: Some(is_restore), ..request }).await {
+    match gateway.writer.submit(Request { ticket, is_restricted, ..request }).await {
         Ok(receipt) => Ok(receipt),
         Err(refusal) => Err(explain(gateway, graph, refusal).await),
     }
@@ -348,10 +347,9 @@ pub(super) async fn import(
     Params(sender): Params<Sender>,
     Shown(ticket): Shown,
     format: Declared,
-    grant: Option<Extension<Grant>>,
+    Restricted(is_restricted): Restricted,
     body: Body,
 ) -> Result<Json<Receipt>, Error> {
-    let is_restore = sender.is_restore(grant);
     let sender = sender.checked()?;
     format.must_be(Format::Csv, "text/csv")?;
     let unread = |cause| Error::larger_than(IMPORT_BYTES_MAX).or_unreadable(cause);
@@ -362,7 +360,7 @@ pub(super) async fn import(
     let parse = |has_text_ids| parse_lines(&body, has_text_ids);
     let saved = async {
         let (graph, claims) = parsed_for(&gateway, graph, &name, parse).await?;
-        save(&gateway, &graph, sender.clone(), ticket, is_restore, &claims).await
+        save(&gateway, &graph, sender.clone(), ticket, is_restricted, &claims).await
     };
     let receipt = match saved.await {
         Ok(receipt) => receipt,

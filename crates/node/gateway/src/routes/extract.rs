@@ -177,6 +177,17 @@ impl<S: Sync> FromRequestParts<S> for Shown {
     }
 }
 
+/// Whether the request's token is less than the admin's. In a cluster without tokens, every client is the admin.
+pub(super) struct Restricted(pub bool);
+
+impl<S: Sync> FromRequestParts<S> for Restricted {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Error> {
+        Ok(Self(parts.extensions.get::<roundhouse_keys::Grant>().is_some_and(|grant| !grant.is_unrestricted())))
+    }
+}
+
 /// Which of the graphs that have had a name is meant.
 #[derive(Clone, Copy, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

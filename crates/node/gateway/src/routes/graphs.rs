@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{Meant, Params, Segment, Shown};
+use super::extract::{Meant, Params, Restricted, Segment, Shown};
 use super::quota::checked;
 use super::weight::Weight;
 use crate::error::{Error, ErrorBody};
@@ -104,7 +104,7 @@ pub(super) async fn create_graph(
     State(gateway): Shared,
     Segment(name): Segment,
     Shown(ticket): Shown,
-    grant: Option<Extension<Grant>>,
+    Restricted(is_restricted): Restricted,
     body: Body,
 ) -> Result<(StatusCode, Json<Creation>), Error> {
     if !is_graph_name(&name) {
@@ -146,7 +146,7 @@ pub(super) async fn create_graph(
         return Err(Error::bad_request("only a write can renew a ticket"));
     }
     // A placing sets memory aside, and may take the spare room of all graphs.
-    let placing = placing.filter(|_| grant.is_none_or(|grant| grant.is_unrestricted()));
+    let placing = placing.filter(|_| !is_restricted);
     let (log, call) = (&gateway.log, &CreateGraph { name: name.clone(), definition, max_bytes, ticket: None, placing });
     let ask = |ticket| async move {
         Ok(match log.ask_once(&CreateGraph { ticket: Some(ticket), ..call.clone() }, LOG_TIMEOUT).await? {

@@ -4,13 +4,12 @@
 
 use std::time::Duration;
 
+use axum::Json;
 use axum::body::Body;
 use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
-use axum::{Extension, Json};
-use roundhouse_keys::Grant;
 use roundhouse_matching::Matching;
 use roundhouse_protocol::{CloseBatch, Refusal, Status};
 use roundhouse_rounds::Measure;
@@ -18,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{GraphName, Meant, Params, Segment, Shown};
+use super::extract::{GraphName, Meant, Params, Restricted, Segment, Shown};
 use super::sources::Step;
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graph;
@@ -37,8 +36,6 @@ pub(super) struct Sender {
     /// Counts the producer's requests from 1, across all graphs and claims.
     #[param(minimum = 1)]
     seq: Option<u64>,
-    /// For `roundhouse restore`, whose inserts may pass a quota and take the spare room. It counts only with the admin's token.
-    restore: Option<bool>,
 }
 
 /// Whether a producer or a source may be called this.
@@ -48,10 +45,6 @@ pub(super) fn is_name(name: &str) -> bool {
 }
 
 impl Sender {
-    pub fn is_restore(&self, grant: Option<Extension<Grant>>) -> bool {
-        self.restore == Some(true) && grant.is_none_or(|grant| grant.is_unrestricted())
-    }
-
     pub fn checked(self) -> Result<Option<(String, u64)>, Error> {
         match (self.producer, self.seq) {
             (None, None) => Ok(None),
@@ -133,10 +126,9 @@ pub(super) async fn post_updates(
     Params(step): Params<Step>,
     Shown(ticket): Shown,
     Declared(format): Declared,
-    grant: Option<Extension<Grant>>,
+    Restricted(is_restricted): Restricted,
     body: Body,
 ) -> Result<Json<Receipt>, Error> {
-    let is_restore = sender.is_restore(grant);
     let (sender, source) = (sender.checked()?, step.checked()?);
     if sender.is_some() && source.is_some() {
         return Err(Error::bad_request("give a producer or a source, not both"));
@@ -150,7 +142,10 @@ pub(super) async fn post_updates(
         let message = "the Content-Type must be text/csv, application/json or application/vnd.apache.arrow.stream";
         Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "unsupported_type", message)
     })?;
-    match gateway.writer.write(&graph.newest().packer, format, Marks { sender, source, ticket, is_restore }, body).await
+    match gateway
+        .writer
+        .write(&graph.newest().packer, format, Marks { sender, source, ticket, is_restricted }, body)
+        .await
     {
         Ok(receipt) => Ok(Json(receipt.into())),
         Err(refusal) => Err(explain(&gateway, &graph, refusal).await),

@@ -18,7 +18,7 @@ use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use roundhouse_environment::Host;
-use roundhouse_model::LayoutId;
+use roundhouse_model::{FormatVersion, LayoutId};
 use roundhouse_protocol::{
     Fate, LogClient, NotServed, Producer, Receipt, Refusal, Request, SourceStep, Submit, SubmitEach, Ticket,
 };
@@ -55,8 +55,8 @@ pub(crate) struct Marks {
     /// The step that its source takes.
     pub source: Option<SourceStep>,
     pub ticket: Option<Ticket>,
-    /// Whether an admin has said that it is part of a restore.
-    pub is_restore: bool,
+    /// Whether its token is less than the admin's.
+    pub is_restricted: bool,
 }
 
 /// Packs requests and submits them, within a budget of memory.
@@ -90,7 +90,7 @@ impl Writer {
         &self,
         packer: &Packer,
         format: Format,
-        Marks { sender, source, ticket, is_restore }: Marks,
+        Marks { sender, source, ticket, is_restricted }: Marks,
         body: Body,
     ) -> Result<Receipt, Error> {
         let body_bytes = body.size_hint().exact().map_or(BODY_BYTES_MAX, |bytes| bytes as usize);
@@ -125,7 +125,7 @@ impl Writer {
         };
         // What is left is the records, and their copy in a frame.
         drop(memory.split(charge_bytes.saturating_sub(2 * request.records.as_bytes().len() + overhead_bytes)));
-        self.submit(Request { ticket, is_admins_restore: Some(is_restore), ..request }).await
+        self.submit(Request { ticket, is_restricted, ..request }).await
     }
 
     /// The receipt, if `body` repeats the latest request of a producer to the graph `name`, which has been dropped since.
@@ -181,6 +181,10 @@ impl Writer {
 
     /// Has the log save a request that is packed already.
     pub async fn submit(&self, request: Request) -> Result<Receipt, Error> {
+        // Format 15 cannot tell the log that a request is restricted.
+        if request.is_restricted && request.asks_to_restore() && self.host.format() < FormatVersion(16) {
+            return Err(Error::unavailable("until all nodes have been upgraded, a restore takes the admin's token"));
+        }
         let is_safe_to_repeat = request.producer.is_some() || request.source.is_some();
         // Only a producer's first request can be taken for a new one, once that producer has been forgotten.
         let borrows = request.ticket.is_none() && request.producer.as_ref().is_some_and(|producer| producer.seq == 1);

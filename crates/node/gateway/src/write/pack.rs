@@ -159,7 +159,7 @@ impl Packer {
         Ok(Request {
             measure: self.id,
             life: self.life,
-            is_admins_restore: Some(false),
+            is_restricted: true,
             producer,
             source: None,
             ticket: None,

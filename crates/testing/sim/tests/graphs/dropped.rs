@@ -1,6 +1,6 @@
 //! A dropped graph comes back whole.
 
-use axum::http::{HeaderMap, Method};
+use axum::http::Method;
 use roundhouse_model::NodeId;
 use roundhouse_plan::Cluster;
 use roundhouse_sim::Simulation;
@@ -193,12 +193,12 @@ fn a_gateway_that_missed_an_undrop_neither_writes_nor_reads_the_graph_by_its_old
 }
 
 impl Story {
-    fn showing(&mut self, ticket: &str, method: &Method, path: &str) -> (u16, HeaderMap) {
+    fn showing(&mut self, ticket: &str, method: &Method, path: &str) -> (u16, Option<u64>) {
         let (url, ticket) = (format!("/v1/graphs/berlin{path}"), Some(ticket.into()));
         let mut task = self.sim.machines.send_showing(ticket, NodeId(0), method.clone(), &url, "".into()).unwrap();
         self.sim.run_for(8 * SECOND);
-        let (status, headers, _) = task.poll().flatten().flatten().unwrap();
-        (status, headers)
+        let (status, ticket, _) = task.poll().flatten().flatten().unwrap();
+        (status, ticket)
     }
 }
 
@@ -216,7 +216,7 @@ fn a_late_copy_of_a_drop_an_undrop_a_purge_or_a_quota_changes_nothing() {
         if method == Method::POST {
             story.insist(Method::DELETE, "graphs/berlin", "");
         }
-        ticket = story.showing("0", &method, &path).1["roundhouse-ticket"].to_str().unwrap().into();
+        ticket = story.showing("0", &method, &path).1.unwrap().to_string();
         assert_eq!(story.showing(&ticket, &method, &path).0, 200, "{path}");
         story.insist(undoing_method, undoing_path, "");
         assert_eq!(story.showing(&ticket, &method, &path).0, 412, "{path}");
@@ -235,7 +235,7 @@ fn a_read_that_races_a_drop_is_stamped_from_the_graph_that_it_read() {
             drop(story.sim.machines.send_plain(NodeId(0), Method::DELETE, "/v1/graphs/berlin", "".into()));
         }
         for url in ["/v1/graphs/berlin/matching/left/1", "/v1/graphs/%62erlin/matching/left/1"] {
-            reads.extend(story.sim.machines.send_plain(gateway, Method::GET, url, "".into()));
+            reads.extend(story.sim.machines.read_whole(gateway, url));
         }
         story.sim.step();
     }

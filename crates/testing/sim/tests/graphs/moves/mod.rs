@@ -35,9 +35,6 @@ struct Story {
     batch: u64,
 }
 
-/// The `producer` of a story that restores, with the parameter that says so.
-const RESTORER: &str = "restore.story&restore=true";
-
 impl Story {
     fn new(cluster: &Cluster, seed: u64, measure: &'static str) -> Self {
         Self::within(Simulation::start(cluster, seed), measure)
