@@ -52,6 +52,11 @@ impl GraphEntry {
         Self { name, id: 0, definition, layout, created, since: created, former_ids: Vec::new(), life: Life::default() }
     }
 
+    /// Whether a request of `batch` to its name may have gone to another graph, or to another life of this one.
+    pub fn may_be_named_after(&self, batch: Batch) -> bool {
+        (self.id, self.life) != (0, Life::default()) && batch <= self.created.max(self.life.0).next()
+    }
+
     /// Whether a recovery knows its files only by a [`NotedLayout`](crate::NotedLayout). No other graph can have had the number of
     /// a layout that the cluster began with.
     pub fn needs_note(&self) -> bool {

@@ -1,10 +1,12 @@
 //! Graphs that have been dropped, and can be brought back.
 
-use roundhouse_model::{Batch, Since};
+use std::sync::Arc;
+
+use roundhouse_model::{Batch, LayoutId, Since};
 use roundhouse_rounds::Definition;
 use serde::{Deserialize, Serialize};
 
-use crate::{CreateError, DropError, DropGraph, FromLeader, VoidTicket};
+use crate::{CreateError, DropError, DropGraph, FromLeader, GraphEntry, Receipt, VoidTicket};
 
 /// Asks the leader to drop a graph, and to keep it on the disks for a day.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,3 +74,20 @@ call!(154, Purge => FromLeader<u32>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PurgeWithTicket(pub Purge, pub u64);
 call!(232, PurgeWithTicket => FromLeader<Result<u32, VoidTicket>>);
+
+/// Asks the leader which graph had this name when a request got this receipt. The answer is `None` unless that graph has been
+/// dropped since, and still exists. It takes [`Life::FORMAT`](crate::Life::FORMAT).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindFormer(pub String, pub Receipt);
+call!(233, FindFormer => FromLeader<Option<FormerGraph>>);
+
+/// What has become of a graph since it was dropped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FormerGraph {
+    /// Its newest layout.
+    pub measure: LayoutId,
+    /// It is kept, or has been brought back.
+    pub entry: Arc<GraphEntry>,
+    /// The batch of that layout's stable checkpoint, if it has one.
+    pub checkpoint: Option<Batch>,
+}

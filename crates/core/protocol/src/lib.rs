@@ -64,7 +64,9 @@ pub use catalogue::{
     SetQuotaWithTicket, VoidTicket, Watch, Watched,
 };
 pub use changes::PackedChanges;
-pub use dropped::{DropAndKeep, DroppedGraph, ListDropped, Purge, PurgeWithTicket, Undrop, UndropError};
+pub use dropped::{
+    DropAndKeep, DroppedGraph, FindFormer, FormerGraph, ListDropped, Purge, PurgeWithTicket, Undrop, UndropError,
+};
 pub use edges::{CellEdges, ReadEdges, Terms};
 pub use feed::{CheckpointOrder, Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex, Weigh};
 pub use forward::Forward;

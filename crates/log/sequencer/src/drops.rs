@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::catalogue::{LONG_ROOM_WAIT, ROOM_PAUSE, announce, await_gateways, may_get_room};
 use crate::log_node::{LogNode, ask_again};
+use crate::sources::read_confirmed;
 
 const NO_ROOM: UndropError = UndropError::Refused(CreateError::Room);
 
@@ -28,6 +29,8 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     log_node.serve_rare(ask_again, move |call| purge(server.clone(), call, None).map_ok(Result::unwrap_or_default));
     let server = log_node.clone();
     log_node.serve_rare(ask_again, move |PurgeWithTicket(call, ticket)| purge(server.clone(), call, Some(ticket)));
+    let server = log_node.clone();
+    log_node.serve_rare(ask_again, move |call| read_confirmed(server.clone(), move |it| it.find_former(&call)));
     let server = log_node.clone();
     log_node.serve_rare(ask_again, move |ListDropped| {
         let server = server.clone();

@@ -12,7 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roundhouse_matching::Matching;
 use roundhouse_model::{LayoutId, NodeId, Rules};
-use roundhouse_protocol::{GraphEntry, LogClient, LogIndex, Watch, WatchStale, Watched};
+use roundhouse_protocol::{FormerGraph, GraphEntry, LogClient, LogIndex, Watch, WatchStale, Watched};
 use roundhouse_rounds::{Kind, Kinds, Measure, Named};
 use tokio::time::{Instant, sleep};
 
@@ -224,6 +224,15 @@ impl Graphs {
         // This gateway may have missed a new graph, and the drop of another of the same name.
         self.confirmer.confirm_by(deadline, &self.long_polls).await?;
         self.known(name).ok_or_else(|| Error::no_graph(name))
+    }
+
+    /// A graph that has been dropped, whatever its name is now. If it is still kept, only its checkpoint can be read.
+    pub async fn former(&self, FormerGraph { measure, entry, .. }: &FormerGraph) -> Result<Arc<Graph>, Error> {
+        let graph = match entry.is_dropped() {
+            true => self.graph(*measure, entry.clone(), None),
+            false => self.confirm().await.map(|()| self.heard.lock().by_id.get(measure).cloned())?,
+        };
+        graph.ok_or_else(|| Error::unavailable("the graph has just been dropped or moved: ask again"))
     }
 
     /// The newest layout of the graph that has had the layout `id`, if it has another by now.

@@ -18,7 +18,7 @@ use roundhouse_store::Results;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::checkpoints;
+use crate::checkpoints::{self, KeptViews};
 use crate::edges::{Failure, HubTurn, Source};
 use crate::handle::CopyHandle;
 use crate::names::Names;
@@ -44,6 +44,7 @@ struct Server {
     /// Large answers are made one at a time, however many peers replay at once.
     bulk_turn: Semaphore,
     hub_turn: HubTurn,
+    kept_views: KeptViews,
 }
 
 pub(crate) fn register(shared: &Arc<Shared>) {
@@ -54,6 +55,7 @@ pub(crate) fn register(shared: &Arc<Shared>) {
         bulk_waiting: Semaphore::new(BULK_WAITING_MAX),
         bulk_turn: Semaphore::new(1),
         hub_turn: HubTurn::default(),
+        kept_views: KeptViews::default(),
     });
     shared.host.listen(with(&server, Server::take_message));
     let listener = server.clone();
@@ -171,13 +173,17 @@ impl Server {
         if !(1..=Lookup::STARTS_MAX).contains(&starts.len()) {
             return Err(ReadError::Unable);
         }
-        let (handle, results) = self.reach(view).await?;
+        let (handle, results) = match self.kept(view).await? {
+            Some(results) => (None, results),
+            None => self.reach(view).await.map(|(handle, results)| (Some(handle), results))?,
+        };
         if !results.remembers(view.batch) {
             return Err(ReadError::Forgotten);
         }
         let entries_max = usize::from(entries_max).min(ScanPage::CHANGES_MAX / starts.len());
         let pages = starts.into_iter().map(|start| results.entries_of(view.batch, start, entries_max));
-        pages.collect::<io::Result<_>>().map_err(|error| self.ask_for_restart(&handle, &error))
+        let failure = |error| handle.map_or(ReadError::Unable, |handle| self.ask_for_restart(&handle, &error));
+        pages.collect::<io::Result<_>>().map_err(failure)
     }
 
     async fn scan(self: Arc<Self>, Scan { view, since, start, changes_max }: Scan) -> Result<ScanPage, ReadError> {
@@ -237,7 +243,19 @@ impl Server {
         if call.texts.len() > ReadNames::IDS_MAX {
             return Err(ReadError::Unable);
         }
+        if let view @ Some(_) = self.kept(call.view).await? {
+            return self.shared.host.blocking(|| Names { live: None, view }.ids(call)).await.or(Err(ReadError::Unable));
+        }
         self.read_names(call.view, false, |names| names.ids(call)).await
+    }
+
+    /// `view`, if it is one of a dropped graph that only a checkpoint has.
+    async fn kept(&self, view: Holding) -> Result<Option<Results>, ReadError> {
+        if !KeptViews::is_kept(&self.shared, view) {
+            return Ok(None);
+        }
+        let _waiting = self.bulk_waiting.try_acquire().map_err(|_| ReadError::Unable)?;
+        Box::pin(self.kept_views.get(&self.shared, view)).await.map(Some).ok_or(ReadError::Unable)
     }
 
     async fn read_names<T: Send + 'static>(

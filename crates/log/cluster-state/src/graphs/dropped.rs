@@ -7,12 +7,15 @@
 //! Cells that fail or take too long are stopped without that checkpoint. The graph is still whole, but needs the log since its
 //! last one, and so is kept only until the log is half full.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use roundhouse_model::{Batch, LayoutId, NodeId};
 use roundhouse_protocol::{
-    CreateError, DropError, DropGraph, DroppedGraph, LayoutPlacement, Life, Undrop, UndropError,
+    CreateError, DropError, DropGraph, DroppedGraph, FindFormer, FormerGraph, LayoutPlacement, Life, Receipt, Undrop,
+    UndropError,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::limits::{ENTRIES_MAX, GRAPHS_MAX};
 use crate::placement::member::Member;
@@ -24,6 +27,15 @@ const KEPT_MS: u64 = 24 * 3_600_000;
 const SAVING_MS_MAX: u64 = 90_000;
 /// The graphs that are kept may together have filled the workers' memory this many times. The oldest then go early.
 const CLUSTERFULS_MAX: u64 = 2;
+/// Bounds the cluster state. A claim that is in doubt is repeated long before its graph has been dropped so often.
+const PAST_LIVES_MAX: usize = 8;
+
+/// A name that a graph has had, and the receipts of that time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PastLife {
+    name: String,
+    receipts: Range<Receipt>,
+}
 
 /// What the cells of a dropped graph do next.
 enum Step {
@@ -53,6 +65,19 @@ impl ClusterState {
             graph.former_name() == name && id.is_none_or(|id| id == graph.id)
         });
         found
+    }
+
+    /// The graph that took a request, if it has been dropped since.
+    pub fn find_former(&self, FindFormer(name, receipt): &FindFormer) -> Option<FormerGraph> {
+        let took_it = |life: &PastLife| life.name == *name && life.receipts.contains(receipt);
+        let measure = self.graphs().chain(self.dropped()).find(|&id| self.graph(id).past_lives.iter().any(took_it))?;
+        let part = &self.placement().measures[&measure];
+        let has_checkpoint = part.has_checkpoint() && self.placement().migration_to(measure).is_none();
+        Some(FormerGraph {
+            measure,
+            entry: part.graph.clone(),
+            checkpoint: has_checkpoint.then_some(part.stable.batch),
+        })
     }
 
     /// The list of dropped graphs that a client gets at `now_ms`.
@@ -107,9 +132,18 @@ impl ClusterState {
     /// Takes a graph's name from it, and begins its day.
     pub(crate) fn set_aside(&mut self, measure: LayoutId) {
         let (entry, now_ms) = (self.placement().measures[&measure].graph.clone(), self.now_ms);
+        let has_lives = self.format() >= Life::FORMAT;
+        let receipts = Receipt { batch: entry.created.max(entry.life.0).next(), position: 0 }..Receipt {
+            batch: self.open_batch,
+            position: self.position,
+        };
         let (graph, layout_state) = self.states_mut(measure);
         if graph.saved.updates == 0 && graph.sources.is_empty() {
             return self.remove_graph(measure);
+        }
+        if has_lives {
+            graph.past_lives.truncate(PAST_LIVES_MAX - 1);
+            graph.past_lives.insert(0, PastLife { name: entry.name.clone(), receipts });
         }
         (graph.created_ms, layout_state.needs.promised_bytes) = (Some(now_ms), 0);
         self.precedence.take_if(|first| first.measure == measure);

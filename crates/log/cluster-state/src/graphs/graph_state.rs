@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admission::sources::Sources;
 use crate::batches::results::Results;
+use crate::graphs::dropped::PastLife;
 use crate::limits::checkpoint_every_expired_updates;
 use crate::retention::cuts::Point;
 
@@ -23,6 +24,9 @@ pub(crate) struct GraphState {
     pub oldest_ticket: u64,
     /// Its [quota](crate::memory::quotas).
     pub max_bytes: Option<u64>,
+    /// The names that it had when it was dropped, the latest first.
+    #[serde(with = "Since::<16>")]
+    pub past_lives: Vec<PastLife>,
     pub sources: Sources,
     pub results: Results,
 
@@ -100,6 +104,7 @@ impl GraphState {
             created_ms: None,
             oldest_ticket: 0,
             max_bytes: None,
+            past_lives: Vec::new(),
             sources: Sources::default(),
             results: Results::new(first, index),
             saved: Tally::default(),

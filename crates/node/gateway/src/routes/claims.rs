@@ -15,15 +15,16 @@ use axum::{Extension, Json};
 use futures::future::try_join;
 use roundhouse_matching::{Side, Table};
 use roundhouse_model::{Batch, Op, Term, Update, leading_csv_field};
-use roundhouse_protocol::{Published, Request, Ticket};
+use roundhouse_protocol::{FindFormer, Life, Published, Request, Ticket};
 use roundhouse_rounds::{Key, Namer};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use utoipa::ToSchema;
 
 use super::extract::{GraphName, OfMeasure, Params, Restricted, Segment, Shown};
 use super::fingerprints::stamp;
+use super::graphs::LOG_TIMEOUT;
 use super::partners::first_entry;
 use super::updates::{Declared, Receipt, Sender, explain};
 use super::{Shared, labelled};
@@ -37,6 +38,8 @@ use crate::{Format, Gateway, Limits};
 
 /// The contract's time for an outcome.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(30);
+/// The time between two looks for a dropped graph's last checkpoint.
+const CHECKPOINT_PAUSE: Duration = Duration::from_millis(250);
 const RESERVATION_BYTES_MAX: usize = 4 << 10;
 /// The most claims in one request of [`import`], and the most that its body can then take.
 const IMPORTED_MAX: usize = 256;
@@ -153,12 +156,16 @@ pub(super) async fn claim(
         Ok(saved) => saved,
         Err(refusal) => {
             let receipt = recall(&gateway, &name, sender, |it| Ok(parse(it)?.0), refusal).await?;
-            return Ok(respond(
-                receipt,
-                Outcome { batch: receipt.batch.0, granted: false, reason: Some(Reason::NotHeld) },
-            ));
+            let former = Box::pin(outcome_before_drop(&gateway, &name, receipt, parse, deadline)).await?;
+            let gone = Outcome { batch: receipt.batch.0, granted: false, reason: Some(Reason::NotHeld) };
+            return Ok(respond(receipt, former.unwrap_or(gone)));
         }
     };
+    if graph.entry.may_be_named_after(receipt.batch)
+        && let Some(outcome) = Box::pin(outcome_before_drop(&gateway, &name, receipt, parse, deadline)).await?
+    {
+        return Ok(respond(receipt, outcome));
+    }
     drop(body);
     let claim = updates.into_iter().next_back().expect("the claim follows its names");
 
@@ -289,12 +296,50 @@ async fn recall(
     Err(refusal)
 }
 
+/// The outcome of the claim that got `receipt`, if its graph has been dropped since and is not gone for good.
+///
+/// An undrop brings the claim back with the graph. So the owner must not be told that it lacks a pair which it holds there.
+async fn outcome_before_drop(
+    gateway: &Gateway,
+    name: &str,
+    receipt: roundhouse_protocol::Receipt,
+    parse: impl Fn(bool) -> Result<(Vec<Update>, [Id; 2]), Error>,
+    deadline: Instant,
+) -> Result<Option<Outcome>, Error> {
+    if !gateway.has_reached(Life::FORMAT).await? {
+        return Ok(None);
+    }
+    let unknown = || Error::unavailable("the claim is saved, and its dropped graph has yet to judge it: repeat it");
+    let former = loop {
+        match gateway.log.ask(&FindFormer(name.into(), receipt), LOG_TIMEOUT).await? {
+            None => return Ok(None),
+            Some(former) if !former.entry.is_dropped() || former.checkpoint >= Some(receipt.batch) => break former,
+            Some(_) if Instant::now() + CHECKPOINT_PAUSE < deadline => sleep(CHECKPOINT_PAUSE).await,
+            Some(_) => return Err(unknown()),
+        }
+    };
+    let read = async {
+        let graph = gateway.graphs.former(&former).await?;
+        let (updates, ends) = parse(graph.has_text_ids())?;
+        let claim = updates[updates.len() - 1];
+        let _lookup = gateway.claims.lookups.acquire().await;
+        match former.checkpoint.filter(|_| former.entry.is_dropped()) {
+            Some(batch) => outcome_at(gateway, &graph, claim, &ends, batch, false).await,
+            None => outcome(gateway, &graph, claim, &ends, None).await,
+        }
+    };
+    // A refusal would say that `seq` is unused.
+    let outcome = read.await.map_err(|_| unknown())?;
+    // A later batch may be beyond those of the graph that has the name now, whose readers would seem to go backward.
+    Ok(Some(if former.entry.name == name { outcome } else { Outcome { batch: receipt.batch.0, ..outcome } }))
+}
+
 /// What the result that judged `claim` says of it, or else, if that has expired, what the newest says.
 async fn outcome(
     gateway: &Gateway,
     graph: &Graph,
     claim: Update,
-    [left, right]: &[Id; 2],
+    ends: &[Id; 2],
     judging: Option<Published>,
 ) -> Result<Outcome, Error> {
     let is_first_answer = judging.is_some();
@@ -302,13 +347,24 @@ async fn outcome(
         Some(result) => result,
         None => graph.results.choose_for_waiter(Wanted::Newest).await?,
     };
-    let (names, owner) = (gateway.names.at(graph, result.batch, Patience::LONG), claim.owner);
+    outcome_at(gateway, graph, claim, ends, result.batch, is_first_answer).await
+}
+
+async fn outcome_at(
+    gateway: &Gateway,
+    graph: &Graph,
+    claim: Update,
+    [left, right]: &[Id; 2],
+    batch: Batch,
+    is_first_answer: bool,
+) -> Result<Outcome, Error> {
+    let (names, owner) = (gateway.names.at(graph, batch, Patience::LONG), claim.owner);
     let (Some(left), Some(right)) = try_join(names.number(Side::Left, left), names.number(Side::Right, right)).await?
     else {
         let reason = Some(if is_first_answer && claim.op != Op::Renew { Reason::NoEdge } else { Reason::NotHeld });
-        return Ok(Outcome { batch: result.batch.0, granted: false, reason });
+        return Ok(Outcome { batch: batch.0, granted: false, reason });
     };
-    let first = |start| first_entry(gateway, graph, result.batch, start, Patience::LONG);
+    let first = |start| first_entry(gateway, graph, batch, start, Patience::LONG);
     let reason = match first(Key::first(Table::Claims as u8, left)).await? {
         Some(held) if held == (right, owner) => None,
         _ if !is_first_answer || claim.op == Op::Renew => Some(Reason::NotHeld),
@@ -318,7 +374,7 @@ async fn outcome(
             _ => Some(Reason::NotHeld),
         },
     };
-    Ok(Outcome { batch: result.batch.0, granted: reason.is_none(), reason })
+    Ok(Outcome { batch: batch.0, granted: reason.is_none(), reason })
 }
 
 /// Make many claims, and do not wait for their outcomes.

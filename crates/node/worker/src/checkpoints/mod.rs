@@ -7,6 +7,7 @@ mod checkpoint_replica;
 mod commit;
 mod fetch;
 mod files;
+mod kept_views;
 mod leases;
 mod weigh;
 
@@ -23,6 +24,7 @@ pub(crate) use checkpoint_replica::keep;
 pub(crate) use commit::{commit_gently, finish_in_turn};
 pub(crate) use fetch::FetchTurns;
 pub(crate) use files::{CheckpointFiles, WriteLock};
+pub(crate) use kept_views::KeptViews;
 pub(crate) use weigh::serve_weights;
 
 /// The time between two tries for a checkpoint that could not be had.

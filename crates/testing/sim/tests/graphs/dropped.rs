@@ -257,3 +257,37 @@ fn a_repeated_import_gets_its_receipt_from_a_namesake_with_other_ids() {
     story.create_with("insert,1,40,5");
     assert_eq!(story.write(path, "1,40,7"), receipt);
 }
+
+#[test]
+fn a_repeated_claim_is_told_what_its_dropped_graph_holds() {
+    for (ids, manual_batches) in [("text", false), ("number", false), ("number", true)] {
+        let cluster = Cluster { round_delay_ms: 150, manual_batches, ..Cluster::of_size(3) };
+        let mut story = Story { sim: Simulation::start(&cluster, 1), is_manual: manual_batches };
+        story.sim.await_health();
+        let definition = json!({"measure": "matching", "ids": ids}).to_string();
+        story.insist(Method::PUT, "graphs/berlin", &definition);
+        story.publish("berlin", "insert,1,40");
+        let claims = [(1, true), (2, false)].map(|(left, is_granted)| {
+            let body = json!({"left": left.to_string(), "right": "40", "owner": 7}).to_string();
+            (format!("graphs/berlin/matching/claims?producer=p{left}&seq=1"), body, is_granted)
+        });
+        for (path, body, _) in &claims {
+            drop(story.sim.machines.send_plain(NodeId(0), Method::POST, &format!("/v1/{path}"), body.clone()));
+        }
+        while story.read("graphs/berlin/state")["saved_updates"] != 3 {}
+        for (method, path, body) in [
+            (Method::DELETE, "graphs/berlin", ""),
+            (Method::PUT, "graphs/berlin", &*definition),
+            (Method::POST, "graphs/berlin/undrop?as=old", ""),
+            (Method::DELETE, "graphs/old", ""),
+        ] {
+            story.insist(method, path, body);
+            for (claim, body, is_granted) in claims.iter().cycle().take(4) {
+                assert_eq!(story.write(claim, body)["granted"], *is_granted, "{ids}, after {path}");
+                story.sim.run_for(6 * SECOND);
+            }
+        }
+        story.write("graphs/old/purge", "");
+        assert_eq!(story.write(&claims[0].0, &claims[0].1)["reason"], "not_held");
+    }
+}
