@@ -24,9 +24,6 @@ pub(crate) struct GraphState {
     pub oldest_ticket: u64,
     /// Its [quota](crate::memory::quotas).
     pub max_bytes: Option<u64>,
-    /// The names that it had when it was dropped, the latest first.
-    #[serde(with = "Since::<16>")]
-    pub past_lives: Vec<PastLife>,
     pub sources: Sources,
     pub results: Results,
 
@@ -74,6 +71,9 @@ pub(crate) struct GraphState {
     pub churned: Option<Batch>,
     /// How many updates that result reflects.
     pub churned_updates: u64,
+    /// The names that it had when it was dropped, the latest first.
+    #[serde(with = "Since::<16>")]
+    pub past_lives: Vec<PastLife>,
 }
 
 /// A graph's requests from its creation up to some point.

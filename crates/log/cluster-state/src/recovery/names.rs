@@ -39,7 +39,9 @@ impl ClusterState {
     /// Whether `noted` is the graph under `measure`. A creation that was never committed may differ from another in its name alone.
     pub(super) fn is_noted_as(&self, measure: LayoutId, noted: &GraphEntry) -> bool {
         let own = &self.placement().measures[&measure].graph;
-        let may_be_renamed = self.format() < Life::FORMAT && self.is_proved(measure);
+        // The number of a new layout may have gone to another graph, if the move was never committed.
+        let is_moving = self.placement().migration_to(measure).or(self.placement().migration_from(measure)).is_some();
+        let may_be_renamed = self.format() < Life::FORMAT && !is_moving && self.is_proved(measure);
         is_same_graph(own, noted)
             && (own.former_name() == noted.former_name() || own.life != noted.life || may_be_renamed)
     }
