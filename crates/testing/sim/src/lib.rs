@@ -28,6 +28,7 @@ mod clients;
 mod faults;
 mod http;
 mod layouts;
+mod lives;
 mod machines;
 mod operator;
 mod pick;
@@ -41,6 +42,7 @@ mod tenants;
 pub use checkers::{Broken, Promise};
 pub use http::Reply;
 pub use layouts::Layouts;
+pub use lives::run_with_undrops;
 pub use machines::Machines;
 pub use operator::Change;
 pub use record::{

@@ -10,7 +10,7 @@ use roundhouse_model::{Generation, NodeId};
 use roundhouse_node::{BetweennessKind, Departure, MatchingKind, Node, Sequencer, kinds};
 use roundhouse_plan::{Cluster, Plan};
 use roundhouse_rounds::{Definition, Figures, Kind, Kinds, Layout, Measure, Setup};
-use roundhouse_sim_machine::{Task, Weather, World};
+use roundhouse_sim_machine::{DiskCopy, Task, Weather, World};
 
 use crate::{Answer, Ask, Layouts, Record, Reply, http};
 
@@ -154,6 +154,23 @@ impl Machines {
         // A real node names its generation when it connects, and is turned away by every other.
         self.world.lose_frames_in_flight();
         self.nodes().into_iter().filter(|node| !lost.contains(node)).for_each(|node| self.start(node));
+    }
+
+    /// The files of the log on `node`, as they are now.
+    pub fn log_of(&mut self, node: NodeId) -> DiskCopy {
+        let mut log = self.world.disk(node).copy();
+        log.0.retain(|name, _| name.starts_with("log-"));
+        log
+    }
+
+    /// Forces a recovery from `log` on `node` alone. All other files stay as they are.
+    pub fn recover_from(&mut self, node: NodeId, log: DiskCopy) {
+        self.world.cut_power(node);
+        let mut files = self.world.disk(node).copy();
+        files.0.retain(|name, _| !name.starts_with("log-"));
+        files.0.extend(log.0);
+        self.world.disk(node).restore(&files);
+        self.force_recovery(&Vec::from_iter(self.log_nodes().into_iter().filter(|&other| other != node)));
     }
 
     /// Starts every node that is down and not lost.

@@ -4,7 +4,7 @@ use std::num::NonZero;
 use std::process::ExitCode;
 
 use clap::Parser;
-use roundhouse_sim::{Report, Scenario, run_with_gap_limit, sweep};
+use roundhouse_sim::{Report, Scenario, run_with_gap_limit, run_with_undrops, sweep};
 use tracing::Level;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
@@ -66,6 +66,9 @@ struct Flags {
     /// Has standbys take the votes of silent log nodes, and aims most faults at both.
     #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers", "growth", "tenants", "disks", "stalls"])]
     standbys: bool,
+    /// Has only drops, creations and undrops, which a gateway misses or a forced recovery loses.
+    #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers", "growth", "tenants", "disks", "stalls", "standbys"])]
+    undrops: bool,
 }
 
 fn main() -> ExitCode {
@@ -87,6 +90,7 @@ fn main() -> ExitCode {
         stalls,
         deadlines,
         standbys,
+        undrops,
     } = Flags::parse();
     let scenario = match (many_routes, long_jobs) {
         _ if standbys => Scenario::with_standbys,
@@ -110,12 +114,16 @@ fn main() -> ExitCode {
         let filter =
             chosen.unwrap_or(Targets::new().with_default(Level::INFO)).with_target("openraft", LevelFilter::OFF);
         tracing_subscriber::registry().with(filter).with(tracing_subscriber::fmt::layer().without_time()).init();
-        if !stalls {
+        if !stalls && !undrops {
             println!("{:?}", scenario(seed));
         }
     }
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
-    let run = |seed| if stalls { run_with_gap_limit(seed) } else { scenario(seed).run() };
+    let run = |seed| match () {
+        _ if stalls => run_with_gap_limit(seed),
+        _ if undrops => run_with_undrops(seed),
+        _ => scenario(seed).run(),
+    };
     let outcomes = sweep(seed..seed + count, threads, run);
 
     let reports: Vec<&Report> = outcomes.iter().flatten().collect();

@@ -22,7 +22,8 @@ const ON_ITS_WAY: Duration = Duration::from_millis(200);
 const AFTERMATH: Duration = Duration::from_secs(1);
 
 type Race = fn(&mut Scene) -> Result<()>;
-const RACES: [Race; 7] = [late_drop, late_creation, late_import, late_claim, late_release, abandoned, for_a_namesake];
+const RACES: [Race; 8] =
+    [late_drop, late_creation, late_import, late_claim, late_release, abandoned, for_a_namesake, renamed];
 
 /// Every race at every gateway, in random order, and all that again until the time is up.
 pub fn stragglers(stage: &mut Stage) -> Result<()> {
@@ -180,4 +181,23 @@ fn for_a_namesake(scene: &mut Scene) -> Result<()> {
         writer.deliver(graph, call).context("a write was refused")?;
         replace(caller, graph)
     })
+}
+
+/// A graph comes back under another name. A write and a claim for its old name, which is free now, must not reach it.
+fn renamed(scene: &mut Scene) -> Result<()> {
+    let Scene { caller, graph, .. } = scene;
+    let old = caller.create("before", graph.generation, Kind::Weighted)?;
+    caller.publish(&old, vec![insert(1, 1, 1), insert(5, 5, 1)])?;
+    let id = caller.await_id(&old)?;
+    let mut stranger = || Caller::impatient(caller.session, &mut caller.rng);
+    // A producer's first request is lent a ticket, which would stop it too.
+    let mut known = [stranger(), stranger()];
+    known.iter_mut().try_for_each(|it| it.publish(&old, vec![delete(0, 1)]))?;
+    let calls = [known[0].next_write(vec![delete(5, 5)]), known[1].next_claim(BOOKING)];
+    let stragglers = calls.map(|call| Straggler::refused("a request for a former name", &old, &call, 404));
+    scene.overtake(&stragglers, |caller, _| {
+        caller.administer(&old, &Call::Drop).context("no drop")?;
+        Straggler::undrop(&old, id, "after").deliver(caller).map(drop).context("no undrop")
+    })?;
+    scene.caller.administer(&Named { name: "after".to_owned(), ..old }, &Call::Drop).map(drop).context("no drop")
 }

@@ -247,20 +247,12 @@ fn a_log_that_is_older_than_the_checkpoints_goes_on_from_those() {
 }
 
 fn log_of(sim: &mut Simulation, node: NodeId) -> DiskCopy {
-    let mut log = sim.machines.world.disk(node).copy();
-    log.0.retain(|name, _| name.starts_with("log-"));
-    log
+    sim.machines.log_of(node)
 }
 
 /// Forces a recovery from `log` on `node`. All other files stay as they are.
 fn recover_from(sim: &mut Simulation, node: NodeId, log: DiskCopy) {
-    sim.machines.world.cut_power(node);
-    let mut files = sim.machines.world.disk(node).copy();
-    files.0.retain(|name, _| !name.starts_with("log-"));
-    files.0.extend(log.0);
-    sim.machines.world.disk(node).restore(&files);
-    let lost = Vec::from_iter(sim.machines.log_nodes().into_iter().filter(|&other| other != node));
-    sim.machines.force_recovery(&lost);
+    sim.machines.recover_from(node, log);
     assert_salvage_keeps_as_much(&mut sim.machines);
     sim.machines.start_all();
     sim.change_producer();

@@ -38,6 +38,12 @@ impl Straggler {
         }
     }
 
+    /// Brings a dropped graph back as `new_name`. The judge takes that for a graph of which it knows nothing.
+    pub fn undrop(graph: &Named, id: u64, new_name: &str) -> Self {
+        let path = format!("/v1/graphs/{}/undrop?graph_id={id}&as={new_name}", graph.name);
+        Straggler { request: probe("an undrop", 200), wire: Wire::post(path, CSV, "") }
+    }
+
     pub fn for_graph(mut self, id: u64) -> Self {
         let mark = if self.wire.path.contains('?') { '&' } else { '?' };
         self.wire.path += &format!("{mark}graph_id={id}");
