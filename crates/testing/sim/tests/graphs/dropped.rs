@@ -267,7 +267,7 @@ fn a_repeated_claim_is_told_what_its_dropped_graph_holds() {
         let definition = json!({"measure": "matching", "ids": ids}).to_string();
         story.insist(Method::PUT, "graphs/berlin", &definition);
         story.publish("berlin", "insert,1,40");
-        let claims = [(1, true), (2, false)].map(|(left, is_granted)| {
+        let claims = [(2, false), (1, true)].map(|(left, is_granted)| {
             let body = json!({"left": left.to_string(), "right": "40", "owner": 7}).to_string();
             (format!("graphs/berlin/matching/claims?producer=p{left}&seq=1"), body, is_granted)
         });
