@@ -75,12 +75,12 @@ fn until_revoked(body: Body, tokens: Arc<Tokens>, shown: Box<[u8]>, grant: Grant
     }))
 }
 
-/// Whether `path` is open to `grant`. The status, the metrics and the console tell of all graphs, and a skip changes all. A batch's time is everyone's.
+/// Whether `path` is open to `grant`. The status, the metrics and the console tell of all graphs, and batches are everyone's.
 fn reaches(grant: &Grant, path: &str) -> bool {
     match path.strip_prefix("/v1/graphs/") {
         // A name that is percent-encoded is covered only if its plain beginning is, which decoding leaves as it is.
         Some(rest) => grant.covers(rest.split('/').next().unwrap_or_default()),
-        None if path.starts_with("/v1/batches/") && path != SKIP => true,
+        None if path.starts_with("/v1/batches/") => true,
         None => grant.graphs.is_none() || ["/v1/graphs", "/v1/dropped", "/openapi.json"].contains(&path),
     }
 }

@@ -336,7 +336,8 @@ async fn every_route_takes_just_the_tokens_that_it_should() {
             ("post", "/updates" | "/matching/claims" | "/matching/claims/import" | "/v1/batches/skip") => Some(1),
             _ => Some(2),
         };
-        let is_everyones = ["/v1/graphs", "/v1/dropped", "/v1/batches/{batch}", "/openapi.json"].contains(&path);
+        let is_everyones =
+            ["/v1/graphs", "/v1/dropped", "/v1/batches/{batch}", "/v1/batches/skip", "/openapi.json"].contains(&path);
         for graph in ["compat", "compat2", "updates", "routes%2F..%2Fcompat"] {
             // No route knows this parameter, so a request that is let in gets 400, and does nothing.
             let url = url(&format!("{}?unknown=1", path.replace("{graph}", graph).replace(['{', '}'], "")));
@@ -378,4 +379,14 @@ async fn only_the_admins_restore_passes_a_quota() {
         }
         assert_eq!(status, expected);
     }
+}
+
+#[tokio::test]
+async fn a_token_for_some_graphs_does_not_skip_the_batches_of_others() {
+    let (site, limited) = Site::with_limited_tokens(50);
+    for token in limited {
+        let refusal = site.client(Some(token)).skip_batches_past(roundhouse_model::Batch(1 << 40)).await.unwrap_err();
+        assert!(refusal.to_string().contains("403"), "{refusal}");
+    }
+    site.client(Some(site.token("admin"))).skip_batches_past(roundhouse_model::Batch(1 << 40)).await.unwrap();
 }

@@ -135,7 +135,7 @@ impl ClusterState {
         let has_lives = self.format() >= Life::FORMAT;
         let receipts = Receipt { batch: entry.created.max(entry.life.0).next(), position: 0 }..Receipt {
             batch: self.open_batch,
-            position: self.position,
+            position: self.position + 1,
         };
         let (graph, layout_state) = self.states_mut(measure);
         if graph.saved.updates == 0 && graph.sources.is_empty() {

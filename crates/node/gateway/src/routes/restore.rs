@@ -55,9 +55,16 @@ pub(super) async fn skip_batches(
         return Err(Error::bad_request(format!("past is at most {PAST_MAX}")));
     }
     let needs_admin = past > WRITERS_PAST_MAX || gateway.plan.cluster().manual_batches;
-    if needs_admin && grant.is_some_and(|grant| grant.right < Right::Admin) {
+    if needs_admin && grant.as_ref().is_some_and(|grant| grant.right < Right::Admin) {
         let message = "skipping manual batches, or so many, takes the admin's token";
         return Err(Error::new(StatusCode::FORBIDDEN, "forbidden", message));
+    }
+    if let Some(grant) = grant.filter(|grant| grant.graphs.is_some()) {
+        gateway.graphs.confirm().await?;
+        if past > WRITERS_PAST_MAX || !gateway.graphs.at_hand().iter().all(|graph| grant.covers(&graph.entry.name)) {
+            let message = "a skip changes the batch numbers of every graph, so it takes a token for them all";
+            return Err(Error::new(StatusCode::FORBIDDEN, "forbidden", message));
+        }
     }
     let Batch(open_batch) = gateway.log.ask(&SkipPast(Batch(past)), LOG_TIMEOUT).await??;
     Ok(Json(Skipped { open_batch }))
