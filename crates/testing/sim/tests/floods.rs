@@ -38,8 +38,15 @@ fn a_load_that_outruns_the_count_for_a_split_waits_for_it_and_gets_no_429() {
     sim.await_health();
     let body =
         |left| String::from_iter((0..20_000).map(|at| format!("insert,{},{}\n", 100 * left + at / 200, at % 200)));
-    let (mut unsent, mut waiting) = (0..100, Vec::new());
+    let (mut unsent, mut waiting) = (0..100_u32, Vec::new());
+    let is_split = |sim: &Simulation| {
+        sim.machines.layouts.placement().unwrap().measures.values().any(|part| part.replica_nodes.len() > 3)
+    };
     while !unsent.is_empty() || !waiting.is_empty() {
+        // With most seeds, a hundred requests are saved before the leader first looks at the graph.
+        if unsent.len() < 9 && unsent.end < 400 && !is_split(&sim) {
+            unsent.end += 20;
+        }
         for number in unsent.by_ref().take(9 - waiting.len()) {
             let path = "/v1/graphs/compat/updates";
             waiting.push(sim.machines.send_plain(NodeId(number % 3), Method::POST, path, body(number)).unwrap());
@@ -52,6 +59,5 @@ fn a_load_that_outruns_the_count_for_a_split_waits_for_it_and_gets_no_429() {
             false
         });
     }
-    let placement = sim.machines.layouts.placement().unwrap();
-    assert!(placement.measures.values().any(|part| part.replica_nodes.len() > 3));
+    assert!(is_split(&sim));
 }
