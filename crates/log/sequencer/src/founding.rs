@@ -13,7 +13,7 @@ use roundhouse_cluster_state::{ClusterState, Command, Entry, Timestamp};
 use roundhouse_environment::{Disk, Host};
 use roundhouse_model::{FormatVersion, NodeId};
 use roundhouse_plan::Plan;
-use roundhouse_protocol::{AskWitness, Placement, Status, Testimony};
+use roundhouse_protocol::{AskFormat, AskWitness, Placement, Status, Testimony};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -34,6 +34,7 @@ const LONE_TELL_PAUSE: Duration = Duration::from_millis(5);
 /// Has this node, whatever its roles, note that it serves in `generation` once it has a placement, and say so when asked.
 pub fn serve_as_witness(host: &Host, generation: u16, mut placement: watch::Receiver<Option<Arc<Placement>>>) {
     let (asked, host) = (host.clone(), host.clone());
+    host.serve(|_, AskFormat| async { FormatVersion::NEWEST });
     host.serve(move |_, AskWitness| {
         let (host, disk) = (asked.clone(), asked.disk().clone());
         async move { host.blocking(move || testify(&*disk)).await }
@@ -98,8 +99,9 @@ impl LogNode {
         }
         let commands = match self.read(ClusterState::founding) {
             // The entry after the first is the first to be marked with its history.
-            Some(founding) if self.may_found().await => vec![founding, Command::Tick],
-            Some(_) => Vec::new(),
+            Some(founding) => {
+                self.may_found().await.map_or(Vec::new(), |format| vec![founding, Command::Upgrade(format)])
+            }
             // Nodes of an older format cannot connect to this one, so there is nobody to wait for.
             None if self.read(|cluster_state| self.has_begun(cluster_state)) => {
                 vec![Command::Upgrade(FormatVersion::OLDEST)]
@@ -132,12 +134,18 @@ impl LogNode {
         Some(Status { problems: vec![obstacle], leader: self.host.id(), single_point_of_failure, ..Status::default() })
     }
 
-    async fn may_found(&self) -> bool {
+    /// If a cluster may be founded: in which format. It is the newest that all witnesses know, so a node that is late holds no fix back.
+    async fn may_found(&self) -> Option<FormatVersion> {
         let witnesses = listed_witnesses(&self.plan);
-        let answers = join_all(witnesses.iter().map(|&node| self.host.call(node, &AskWitness, ASK_TIMEOUT))).await;
+        let ask = |&node: &NodeId| async move {
+            let testimony = self.host.call(node, &AskWitness, ASK_TIMEOUT).await.ok()?;
+            Some((testimony, self.host.call(node, &AskFormat, ASK_TIMEOUT).await.unwrap_or(FormatVersion::OLDEST)))
+        };
+        let answers = join_all(witnesses.iter().map(ask)).await;
+        let format = answers.iter().flatten().map(|&(_, format)| format).min();
         let (mut silent, mut objector) = (Vec::new(), None);
         for (NodeId(node), answer) in witnesses.iter().zip(answers) {
-            match answer.unwrap_or(Testimony::Unsure) {
+            match answer.map_or(Testimony::Unsure, |(testimony, _)| testimony) {
                 Testimony::Unsure => silent.push(node),
                 // A forced recovery is the operator's word that the history is to be given up.
                 Testimony::Served(last) if last >= self.plan.cluster().generation.number => objector = Some(node),
@@ -158,6 +166,6 @@ impl LogNode {
             tracing::error!("{words}");
         }
         inquiry.obstacle = obstacle;
-        inquiry.obstacle.is_none()
+        format.filter(|_| inquiry.obstacle.is_none())
     }
 }
