@@ -90,6 +90,11 @@ impl Matching {
         self.layout.home(side, vertex)
     }
 
+    /// Whether `weight` is within 2 + ε of `bound`.
+    pub(crate) fn is_near_enough(&self, weight: u64, bound: u64) -> bool {
+        u128::from(bound) * 1000 <= u128::from(weight) * (2000 + u128::from(self.setup.epsilon_thousandths))
+    }
+
     /// The shared randomness of the job that publishes `batch`.
     pub(crate) fn job_coin(&self, batch: Batch) -> Coin {
         Coin::new(self.setup.seed).with(JOBS).with(batch.0)

@@ -19,6 +19,8 @@ macro_rules! suite {
 
 suite! { manual_auction, Manual:
     mod promises;
+    mod ending;
+    mod exact;
     mod expiry;
     mod quality;
     mod room;
@@ -30,6 +32,8 @@ suite! { manual_auction, Manual:
 
 suite! { auction, Stream:
     mod promises;
+    mod ending;
+    mod exact;
     mod expiry;
     mod quality;
     mod room;

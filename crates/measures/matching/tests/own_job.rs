@@ -183,3 +183,26 @@ fn quality_holds_while_clients_book_the_published_pairs() {
         }
     });
 }
+
+/// How many exchanges a batch takes that changes most pairs of a fleet, and cancels some of a flood of bidders.
+fn exchanges_with_cancelled_bidders() -> u32 {
+    let mut grid = Checked::with_weights(setup(1, (2, 2), 4 << 20), true);
+    grid.run(&[Update::capacity(0, 25_000)]);
+    grid.run(&Vec::from_iter((0..25_000).map(|load| Update::weighted(load, 0, 100))));
+    grid.run(&Vec::from_iter((100_000..140_000).map(|load| Update::weighted(load, 0, 120))));
+    let cancelled =
+        (100_000..140_000).step_by(100).map(|load| Update::on_vertex(roundhouse_model::Op::DeleteLeft, load));
+    grid.run(&Vec::from_iter((0..16_600).map(|load| Update::weighted(load, 0, 101)).chain(cancelled))).exchanges
+}
+
+#[test]
+fn a_job_does_not_wait_for_the_bids_of_cancelled_loads() {
+    let exchanges = exchanges_with_cancelled_bidders();
+    assert!(exchanges <= 40, "{exchanges}");
+}
+
+#[test]
+fn a_job_of_format_15_that_waits_for_them_is_ended() {
+    let exchanges = roundhouse_model::FormatVersion(15).applying_to(exchanges_with_cancelled_bidders);
+    assert!(exchanges > 512, "it did not come to a standstill: {exchanges}");
+}

@@ -170,7 +170,11 @@ impl<W: Weight> Market<W> {
                 first.filter(|&&(_, worth, _)| worth > outside)?;
             }
         }
-        let outside = outside.max(best.rest);
+        // A move must beat this figure, and its choices may owe their places to their leads.
+        let lead = first
+            .filter(|_| reason == Reason::Moving && rules.is_searching)
+            .map_or(0, |&(rank, worth, _)| (rank >> 8) - worth);
+        let outside = outside.max(best.rest.saturating_sub(lead));
         Some((best, outside))
     }
 
@@ -179,6 +183,25 @@ impl<W: Weight> Market<W> {
         let (record, spare) = (carriers.record(slot), carriers.usage(slot).spare().clamp(0, (FLEET - 1).into()) as u16);
         let spare = spare | if record.is(Flag::Fleet) { FLEET } else { 0 };
         Choice { carrier: carriers.ids.id(slot), weight: W::new(link.weight()), price: record.ask().into(), spare }
+    }
+
+    /// Gives up whatever places this cell holds for a load's bid. No bid may be on its way to the judges.
+    pub fn withdraw_bid(&mut self, load: Slot) {
+        if self.sides[Side::Left].record(load).is(Flag::Reserved) {
+            self.give_up(load);
+        }
+        self.sides[Side::Left].queues.moving.clear(load);
+        self.lose_bid(load);
+    }
+
+    /// The same for the loads that have lost their last edge here, whose records could otherwise go only while the auction runs.
+    pub fn withdraw_bare_bids(&mut self) {
+        let mut lap = self.sides[Side::Left].queues.idle.lap();
+        while let Some(load) = self.sides[Side::Left].queues.idle.next(&mut lap) {
+            if self.sides[Side::Left].queues.bidding.has(load) && self.sides[Side::Left].adjacency.is_bare(load) {
+                self.withdraw_bid(load);
+            }
+        }
     }
 
     fn lose_bid(&mut self, load: Slot) {

@@ -5,6 +5,7 @@
 
 use std::hint::select_unpredictable;
 
+use super::is_format_15;
 use super::market::Market;
 use super::rules::UNIT;
 use super::scale::Scale;
@@ -13,6 +14,9 @@ use crate::layout::Side;
 use crate::money::Money;
 use crate::store::{Duals, Flag, Link, Record, Slot, THRESHOLDS};
 use crate::weight::Weight;
+
+/// A carrier may have a crowd if it has so many edges in one cell for each place.
+const CROWD_EDGES: usize = 8;
 
 impl Duals {
     /// The bound on the unclaimed pairs' weight, by the values of all cells.
@@ -62,10 +66,17 @@ impl<W: Weight> Market<W> {
 
     /// Gives a vertex the least raise that covers its edges, and returns the edge that needs it.
     ///
-    /// A fleet's raise would count for every place, so its loads are raised instead.
+    /// A fleet's raise would count for every place, so its loads are raised instead, unless they are a crowd.
     pub fn cover_edges(&mut self, side: Side, slot: Slot) -> Option<Link<W>> {
+        let record = self.sides[side].record(slot);
+        let had_crowd = record.is(Flag::Fleet) && record.raise() > 0 && !is_format_15();
+        self.cover_edges_from(side, slot, if had_crowd { self.crowd_raise(slot) } else { 0 })
+    }
+
+    /// The same, with a raise of so much at `least`. Updates use this, as they are applied before their batch's format is known.
+    pub fn cover_edges_from(&mut self, side: Side, slot: Slot, least: u64) -> Option<Link<W>> {
+        let (record, mut most, mut neediest) = (self.sides[side].record(slot), least, Link::default());
         let (near, far) = side.split(&mut self.sides);
-        let (record, mut most, mut neediest) = (near.record(slot), 0, Link::default());
         near.queues.raised.clear(slot);
         if record.is(Flag::Booked) {
             return None;
@@ -75,7 +86,7 @@ impl<W: Weight> Market<W> {
         if record.is(Flag::Fleet) {
             links.for_each(|link| {
                 let other = far.record(link.neighbour());
-                if let raise @ 1.. = lack(link, other) {
+                if let raise @ 1.. = lack(link, other).saturating_sub(most) {
                     far.edit(link.neighbour(), |load| load.raise = Money::at_least(other.raise() + raise));
                     far.queues.raised.set(link.neighbour());
                 }
@@ -92,7 +103,50 @@ impl<W: Weight> Market<W> {
         if Money::at_least(most) != { record.raise } {
             near.edit(slot, |record| record.raise = Money::at_least(most));
         }
-        (most > 0).then_some(neediest).inspect(|_| near.queues.raised.set(slot))
+        (most > 0).then_some(neediest).inspect(|_| near.queues.raised.set(slot)).filter(|_| !record.is(Flag::Fleet))
+    }
+
+    /// The raise of a carrier that costs the bound less than the raises of its loads, which it makes needless.
+    ///
+    /// A load does not bid for less than half a step. Where a *crowd* of them would each gain a little, those gains add up to far more
+    /// than the carrier's places are worth. A load counts only in part if it has other edges, which may need its raise too.
+    fn crowd_raise(&self, carrier: Slot) -> u64 {
+        const WHOLE: u64 = 1 << 16;
+        let [loads, carriers] = &self.sides;
+        let (room, price) = (carriers.usage(carrier).room(), carriers.record(carrier).ask());
+        if room == 0 || carriers.adjacency.degree(carrier) < CROWD_EDGES * room as usize {
+            return 0;
+        }
+        // For each length of a gain in bits, the longest first: how many loads have one, and the greatest.
+        let mut classes = [(0, 0); u64::BITS as usize];
+        for link in carriers.adjacency.links(carrier) {
+            let load = loads.record(link.neighbour());
+            let value = self.method.scale.value(link.weight());
+            let gain = value.saturating_sub(load.ask() + price);
+            // A load that gains more bids even in haste, and its own raise is what has it called.
+            if (1..=value / 7).contains(&gain) && !load.is(Flag::Booked) {
+                let (count, greatest) = &mut classes[gain.leading_zeros() as usize];
+                *count += WHOLE / loads.adjacency.degree(link.neighbour()) as u64;
+                *greatest = gain.max(*greatest);
+            }
+        }
+        let mut keener = 0;
+        let crowd = classes.into_iter().find(|&(count, _)| {
+            keener += count;
+            keener > 2 * WHOLE * u64::from(room)
+        });
+        crowd.map_or(0, |(_, greatest)| greatest)
+    }
+
+    /// Raises the carriers that have crowds. The next review then drops their loads' raises.
+    pub fn cover_crowds(&mut self) {
+        for carrier in 0..self.sides[Side::Right].ids.slots() {
+            let (raise, carriers) = (Money::at_least(self.crowd_raise(carrier)), &mut self.sides[Side::Right]);
+            if raise.parts() > carriers.record(carrier).raise() {
+                carriers.edit(carrier, |record| record.raise = raise);
+                carriers.queues.raised.set(carrier);
+            }
+        }
     }
 
     /// Follows up an edge that [`Market::cover_edges`] has named.

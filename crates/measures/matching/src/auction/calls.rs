@@ -4,7 +4,8 @@ use std::io;
 
 use roundhouse_rounds::{Loader, Saver};
 
-use super::market::{Market, SWEPT};
+use super::is_format_15;
+use super::market::{AGE_MAX, Market, SWEPT};
 use super::messages::{CALLS, Call, Notice, VACATED};
 use super::totals::Counts;
 use crate::layout::Side;
@@ -70,17 +71,23 @@ impl<W: Weight> Market<W> {
     }
 
     /// Makes up to `most` of the calls that are waiting, first for the vertices that have room. At most `full_max` are for others.
+    ///
+    /// If more loads wait than two jobs call, those that have not had their first chance go before the rest.
     pub fn call(&mut self, side: Side, mut most: usize, full_max: usize, counts: &mut Counts, outbox: &mut Outbox) {
-        for is_full in [false, true] {
+        let is_crowded =
+            side == Side::Left && self.sides[side].queues.wanted.count() > 4 * most as u64 && !is_format_15();
+        for (is_full, age_max) in [(false, 0), (false, AGE_MAX), (true, AGE_MAX)].into_iter().skip((!is_crowded).into())
+        {
             most = if is_full { most.min(full_max) } else { most };
             let mut lap = self.sides[side].queues.wanted.lap();
             while most > 0
                 && let Some(slot) = self.sides[side].queues.wanted.next(&mut lap)
             {
+                let record = self.sides[side].record(slot);
                 if self.sides[side].queues.unasked.has(slot) {
                     // The home would not know the vertex. The copy's edges are reviewed when its answer comes.
                     self.sides[side].queues.wanted.clear(slot);
-                } else if self.sides[side].record(slot).is(Flag::Full) == is_full {
+                } else if record.is(Flag::Full) == is_full && record.age() <= age_max {
                     outbox.broadcast(side, CALLS, self.call_for(side, slot, false, counts));
                     most -= 1;
                 }
@@ -109,6 +116,18 @@ impl<W: Weight> Market<W> {
             free.chain(it.bidding.iter()).filter(|&slot| vertices.record(slot).age() == 0).count() as u64
         };
         of_side(Side::Left) + of_side(Side::Right)
+    }
+
+    /// Notes that the free loads from another grid have had their first chance, unless a spare place is beside them.
+    pub fn age_imported_loads(&mut self) {
+        let [loads, carriers] = &mut self.sides;
+        for load in 0..loads.ids.slots() {
+            if loads.queues.wanted.has(load)
+                && loads.adjacency.links(load).all(|it| carriers.record(it.neighbour()).is(Flag::Full))
+            {
+                loads.uncounted(load).set_age(1);
+            }
+        }
     }
 
     /// Takes back the places that were vacated, and returns all calls that concern this cell.

@@ -4,8 +4,9 @@
 
 use super::calls::Demand;
 use super::early::Naming;
+use super::is_format_15;
 use super::market::{BUSY, Market};
-use super::messages::{Seat, Surplus, UNNAMED, seats, surplus};
+use super::messages::{FLEET, Seat, Surplus, UNNAMED, seats, surplus};
 use super::rules::Rules;
 use crate::layout::{Position, Side};
 use crate::lists::{Shortlist, collect};
@@ -38,8 +39,11 @@ impl<W: Weight> Market<W> {
         for &Demand { carrier, bidders } in demands {
             let count = (2 * bidders as usize / rows + 1).min(bidders as usize).min(most.saturating_sub(1));
             most = most.saturating_sub(count + 1);
-            // One that has too many pairs names them as its surplus.
-            let may_list = |&slot: &Slot| carriers.record(slot).is(Flag::Fleet) && carriers.usage(slot).spare() >= 0;
+            // One that has too many pairs names them as its surplus. One with more spare places than a bid can say only seems
+            // full to the judges, who would put a price on all its places if they had its seats.
+            let spares = 0..if is_format_15() { i64::MAX } else { (FLEET - 1).into() };
+            let may_list =
+                |&slot: &Slot| carriers.record(slot).is(Flag::Fleet) && spares.contains(&carriers.usage(slot).spare());
             if let Some(slot) = carriers.ids.find(carrier).filter(may_list).filter(|_| count > 0) {
                 for (at, seat) in self.weakest_seats(slot, count + 1, rules).enumerate() {
                     outbox.broadcast(

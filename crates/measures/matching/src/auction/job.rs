@@ -2,10 +2,24 @@
 //!
 //! Totals take two exchanges, so a step knows them of the *cut* two steps before it. A job publishes the first cut that is good enough,
 //! which in a stream is that of its own first step. The auction does not stop for that: what it has done since is in the next result.
+//!
+//! # Why every job ends
+//!
+//! | it waits for | which comes because |
+//! |---|---|
+//! | joins, ends of claims, announcements and fleets' surplus | only the batch and orders that come once make them, and every phase but a gather sends a quota |
+//! | a gather | that takes two exchanges, and a job solves once |
+//! | the proof | the weight's share of the bound rises by a 256th within [`STALL_MAX`] exchanges, or else [`Phase::Swapping`] follows. That ends with a proof, and the auction does not run again |
+//! | first chances | it waits only while cuts have more pairs than any before |
+//! | the homes to be told | no pair changes in [`Phase::Telling`], and each exchange tells a quota |
+//! | places to come back in a retreat | that begins with no bid under way, and each exchange gives a quota back |
+//! | idle records to go | they have no bids, and every phase gives their places back. The job does not wait once nothing moves |
 
+use roundhouse_model::Since;
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
+use super::is_format_15;
 use super::ration::Ration;
 use super::rules::Mode;
 use super::scale::{Heat, Scale};
@@ -30,6 +44,8 @@ const REST_JOBS: u32 = 16;
 const IDLE_JOBS_MAX: u32 = 24;
 /// Up to so many more do not count, while prices have far to go.
 const HOT_JOBS_MAX: u32 = 500;
+/// A gap between the bound and the weight is wide if it is over a sixteenth of the weight.
+const WIDE_GAP_SHARE: u64 = 16;
 /// In this job of a rest, a wide gap has every vertex called.
 const SECOND_LOOK_JOB: u32 = 7;
 /// A job that is not proved by this cut doubles the auction's step, and again at each further one, up to a quarter of the weight.
@@ -41,9 +57,11 @@ const CHANCE_EXCHANGES: u32 = 5;
 pub const BULK_SHARE: u64 = 16;
 /// Its job goes on only up to this cut, which makes ten rounds, unless most of the graph is new.
 const BULK_CUT_MAX: u32 = 7;
-/// After so many exchanges that have brought the proof no nearer, every vertex is called; and after so many, the auction starts afresh.
+/// After so many exchanges that have brought the proof no nearer, every vertex is called; and after so many, the auction is given up.
 const STALL_TO_CALL_ALL: u32 = 5;
-const STALL_TO_RESTART: u32 = 24;
+const STALL_MAX: u32 = 24;
+/// A job has come to a standstill after so many cuts in which nothing has moved. Release 0.2.0 would never end it.
+const STANDSTILL_CUTS: u32 = 512;
 
 /// What every cell keeps from one job to the next.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -68,6 +86,9 @@ pub struct Carried {
     gap: u64,
     pub heat: Heat,
     pub ration: Option<Ration>,
+    /// How many of the items are capacities.
+    #[serde(with = "Since::<16>")]
+    capacities: u64,
 }
 
 impl Carried {
@@ -76,28 +97,78 @@ impl Carried {
         self.quiet_jobs > 0
     }
 
+    /// Whether the weight is so far from the bound that prices may hide a gain.
+    fn has_wide_gap(&self) -> bool {
+        self.gap > self.pairs.weight / WIDE_GAP_SHARE
+    }
+
+    /// Whether the weight is under nine tenths of the bound, after some jobs without an update.
+    pub fn is_searching(&self) -> bool {
+        let is_far = self.bound - self.pairs.weight > self.pairs.weight / 9;
+        self.quiet_jobs >= SECOND_LOOK_JOB && is_far && !is_format_15()
+    }
+
     /// Whether the graph should be solved whole before the grid rests.
     fn is_solve_due<W: Weight>(&self, measure: &Matching) -> bool {
         let (gap, weight) = (self.bound - self.pairs.weight, self.pairs.weight);
         let has_changed =
             gap > 0 && (self.is_rough || self.unsolved > if gap > weight / 64 { 0 } else { self.items / 512 });
         has_changed
-            && (self.passes_left > 0 || fits::<W>(measure, self.items, measure.budget.working_bytes(self.items, 0)))
+            && (self.passes_left > 0
+                || fits::<W>(
+                    measure,
+                    self.items,
+                    self.items <= SMALL_EDGES_MAX,
+                    measure.budget.working_bytes(self.items, 0),
+                ))
     }
 }
 
 /// The edges to solve a graph on, if it has costs and does not fit whole. Other graphs gain too little for the pause.
 fn selection<W: Weight>(measure: &Matching, totals: &Totals, carried: &Carried, is_resting: bool) -> Option<Selection> {
     let items_max = whole::edges_max::<W>(measure.budget.working_bytes(carried.items, 0), 0);
-    let is_for_it =
-        carried.passes_left > 0 && totals.items() > items_max && measure.setup.grid.cell_count() <= SOLVING_CELLS_MAX;
+    let is_for_it = carried.passes_left > 0
+        && totals.gathered_items() > items_max
+        && measure.setup.grid.cell_count() <= SOLVING_CELLS_MAX;
     Selection::of(totals, items_max, is_resting).filter(|_| is_for_it)
 }
 
 /// Whether a graph of so many `items` can be solved whole.
-fn fits<W: Weight>(measure: &Matching, items: u64, working_bytes: u64) -> bool {
+fn fits<W: Weight>(measure: &Matching, items: u64, is_small: bool, working_bytes: u64) -> bool {
     items <= whole::edges_max::<W>(working_bytes, 0)
-        && (items <= SMALL_EDGES_MAX || measure.setup.grid.cell_count() <= SOLVING_CELLS_MAX)
+        && (is_small || measure.setup.grid.cell_count() <= SOLVING_CELLS_MAX)
+}
+
+fn is_small(totals: &Totals) -> bool {
+    (if is_format_15() { totals.items() } else { totals.sums.edges.count }) <= SMALL_EDGES_MAX
+}
+
+/// Whether the solver alone chooses the pairs of a graph with these `totals`, if it fits.
+fn is_exact(totals: &Totals) -> bool {
+    is_small(totals) && !is_format_15()
+}
+
+/// Counts the cuts that have had the same pairs and bound, and no less left to do than an earlier one of them.
+#[derive(Default)]
+struct Standstill {
+    figures: [u64; 2],
+    least_left: u64,
+    cuts: u32,
+}
+
+impl Standstill {
+    fn note(&mut self, totals: &Totals, bound: u64) {
+        let (figures, left) = ([totals.sums.pairs.digest, bound], totals.counts.work + totals.counts.idle);
+        let is_sending = totals.counts.backlog + totals.counts.untold > 0;
+        match figures == self.figures && left >= self.least_left && !is_sending {
+            true => self.cuts += 1,
+            false => *self = Self { figures, least_left: left, cuts: 0 },
+        }
+    }
+
+    fn has_come(&self) -> bool {
+        self.cuts >= STANDSTILL_CUTS
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Debug)]
@@ -111,6 +182,8 @@ pub enum Phase {
     Retreating,
     /// Imported or published pairs take their places.
     Announcing,
+    /// The auction has brought no proof, and the job goes on by [`swaps`](super::swaps).
+    Swapping,
 }
 
 /// What all cells do in one step, beside the usual.
@@ -124,6 +197,8 @@ pub enum Order {
     RecallPublished,
     Review,
     CallAll,
+    Swap,
+    /// Only in format 15.
     Restart,
 }
 
@@ -151,6 +226,11 @@ pub struct Job {
     /// The most pairs that any cut has had, and the step that learnt of it.
     fullest: Option<(u64, u32)>,
     has_gathered: bool,
+    /// Whether the pairs are a small graph's exact solution.
+    has_solution: bool,
+    has_swapped: bool,
+    has_retreated: bool,
+    standstill: Standstill,
     /// What is gathered, unless all is.
     pub selection: Option<Selection>,
     pub purpose: Purpose,
@@ -160,7 +240,7 @@ pub struct Job {
 
 impl Job {
     pub fn new<W: Weight>(measure: &Matching, carried: &Carried, inserted: u64) -> Self {
-        let is_small = carried.items <= small_edges_max::<W>(measure);
+        let is_small = carried.items - carried.capacities <= small_edges_max::<W>(measure);
         Self {
             phase: if is_small { Phase::Gathering } else { Phase::Trading },
             since: 0,
@@ -177,6 +257,10 @@ impl Job {
             nearest: (0, 0),
             fullest: None,
             has_gathered: false,
+            has_solution: false,
+            has_swapped: false,
+            has_retreated: false,
+            standstill: Standstill::default(),
             selection: None,
             purpose: Purpose::Result,
             lacks_proof: false,
@@ -185,7 +269,7 @@ impl Job {
 
     pub fn first_order(&self, carried: &Carried) -> Order {
         // Prices that nothing has touched for long may hide a gain, and a grid that rests far from its bound has time to look.
-        let is_stuck = carried.quiet_jobs == SECOND_LOOK_JOB && carried.gap > carried.pairs.weight / 16;
+        let is_stuck = carried.quiet_jobs == SECOND_LOOK_JOB && carried.has_wide_gap();
         match self.phase {
             Phase::Gathering => Order::Gather,
             _ if is_stuck && self.mode == Mode::Open => Order::CallAll,
@@ -232,8 +316,7 @@ impl Job {
 
     /// Whether `weight` is within 2 + ε of the bound. Pairs from another grid stay as they are, and the next job proves them.
     fn proves(&self, measure: &Matching, totals: &Totals, weight: u64) -> bool {
-        let thousandths = 2000 + u128::from(measure.setup.epsilon_thousandths);
-        totals.counts.imported > 0 || u128::from(self.bound) * 1000 <= u128::from(weight) * thousandths
+        totals.counts.imported > 0 || measure.is_near_enough(weight, self.bound)
     }
 
     /// Decides what the cells do in `step`, or that the job is over.
@@ -245,6 +328,7 @@ impl Job {
         carried: &Carried,
     ) -> Option<Order> {
         let (cut, counts) = (step - 2, totals.counts);
+        self.standstill.note(totals, self.bound);
         if counts.updates > 0 && self.mode == Mode::Closing {
             self.mode = Mode::Open;
         }
@@ -257,7 +341,17 @@ impl Job {
                 if cut >= self.since && counts.backlog + counts.ungathered == 0 && !self.is_solved(totals, carried) =>
             {
                 (self.has_gathered, self.first_cut) = (true, self.first_cut.max(step));
+                if is_exact(totals) && self.selection.is_none() {
+                    self.purpose = Purpose::Exact;
+                }
                 Some(self.enter(Phase::Trading, step, Order::Solve))
+            }
+            // Any pair that the auction made before the second gather would pass for a published one, and get the switch cost.
+            Phase::Gathering
+                if cut >= self.since && is_exact(totals) && self.should_gather::<W>(measure, totals, carried) =>
+            {
+                self.enter(Phase::Telling, step, Order::None);
+                self.trade::<W>(step, measure, totals, carried)
             }
             Phase::Gathering if cut >= self.since => {
                 self.enter(Phase::Trading, step, Order::None);
@@ -274,7 +368,7 @@ impl Job {
                 Some(self.enter(if counts.imported > 0 { Phase::Telling } else { Phase::Trading }, step, Order::Review))
             }
             Phase::Gathering | Phase::Retreating | Phase::Announcing => Some(Order::None),
-            Phase::Trading | Phase::Telling => self.trade::<W>(step, measure, totals, carried),
+            Phase::Trading | Phase::Telling | Phase::Swapping => self.trade::<W>(step, measure, totals, carried),
         }
     }
 
@@ -302,6 +396,14 @@ impl Job {
     /// Notes that they have these `pairs` now.
     pub fn show(&mut self, pairs: Sum) {
         self.shown = Some(pairs);
+    }
+
+    /// Notes that the cells have taken over a solution in `step`, which has this `bound`.
+    pub fn adopt(&mut self, step: u32, bound: u64) {
+        if self.purpose == Purpose::Exact {
+            (self.has_solution, self.bound) = (true, self.bound.min(bound));
+            self.enter(Phase::Telling, step, Order::None);
+        }
     }
 
     fn enter(&mut self, phase: Phase, step: u32, order: Order) -> Order {
@@ -337,11 +439,10 @@ impl Job {
             self.nearest.1 = step;
             return Some(Order::None);
         }
-        if self.phase == Phase::Trading && self.should_gather::<W>(measure, totals, carried) {
+        if (self.phase == Phase::Trading || is_exact(totals)) && self.should_gather::<W>(measure, totals, carried) {
             let is_resting = self.is_resting(totals, carried);
             self.selection = selection::<W>(measure, totals, carried, is_resting);
-            let may_wait =
-                self.selection.is_some() || (measure.batching == Batching::Stream && totals.items() > SMALL_EDGES_MAX);
+            let may_wait = self.selection.is_some() || (measure.batching == Batching::Stream && !is_small(totals));
             if is_resting && self.selection.is_some() {
                 (self.purpose, self.mode) = (Purpose::Pass, Mode::Closing);
             } else if !is_resting && may_wait && totals.scale.is_shrunk() {
@@ -357,8 +458,8 @@ impl Job {
             return Some(Order::None);
         }
         if !is_proved {
-            let order = self.hurry(step, weight);
-            return Some(self.enter(Phase::Trading, step, order));
+            let order = if self.phase == Phase::Swapping { Order::None } else { self.hurry(step, weight) };
+            return Some(self.enter(if self.has_swapped { Phase::Swapping } else { Phase::Trading }, step, order));
         }
         let count = totals.sums.pairs.count;
         self.fullest = Some(self.fullest.filter(|&(most, _)| most >= count).unwrap_or((count, step)));
@@ -368,6 +469,7 @@ impl Job {
         let has_chances = counts.first_chances > stragglers && counts.imported == 0 && is_filling;
         let has_time = cut < BULK_CUT_MAX || totals.items() > 2 * carried.items;
         if (measure.batching == Batching::Manual || (is_bulk_load(totals, carried) && has_time))
+            && !(self.has_solution || self.has_swapped)
             && (has_chances || (counts.work > 0 && cut < 3 && !self.has_gathered))
         {
             return Some(self.enter(Phase::Trading, step, Order::None));
@@ -376,11 +478,14 @@ impl Job {
             return Some(self.enter(Phase::Telling, step, Order::None));
         }
         let is_astray = self.shown.is_some_and(|shown| shown.digest != totals.sums.pairs.digest);
-        if is_astray && counts.work == 0 && self.mode == Mode::Closing {
+        let may_retreat = is_format_15() || !self.has_retreated;
+        if is_astray && counts.work == 0 && self.mode == Mode::Closing && may_retreat {
+            self.has_retreated = true;
             return Some(self.enter(Phase::Retreating, step, Order::DropUnpublished));
         }
         // Under manual batches no further job may come to give the room of deleted vertices back.
-        (measure.batching == Batching::Manual && self.is_forced && counts.idle > 0).then_some(Order::None)
+        (measure.batching == Batching::Manual && self.is_forced && counts.idle > 0 && !self.standstill.has_come())
+            .then_some(Order::None)
     }
 
     fn is_resting(&self, totals: &Totals, carried: &Carried) -> bool {
@@ -394,7 +499,7 @@ impl Job {
     pub fn looks_per_edge(&self, measure: &Matching, totals: &Totals, carried: &Carried) -> usize {
         let has_costs = measure.unmatched_cost.is_some() || totals.scale != Scale::default();
         let is_loading = totals.items() >= carried.items * 7 / 4;
-        if has_costs || is_loading || measure.batching == Batching::Manual || totals.items() <= SMALL_EDGES_MAX {
+        if has_costs || is_loading || measure.batching == Batching::Manual || is_small(totals) {
             usize::MAX
         } else if self.is_resting(totals, carried) {
             // Looks along a long list of edges are far cheaper than those that each go to another load.
@@ -418,7 +523,7 @@ impl Job {
             // Hot prices of a fine scale have far to go, and a solution takes them there at once.
             _ => {
                 updates * 4 >= items
-                    || items <= SMALL_EDGES_MAX
+                    || is_small(totals)
                     || (totals.scale != Scale::default()
                         && carried.heat.doublings() > 0
                         && carried.unsolved * 4 >= items)
@@ -427,12 +532,13 @@ impl Job {
         let may_select = selection::<W>(measure, totals, carried, is_resting).is_some();
         let working_bytes = measure.budget.working_bytes(carried.items, self.inserted);
         // A grid rests only once it has tried.
-        let is_solvable = fits::<W>(measure, items, working_bytes)
+        let is_solvable = fits::<W>(measure, totals.gathered_items(), is_small(totals), working_bytes)
             && (is_resting || !whole::has_too_many_vertices::<W>(totals, &measure.layout, working_bytes));
         is_worth_it
             && (may_select || is_solvable)
             && totals.counts.imported == 0
             && self.mode != Mode::Ascending
+            && !self.has_swapped
             && !self.is_solved(totals, carried)
     }
 
@@ -442,10 +548,14 @@ impl Job {
         self.nearest = if share > self.nearest.0 { (share, step) } else { self.nearest };
         self.haste = self.haste.max((step - 1).saturating_sub(HASTE_FROM_CUT).min(HASTE_MAX));
         match (self.mode, step - self.nearest.1) {
-            (Mode::Ascending, _) => Order::None,
-            (_, STALL_TO_RESTART..) => {
+            (Mode::Ascending, _) if !self.standstill.has_come() => Order::None,
+            (Mode::Open | Mode::Closing, STALL_MAX..) if is_format_15() => {
                 (self.mode, self.first_cut) = (Mode::Ascending, step);
                 Order::Restart
+            }
+            (Mode::Ascending, _) | (_, STALL_MAX..) => {
+                (self.has_swapped, self.first_cut) = (true, step);
+                Order::Swap
             }
             (_, stall) => {
                 self.mode = Mode::Open;
@@ -472,10 +582,15 @@ impl Job {
         let quiet_jobs = if counts.updates > 0 { 0 } else { carried.quiet_jobs.saturating_add(1) };
         // Where a pair outweighs all costs, readers see none of the auction's savings until its last loads have found their carriers.
         let is_behind = totals.scale.is_shrunk() && totals.sums.pairs.count < pairs.count && counts.work > 0;
+        // Nor do they see anything of a long chain of evictions before its end.
+        let is_searching = counts.work > 0 && gap > pairs.weight / WIDE_GAP_SHARE && !is_format_15();
         let idle_jobs = match has_progress {
             _ if (gap == 0 && counts.updates == 0) || self.purpose == Purpose::Pass => IDLE_JOBS_MAX,
+            _ if self.has_solution => IDLE_JOBS_MAX,
             true if self.mode != Mode::Closing => 0,
-            _ if (is_behind || !carried.heat.is_over()) && quiet_jobs < HOT_JOBS_MAX => carried.idle_jobs,
+            _ if (is_behind || is_searching || !carried.heat.is_over()) && quiet_jobs < HOT_JOBS_MAX => {
+                carried.idle_jobs
+            }
             // A wide gap may hide work that the review of raises has not come to yet.
             _ if counts.work == 0 && (gap <= pairs.weight / 32 || quiet_jobs > 8) => IDLE_JOBS_MAX,
             _ => carried.idle_jobs + 1,
@@ -504,6 +619,7 @@ impl Job {
             is_rough: if self.has_gathered { is_rough } else { carried.is_rough || (counts.imported > 0 && has_costs) },
             passes_left,
             items,
+            capacities: if is_format_15() { 0 } else { totals.sums.capacities.count },
             pairs,
             graph_digest: totals.graph_digest(),
             bound: self.bound,

@@ -88,7 +88,7 @@ impl<W: Weight> Market<W> {
         carriers.uncounted(carrier).set_age(0);
         // The bound counts the price for every place. A million new places at the old price would make it useless.
         carriers.edit(carrier, |record| record.set_ask(if new.room() > 2 * old.room() { 0 } else { ask }));
-        self.cover_edges(Side::Right, carrier);
+        self.cover_edges_from(Side::Right, carrier, 0);
     }
 
     /// A pair of another grid has come. Its edge may come later in the job.

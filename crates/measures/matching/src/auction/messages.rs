@@ -40,6 +40,12 @@ pub const ROOMS: Topic<Room> = Topic::new(52);
 pub const BOOKED: Topic<ClaimedPair> = Topic::new(40);
 /// A fleet of a graph that is gathered whole.
 pub const WHOLE_FLEETS: Topic<WholeFleet> = Topic::new(41);
+/// To both lines, in the three exchanges of `swaps`.
+pub const PROPOSALS: Topic<Proposal> = Topic::new(53);
+pub const HOLDINGS: Topic<Holding> = Topic::new(54);
+pub const SWAPS: Topic<Swap> = Topic::new(55);
+/// To both lines, beside any proposals: the sender takes part.
+pub const PROPOSING: Topic<u8> = Topic::new(56);
 /// To the column: the loads of the bids that name them, in their order.
 pub const NAMED_BIDDERS: Topic<u64> = Topic::new(60);
 /// To the row, from the sender's column.
@@ -220,4 +226,19 @@ packed! {
 
 packed! {
     WholeFleet { id: u64, capacity: u32 }
+}
+
+packed! {
+    /// An edge, and by how much it seems to outweigh the pairs in its way.
+    Proposal { left: u64, right: u64, weight: u32, gain: u32 }
+}
+
+packed! {
+    /// An unclaimed pair of the line's vertex `id`.
+    Holding { id: u64, other: u64, weight: u32 }
+}
+
+packed! {
+    /// A new pair. If it `evicts`, it takes the carrier's place from the load `evicted`, and otherwise a spare one.
+    Swap { left: u64, right: u64, weight: u32, evicted: u64, evicts: u8 }
 }

@@ -40,8 +40,7 @@
 //!   *line*, its row or column, gives out no more than there are (`places`). Every cell checks that
 //!   the places add up before any reports the result.
 //! - **Within 2+ε.** The prices are dual values, so their sum bounds every matching (`bound`). A job that is not proved at once
-//!   takes larger steps. If it stalls, it starts an ascending auction from prices of zero. There each eviction raises a price by a
-//!   step, and no price passes a weight, so that ends; and it ends with every load within a step of its best edge.
+//!   takes larger steps. If it stalls, it keeps its pairs and goes on without the auction, by a method that is sure to end (`swaps`).
 //! - **Steady.** Readers see the auction's pairs only if the batch has changed something, or the weight has risen (`publish`).
 //! - **Thrifty.** Long searches take turns, so that jobs stay short, and near the bound churn follows the updates (`ration`).
 //! - **Bounded.** Everything that is sent has a quota, and every queue is one bit a vertex.
@@ -72,9 +71,16 @@ mod ration;
 mod rules;
 mod scale;
 mod step;
+mod swaps;
 mod totals;
 mod verdicts;
 mod walks;
 mod whole;
 
 pub use cell::AuctionCell;
+use roundhouse_model::FormatVersion;
+
+/// Whether the job is in the format of release 0.2.0. If that release ended it, it must end with the same result.
+fn is_format_15() -> bool {
+    FormatVersion::in_use() <= FormatVersion(15)
+}

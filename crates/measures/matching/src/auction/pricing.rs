@@ -68,7 +68,11 @@ impl<W: Weight> Market<W> {
             _ if offer.worth.get() <= kept + rules.toll(offer.weight.get()) => false,
             OPEN => offer.worth.get() > kept + step,
             // Any cycle of evictions that gains weight can begin with a load that moves to a heavier edge.
-            _ => offer.weight.get() > own.weight.get() && offer.worth.get() > kept + EVICTING_MOVE_STEPS * step,
+            // A path from a free load cannot, if that has bid the carrier's price up to its whole worth.
+            _ => {
+                (rules.is_searching || offer.weight.get() > own.weight.get())
+                    && offer.worth.get() > kept + EVICTING_MOVE_STEPS * step
+            }
         };
         if let Some((winner, offer)) = best.filter(is_better) {
             self.sides[Side::Left].uncounted(load).set_age(if offer.kind == TAKEN { AGE_MAX } else { 1 });
@@ -76,6 +80,10 @@ impl<W: Weight> Market<W> {
             self.set_margin(load, 0);
             if winner == self.here[Side::Left] {
                 self.sides[Side::Left].queues.moving.set(load);
+                // If the bid fails, the load's price makes it seem content, so no raise would have it called again.
+                if rules.is_searching && second > kept + step {
+                    self.sides[Side::Left].queues.wanted_next.set(load);
+                }
             }
             return;
         }
@@ -190,12 +198,14 @@ impl<W: Weight> Market<W> {
                     false => LURING_AGE,
                 };
                 let loads = &mut self.sides[Side::Left];
+                // An invitation would take away its right to evict, and may come again in every exchange.
+                let is_moving = rules.is_quiet && loads.queues.moving.has(load) && loads.record(load).age() == AGE_MAX;
                 if !loads.record(load).is(Flag::Full) {
                     loads.queues.wanted.set(load);
                     if !rules.is_tired(loads.record(load).age()) {
                         loads.uncounted(load).set_age(record.age().min(1));
                     }
-                } else if !rests && record.age() >= luring_age {
+                } else if !rests && !is_moving && record.age() >= luring_age {
                     loads.queues.moving.set(load);
                     loads.uncounted(load).set_age(1);
                 }

@@ -17,7 +17,7 @@ pub enum Mode {
     Open,
     /// Only free loads bid, and only for spare places. Every such bid gains weight, so they come to an end.
     Closing,
-    /// Only free loads bid, exactly, and prices only rise. This is the auction of the textbooks, which is known to end.
+    /// Only free loads bid, exactly, and prices only rise. Only jobs of format 15 come to this.
     Ascending,
 }
 
@@ -34,6 +34,9 @@ pub struct Rules {
     pub switch_cost: u32,
     /// Whether updates keep coming that may bring a free carrier its load, so that it need not undo a pair to get one.
     pub is_patient: bool,
+    /// Whether the last job had no updates, and whether the grid has stayed far from its bound without them. Neither in format 15.
+    pub is_quiet: bool,
+    pub is_searching: bool,
     /// Without one, no search rests.
     pub ration: Option<Ration>,
     /// What shows that a carrier has no spare place.

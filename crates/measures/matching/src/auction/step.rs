@@ -5,7 +5,6 @@ use roundhouse_rounds::{Moment, Step, View};
 use super::calls::Agenda;
 use super::cell::State;
 use super::early::{self, Early, Naming};
-use super::fleets;
 use super::job::{BULK_SHARE, Job, Order, Phase, small_edges_max};
 use super::judge::Judging;
 use super::market::Market;
@@ -14,9 +13,11 @@ use super::publish::Told;
 use super::quotas::Quotas;
 use super::ration::effort;
 use super::rules::{Mode, Rules};
+use super::swaps::Leading;
 use super::totals::{self, Counts, Heard, Totals};
 use super::verdicts::{self, Verdicts};
 use super::whole::{self, Solution};
+use super::{fleets, is_format_15};
 use crate::Batching;
 use crate::homes::{self, Pending};
 use crate::layout::{Position, Side};
@@ -33,6 +34,7 @@ pub struct Progress<W> {
     early: Early<W>,
     /// The loads that it has just bid for, in order.
     bids: Vec<Slot>,
+    leading: Leading,
     /// The changes that it has just told the homes, unless it knows that they will be taken.
     told: Told,
     /// Whether it has said in its totals that it will tell all changes in the next exchange.
@@ -68,6 +70,7 @@ impl<W: Weight> Progress<W> {
             verdicts: Verdicts::default(),
             early: Early::default(),
             bids: Vec::new(),
+            leading: Vec::new(),
             told: Told::default(),
             tells_all: false,
             is_forced: std::mem::take(&mut market.method.has_cut_capacity) || may_dangle || applied.imported > 0,
@@ -81,6 +84,7 @@ impl<W: Weight> Progress<W> {
         let (totals, told) = (&mut { heard.grid }, std::mem::take(&mut self.told));
         // Bids and offers are judged by the rules that they were made under.
         let (last_rules, was_gathering) = (self.rules(state, at), self.job.is_gathering_alone());
+        let was_swapping = self.job.phase == Phase::Swapping;
         let mut order = Some(if step == 0 { self.job.first_order(&state.carried) } else { Order::None });
         if step == 2 {
             self.verdicts = Verdicts::of(&inbox, &state.market, &mut state.claims);
@@ -117,6 +121,9 @@ impl<W: Weight> Progress<W> {
                 turn.tell();
             }
             turn.hear(&last_rules, order.is_none(), view);
+            if was_swapping {
+                turn.state.market.hear_swaps(&turn.inbox);
+            }
         }
         let Some(order) = order else {
             let State { measure, market, claims, carried, .. } = turn.state;
@@ -138,6 +145,8 @@ impl<W: Weight> Progress<W> {
             heat: if self.job.mode == Mode::Ascending { 0 } else { state.carried.heat.doublings() },
             switch_cost: if self.job.haste == 0 { state.measure.switch_cost } else { 0 },
             is_patient: state.measure.batching == Batching::Stream && !state.carried.is_quiet() && self.job.haste == 0,
+            is_quiet: state.carried.is_quiet() && !is_format_15(),
+            is_searching: state.carried.is_searching(),
             ration: state.carried.ration.filter(|_| self.job.haste == 0 && self.job.mode == Mode::Open),
             taken: Flag::Full,
             spare_lead: if W::IS_STORED { 2 } else { 3 },
@@ -151,6 +160,9 @@ impl<W: Weight> Turn<'_, W> {
     fn begin(&mut self, rules: &Rules, view: &mut dyn View) {
         let State { market, claims, .. } = &mut *self.state;
         claims.erase_refusals(view);
+        if !is_format_15() {
+            market.withdraw_bare_bids();
+        }
         self.naming = Naming::new::<W>(claims, &self.quotas);
         if self.progress.job.phase == Phase::Trading {
             self.naming.guesses = market.mend(rules, &self.quotas);
@@ -218,7 +230,7 @@ impl<W: Weight> Turn<'_, W> {
             Order::Gather => {
                 let items_max = carried.items + applied.inserted * market.layout.line_len(Side::Left) as u64;
                 match self.at.round.0 > 0 || items_max <= small_edges_max::<W>(measure) {
-                    true => market.gather(self.progress.job.selection, &mut self.outbox),
+                    true => market.gather(self.progress.job.selection, totals.has_idle_capacities(), &mut self.outbox),
                     false => self.counts.ungathered = 1,
                 }
             }
@@ -227,10 +239,10 @@ impl<W: Weight> Turn<'_, W> {
                 let is_good =
                     |it: &Solution| it.is_good(totals.sums) || totals.counts.excess > 0 || verdicts.has_grants();
                 if let Some(solution) = Solution::of::<W>(
-                    self.progress.job.selection.is_none().then(|| totals.items()),
+                    self.progress.job.selection.is_none().then_some(totals.sums.edges.count),
                     self.quotas.working_bytes,
                     self.progress.job.looks_per_edge(measure, totals, carried),
-                    measure.switch_cost,
+                    measure,
                     self.progress.job.purpose,
                     verdicts,
                     &self.inbox,
@@ -239,6 +251,7 @@ impl<W: Weight> Turn<'_, W> {
                 {
                     *agenda = Agenda::default();
                     market.adopt(&solution);
+                    self.progress.job.adopt(self.at.round.0, solution.bound);
                 }
             }
             Order::Rescale(scale) => market.rescale(scale, carried.heat.has_glut(), agenda),
@@ -247,8 +260,12 @@ impl<W: Weight> Turn<'_, W> {
             Order::Review => {
                 market.review_raises(usize::MAX);
                 market.review_loads(false);
+                if totals.counts.imported > 0 && !is_format_15() {
+                    market.age_imported_loads();
+                }
             }
             Order::CallAll => market.call_all(),
+            Order::Swap => market.begin_swaps(agenda),
             Order::Restart => {
                 *agenda = Agenda::default();
                 market.clear();
@@ -272,6 +289,11 @@ impl<W: Weight> Turn<'_, W> {
             self.trade();
         } else {
             self.pause();
+        }
+        if self.progress.job.phase == Phase::Swapping {
+            let (steps, coin) = (step - self.progress.job.since, self.progress.rules(self.state, self.at).coin);
+            let leading = &mut self.progress.leading;
+            self.state.market.send_swaps(steps, leading, coin, &self.quotas, &self.inbox, &mut self.outbox);
         }
         let State { market, measure, .. } = &mut *self.state;
         if !self.progress.may_dangle && !self.progress.job.is_gathering_alone() {
@@ -362,6 +384,9 @@ impl<W: Weight> Turn<'_, W> {
         let is_paced =
             measure.batching == Batching::Stream && rules.mode == Mode::Open && !self.progress.job.lacks_proof;
         let effort = if is_paced { effort(applied.updates, carried.quiet_jobs) } else { u64::MAX };
+        if self.progress.job.lacks_proof && !is_format_15() {
+            market.cover_crowds();
+        }
         if rules.mode != Mode::Closing {
             let (share, least) = match rules.ration {
                 // The bound is near, so the raises hide little.

@@ -2,6 +2,7 @@
 
 use bytemuck::{Pod, Zeroable};
 
+use super::is_format_15;
 use super::messages::{GROWTH, LINE_GROWTH, TOTALS};
 use super::scale::Scale;
 use crate::layout::{Layout, Position, Side};
@@ -90,6 +91,16 @@ impl Totals {
     /// How many edges and capacities the graph has.
     pub fn items(&self) -> u64 {
         Sum::plus(self.sums.edges, self.sums.capacities).count
+    }
+
+    /// Whether a gather leaves out the capacities of carriers without edges. Each cell then sends those of its own edges.
+    pub fn has_idle_capacities(&self) -> bool {
+        self.sums.capacities.count > self.sums.edges.count && !is_format_15()
+    }
+
+    /// The most items that a gather of the whole graph brings.
+    pub fn gathered_items(&self) -> u64 {
+        if self.has_idle_capacities() { 2 * self.sums.edges.count } else { self.items() }
     }
 }
 

@@ -13,7 +13,8 @@ use super::rules::UNIT;
 use super::scale::Scale;
 use super::totals::Totals;
 use super::verdicts::Verdicts;
-use crate::flow::{self, NONE, Problem};
+use crate::Matching;
+use crate::flow::{self, Edge, NONE, Problem};
 use crate::layout::{Layout, Side};
 use crate::lists::Shortlist;
 use crate::mail::{Inbox, Outbox};
@@ -68,7 +69,7 @@ pub fn has_too_many_vertices<W: Weight>(totals: &Totals, layout: &Layout, workin
     let counted = Side::BOTH.into_iter().filter(|&side| side == Side::Left || totals.sums.capacities.count == 0);
     let needed: usize =
         counted.map(|side| totals.duals[side].room as usize / layout.line_len(side) * VERTEX_BYTES[side]).sum();
-    bytes_for_vertices::<W>(working_bytes as usize, totals.items()).is_none_or(|bytes| needed > bytes)
+    bytes_for_vertices::<W>(working_bytes as usize, totals.gathered_items()).is_none_or(|bytes| needed > bytes)
 }
 
 /// What a graph is solved for.
@@ -76,6 +77,8 @@ pub fn has_too_many_vertices<W: Weight>(totals: &Totals, layout: &Layout, workin
 pub enum Purpose {
     /// The best matching. The auction goes on from its prices, as far as its scale can hold them.
     Result,
+    /// The same of a small graph, which is published as it is.
+    Exact,
     /// The best matching of a selection. The scale is given up, as the next selection needs the true prices.
     Pass,
     /// The best matching by the values of this shrunken scale. Only its prices are ones that the auction would leave alone.
@@ -113,6 +116,37 @@ pub fn count_in_row<W: Weight>(inbox: &Inbox) -> u64 {
     (inbox.read(Side::Left, whole_edges::<W>()).count() + inbox.read(Side::Left, WHOLE_FLEETS).count()) as u64
 }
 
+/// What one run of the solver finds. The fields are those of a [`Solution`].
+struct Found {
+    taken: Vec<u32>,
+    prices: Vec<u32>,
+    weight: u64,
+    bound: u64,
+}
+
+impl Found {
+    /// The carriers have `rooms` beside the claims, which weigh `claimed`.
+    fn of(problem: &Problem<Offer>, rooms: &[u32], claimed: u64, looks: usize) -> Self {
+        let offers = |load| problem.offers_of(load).map(|at| problem.offers[at as usize]);
+        let loads = 0..problem.starts.len() as u32 - 1;
+        let in_state = |state| loads.clone().filter(move |&load| offers(load).map(|it| it.state).max() == Some(state));
+        // Loads with pairs go first, and mostly keep them at once.
+        let unclaimed = || in_state(PUBLISHED).chain(in_state(0));
+        let (taken, potentials) = problem.solve_priced(rooms.iter().copied(), unclaimed(), looks);
+        let weights = taken.iter().filter_map(|&at| problem.offers.get(at as usize)).map(|it| u64::from(it.weight));
+        // Whatever the prices, all places and each load's best profit are worth as much as any matching.
+        let profit = |load| offers(load).map(|it| it.value() - potentials[it.carrier as usize]).fold(0, i64::max);
+        let places = potentials.iter().zip(rooms).map(|(&price, &room)| i128::from(price) * i128::from(room));
+        let parts: i128 = places.chain(unclaimed().map(|load| profit(load).into())).sum();
+        Self {
+            weight: claimed + weights.sum::<u64>(),
+            bound: u64::try_from(i128::from(claimed) + parts / i128::from(PARTS)).unwrap_or(u64::MAX),
+            prices: potentials.iter().map(|it| u32::try_from((it + PARTS / 2) / PARTS).unwrap_or(u32::MAX)).collect(),
+            taken,
+        }
+    }
+}
+
 pub struct Solution {
     ids: [Ids; 2],
     problem: Problem<Offer>,
@@ -122,16 +156,18 @@ pub struct Solution {
     prices: Vec<u32>,
     /// That of all pairs, the claimed ones too.
     weight: u64,
+    /// No matching of the gathered edges that keeps the claims weighs more.
+    pub bound: u64,
     purpose: Purpose,
 }
 
 impl Solution {
-    /// Solves the graph, unless some of the `items` of a whole one have not come, or it has too many vertices for `working_bytes`.
+    /// Solves the graph, unless some of the `expected_edges` have not come, or it has too many vertices for `working_bytes`.
     pub fn of<W: Weight>(
-        items: Option<u64>,
+        expected_edges: Option<u64>,
         working_bytes: usize,
         looks_per_edge: usize,
-        switch_cost: u32,
+        measure: &Matching,
         purpose: Purpose,
         verdicts: &Verdicts,
         inbox: &Inbox,
@@ -139,7 +175,8 @@ impl Solution {
         let (edges, fleets) =
             (|| inbox.read(Side::Right, whole_edges::<W>()), || inbox.read(Side::Right, WHOLE_FLEETS));
         let edge_count = edges().count();
-        let items = Some((edge_count + fleets().count()) as u64).filter(|&count| items.is_none_or(|it| it == count))?;
+        let items =
+            expected_edges.is_none_or(|it| it == edge_count as u64).then(|| edge_count + fleets().count())? as u64;
         let mut bytes = bytes_for_vertices::<W>(working_bytes, items)?;
         let mut ids: [Ids; 2] = Default::default();
         for (side, id) in edges().flat_map(|edge| Side::BOTH.into_iter().zip([edge.left, edge.right])) {
@@ -169,19 +206,22 @@ impl Solution {
                 (rooms[carrier], weight) = (rooms[carrier].saturating_sub(1), weight + u64::from(edge.weight.get()));
             }
         }
-        let problem = Problem { starts, offers, bonus: (i64::from(switch_cost) * PARTS - 1).max(1) };
-        // Loads with pairs go first, and mostly keep them at once.
-        let state = |load| problem.offers_of(load).map(|at| problem.offers[at as usize].state).max();
-        let in_state = |wanted| (0..load_count as u32).filter(move |&load| state(load) == Some(wanted));
-        let (taken, potentials) = problem.solve_priced(
-            rooms.into_iter(),
-            in_state(PUBLISHED).chain(in_state(0)),
-            looks_max(edge_count, looks_per_edge),
-        );
-        let prices = potentials.iter().map(|it| u32::try_from((it + PARTS / 2) / PARTS).unwrap_or(u32::MAX)).collect();
-        weight +=
-            taken.iter().filter_map(|&at| problem.offers.get(at as usize)).map(|it| u64::from(it.weight)).sum::<u64>();
-        Some(Self { ids, problem, taken, prices, weight, purpose })
+        let mut problem = Problem { starts, offers, bonus: (i64::from(measure.switch_cost) * PARTS - 1).max(1) };
+        let looks = looks_max(edge_count, looks_per_edge);
+        let mut found = Found::of(&problem, &rooms, weight, looks);
+        if purpose == Purpose::Exact && found.bound > found.weight {
+            // The switch cost is in those prices. The true best is a closer bound, and takes the pairs' place if 2+ε needs that.
+            let bonus = std::mem::replace(&mut problem.bonus, 1);
+            let best = Found::of(&problem, &rooms, weight, looks);
+            found = if measure.is_near_enough(found.weight, best.bound) {
+                Found { bound: best.bound, ..found }
+            } else {
+                best
+            };
+            problem.bonus = bonus;
+        }
+        let Found { taken, prices, weight, bound } = found;
+        Some(Self { ids, problem, taken, prices, weight, bound, purpose })
     }
 
     /// Whether it should replace the auction's `pairs`. One whose searches were cut short may be worse.
@@ -189,6 +229,7 @@ impl Solution {
         let count = self.taken.iter().filter(|&&at| at != NONE).count() as u64 + claims.count;
         match self.purpose {
             Purpose::Trading(_) => count >= pairs.count - pairs.count / 100,
+            Purpose::Exact => true,
             _ => self.weight >= pairs.weight,
         }
     }
@@ -222,8 +263,8 @@ impl<W: Weight> Market<W> {
         }
     }
 
-    /// Sends the row this cell's share of the graph, or of a `selection`.
-    pub fn gather(&self, selection: Option<Selection>, outbox: &mut Outbox) {
+    /// Sends the row this cell's share of the graph, or of a `selection`. See [`Totals::has_idle_capacities`].
+    pub fn gather(&self, selection: Option<Selection>, has_idle_capacities: bool, outbox: &mut Outbox) {
         let [loads, carriers] = &self.sides;
         let mut send = |load, link: Link<W>| {
             let [left, right] = self.ids([load, link.neighbour()]);
@@ -240,9 +281,11 @@ impl<W: Weight> Market<W> {
             Some(selection) => self.select(selection, send),
             None => loads.occupied().for_each(|load| loads.adjacency.links(load).for_each(|link| send(load, link))),
         }
-        for (slot, usage) in
-            carriers.fleets().iter().filter(|&(slot, it)| it.capacity != 1 && carriers.record(slot).is(Flag::Home))
-        {
+        let is_own = |slot| match has_idle_capacities {
+            true => !carriers.adjacency.is_bare(slot),
+            false => carriers.record(slot).is(Flag::Home),
+        };
+        for (slot, usage) in carriers.fleets().iter().filter(|&(slot, it)| it.capacity != 1 && is_own(slot)) {
             outbox.broadcast(
                 Side::Left,
                 WHOLE_FLEETS,

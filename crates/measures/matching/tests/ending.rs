@@ -1,0 +1,135 @@
+//! Every job ends, and a repair leaves the rest of the graph alone.
+
+use roundhouse_matching::Batching;
+use roundhouse_model::{Coin, FormatVersion, Op, Update};
+
+use super::common::{Checked, ROOMY, TINY, setup};
+
+/// The brief allows ten. Under manual batches, a job then waits up to five more for the first chances of those that it has left free.
+const EXCHANGES_MAX: u32 = if matches!(super::BATCHING, Batching::Manual) { 15 } else { 10 };
+/// Loads and carriers from here on have nothing to do with the premium fleets.
+const OTHERS: u64 = 10_000_000;
+
+/// So many `fleets` of two places, and `loads` that each bid `each` times for one, within a tenth of `top`.
+fn premium_fleets(fleets: u64, loads: u64, each: u64, top: u64) -> Vec<Update> {
+    let bid = |at: u64| {
+        let coin = Coin::new(at);
+        Update::weighted(at / each, coin.below(0, fleets), (top - coin.below(1, 101) * top / 1000) as u32)
+    };
+    (0..fleets).map(|fleet| Update::capacity(fleet, 2)).chain((0..loads * each).map(bid)).collect()
+}
+
+/// Deletes those fleets' pairs, and returns how many exchanges that took.
+fn delete_premium_pairs(grid: &mut Checked) -> u32 {
+    let deletes = Vec::from_iter(grid.pairs.range(..(OTHERS, 0)).map(|&(left, right)| Update::delete(left, right)));
+    grid.run(&deletes).exchanges
+}
+
+/// The most exchanges that it takes to delete the premium pairs beside a carrier that has a million places.
+fn exchanges_beside_a_spot_market() -> u32 {
+    let mut grid = Checked::with_weights(setup(1, (2, 2), 200 << 20), true);
+    let spot = (0..130_000).map(|load| Update::weighted(OTHERS + load, OTHERS, 600));
+    grid.run(&Vec::from_iter(spot.chain([Update::capacity(OTHERS, 1_000_000)])));
+    grid.run(&premium_fleets(3, 80_000, 2, 1_000_000));
+    let turn = |_| {
+        (0..12).for_each(|_| _ = grid.run(&[]));
+        delete_premium_pairs(&mut grid)
+    };
+    (0..8).map(turn).max().unwrap()
+}
+
+#[test]
+fn a_fleet_with_more_spare_places_than_a_bid_can_say_holds_no_job_up() {
+    let exchanges = exchanges_beside_a_spot_market();
+    assert!(exchanges <= EXCHANGES_MAX, "{exchanges}");
+}
+
+#[test]
+fn an_auction_of_format_15_that_stands_still_without_a_proof_is_ended() {
+    let exchanges = FormatVersion(15).applying_to(exchanges_beside_a_spot_market);
+    assert!(exchanges > 512, "it did not come to a standstill: {exchanges}");
+}
+
+#[test]
+fn deleting_a_crowded_fleets_pairs_takes_few_exchanges_and_undoes_no_other_pair() {
+    for (shape, fleets, each) in [((1, 3), 3, 1), ((3, 4), 3, 1), ((3, 4), 8, 2)] {
+        let mut grid = Checked::with_costs(setup(1, shape, ROOMY), None, 5);
+        grid.run(&Vec::from_iter((0..40_000).map(|at| Update::weighted(OTHERS + at / 2, OTHERS + at, 10))));
+        grid.run(&premium_fleets(fleets, 40_000, each, 10_000_000));
+        grid.rest();
+        let others = |grid: &Checked| Vec::from_iter(grid.pairs.range((OTHERS, 0)..).copied());
+        let before = others(&grid);
+        for turn in 0..6 {
+            let exchanges = delete_premium_pairs(&mut grid);
+            assert!(others(&grid) == before, "{shape:?}, turn {turn}");
+            assert!(exchanges <= EXCHANGES_MAX, "{shape:?}, turn {turn}: {exchanges}");
+            (0..8).for_each(|_| _ = grid.run(&[]));
+        }
+    }
+}
+
+/// A batch that floods a fleet with bids, cancels bidders, changes many weights, or takes pairs or places away.
+fn upheaval(grid: &Checked, coin: Coin, loads: u64) -> Vec<Update> {
+    let (fleet, first, count) = (coin.below(0, 4), coin.below(1, loads), 1 + coin.below(2, loads));
+    let (top, spread) = (100 << coin.below(3, 20), [1, 10, 100][coin.below(4, 3) as usize]);
+    let weight = |load: u64| (top - coin.with(1).below(load, top * spread / 100)) as u32;
+    let (some, stride) = (first..first + count, 1 + coin.below(5, 100) as usize);
+    let cancelled = some.clone().step_by(stride).map(|load| Update::on_vertex(Op::DeleteLeft, load));
+    match coin.below(6, 7) {
+        0 | 1 => some.map(|load| Update::weighted(load, fleet, weight(load))).collect(),
+        2 => some.map(|load| Update::weighted(load, coin.with(2).below(load, count), weight(load))).collect(),
+        3 => grid
+            .pairs
+            .iter()
+            .map(|&(left, right)| Update::weighted(left, right, weight(left)))
+            .chain(cancelled)
+            .collect(),
+        4 => {
+            grid.pairs.iter().filter(|pair| pair.1 <= fleet).map(|&(left, right)| Update::delete(left, right)).collect()
+        }
+        5 => cancelled.collect(),
+        _ => vec![Update::capacity(fleet, [0, 2, 50, count as u32, Update::CAPACITY_MAX][coin.below(7, 5) as usize])],
+    }
+}
+
+/// The limit is four times what a stall takes to be noticed. The least room sends a flood a quota at a time.
+#[test]
+fn jobs_end_among_fleets_floods_of_bids_and_cancelled_bidders() {
+    for seed in 0..24 {
+        let coin = Coin::new(seed);
+        let shape = [(1, 1), (2, 2), (1, 3), (3, 4)][coin.below(0, 4) as usize];
+        let (bytes, loads) = [(TINY, 600), (2 << 20, 6_000), (ROOMY, 12_000)][coin.below(1, 3) as usize];
+        let mut grid = Checked::with_costs(setup(seed, shape, bytes), None, [0, 5][coin.below(2, 2) as usize]);
+        grid.run(&[Update::capacity(0, loads as u32 / 2), Update::capacity(1, 2)]);
+        for batch in 0..16 {
+            let exchanges = grid.run(&upheaval(&grid, coin.with(batch), loads)).exchanges;
+            assert!(exchanges <= 100, "seed {seed}, batch {batch}: {exchanges}");
+        }
+        grid.rest();
+    }
+}
+
+#[test]
+fn a_nested_market_comes_to_rest_near_the_best() {
+    for (size, parts) in [(700, 5), (500, 1), (500, 7), (600, 10)] {
+        let mut grid = Checked::with_weights(setup(1, (1, 3), ROOMY), true);
+        let fits = |load| (load..size).map(move |truck| Update::weighted(load, truck, 1000 + truck as u32));
+        let edges = Vec::from_iter((0..size).flat_map(fits));
+        edges.chunks(edges.len().div_ceil(parts)).for_each(|part| _ = grid.run(part));
+        grid.rest();
+        assert!(grid.quality() >= 0.9, "{size} loads in {parts} batches: {}", grid.quality());
+    }
+}
+
+#[test]
+fn a_new_load_does_not_wait_for_the_free_loads_that_a_move_has_brought() {
+    let mut old = Checked::with_weights(setup(1, (1, 1), ROOMY), true);
+    let bidders = (0..100_000).map(|load| Update::weighted(load, 0, 1 + Coin::new(1).below(load, 1000) as u32));
+    old.run(&Vec::from_iter((OTHERS..OTHERS + 20_000).map(|id| Update::weighted(id, id, 500)).chain(bidders)));
+    let mut grid = Checked::with_weights(setup(1, (1, 3), 8 << 20), true);
+    grid.run(&old.grid.contents());
+    for id in 2 * OTHERS..2 * OTHERS + 12 {
+        grid.run(&[Update::weighted(id, id, 500)]);
+        assert!(id < 2 * OTHERS + 2 || grid.pairs.contains(&(id - 2, id - 2)), "{id}");
+    }
+}

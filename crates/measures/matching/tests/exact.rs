@@ -1,0 +1,66 @@
+//! Every result of a small graph is the best one.
+
+use std::collections::BTreeSet;
+
+use roundhouse_model::{Coin, Op, Update};
+use roundhouse_workload::Edge;
+use roundhouse_workload::reference::Graph;
+
+use super::common::{Checked, ROOMY, setup};
+
+/// Checks that no matching is better, if the pairs from `before` each count for just under `switch_cost` more.
+fn assert_best(grid: &Checked, before: &BTreeSet<Edge>, switch_cost: u32, at: (u64, u64)) {
+    assert_eq!(grid.summary.upper_bound, grid.optimum, "{at:?}");
+    if switch_cost == 0 {
+        return assert_eq!(grid.summary.weight, grid.optimum, "{at:?}");
+    }
+    let value = |edge: Edge| {
+        grid.graph.weight(edge.0, edge.1).unwrap() * 1024 + u32::from(before.contains(&edge)) * (switch_cost * 1024 - 1)
+    };
+    let mut favoured = Graph::new(true);
+    for (left, right) in grid.graph.edges() {
+        for update in
+            [Update::weighted(left, right, value((left, right))), Update::capacity(right, grid.graph.capacity(right))]
+        {
+            favoured.apply_watching(update, |_| {});
+        }
+    }
+    let best = favoured.problem().keeping(grid.claims.keys().copied()).optimum().weight;
+    assert_eq!(grid.pairs.iter().map(|&pair| u64::from(value(pair))).sum::<u64>(), best, "{at:?}");
+}
+
+#[test]
+fn every_result_of_a_small_graph_is_the_best_with_costs_idle_jobs_and_capacities() {
+    for seed in 0..120 {
+        let coin = Coin::new(seed);
+        let shape = [(1, 1), (1, 3), (2, 2), (3, 4), (5, 5)][coin.below(0, 5) as usize];
+        let (unmatched_cost, switch_cost) =
+            [(None, 0), (None, 30), (Some(u32::MAX), 0), (Some(1000), 0), (Some(1000), 5)][coin.below(1, 5) as usize];
+        let mut grid = Checked::with_costs(setup(seed, shape, ROOMY), unmatched_cost, switch_cost);
+        let fleets = [0, 0, 8_100, 9_000][coin.below(2, 4) as usize];
+        grid.run(&Vec::from_iter((0..fleets).map(|fleet| Update::capacity(3 * fleet, 2))));
+        let vertices = [4, 30, 300][coin.below(3, 3) as usize];
+        for batch in 0..30 {
+            let coin = coin.with(batch);
+            let mut updates = grid.chaos(coin, vertices, 4 * vertices * coin.below(20, 3), true);
+            for (at, update) in (0..).zip(&mut updates).filter(|(_, it)| it.op == Op::Insert) {
+                let cost = coin.with(21).below(at, [100, 900][coin.below(22, 2) as usize]);
+                update.weight = unmatched_cost.unwrap_or(1000) - cost as u32;
+            }
+            let before = grid.pairs.clone();
+            grid.run(&updates);
+            assert_best(&grid, &before, switch_cost, (seed, batch));
+        }
+    }
+}
+
+#[test]
+fn a_switch_cost_gives_way_only_to_the_promise_of_two_and_epsilon() {
+    let mut grid = Checked::with_costs(setup(1, (1, 3), ROOMY), None, 1_000_000);
+    grid.run(&[Update::weighted(1, 1, 100)]);
+    grid.run(&[Update::weighted(2, 1, 210)]);
+    grid.rest();
+    assert_eq!(grid.pairs, BTreeSet::from([(1, 1)]));
+    grid.run(&[Update::weighted(3, 1, 211)]);
+    assert_eq!(grid.pairs, BTreeSet::from([(3, 1)]));
+}

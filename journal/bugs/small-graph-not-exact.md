@@ -1,0 +1,13 @@
+# Small graphs were not solved exactly
+
+**Found by** a tester of the matching.
+
+**How it showed.** Three edges swapped a cost of 11 for one of 95. With 9,000 capacities, 300 edges had 0.87 of the best.
+
+**Cause.** After the solver, the auction went on with prices in a stale scale, and its worse cut was published. Capacities counted towards the 8,192, even without edges.
+
+**Fix.** A small graph's job publishes the solution, proved by the solver's own prices, and runs no auction. Only edges count, and idle capacities are not gathered.
+
+**Cost.** None seen.
+
+**Test.** `every_result_of_a_small_graph_is_the_best_with_costs_idle_jobs_and_capacities`.
