@@ -598,6 +598,21 @@ def test_a_restart_brings_back_no_edge_whose_delete_has_overtaken(
     eventually("a position without that note", lambda: "is_overtaken" not in saved(cluster))
 
 
+def test_each_part_of_a_refused_request_has_a_position_of_its_own(
+    cluster: Cluster, gate: Gate, broker: ModelBroker, connect: Connect
+) -> None:
+    gate.inserts_max = 200
+    broker.create("offers")
+    broker.write("offers", inserts(0, 10_000))
+    words = ("from-kafka", *on(broker, "offers"), "--format", "csv")
+    connector = connect(gate, *words)
+    eventually("some parts", lambda: cluster.saved_updates() > 2_000)
+    connector.kill()
+    connect(cluster, *words)
+    eventually("the rest", lambda: cluster.client().matching().edges == 10_000)
+    assert cluster.saved_updates() == 10_000
+
+
 def pairs(broker: ModelBroker, isolation: str = "read_committed") -> dict[int, int]:
     """What a consumer has that sets each key to its latest value. It takes the first partition last."""
     partitions = reversed(range(len(broker.topics["pairs"])))
@@ -638,6 +653,27 @@ def test_nothing_stays_of_a_result_that_was_broken_off(
     assert paired(seen + [each for each in committed if (each.offset() or 0) > (seen[-1].offset() or 0)]) == pairs(
         broker
     )
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/aborted-result-stays.md")
+def test_an_aborted_pair_is_withdrawn_although_it_has_been_compacted_away(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("pairs")
+    broker.loses_commits = True
+    client.matching(after=client.insert("compat", [(2, 40)]))
+    first = connect(cluster, "to-kafka", *on(broker, "pairs"))
+    eventually("its records", lambda: len(broker.read("pairs", isolation="read_uncommitted")) == 2)
+    first.kill()
+    seen = broker.read("pairs", isolation="read_uncommitted")
+    broker.write_markers(is_commit=False)
+    del broker.topics["pairs"][0].batches[:-1]
+    client.matching(after=client.delete("compat", [(2, 40)]))
+    broker.loses_commits = False
+    second = connect(cluster, "to-kafka", *on(broker, "pairs"))
+    eventually("a result", lambda: second.metric("batch"))
+    if stray := paired(seen + broker.read("pairs")):
+        raise LookupError(stray)
 
 
 def test_it_reads_back_only_once_its_own_commit_shows(

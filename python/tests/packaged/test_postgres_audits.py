@@ -332,7 +332,7 @@ def test_a_snapshot_takes_no_rows_of_a_partition_that_is_only_visiting(
     with postgres.connect() as admin, admin.transaction():
         admin.execute("LOCK edges")
         connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
-        scan = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'relation' AND query LIKE 'SELECT t.%'"
+        scan = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'relation' AND query LIKE '%ORDER BY t.%'"
         eventually("the scan", lambda: postgres.sql(scan))
         admin.execute(ATTACH.format("edges"))
     assert "partition" in connector.failure()

@@ -65,7 +65,7 @@ def test_a_snapshot_takes_no_rows_of_a_table_that_has_only_borrowed_the_name(
     with postgres.connect() as admin, admin.transaction():
         admin.execute(trade)
         connector = connect(cluster, *words)
-        scan = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'relation' AND query LIKE 'SELECT t.%'"
+        scan = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'relation' AND query LIKE '%ORDER BY t.%'"
         eventually("the scan", lambda: postgres.sql(scan))
     assert "another table" in connector.failure()
     assert cluster.status()["saved_updates"]["berlin"] == 1

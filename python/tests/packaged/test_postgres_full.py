@@ -1,6 +1,7 @@
 """from-postgres shows no transaction in part, also while deletes overtake in a full cluster."""
 
 import json
+import math
 import threading
 from collections.abc import Iterator
 from contextlib import suppress
@@ -10,7 +11,7 @@ from pathlib import Path
 import pytest
 import urllib3
 from conftest import PATIENCE_S, Cluster, eventually
-from services import Connect, Connector, Postgres
+from services import Connect, Connector, Postgres, digest
 from services import connect as connect
 from test_postgres import EDGES, await_table, feeding
 from test_postgres import postgres as postgres
@@ -23,6 +24,8 @@ class Gate(Cluster):
     def __init__(self, cluster: Cluster, folder: Path) -> None:
         super().__init__(folder)
         self.is_full = False
+        self.inserts_max = math.inf
+        """As under a quota, a request with more inserts is refused."""
         self.saved: list[list[str]] = []
         """The lines of each request that was let through."""
         gate, node = self, cluster.nodes[0]
@@ -30,7 +33,7 @@ class Gate(Cluster):
         class Handler(BaseHTTPRequestHandler):
             def relay(self) -> None:
                 body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-                if gate.is_full and b"insert" in body:
+                if body.count(b"insert") > (0 if gate.is_full else gate.inserts_max):
                     status, data = 507, b'{"error": {"code": "full", "message": "it is full"}}'
                     headers = {"content-type": "application/json"}
                 else:
@@ -105,3 +108,36 @@ def test_a_server_that_lost_deletes_which_overtook_stops_it(gate: Gate, postgres
     connector = connect(gate, *feeding(postgres))
     eventually("its end", lambda: not connector.is_running or any("insert,5," in line for line in gate.lines()))
     assert not connector.is_running and "has gone back" in connector.failure()
+
+
+def test_a_request_that_can_never_fit_is_sent_in_whole_transactions(
+    cluster: Cluster, gate: Gate, postgres: Postgres, connect: Connect
+) -> None:
+    gate.inserts_max = 500
+    postgres.sql(f"{EDGES}; {rows(1, 1000)}")
+    connector = connect(gate, *feeding(postgres))
+    await_table(cluster.client(), postgres)
+    connector.kill()
+    gate.saved.clear()
+    for first in range(1001, 31_000, 300):
+        postgres.sql(rows(first, 300))
+    connect(gate, *feeding(postgres))
+    await_table(cluster.client(), postgres)
+    assert cluster.saved_updates() == 31_000 and set(map(len, gate.saved[1:])) == {300}
+
+
+def test_deletes_overtake_although_a_copy_is_due_before_them(
+    cluster: Cluster, gate: Gate, postgres: Postgres, connect: Connect
+) -> None:
+    (client := cluster.client()).create_graph("g", weighted=True)
+    postgres.sql(f"{EDGES}; {rows(1, 3)}; ALTER TABLE edges ADD weight int DEFAULT 1")
+    connector = connect(gate, *feeding(postgres, "--graph", "g"))
+    eventually("the rows", lambda: client.matching(graph="g").edges == 3)
+    gate.is_full = True
+    postgres.sql(rows(4, 5))
+    postgres.sql("ALTER TABLE edges ALTER weight TYPE bigint USING 7")
+    eventually("an audit", lambda: "will be copied again" in connector.output)
+    postgres.sql("DELETE FROM edges WHERE src = 1")
+    eventually("the delete", lambda: any(line.startswith("delete,1,") for line in gate.lines()))
+    gate.is_full, wanted = False, digest(postgres.sql("TABLE edges"))
+    eventually("the new weights", lambda: client.matching(graph="g").graph_digest == wanted)

@@ -6,6 +6,7 @@
 //! All else keeps its order, so the graph ends as it would have.
 //!
 //! A retirement or a block overtakes as the plain delete that it begins with. It also stays in its place, for its duration's sake.
+//! A clear cancels no insert, since that may be of a claimed edge. It stays in its place, and overtakes again after such inserts.
 //!
 //! After a crash such a delete is applied again. That ends no claim, since no insert that follows it is saved before the
 //! position has passed it.
@@ -36,10 +37,19 @@ struct Waiting {
     update: NamedUpdate,
 }
 
+/// A request's groups that have not overtaken, and the position after them.
+struct Request<P> {
+    waiting: Vec<Waiting>,
+    /// Where it can be parted: the number of an update, and the position after that.
+    stops: Vec<(u32, P)>,
+    position: P,
+}
+
 pub struct Backlog<P> {
     shape: Shape,
-    /// Each request's groups that have not overtaken, and the position after them.
-    requests: VecDeque<(Vec<Waiting>, P)>,
+    requests: VecDeque<Request<P>>,
+    /// Whether a request has been saved since deletes last overtook.
+    has_moved: bool,
     /// Those that have overtaken.
     deletes: Deletes,
     count: u32,
@@ -47,7 +57,7 @@ pub struct Backlog<P> {
 
 impl<P: Clone> Backlog<P> {
     pub fn new(shape: Shape) -> Self {
-        Self { shape, requests: VecDeque::new(), deletes: HashMap::new(), count: 0 }
+        Self { shape, requests: VecDeque::new(), has_moved: false, deletes: HashMap::new(), count: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -63,7 +73,7 @@ impl<P: Clone> Backlog<P> {
     }
 
     /// Takes the next request.
-    pub fn push(&mut self, groups: &Groups, position: P) {
+    pub fn push(&mut self, groups: &Groups<P>, position: P) {
         let mut waiting = Vec::with_capacity(groups.len());
         for group in groups.each() {
             for (count, update) in (1..).zip(group) {
@@ -76,9 +86,10 @@ impl<P: Clone> Backlog<P> {
                 });
             }
         }
+        let stops = groups.stops.iter().map(|(end, position)| (waiting[end - 1].number, position.clone())).collect();
         match self.requests.back_mut() {
-            Some((_, last)) if waiting.is_empty() => *last = position,
-            _ => self.requests.push_back((waiting, position)),
+            Some(last) if waiting.is_empty() => last.position = position,
+            _ => self.requests.push_back(Request { waiting, stops, position }),
         }
     }
 
@@ -86,15 +97,15 @@ impl<P: Clone> Backlog<P> {
     ///
     /// They must be saved in this order, the newest first, since a group may be whole only thanks to a later one.
     pub fn overtakers(&mut self) -> Vec<Vec<NamedUpdate>> {
-        let (mut requests, mut found) = (take(&mut self.requests), Vec::<Groups>::new());
-        for (waiting, _) in requests.iter_mut().rev() {
+        let (mut requests, mut found) = (take(&mut self.requests), Vec::<Groups<P>>::new());
+        for Request { waiting, .. } in requests.iter_mut().rev() {
             let mut staying = Vec::new();
             for group in waiting.split_inclusive(|each| each.ends_group).rev() {
                 let Some(deletes) = self.only_deletes(group) else {
                     staying.push(group.to_vec());
                     continue;
                 };
-                let lasting = group.iter().filter(|each| each.update.update.op.needs_term());
+                let lasting = group.iter().filter(|each| each.update.update.op.needs_term() || is_clear(&each.update));
                 staying.push(lasting.map(|each| Waiting { ends_group: true, is_sent: true, ..each.clone() }).collect());
                 let updates =
                     group.iter().map(|each| without_term(&each.update)).filter(|it| it.update.op != Op::Insert);
@@ -109,7 +120,7 @@ impl<P: Clone> Backlog<P> {
             }
             *waiting = staying.into_iter().rev().flatten().collect();
         }
-        self.requests = requests;
+        (self.requests, self.has_moved) = (requests, false);
         found.iter().map(|request| request.to_vec()).collect()
     }
 
@@ -118,7 +129,8 @@ impl<P: Clone> Backlog<P> {
         let mut own = Deletes::new();
         for each @ Waiting { number, update, .. } in group.iter().rev() {
             let key = match (without_term(update).update.op, update.ends()) {
-                _ if each.is_sent => return None,
+                _ if each.is_sent && !(self.has_moved && is_clear(update)) => return None,
+                (op, [vertex, _]) if is_clear(update) => (op, vertex, None),
                 (Op::Delete, ends) => self.edge(ends),
                 (op @ (Op::DeleteLeft | Op::DeleteRight | Op::DeleteVertex), [vertex, _]) => (op, vertex, None),
                 _ if self.is_undone(each, &self.deletes) || self.is_undone(each, &own) => continue,
@@ -131,17 +143,28 @@ impl<P: Clone> Backlog<P> {
 
     /// What is left of the oldest request.
     pub fn front(&self) -> Option<(Vec<NamedUpdate>, P)> {
-        let (waiting, position) = self.requests.front()?;
+        let Request { waiting, position, .. } = self.requests.front()?;
         let left = waiting.iter().filter(|each| !self.is_undone(each, &self.deletes));
         Some((left.map(|each| each.update.clone()).collect(), position.clone()))
     }
 
     /// The position after all that it has been given.
     pub fn end(&self) -> Option<&P> {
-        self.requests.back().map(|(_, position)| position)
+        self.requests.back().map(|last| &last.position)
+    }
+
+    /// Parts the oldest request in two, and says so, if that can be done.
+    pub fn halve_front(&mut self) -> bool {
+        let Some(rest) = self.requests.front_mut() else { return false };
+        let mut stops = Vec::from_iter(rest.stops.drain(..rest.stops.len().div_ceil(2)));
+        let Some((last, position)) = stops.pop() else { return false };
+        let waiting = rest.waiting.drain(..rest.waiting.partition_point(|each| each.number <= last)).collect();
+        self.requests.push_front(Request { waiting, stops, position });
+        true
     }
 
     pub fn pop_front(&mut self) {
+        self.has_moved = true;
         self.requests.pop_front();
         if self.is_empty() {
             self.clear();
@@ -161,6 +184,10 @@ impl<P: Clone> Backlog<P> {
         let (src, dst) = self.shape.ordered(src, dst);
         (Op::Delete, src, Some(dst))
     }
+}
+
+fn is_clear(named: &NamedUpdate) -> bool {
+    matches!(named.update.op, Op::ClearLeft | Op::ClearRight)
 }
 
 /// The delete that a retirement or a block begins with, and any other update as it is.
@@ -207,6 +234,20 @@ mod tests {
         assert_eq!(backlog.overtakers(), [[Update::on_vertex(Op::DeleteLeft, 1).into()]]);
         assert!(backlog.overtakers().is_empty());
         assert_eq!(backlog.front().unwrap().0, [Update::insert(3, 4), retirement].map(NamedUpdate::from));
+    }
+
+    #[test]
+    fn a_clear_makes_room_again_after_each_insert_before_it() {
+        let [first, second, clear] = [Update::insert(1, 2), Update::insert(1, 3), Update::on_vertex(Op::ClearLeft, 1)]
+            .map(|it| vec![NamedUpdate::from(it)]);
+        let mut backlog = Backlog::new(Shape::Bipartite);
+        [&first, &second, &clear].into_iter().for_each(|group| backlog.push(&Groups::of(group.clone()), ()));
+        for next in [&first, &second, &clear] {
+            assert_eq!(backlog.overtakers().concat(), clear);
+            assert!(backlog.overtakers().is_empty());
+            assert_eq!(backlog.front().unwrap().0, *next);
+            backlog.pop_front();
+        }
     }
 
     proptest! {

@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, bail};
 use roundhouse_client::{Body, Error, NamedUpdate};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,11 @@ struct Saved<P> {
     #[serde(flatten)]
     position: P,
 }
+
+/// A forced recovery has put the position back. The next session begins there.
+#[derive(Debug, thiserror::Error)]
+#[error("the cluster has lost the last updates that were saved")]
+pub struct Rewound;
 
 /// One source of one graph, whose positions are of type `P`.
 pub struct Feed<P> {
@@ -125,7 +130,7 @@ impl<P: Place> Feed<P> {
 
     /// Saves up to [`Body::UPDATES_MAX`] updates, which were read on the way to `position`. It outlasts any outage of the
     /// cluster. If that stays full, they wait for a later call. It must not be cancelled, or the version would be unknown.
-    pub async fn save(&mut self, updates: &Groups, position: P) -> Result<()> {
+    pub async fn save(&mut self, updates: &Groups<P>, position: P) -> Result<()> {
         // Until then it is not known which inserts are cancelled.
         let must_wait = position.is_overtaken();
         if self.backlog.is_empty() && !must_wait && self.offer(updates, position.clone(), FULL_PATIENCE).await? {
@@ -145,9 +150,16 @@ impl<P: Place> Feed<P> {
             self.overtakers_end = self.backlog.end().cloned();
             self.offer(&deletes, self.position.clone(), Duration::MAX).await?;
         }
-        while let Some((updates, position)) = self.backlog.front()
-            && self.offer(&updates, position, patience).await?
-        {
+        while let Some((updates, position)) = self.backlog.front() {
+            if !self.offer(&updates, position.clone(), Duration::ZERO).await? {
+                // Each insert is taken for a new edge, so a part may fit where the whole never will.
+                if self.backlog.halve_front() {
+                    continue;
+                }
+                if patience.is_zero() || !self.offer(&updates, position, patience).await? {
+                    break;
+                }
+            }
             self.backlog.pop_front();
             self.context.metrics.note_progress();
         }
@@ -181,6 +193,10 @@ impl<P: Place> Feed<P> {
     /// If its `outcome` is that changes are [`Lost`], that is saved. A supervisor would otherwise start the connector again and
     /// again, until the source happens to look sound.
     pub async fn conclude(&mut self, outcome: &Result<()>) -> Result<()> {
+        self.save_outcome(outcome).await.or_else(|error| if error.is::<Rewound>() { Ok(()) } else { Err(error) })
+    }
+
+    async fn save_outcome(&mut self, outcome: &Result<()>) -> Result<()> {
         // All that comes before a bad record is saved.
         if outcome.as_ref().is_err_and(anyhow::Error::is::<Fatal>) {
             self.drain(Duration::MAX).await?;
@@ -209,6 +225,24 @@ impl<P: Place> Feed<P> {
                 None => self.look().await,
                 Some(position) => self.send(position, body.clone()).await,
             };
+            let outcome = match outcome {
+                Ok(false) => match self.context.client.source(self.graph.id, &self.source).await {
+                    Ok(Some(found)) if self.is_own(&found.position) && found.version != self.version => {
+                        // A forced recovery gives every source a new version.
+                        self.version = found.version;
+                        if found.position == self.text(&self.position, None)? {
+                            continue;
+                        }
+                        if position != Some(&found.position) {
+                            self.position = serde_json::from_str::<Saved<P>>(&found.position)?.position;
+                            bail!(Rewound);
+                        }
+                        Ok(true)
+                    }
+                    found => found.map(|_| false),
+                },
+                outcome => outcome,
+            };
             let (graph, source) = (self.graph.name(), &self.source);
             match outcome {
                 Ok(true) => return Ok(true),
@@ -227,6 +261,10 @@ impl<P: Place> Feed<P> {
                 Err(error) => retries.outlast(Err(error.into())).await?,
             }
         }
+    }
+
+    fn is_own(&self, text: &str) -> bool {
+        serde_json::from_str::<Saved<P>>(text).is_ok_and(|saved| saved.run == self.run)
     }
 
     /// Says whether the source is still this connector's.
@@ -296,14 +334,48 @@ mod tests {
         Router::new().route("/v1/graphs/{graph}/sources/s", get(read)).route("/v1/graphs/{graph}/updates", post(write))
     }
 
+    /// A gateway with one source, whose version and position are in `source`.
+    fn gateway_of(source: Arc<Mutex<(u64, String)>>) -> Router {
+        let shown = source.clone();
+        let read = async move || {
+            let (version, position) = shown.lock().unwrap().clone();
+            Json(json!({ "version": version, "position": position }))
+        };
+        let write = async move |Query(query): Query<BTreeMap<String, String>>| {
+            let mut source = source.lock().unwrap();
+            (query["source_version"] == source.0.to_string()).then_some(()).ok_or(StatusCode::CONFLICT)?;
+            *source = (source.0 + 1, query["source_position"].clone());
+            Ok::<_, StatusCode>(Json(json!({ "batch": 1, "position": source.0 })))
+        };
+        Router::new().route("/v1/graphs/compat/sources/s", get(read)).route("/v1/graphs/compat/updates", post(write))
+    }
+
     #[tokio::test]
-    async fn a_connector_that_is_overtaken_while_it_starts_ends_up_with_every_graph() {
+    async fn a_new_version_is_no_rival_if_the_position_is_its_own() {
+        let source = Arc::new(Mutex::new((1, r#"{"run": 0, "at": 0}"#.to_owned())));
+        let mut feed = feeds_by(gateway_of(source.clone()), 1).await.remove(0);
+        let (none, first) = (Groups::default(), source.lock().unwrap().1.clone());
+        source.lock().unwrap().0 = 100;
+        feed.save(&none, json!({ "at": 1 })).await.unwrap();
+        *source.lock().unwrap() = (200, first);
+        assert!(feed.save(&none, json!({ "at": 2 })).await.unwrap_err().is::<Rewound>());
+        assert_eq!(feed.position()["at"], 0);
+        *source.lock().unwrap() = (300, json!({ "run": !feed.run, "at": 0 }).to_string());
+        assert!(feed.save(&none, json!({ "at": 1 })).await.unwrap_err().is::<Fatal>());
+    }
+
+    async fn feeds_by(gateway: Router, graph_count: usize) -> Vec<Feed<Value>> {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let client = Client::new([listener.local_addr().unwrap().to_string()]).unwrap();
-        tokio::spawn(axum::serve(listener, gateway_with_a_rival()).into_future());
+        tokio::spawn(axum::serve(listener, gateway).into_future());
         let graphs = roundhouse_client::Graph::FIRST.map(|id| Graph { id, definition: Definition::matching(false) });
         let context = Context { client, metrics: Default::default(), lifted: None };
-        for feed in Feed::<Value>::take_over(&context, &graphs, "s", None).await.unwrap() {
+        Feed::take_over(&context, &graphs[..graph_count], "s", None).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_connector_that_is_overtaken_while_it_starts_ends_up_with_every_graph() {
+        for feed in feeds_by(gateway_with_a_rival(), 2).await {
             assert!(feed.look().await.unwrap(), "{} was lost", feed.graph.name());
         }
     }

@@ -4,15 +4,26 @@ use std::ops::Deref;
 
 use roundhouse_client::NamedUpdate;
 
+/// A request can be parted about this often. Each such place costs a copy of the position.
+pub const STOP_EVERY: usize = 128;
+
 /// Updates in groups, each of which must be in one batch: the transactions of Postgres, or the records of Kafka.
-#[derive(Clone, Debug, Default)]
-pub struct Groups {
+#[derive(Clone, Debug)]
+pub struct Groups<P> {
     updates: Vec<NamedUpdate>,
     ends: Vec<usize>,
     size: usize,
+    /// Some of the groups' ends, each with the source's position there.
+    pub stops: Vec<(usize, P)>,
 }
 
-impl Groups {
+impl<P> Default for Groups<P> {
+    fn default() -> Self {
+        Self { updates: Vec::new(), ends: Vec::new(), size: 0, stops: Vec::new() }
+    }
+}
+
+impl<P> Groups<P> {
     pub fn of(group: impl IntoIterator<Item = NamedUpdate>) -> Self {
         let mut groups = Self::default();
         groups.push(group);
@@ -26,6 +37,20 @@ impl Groups {
         self.ends.extend(Some(self.updates.len()).filter(|&end| end > start));
     }
 
+    pub fn wants_stop(&self) -> bool {
+        self.updates.len() >= self.stops.last().map_or(0, |stop| stop.0) + STOP_EVERY
+    }
+
+    /// Notes the position after the last group.
+    pub fn stop_at(&mut self, position: P) {
+        self.stops.push((self.updates.len(), position));
+    }
+
+    /// Each must keep its size.
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut NamedUpdate> {
+        self.updates.iter_mut()
+    }
+
     /// How many of a request's updates they count for.
     pub fn size(&self) -> usize {
         self.size
@@ -37,7 +62,7 @@ impl Groups {
     }
 }
 
-impl Deref for Groups {
+impl<P> Deref for Groups<P> {
     type Target = [NamedUpdate];
 
     fn deref(&self) -> &[NamedUpdate] {

@@ -18,8 +18,10 @@ pub mod table;
 
 use std::time::Duration;
 
+#[cfg(feature = "kafka")]
+pub use feed::Rewound;
 pub use feed::{Feed, Place};
-pub use groups::Groups;
+pub use groups::{Groups, STOP_EVERY};
 pub use rejects::{RejectFlags, Rejects};
 
 /// How often an idle connector saves its position or, if that has not moved, checks that it has not been replaced.

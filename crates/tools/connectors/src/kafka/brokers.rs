@@ -237,6 +237,11 @@ pub fn watermarks(consumer: &Consumer, topic: &str, partition_count: usize) -> R
     if partition_count > PARTITIONS_MAX {
         fatal!("{topic} has {partition_count} partitions, and a connector can keep the offsets of {PARTITIONS_MAX}");
     }
+    any_watermarks(consumer, topic, partition_count)
+}
+
+/// The same for a topic whose offsets need not fit a position.
+pub fn any_watermarks(consumer: &Consumer, topic: &str, partition_count: usize) -> Result<Vec<(i64, i64)>> {
     (0..partition_count as i32)
         .map(|partition| Ok(insist(|| consumer.fetch_watermarks(topic, partition, TIMEOUT))?))
         .collect()
@@ -268,6 +273,7 @@ pub struct Listener {
     /// For each partition of a producer's topic, the greatest offset that is known to be taken.
     taken: Mutex<BTreeMap<i32, i64>>,
     has_gone_back: AtomicBool,
+    was_too_large: AtomicBool,
 }
 
 impl Listener {
@@ -281,6 +287,11 @@ impl Listener {
     /// For each partition, the greatest offset that was noted.
     pub fn taken(&self) -> BTreeMap<i32, i64> {
         self.taken.lock().expect("nobody panics with it").clone()
+    }
+
+    /// Whether the brokers have refused a record for its size.
+    pub fn was_too_large(&self) -> bool {
+        self.was_too_large.load(SeqCst)
     }
 
     /// Whether a record was given an offset that was taken. The topic has then been made anew, or has lost records.
@@ -312,6 +323,9 @@ impl ProducerContext for Listener {
 
     /// A record that is not delivered fails its transaction's commit.
     fn delivery(&self, outcome: &DeliveryResult<'_>, (): ()) {
+        if let Err((KafkaError::MessageProduction(RDKafkaErrorCode::MessageSizeTooLarge), _)) = outcome {
+            self.was_too_large.store(true, SeqCst);
+        }
         // One that was sent twice may not be told its offset.
         if outcome.as_ref().is_ok_and(|record| record.offset() >= 0 && !self.note(record)) {
             self.has_gone_back.store(true, SeqCst);

@@ -25,7 +25,8 @@ use serde_json::json;
 use tokio::task::spawn_blocking;
 
 use super::brokers::{
-    BrokerFlags, COMMITTED, Consumer, Listener, TIMEOUT, UNCOMMITTED, first_contact, insist, partition_count,
+    BrokerFlags, COMMITTED, Consumer, Listener, TIMEOUT, UNCOMMITTED, any_watermarks, first_contact, insist,
+    partition_count,
 };
 use super::partitioner::partition_of;
 use crate::Context;
@@ -34,7 +35,10 @@ use crate::sessions::fatal;
 
 /// The first result may have millions of pairs. Brokers allow a transaction 15 minutes, unless they are told otherwise.
 const TRANSACTION_TIMEOUT_MS: (&str, &str) = ("transaction.timeout.ms", "300000");
-const USUAL_FOR_WRITING: &[(&str, &str)] = &[TRANSACTION_TIMEOUT_MS, ("compression.type", "lz4")];
+/// The top is one record, of up to 10,000 ids.
+const RECORD_BYTES_MAX: &str = "16777216";
+const USUAL_FOR_WRITING: &[(&str, &str)] =
+    &[TRANSACTION_TIMEOUT_MS, ("message.max.bytes", RECORD_BYTES_MAX), ("compression.type", "lz4")];
 /// The header of a summary that says how many of the partitions have pairs.
 const KEYED_HEADER: &str = "partitions";
 /// The header of a summary or a top that has the [`Run::id`] of its writer.
@@ -91,9 +95,11 @@ struct TopicSink {
     /// The left vertices that some consumers have wrongly paired. The next result sets or withdraws each.
     strays: Vec<Id>,
     has_written: bool,
-    /// It asks about the topic, and has seen the first partition end here.
+    /// It asks about the topic, and has seen the partitions begin and end here.
     consumer: Arc<Consumer>,
-    end: i64,
+    watermarks: Vec<(i64, i64)>,
+    /// For each partition, the offset of a last record that it is known to have reached.
+    reached: BTreeMap<i32, i64>,
 }
 
 impl ToKafka {
@@ -116,6 +122,7 @@ impl ToKafka {
             producer.init_transactions(3 * TIMEOUT).context("cannot begin to write transactions")?;
             let partition_count =
                 first_contact(&consumer, topic)?.with_context(|| format!("there is no topic {topic}"))?;
+            let watermarks = any_watermarks(&consumer, topic, partition_count)?;
             let timeout = brokers.setting(TRANSACTION_TIMEOUT_MS)?;
             let needs = || format!("{} must be a plain number, not {timeout:?}", TRANSACTION_TIMEOUT_MS.0);
             Ok(TopicSink {
@@ -127,8 +134,9 @@ impl ToKafka {
                 keyed_count: partition_count,
                 strays: Vec::new(),
                 has_written: false,
+                watermarks,
                 consumer: Arc::new(consumer),
-                end: 0,
+                reached: BTreeMap::new(),
             })
         })
         .await?
@@ -138,7 +146,9 @@ impl ToKafka {
 /// With one partition, a consumer sees all changes in one order.
 fn create_topic(brokers: &BrokerFlags) -> Result<()> {
     let admin: AdminClient<Listener> = brokers.client(&[], &[])?;
-    let topic = NewTopic::new(&brokers.topic, 1, TopicReplication::Fixed(-1)).set("cleanup.policy", "compact");
+    let topic = NewTopic::new(&brokers.topic, 1, TopicReplication::Fixed(-1))
+        .set("cleanup.policy", "compact")
+        .set("max.message.bytes", RECORD_BYTES_MAX);
     let options = AdminOptions::new().operation_timeout(Some(TIMEOUT));
     match futures::executor::block_on(admin.create_topics([&topic], &options))?.pop() {
         Some(Err((name, code))) if code != RDKafkaErrorCode::TopicAlreadyExists => {
@@ -180,18 +190,10 @@ fn until_answered(expiry: Instant, end: impl Fn() -> Result<(), KafkaError>) -> 
 impl Sink for TopicSink {
     /// An outage is no reason for a new session, which would take the topic back from a connector that has taken over.
     async fn check(&mut self) -> Result<()> {
-        let (consumer, topic) = (self.consumer.clone(), self.brokers.topic.clone());
-        let asking = spawn_blocking(move || {
-            // The library's reports of lost connections would pile up.
-            while consumer.poll(Duration::ZERO).is_some() {}
-            let count = partition_count(&consumer, &topic).ok()?;
-            Some((count, count.and_then(|_| consumer.fetch_watermarks(&topic, 0, TIMEOUT).ok())))
-        });
-        let Some((count, watermarks)) = asking.await? else { return Ok(()) };
-        let end = watermarks.map_or(self.end, |(_, end)| end);
-        let is_the_same = count == Some(self.partition_count) && end >= self.end;
-        ensure!(is_the_same, "{} has gone, or has other partitions or fewer records", self.brokers.topic);
-        self.end = end;
+        let mut sink = self.clone();
+        let (found, sink) = spawn_blocking(move || (sink.is_intact(), sink)).await?;
+        *self = sink;
+        ensure!(found.unwrap_or(true), "{} has gone, or has other partitions or fewer records", self.brokers.topic);
         Ok(())
     }
 
@@ -223,10 +225,7 @@ impl Sink for TopicSink {
             }
             (0..sink.partition_count as i32).try_for_each(|at| sink.send(batch, "summary", Some(&summary), Some(at)))
         })
-        .await?;
-        // A check need not have seen the summary yet.
-        self.end = self.end.max(1);
-        Ok(())
+        .await
     }
 
     async fn write_top(&mut self, top: &Betweenness) -> Result<()> {
@@ -242,6 +241,33 @@ impl Sink for TopicSink {
 impl TopicSink {
     fn listener(&self) -> &Listener {
         self.producer.client().context()
+    }
+
+    /// Whether the topic still has all that this session has found or written there. It fails if the brokers do not say.
+    fn is_intact(&mut self) -> Result<bool> {
+        // The library's reports of lost connections would pile up.
+        while self.consumer.poll(Duration::ZERO).is_some() {}
+        if partition_count(&self.consumer, &self.brokers.topic)? != Some(self.partition_count) {
+            return Ok(false);
+        }
+        let now = any_watermarks(&self.consumer, &self.brokers.topic, self.partition_count)?;
+        if now.iter().zip(&self.watermarks).any(|((low, high), (old_low, old_high))| low > old_low || high < old_high) {
+            return Ok(false);
+        }
+        // A broker may understate a partition's end, so only reading up to that end proves it.
+        let taken = self.listener().taken();
+        let mut missing = taken.clone();
+        missing
+            .retain(|partition, last| self.reached.get(partition) != Some(last) && now[*partition as usize].1 <= *last);
+        if !missing.is_empty() {
+            let starts = Vec::from_iter(missing.keys().map(|&at| (at as usize, Offset::Offset(now[at as usize].1))));
+            self.brokers.read_while(UNCOMMITTED, starts.into_iter(), |record| {
+                missing.retain(|&partition, last| partition != record.partition() || record.offset() < *last);
+                Ok(missing.contains_key(&record.partition()))
+            })?;
+        }
+        (self.watermarks, self.reached) = (now, taken);
+        Ok(missing.is_empty())
     }
 
     /// The pairs that all of the topic's consumers have. Those that do not ask for committed records also have what was aborted.
@@ -343,6 +369,12 @@ impl TopicSink {
                     "{} was taken over by another connector, or this one stood still for too long",
                     self.brokers.topic
                 )
+            }
+            _ if self.listener().was_too_large() => {
+                fatal!("a record is too large for {}. Raise its max.message.bytes, or lower --top", self.brokers.topic)
+            }
+            (Err(KafkaError::MessageProduction(RDKafkaErrorCode::MessageSizeTooLarge)), _) => {
+                fatal!("a record is larger than the Kafka setting message.max.bytes. Raise that, or lower --top")
             }
             _ if self.listener().has_gone_back() => bail!("{} has lost records", self.brokers.topic),
             (Err(error), _) => Err(anyhow!("cannot write to {}: {error}", self.brokers.topic)),

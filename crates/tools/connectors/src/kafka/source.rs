@@ -35,7 +35,7 @@ use crate::graphs::Graph;
 use crate::inward::keys::Keying;
 use crate::inward::records::{Decoder, Flaw, Mapping, Routed};
 use crate::inward::table::{Shown, Table};
-use crate::inward::{Feed, Groups, IDLE_TICK, Place, RejectFlags, Rejects};
+use crate::inward::{Feed, Groups, IDLE_TICK, Place, RejectFlags, Rejects, Rewound};
 use crate::sessions::{Lost, Retries, fatal, lost};
 use crate::{Context, Metrics};
 
@@ -133,6 +133,16 @@ impl Position {
         if self.version == 0 { self.keys.without_frame() } else { self.keys }
     }
 
+    /// Makes this place of the reader's that of a graph which has `saved` its own, and may be ahead.
+    fn keep_up_with(&mut self, saved: &Self) {
+        let offsets = Vec::from_iter(self.offsets.iter().enumerate().map(|(at, &offset)| offset.max(saved.offset(at))));
+        if offsets != self.offsets {
+            self.tails = self.tails().and(&saved.tails(), &offsets).saved(&offsets);
+            // It is no staler for another's being behind.
+            (self.offsets, self.caught_up_s, self.table) = (offsets, saved.caught_up_s, saved.table.clone());
+        }
+    }
+
     /// Fails unless a connector with this topic and mapping may go on from here.
     fn must_suit(&self, topic: &str, mapping: u32, source: &str) -> Result<()> {
         ensure!(self.version <= VERSION, "the source {source} was saved by a later release of the connector");
@@ -170,7 +180,7 @@ impl Gap {
 /// What was read since the last chunk.
 struct Chunk {
     /// For each graph.
-    updates: Vec<Groups>,
+    updates: Vec<Groups<Position>>,
     /// For each graph, the checksum of its rows after those.
     row_sums: Vec<Option<u32>>,
     offsets: Vec<i64>,
@@ -187,7 +197,7 @@ struct Chunk {
 }
 
 /// Updates and a [`Position::row_sum`] for each graph, and the position after them.
-type Request = (Vec<(Groups, Option<u32>)>, Position);
+type Request = (Vec<(Groups<Position>, Option<u32>)>, Position);
 
 #[derive(Default)]
 struct Watched {
@@ -271,9 +281,13 @@ impl FromKafka {
             let saved: Vec<Position> = feeds.iter().map(|feed| feed.position().clone()).collect();
             let ((chunks, queue), (progress, news)) = (mpsc::channel(1), watch::channel(None));
             let reading = spawn_blocking(move || (reader.read(&saved, &chunks, news), reader));
-            save(&mut feeds, queue, progress).await?;
+            let saving = match save(&mut feeds, queue, progress).await {
+                Err(error) if !error.is::<Rewound>() => return Err(error),
+                saving => saving,
+            };
             let outcome;
             (outcome, reader) = reading.await?;
+            let outcome = saving.and(outcome);
             let gap = outcome.as_ref().err().and_then(anyhow::Error::downcast_ref::<Gap>);
             let is_affected = |saved: &Position| gap.is_none_or(|gap| saved.offset(gap.partition) < gap.end);
             let affected = feeds.iter_mut().filter(|feed| is_affected(feed.position()));
@@ -297,23 +311,16 @@ async fn save(
         if is_for_all {
             all_saved = Instant::now();
         }
-        let due = feeds.iter_mut().zip(&updates).filter(|(_, (updates, _))| is_for_all || !updates.is_empty());
-        try_join_all(due.map(|(feed, (updates, row_sum))| {
-            let saved = feed.position();
-            let offsets =
-                read.offsets.iter().enumerate().map(|(partition, &offset)| offset.max(saved.offset(partition)));
-            let mut position = Position { offsets: offsets.collect(), row_sum: *row_sum, ..read.clone() };
+        let due = feeds.iter_mut().zip(updates).filter(|(_, (updates, _))| is_for_all || !updates.is_empty());
+        try_join_all(due.map(async |(feed, (mut updates, row_sum))| {
+            let (saved, mut position) = (feed.position(), Position { row_sum, ..read.clone() });
+            let stops = updates.stops.iter_mut().map(|(_, stop)| stop);
+            stops.chain([&mut position]).for_each(|position| position.keep_up_with(saved));
             // Flags that have made no update yet may still be put right.
-            if updates.is_empty() && saved.version > 0 && !feed.has_backlog() {
+            if updates.is_empty() && !feed.has_backlog() {
                 position.mapping = saved.mapping;
             }
-            // A graph that is ahead is no staler for another's being behind.
-            if position.offsets != read.offsets {
-                position.caught_up_s = saved.caught_up_s;
-                position.tails = read.tails().and(&saved.tails(), &position.offsets).saved(&position.offsets);
-                position.table.clone_from(&saved.table);
-            }
-            feed.save(updates, position)
+            feed.save(&updates, position).await
         }))
         .await?;
         if !feeds.iter().any(Feed::has_backlog) {
@@ -609,16 +616,26 @@ impl Reader {
             chunk.updates[group[0].0].push(group.iter().map(|(_, update)| update.clone()));
             chunk.row_sums[group[0].0] = chunk.guard.table.as_ref().and_then(|table| table.sum(group[0].0));
         }
-        routed.clear();
         chunk.offsets[partition] = offset + 1;
         chunk.tails.note(record);
         chunk.newest_ms = chunk.latest.insert(Witness::of(record, chunk.newest_ms)).newest_ms;
+        for (graph, _) in routed.drain(..) {
+            if chunk.updates[graph].wants_stop() {
+                let position = Position { row_sum: chunk.row_sums[graph], ..self.position(chunk) };
+                chunk.updates[graph].stop_at(position);
+            }
+        }
         Ok(())
     }
 
     fn send(&mut self, chunk: &mut Chunk, chunks: &mpsc::Sender<Request>) -> Result<()> {
         self.rejects.sync()?;
         let updates = chunk.updates.iter_mut().map(std::mem::take).zip(chunk.row_sums.iter().copied()).collect();
+        chunks.blocking_send((updates, self.position(chunk))).ok().context("nothing is saved any more")
+    }
+
+    /// Where the reading has got to.
+    fn position(&self, chunk: &mut Chunk) -> Position {
         let witness = {
             let mut watched = lock(&chunk.watched);
             (watched.candidate, watched.trusted) = (chunk.latest, watched.trusted.or(chunk.latest));
@@ -630,7 +647,7 @@ impl Reader {
         let (topic, offsets) = (self.brokers.topic.clone(), chunk.offsets.clone());
         let caught_up_s = chunk.caught_up_s - chunk.caught_up_s % SAVED_STEP_S;
         let is_overtaken = offsets.iter().zip(&chunk.overtakers_ends).any(|(offset, end)| offset < end);
-        let position = Position {
+        Position {
             version: VERSION,
             topic,
             mapping: Some(self.mapping),
@@ -644,8 +661,7 @@ impl Reader {
             placing: (!self.trusts_keys).then_some(chunk.guard.moves.placing),
             table: chunk.guard.table.as_ref().map(|table| table.shown.clone()),
             row_sum: None,
-        };
-        chunks.blocking_send((updates, position)).ok().context("nothing is saved any more")
+        }
     }
 }
 

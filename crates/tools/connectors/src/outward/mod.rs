@@ -54,14 +54,18 @@ pub trait Sink {
 impl ResultFlags {
     /// Writes results to one session after another, of those that `open` gives.
     pub async fn follow<S: Sink>(&self, context: &Context, open: impl AsyncFn(&Graph) -> Result<S>) -> Result<()> {
-        let graph = Graph::find(&context.client, &self.graph).await?;
-        let Definition { measure, .. } = &graph.definition;
-        ensure!(["matching", "betweenness"].contains(&measure.as_str()), "the results of {measure} cannot be written");
+        let graph = self.find(context).await?;
         let context = &Context { client: context.client.on(graph.id), ..context.clone() };
-        let (mut first, mut retries) = (Some(open(&graph).await?), Retries::new(&context.metrics));
+        let (mut first, mut retries) = (Some((open(&graph).await?, graph)), Retries::new(&context.metrics));
         loop {
             let session = async {
-                let sink = if let Some(sink) = first.take() { sink } else { open(&graph).await? };
+                let (sink, graph) = match first.take() {
+                    Some(first) => first,
+                    None => {
+                        let graph = self.find(context).await?;
+                        (open(&graph).await?, graph)
+                    }
+                };
                 self.session(Follower {
                     context,
                     client: context.client.with_ids(),
@@ -71,8 +75,21 @@ impl ResultFlags {
                 })
                 .await
             };
-            retries.outlast(session.await).await?;
+            let outcome = session.await;
+            if let Some(error @ Error::Refused { status: 401 | 403, .. }) =
+                outcome.as_ref().err().and_then(|error| error.downcast_ref())
+            {
+                fatal!("cannot read {}: {error}", self.graph);
+            }
+            retries.outlast(outcome).await?;
         }
+    }
+
+    async fn find(&self, context: &Context) -> Result<Graph> {
+        let graph = Graph::find(&context.client, &self.graph).await?;
+        let Definition { measure, .. } = &graph.definition;
+        ensure!(["matching", "betweenness"].contains(&measure.as_str()), "the results of {measure} cannot be written");
+        Ok(graph)
     }
 
     async fn session(&self, mut follower: Follower<'_, impl Sink>) -> Result<()> {
@@ -87,16 +104,10 @@ impl ResultFlags {
                 follower.sink.check().await?;
                 checked = Instant::now();
             }
-            let step = match follower.graph.definition.is_matching() {
-                true => follower.write_matching().await,
-                false => follower.write_top(self.top.into()).await,
-            };
-            if let Some(error @ Error::Refused { status: 401 | 403, .. }) =
-                step.as_ref().err().and_then(|error| error.downcast_ref())
-            {
-                fatal!("cannot read {}: {error}", self.graph);
+            match follower.graph.definition.is_matching() {
+                true => follower.write_matching().await?,
+                false => follower.write_top(self.top.into()).await?,
             }
-            step?;
             follower.context.metrics.note_progress();
         }
     }
@@ -121,6 +132,7 @@ impl<S: Sink> Follower<'_, S> {
             Some(changes) => (newest, changes),
             None => self.compare().await?,
         };
+        self.check_graph().await?;
         self.sink.write_changes(&matching, &changes).await?;
         self.note(matching.batch, matching.matching_digest, changes.len());
         Ok(())
@@ -153,9 +165,17 @@ impl<S: Sink> Follower<'_, S> {
         let newest = self.client.betweenness(1, At::Latest).await?;
         if self.is_news(newest.batch, newest.graph_digest) {
             let top = self.client.betweenness(count, At::Exactly(newest.batch)).await?;
+            self.check_graph().await?;
             self.sink.write_top(&top).await?;
             self.note(top.batch, top.graph_digest, top.top.len());
         }
+        Ok(())
+    }
+
+    /// Fails if what has been read may be of a namesake, whose ids the destination was not opened for.
+    async fn check_graph(&self) -> Result<()> {
+        let now = Graph::find(&self.context.client, self.graph.name()).await?;
+        ensure!(now.has_text_ids() == self.graph.has_text_ids(), "{} has been made again, with other ids", now.name());
         Ok(())
     }
 
@@ -176,4 +196,17 @@ impl<S: Sink> Follower<'_, S> {
 fn difference(mut held: HashSet<Pair>, mut wanted: Vec<Pair>) -> Vec<Change> {
     wanted.retain(|pair| !held.remove(pair));
     held.into_iter().map(Change::Removed).chain(wanted.into_iter().map(Change::Added)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_score_is_read_with_every_digit() {
+        for score in (1..1000).map(|number| f64::from(number) / 7e-3) {
+            let read: Score<Id> = serde_json::from_str(&format!(r#"{{"vertex": 1, "score": {score}}}"#)).unwrap();
+            assert_eq!(read.score.to_bits(), score.to_bits());
+        }
+    }
 }

@@ -17,7 +17,6 @@ use std::cmp::Ordering;
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
-use roundhouse_client::Id;
 use tokio::time::sleep;
 use tokio_postgres::Client;
 
@@ -27,7 +26,7 @@ use super::quoted;
 use super::server::{leave_mark, wal_end};
 use super::source::Reader;
 use super::stamp::{Doubts, filled_parts};
-use super::table::{Row, Table};
+use super::table::{Row, TREE, Table};
 use super::tally::{Census, Tally};
 use crate::inward::{IDLE_TICK, RejectFlags};
 use crate::sessions::lost;
@@ -55,7 +54,9 @@ pub struct Suspects {
     /// Each with whether it should have a row.
     unchecked: HashMap<Ends, bool>,
     /// Those for which the opposite was found.
-    wrong: HashSet<Ends>,
+    wrong: HashMap<Ends, bool>,
+    /// One that had a row to change after its delete. No later change brings back the claim which that would end.
+    twin: Option<Ends>,
     /// Those whose row is from before a change that was saved.
     older: HashSet<Ends>,
     /// Those whose row may be from no change that was saved.
@@ -64,11 +65,11 @@ pub struct Suspects {
 
 impl Suspects {
     pub fn note(&mut self, table: &Table, commit_lsn: u64, old: Option<Row>, new: Option<Row>) {
-        let text = |row: &Row, end| String::from_utf8(table.text(row, end).ok()?.into()).ok();
         for (row, has_row, end_lsn) in [(old, false, self.delete_end_lsn), (new, true, self.insert_end_lsn)] {
-            let Some(ends) = row.and_then(|row| Some([text(&row, 0)?, text(&row, 1)?])) else { continue };
-            self.unchecked.remove(&ends);
-            self.wrong.remove(&ends);
+            let Some(ends) = row.and_then(|row| ends_of(table, &row)) else { continue };
+            if [self.unchecked.remove(&ends), self.wrong.remove(&ends)].contains(&Some(false)) && !has_row {
+                self.twin = Some(ends.clone());
+            }
             self.unexplained.remove(&ends);
             if has_row {
                 self.older.remove(&ends);
@@ -80,54 +81,73 @@ impl Suspects {
     async fn check(&mut self, sql: &Client, table: &Table) -> Result<()> {
         // The lookup's lock keeps the partitions that it has read until they have been listed.
         sql.batch_execute("BEGIN ISOLATION LEVEL READ COMMITTED").await?;
-        let found = look_up(sql, table, self.unchecked.keys().cloned(), "0").await?;
+        let found = look_up(sql, table, self.unchecked.keys().cloned(), "NULL", true).await?;
         let parts = filled_parts(sql, table).await?;
         sql.batch_execute("COMMIT").await?;
         // One that has just come or gone would bear out the changes of its last such move. If it then moved back, no later
         // audit would notice.
         ensure!(parts == self.parts, "the partitions or files of {} have changed during its audit", table.name);
         let wrong = self.unchecked.drain().filter(|(ends, has_row)| found.contains_key(ends) != *has_row);
-        self.wrong.extend(wrong.map(|(ends, _)| ends));
+        self.wrong.extend(wrong);
         Ok(())
     }
 
     /// Compares the versions of the rows with those that were saved. It says whether too many are new to follow them up.
     async fn check_versions(&mut self, sql: &Client, table: &Table, position: &Position) -> Result<bool> {
         let History { written, newest_xid: Some(newest_xid), .. } = &position.history else { return Ok(false) };
-        let texts = |ids: &[Id; 2]| [0, 1].map(|end| position.signs.write(end, &ids[end]));
-        let written: HashMap<Ends, u32> = written.iter().map(|(ids, xid)| (texts(ids), *xid)).collect();
-        for (ends, xid) in look_up(sql, table, written.keys().cloned(), "t.xmin").await? {
+        let written: HashMap<Ends, u32> =
+            written.iter().map(|(ids, xid)| (table.texts(ids, position.signs), *xid)).collect();
+        // A migration that rewrites the rows gives them its own id, which may be older. A copy mends their weights in any case.
+        let rewritten =
+            format!("{TREE} SELECT bool_or(relfilenode NOT IN (0, oid)) IS TRUE FROM pg_class JOIN tree USING (oid)");
+        let is_rewritten: bool = sql.query_one(&rewritten, &[&table.oid]).await?.get(0);
+        for (ends, xid) in look_up(sql, table, written.keys().cloned(), "t.xmin", true).await? {
+            let xid: u32 = xid.unwrap_or_default().parse()?;
             match xid.wrapping_sub(written[&ends]).cast_signed().cmp(&0) {
-                Ordering::Less => self.older.insert(ends),
+                Ordering::Less if !is_rewritten => self.older.insert(ends),
                 Ordering::Equal => continue,
-                Ordering::Greater => self.unexplained.insert(ends),
+                _ => self.unexplained.insert(ends),
             };
         }
-        let (name, [src, dst]) = (&table.name, [0, 1].map(|end| quoted(&table.columns[end])));
+        let (name, [src, dst]) = (&table.name, [0, 1].map(|end| table.as_streamed(end)));
         let query = format!(
-            "SELECT concat({src}::text), concat({dst}::text) FROM {name} \
+            "SELECT {src}, {dst} FROM {name} t \
              WHERE age(xmin) BETWEEN 0 AND age('{newest_xid}'::xid)::int8 - 1 LIMIT {LOOKUP_MAX}"
         );
         let newer = sql.query(&query, &[]).await?;
-        self.unexplained.extend(newer.iter().map(|row| [row.get(0), row.get(1)]));
+        self.unexplained.extend(newer.iter().filter_map(|row| {
+            let [src, dst] = [0, 1].map(|end| row.get::<_, Option<&str>>(end).map(str::as_bytes));
+            ends_of(table, &[src, dst, None])
+        }));
         Ok(newer.len() == LOOKUP_MAX)
     }
 }
 
-/// Those of `edges` that have a row, each with that row's `value`, which has 32 bits.
-async fn look_up(
+fn ends_of(table: &Table, row: &Row) -> Option<Ends> {
+    let text = |end| String::from_utf8(table.text(row, end).ok()?.into()).ok();
+    Some([text(0)?, text(1)?])
+}
+
+/// Those of `edges` that have a row, each with that row's `value`. Unless they are sure to `fit_types`, no index is of use.
+pub async fn look_up(
     sql: &Client,
     table: &Table,
     edges: impl Iterator<Item = Ends>,
     value: &str,
-) -> Result<HashMap<Ends, u32>> {
+    fit_types: bool,
+) -> Result<HashMap<Ends, Option<String>>> {
     let types = sql.query(TYPES, &[&table.oid, &&table.numbers()[..2]]).await?;
     let tests = types.iter().zip(&table.columns).zip(["src", "dst"]);
     let tests: Vec<String> = tests
-        .map(|((row, column), end)| format!("t.{} = edge.{end}::{}", quoted(column), row.get::<_, &str>(0)))
+        .map(|((row, column), end)| match (quoted(column), row.get::<_, &str>(0)) {
+            (column, kind) if fit_types || ["text", "character varying", "bpchar"].contains(&kind) => {
+                format!("t.{column} = edge.{end}::{kind}")
+            }
+            (column, _) => format!("concat(t.{column}) = edge.{end}"),
+        })
         .collect();
     let query = format!(
-        "SELECT edge.src, edge.dst, {value}::text::oid FROM unnest($1::text[], $2::text[]) edge (src, dst) JOIN {} t ON {}",
+        "SELECT edge.src, edge.dst, {value}::text FROM unnest($1::text[], $2::text[]) edge (src, dst) JOIN {} t ON {}",
         table.name,
         tests.join(" AND ")
     );
@@ -205,6 +225,9 @@ impl Reader {
             let later = stamp.renewed(sql, &self.table).await?.1;
             later.has_new_rows && (later.has_new_ends || !doubts.has_new_rows)
         };
+        if let (Snapshot::After(last), true) = (&mut position.snapshot, stamp.order != position.stamp.order) {
+            *last = None;
+        }
         position.stamp = stamp;
         Ok((!is_misled && !has_alterer).then_some(stamped_lsn))
     }
@@ -224,8 +247,7 @@ impl Reader {
     }
 
     async fn read_ahead(&self, position: &Position, doubts: Doubts, is_patient: bool) -> Result<Findings> {
-        let (sql, table) = (self.server.connect().await?, &self.table);
-        sql.batch_execute("SET row_security = off; SET statement_timeout = 0").await?;
+        let (sql, table) = (self.connect_for_rows().await?, &self.table);
         let lsn = leave_mark(&sql).await?.by_lsn;
         if is_patient {
             table.await_writers(&sql).await?;
@@ -268,7 +290,7 @@ impl Reader {
             if reached >= end {
                 return Ok(Findings {
                     sum: census.map(|census| tally.sum_before(&census)),
-                    wrong: suspects.wrong.drain().next(),
+                    wrong: suspects.twin.take().or(suspects.wrong.keys().next().cloned()),
                     has_older_row: !suspects.older.is_empty(),
                     has_unexplained_row: has_many_new || !suspects.unexplained.is_empty(),
                     lsn,

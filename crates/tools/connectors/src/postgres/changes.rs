@@ -49,6 +49,12 @@ pub struct Position {
     pub history: History,
 }
 
+impl Position {
+    pub fn is_copy_due(&self) -> bool {
+        matches!(self.snapshot, Snapshot::DueAt(due) if due <= self.lsn) && self.part.is_none() && !self.is_overtaken()
+    }
+}
+
 impl Place for Position {
     fn note_overtakers(&mut self, end: &Self) {
         self.history.expect_commit(end.history.last);
@@ -71,7 +77,7 @@ pub enum Snapshot {
 }
 
 /// One request: updates, and the position after them.
-pub type Request = (Groups, Position);
+pub type Request = (Groups<Position>, Position);
 
 pub struct Changes<'a> {
     table: &'a Table,
@@ -88,7 +94,7 @@ pub struct Changes<'a> {
     /// Requests that are full.
     pub ready: VecDeque<Request>,
     /// The updates of whole transactions since those, and the position after them.
-    committed: Groups,
+    committed: Groups<Position>,
     position: Position,
     open: Option<Transaction>,
     /// A saved commit that the server has yet to send again.
@@ -101,6 +107,8 @@ pub struct Changes<'a> {
     described: BTreeMap<u32, u32>,
     /// Until the stream gets to this place, all that it sends has been audited with the position's stamp. A request ends there.
     pub stamped_lsn: Option<u64>,
+    /// The transactions that have made updates since this was last emptied.
+    pub writers: BTreeSet<u32>,
     /// In an audit, the changes go here and into no request.
     pub suspects: Option<Suspects>,
 }
@@ -145,6 +153,7 @@ impl<'a> Changes<'a> {
             reached_lsn: slot_lsn,
             described: BTreeMap::new(),
             stamped_lsn: None,
+            writers: BTreeSet::new(),
             suspects: None,
         }
     }
@@ -225,6 +234,9 @@ impl<'a> Changes<'a> {
                     self.tally.commit(&mut self.position.sum, open.xid, open.terms);
                 }
                 self.reach(end_lsn.as_u64())?;
+                if self.committed.wants_stop() {
+                    self.committed.stop_at(self.position.clone());
+                }
             }
             // All that committed before has been sent. So the slot advances while only other tables change.
             ReplicationEvent::KeepAlive { wal_end, .. } if self.open.is_none() => self.reach(wal_end.as_u64())?,
@@ -245,11 +257,6 @@ impl<'a> Changes<'a> {
         self.position.lsn = self.position.lsn.max(lsn);
         self.position.part.take_if(|&mut (commit_lsn, _)| commit_lsn < lsn);
         ensure_same_past(!self.position.history.misses_any(lsn))?;
-        if matches!(self.position.snapshot, Snapshot::DueAt(due) if due <= lsn) {
-            self.position.snapshot = Snapshot::After(None);
-            // The copy's rows may be other and older ones.
-            self.position.history.written.clear();
-        }
         self.tally.reach(self.position.sum, lsn, &self.table.name)?;
         self.pass_stamp(lsn);
         Ok(())
@@ -406,6 +413,7 @@ impl<'a> Changes<'a> {
         let delete = delete.filter(|delete| !stays(delete));
         let open = self.open.as_mut().expect("a change is in a transaction");
         let (commit, count, xid) = (open.commit, open.change_count, open.xid);
+        self.writers.insert(xid);
         open.size += NamedUpdate::size_of(delete.iter().chain(&insert));
         open.updates.extend(delete.into_iter().chain(insert));
         if open.size + 2 * self.table.size_max() > Body::UPDATES_MAX {

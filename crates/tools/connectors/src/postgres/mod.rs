@@ -6,6 +6,7 @@ mod history;
 mod login;
 mod origin;
 mod raw;
+mod reverses;
 mod server;
 mod sink;
 mod source;

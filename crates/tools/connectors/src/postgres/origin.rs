@@ -52,7 +52,7 @@ impl Origin {
     pub fn must_be(&self, saved: &Self, slot: &str) -> Result<()> {
         let what = if (&self.database, self.table) != (&saved.database, saved.table) {
             "another table or server"
-        } else if self.columns != saved.columns {
+        } else if !self.columns.iter().map(Form::essence).eq(saved.columns.iter().map(Form::essence)) {
             "other columns: one was dropped or added, or has another type"
         } else if self.publication != saved.publication {
             "another publication, or the publication has been altered, and may have left changes out"

@@ -228,6 +228,16 @@ pub async fn await_transactions(sql: &Client) -> Result<()> {
     Ok(())
 }
 
+/// Waits until others see these commits, which are streamed a moment before that.
+pub async fn await_commits(sql: &Client, xids: &[u32]) -> Result<()> {
+    let running =
+        "SELECT EXISTS (SELECT FROM pg_locks WHERE mode = 'ExclusiveLock' AND transactionid::text::oid = ANY ($1))";
+    while !xids.is_empty() && sql.query_one(running, &[&xids]).await?.get(0) {
+        sleep(Duration::from_millis(10)).await;
+    }
+    Ok(())
+}
+
 async fn in_time<T>(connecting: impl Future<Output = Result<T>>) -> Result<T> {
     timeout(CONNECT_TIMEOUT, connecting).await.map_err(|_| anyhow!("the server does not answer"))?
 }

@@ -4,6 +4,7 @@
 //! connector waiting. All writes go over the connection that holds the lock, so none can come after it is lost.
 
 use std::collections::HashSet;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
@@ -25,6 +26,12 @@ const TOP: &str =
     "rank integer PRIMARY KEY, vertex ID NOT NULL, score double precision NOT NULL, batch bigint NOT NULL";
 const LABELS: &str =
     "table_name text PRIMARY KEY, graph text NOT NULL, batch bigint NOT NULL, written_at timestamptz NOT NULL";
+/// Keeps the labels true that other connectors have given the table `$1` under its other names.
+const OTHER_LABELS: &str = "
+    UPDATE roundhouse_results SET graph = $2, batch = $3, written_at = now()
+    FROM pg_class c, format('%s.%I', relnamespace::regnamespace, relname) qualified
+    WHERE c.oid = to_regclass($1) AND table_name <> $1
+        AND table_name IN (c.oid::regclass::text, qualified, format('%I.%s', current_database(), qualified))";
 /// The files of the table `$1` and of its partitions, and whether one of those lacks a unique index on no columns but `$2`.
 const FILES: &str = "
     SELECT string_agg(concat(oid, ' ', pg_relation_filenode(oid)), ',' ORDER BY oid),
@@ -33,6 +40,9 @@ const FILES: &str = "
                 AND (indkey::int2[])[0:indnkeyatts - 1] <@
                     ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attname::text = ANY ($2)))) IS TRUE
     FROM tree LEFT JOIN pg_class c USING (oid)";
+/// What a row of pairs, and one of the top, adds to its table's checksum.
+const PAIR_TERM: &str = "hashtext(concat(left_id, E'\\n', right_id))";
+const TOP_TERM: &str = "hashtext(concat_ws(' ', rank, score, vertex))";
 /// The most rows in one statement.
 const ROWS_MAX: usize = 50_000;
 /// How often a connector that stands by asks for the lock.
@@ -69,8 +79,9 @@ struct Target {
     graph: String,
     /// What [`Target::file`] was when its turn came.
     file: String,
-    /// How many rows it should have, once it has been read or written.
-    row_count: Option<usize>,
+    term: &'static str,
+    /// The sum that its rows' terms should have, once it has been read or written.
+    sum: Option<i64>,
     count_due: Instant,
 }
 
@@ -83,9 +94,9 @@ impl ToPostgres {
         let mut sql = self.server.connect().await?;
         let quoting = "SELECT string_agg(quote_ident(part), '.') FROM unnest(parse_ident($1)) part";
         let table: String = sql.query_one(quoting, &[&self.table]).await?.get(0);
-        let (columns, ids, key) = match graph.definition.is_matching() {
-            true => (PAIRS, "left_id, right_id", ["left_id", "right_id"]),
-            false => (TOP, "vertex", ["rank", "vertex"]),
+        let (columns, ids, key, term) = match graph.definition.is_matching() {
+            true => (PAIRS, "left_id, right_id", ["left_id", "right_id"], PAIR_TERM),
+            false => (TOP, "vertex", ["rank", "vertex"], TOP_TERM),
         };
         let id_type = if graph.has_text_ids() { "text" } else { "bigint" };
         let columns = &*columns.replace("ID", id_type);
@@ -116,7 +127,7 @@ impl ToPostgres {
         )
         .await?;
         let graph = graph.name().into();
-        let mut target = Target { table, key, graph, file: String::new(), row_count: None, count_due: Instant::now() };
+        let mut target = Target { table, key, graph, file: String::new(), term, sum: None, count_due: Instant::now() };
         target.file = target.file(&sql).await?;
         Ok(TableSink { sql, target, id_type })
     }
@@ -139,13 +150,16 @@ impl Target {
         Ok(found.get(0))
     }
 
+    async fn count(&self, sql: &impl GenericClient) -> Result<i64> {
+        Ok(sql.query_one(&format!("SELECT coalesce(sum({}), 0) FROM {}", self.term, self.table), &[]).await?.get(0))
+    }
+
     async fn check(&mut self, sql: &impl GenericClient) -> Result<()> {
         ensure!(self.file(sql).await? == self.file, "{} has been emptied, replaced or rewritten", self.table);
         // A restore also copies its rows into a table that is there already, as one is that the connector has just made again.
         let start = Instant::now();
-        if let Some(expected) = self.row_count.filter(|_| start >= self.count_due) {
-            let found: i64 = sql.query_one(&format!("SELECT count(*) FROM {}", self.table), &[]).await?.get(0);
-            ensure!(found as usize == expected, "somebody else has changed {}", self.table);
+        if let Some(expected) = self.sum.filter(|_| start >= self.count_due) {
+            ensure!(self.count(sql).await? == expected, "somebody else has changed {}", self.table);
             self.count_due = Instant::now() + (start.elapsed() * COUNT_REST).min(COUNT_REST_MAX);
         }
         Ok(())
@@ -160,6 +174,7 @@ impl Target {
         let label = "INSERT INTO roundhouse_results (table_name, graph, batch, written_at) VALUES ($1, $2, $3, now()) \
             ON CONFLICT (table_name) DO UPDATE SET graph = $2, batch = $3, written_at = now()";
         writing.execute(label, &[&self.table, &self.graph, &(batch.0 as i64)]).await?;
+        writing.execute(OTHER_LABELS, &[&self.table, &self.graph, &(batch.0 as i64)]).await?;
         Ok(writing.commit().await?)
     }
 }
@@ -193,14 +208,21 @@ impl Sink for TableSink {
     }
 
     async fn pairs(&mut self) -> Result<HashSet<Pair>> {
-        let rows = self.sql.query_raw(&format!("SELECT left_id, right_id FROM {}", self.target.table), [0; 0]).await?;
+        let rows = self
+            .sql
+            .query_raw(&format!("SELECT left_id, right_id, {PAIR_TERM} FROM {}", self.target.table), [0; 0])
+            .await?;
         let id = |row: &tokio_postgres::Row, at: usize| match *row.columns()[at].type_() {
             Type::INT8 => row.try_get::<_, i64>(at).map(|id| Id::Number(id as u64)),
             _ => row.try_get(at).map(Id::Text),
         };
-        let pair = async |row: tokio_postgres::Row| Ok((id(&row, 0)?, id(&row, 1)?));
-        let pairs: HashSet<Pair> = rows.and_then(pair).try_collect().await?;
-        self.target.row_count = Some(pairs.len());
+        let (mut rows, mut pairs, mut sum) = (pin!(rows), HashSet::new(), 0);
+        while let Some(row) = rows.try_next().await? {
+            if pairs.insert((id(&row, 0)?, id(&row, 1)?)) {
+                sum += i64::from(row.get::<_, i32>(2));
+            }
+        }
+        self.target.sum = Some(sum);
         Ok(pairs)
     }
 
@@ -212,17 +234,19 @@ impl Sink for TableSink {
             format!("INSERT INTO {table} (left_id, right_id, batch) SELECT l, r, {} FROM {rows}", matching.batch);
         let (removed, added) = changes.split_at(changes.partition_point(|change| matches!(change, Change::Removed(_))));
         let writing = self.sql.transaction().await?;
-        for (statement, changes) in [(delete, removed), (insert, added)] {
+        for (statement, changes, sign) in [(delete, removed, -1), (insert, added, 1)] {
+            let statement =
+                format!("WITH terms AS ({statement} RETURNING {PAIR_TERM} term) SELECT count(*), sum(term) FROM terms");
             for chunk in changes.chunks(ROWS_MAX) {
                 let ids = |(Change::Removed((left, right)) | Change::Added((left, right))): &Change| {
                     (text(left), text(right))
                 };
                 let (lefts, rights): (Vec<String>, Vec<String>) = chunk.iter().map(ids).unzip();
-                let count = writing.execute(&statement, &[&lefts, &rights]).await?;
-                ensure!(count == chunk.len() as u64, "somebody else has changed {table}");
+                let found = writing.query_one(&statement, &[&lefts, &rights]).await?;
+                ensure!(found.get::<_, i64>(0) == chunk.len() as i64, "somebody else has changed {table}");
+                self.target.sum = self.target.sum.map(|sum| sum + sign * found.get::<_, i64>(1));
             }
         }
-        self.target.row_count = self.target.row_count.map(|count| (count + added.len()).saturating_sub(removed.len()));
         self.target.commit(writing, matching.batch).await
     }
 
@@ -236,7 +260,7 @@ impl Sink for TableSink {
         let writing = self.sql.transaction().await?;
         writing.batch_execute(&format!("DELETE FROM {table}")).await?;
         writing.execute(&insert, &[&vertices, &scores]).await?;
-        self.target.row_count = Some(vertices.len());
+        self.target.sum = Some(self.target.count(&writing).await?);
         self.target.commit(writing, batch).await
     }
 }

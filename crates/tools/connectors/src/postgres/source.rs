@@ -10,11 +10,13 @@
 
 use std::cmp::Ordering;
 use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{FutureExt, TryStreamExt};
 use pgwire_replication::{Lsn, ReplicationClient};
-use roundhouse_client::{Body, Op};
+use roundhouse_client::{Body, NamedUpdate, Op};
+use roundhouse_model::Shape;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_postgres::Client;
@@ -23,15 +25,19 @@ use super::changes::{Changes, Position, Request, START_AFRESH, Snapshot};
 use super::history::{History, ensure_same_past};
 use super::origin::Origin;
 use super::raw::Alphabet;
-use super::server::{ServerFlags, await_transactions, leave_mark, wal_end};
+use super::reverses::spare_edges;
+use super::server::{ServerFlags, await_commits, await_transactions, leave_mark, wal_end};
 use super::stamp::Stamp;
 use super::table::{Row, Signs, Table, TableFlags};
 use super::tally::Tally;
 use super::tunnel::{BAD_TEXT_CODES, is_bad_text};
 use crate::graphs::Graph;
-use crate::inward::{Feed, Groups, IDLE_TICK, RejectFlags, Rejects};
+use crate::inward::{Feed, Groups, IDLE_TICK, RejectFlags, Rejects, STOP_EVERY};
 use crate::sessions::{Retries, fatal, lost};
 use crate::{Context, Metrics};
+
+/// A commit that stays unseen for longer may be waiting for this very stream, as its synchronous standby.
+const COMMIT_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The flags of `roundhouse connect from-postgres`.
 #[derive(clap::Args)]
@@ -83,6 +89,12 @@ impl FromPostgres {
         let graph = Graph::find(&context.client, &self.graph).await?;
         let sql = self.server.connect().await?;
         let table = self.table.find(&sql, &graph).await?;
+        if graph.is_weighted() && !table.has_weights() {
+            tracing::warn!(
+                "{} has no column named weight, so each edge weighs 1. To name another, give --weight",
+                table.name
+            );
+        }
         let publication = self.publication.unwrap_or_else(|| slot.clone());
         let (server, flags) = (self.server, self.table);
         let mut reader =
@@ -270,6 +282,11 @@ impl Reader {
         check_table().await?;
         self.check_wal(&sql, &mut position).await?;
         self.check_slot(&sql, &position).await?;
+        if position.is_copy_due() {
+            position.snapshot = Snapshot::After(None);
+            // The copy's rows may be other and older ones.
+            position.history.written.clear();
+        }
         let (lag, lagging) = (self.metrics.lag.clone(), saved.clone());
         let measuring = async {
             loop {
@@ -321,6 +338,15 @@ impl Reader {
         }
     }
 
+    /// A connection on which to read the table's rows.
+    pub async fn connect_for_rows(&self) -> Result<Client> {
+        let sql = self.server.connect().await?;
+        // Hidden rows would be missing here, and not from the changes. This makes that an error.
+        sql.batch_execute("SET row_security = off; SET statement_timeout = 0").await?;
+        self.table.find_operators(&sql).await?;
+        Ok(sql)
+    }
+
     /// Copies the rows if that is due. It says no if the table must be audited first.
     async fn scan(
         &mut self,
@@ -333,9 +359,7 @@ impl Reader {
         if after.is_none() && position.history.last.micros.is_some() {
             self.table.await_writers(control).await?;
         }
-        let sql = self.server.connect().await?;
-        // Hidden rows would be missing from the snapshot, and not from the changes. This makes that an error.
-        sql.batch_execute("SET row_security = off; SET statement_timeout = 0").await?;
+        let sql = self.connect_for_rows().await?;
         let mut rows = pin!(sql.query_raw(&self.table.scan(after.as_ref()), [0; 0]).await?);
         // No later audit would notice what was done to the table just before the scan, and undone after it. The scan goes by
         // names, which its lock now keeps as they are.
@@ -345,31 +369,48 @@ impl Reader {
         }
         // The scan also sees commits that did not wait for the disk, and a crash would undo those without a trace in the WAL.
         position.history.expect_mark(leave_mark(control).await?);
-        let mut updates = Groups::default();
-        while let Some(found) = rows.try_next().await? {
-            let texts: [Option<&str>; 3] =
-                std::array::from_fn(|index| (index < found.len()).then(|| found.get(index))?);
-            let row: Row = texts.map(|text| text.map(str::as_bytes));
+        let (mut updates, mut group, mut last) = (Groups::default(), Vec::<NamedUpdate>::new(), None);
+        let after = |row: &tokio_postgres::Row| Snapshot::After(Some([row.get(0), row.get(1)]));
+        let outcome = loop {
+            let Some(found) = rows.try_next().await? else {
+                position.snapshot = Snapshot::Done;
+                break Ok(());
+            };
+            let row: Row = std::array::from_fn(|at| {
+                (at < found.len()).then(|| found.get::<_, Option<&str>>(at))?.map(str::as_bytes)
+            });
             match self.table.update(Op::Insert, &row, &mut position.signs) {
-                Ok(update) => updates.push([update]),
+                Ok(update) => group.push(update),
                 Err(why) => {
                     let shown = self.table.describe(&row);
-                    self.rejects.reject(&format!("the row {shown} of the snapshot"), &why, shown.clone())?;
+                    if let Err(error) =
+                        self.rejects.reject(&format!("the row {shown} of the snapshot"), &why, shown.clone())
+                    {
+                        position.snapshot = last.as_ref().map_or(position.snapshot.clone(), after);
+                        break Err(error);
+                    }
                     // If only its weight is bad, an earlier copy may have had a good one.
-                    updates.push(self.table.update(Op::Delete, &row, &mut position.signs.clone()));
+                    group.extend(self.table.update(Op::Delete, &row, &mut position.signs.clone()));
                 }
             }
-            if let (true, [Some(src), Some(dst), _]) =
-                (updates.size() + self.table.size_max() > Body::UPDATES_MAX, texts)
-            {
-                position.snapshot = Snapshot::After(Some([src.into(), dst.into()]));
-                self.rejects.sync()?;
-                requests.send((Groups::of(std::mem::take(&mut updates).iter().cloned()), position.clone())).await?;
+            if row[..2].contains(&None) {
+                continue;
             }
-        }
-        position.snapshot = Snapshot::Done;
+            if group.len() >= STOP_EVERY {
+                position.snapshot = after(&found);
+                updates.push(group.drain(..));
+                updates.stop_at(position.clone());
+            }
+            last = Some(found);
+            if updates.size() + STOP_EVERY * self.table.size_max() > Body::UPDATES_MAX {
+                self.rejects.sync()?;
+                requests.send((std::mem::take(&mut updates), position.clone())).await?;
+            }
+        };
+        updates.push(group);
         self.rejects.sync()?;
-        requests.send((Groups::of(updates.iter().cloned()), position.clone())).await?;
+        requests.send((updates, position.clone())).await?;
+        outcome?;
         tracing::info!("the snapshot of {} is read", self.table.name);
         Ok(true)
     }
@@ -384,6 +425,8 @@ impl Reader {
     ) -> Result<()> {
         let (mut tick, mut looked) = (Instant::now() + IDLE_TICK, Instant::now());
         let (check_table, mut first_told) = (self.table_check(sql, &saved.borrow()), None);
+        let is_undirected = self.table.graph.definition.shape() == Shape::Undirected;
+        let reverses = if is_undirected { Some(self.connect_for_rows().await?) } else { None };
         loop {
             let event = match stream.recv().now_or_never() {
                 Some(event) => Some(event),
@@ -423,11 +466,19 @@ impl Reader {
                 }
                 looked = Instant::now();
             }
-            while let Some(request) = changes.ready.pop_front() {
-                let is_copy_due = matches!(request.1.snapshot, Snapshot::After(_));
+            while let Some(mut request) = changes.ready.pop_front() {
+                let writers = Vec::from_iter(std::mem::take(&mut changes.writers));
+                if let Some(reverses) = &reverses {
+                    let Ok(awaited) = timeout(COMMIT_PATIENCE, await_commits(sql, &writers)).await else {
+                        drop(stream);
+                        return await_commits(sql, &writers).await;
+                    };
+                    awaited?;
+                    spare_edges(reverses, &self.table, &mut request).await?;
+                }
                 self.rejects.sync()?;
                 requests.send(request).await?;
-                if is_copy_due {
+                if saved.borrow().is_copy_due() {
                     return taken;
                 }
                 if taken.is_ok() && changes.is_past_proved() {

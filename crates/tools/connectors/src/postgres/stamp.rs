@@ -25,7 +25,8 @@ const PARTS: &str = "
 /// The stamp of the table `$1`, whose ends are the columns `$2`, and whose weight is in `$3`. Then the sum of the versions of
 /// the parts up to the number `$4`.
 ///
-/// Then the parts after that number, unless all of them are native. Last, the sum of the versions of the other columns.
+/// Then the parts after that number, unless all of them are native. Then the sum of the versions of the other columns.
+/// Last, [`Stamp::order`] and [`Stamp::spelling`].
 const STAMP: &str = "
     SELECT extract(epoch FROM pg_postmaster_start_time())::text,
         (SELECT concat(sum(hashtextextended(concat(oid, ' ', relfilenode), 0))) FROM parts),
@@ -35,7 +36,13 @@ const STAMP: &str = "
         ARRAY(SELECT oid FROM keys ORDER BY oid LIMIT 8),
         (SELECT concat(sum(hashtextextended(version, 0))) FROM parts WHERE oid <= $4),
         (SELECT array_agg(oid) FROM parts WHERE oid > $4 HAVING NOT bool_and(is_native)),
-        concat(sum(hashtextextended(xmin::text, attnum)) FILTER (WHERE attnum > 0 AND attnum <> ALL ($2 || $3)))
+        concat(sum(hashtextextended(xmin::text, attnum)) FILTER (WHERE attnum > 0 AND attnum <> ALL ($2 || $3))),
+        concat(string_agg(attcollation::text, ' ' ORDER BY attnum) FILTER (WHERE attnum = ANY ($2))),
+        CASE WHEN bool_and((SELECT typoutput::text ~ '^(int[248]|numeric_|text|varchar|bpchar|uuid_)out$' FROM pg_type WHERE oid = atttypid))
+            FILTER (WHERE attnum = ANY ($2)) THEN ''
+        ELSE hashtextextended(concat_ws(' ', (SELECT sum(hashtext(concat(oid, ' ', xmin))) FROM pg_enum), (
+            SELECT string_agg(current_setting(name), ' ')
+            FROM unnest('{TimeZone, DateStyle, IntervalStyle, bytea_output, extra_float_digits, lc_monetary}'::text[]) name)), 0)::text END
     FROM pg_attribute WHERE attrelid = $1";
 
 /// Whether an index is being dropped. That transaction may be in the stream already, a moment before others see it.
@@ -55,6 +62,12 @@ pub struct Stamp {
     weight: String,
     #[serde(default)]
     others: String,
+    /// The collations of the ends.
+    #[serde(default)]
+    pub order: String,
+    /// A hash of what else the text of an end may depend on: the labels of enums, and settings.
+    #[serde(default)]
+    spelling: String,
     /// The sum of the versions of its parts, and the greatest of their numbers. A new partition has a greater one.
     parts: String,
     last_part: u32,
@@ -67,7 +80,7 @@ pub struct Stamp {
 pub struct Doubts {
     /// The server may be an older copy.
     pub is_restarted: bool,
-    /// An end's column has been altered.
+    /// An end's column has been altered, or its values may be written otherwise.
     pub has_new_ends: bool,
     /// The rows may have had other values: by `ALTER COLUMN … USING` of an end, since another column had its name, or since a
     /// part came, went or was unlogged.
@@ -97,7 +110,7 @@ impl Stamp {
         }
         let doubts = Doubts {
             is_restarted: now.started != self.started,
-            has_new_ends: now.ends != self.ends,
+            has_new_ends: now.ends != self.ends || now.spelling != self.spelling,
             has_new_rows,
             has_new_weights: may_have_new_values && now.weight != self.weight,
             has_new_key: !now.keys.iter().any(|key| self.keys.contains(key)),
@@ -110,10 +123,12 @@ impl Stamp {
         self.ends.split(' ').chain([self.weight.as_str(), &self.others])
     }
 
-    /// Whether the table still has these parts and files. It waits for no lock, so it may be asked while a scan holds some.
+    /// Whether the table still has these parts and files, and orders and writes its ends as it did.
+    /// It waits for no lock, so it may be asked while a scan holds some.
     pub async fn has_same_rows(&self, sql: &Client, table: &Table) -> Result<bool> {
         let (now, _) = self.look(sql, table).await?;
-        Ok((&now.started, &now.files, &now.parts) == (&self.started, &self.files, &self.parts))
+        Ok((&now.started, &now.files, &now.parts, &now.order, &now.spelling)
+            == (&self.started, &self.files, &self.parts, &self.order, &self.spelling))
     }
 
     async fn look(&self, sql: &Client, table: &Table) -> Result<(Self, Row)> {
@@ -121,7 +136,21 @@ impl Stamp {
         let row = sql.query_one(&query, &[&table.oid, &&numbers[..2], &&numbers[2..], &self.last_part]).await?;
         let [started, files, ends, weight, parts] = std::array::from_fn(|index| row.get(index));
         let (last_part, keys, others) = (row.get(5), row.get(6), row.get(9));
-        Ok((Self { started, files, ends, weight, others, parts, last_part, keys }, row))
+        Ok((
+            Self {
+                started,
+                files,
+                ends,
+                weight,
+                others,
+                order: row.get(10),
+                spelling: row.get(11),
+                parts,
+                last_part,
+                keys,
+            },
+            row,
+        ))
     }
 }
 

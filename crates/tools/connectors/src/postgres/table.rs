@@ -12,13 +12,14 @@ use crate::graphs::{Graph, signed_or_not};
 use crate::inward::IDLE_TICK;
 use crate::sessions::{Fatal, fatal};
 
-/// The name, number and kind of each column of the table `$1`, and whether it is generated. Types are of one kind if they write a number alike.
+/// The name, number and kind of each column of the table `$1`, whether it is generated, and whether its text depends on
+/// other objects than a [stamp](super::stamp) covers. Types are of one kind if they write a number alike.
 const COLUMNS: &str = "
     SELECT attname::text, attnum, CASE
         WHEN typoutput::text IN ('int2out', 'int4out', 'int8out') THEN 'integer'
         WHEN typoutput::text IN ('textout', 'varcharout') THEN 'text'
         WHEN typoutput::text = 'bpcharout' THEN 'padded'
-        ELSE concat(atttypid, '/', atttypmod) END, attgenerated <> ''
+        ELSE concat(atttypid, '/', atttypmod) END, attgenerated <> '', typoutput::text ~ '^(record_|reg.*)out$'
     FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
     WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum";
 
@@ -105,7 +106,7 @@ pub struct Signs([Option<bool>; 2]);
 
 impl Signs {
     /// An id as the column of that `end` has it.
-    pub fn write(self, end: usize, id: &Id) -> String {
+    fn write(self, end: usize, id: &Id) -> String {
         match id {
             Id::Number(number) if self.0[end] == Some(true) => number.cast_signed().to_string(),
             id => id.to_string(),
@@ -116,6 +117,13 @@ impl Signs {
 /// A column's number in its table, which no later column gets again, and how its values are written.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Form(i16, String);
+
+impl Form {
+    /// The same without the type's modifier, such as a precision. An audit finds out whether another has changed any value.
+    pub fn essence(&self) -> (i16, &str) {
+        (self.0, self.1.split('/').next().unwrap_or_default())
+    }
+}
 
 #[derive(Clone)]
 pub struct Table {
@@ -149,9 +157,13 @@ impl TableFlags {
         };
         ensure!(self.src != self.dst, "--src and --dst are the same column");
         ensure!(self.weight.is_none() || graph.is_weighted(), "{} has no weights", graph.name());
-        let usual_weight = match form("weight") {
-            weight if graph.has_costs() && (weight.is_err() || form("cost").is_ok()) => Some("cost"),
-            weight => (graph.is_weighted() && weight.is_ok()).then_some("weight"),
+        let in_any_case = |usual: &str| {
+            let names = all.iter().map(|(name, _)| name.as_str());
+            names.filter(|name| name.eq_ignore_ascii_case(usual)).min_by_key(|name| *name != usual)
+        };
+        let usual_weight = match in_any_case("weight") {
+            weight if graph.has_costs() => in_any_case("cost").or(weight).or(Some("cost")),
+            weight => weight.filter(|_| graph.is_weighted()),
         };
         let weight = self.weight.clone().or(usual_weight.map(str::to_owned));
         let columns: Vec<String> = [self.src.clone(), self.dst.clone()].into_iter().chain(weight).collect();
@@ -160,6 +172,12 @@ impl TableFlags {
         if let Some(column) = generated.find(|column| columns.contains(column)) {
             fatal!(
                 "{column} of {name} is a generated column, which Postgres does not replicate. Have a trigger set it"
+            );
+        }
+        let mut unsteady = rows.iter().filter(|row| row.get(4)).map(|row| row.get::<_, String>(0));
+        if let Some(column) = unsteady.find(|column| columns.contains(column)) {
+            fatal!(
+                "the text of {column} of {name} can change without a trace, as its type is a row or an object's name"
             );
         }
         let ancestors = sql.query_one(ANCESTORS, &[&oid]).await?.get(0);
@@ -258,17 +276,43 @@ impl Table {
         }
     }
 
+    /// SQL for a column of the row `t` as the stream writes it. A cast to `text` would write an `inet` or a `boolean` otherwise.
+    pub fn as_streamed(&self, index: usize) -> String {
+        format!("CASE WHEN t.{0} IS NOT NULL THEN concat(t.{0}) END", quoted(&self.columns[index]))
+    }
+
+    /// Whether each value of one end's column is one of the other's too.
+    pub fn has_like_ends(&self) -> bool {
+        self.forms[0].1 == self.forms[1].1
+    }
+
+    /// Ids as the ends' columns have them.
+    pub fn texts(&self, ids: &[Id; 2], signs: Signs) -> [String; 2] {
+        let signs = Signs([0, 1].map(|end| signs.0[end].or(Some(self.forms[end].1 == "integer"))));
+        [0, 1].map(|end| signs.write(end, &ids[end]))
+    }
+
+    /// Lets a connection find the operators of the ends' types, which may be of an extension in a schema of its own.
+    pub async fn find_operators(&self, sql: &Client) -> Result<()> {
+        let widen = "SELECT set_config('search_path', concat_ws(',', nullif(current_setting('search_path'), ''), \
+                string_agg(pronamespace::regnamespace::text, ',') FILTER (WHERE pronamespace <> 'pg_catalog'::regnamespace)), false) \
+            FROM pg_attribute JOIN pg_type t ON t.oid = atttypid JOIN pg_proc p ON p.oid = typoutput \
+            WHERE attrelid = $1 AND attnum = ANY ($2)";
+        Ok(sql.execute(widen, &[&self.oid, &&self.numbers()[..2]]).await.map(drop)?)
+    }
+
     /// The query for the rows after the one with the ends `after`, in the order of their ends.
     pub fn scan(&self, after: Option<&[String; 2]>) -> String {
         let columns: Vec<String> = self.columns.iter().map(|column| format!("t.{}", quoted(column))).collect();
-        let texts: Vec<String> = columns.iter().map(|column| format!("{column}::text")).collect();
+        let texts: Vec<String> = (0..columns.len()).map(|index| self.as_streamed(index)).collect();
         let (texts, ends) = (texts.join(", "), columns[..2].join(", "));
         let literal = |text: &String| format!("E'{}'", text.replace('\\', "\\\\").replace('\'', "''"));
         // Nulls sort last, and compare with nothing. They are bad rows, which must be met to be reported.
         let filter = after.map_or(String::new(), |[src, dst]| {
             format!("WHERE (({ends}) > ({}, {})) IS NOT FALSE", literal(src), literal(dst))
         });
-        format!("SELECT {texts} FROM {} t {filter} ORDER BY {ends}", self.name)
+        // The type's own order need not be that of the operators which the filter finds.
+        format!("SELECT {texts} FROM {} t {filter} ORDER BY {} USING <, {} USING <", self.name, columns[0], columns[1])
     }
 
     /// The insert or the delete of a row's edge.
@@ -295,7 +339,7 @@ impl Table {
         Ok(update)
     }
 
-    /// A value without the padding of `char(n)`, which the changes have and the scan does not.
+    /// A value without the padding of `char(n)`.
     pub fn text<'a>(&self, row: &Row<'a>, index: usize) -> Result<&'a [u8], String> {
         let mut text = row[index].ok_or_else(|| format!("{} is null", self.columns[index]))?;
         while let Some(rest) = text.strip_suffix(b" ").filter(|_| self.forms[index].1 == "padded") {

@@ -1,0 +1,13 @@
+# A feed stayed stuck at a quota, although its source fitted
+
+**Found by** a tester of the connectors.
+
+**How it showed.** A table of 1,000 rows never caught up in a graph with room for 8,000. After a restart of Postgres, deletes no longer made room. `clear_left` never did.
+
+**Cause.** Small transactions were joined to a request that could never fit. Each session ended where a copy was due, and dropped what it had read ahead. Only deletes overtook.
+
+**Fix.** A request has a position about every 128 updates, and is halved there when it is refused. A copy begins only once its place is saved. A clear overtakes, and keeps its place too.
+
+**Test.** `test_a_small_table_catches_up_under_a_quota`, `test_deletes_overtake_although_a_copy_is_due_before_them` and `a_clear_makes_room_again_after_each_insert_before_it`.
+
+**Cost.** A copy of the position in memory for every 128 updates.

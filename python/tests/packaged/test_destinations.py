@@ -1,0 +1,90 @@
+"""A table or a topic of results is put right, whatever has happened to it or to its graph."""
+
+import random
+
+import pytest
+from conftest import Cluster, eventually
+from model_broker import ModelBroker
+from services import Connect, Postgres
+from services import connect as connect
+from test_kafka import on
+from test_kafka_model import broker as broker
+from test_kafka_model import pairs
+from test_postgres import postgres as postgres
+
+from roundhouse import Client
+
+
+def writing(postgres: Postgres, table: str, graph: str = "compat") -> tuple[str, ...]:
+    return ("to-postgres", "--postgres", postgres.url, "--table", table, "--graph", graph)
+
+
+def test_a_row_that_somebody_has_edited_is_put_right(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    client.matching(after=client.insert("compat", [(1, 2)]))
+    connector = connect(cluster, *writing(postgres, "pairs"))
+    eventually("a result", lambda: connector.metric("batch"))
+    postgres.sql("UPDATE pairs SET right_id = 3")
+    eventually("the true pair", lambda: postgres.sql("SELECT right_id FROM pairs") == [(2,)])
+
+
+def test_a_table_has_a_true_label_under_each_of_its_names(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    first = connect(cluster, *writing(postgres, "pairs"))
+    eventually("a result", lambda: first.metric("progress_timestamp_seconds"))
+    first.kill()
+    client.matching(after=client.insert("compat", [(1, 2)]))
+    second = connect(cluster, *writing(postgres, "public.pairs"))
+    eventually("the next", lambda: second.metric("updates_total"))
+    assert postgres.sql("SELECT count(*), count(DISTINCT batch) FROM roundhouse_results") == [(2, 1)]
+
+
+def test_names_are_not_written_as_the_numbers_of_an_earlier_graph(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    client.matching(after=client.insert("compat", [(1, 2)]))
+    connector = connect(cluster, *writing(postgres, "pairs"))
+    eventually("a result", lambda: connector.metric("updates_total"))
+    cluster.run("drop", "compat")
+    (client := cluster.client()).create_graph("compat", ids="text")
+    client.insert("compat", [("007", "01067")])
+    eventually("its complaint", lambda: "must have the columns" in connector.output)
+    assert postgres.sql("SELECT left_id, right_id FROM pairs") == [(1, 2)]
+    postgres.sql("DROP TABLE pairs")
+    eventually("a new table", lambda: connector.metric("updates_total") == 2)
+    assert postgres.sql("SELECT left_id, right_id FROM pairs") == [("007", "01067")]
+
+
+@pytest.mark.filterwarnings("ignore:the betweenness of g is rough")
+def test_a_top_of_over_a_megabyte_is_written(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
+) -> None:
+    chance, names = random.Random(1), [f"{number:0120}" for number in range(16_000)]
+    client.create_graph("g", "betweenness", ids="text")
+    # Short paths, whose inner vertices all have a score.
+    edges = [(names[at], names[at + 1]) for at in range(len(names) - 1) if chance.random() < 0.99]
+    client.betweenness(graph="g", after=client.insert("g", edges))
+    broker.create("top")
+    connector = connect(cluster, "to-kafka", *on(broker, "top"), "--graph", "g", "--top", 10_000)
+    eventually("a result", lambda: connector.metric("batch"))
+    written = broker.read("top")[0].value() or b""
+    assert len(written) > 1_000_000
+
+
+@pytest.mark.parametrize("loss", ["last records", "oldest records"])
+def test_a_partition_that_loses_records_is_filled_again(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, loss: str
+) -> None:
+    wanted = {load: load for load in range(8)}
+    broker.create("pairs", 2)
+    client.matching(after=client.insert("compat", list(wanted.items())))
+    connector = connect(cluster, "to-kafka", *on(broker, "pairs"))
+    eventually("a result", lambda: connector.metric("updates_total") == 8)
+    with broker.lock:
+        second = broker.topics["pairs"][1]
+        second.batches.clear()
+        second.start = second.end = 0 if loss == "last records" else second.end
+    eventually("another", lambda: (connector.metric("updates_total") or 0) > 8)
+    assert pairs(broker) == wanted
