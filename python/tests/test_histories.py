@@ -263,3 +263,19 @@ def test_the_answers_to_writes_and_claims_name_their_history_as_reads_do(start: 
     read = pool.request("GET", f"{url}/matching?batch={granted.json()['batch']}")
     assert len({answer.headers["Roundhouse-History"] for answer in (saved, granted, read)}) == 1
     assert granted.headers["Roundhouse-Result"] == read.headers["Roundhouse-Result"]
+
+
+def test_a_subscriber_notices_that_another_claim_has_the_batch_of_a_lost_one(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.client().insert("compat", [(1, 40)])
+    cluster.snapshot(tmp_path / "copy")
+    subscriber = cluster.client()
+    feed = subscriber.subscribe(claims=True)
+    next(feed)
+    assert cluster.client().claim(1, 40, 7)
+    assert any(list(news.claims_begun) for news in feed)
+    cluster.put_back(tmp_path / "copy")
+    cluster.run("up")
+    assert cluster.client().claim(1, 40, 8)
+    cluster.client().release(1, 40, 8)
+    with pytest.raises(HistoryChanged):
+        any(news.is_snapshot or list(news.claims_ended) for news in feed)

@@ -547,3 +547,17 @@ def test_a_write_to_a_missing_graph_ends_although_a_proxy_has_a_page_of_its_own_
     with scripted(answer(404, b"<h1>Not here</h1>")) as (client, _), pytest.raises(Refused):
         client._gateways.patience_s = 0
         client.insert("compta", [(1, 2)])
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_a_release_is_made_although_it_finds_that_a_forced_recovery_has_lost_a_write(is_resumed: bool) -> None:
+    lost = answer(409, b'{"error": {"code": "conflict", "message": "its latest seq is 1: m"}}')
+    with scripted(GRANTED, RECEIPT, lost, RECEIPT) as (client, requests):
+        with pytest.raises(Unavailable if is_resumed else Refused), client.booking(12, 40, 7):
+            client.insert("compat", [(1, 2)])
+            client._gateways.patience_s = 0 if is_resumed else 60
+            raise ValueError
+        client._gateways.patience_s = 60
+        with pytest.raises(Refused, match="has been made") if is_resumed else nullcontext():
+            client.resume()
+    assert routes(requests)[2:] == [("updates", "3"), ("updates", "1")] and b"release" in requests[-1][1]

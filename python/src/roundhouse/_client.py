@@ -345,7 +345,7 @@ class Client:
         while True:
             if saved is None:
                 go_on = partial(self._release, claim)
-                with self._producer.turn:
+                with self._producer.turn, self._producer.despite_loss(go_on):
                     with self._producer.owing(go_on, claim):
                         self._producer.settle(claim)
                     saved = self._producer.send(claim.graph, update, takes_over=True, then=go_on)
@@ -522,7 +522,9 @@ class Client:
                 continue
             with closing(stream), suppress(HTTPError):
                 self._seen.check(graph, stream.headers, floor)
-                for changes, summary in whole_batches(stream, id_type(stream.headers)):
+                for changes, summary, bookmark in whole_batches(stream, id_type(stream.headers)):
+                    # Without the header, no leader has judged the bookmark that this client has.
+                    self._seen.note_bookmark(bookmark if "Roundhouse-Bookmark" in stream.headers else "")
                     self._seen.check_event(graph, summary, changes.is_snapshot and not changes.added.table.num_rows)
                     is_news = changes.batch != since or (changes.is_snapshot and summary != last_summary)
                     since, last_summary = changes.batch, summary

@@ -43,14 +43,16 @@ def _table(lines: bytes, columns: dict[str, pa.DataType]) -> pa.Table:
     return pa.csv.read_csv(pa.py_buffer(b"\n" + lines), names, convert_options=types)
 
 
-def whole_batches(stream: Iterable[bytes], ids: pa.DataType) -> Iterator[tuple[Changes, bytes]]:
-    """The batches of one subscription, with their summaries. It ends on a drop, or on hearing no news."""
+def whole_batches(stream: Iterable[bytes], ids: pa.DataType) -> Iterator[tuple[Changes, bytes, str]]:
+    """The batches of one subscription, with their summaries and bookmarks. It ends on a drop, or on hearing no news."""
     is_snapshot, lines, claim_lines = False, bytearray(), bytearray()
-    event, data = b"", bytearray()
+    event, data, bookmark = b"", bytearray(), ""
     for line in stream:
         field, _, value = line.partition(b": ")
         if field == b"event":
             event = value.strip()
+        elif field == b"bookmark":
+            bookmark = value.strip().decode()
         elif field == b"data":
             data += value
         elif line.startswith(b":") or event == b"dropped":
@@ -64,6 +66,6 @@ def whole_batches(stream: Iterable[bytes], ids: pa.DataType) -> Iterator[tuple[C
                 claim_lines += data
             elif event == b"batch":
                 batch = json.loads(data)["batch"]
-                yield changes_of(batch, bytes(lines), ids, is_snapshot, bytes(claim_lines)), bytes(data)
+                yield changes_of(batch, bytes(lines), ids, is_snapshot, bytes(claim_lines)), bytes(data), bookmark
                 is_snapshot, lines, claim_lines = False, bytearray(), bytearray()
             event, data = b"", bytearray()

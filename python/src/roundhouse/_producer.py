@@ -66,7 +66,7 @@ class _Place:
     saved_rows: int = 0
     are_callers_rows: bool = True
     # What the call has left to do once `unsaved` is saved.
-    then: Callable[[Receipt], Receipt] | None = None
+    then: Callable[..., Receipt] | None = None
     unanswered: Claim | None = None
     graph_id: int | None = None
     # No attempt of the request with `next_seq` is older.
@@ -106,6 +106,8 @@ class Producer:
         self.turn = threading.RLock()
         self._sending = threading.Lock()
         self._owed: list[_Owed] = []
+        # The last refusal that made it take a new name.
+        self._loss: BaseException | None = None
         # A read after a write of no rows must show the earlier writes.
         self._last_receipts: dict[str, Receipt] = {}
         self.place = _fresh() if name is None else _Place(name, next_seq, time.time())
@@ -116,13 +118,13 @@ class Producer:
         updates: pa.Table,
         graph_id: int | None = None,
         takes_over: bool = False,
-        then: Callable[[Receipt], Receipt] | None = None,
+        then: Callable[..., Receipt] | None = None,
         are_callers_rows: bool = True,
     ) -> Receipt:
         """Saves the updates in order, and returns the last request's receipt. `graph_id` rules out a namesake.
 
         If it `takes_over`, no request that a killed process has on its way to the graph is applied after these.
-        If it is broken off, `resume` hands the receipt to `then`.
+        If it is broken off, `resume` hands the receipt to `then`, which without one begins anew.
         """
         graph_path(graph)  # A bad name must not leave a write to be resumed.
         bodies, rows = bodies_of(updates)
@@ -193,6 +195,18 @@ class Producer:
                 error.add_note("Call resume() to finish the write.")
             raise
 
+    @contextmanager
+    def despite_loss(self, release: Callable[[], Receipt] | None) -> Iterator[None]:
+        """If a request only finds that a forced recovery has lost earlier ones, `release` is still made."""
+        try:
+            yield
+        except Refused as error:
+            if release and error is self._loss:
+                self._loss = None
+                release()
+                error.add_note("The release itself has been made.")
+            raise
+
     def resume(self) -> Receipt | None:
         """Finishes all that was broken off, in order, and returns the last receipt."""
         with self.turn:
@@ -221,7 +235,7 @@ class Producer:
                     with self._alone():
                         self._post_claim(in_doubt=True)
             if place.unsaved is not None:
-                with self._alone():
+                with self.despite_loss(place.then), self._alone():
                     receipt = self._finish(in_doubt=True)
                 return receipt if place.then is None else place.then(receipt)
             if not waiting:
@@ -294,7 +308,7 @@ class Producer:
             )
         except (Refused, Unreachable, Forgotten, HistoryChanged) as error:
             if self._has_lost_its_place(error):
-                self.place = _fresh()
+                self.place, self._loss = _fresh(), error
                 error.add_note("A forced recovery has lost earlier writes or claims. Send those that matter again.")
                 raise
             self.place = replace(place, unanswered=None)
@@ -317,7 +331,7 @@ class Producer:
         except BaseException as error:
             saved_rows = self.place.saved_rows
             if self._has_lost_its_place(error):
-                self.place = _fresh()
+                self.place, self._loss = _fresh(), error
                 error.add_note("A forced recovery has lost earlier writes. Send those, and the whole table again.")
                 raise
             rows_in_doubt = self.place.request_rows * (1 + (self.place.early_seq > self.place.next_seq))

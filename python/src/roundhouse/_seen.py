@@ -32,6 +32,11 @@ class Seen:
         with self._lock:
             self._newest[graph] = max(self._newest[graph], batch)
 
+    def note_bookmark(self, bookmark: str) -> None:
+        """Keeps it if it is the latest."""
+        with self._lock:
+            self.bookmark = max(self.bookmark, bookmark)
+
     def check(self, graph: str, headers: Mapping[str, str], floor: int, since: int | None = None) -> int:
         """Returns the batch of an answer, which must be `floor` or later. It may have the changes `since` a batch."""
         batch = int(headers["Roundhouse-Batch"])
@@ -67,7 +72,7 @@ class Seen:
         self._history = self._history or history
         self._require(history in (None, self._history), "another cluster answers at these addresses")
         self._require(batch >= floor, f"{graph} has gone back from batch {floor} to {batch}")
-        self.bookmark = max(self.bookmark, headers.get("Roundhouse-Bookmark", ""))
+        self.note_bookmark(headers.get("Roundhouse-Bookmark", ""))
 
     def _compare(self, graph: str, batch: int, fingerprint: str | None) -> None:
         results = self._results[graph]

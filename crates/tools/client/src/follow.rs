@@ -7,6 +7,7 @@ use roundhouse_model::Batch;
 
 use crate::call::Call;
 use crate::ids::encoded;
+use crate::seen::BOOKMARK;
 use crate::{At, Change, Claim, Client, Error, Graph, Ids, Matching, Pair, Row, Rows, Vertex, VertexId};
 
 /// A gateway says something at least every ten seconds.
@@ -49,6 +50,8 @@ struct Stream<I> {
     rows: Rows<Line>,
     lines: VecDeque<Line>,
     event: String,
+    /// The latest event's. It is none if no leader has judged the client's own, which must then stay.
+    bookmark: Option<String>,
     changes: Changes<I>,
 }
 
@@ -80,6 +83,7 @@ impl<I: VertexId> Follower<I> {
                 Ok(news) => {
                     let is_empty = news.pairs.is_empty() && news.claims.is_empty();
                     self.client.shared.seen.lock().check_event(graph, &news.summary)?;
+                    stream.bookmark.iter().for_each(|it| self.client.shared.seen.lock().note_bookmark(it.as_bytes()));
                     self.last = Some(news.summary.batch);
                     if news.is_snapshot || !is_empty {
                         return Ok(news);
@@ -99,8 +103,9 @@ impl<I: VertexId> Follower<I> {
         let from = self.last.map(|batch| format!("&from={batch}")).unwrap_or_default();
         let call = Call::read(format!("/v1/graphs/{graph}/{}{from}", self.route));
         let response = self.client.call(&call, futures::future::ok).await?;
+        let bookmark = response.headers().contains_key(BOOKMARK).then(String::new);
         let rows = Rows::new(self.client.checked_label(asked, response.headers())?, response, SILENCE_MAX);
-        Ok(Stream { rows, lines: VecDeque::new(), event: String::new(), changes: Default::default() })
+        Ok(Stream { rows, lines: VecDeque::new(), event: String::new(), bookmark, changes: Default::default() })
     }
 }
 
@@ -114,6 +119,7 @@ impl<I: VertexId> Stream<I> {
             let bad = || Error::BadAnswer(format!("it has the line `{line}`"));
             match (line.split_once(": "), self.event.as_str()) {
                 (Some(("event", name)), _) => self.event = name.into(),
+                (Some(("bookmark", text)), _) if self.bookmark.is_some() => self.bookmark = Some(text.into()),
                 (Some(("data", _)), "snapshot") => self.changes.0 = true,
                 (Some(("data", row)), "changes") => {
                     self.changes.1.push(Row::parse(row, self.rows.ids).ok_or_else(bad)?)

@@ -64,6 +64,13 @@ impl Seen {
         self.ensure_same()
     }
 
+    /// Keeps it if it is the latest.
+    pub fn note_bookmark(&mut self, bookmark: &[u8]) {
+        if bookmark > self.bookmark.as_ref().map_or(&[][..], HeaderValue::as_bytes) {
+            self.bookmark = HeaderValue::from_bytes(bookmark).ok();
+        }
+    }
+
     /// Notes that the cluster has refused the bookmark.
     pub fn contradict(&mut self, why: &str) -> Error {
         Error::HistoryChanged(self.contradiction.get_or_insert_with(|| why.into()).clone())
@@ -95,10 +102,7 @@ impl Seen {
         if batch < floor {
             return Err(format!("{graph} has gone back from batch {floor} to {batch}"));
         }
-        if let Some(later) = headers.get(BOOKMARK).filter(|&it| Some(it) > self.bookmark.as_ref()) {
-            // A clone would keep the answer's whole buffer.
-            self.bookmark = HeaderValue::from_bytes(later.as_bytes()).ok();
-        }
+        headers.get(BOOKMARK).into_iter().for_each(|bookmark| self.note_bookmark(bookmark.as_bytes()));
         Ok(())
     }
 

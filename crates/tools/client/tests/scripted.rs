@@ -328,3 +328,24 @@ async fn a_write_or_claim_that_lands_before_a_batch_that_was_read_fails_and_no_o
         assert_eq!(script.requests.lock().len(), 3);
     }
 }
+
+#[tokio::test]
+async fn a_follower_shows_the_bookmark_of_its_last_event() {
+    use axum::http::{HeaderMap, StatusCode};
+    const EVENT: &str = "event: batch\nid: 4\nbookmark: 02\ndata: {\"batch\":4,\"size\":0,\"weight\":0,\"claimed\":0,\
+                         \"upper_bound\":0,\"edges\":0,\"graph_digest\":\"0000000000000000\",\
+                         \"matching_digest\":\"0000000000000000\",\"rounds\":1}\n\n";
+    let answer = async |headers: HeaderMap| {
+        let (status, body) = match headers.get("roundhouse-bookmark").map(|it| it.as_bytes()) {
+            None => (200, EVENT),
+            Some(b"02") => (409, r#"{"error": {"code": "history_changed", "message": "m"}}"#),
+            Some(_) => (400, r#"{"error": {"code": "bad_request", "message": "an old bookmark"}}"#),
+        };
+        (StatusCode::from_u16(status).unwrap(), [("roundhouse-batch", "3"), ("roundhouse-bookmark", "01")], body)
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new([listener.local_addr().unwrap().to_string()]).unwrap();
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    let outcome = client.follow(roundhouse_client::Vertex::Left(1)).unwrap().next().await;
+    assert!(matches!(outcome, Err(Error::HistoryChanged(_))), "{outcome:?}");
+}

@@ -105,7 +105,7 @@ pub(super) async fn subscribe(
         let mut subscriber = subscriber?;
         Some(match subscriber.next().await {
             Ok(text) => (Ok::<_, Infallible>(text), Some(subscriber)),
-            Err(error) => (Ok(event("dropped", None, &ErrorBody { error })), None),
+            Err(error) => (Ok(event("dropped", &ErrorBody { error })), None),
         })
     });
     Ok(labelled(label, (head, Body::from_stream(events))))
@@ -140,7 +140,7 @@ impl Subscriber {
         match &mut self.step {
             Step::Snapshot => {
                 self.step = Step::Send(self.diff(Subject::Pairs)?);
-                Ok(event("snapshot", None, &MatchingSummary::of(&self.graph, &self.result)?))
+                Ok(event("snapshot", &MatchingSummary::of(&self.graph, &self.result)?))
             }
             Step::Send(diff) => {
                 let lines = diff.fetch_lines(Patience::LONG, MARKS).await?;
@@ -154,7 +154,7 @@ impl Subscriber {
             }
             Step::Conclude => {
                 self.step = Step::Wait;
-                Ok(event("batch", Some(self.result.batch), &MatchingSummary::of(&self.graph, &self.result)?))
+                conclusion(&self.gateway, &self.graph, &self.result)
             }
             Step::Wait => {
                 let Ok(next) = timeout(QUIET_MAX, results.after(self.result.batch)).await else {
@@ -174,7 +174,12 @@ pub(super) fn too_slow(results: &Results) -> Error {
     results.ending().unwrap_or_else(|| Error::gone("too slow: your batch has expired, so subscribe afresh"))
 }
 
-pub(super) fn event(name: &str, id: Option<Batch>, data: &impl Serialize) -> Vec<u8> {
-    let id = id.map(|batch| format!("id: {batch}\n")).unwrap_or_default();
-    format!("event: {name}\n{id}data: {}\n\n", serde_json::to_string(data).expect("events are plain data")).into()
+/// The `batch` event of `result`. Its bookmark is a field of its own, which readers of server-sent events pass over.
+pub(super) fn conclusion(gateway: &Gateway, graph: &Graph, result: &Published) -> Result<Vec<u8>, Error> {
+    let head = format!("batch\nid: {}\nbookmark: {}", result.batch, gateway.graphs.bookmarks.newest());
+    Ok(event(&head, &MatchingSummary::of(graph, result)?))
+}
+
+pub(super) fn event(head: &str, data: &impl Serialize) -> Vec<u8> {
+    format!("event: {head}\ndata: {}\n\n", serde_json::to_string(data).expect("events are plain data")).into()
 }

@@ -21,7 +21,7 @@ use self::fetch::Cursor;
 use super::diff::Row;
 use super::matching::MatchingSummary;
 use super::naming::NamedRow;
-use super::subscribe::{MARKS, NO_NEWS, event, too_slow};
+use super::subscribe::{MARKS, NO_NEWS, conclusion, event, too_slow};
 use crate::Gateway;
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graph;
@@ -67,7 +67,7 @@ impl Interest {
             let mut follower = follower?;
             Some(match follower.next().await {
                 Ok(text) => (Ok::<_, Infallible>(text), Some(follower)),
-                Err(error) => (Ok(event("dropped", None, &ErrorBody { error })), None),
+                Err(error) => (Ok(event("dropped", &ErrorBody { error })), None),
             })
         }))
     }
@@ -100,7 +100,6 @@ impl Follower {
             self.cursor = Some(Box::new(Cursor::new(None, self.concluded)));
             return Ok(event(
                 "snapshot",
-                None,
                 &MatchingSummary::of(&self.interest.graph, &self.interest.result(self.concluded)?)?,
             ));
         }
@@ -151,7 +150,7 @@ impl Follower {
         let mut last = graph.followers.last_conclusion.lock();
         let (_, text) = match &mut *last {
             Some(last) if last.0 == batch => last,
-            last => last.insert((batch, event("batch", Some(batch), &MatchingSummary::of(graph, &result)?))),
+            last => last.insert((batch, conclusion(&self.interest.gateway, graph, &result)?)),
         };
         events.extend_from_slice(text);
         Ok(events)
