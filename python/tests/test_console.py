@@ -214,6 +214,8 @@ def test_an_offer_runs_out_unless_it_is_confirmed(page: Page, client: Client) ->
     aim_at_booking_carrier_41(page, client)
     outcome = page.locator("#outcome")
     page.get_by_label("For how many seconds").fill("1")
+    # The press is to come before the page has heard of the end.
+    page.route(re.compile(r"/left/1\?min_batch=\d+$"), lambda route: route.abort())
     press_where_the_pointer_is(page)
     expect(outcome).to_contain_text("Offered load 1 to carrier 41 for 1 s.")
     eventually("its end", lambda: client.matching(graph="bids").claimed == 0)
@@ -411,3 +413,121 @@ def test_a_load_is_found_and_booked_by_its_name(page: Page, client: Client) -> N
     assert list(client.claims(graph="named")) == [(load, carrier, 7)]
     page.goto(f"/?matching=named#right/{quote(carrier, safe='')}")
     expect(page.locator("#options")).to_contain_text(load)
+
+
+def find(page: Page, vertex: str) -> None:
+    page.get_by_label("Its id").fill(vertex)
+    page.get_by_role("button", name="Find").click()
+
+
+def test_an_answer_that_cannot_be_shown_is_reported_and_does_not_end_the_polling(page: Page) -> None:
+    page.goto("/#left/1")
+    expect(page.locator("#health")).to_have_text("healthy")
+    page.route(re.compile("explain"), lambda route: route.fulfill(json={}))
+    expect(page.locator("#problems")).to_contain_text("cannot show")
+    expect(page.locator("#lookup")).to_contain_class("stale")
+    page.unroute_all()
+    expect(page.locator("#health")).to_have_text("healthy")
+
+
+def test_every_text_id_finds_its_own_load(page: Page, client: Client) -> None:
+    loads = {"PO#12": "PO#12", "L1": "L1", "L1 ": "L1␣", "a  b": "a␣␣b", "..": "..", "5%/?": "5%/?"}
+    client.insert("named", [(load, f"c{at}") for at, load in enumerate(loads)], create="matching")
+    page.goto("/?matching=named#left/PO#12")
+    expect(page.locator("output")).to_contain_text("Load PO#12 goes with carrier c0")
+    for at, (load, shown) in enumerate(loads.items()):
+        find(page, load)
+        expect(page.locator("output")).to_contain_text(f"Load {shown} goes with carrier c{at}")
+
+
+def test_a_load_is_not_told_that_it_can_take_a_fully_claimed_fleet(page: Page, client: Client) -> None:
+    client.set_capacities("compat", {40: 5})
+    client.insert("compat", [(load, 40) for load in range(1, 7)])
+    assert all(client.claim(load, 40, 7) for load in range(1, 6))
+    page.goto("/#left/6")
+    expect(page.locator("output")).to_contain_text("All the loads listed below have claimed")
+
+
+def test_a_graph_that_is_made_anew_shows_nothing_of_the_old_one(page: Page, client: Client) -> None:
+    aim_at_booking_carrier_41(page, client)
+    press_where_the_pointer_is(page)
+    expect(page.locator("#outcome")).to_have_text("Booked load 1 on carrier 41.")
+    client.drop_graph("bids")
+    client.insert("bids", [(1, 43)], create="matching")
+    expect(page.locator("#options tbody td:nth-child(3)")).to_have_text(["43"])
+    expect(page.locator("#outcome")).to_have_text("")
+
+
+def test_a_carriers_claim_keeps_its_row_among_heavier_edges(page: Page, client: Client) -> None:
+    client.insert("bids", [(99, 40, 5)])
+    assert client.claim(99, 40, 7, graph="bids")
+    page.goto("/?matching=bids#right/40")
+    expect(option(page, 99)).to_be_visible()
+    client.insert("bids", [(load, 40, 900) for load in range(8)])
+    for _ in range(2):
+        expect(page.locator("#options tbody tr:not(.gone)")).to_have_count(9)
+        expect(option(page, 99).get_by_role("button")).to_have_text("Release")
+        page.reload()
+
+
+def test_a_refusal_that_comes_during_another_look_up_names_its_pair(page: Page, client: Client) -> None:
+    held: list[Route] = []
+    client.set_capacities("bids", {41: 0})
+    aim_at_booking_carrier_41(page, client)
+    page.route("**/claims", lambda route: route.continue_() if held else held.append(route))
+    press_where_the_pointer_is(page)
+    find(page, "2")
+    expect(page.locator("output")).to_contain_text("Load 2 has no edges")
+    held[0].continue_()
+    expect(page.locator("#outcome")).to_contain_text("for load 1 on carrier 41: Refused")
+
+
+def test_an_offer_can_be_confirmed_after_a_reload_but_not_after_its_end(page: Page, client: Client) -> None:
+    aim_at_booking_carrier_41(page, client)
+    page.get_by_label("For how many seconds").fill("1")
+    press_where_the_pointer_is(page)
+    expect(page.locator("#outcome")).to_have_text("The offer of load 1 on carrier 41 has ended.")
+    expect(page.get_by_role("button", name="Confirm")).to_have_count(0)
+
+    assert client.claim(1, 42, 7, graph="bids", ttl_ms=600_000)
+    page.reload()
+    page.once("dialog", lambda dialog: dialog.accept())
+    with page.expect_request("**/claims") as sent:
+        page.get_by_role("button", name="Confirm").click()
+    assert sent.value.post_data_json == {"left": "1", "right": "42", "owner": "7", "renew": True}
+    expect(page.locator("#outcome")).to_have_text("Booked load 1 on carrier 42.")
+
+
+def test_figures_from_before_the_leaders_batch_are_marked_stale(page: Page, client: Client) -> None:
+    old = page.request.get("/v1/graphs/compat/matching").json()
+    client.matching(after=client.insert("compat", [(1, 2)]))
+    page.route(re.compile(r"/matching\?"), lambda route: route.fulfill(json=old))
+    page.goto("/")
+    expect(page.locator("#health")).to_have_text("healthy")
+    expect(page.locator("#size")).to_contain_class("stale")
+    page.unroute_all()
+    expect(page.locator("#size")).not_to_contain_class("stale")
+
+
+def test_a_best_matching_is_at_its_bound_and_an_undrop_is_no_traffic(page: Page, client: Client) -> None:
+    client.insert("cents", [(1, 40, 1048.63)], create="matching")
+    client.insert("bids", [(load, load, 5) for load in range(500)])
+    client.drop_graph("bids")
+    page.goto("/?matching=cents")
+    expect(page.locator("#size .note")).to_contain_text("100% of the proved bound")
+    client.undrop_graph("bids")
+    expect(page.locator("#rate .note")).to_have_text("501 saved in all")
+    assert page.locator("#rate .figure").inner_text() == "0"
+
+
+def test_a_phone_shows_whole_names_and_the_outcome_of_a_press(page: Page, client: Client) -> None:
+    client.insert("named", [("steel", f"{'Baltic Freight ' * 7}{at}") for at in range(8)], create="matching")
+    page.set_viewport_size({"width": 390, "height": 600})
+    page.goto("/?matching=named#left/steel")
+    page.get_by_label("Who books").fill("7")
+    page.get_by_label("For how many seconds").fill("600")
+    page.locator("#options button").first.click()
+    expect(page.locator("#outcome").get_by_role("button", name="Confirm")).to_be_in_viewport()
+    assert page.locator("#options td:nth-child(3)").evaluate_all(
+        "all => all.every(it => it.scrollWidth <= it.clientWidth)"
+    )

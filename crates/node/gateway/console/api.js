@@ -15,13 +15,23 @@ export const getWithIds = (path) =>
   read(path, (text) => JSON.parse(text.replace(IDS, (string, field) => field?.replace(/\d+/g, '"$&"') ?? string)), TIMEOUT_MS);
 
 /** A route's CSV as `{ lines }`, or its error. */
-export const getLines = (path, timeoutMs) => read(path, (text, isOk) => (isOk ? { lines: text.split("\n") } : JSON.parse(text)), timeoutMs);
+export const getLines = (path, timeoutMs) => read(path, (text) => ({ lines: text.split("\n") }), timeoutMs);
+
+/** A graph's definition, with an `identity` that no namesake has. */
+export const getGraph = (path) => read(path, (text, headers) => ({ ...JSON.parse(text), identity: headers.get("Roundhouse-Graph-Id") }), TIMEOUT_MS);
+
+/** A vertex as the end of a path, and the start of a query. A browser would take `.` and `..` for steps. */
+export const lastSegment = (id) => ([".", ".."].includes(id) ? `-?vertex=${id}&` : `${encodeURIComponent(id)}?`);
 
 async function read(path, parse, timeoutMs) {
   try {
     const response = await fetch(path, { signal: AbortSignal.timeout(timeoutMs) });
     // A text id may begin with a byte order mark, which `text()` would drop.
-    return parse(new TextDecoder("utf-8", { ignoreBOM: true }).decode(await response.arrayBuffer()), response.ok);
+    const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(await response.arrayBuffer());
+    if (response.ok) return parse(text, response.headers);
+    // This throws for a proxy's own error.
+    const { code, message } = JSON.parse(text).error;
+    return { error: { code, message: message.toString() } };
   } catch (failure) {
     const message = failure.name === "TimeoutError" ? "this gateway, or the data behind it, is out of reach" : "this gateway does not answer";
     return { error: { code: "unreachable", message } };

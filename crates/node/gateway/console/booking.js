@@ -1,7 +1,7 @@
 // Booking and releasing a pair, and saying what came of it.
 
-import { getLines } from "/api.js";
-import { $, element } from "/page.js";
+import { getLines, getWithIds, lastSegment } from "/api.js";
+import { $, element, spelt } from "/page.js";
 
 const TIMEOUT_MS = 35000;
 const RETRY_MS = 1000;
@@ -19,7 +19,11 @@ const form = $("#booking");
 let ticket = "renew";
 /** Settles when the latest write has been answered or given up. */
 let lastWrite = Promise.resolve();
+/** How many presses and look-ups there have been. */
+let turn = 0;
 
+const inWords = ({ left, right }) => `load ${spelt(left)} on carrier ${spelt(right)}`;
+const pause = () => new Promise((resolve) => setTimeout(resolve, RETRY_MS));
 const button = (label, onclick) => Object.assign(element("button", "", label), { onclick });
 
 /**
@@ -29,49 +33,75 @@ const button = (label, onclick) => Object.assign(element("button", "", label), {
 export function book(graph, left, right) {
   if (!form.reportValidity()) return;
   const [pair, seconds] = [{ left, right, owner: form.owner.value.trim() }, form.seconds.valueAsNumber];
-  const booked = `Booked load ${left} on carrier ${right}.`;
-  const confirmation = button("Confirm", async () => (await claim(graph, { ...pair, renew: true }, confirmation)) && say(booked));
   const attempt = async () => {
-    const again = button(seconds ? "Offer again" : "Try again", attempt);
-    if (!(await claim(graph, { ...pair, ...(seconds && { ttl_ms: 1000 * seconds }) }, again))) return;
-    if (!seconds) return say(booked);
-    say(`Offered load ${left} to carrier ${right} for ${seconds} s. `, confirmation);
+    const [tell, again] = [tellerOf(pair), button(seconds ? "Offer again" : "Try again", attempt)];
+    const grant = await claim(graph, { ...pair, ...(seconds && { ttl_ms: 1000 * seconds }) }, tell, again);
+    if (!grant) return;
+    if (!seconds) return tell(`Booked ${inWords(pair)}.`);
+    const confirmation = button("Confirm", () => confirmOffer(graph, pair));
+    const notice = element("span", "", `Offered load ${spelt(left)} to carrier ${spelt(right)} for ${seconds} s. `, confirmation);
+    tell(notice);
+    awaitEnd(graph, pair, grant.batch, notice);
   };
   return attempt();
 }
 
-/** Whether it was granted. If not, the reason has been shown. */
-async function claim(graph, fields, again) {
-  const outcome = await post(`/v1/graphs/${graph}/matching/claims`, JSON.stringify(fields), again);
-  if (outcome?.granted === false) say(`Refused: ${REASONS[outcome.reason] ?? outcome.reason}.`);
-  return outcome?.granted;
+async function confirmOffer(graph, pair) {
+  const [tell, again] = [tellerOf(pair), button("Confirm", () => confirmOffer(graph, pair))];
+  if (await claim(graph, { ...pair, renew: true }, tell, again)) tell(`Booked ${inWords(pair)}.`);
+}
+
+/** Has an offer's `notice` say when it has ended. */
+async function awaitEnd(graph, pair, batch, notice) {
+  while (notice.isConnected) {
+    const now = await getWithIds(`/v1/graphs/${graph}/matching/left/${lastSegment(pair.left)}min_batch=${batch}`);
+    const hasEnded = !now.error && (now.right !== pair.right || now.owner !== `${BigInt(pair.owner)}`);
+    if (hasEnded) return notice.replaceWith(`The offer of ${inWords(pair)} has ended.`);
+    await pause();
+  }
+}
+
+/** A claim does not say whether it is an offer, so any may be confirmed. */
+export function showConfirmation(graph, { left, right, owner }) {
+  form.confirmation.hidden = !owner;
+  form.confirmation.onclick = () => {
+    const pair = { left, right, owner };
+    if (confirm(`Confirm owner ${owner}'s offer of ${inWords(pair)}?`)) confirmOffer(graph, pair);
+  };
+}
+
+/** Its outcome if it was granted. If not, the reason has been shown. */
+async function claim(graph, fields, tell, again) {
+  const outcome = await post(`/v1/graphs/${graph}/matching/claims`, JSON.stringify(fields), tell, again);
+  if (outcome?.granted === false) tell(`Refused: ${REASONS[outcome.reason] ?? outcome.reason}.`);
+  return outcome?.granted && outcome;
 }
 
 /** A release is saved whether or not it ends a claim, so its receipt says nothing. The owner's claims are read before and after. */
 export async function release(graph, left, right, owner) {
-  const pair = `load ${left} on carrier ${right}`;
+  const pair = inWords({ left, right });
   if (!confirm(`Release owner ${owner}'s claim of ${pair}?`)) return;
-  // The load's own route would not do: a browser cannot put the ids `.` and `..` in a path.
+  const tell = tellerOf({ left, right });
   const read = (query) => getLines(`/v1/graphs/${graph}/matching/claims?owner=${owner}${query}`, TIMEOUT_MS);
   const field = (id) => (/[",]/.test(id) ? `"${id.replaceAll('"', '""')}"` : id);
   const isHeld = ({ lines }) => lines.includes([left, right, owner].map(field).join(","));
-  say("Waiting…");
+  tell("Waiting…");
   const before = await read("");
-  if (before.error) return say(`The release was not sent: ${before.error.message}.`);
-  if (!isHeld(before)) return say(`Nothing was released: owner ${owner} no longer holds ${pair}.`);
+  if (before.error) return tell(`The release was not sent: ${before.error.message}.`);
+  if (!isHeld(before)) return tell(`Nothing was released: owner ${owner} no longer holds ${pair}.`);
   const body = JSON.stringify({ updates: [{ op: "release", src: left, dst: right, owner }] });
-  const receipt = await post(`/v1/graphs/${graph}/updates`, body);
+  const receipt = await post(`/v1/graphs/${graph}/updates`, body, tell);
   if (!receipt) return;
   const after = await read(`&min_batch=${receipt.batch}&wait_ms=30000`);
-  if (after.error) return say(`The release is saved, but its outcome is unknown: ${after.error.message}.`);
-  say(isHeld(after) ? `Owner ${owner} has claimed ${pair} again.` : `Released ${pair}.`);
+  if (after.error) return tell(`The release is saved, but its outcome is unknown: ${after.error.message}.`);
+  tell(isHeld(after) ? `Owner ${owner} has claimed ${pair} again.` : `Released ${pair}.`);
 }
 
 /** The answer, or nothing once the reason has been shown with the button to try `again`. The browser's own password may only read. */
-async function post(path, body, again = "") {
+async function post(path, body, tell, again = "") {
   const token = form.token.value.trim();
   const headers = { "Content-Type": "application/json", ...(token && { Authorization: `Bearer ${token}` }) };
-  say("Waiting…");
+  tell("Waiting…");
   // With this ticket the request does nothing but void the others, so a copy that a proxy holds can no longer be applied.
   const renewal = { method: "POST", headers: { ...headers, [TICKET]: "renew" }, body, keepalive: true };
   const callOff = () => fetch(path, { ...renewal, signal: AbortSignal.timeout(TIMEOUT_MS) }).then(isFinal).catch(() => false);
@@ -79,13 +109,12 @@ async function post(path, body, again = "") {
   const inDoubt = new AbortController();
   addEventListener("pagehide", callOff, { signal: inDoubt.signal });
   try {
-    const { isKnown, answer } = await attemptPost(path, headers, body, again);
+    const { isKnown, answer } = await attemptPost(path, headers, body, tell, again);
     if (isKnown) return answer;
-    const notice = new Text("No answer. The request may still take effect, so keep this page open until it has been called off.");
-    say(notice);
+    tell("No answer. The request may still take effect, so keep this page open until it has been called off.");
     addEventListener("beforeunload", warn, { signal: inDoubt.signal });
-    while (!(await callOff())) await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
-    notice.replaceWith("The outcome is unknown. ", again || "Press again to find out.");
+    while (!(await callOff())) await pause();
+    tell("The outcome is unknown. ", again || "Press again to find out.");
   } finally {
     inDoubt.abort();
   }
@@ -99,14 +128,14 @@ async function isFinal(response) {
   return [400, 401, 403, 404].includes(response.status) && "code" in (await response.json()).error;
 }
 
-async function attemptPost(path, headers, body, again) {
+async function attemptPost(path, headers, body, tell, again) {
   try {
     const response = await sendInTurn(path, { method: "POST", headers, body, signal: AbortSignal.timeout(TIMEOUT_MS) });
     const answer = await response.json();
     if (response.ok) return { isKnown: true, answer };
     if (response.status < 500 || response.status === 507) {
       form.token.hidden &&= ![401, 403].includes(response.status);
-      say(`${answer.error.message} `, again);
+      tell(`${answer.error.message} `, again);
       return { isKnown: true };
     }
   } catch {
@@ -131,8 +160,20 @@ function sendInTurn(path, request) {
   return write;
 }
 
-export function say(...parts) {
-  $("#outcome").replaceChildren(...parts);
+/** Replaces all that was said. */
+export function say(text) {
+  turn += 1;
+  $("#outcome").textContent = text;
+}
+
+/** What says how a press on `pair` goes. Once the user has moved on, it names the pair, and leaves what is said of others. */
+function tellerOf(pair) {
+  say("");
+  const [own, line] = [turn, element("span", "line")];
+  return (...parts) => {
+    line.replaceChildren(own === turn ? "" : `Your earlier press, for ${inWords(pair)}: `, ...parts);
+    $("#outcome").append(line);
+  };
 }
 
 form.addEventListener("submit", (event) => event.preventDefault());

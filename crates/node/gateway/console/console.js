@@ -1,11 +1,11 @@
 // The console. It polls the public routes of the gateway that served it, and keeps a minute of figures.
 
-import { get, getWithIds } from "/api.js";
-import { say } from "/booking.js";
+import { get, getGraph, getWithIds } from "/api.js";
 import { showHealth } from "/health.js";
+import { clearLookUp, lookUp, onNewLookUp } from "/lookup.js";
 import { showNodes } from "/nodes.js";
-import { clearOptions, notePlace, showOptions } from "/options.js";
-import { $, count, element, keyedChildren, setText } from "/page.js";
+import { notePlace } from "/options.js";
+import { $, count, element, keyedChildren, setText, spelt } from "/page.js";
 
 const POLL_MS = 500;
 const SAMPLES_MAX = 120;
@@ -15,15 +15,10 @@ const DEADLINE_MS = { matching: 2000, betweenness: 30000 };
 const RATE_POLLS = 5;
 /** A name may have come to another measure, so the graphs are listed this often. */
 const MEASURES_MS = 5000;
-/** The most partners that a gateway lists, and that a sentence names. */
-const LEFTS_MAX = 10000;
-const LOADS_NAMED_MAX = 20;
 const QUERY = new URLSearchParams(location.search);
 /** The graph of each measure that the cards show. It is kept in the address, so that it can be sent as a link. */
 const SHOWN = { matching: QUERY.get("matching") ?? "compat", betweenness: QUERY.get("betweenness") ?? "routes" };
 const route = (measure) => `/v1/graphs/${encodeURIComponent(SHOWN[measure])}/${measure}`;
-const MATCHING = route("matching");
-const LOOK_UP = /^#(left|right)\/([^/?]+)$/;
 
 const amount = (number) => number.toLocaleString("en", { maximumFractionDigits: 6 });
 const sum = (numbers) => numbers.reduce((total, more) => total + more, 0);
@@ -34,6 +29,10 @@ let measuresDueMs = 0;
 /** Each graph's saved updates in the last status, and how many have been saved while the page was open. */
 let savedCounts;
 let seenCount = 0;
+/** The batches that the leader last said were published, and when. */
+let lastKnown;
+/** The graph that has the matching's name, once that is known. */
+let graph;
 
 /** Draws `value` over time, and `limit` as a dashed line. What was not known at the time is a gap. */
 function chart(card, value, limit = () => undefined) {
@@ -56,11 +55,11 @@ function show(card, figure, note) {
   if (note !== undefined) setText($(`${card} .note`), note);
 }
 
-/** How many updates have been saved since the last status. A graph that was dropped takes its count with it. */
+/** How many updates have been saved since the last status. A graph that was dropped takes its count with it, and brings it back if it is undropped. */
 function newlySaved(status) {
   const [before, now] = [savedCounts, new Map(Object.entries(status.saved_updates))];
   savedCounts = now;
-  const gain = ([name, saved]) => (saved >= before.get(name) ? saved - before.get(name) : saved);
+  const gain = ([name, saved]) => (saved >= before.get(name) ? saved - before.get(name) : 0);
   return before ? sum([...now].map(gain)) : 0;
 }
 
@@ -87,14 +86,18 @@ function showFirstStep({ leader, saved_updates: saved }) {
   setText($("#welcome pre"), `${creation}curl -H 'Content-Type: text/csv' -d 'insert,1,40' ${graph}/updates`);
 }
 
-/** Marks the cards whose figures may be old: updates are overdue, or the last read has failed and left them as they were. */
-function markStale(status, errors) {
-  for (const card of ["#freshness", "#rate", "#graphs"]) $(card).classList.toggle("stale", !Number.isInteger(status.leader));
+/** Marks the cards whose figures may be old: updates are overdue, the gateway is behind, or the last read has failed and left them as they were. */
+function markStale(status, answers) {
+  const isKnown = Number.isInteger(status.leader);
+  // A read may rightly be older than the status that came with it, but not than one from just before.
+  const { published } = performance.now() - lastKnown?.atMs < DEADLINE_MS.matching ? lastKnown : status;
+  if (isKnown) lastKnown = { published: status.published, atMs: performance.now() };
+  for (const card of ["#freshness", "#rate", "#graphs"]) $(card).classList.toggle("stale", !isKnown);
   for (const [measure, deadlineMs] of Object.entries(DEADLINE_MS)) {
-    const isLate = !Number.isInteger(status.leader) || status.waiting_ms[SHOWN[measure]] > deadlineMs;
+    const isLate = !isKnown || status.waiting_ms[SHOWN[measure]] > deadlineMs;
     for (const card of document.querySelectorAll(`.of-${measure}`)) {
-      const error = card.id === "lookup" ? errors.lookUp : errors[measure];
-      card.classList.toggle("stale", isLate || (Boolean(error) && error.code !== "not_found"));
+      const { error, batch } = answers[card.id] ?? answers[measure] ?? {};
+      card.classList.toggle("stale", isLate || batch < published[SHOWN[measure]] || (Boolean(error) && error.code !== "not_found"));
     }
   }
 }
@@ -108,7 +111,7 @@ function showFigures({ freshnessMs, rate, saved, error, batch, rounds, size, wei
   } else if (!error) {
     show("#rounds", rounds, `${SHOWN.matching} · batch ${count(batch)} · ${count(edges)} edges`);
     const quality = bound > 0
-      ? `${Math.floor((1000 * weight) / bound) / 10}% of the proved bound, ${amount(bound)}`
+      ? `${Math.floor(1000 * (weight / bound) + 1e-12) / 10}% of the proved bound, ${amount(bound)}`
       : edges === 0 ? "the graph has no edges yet" : "no pair is possible";
     // With costs, the bound is mostly about how many pairs there are, and says little of what they cost.
     const notes = cost === undefined
@@ -168,7 +171,7 @@ function showDepots({ error, batch, vertices, error_bound: bound, rough, top }) 
   const exactness = bound > 0 ? `within ${bound.toPrecision(2)}${warning}` : "exact";
   $("#depots .note").classList.toggle("rough", rough);
   setText($("#depots .note"), vertices === 0 ? "The route graph is empty." : `batch ${count(batch)} · ${count(vertices)} depots · ${exactness}`);
-  const newRow = (vertex) => element("tr", "", ...["", vertex, ""].map((text) => element("td", "", text)));
+  const newRow = (vertex) => element("tr", "", ...["", spelt(vertex), ""].map((text) => element("td", "", text)));
   const rows = keyedChildren($("#depots tbody"), top.map(({ vertex }) => vertex), newRow);
   rows.forEach((row, place) => {
     setText(row.cells[0], place + 1);
@@ -176,90 +179,52 @@ function showDepots({ error, batch, vertices, error_bound: bound, rough, top }) 
   });
 }
 
-function describeLoad({ known, left, right }) {
-  return `Load ${left} ${!known ? "has no edges" : right === null ? "has no carrier" : `goes with carrier ${right}`}`;
+/** Forgets what was shown of an earlier graph of the matching's name. */
+function noteGraph({ error, identity, ids }) {
+  if ((error && error.code !== "not_found") || (graph && graph.identity === identity)) return;
+  graph = { name: encodeURIComponent(SHOWN.matching), identity, hasTextIds: ids === "text" };
+  samples.splice(0, samples.length, ...samples.map(({ atMs, saved, seen, rate }) => ({ atMs, saved, seen, rate })));
+  clearLookUp();
 }
 
-/** Only the first holders of a carrier are listed, so of a large fleet it may be unknown whether it has room. */
-function whyUnmatched({ options }) {
-  const isFull = ({ capacity, held_by: holders }) => holders.length >= (capacity ?? 1);
-  if (options.some((option) => !isFull(option) && !option.held_by_more)) return "A carrier below has room, so a later batch may pair them.";
-  if (options.every((option) => isFull(option) && option.held_by.every((pair) => pair.claimed))) {
-    return "Each carrier below is fully claimed, or has no capacity.";
-  }
-  return "The carriers below have gone to other loads. Booking one takes it from a load that has not claimed it.";
-}
+/** The first figures make the cards above taller, and would move the options. */
+const refreshLookUp = async () => (graph && samples.length > 0 ? lookUp(graph, samples.at(-1).cost !== undefined) : {});
 
-function describeCarrier({ known, right, lefts, capacity }) {
-  if (lefts.length === 0) return `Carrier ${right} ${!known ? "has no edges" : capacity === 0 ? "has a capacity of 0" : "is free"}`;
-  if (lefts.length === 1) return `Load ${lefts[0]} goes with carrier ${right}`;
-  const named = lefts.slice(0, LOADS_NAMED_MAX).join(", ") + (lefts.length > LOADS_NAMED_MAX ? ", …" : "");
-  return `Carrier ${right} has ${count(lefts.length)}${lefts.length === LEFTS_MAX ? " or more" : ""} loads (${named})`;
-}
-
-/** Answers for the vertex in the address, if any. It is kept there, so that a look-up can be sent as a link. */
-async function lookUp() {
-  const [wanted, side] = location.hash.match(LOOK_UP) ?? [];
-  // The first figures make the cards above taller, and would move the options.
-  if (!wanted || samples.length === 0) return;
-  const found = await getWithIds(`${MATCHING}/${wanted.slice(1)}?min_batch=0&explain=true`);
-  if (wanted !== location.hash) return;
-  if (found.error) {
-    if (found.error.code === "not_found") clearOptions();
-    setText($("#lookup output"), found.error.message);
-  } else {
-    showOptions(encodeURIComponent(SHOWN.matching), side, found);
-    const { batch, owner, degree, options } = found;
-    setText($("#lookup output"), [
-      `${side === "left" ? describeLoad(found) : describeCarrier(found)} at batch ${count(batch)}.`,
-      side === "left" && found.right === null && options.length > 0 && whyUnmatched(found),
-      owner && `Owner ${owner} has claimed it, as a booking or as an offer that may run out.`,
-      degree > options.length && `The options are the ${options.length} ${samples.at(-1).cost === undefined ? "heaviest" : "cheapest"} of its ${count(degree)} edges.`,
-    ].filter(Boolean).join(" "));
-  }
-  notePlace();
-  return found.error;
-}
-
-/** Leaves nothing of the last look-up. */
-function beginLookUp() {
-  const [, side = "left", vertex = ""] = location.hash.match(LOOK_UP) ?? [];
-  [form.side.value, form.vertex.value] = [side, new URLSearchParams(`id=${vertex.replace(/[+&]/g, encodeURIComponent)}`).get("id")];
-  clearOptions();
-  say("");
-  setText($("#lookup output"), "");
-  lookUp();
-}
-
-async function poll() {
-  const [status, matching, layout, depots, lookUpError] = await Promise.all([
-    ...["/v1/status", `${MATCHING}?min_batch=0`, "/v1/nodes"].map(get),
+async function refresh() {
+  const [status, matching, layout, depots, definition, found] = await Promise.all([
+    ...["/v1/status", `${route("matching")}?min_batch=0`, "/v1/nodes"].map(get),
     getWithIds(`${route("betweenness")}?k=10&min_batch=0`),
-    lookUp(),
+    getGraph(`/v1/graphs/${encodeURIComponent(SHOWN.matching)}`),
+    refreshLookUp(),
   ]);
-  setTimeout(poll, POLL_MS);
+  noteGraph(definition);
   showHealth(status, layout);
   showFirstStep(status);
-  markStale(status, { matching: matching.error, betweenness: depots.error, lookUp: lookUpError });
+  markStale(status, { matching, betweenness: depots, lookup: found });
   showFigures(takeSample(status, matching));
-  notePlace();
   showNodes(layout, Object.values(SHOWN));
   showDepots(depots);
   showGraphs(status);
   learnMeasures(status);
-  if (samples.length === 1) lookUp();
+  if (samples.length === 1) await refreshLookUp();
 }
 
-const form = $("#lookup form");
-form.addEventListener("submit", (event) => {
-  event.preventDefault();
-  history.replaceState(null, "", `#${form.side.value}/${encodeURIComponent(form.vertex.value.trim())}`);
-  beginLookUp();
-});
+async function poll() {
+  try {
+    await refresh();
+  } catch (failure) {
+    const status = { error: { message: `this page cannot show the gateway's answer (${failure.message})` } };
+    showHealth(status, {});
+    markStale(status, {});
+  } finally {
+    setTimeout(poll, POLL_MS);
+    notePlace();
+  }
+}
+
 $("#graphs input").addEventListener("input", filterGraphs);
 for (const [measure, name] of Object.entries(SHOWN)) {
   document.querySelectorAll(`.${measure}-name`).forEach((label) => setText(label, name));
 }
-addEventListener("hashchange", beginLookUp);
-beginLookUp();
+onNewLookUp(refreshLookUp);
 poll();

@@ -9,7 +9,7 @@
 //   has just gone to a new option: a finger does not hover, so the page cannot know what it is aimed at.
 
 import { book, release, say } from "/booking.js";
-import { $, element, setText } from "/page.js";
+import { $, element, setText, spelt } from "/page.js";
 
 /** A row that has been struck out for this long may go to a new option, unless the user is at it. */
 const STRUCK_OUT_MS = 5000;
@@ -34,9 +34,11 @@ export function clearOptions() {
   place = {};
 }
 
-/** Shows the options in `found`, the explanation of a left or a right vertex. */
-export function showOptions(graph, side, found) {
-  const options = new Map(optionsOf(side, found).map((option) => [keyOf(option), option]));
+export const hasRow = (pair) => [...body.rows].some((row) => row.dataset.key === keyOf(pair));
+
+/** Shows the options that are `listed` for a left or a right vertex, and its own `pairs`. */
+export function showOptions(graph, side, listed, pairs) {
+  const options = new Map(pairs.reduce(withPair, listed).map((option) => [keyOf(option), option]));
   const rows = () => [...body.rows];
   const isFree = (row) =>
     !options.has(row.dataset.key) && performance.now() - listedMs.get(row) > STRUCK_OUT_MS && !row.matches(":hover, :focus-within");
@@ -56,16 +58,19 @@ export function showOptions(graph, side, found) {
 /** Notes where the table is. It is to be called after every change to the page. */
 export function notePlace() {
   const top = table.hidden ? undefined : table.offsetTop;
-  if (top !== place.top) place = { top, movedMs: place.top === undefined ? undefined : performance.now() };
+  // On a phone, a row's height depends on its name.
+  const rowTops = [...body.rows].map((row) => row.offsetTop);
+  const hasMoved = place.top !== undefined && (top !== place.top || place.rowTops.some((old, at) => old !== rowTops[at]));
+  place = { top, rowTops, movedMs: hasMoved ? performance.now() : place.movedMs };
 }
 
-/** The explanation has only the heaviest edges and the first holders of each, so a load's own pair is added to both. */
-function optionsOf(side, { left, right, weight, owner, options }) {
-  if (side === "right" || right === null) return options;
+/** An explanation has only the heaviest edges and the first holders of each, so a pair of the vertex itself is added to both. */
+function withPair(options, { left, right, weight, owner }) {
   const own = { left, right, owner, claimed: owner !== null };
-  const withOwn = (option) => ({ ...option, held_by: [own, ...option.held_by.filter((pair) => pair.left !== left)] });
-  return options.some((option) => option.right === right)
-    ? options.map((option) => (option.right === right ? withOwn(option) : option))
+  const isOwn = (pair) => keyOf(pair) === keyOf(own);
+  const withOwn = (option) => ({ ...option, held_by: [own, ...option.held_by.filter((pair) => !isOwn(pair))] });
+  return options.some(isOwn)
+    ? options.map((option) => (isOwn(option) ? withOwn(option) : option))
     : [...options, { left, right, weight, held_by: [own], held_by_more: true }];
 }
 
@@ -75,9 +80,9 @@ function newRow() {
 }
 
 function showOption(row, graph, side, { left, right, weight, price, capacity, held_by: holders, held_by_more: hasMore }) {
-  const holder = (pair) => (side === "left" ? pair.left : pair.right) + (pair.claimed ? ` (claimed by ${pair.owner})` : "");
-  const heldBy = holders.length === 0 ? "nobody" : holders.map(holder).join(", ") + (hasMore ? ", …" : "");
-  const texts = [side === "left" ? right : left, weight, price?.toFixed(2) ?? "", capacity ?? "", heldBy];
+  const holder = (pair) => spelt(side === "left" ? pair.left : pair.right) + (pair.claimed ? ` (claimed by ${pair.owner})` : "");
+  const heldBy = holders.length === 0 ? "nobody" : holders.map(holder).join(", ") + (hasMore && side === "left" ? ", …" : "");
+  const texts = [spelt(side === "left" ? right : left), weight, price?.toFixed(2) ?? "", capacity ?? "", heldBy];
   texts.forEach((text, at) => setText(row.cells[2 + at], text));
 
   const owner = holders.find((pair) => pair.left === left && pair.right === right)?.owner ?? null;

@@ -3,6 +3,8 @@
 export const $ = (selector) => document.querySelector(selector);
 export const count = (number) => Math.round(number).toLocaleString("en");
 export const mebibytes = (bytes) => `${(bytes / 2 ** 20).toFixed(0)} MiB`;
+/** An id as it is shown. Spaces that the eye would miss are marked. */
+export const spelt = (id) => id.replace(/^ +| +$| {2,}/g, (spaces) => "␣".repeat(spaces.length));
 
 export function element(tag, className, ...children) {
   const made = Object.assign(document.createElement(tag), { className });

@@ -4,13 +4,14 @@ use axum::Router;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::routing::get;
 
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     ("/console.css", "text/css; charset=utf-8", include_str!("../../console/console.css")),
     ("/console.js", "text/javascript; charset=utf-8", include_str!("../../console/console.js")),
     ("/api.js", "text/javascript; charset=utf-8", include_str!("../../console/api.js")),
     ("/booking.js", "text/javascript; charset=utf-8", include_str!("../../console/booking.js")),
     ("/health.js", "text/javascript; charset=utf-8", include_str!("../../console/health.js")),
+    ("/lookup.js", "text/javascript; charset=utf-8", include_str!("../../console/lookup.js")),
     ("/nodes.js", "text/javascript; charset=utf-8", include_str!("../../console/nodes.js")),
     ("/page.js", "text/javascript; charset=utf-8", include_str!("../../console/page.js")),
     ("/options.js", "text/javascript; charset=utf-8", include_str!("../../console/options.js")),
