@@ -49,6 +49,7 @@ impl Salvage {
                     folder.identity.is_none_or(|identity| identity.cluster == plan.fingerprint()),
                     "{name} is of another cluster than the configuration, or its founding settings have changed"
                 );
+                crate::node::owners::check(&path, plan.cluster().copy).with_context(|| format!("cannot use {name}"))?;
                 disks.push(StoppedDisk { name, node: folder.identity.map(|it| it.node), disk: Arc::new(folder) });
             }
         }

@@ -9,7 +9,7 @@ use roundhouse_environment::{Disk, File};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::store::read_at;
+use crate::store::{self, read_at};
 use crate::types::{damaged, encode};
 
 /// A saved state is read and sent in pieces of this size. It is small, as a piece is
@@ -24,6 +24,8 @@ pub(super) const CUT: &str = "log-cut";
 pub(super) const CUT_POINT: &str = "log-cut-point-";
 /// Followed by an index: another node's copy of a damaged entry.
 pub(super) const PATCH: &str = "log-patch-";
+/// What a file's name ends in until it replaces the one without.
+const NEW: &str = ".new";
 
 /// Decodes a file or a record: a small value, and then bytes that are passed on without being copied.
 pub(super) fn split<T: DeserializeOwned>(bytes: &Bytes) -> Option<(T, Bytes)> {
@@ -84,7 +86,7 @@ pub(super) fn replace_by_copy(disk: &dyn Disk, name: &str, head: &impl Serialize
 }
 
 fn replace_by(disk: &dyn Disk, name: &str, write: impl FnOnce(&str) -> io::Result<Arc<dyn File>>) -> io::Result<()> {
-    let new_name = format!("{name}.new");
+    let new_name = format!("{name}{NEW}");
     write(&new_name)?.sync()?;
     disk.rename(&new_name, name)?;
     disk.sync_names()
@@ -161,11 +163,20 @@ pub(crate) fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Resu
     split(&bytes).filter(|_| is_intact).ok_or_else(|| damaged(format_args!("the file {name}")))
 }
 
+/// The index in `name`, if that is just `prefix` and an index as the log writes it.
+fn index_in(name: &str, prefix: &str) -> Option<u64> {
+    name.strip_prefix(prefix)?.parse().ok().filter(|index| format!("{prefix}{index}") == name)
+}
+
+/// Whether the log would give a file this name. Any other is an operator's, and may be the last copy of something.
+fn is_own(name: &str) -> bool {
+    let whole = name.strip_suffix(NEW).unwrap_or(name);
+    store::is_own(name) || [TERM, CUT].contains(&whole) || index_in(whole, CUT_POINT).or(index_in(whole, PATCH)).is_some()
+}
+
 /// Removes the files named `prefix` and then an index before `end`.
 pub(super) fn remove_before(disk: &dyn Disk, prefix: &str, end: u64) -> io::Result<()> {
-    let is_old = |name: &&String| {
-        name.strip_prefix(prefix).and_then(|index| index.parse().ok()).is_some_and(|index: u64| index < end)
-    };
+    let is_old = |name: &&String| index_in(name, prefix).is_some_and(|index| index < end);
     disk.list()?.iter().filter(is_old).try_for_each(|name| disk.remove(name))
 }
 
@@ -173,7 +184,7 @@ pub(super) fn remove_before(disk: &dyn Disk, prefix: &str, end: u64) -> io::Resu
 pub(super) fn remove_log(disk: &dyn Disk) -> io::Result<()> {
     disk.list()?
         .iter()
-        .filter(|name| name.starts_with("log-") && *name != TERM)
+        .filter(|name| is_own(name) && *name != TERM)
         .try_for_each(|name| disk.remove(name))?;
     disk.sync_names()
 }
@@ -181,7 +192,7 @@ pub(super) fn remove_log(disk: &dyn Disk) -> io::Result<()> {
 /// Renames every file of the log, so that it is never read again. It may be another cluster's last copy.
 pub(super) fn set_aside(disk: &dyn Disk) -> io::Result<()> {
     // From the term, through the entries, to the cut: whatever a crash leaves still says whose it is.
-    for name in disk.list()?.iter().rev().filter(|name| name.starts_with("log-")) {
+    for name in disk.list()?.iter().rev().filter(|name| is_own(name)) {
         disk.rename(name, &format!("foreign-{name}"))?;
         disk.sync_names()?;
     }
@@ -193,6 +204,26 @@ mod tests {
     use roundhouse_sim_machine::SimDisk;
 
     use super::*;
+
+    #[test]
+    fn an_operators_copies_are_neither_read_nor_removed_nor_renamed() {
+        for clear in [remove_log, set_aside] {
+            let disk = SimDisk::new(0).mount();
+            let open = || store::Store::open(disk.clone(), 0, 0).unwrap();
+            let entries = open();
+            entries.append(0, &[["the first ", "entry"].map(Bytes::from)]).unwrap();
+            draft(&*disk, CUT, &(), b"").unwrap();
+            let own = disk.list().unwrap();
+            let mut copies = Vec::from_iter(own.iter().map(|name| format!("{name}-old")));
+            copies.push(format!("{PATCH}007"));
+            copies.iter().for_each(|name| drop(disk.create(name).unwrap()));
+            assert_eq!(open().read(0).unwrap(), "the first entry");
+            assert!(own.iter().all(|name| disk.open(name).is_ok()));
+            remove_before(&*disk, PATCH, 8).and_then(|()| clear(&*disk)).unwrap();
+            assert!(own.iter().all(|name| disk.open(name).is_err()));
+            assert!(copies.iter().all(|name| disk.open(name).is_ok()));
+        }
+    }
 
     #[test]
     fn no_flipped_bit_and_no_shortened_file_is_read() {

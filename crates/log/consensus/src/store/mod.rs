@@ -81,10 +81,11 @@ struct Name {
 }
 
 impl Name {
+    /// Only a name that the store would write. An operator's copy would else override the segment, which is then deleted.
     fn parse(name: &str) -> Option<Self> {
         let mut fields = name.strip_prefix(PREFIX)?.split('-');
         let (serial, first) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
-        Some(Self { serial, first, salt: u32::from_str_radix(fields.next()?, 16).ok()? })
+        Some(Self { serial, first, salt: u32::from_str_radix(fields.next()?, 16).ok()? }).filter(|it| it.text() == name)
     }
 
     fn damaged(self) -> io::Error {
@@ -94,6 +95,11 @@ impl Name {
     fn text(self) -> String {
         format!("{PREFIX}{:08}-{}-{:08x}", self.serial, self.first, self.salt)
     }
+}
+
+/// Whether the store would give a file this name.
+pub(crate) fn is_own(name: &str) -> bool {
+    name == DRAFT || Name::parse(name).is_some()
 }
 
 impl Segment {

@@ -157,7 +157,8 @@ impl CheckpointFiles {
     pub(super) fn find_existing(&self, history: u64) -> io::Result<()> {
         let history = *self.history.get_or_init(|| history);
         for name in self.disk.list()? {
-            if name.ends_with(UNFINISHED_SUFFIX) {
+            let finished_name = name.strip_suffix(UNFINISHED_SUFFIX).map(|stem| format!("{stem}{SUFFIX}"));
+            if finished_name.is_some_and(|name| inventory::parse_file_name(&name).is_some()) {
                 let _ = self.disk.remove(&name);
             }
             let own = |(owner, which)| (owner == history).then_some(which);

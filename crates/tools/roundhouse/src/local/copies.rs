@@ -11,6 +11,7 @@ use roundhouse_client::{ClusterFile, is_same_folder};
 use super::addresses::Block;
 use super::processes;
 use crate::config;
+use crate::node::{data_dir, owners};
 
 /// Gives the cluster in `dir` other addresses, if another folder that is still there had them first.
 pub fn separate(dir: &Path) -> Result<()> {
@@ -33,7 +34,10 @@ pub fn separate(dir: &Path) -> Result<()> {
             *address = own.in_place_of(block, address);
         }
     }
-    cluster.copy = Some(roundhouse_linux::random() >> 11);
+    let original_number = cluster.copy.replace(roundhouse_linux::random() >> 11);
+    for node in &cluster.nodes {
+        owners::share(&data_dir(&dir, node.id), original_number, cluster.copy)?;
+    }
     super::write_json(&path, &cluster)?;
     // It names the original's nodes. `up` writes it anew.
     let _may_be_missing = fs::remove_file(dir.join("cluster.json"));

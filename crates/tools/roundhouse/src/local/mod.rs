@@ -19,8 +19,9 @@ mod resize;
 mod settings;
 mod up;
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use roundhouse_model::NodeId;
@@ -50,13 +51,31 @@ pub fn lock(folder: &Path) -> io::Result<File> {
 }
 
 /// Replaces a file so that neither a reader nor a loss of power finds half of it, and the old one never comes back.
+///
+/// The file keeps its permissions, as a configuration may have the seed.
 pub fn write_json(path: &Path, value: &impl serde::Serialize) -> io::Result<()> {
     let draft = path.with_extension("draft");
-    let mut file = File::create(&draft)?;
+    let mut file = create_like(&draft, path)?;
     file.write_all((serde_json::to_string_pretty(value)? + "\n").as_bytes())?;
     file.sync_data()?;
     fs::rename(draft, path)?;
     File::open(path.with_file_name("."))?.sync_all()
+}
+
+/// Creates `draft` so that nobody can ever open it who cannot read `model`, if that exists.
+fn create_like(draft: &Path, model: &Path) -> io::Result<File> {
+    if !model.try_exists()? {
+        return File::create(draft);
+    }
+    // Somebody may have open what an interrupted command left.
+    if draft.try_exists()? {
+        fs::remove_file(draft)?;
+    }
+    let (model, file) = (fs::metadata(model)?, File::options().write(true).create_new(true).mode(0o600).open(draft)?);
+    // Only root may give a file away. And another group must not get the rights of the model's.
+    let has_group = [Some(model.uid()), None].into_iter().any(|owner| fchown(&file, owner, Some(model.gid())).is_ok());
+    file.set_permissions(Permissions::from_mode(model.mode() & if has_group { 0o777 } else { 0o707 }))?;
+    Ok(file)
 }
 
 #[cfg(test)]
@@ -66,6 +85,19 @@ mod tests {
     use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
     use super::*;
+
+    #[test]
+    fn a_file_that_is_written_again_keeps_its_permissions() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = config_path(folder.path());
+        write_json(&path, &7).unwrap();
+        for mode in [0o600, 0o640, 0o664] {
+            fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+            fs::write(path.with_extension("draft"), "left over").unwrap();
+            write_json(&path, &8).unwrap();
+            assert_eq!(fs::metadata(&path).unwrap().mode() & 0o777, mode);
+        }
+    }
 
     /// A sync leaves no trace, but the folder has to be opened for it.
     #[test]

@@ -9,6 +9,7 @@ mod heap;
 mod http_port;
 mod old_copy;
 pub mod output;
+pub mod owners;
 mod priority;
 
 use std::path::{Path, PathBuf};
@@ -140,7 +141,9 @@ impl Run {
         let (identity, path) = (Identity { cluster: plan.fingerprint(), node: id }, data_dir(&self.dir, id));
         let open = async || Folder::open(&path, identity);
         let folder = insist(open, |error| matches!(error, FolderError::Locked)).await;
-        let folder = folder.with_context(|| format!("cannot use {}", path.display()))?;
+        let cannot_use = || format!("cannot use {}", path.display());
+        let folder = folder.with_context(cannot_use)?;
+        owners::claim(&path, &folder, plan.cluster().copy).with_context(cannot_use)?;
         let folder = folder.shared_by(plan.cluster().neighbour_count(config) as u32);
         tracing::info!(address = port.address(), ?roles, "starting {identity}");
 
