@@ -119,6 +119,11 @@ impl Host {
         });
     }
 
+    /// Undoes [`Host::serve`], so that another handler can take over.
+    pub fn stop_serving<C: Call>(&self) {
+        let _handler = self.0.rpc.handlers.write().remove(&C::KIND);
+    }
+
     /// Hands every notice of one kind to `handler`, at once. A notice to oneself is handled inside [`Host::tell`].
     pub fn listen<N: Notice>(&self, handler: impl Fn(NodeId, N) + Send + Sync + 'static) {
         self.handle(N::KIND, move |_, from, _, body| postcard::from_bytes(body).map(|notice| handler(from, notice)));

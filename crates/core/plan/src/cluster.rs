@@ -153,6 +153,9 @@ pub struct NodeConfig {
     /// The command that listed it, if that has not ended. The log may then know of it or not.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pending: Option<Pending>,
+    /// While it is pending, a hash of the place that the log was told of. It tells a corrected address from another node's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub enlisted_as: Option<u32>,
     /// It is to add a copy of the log, and that command has not seen it run. Until it has, it does not tell the log of it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unstarted: bool,
@@ -357,6 +360,7 @@ impl NodeConfig {
             memory_bytes: None,
             joined: false,
             pending: None,
+            enlisted_as: None,
             unstarted: false,
             left: false,
         }

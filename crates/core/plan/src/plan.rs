@@ -76,12 +76,13 @@ impl Plan {
         Ok(Self { log_standbys: plan.choose_log_standbys(), ..plan })
     }
 
-    /// In each zone, the first node on a machine without the log. Nodes that are added later change no choice.
+    /// In each zone, the first node on a machine without the log.
     fn choose_log_standbys(&self) -> Vec<NodeId> {
         if self.cluster.log_standby_patience_ms().is_none() {
             return Vec::new();
         }
-        let log_machines = Vec::from_iter(self.founders.iter().filter(|it| it.roles.log).map(|it| &*it.machine));
+        let log_machines =
+            Vec::from_iter(self.cluster.present().filter(|it| self.roles(it.id).log).map(NodeConfig::machine));
         let mut by_zone = BTreeMap::new();
         for node in self.cluster.present().filter(|it| !self.roles(it.id).log && !log_machines.contains(&it.machine()))
         {
@@ -90,7 +91,7 @@ impl Plan {
         by_zone.into_values().collect()
     }
 
-    /// The nodes that are ready to take the vote of a dead log node in their zone.
+    /// The nodes that are likely to be lent the vote of a dead log node in their zone. The leader decides, by the cluster state.
     pub fn log_standbys(&self) -> &[NodeId] {
         &self.log_standbys
     }

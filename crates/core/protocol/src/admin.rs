@@ -25,6 +25,8 @@ pub enum Admin {
     Withdraw(NodeEntry),
     /// Gives nodes the memory that these entries name, all or none. Graphs first get smaller layouts, if that helps.
     Resize(Vec<NodeEntry>),
+    /// Gives a member the address, machine and zone of this entry. From format 16.
+    Relocate(NodeEntry),
 }
 call!(29, Admin => FromLeader<Result<Progress, AdminError>>);
 
@@ -50,7 +52,7 @@ pub enum AdminError {
     /// The node to be replaced is no voter.
     #[error("node {0} does not hold the log")]
     NotLogNode(NodeId),
-    /// The node to be withdrawn is a voter.
+    /// The node to be withdrawn is a voter, or this standby votes on the machine of a new log node.
     #[error("node {0} holds the log already")]
     Votes(NodeId),
     /// Checkpoints would have too few places left, or cells too little room.

@@ -70,6 +70,7 @@ pub use copy::offline::{JoinedLog, StoredLog};
 pub use log::Log;
 pub use messages::{Sighting, decoders};
 pub use recovery::rule;
+pub use serve::until_called;
 pub use settings::{Listing, Settings};
 pub use state_machine::StateMachine;
 pub use status::{Failure, Obstacle, Status, Unreadable};

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use openraft::raft::{AppendError, VoteResponse};
-use roundhouse_environment::Call;
+use roundhouse_environment::{Call, Host};
 use roundhouse_model::NodeId;
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use crate::messages::{
@@ -32,6 +33,27 @@ pub(crate) fn serve(node: &Arc<Node>) {
     node.host.serve(move |_, AskRecovered| std::future::ready(asked.life.lock().is_recovered()));
     let pinged = node.clone();
     node.host.serve(move |from, Ping| std::future::ready(pinged.meet(from) && pinged.life.lock().raft.is_some()));
+}
+
+/// Ends once another node takes this one for a member of the log, or asks whether it could be one. A log that is started then takes over the calls.
+pub fn until_called(host: &Host) -> impl Future<Output = ()> + use<> {
+    fn decline<C: Call<Reply: Default>>(host: &Host, called: Arc<Notify>) {
+        host.serve(move |_, _: C| {
+            called.notify_one();
+            std::future::ready(C::Reply::default())
+        });
+    }
+    let called = Arc::new(Notify::new());
+    for decline in [decline::<AskReport>, decline::<AskVote>, decline::<Append>] {
+        decline(host, called.clone());
+    }
+    let host = host.clone();
+    async move {
+        called.notified().await;
+        host.stop_serving::<AskReport>();
+        host.stop_serving::<AskVote>();
+        host.stop_serving::<Append>();
+    }
 }
 
 fn handle<C, T, F>(node: &Arc<Node>, handler: impl Fn(Arc<Node>, C) -> F + Send + Sync + 'static)

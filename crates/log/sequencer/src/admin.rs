@@ -2,18 +2,24 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use roundhouse_cluster_state::leader::Survey;
 use roundhouse_cluster_state::{Answer, ClusterState, Command, Membership};
-use roundhouse_model::NodeId;
+use roundhouse_model::{FormatVersion, NodeId};
 use roundhouse_plan::REPLICAS;
 use roundhouse_protocol::{
     Admin, AdminError, FromLeader, GetLogObstacle, GetStatus, GetVitals, Leadership, LogObstacle, NodeEntry, Progress,
     Status, WhoLeads,
 };
+use tokio::time::timeout;
 
+use crate::growth;
 use crate::log_node::{LogNode, ask_again, not_served};
-use crate::{growth, standby};
+use crate::standby::{self, is_log_node};
+
+/// How long a replacement waits for another change of votes, before its caller is told to ask again.
+const TURN_PATIENCE: Duration = Duration::from_secs(3);
 
 type Changed<T> = FromLeader<Result<T, AdminError>>;
 
@@ -58,7 +64,7 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
              missing node, or run `roundhouse replace` if it is gone for good"
         ),
     });
-    let lacks_of_room = Vec::from_iter(lagging.iter().filter_map(|&node| standby::lack_of_room(&log_node, node)));
+    let of_votes = standby::warnings(&log_node, &log.voters, &lagging);
     let lagging = lagging.iter().map(|node| format!("log node {node} is silent or catching up"));
     let log_problems = lagging.chain(log.disk_error.map(|error| format!("the disk of the log's leader: {error}")));
     let lent = standby::enlisted_standby(&log_node)
@@ -71,7 +77,7 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
         let no_spare_room = cluster_state.spare_room_warning().filter(|_| log_node.plan.cluster().keeps_spare_room());
         Status {
             problems: tenure.contradiction.clone().into_iter().chain(log_problems).chain(survey.problems()).collect(),
-            warnings: survey.warnings(&log_node.kinds).into_iter().chain(no_spare_room).chain(lacks_of_room).collect(),
+            warnings: survey.warnings(&log_node.kinds).into_iter().chain(no_spare_room).chain(of_votes).collect(),
             leader: log_node.host.id(),
             open_batch: cluster_state.open_batch(),
             measures,
@@ -90,13 +96,25 @@ async fn change(log_node: Arc<LogNode>, call: Admin) -> Changed<Progress> {
         Admin::Add(new) => Ok(join(&log_node, new).await?.map(|()| Progress::Done)),
         Admin::Withdraw(node) => withdraw(&log_node, node).await,
         Admin::Resize(nodes) => growth::resize(&log_node, &nodes).await,
+        Admin::Relocate(new) if log_node.read(ClusterState::format) < FormatVersion(16) => {
+            Ok(Err(AdminError::Taken(new.id)))
+        }
+        Admin::Relocate(new) => Ok(enrol(&log_node, Membership::Relocate(new)).await?.map(|()| Progress::Done)),
         Admin::Drain(node) => drain(&log_node, node).await,
         Admin::ReplaceLogNode { new, .. } if !new.roles.log => Ok(Err(AdminError::Roles)),
         Admin::ReplaceLogNode { old, new } => replace(&log_node, old, new).await,
     }
 }
 
-async fn join(log_node: &LogNode, new: NodeEntry) -> Changed<()> {
+async fn join(log_node: &LogNode, mut new: NodeEntry) -> Changed<()> {
+    // Its memory may have been edited since an earlier attempt. The node itself tells of that when it starts.
+    new.memory_bytes = log_node.read(|cluster_state| cluster_state.member(new.id).unwrap_or(&new).memory_bytes);
+    let is_settled = |it: &ClusterState| {
+        it.member(new.id) == Some(&new) && !matches!(it.draining(new.id), Some(Progress::Moving(_)))
+    };
+    if log_node.read(is_settled) {
+        return Ok(Ok(()));
+    }
     let budget = log_node.plan.budget_for(&new);
     enrol(log_node, Membership::Join(new, budget)).await
 }
@@ -112,10 +130,7 @@ async fn add_voter(log_node: &LogNode, new: NodeEntry) -> Changed<Progress> {
     }
     log_node.host.net().learn(id, &address);
     // Others may get votes while this one is waited for.
-    let is_wanted = || {
-        log_node.log.voters().is_ok_and(|voters| voters.len() < REPLICAS)
-            && log_node.read(|cluster_state| holds_log(cluster_state, id))
-    };
+    let is_wanted = || log_node.log.voters().is_ok_and(|voters| voters.len() < REPLICAS) && is_log_node(log_node, id);
     let added = log_node.log.add_voter(id, is_wanted).await;
     if is_called_off(log_node, id)? {
         return Ok(Err(AdminError::CalledOff(id)));
@@ -138,7 +153,7 @@ async fn withdraw(log_node: &LogNode, NodeEntry { id, address, .. }: NodeEntry) 
     let is_same = log_node.read(|cluster_state| {
         cluster_state.placement().nodes.iter().find(|it| it.id == id).map(|it| it.address == address)
     });
-    if log_node.log.voters().map_err(not_served)?.contains(&id) {
+    if log_node.log.voters().map_err(not_served)?.contains(&id) || standby::lender(log_node, None) == Some(id) {
         return Ok(Err(AdminError::Votes(id)));
     }
     if is_same == Some(false) {
@@ -152,34 +167,52 @@ async fn withdraw(log_node: &LogNode, NodeEntry { id, address, .. }: NodeEntry) 
     }
 }
 
-/// Whether the placement lists `id` as a log node, as it does from before that has a vote.
-fn holds_log(cluster_state: &ClusterState, id: NodeId) -> bool {
-    cluster_state.placement().nodes.iter().any(|node| node.id == id && node.roles.log)
-}
-
 /// Whether `new` has been withdrawn since it joined.
 fn is_called_off(log_node: &LogNode, new: NodeId) -> FromLeader<bool> {
-    log_node.lead(|cluster_state, _| !holds_log(cluster_state, new))
+    log_node.lead(|cluster_state, _| !cluster_state.is_log_node(new))
 }
 
 async fn drain(log_node: &LogNode, node: NodeId) -> Changed<Progress> {
-    if log_node.lead(|cluster_state, _| cluster_state.draining(node))?.is_none()
-        && let Err(error) = enrol(log_node, Membership::Drain(node)).await?
-    {
+    if let Err(error) = begin_drain(log_node, node).await? {
         return Ok(Err(error));
     }
+    if is_drain_stuck(log_node, node)? { call_off_drain(log_node, node).await } else { progress(log_node, node) }
+}
+
+/// The same for a node that has been replaced. That is never called off, as the room is to come from its successor.
+async fn drain_replaced(log_node: &LogNode, node: NodeId) -> Changed<Progress> {
+    if let Err(error) = begin_drain(log_node, node).await? {
+        return Ok(Err(error));
+    }
+    progress(log_node, node)
+}
+
+async fn begin_drain(log_node: &LogNode, node: NodeId) -> Changed<()> {
+    if log_node.lead(|cluster_state, _| cluster_state.draining(node))?.is_some() {
+        return Ok(Ok(()));
+    }
+    let (staying_count, needed) = log_node.read(|cluster_state| {
+        let is_other = |it: &&NodeEntry| it.id != node && cluster_state.draining(it.id).is_none();
+        // Both nodes of a replacement are listed, and only one will stay.
+        let leaving_count = cluster_state.log_nodes().count().saturating_sub(standby::full_count(log_node));
+        let leaving_count = leaving_count.min(cluster_state.log_nodes().filter(is_other).count());
+        (cluster_state.placement().nodes.iter().filter(is_other).count() - leaving_count, cluster_state.replicas())
+    });
+    if staying_count < needed {
+        return Ok(Err(AdminError::TooFewWorkers(needed as u32)));
+    }
+    enrol(log_node, Membership::Drain(node)).await
+}
+
+/// Whether the rest of the work of `node` finds no room. A graph may yet fit the other workers on a smaller grid.
+fn is_drain_stuck(log_node: &LogNode, node: NodeId) -> FromLeader<bool> {
     let is_stuck = || {
         log_node.lead(|cluster_state, tenure| {
             let survey = Survey::new(cluster_state, &tenure.roll, tenure.now_ms());
             survey.is_drain_stuck(node) && survey.is_settled()
         })
     };
-    // A graph may fit the other workers on a smaller grid.
-    if is_stuck()? && !growth::may_make_way(log_node)? && is_stuck()? {
-        call_off_drain(log_node, node).await
-    } else {
-        progress(log_node, node)
-    }
+    Ok(is_stuck()? && !growth::may_make_way(log_node)? && is_stuck()?)
 }
 
 /// Makes `node` a full worker again, and tells the operator why. Waiting for room could take for ever.
@@ -192,34 +225,41 @@ async fn call_off_drain(log_node: &LogNode, node: NodeId) -> Changed<Progress> {
 
 /// Each step is skipped if it has been made, so a repeat picks up where a deposed leader left off.
 async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Progress> {
-    let holds_log = |id| log_node.read(|cluster_state| holds_log(cluster_state, id));
+    let holds_log = |id| is_log_node(log_node, id);
     let new_id = new.id;
+    let Ok(_alone) = timeout(TURN_PATIENCE, log_node.changing_votes.lock()).await else { return ask_again() };
     if !holds_log(old) {
         // Another node may have taken the place while `new` was listed for it.
-        let holder = vote_holder(log_node, new_id, old)?;
+        let holder = vote_holder(log_node, new_id, old);
         let is_made = holds_log(new_id) && log_node.log.voters().map_err(not_served)?.contains(&holder);
-        return if is_made { progress(log_node, old) } else { Ok(Err(AdminError::NotLogNode(old))) };
+        return if is_made { drain_replaced(log_node, old).await } else { Ok(Err(AdminError::NotLogNode(old))) };
     }
     if old == new_id {
         return Ok(Err(AdminError::Taken(new_id)));
     }
-    let holder = vote_holder(log_node, old, new_id)?;
+    let holder = vote_holder(log_node, old, new_id);
     // The placement also lists a node whose own joining was given up, and that never voted.
     if !log_node.log.voters().map_err(not_served)?.iter().any(|&voter| voter == holder || voter == new_id) {
         return Ok(Err(AdminError::NotLogNode(old)));
     }
-    let address = new.address.clone();
+    let (address, machine) = (new.address.clone(), new.machine.clone());
     if let Err(error) = join(log_node, new).await? {
         return Ok(Err(error));
     }
     log_node.host.net().learn(new_id, &address);
-    // A vote that was changing hands when `new` joined would stay halfway, with a member that nobody removes.
+    // A vote that was left changing hands would stay halfway, with a member that nobody removes.
     let is_halfway = || standby::enlisted_standby(log_node).is_some() && !log_node.log.members().contains(&new_id);
     if is_halfway() {
         log_node.log.settle_members(is_halfway).await.map_err(not_served)?;
     }
-    let is_replaced = log_node.log.replace_voter(holder, new_id, || holds_log(new_id)).await;
-    if is_replaced == Ok(false) && vote_holder(log_node, old, new_id)? != holder {
+    let holder = vote_holder(log_node, old, new_id);
+    let is_beside =
+        |it| log_node.read(|cluster_state| cluster_state.member(it).is_some_and(|it| it.machine == machine));
+    if let Some(standby) = standby::voting_standby(log_node).filter(|&it| it != holder && is_beside(it)) {
+        return Ok(Err(AdminError::Votes(standby)));
+    }
+    let is_replaced = standby::move_vote(log_node, holder, new_id, || holds_log(new_id)).await;
+    if is_replaced == Ok(false) && vote_holder(log_node, old, new_id) != holder {
         return ask_again();
     }
     if is_called_off(log_node, new_id)? {
@@ -229,25 +269,25 @@ async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Pro
         return Ok(Err(AdminError::Taken(new_id)));
     }
     match enrol(log_node, Membership::LeaveLog(old)).await? {
-        Ok(()) => progress(log_node, old),
+        Ok(()) => drain_replaced(log_node, old).await,
         Err(error) => Ok(Err(error)),
     }
 }
 
-/// The node that has the vote of `owner`: a standby, if that surely stands in for no other. `partner` is the other node of a replacement.
-fn vote_holder(log_node: &LogNode, owner: NodeId, partner: NodeId) -> FromLeader<NodeId> {
-    let (voters, placement) =
-        (log_node.log.voters().map_err(not_served)?, log_node.read(|cluster_state| cluster_state.placement().clone()));
-    let voteless = placement.nodes.iter().filter(|it| it.roles.log && it.id != partner && !voters.contains(&it.id));
-    Ok(standby::voting_standby(log_node).filter(|_| voteless.map(|it| it.id).eq([owner])).unwrap_or(owner))
+/// The node that has the vote of `owner`. `partner` is the other node of a replacement.
+fn vote_holder(log_node: &LogNode, owner: NodeId, partner: NodeId) -> NodeId {
+    standby::voting_standby(log_node)
+        .filter(|_| standby::lender(log_node, Some(partner)) == Some(owner))
+        .unwrap_or(owner)
 }
 
+/// How far `node` has come in leaving. Whoever hears that it is done may destroy the node, so nothing else says that.
 fn progress(log_node: &LogNode, node: NodeId) -> Changed<Progress> {
-    // Whoever hears that a drain is done stops the node.
-    if standby::enlisted_standby(log_node) == Some(node) {
+    if log_node.log.members().contains(&node) && !is_log_node(log_node, node) {
         return Ok(Ok(Progress::Moving(1)));
     }
-    log_node.lead(|cluster_state, _| Ok(cluster_state.draining(node).unwrap_or(Progress::Done)))
+    // Another call may have made it a full worker again just now.
+    log_node.lead(|cluster_state, _| Ok(cluster_state.draining(node).unwrap_or(Progress::Moving(1))))
 }
 
 async fn enrol(log_node: &LogNode, change: Membership) -> Changed<()> {

@@ -55,7 +55,7 @@ use roundhouse_rounds::Kinds;
 pub use founding::serve_as_witness;
 use log_node::{LogNode, Replicated};
 pub use reach::serve_probes;
-pub use roundhouse_consensus::{Sighting, keep_sightings};
+pub use roundhouse_consensus::{Sighting, keep_sightings, until_called};
 
 /// All that a log node is made from.
 pub struct Parts {
@@ -84,7 +84,7 @@ impl Sequencer {
         let settings = Settings {
             first_voters: plan.log_nodes(),
             later_nodes,
-            listing: listing(&plan),
+            listing: listing(&plan, host.id()),
             generation: plan.cluster().generation.clone(),
             buffer_bytes,
         };
@@ -108,9 +108,8 @@ impl Sequencer {
         if !log_node.plan.cluster().generation.is_first() {
             tokio::spawn(adopted_room::measure_latecomers(log_node.clone()));
         }
-        if let Some(patience_ms) = log_node.plan.cluster().log_standby_patience_ms() {
-            tokio::spawn(standby::lend_votes(log_node.clone(), Duration::from_millis(patience_ms)));
-        }
+        let patience = log_node.plan.cluster().log_standby_patience_ms().map(Duration::from_millis);
+        tokio::spawn(standby::lend_votes(log_node.clone(), patience));
         growth::start(&log_node);
         reclaim::start(&log_node);
         Self(log_node)
@@ -142,7 +141,7 @@ impl Sequencer {
     }
 }
 
-fn listing(plan: &Plan) -> Listing {
+fn listing(plan: &Plan, own: NodeId) -> Listing {
     let left = Vec::from_iter(plan.cluster().nodes.iter().filter(|node| node.left).map(|node| node.id));
     let unstarted = Vec::from_iter(plan.cluster().present().filter(|node| node.unstarted).map(|node| node.id));
     let witnesses = founding::listed_witnesses(plan).into_iter().filter(|node| !unstarted.contains(node)).collect();
@@ -151,6 +150,8 @@ fn listing(plan: &Plan) -> Listing {
         _ => None,
     };
     let replacements = plan.cluster().present().filter_map(replacement).collect();
+    let mut standbys = plan.log_standbys().to_vec();
+    standbys.extend((!plan.roles(own).log && !standbys.contains(&own)).then_some(own));
     Listing {
         cluster: plan.fingerprint() as u32,
         present: plan.log_contacts(),
@@ -158,7 +159,7 @@ fn listing(plan: &Plan) -> Listing {
         unstarted,
         joining: plan.cluster().present().filter(|node| node.pending.is_some()).map(|node| node.id).collect(),
         replacements,
-        standbys: plan.log_standbys().to_vec(),
+        standbys,
         witnesses,
     }
 }

@@ -80,6 +80,8 @@ pub(crate) struct LogNode {
     /// Wakes the loop that moves graphs, and tells of each end of its looks.
     pub move_asked: Notify,
     pub looked: watch::Sender<()>,
+    /// Held by whoever gives one node's vote to another. Two such changes would dismiss each other's learners.
+    pub changing_votes: tokio::sync::Mutex<()>,
     /// The last other node that this one saw leading, until it leads itself.
     followed: Mutex<Option<NodeId>>,
     tenure: Mutex<Option<Tenure>>,
@@ -158,6 +160,7 @@ impl LogNode {
             inquiry: Mutex::default(),
             move_asked: Notify::new(),
             looked: watch::Sender::new(()),
+            changing_votes: tokio::sync::Mutex::default(),
             followed: Mutex::new(None),
             tenure: Mutex::new(None),
             waits: Mutex::default(),

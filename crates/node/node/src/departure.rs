@@ -9,6 +9,7 @@ use std::time::Duration;
 use roundhouse_environment::Host;
 use roundhouse_protocol::{LogClient, MayStop};
 use roundhouse_sequencer::Sequencer;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 /// Kubernetes kills a pod 30 s after it has told it to stop.
@@ -22,7 +23,7 @@ const ASK_PAUSE: Duration = Duration::from_millis(50);
 pub struct Departure {
     pub(crate) host: Host,
     pub(crate) log: LogClient,
-    pub(crate) sequencer: Option<Sequencer>,
+    pub(crate) sequencer: watch::Receiver<Option<Sequencer>>,
     pub(crate) has_begun: Arc<AtomicBool>,
 }
 
@@ -31,7 +32,8 @@ impl Departure {
     pub async fn hand_over(self) {
         self.has_begun.store(true, Ordering::Relaxed);
         let give_up_lead = async || {
-            if let Some(sequencer) = &self.sequencer {
+            let sequencer = self.sequencer.borrow().clone();
+            if let Some(sequencer) = sequencer {
                 sequencer.retire().await;
             }
         };

@@ -60,8 +60,8 @@ pub struct Started {
     pub placement: watch::Receiver<Option<Arc<Placement>>>,
     /// How far it has been told that the log has come, if it is a witness.
     pub sighting: watch::Receiver<Option<Sighting>>,
-    /// Its part of the log, if it has one.
-    pub sequencer: Option<Sequencer>,
+    /// Its part of the log, once it has one.
+    pub sequencer: watch::Receiver<Option<Sequencer>>,
     /// What to do before a planned stop.
     pub departure: Departure,
 }
@@ -76,10 +76,8 @@ impl Node {
         let (placement_sender, placement) = watch::channel(None);
         let (rest_sender, is_at_rest) = watch::channel(false);
 
-        let sequencer = (roles.log || plan.log_standbys().contains(&host.id())).then(|| {
-            let (host, plan, kinds) = (host.clone(), plan.clone(), kinds.clone());
-            Sequencer::start(roundhouse_sequencer::Parts { host, plan, kinds })
-        });
+        let sequencer =
+            start_log(roundhouse_sequencer::Parts { host: host.clone(), plan: plan.clone(), kinds: kinds.clone() });
 
         tokio::spawn(mark_disk(host.clone()));
         roundhouse_sequencer::serve_probes(&host);
@@ -129,7 +127,7 @@ impl Node {
 
         let departure =
             Departure { host: host.clone(), log: log.clone(), sequencer: sequencer.clone(), has_begun: Arc::default() };
-        let (log_node, is_stopping) = (sequencer.clone().filter(|_| roles.log), departure.has_begun.clone());
+        let (log_node, is_stopping) = (sequencer.borrow().clone().filter(|_| roles.log), departure.has_begun.clone());
         // Work that comes later does not make the node unready, or a load balancer would drop those that take over from a dead one.
         let replay = worker.filter(|_| roles.gateway).map(|worker| tokio::spawn(worker.catch_up()));
         let caught_up = Arc::new(move || {
@@ -148,6 +146,23 @@ impl Node {
             departure,
         }
     }
+}
+
+/// Starts the log at once if the configuration foresees a vote for this node, and else when another node calls on it.
+///
+/// The leader chooses standbys by the members as they are now, so any node may be asked to vote, or have a vote when it starts.
+fn start_log(parts: roundhouse_sequencer::Parts) -> watch::Receiver<Option<Sequencer>> {
+    let (id, (sender, sequencer)) = (parts.host.id(), watch::channel(None));
+    if parts.plan.roles(id).log || parts.plan.log_standbys().contains(&id) {
+        sender.send_replace(Some(Sequencer::start(parts)));
+    } else {
+        let called = roundhouse_sequencer::until_called(&parts.host);
+        tokio::spawn(async move {
+            called.await;
+            sender.send_replace(Some(Sequencer::start(parts)));
+        });
+    }
+    sequencer
 }
 
 /// Closes the disk to older programs, each time that the cluster's format rises.

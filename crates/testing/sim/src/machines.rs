@@ -109,7 +109,7 @@ impl Machines {
         }
         let started = self.world.start(node, |host| Node { host, plan, kinds }.start());
         self.routes.extend(started.routes.map(|routes| (node, routes)));
-        self.sequencers.extend(started.sequencer.map(|sequencer| (node, sequencer)));
+        self.sequencers.extend(started.sequencer.borrow().clone().map(|sequencer| (node, sequencer)));
         self.departures.insert(node, started.departure);
         self.stopping.remove(&node);
         self.layouts.follow(node, started.placement);

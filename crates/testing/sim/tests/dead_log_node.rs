@@ -11,16 +11,16 @@ const SECOND: Duration = Duration::from_secs(1);
 const DEAD: NodeId = NodeId(0);
 
 /// Publishes one more pair, and returns its batch.
-fn publish(sim: &mut Simulation, id: u64) -> u64 {
+pub fn publish(sim: &mut Simulation, id: u64) -> u64 {
     let receipt = sim.save(vec![Update::insert(id, id)]);
     sim.summary_through(receipt.batch).batch
 }
 
-fn stop_all(sim: &mut Simulation) {
+pub fn stop_all(sim: &mut Simulation) {
     sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
 }
 
-fn start_all_but(sim: &mut Simulation, dead: NodeId) {
+pub fn start_all_but(sim: &mut Simulation, dead: NodeId) {
     sim.machines.nodes().into_iter().filter(|&node| node != dead).for_each(|node| sim.machines.start(node));
 }
 
@@ -84,7 +84,7 @@ fn problems(sim: &mut Simulation) -> String {
 }
 
 /// A cluster whose first log node has been dead for 55 s, and the standby in its zone, which has its vote.
-fn with_a_lent_vote(cluster: &Cluster) -> (Simulation, NodeId) {
+pub fn with_a_lent_vote(cluster: &Cluster) -> (Simulation, NodeId) {
     let mut sim = Simulation::start(cluster, 1);
     publish(&mut sim, 0);
     sim.await_health();

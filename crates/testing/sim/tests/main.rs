@@ -14,6 +14,7 @@ mod growth;
 mod large;
 mod late_machines;
 mod majority;
+mod members;
 mod narrowing;
 mod open_batch;
 #[cfg(feature = "planted-bugs")]

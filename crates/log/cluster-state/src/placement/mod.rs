@@ -4,11 +4,12 @@ pub(crate) mod fences;
 mod idle;
 pub(crate) mod member;
 pub(crate) mod resilience;
+mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use roundhouse_model::{LayoutId, NodeId};
+use roundhouse_model::{LayoutId, NodeId, Since};
 use roundhouse_plan::Plan;
 use roundhouse_plan::budget::Budget;
 use roundhouse_protocol::{AdminError, LayoutPlacement, Migration, NodeEntry, Placement, Roles};
@@ -47,6 +48,10 @@ pub enum Membership {
     LeaveLog(NodeId),
     /// Notes that the log has grown to this many voters, so that every checkpoint gets as many copies.
     Replicate(usize),
+    /// Notes whose vote a standby is about to take. From format 16.
+    Lend(NodeId),
+    /// Gives a member the address, machine and zone of this entry. From format 16.
+    Relocate(NodeEntry),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,13 +62,17 @@ pub(crate) struct PlacementState {
     pub replicas: usize,
     /// The nodes that have left the log, or were withdrawn before they came. A late request must not bring them back.
     retired: BTreeSet<NodeId>,
+    /// The log node whose vote was lent last.
+    #[serde(with = "Since::<16>")]
+    lender: Option<NodeId>,
 }
 
 impl PlacementState {
     pub fn new(plan: &Plan, measure_count: usize) -> Self {
         let placement = Arc::new(plan.first_placement(measure_count));
         let members = placement.nodes.iter().map(|node| (node.id, Member::new(plan.budget_for(node)))).collect();
-        let mut placement_state = Self { placement, members, replicas: plan.replicas(), retired: BTreeSet::new() };
+        let mut placement_state =
+            Self { placement, members, replicas: plan.replicas(), retired: BTreeSet::new(), lender: None };
         for assignment in placement_state.assignments().collect::<Vec<_>>() {
             for node in placement_state.holders(assignment).to_vec() {
                 let member = placement_state.members.get_mut(&node).expect("the plan seats only members");
@@ -305,7 +314,9 @@ impl PlacementState {
                     Ok(())
                 }
             }
-            Membership::LeaveLog(_) | Membership::Replicate(_) => Ok(()),
+            Membership::LeaveLog(_) | Membership::Replicate(_) | Membership::Lend(_) | Membership::Relocate(_) => {
+                Ok(())
+            }
         }
     }
 
@@ -322,6 +333,12 @@ impl PlacementState {
                 self.members.entry(node).and_modify(|member| member.is_draining = true);
             }
             Membership::Drain(_) => {}
+            &Membership::Lend(owner) => self.lender = Some(owner),
+            Membership::Relocate(new) => {
+                for entry in self.edit_members().iter_mut().filter(|entry| entry.id == new.id) {
+                    *entry = NodeEntry { roles: entry.roles, memory_bytes: entry.memory_bytes, ..new.clone() };
+                }
+            }
             &Membership::Replicate(count) => self.replicas = self.replicas.max(count),
             &Membership::LeaveLog(node) => {
                 self.retired.insert(node);

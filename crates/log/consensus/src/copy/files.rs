@@ -171,7 +171,9 @@ fn index_in(name: &str, prefix: &str) -> Option<u64> {
 /// Whether the log would give a file this name. Any other is an operator's, and may be the last copy of something.
 fn is_own(name: &str) -> bool {
     let whole = name.strip_suffix(NEW).unwrap_or(name);
-    store::is_own(name) || [TERM, CUT].contains(&whole) || index_in(whole, CUT_POINT).or(index_in(whole, PATCH)).is_some()
+    store::is_own(name)
+        || [TERM, CUT].contains(&whole)
+        || index_in(whole, CUT_POINT).or(index_in(whole, PATCH)).is_some()
 }
 
 /// Removes the files named `prefix` and then an index before `end`.
@@ -182,10 +184,7 @@ pub(super) fn remove_before(disk: &dyn Disk, prefix: &str, end: u64) -> io::Resu
 
 /// Removes the log's entries and its cut. The term stays, and shows that the disk was not emptied by accident.
 pub(super) fn remove_log(disk: &dyn Disk) -> io::Result<()> {
-    disk.list()?
-        .iter()
-        .filter(|name| is_own(name) && *name != TERM)
-        .try_for_each(|name| disk.remove(name))?;
+    disk.list()?.iter().filter(|name| is_own(name) && *name != TERM).try_for_each(|name| disk.remove(name))?;
     disk.sync_names()
 }
 

@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -12,8 +11,9 @@ use roundhouse_model::NodeId;
 use roundhouse_node::Sequencer;
 use roundhouse_plan::{NodeConfig, Plan};
 use roundhouse_protocol::Roles;
+use tokio::sync::watch;
 
-use crate::node;
+use crate::{config, node};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -46,22 +46,25 @@ pub(super) fn entry(dir: &Path, plan: &Plan, node: &NodeConfig) -> Result<NodeEn
 }
 
 /// Gives a standby the role `log` for as long as it votes, while this node leads. A standby may be down when it loses its vote.
-pub async fn follow_votes(host: Host, sequencer: Sequencer, plan: Arc<Plan>, dir: PathBuf) {
+pub async fn follow_votes(host: Host, mut sequencer: watch::Receiver<Option<Sequencer>>, dir: PathBuf) {
+    let Ok(Some(sequencer)) = sequencer.wait_for(Option::is_some).await.map(|it| it.clone()) else { return };
     let (mut voters, mut is_listed) = (None, true);
     loop {
         tokio::select! {
             next = sequencer.next_voters(voters.as_deref()) => voters = next,
             () = tokio::time::sleep(RETRY_PAUSE), if !is_listed => {}
         }
-        let (voters, plan, dir) = (voters.clone(), plan.clone(), dir.clone());
-        is_listed = host.blocking(move || voters.is_none_or(|voters| list_votes(&dir, &plan, &voters).is_ok())).await;
+        let (voters, dir) = (voters.clone(), dir.clone());
+        is_listed = host.blocking(move || voters.is_none_or(|voters| list_votes(&dir, &voters).is_ok())).await;
     }
 }
 
-fn list_votes(dir: &Path, plan: &Plan, voters: &[NodeId]) -> Result<()> {
+fn list_votes(dir: &Path, voters: &[NodeId]) -> Result<()> {
     let amended = || {
         let (mut manifest, mut has_changed) = (ClusterFile::read(&path(dir)).ok()?, false);
-        for standby in manifest.nodes.iter_mut().filter(|node| plan.log_standbys().contains(&node.id)) {
+        // Nodes may have joined since this one read the file.
+        let plan = Plan::new(&config::read(&super::config_path(dir)).ok()?).ok()?;
+        for standby in manifest.nodes.iter_mut().filter(|node| plan.entry(node.id).is_some_and(|it| !it.roles.log)) {
             let roles = names(Roles { log: voters.contains(&standby.id), ..plan.roles(standby.id) });
             has_changed |= standby.roles != roles;
             standby.roles = roles;

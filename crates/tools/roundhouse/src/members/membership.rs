@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use roundhouse_model::NodeId;
+use roundhouse_model::{NodeId, mix};
 use roundhouse_plan::{Cluster, NodeConfig, Pending, Plan};
-use roundhouse_protocol::{Admin, AdminError, GetStatus, NodeEntry, Progress, Roles, WhoLeads};
+use roundhouse_protocol::{Admin, AdminError, GetPlacement, GetStatus, NodeEntry, Progress, Roles, WhoLeads};
 
 use super::Place;
 use crate::connect::{self, Target};
@@ -47,9 +47,11 @@ impl Membership {
         // Any other file is copied around. A copy would still call the node unstarted once it votes, and so allow a second log.
         let is_the_only_file = self.dir.is_some();
         let node = self.edit(|cluster| {
-            let roles = match pending {
-                Pending::Add => Plan::new(cluster)?.roles_to_add(),
-                Pending::Replace(old) => Plan::new(cluster)?.roles(old),
+            let (roles, memory_bytes) = match pending {
+                Pending::Add => (Plan::new(cluster)?.roles_to_add(), None),
+                Pending::Replace(old) => {
+                    (Plan::new(cluster)?.roles(old), cluster.node(old).and_then(|it| it.memory_bytes))
+                }
             };
             let earlier = cluster.present().find(|node| pending != Pending::Add && node.pending == Some(pending));
             let address = address.or(earlier.map(|node| node.address.clone()));
@@ -64,6 +66,7 @@ impl Membership {
                     let mut node = NodeConfig {
                         machine,
                         roles: Some(roles),
+                        memory_bytes,
                         joined: true,
                         pending: Some(pending),
                         unstarted: is_the_only_file && roles.log && pending == Pending::Add,
@@ -72,6 +75,7 @@ impl Membership {
                     let neighbour = cluster.present().find(|other| other.machine() == node.machine());
                     node.zone = zone.or_else(|| neighbour?.zone.clone());
                     ensure!(node.zone.is_some() || cluster.zones().is_empty(), "the cluster has zones: give --zone");
+                    node.enlisted_as = Some(hash_of_place(&node.address, node.machine(), node.zone.as_deref()));
                     cluster.nodes.push(node.clone());
                     Ok(node)
                 }
@@ -109,6 +113,7 @@ impl Membership {
                 Ok(())
             })?;
         }
+        self.relocate(new)?;
         let outcome = self.change(&match pending {
             Pending::Add => Admin::Add(new.clone()),
             Pending::Replace(old) => Admin::ReplaceLogNode { old, new: new.clone() },
@@ -116,11 +121,15 @@ impl Membership {
         if outcome.as_ref().is_err_and(|error| error.is::<AdminError>()) && self.is_pending(new.id) {
             self.withdraw(new).unwrap_or_else(|error| remark!("node {} stays listed: {error:#}", new.id));
         }
-        outcome?;
+        outcome.map_err(|error| match error.downcast_ref() {
+            Some(AdminError::Votes(_)) => error.context("the new node's machine would have two votes: choose another"),
+            _ => error,
+        })?;
         let old = if let Pending::Replace(old) = pending { Some(old) } else { None };
         self.edit(|cluster| {
             for node in &mut cluster.nodes {
                 node.pending.take_if(|_| node.id == new.id);
+                node.enlisted_as.take_if(|_| node.id == new.id);
                 node.left |= Some(node.id) == old;
             }
             Ok(())
@@ -149,8 +158,35 @@ impl Membership {
 
     /// Calls off the joining of `node`.
     pub fn withdraw(&mut self, node: &NodeEntry) -> Result<()> {
+        self.relocate(node)?;
         self.change(&Admin::Withdraw(node.clone()))?;
         self.remove(node.id)
+    }
+
+    /// The node `id` as the log lists it.
+    pub fn member(&self, id: NodeId) -> Result<Option<NodeEntry>> {
+        connect::as_guest(&self.plan, &self.path, async |_, log| {
+            Ok(log.ask(&GetPlacement, self.patience).await?.nodes.iter().find(|node| node.id == id).cloned())
+        })
+    }
+
+    /// Tells the log if the place of the pending `node` has been corrected in the file since it was listed.
+    fn relocate(&mut self, node: &NodeEntry) -> Result<()> {
+        let hash = |it: &NodeEntry| hash_of_place(&it.address, &it.machine, it.zone.as_deref());
+        let earlier = self.plan.cluster().node(node.id).and_then(|it| it.enlisted_as);
+        let Some(earlier) = earlier.filter(|&earlier| earlier != hash(node)) else { return Ok(()) };
+        if let Some(listed) = self.member(node.id)?.filter(|listed| hash(listed) == earlier) {
+            self.change(&Admin::Relocate(node.clone())).with_context(|| {
+                format!(
+                    "the log has node {} at {}, and can change that only once all nodes are upgraded",
+                    node.id, listed.address
+                )
+            })?;
+        }
+        self.edit(|cluster| {
+            cluster.nodes.iter_mut().filter(|it| it.id == node.id).for_each(|it| it.enlisted_as = Some(hash(node)));
+            Ok(())
+        })
     }
 
     pub fn remove(&mut self, id: NodeId) -> Result<()> {
@@ -224,4 +260,9 @@ impl Membership {
             bail!("no progress ({last_words}); moves go on once other workers have room, and it is safe to ask again")
         })
     }
+}
+
+fn hash_of_place(address: &str, machine: &str, zone: Option<&str>) -> u32 {
+    let words = [address, machine, zone.unwrap_or_default()].join(" ");
+    words.bytes().fold(0, |hash, byte| mix(hash ^ u64::from(byte))) as u32
 }

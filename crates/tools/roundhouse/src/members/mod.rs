@@ -108,12 +108,17 @@ impl Drain {
     /// Returns once nothing depends on the worker.
     pub fn run(self) -> Result<()> {
         let (mut members, id) = (Membership::open(self.target)?, NodeId(self.id));
-        let roles = members.roles(id)?;
-        if let Some((node, _)) = members.pending().into_iter().find(|(node, _)| node.id == id) {
+        // Release 0.2.0 could mark a node as left that the log still lists.
+        let unwanted = match members.plan.cluster().node(id).is_some_and(|node| node.left) {
+            true => members.member(id)?,
+            false => members.plan.entry(id).filter(|_| members.is_pending(id)),
+        };
+        if let Some(node) = unwanted {
             members.withdraw(&node)?;
             say!("node {id} has left");
             return Ok(());
         }
+        let roles = members.roles(id)?;
         ensure!(roles.worker, "node {id} is no worker");
         members.change(&Admin::Drain(id))?;
         if roles.log || roles.gateway {

@@ -156,9 +156,7 @@ impl Run {
         let Started { routes, is_at_rest, sighting, departure, sequencer, .. } =
             Node { host: host.clone(), plan: plan.clone(), kinds }.start();
         started.get_or_init(|| departure);
-        if let Some(sequencer) = sequencer.filter(|_| !plan.log_standbys().is_empty()) {
-            tokio::spawn(local::manifest::follow_votes(host.clone(), sequencer, plan, self.dir.clone()));
-        }
+        tokio::spawn(local::manifest::follow_votes(host.clone(), sequencer, self.dir.clone()));
         if roles.log {
             old_copy::keep_note(&host, &path, sighting);
         }

@@ -196,12 +196,59 @@ fn a_standby_is_listed_as_holding_the_log_for_as_long_as_it_votes() {
     let dir = Dir::new();
     dir.up("--nodes 4");
     succeeds(&dir, "down");
-    let path = dir.0.path().join("config.json");
-    let mut config: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    config["log_standby_after_ms"] = 1_000.into();
-    fs::write(path, config.to_string()).unwrap();
+    edit_config(&dir, |config| config["log_standby_after_ms"] = 1_000.into());
     kill(&up(&dir)[0]);
     await_log_roles(&dir, &[0, 1, 2, 3]);
     up(&dir);
     await_log_roles(&dir, &[0, 1, 2]);
+}
+
+fn edit_config(dir: &Dir, edit: impl FnOnce(&mut Value)) {
+    let path = dir.0.path().join("config.json");
+    let mut config = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    edit(&mut config);
+    fs::write(path, config.to_string()).unwrap();
+}
+
+#[tokio::test]
+async fn a_new_log_node_inherits_the_memory_and_may_be_corrected_in_the_file() {
+    let dir = Dir::new();
+    let first = dir.up("--nodes 3").remove(0);
+    let (host, client) = (first["host"].as_str().unwrap(), Client::new(first["http"].as_str()).unwrap());
+    edit_config(&dir, |config| config["nodes"][1]["memory_bytes"] = (100 << 20).into());
+    let taken = TcpListener::bind((host, 0)).unwrap();
+    while client.members().await.unwrap().len() < 4 {
+        assert!(
+            !dir.run(&format!("replace --id 1 --address {} --patience 1s", taken.local_addr().unwrap()))
+                .status
+                .success()
+        );
+    }
+    succeeds(&dir, "down");
+    edit_config(&dir, |config| {
+        assert_eq!(config["nodes"][3]["memory_bytes"], 100 << 20);
+        config["nodes"][3]["memory_bytes"] = (90 << 20).into();
+        config["nodes"][3]["address"] = format!("{host}:7301").into();
+    });
+    assert_eq!(ids(&up(&dir)), [0, 2, 3]);
+}
+
+#[tokio::test]
+async fn the_folder_of_a_copy_that_has_run_is_refused_by_the_original_and_by_its_salvage() {
+    let (dir, copy) = (Dir::new(), Dir::new());
+    let copy_into = |from: std::path::PathBuf, to: &Dir| {
+        assert!(Command::new("cp").arg("-a").arg(from).arg(to.0.path()).status().unwrap().success());
+    };
+    assert_eq!(insert(&dir.up("--nodes 3"), 1).await, 1);
+    succeeds(&dir, "down");
+    copy_into(dir.0.path().join("."), &copy);
+    assert_eq!(insert(&up(&copy), 2).await, 2);
+    succeeds(&copy, "down");
+    copy_into(copy.0.path().join("node-1"), &dir);
+    for words in ["up".to_owned(), format!("salvage {}", copy.0.path().join("backup").display())] {
+        let output = dir.run(&words);
+        assert!(String::from_utf8_lossy(&output.stderr).contains("a copy of this cluster"), "{output:?}");
+    }
+    fs::remove_dir_all(dir.0.path().join("node-1")).unwrap();
+    assert_eq!(insert(&up(&dir), 3).await, 2);
 }

@@ -1,0 +1,14 @@
+# A folder from a copy of the cluster overruled the original's logs
+
+**Found by.** A tester of the core.
+
+**How it showed.** A node was given its folder from a copy that had run. Its log won, and acknowledged updates were lost. A salvage mixed the two too.
+
+**Cause.** The number `copy` kept the two apart on the network only. Their files carry the same fingerprint and history.
+
+**Fix.** Each data folder lists the clusters that it is sound for. Copying adds the copy, and a start strikes out all others. A node and a salvage
+refuse a folder that does not list their cluster. Putting `copy` into the fingerprint would have made every copy refuse its own files.
+
+**Cost.** One small file. Folders that last ran under 0.2.0 have no list, and single files that are carried over are not noticed.
+
+**Test.** `the_folder_of_a_copy_that_has_run_is_refused_by_the_original_and_by_its_salvage` in `crates/tools/roundhouse/tests/operate/members.rs`.
