@@ -14,9 +14,9 @@ use roundhouse_protocol::{
 };
 use tokio::time::timeout;
 
-use crate::growth;
 use crate::log_node::{LogNode, ask_again, not_served};
 use crate::standby::{self, is_log_node};
+use crate::{growth, reach};
 
 /// How long a replacement waits for another change of votes, before its caller is told to ask again.
 const TURN_PATIENCE: Duration = Duration::from_secs(3);
@@ -24,16 +24,20 @@ const TURN_PATIENCE: Duration = Duration::from_secs(3);
 type Changed<T> = FromLeader<Result<T, AdminError>>;
 
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
-    let log_status = log_node.status.clone();
+    let (log_status, own) = (log_node.status.clone(), log_node.host.id());
     log_node.host.serve(move |_, WhoLeads| {
         let status = log_status.borrow();
-        std::future::ready(status.leader.map(|node| Leadership { term: status.term, node }))
+        // A leader that has lost its majority stays in its term, and serves nothing.
+        let leader = status.leader.filter(|&node| node != own || status.is_leading);
+        std::future::ready(leader.map(|node| Leadership { term: status.term, node }))
     });
     let server = log_node.clone();
     log_node.host.serve(move |_, GetLogObstacle| {
-        let words = |obstacle| format!("log node {}: {obstacle}", server.host.id());
-        let obstacle = server.log.obstacle();
-        std::future::ready(obstacle.map(|it| LogObstacle { needs_operator: it.needs_operator(), words: words(it) }))
+        let (obstacle, disk_error) = (server.log.obstacle(), server.status.borrow().disk_error.clone());
+        let needs_operator = obstacle.as_ref().is_some_and(|it| it.needs_operator());
+        let reasons = Vec::from_iter(obstacle.map(|it| it.to_string()).into_iter().chain(disk_error));
+        let words = format!("log node {}: {}", server.host.id(), reasons.join("; "));
+        std::future::ready((!reasons.is_empty()).then_some(LogObstacle { needs_operator, words }))
     });
     let server = log_node.clone();
     log_node.serve(ask_again, move |GetStatus| status(server.clone()));
@@ -56,7 +60,8 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
     }
     let log = log_node.status.borrow().clone();
     let lagging = BTreeSet::from_iter(log.lagging.into_iter().chain(fallen));
-    let (voter_count, sound_count) = (log.voters.len(), log.voters.iter().filter(|it| !lagging.contains(it)).count());
+    let sound = Vec::from_iter(log.voters.iter().copied().filter(|it| !lagging.contains(it)));
+    let (voter_count, sound_count) = (log.voters.len(), sound.len());
     let fragile_log = (2 * sound_count <= voter_count + 2).then(|| match voter_count {
         ..3 => "the log has under three nodes, so the loss of one stops all writes: add nodes".to_owned(),
         _ => format!(
@@ -84,7 +89,9 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
             silent: survey.silent(),
             fullness: cluster_state.fullness(),
             log_bytes: cluster_state.log_bytes(),
-            single_point_of_failure: fragile_log.or_else(|| survey.single_point_of_failure()),
+            single_point_of_failure: fragile_log
+                .or_else(|| reach::fragile_link(&sound, voter_count, &tenure.cut_links))
+                .or_else(|| survey.single_point_of_failure()),
         }
     })
 }
@@ -112,7 +119,7 @@ async fn join(log_node: &LogNode, mut new: NodeEntry) -> Changed<()> {
     let is_settled = |it: &ClusterState| {
         it.member(new.id) == Some(&new) && !matches!(it.draining(new.id), Some(Progress::Moving(_)))
     };
-    if log_node.read(is_settled) {
+    if log_node.lead(|cluster_state, _| is_settled(cluster_state))? {
         return Ok(Ok(()));
     }
     let budget = log_node.plan.budget_for(&new);

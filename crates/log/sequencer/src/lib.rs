@@ -103,6 +103,7 @@ impl Sequencer {
         leader::start(&log_node);
         tokio::spawn(carry::carry_old_updates(log_node.clone()));
         tokio::spawn(reach::give_way_when_cut_off(log_node.clone()));
+        tokio::spawn(reach::watch_links(log_node.clone()));
         tokio::spawn(founding::tell_witnesses(log_node.clone()));
         tokio::spawn(reach::call_the_silent(log_node.clone()));
         if !log_node.plan.cluster().generation.is_first() {

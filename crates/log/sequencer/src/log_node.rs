@@ -1,6 +1,6 @@
 //! What the services share: the log, and what only its leader knows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -110,6 +110,8 @@ pub(crate) struct Tenure {
     pub order: Option<Order>,
     /// What it knows of graphs that should move.
     pub growth: Growth,
+    /// The pairs of followers of which the first did not reach the second, when they were last asked.
+    pub cut_links: BTreeSet<[NodeId; 2]>,
     /// A report that contradicted a published result, in words.
     pub contradiction: Option<String>,
 }
@@ -131,6 +133,7 @@ impl Tenure {
             asked_batch: None,
             order: None,
             growth: Growth::default(),
+            cut_links: BTreeSet::new(),
             contradiction: None,
         }
     }

@@ -5,8 +5,9 @@
 //! nodes may be down, and an election after an election would then only stop the writes too. So the leader probes a few
 //! of them, and if most fail it has its followers probe the same ones.
 //!
-//! The leader also calls the members that may not know where it is.
+//! The leader also calls the members that may not know where it is, and has its followers probe each other.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -51,6 +52,50 @@ pub(crate) async fn give_way_when_cut_off(log_node: Arc<LogNode>) {
     }
 }
 
+/// Keeps the leader's note of the links between its followers that are cut. Nothing else uses those until there is an election.
+pub(crate) async fn watch_links(log_node: Arc<LogNode>) {
+    loop {
+        sleep(PAUSE).await;
+        let mut cut = cut_links(&log_node).await;
+        // Twice, as a follower may just have ended.
+        if !cut.is_empty() {
+            cut = &cut & &cut_links(&log_node).await;
+        }
+        let _or_another_leads = log_node.lead(|_, tenure| tenure.cut_links = cut);
+    }
+}
+
+async fn cut_links(log_node: &LogNode) -> BTreeSet<[NodeId; 2]> {
+    let followers = &sound_followers(log_node);
+    let ask = async |from| {
+        let probe = Probe(followers.iter().copied().filter(|&to| to != from).collect());
+        let reached = log_node.host.call(from, &probe, 2 * Probe::TIMEOUT).await.ok()?;
+        Some(probe.0.into_iter().filter(move |to| !reached.contains(to)).map(move |to| [from, to]))
+    };
+    join_all(followers.iter().map(|&from| ask(from))).await.into_iter().flatten().flatten().collect()
+}
+
+/// The other voters that keep up, if this node leads.
+fn sound_followers(log_node: &LogNode) -> Vec<NodeId> {
+    let status = log_node.status.borrow();
+    let is_sound = |node: &NodeId| status.is_leading && *node != log_node.host.id() && !status.lagging.contains(node);
+    status.voters.iter().copied().filter(is_sound).collect()
+}
+
+/// Why the `sound` ones among `voter_count` voters could elect no leader without one of them, if `cut` links are the reason.
+pub(crate) fn fragile_link(sound: &[NodeId], voter_count: usize, cut: &BTreeSet<[NodeId; 2]>) -> Option<String> {
+    let [from, to] = cut.first()?;
+    let can_elect_without = |lost| {
+        let rest = || sound.iter().copied().filter(move |&node| node != lost);
+        let is_linked = |one, other| !cut.contains(&[one, other]) && !cut.contains(&[other, one]);
+        rest().any(|one| 2 * rest().filter(|&other| is_linked(one, other)).count() > voter_count)
+    };
+    let needed = sound.iter().find(|&&lost| !can_elect_without(lost))?;
+    Some(format!(
+        "log node {from} does not reach log node {to}, so the loss of node {needed} stops all writes: mend the network"
+    ))
+}
+
 /// Sends the placement to the silent members, a few at a time, once the log has nodes that it was not founded with.
 ///
 /// A node hears of new log nodes by the placement, and gets the placement from their leader. One that was paused or cut off while
@@ -84,9 +129,8 @@ async fn is_outdone(log_node: &LogNode) -> bool {
     if own.iter().zip(&samples).all(|(count, sample)| 2 * count >= sample.len()) {
         return false;
     }
-    let (status, probe) = (log_node.status.borrow().clone(), Probe(samples.concat()));
-    let followers = status.voters.iter().filter(|node| **node != log_node.host.id() && !status.lagging.contains(node));
-    let answers = join_all(followers.map(|&node| log_node.host.call(node, &probe, 2 * Probe::TIMEOUT))).await;
+    let (followers, probe) = (sound_followers(log_node), Probe(samples.concat()));
+    let answers = join_all(followers.iter().map(|&node| log_node.host.call(node, &probe, 2 * Probe::TIMEOUT))).await;
     answers.into_iter().flatten().any(|reached| is_far_better(counts(&reached), own))
 }
 

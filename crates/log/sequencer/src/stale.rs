@@ -2,35 +2,47 @@
 
 use std::future::ready;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::join_all;
 use roundhouse_cluster_state::ClusterState;
 use roundhouse_consensus::{Obstacle, Status};
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{GetStalePlacement, StaleAnswer, StalePlacement, WatchStale};
+use roundhouse_protocol::{GetStalePlacement, StaleAnswer, StalePlacement, WatchStale, WhoLeads};
 
 use crate::log_node::LogNode;
 
+const ASK_TIMEOUT: Duration = Duration::from_millis(500);
+
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let server = log_node.clone();
-    log_node.host.serve(move |_, GetStalePlacement(known_version)| ready(placement(&server, known_version)));
+    log_node.host.serve(move |_, GetStalePlacement(known_version)| placement(server.clone(), known_version));
     let server = log_node.clone();
     log_node.host.serve(move |_, WatchStale(call)| ready(read(&server, |cluster_state| cluster_state.news(&call))));
 }
 
-fn placement(log_node: &LogNode, known_version: u64) -> StaleAnswer {
+async fn placement(log_node: Arc<LogNode>, known_version: u64) -> StaleAnswer {
     if log_node.status.borrow().is_caught_up {
         return StaleAnswer::HasLeader;
     }
     let missing = match log_node.log.obstacle() {
-        Some(Obstacle::Missing(nodes)) if nodes.len() == 1 => nodes.first().copied().map(NodeId),
-        _ => None,
+        Some(Obstacle::Missing(nodes)) => nodes.into_iter().map(NodeId).collect(),
+        Some(_) => Vec::new(),
+        None => silent_members(&log_node).await,
     };
-    let found = read(log_node, |cluster_state| StalePlacement {
+    let missing = missing.first().copied().filter(|_| missing.len() == 1);
+    let found = read(&log_node, |cluster_state| StalePlacement {
         placement: cluster_state.placement().clone(),
         with_stand_ins: missing.map(|node| cluster_state.placement_without(node).into()),
         published: cluster_state.measures().map(|measure| (measure, cluster_state.newest(measure))).collect(),
     });
     found.filter(|it| it.placement.version > known_version).map_or(StaleAnswer::Nothing, StaleAnswer::Found)
+}
+
+/// Whom a node that has restarted is waiting for, as one that has not sees it. The two must name the same stand-ins.
+async fn silent_members(log_node: &LogNode) -> Vec<NodeId> {
+    let ask = async |node| log_node.host.call(node, &WhoLeads, ASK_TIMEOUT).await.is_err().then_some(node);
+    join_all(log_node.log.members().into_iter().map(ask)).await.into_iter().flatten().collect()
 }
 
 /// Looks at the cluster state, if no leader is in touch, and it is surely of this cluster's history and generation.

@@ -98,6 +98,8 @@ impl Node {
                 mail_bytes: mail_bytes(cluster.memory_bytes_of(host.id())) as usize,
                 neighbour_count: cluster.node(host.id()).map_or(1, |node| cluster.neighbour_count(node)),
                 is_crowded: cluster.node(host.id()).is_some_and(|node| cluster.is_crowded(node)),
+                // Half of the quarter that clients cannot take.
+                checkpoint_files_max: cluster.open_files_max.map_or(usize::MAX, |count| count as usize / 8),
             })
         });
 

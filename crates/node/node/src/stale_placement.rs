@@ -12,14 +12,16 @@ use roundhouse_model::NodeId;
 use roundhouse_protocol::{GetStalePlacement, LogClient, NodeEntry, Placement, PlacementNews, StaleAnswer};
 use roundhouse_worker::Worker;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const ASK_PAUSE: Duration = Duration::from_secs(2);
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+/// Several elections.
+const LEADER_PATIENCE: Duration = Duration::from_secs(3);
 
 type Placements = watch::Receiver<Option<Arc<Placement>>>;
 
-/// A node's way to a placement while it has had none from a leader.
+/// A node's way to a placement while there is no leader.
 pub(crate) struct Fallback {
     /// Those of the log.
     committed: Placements,
@@ -52,11 +54,29 @@ impl Fallback {
         (Self { committed, with_stand_ins, is_leaderless: Arc::default() }, in_force)
     }
 
-    /// Asks the log's nodes for what they have, until there is a leader.
+    /// Asks the log's nodes for what they have, at the start and whenever there has been no leader for a while.
     pub async fn run(self, host: Host, log: LogClient, worker: Option<Worker>) {
+        self.bridge(&host, &log, worker.as_ref(), true).await;
+        loop {
+            sleep(ASK_PAUSE).await;
+            // A node that has had a placement lacks only stand-ins, and those only if the log's nodes run cells.
+            if self.has_member(|it| it.roles.log && it.roles.worker)
+                && timeout(LEADER_PATIENCE, log.reach_leader()).await.is_err()
+            {
+                self.bridge(&host, &log, worker.as_ref(), false).await;
+            }
+        }
+    }
+
+    fn has_member(&self, is_such: impl Fn(&NodeEntry) -> bool) -> bool {
+        self.committed.borrow().as_ref().is_some_and(|placement| placement.nodes.iter().any(is_such))
+    }
+
+    /// Goes by their answers until there is a leader.
+    async fn bridge(&self, host: &Host, log: &LogClient, worker: Option<&Worker>, is_starting: bool) {
         tokio::select! {
             biased;
-            () = self.fetch(&host, &log, worker) => {}
+            () = self.fetch(host, log, worker, is_starting) => {}
             // A leader gives out room without knowing of the stand-ins, so they must not outlast its election.
             () = async {
                 let _never_closed = self.with_stand_ins.subscribe().wait_for(Option::is_some).await.is_ok();
@@ -71,19 +91,23 @@ impl Fallback {
     ///
     /// The workers of a large cluster need neither, and would be too many to ask.
     fn needs_own_answer(&self, node: NodeId) -> bool {
-        let matters = |it: &NodeEntry| (it.roles.log && it.roles.worker) || (it.id == node && it.roles.gateway);
-        self.committed.borrow().as_ref().is_some_and(|placement| placement.nodes.iter().any(matters))
+        self.has_member(|it| (it.roles.log && it.roles.worker) || (it.id == node && it.roles.gateway))
     }
 
-    async fn fetch(&self, host: &Host, log: &LogClient, worker: Option<Worker>) {
-        let (version, mut stale_version) = (|| self.committed.borrow().as_ref().map_or(0, |it| it.version), 0);
+    async fn fetch(&self, host: &Host, log: &LogClient, worker: Option<&Worker>, is_starting: bool) {
+        let (version, mut stale_version) = (|| self.committed.borrow().as_ref().map_or(0, |it| it.version), 0_u64);
         loop {
             sleep(ASK_PAUSE).await;
             for node in log.log_nodes() {
-                if version() > stale_version && (log.leader().is_some() || !self.needs_own_answer(host.id())) {
+                if is_starting
+                    && version() > stale_version
+                    && (log.leader().is_some() || !self.needs_own_answer(host.id()))
+                {
                     return;
                 }
-                match host.call(node, &GetStalePlacement(stale_version), ASK_TIMEOUT).await {
+                // The same placement may yet come with stand-ins.
+                let known_version = stale_version.saturating_sub(self.with_stand_ins.borrow().is_none().into());
+                match host.call(node, &GetStalePlacement(known_version), ASK_TIMEOUT).await {
                     Ok(StaleAnswer::HasLeader) => return,
                     Ok(StaleAnswer::Found(stale)) => {
                         stale_version = stale.placement.version;

@@ -62,6 +62,20 @@ pub fn period_max(chain_bytes: u64, whole_bytes: u64) -> Option<u32> {
     (chain_bytes > 3 * whole_bytes).then_some(if is_gradual { 2 * LARGE_CELL.1 as u32 } else { 1 })
 }
 
+/// The longest period for a checkpoint on top of a chain of `file_count` files, if a chain may have about `files_max`.
+///
+/// A checkpoint that is ordered after its job takes no turn among the stripes, so a chain can outgrow its period. It then starts anew.
+///
+/// ```
+/// use roundhouse_store::chain::period_within;
+/// assert_eq!([3, 40].map(|file_count| period_within(file_count, 20)), [16, 1]);
+/// assert_eq!([300, 400].map(|file_count| period_within(file_count, usize::MAX)), [256, 1]);
+/// ```
+pub fn period_within(file_count: usize, files_max: usize) -> u32 {
+    let files_max = files_max.clamp(1, Stripes::COUNT as usize);
+    if file_count > files_max + files_max / 2 { 1 } else { 1 << files_max.ilog2() }
+}
+
 /// A segment's place in its chain.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Link {

@@ -343,15 +343,16 @@ impl RunningCell<'_> {
             // The job says nothing of a checkpoint that was ordered after it.
             Some(_) | None => None,
         };
-        let files = self.shared.checkpoint_files.clone();
+        let (files, files_max) = (self.shared.checkpoint_files.clone(), self.shared.checkpoint_files_max);
         // Damage to a lone copy of a chain would spoil all checkpoints that build on it before it is found.
         let is_lone = self.shared.with_placement(which.measure, |it| it.checkpoint_replicas[self.id.index()].len() < 2);
         let written = self.compute(move |State { cell, history, lineage, .. }| {
             lineage.number = lineage.number.wrapping_add(job.checkpoint.is_some().into());
             let whole_bytes = checkpoint::whole_bytes(&mut **cell, history);
             lineage.previous.take_if(|_| is_lone);
-            lineage.period_max =
-                lineage.previous.and_then(|(batch, _)| files.period_max_after(Holding { batch, ..which }, whole_bytes));
+            lineage.period_max = lineage
+                .previous
+                .and_then(|(batch, _)| files.period_max_after(Holding { batch, ..which }, whole_bytes, files_max));
             let begin = |write_lock: checkpoints::WriteLock| {
                 let draft = checkpoint::Draft::begin(write_lock.create()?, which, &mut **cell, history, *lineage)?;
                 Ok((write_lock, draft))

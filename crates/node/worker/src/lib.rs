@@ -82,6 +82,8 @@ pub struct Parts {
     pub neighbour_count: usize,
     /// Whether those are more than the computer has cores.
     pub is_crowded: bool,
+    /// About how many files its checkpoints may keep open.
+    pub checkpoint_files_max: usize,
 }
 
 /// A running worker.

@@ -34,6 +34,7 @@ pub(crate) struct Shared {
     pub(crate) kinds: Kinds,
     pub(crate) neighbour_count: usize,
     pub(crate) is_crowded: bool,
+    pub(crate) checkpoint_files_max: usize,
     pub(crate) round_delay: Duration,
     pub(crate) checkpoint_files: Arc<CheckpointFiles>,
     pub(crate) fetch_turns: FetchTurns,
@@ -61,7 +62,18 @@ pub(crate) struct Shared {
 
 impl Shared {
     pub(crate) fn new(
-        Parts { host, log, placement, is_at_rest, kinds, round_delay, mail_bytes, neighbour_count, is_crowded }: Parts,
+        Parts {
+            host,
+            log,
+            placement,
+            is_at_rest,
+            kinds,
+            round_delay,
+            mail_bytes,
+            neighbour_count,
+            is_crowded,
+            checkpoint_files_max,
+        }: Parts,
     ) -> Self {
         Self {
             checkpoint_files: Arc::new(CheckpointFiles::new(host.disk().clone())),
@@ -77,6 +89,7 @@ impl Shared {
             detours: Detours::default(),
             neighbour_count,
             is_crowded,
+            checkpoint_files_max,
             early_bytes: EarlyBytes::with_further(mail_bytes),
             large_fetch: Default::default(),
             degradation: Degradation::default(),

@@ -200,3 +200,20 @@ fn the_vote_goes_back_although_the_standby_has_died_with_it() {
     let batch = publish(&mut sim, 2);
     assert_eq!(sim.summary_through(batch).edges, 3);
 }
+
+#[test]
+fn stale_reads_go_on_when_two_nodes_crash_and_one_returns() {
+    for (size, returning) in [(3, 1), (3, 2), (5, 2)] {
+        let mut sim = Simulation::start(&Cluster::of_size(size), 1);
+        let batch = (0..30).map(|id| publish(&mut sim, id)).max().unwrap();
+        sim.run_for(2 * SECOND);
+        [DEAD, NodeId(returning)].into_iter().for_each(|node| sim.machines.world.cut_power(node));
+        sim.machines.start(NodeId(returning));
+        sim.run_for(30 * SECOND);
+        for gateway in [1, 2].map(NodeId) {
+            let pairs = sim.ask(gateway, Ask::Read(What::Pairs, When::AtLeast(batch)));
+            assert!(matches!(&pairs, Answer::Result(_, Content::Pairs(it)) if it.len() == 30), "{size}: {pairs:?}");
+        }
+        sim.finish().unwrap();
+    }
+}

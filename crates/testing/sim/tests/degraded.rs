@@ -8,6 +8,7 @@ use crate::cases::side_by_side;
 use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_sim::{Answer, Ask, Simulation};
+use roundhouse_sim_machine::Trouble;
 
 const SECOND: Duration = Duration::from_secs(1);
 const LOG_BYTES_PER_CHECKPOINT: u64 = 4_000;
@@ -216,4 +217,19 @@ fn all_plain_workers_die_just_after_a_restart_and_return_with_their_disks() {
         assert!(work(&mut sim, 10 * SECOND) < 5 * SECOND);
         assert_is_well(sim);
     });
+}
+
+/// A full disk has space again once its node has lost its work.
+#[test]
+fn a_node_whose_disk_has_failed_is_not_soon_relied_on_again() {
+    let mut sim = start(5, false);
+    let disk = sim.machines.world.disk(NodeId(4));
+    for spell in 0..3 {
+        disk.set_trouble(Some(Trouble::Full));
+        let longest = work(&mut sim, 8 * SECOND);
+        assert_eq!(longest < SECOND, spell > 0, "an update waited for {longest:?} in spell {spell}");
+        disk.set_trouble(None);
+        work(&mut sim, 15 * SECOND);
+    }
+    sim.finish().unwrap();
 }

@@ -24,6 +24,7 @@ mod salvage;
 mod scale;
 mod seeds;
 mod stalls;
+mod status;
 mod stories;
 mod text_ids;
 mod turns;

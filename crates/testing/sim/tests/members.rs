@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roundhouse_model::NodeId;
 use roundhouse_plan::{Cluster, NodeConfig, Plan};
-use roundhouse_protocol::{Admin, AdminError, GetStatus, LogClient, Progress, Status};
+use roundhouse_protocol::{Admin, AdminError, GetPlacement, GetStatus, LogClient, Progress, Status};
 use roundhouse_sim::{Change, Simulation};
 
 use crate::dead_log_node::{publish, start_all_but, stop_all, with_a_lent_vote};
@@ -18,7 +18,7 @@ fn ask(sim: &mut Simulation, call: &Admin) -> Option<Result<Progress, AdminError
     sim.machines.world.run(ASKER, |host| async move { LogClient::start(host, nodes).ask(&call, 5 * SECOND).await.ok() })
 }
 
-fn status(sim: &mut Simulation) -> Status {
+pub fn status(sim: &mut Simulation) -> Status {
     let nodes = sim.machines.log_nodes();
     sim.machines
         .world
@@ -34,7 +34,7 @@ fn replacement(sim: &mut Simulation, old: u32, machine: &str) -> Admin {
     Admin::ReplaceLogNode { old, new: sim.machines.plan.entry(id).unwrap() }
 }
 
-fn started(cluster: &Cluster) -> Simulation {
+pub fn started(cluster: &Cluster) -> Simulation {
     let mut sim = Simulation::start(cluster, 1);
     publish(&mut sim, 0);
     sim.await_health();
@@ -121,4 +121,19 @@ fn an_unfinished_replacement_is_named_and_holds_up_no_vote() {
         sim.resume(call);
         sim.finish().unwrap();
     }
+}
+
+#[test]
+fn a_lone_node_that_has_grown_has_the_replicas_that_it_was_started_with() {
+    let mut sim = started(&Cluster { replicas: Some(2), ..Cluster::of_size(1) });
+    (0..3).for_each(|_| sim.make(Change::AddWorker));
+    sim.run_for(120 * SECOND);
+    let nodes = sim.machines.log_nodes();
+    let placement = sim
+        .machines
+        .world
+        .run(ASKER, |host| async move { LogClient::start(host, nodes).ask(&GetPlacement, SECOND).await.unwrap() });
+    let compat = placement.measures.values().rfind(|part| part.graph.name == "compat").unwrap();
+    assert!(compat.replica_nodes.iter().all(|nodes| nodes.len() == 2), "{compat:?}");
+    sim.finish().unwrap();
 }

@@ -46,8 +46,13 @@ impl ClusterState {
     /// Whether the graph under `measure` has long jobs by its nature, as betweenness may, and so would hold the log for long.
     ///
     /// A matching with a long job has met a fault. It is usually the graph that fills the log, so it gets no more of that.
+    /// But any graph counts once it has stopped, as it would else hold the log until an operator acts.
     pub(crate) fn is_slow(&self, measure: LayoutId) -> bool {
-        let policy = self.layout_state(measure).policy;
+        let layout_state = self.layout_state(measure);
+        if (layout_state.is_halted || layout_state.is_stranded) && self.format() >= FormatVersion(16) {
+            return true;
+        }
+        let policy = layout_state.policy;
         let may_take_long = match self.format() {
             FormatVersion::FIRST => !policy.every_batch,
             _ => policy.wait_ms_max > USUAL_JOB_MS_MAX,

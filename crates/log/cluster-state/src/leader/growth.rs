@@ -79,6 +79,8 @@ pub enum Reason {
     Full,
     /// Its layout was made for more workers or more memory than there is now.
     Oversized,
+    /// Its layout was made for too few workers to have the replicas that the configuration asks for.
+    LacksReplicas,
     /// A restore has been refused. Its graphs fitted the cluster that they came from, with another hash and on other nodes.
     Unlucky,
     /// Another graph has had an insert refused, and each of its cells could have this many bytes if this one moved.
@@ -91,13 +93,13 @@ impl Reason {
         match self {
             Self::Large => 150,
             Self::Full | Self::Unlucky => 105,
-            Self::Oversized | Self::Busy | Self::Light | Self::MakesWayFor(..) => 0,
+            Self::Oversized | Self::LacksReplicas | Self::Busy | Self::Light | Self::MakesWayFor(..) => 0,
         }
     }
 
     /// Whether the graph needs the move so much that it is worth a long wait for its cells, and holding up its writers.
     pub fn is_pressing(self) -> bool {
-        !matches!(self, Self::Large | Self::Light | Self::MakesWayFor(..))
+        !matches!(self, Self::Large | Self::LacksReplicas | Self::Light | Self::MakesWayFor(..))
     }
 
     /// The reservations by which grids are compared. A graph that the new cells make way for reserves what it is to gain.
@@ -356,7 +358,8 @@ impl<'a> Layouts<'a> {
 
     fn reason(&self, graph: &Subject, refused: Option<LayoutId>) -> Option<Reason> {
         let (layout_state, setup) = (self.survey.cluster_state.layout_state(graph.id), graph.layout.setup);
-        let (widest, _) = self.plan.widest_shape(graph.kind.is_urgent());
+        let (widest, policy) = self.plan.widest_shape(graph.kind.is_urgent());
+        let asks_for_replicas = self.plan.cluster().replicas.is_some() || self.plan.cluster().twins.is_some();
         // A small graph does no harm with two cells on a node, unless they keep a drain from ending.
         let split_count = if graph.kind.is_urgent() { self.plan.cells_per_worker_max() } else { 1 };
         let cells_per_worker_max = if self.is_drain_stuck { 1 } else { 2 * split_count };
@@ -368,6 +371,11 @@ impl<'a> Layouts<'a> {
         } else if refused == Some(graph.id) {
             // If it still has room of its own, smaller requests will fit.
             (!layout_state.needs.is_short_of_promise()).then_some(Reason::Full)
+        } else if asks_for_replicas
+            && layout_state.policy.copies < policy.copies
+            && !self.survey.cluster_state.has_promises()
+        {
+            Some(Reason::LacksReplicas)
         } else {
             let is_large = self.stored_bytes(graph) >= self.large_bytes(graph) || self.is_strained(graph);
             (is_large && !self.survey.cluster_state.has_promises()).then_some(Reason::Large)

@@ -178,9 +178,15 @@ impl Survey<'_> {
             .count()
     }
 
-    /// What would stop if one more worker were lost, if anything would.
+    /// What would stop if one more node were lost, if anything would.
     pub fn single_point_of_failure(&self) -> Option<String> {
-        self.cluster_state.single_point_of_failure(|node| self.is_live(node))
+        let gateways = self.cluster_state.placement().nodes.iter().filter(|it| it.roles.gateway && self.is_live(it.id));
+        if gateways.count() < 2 {
+            return Some(
+                "no second gateway runs, so one more loss stops all writes and reads: start the others".into(),
+            );
+        }
+        self.cluster_state.single_point_of_failure(|node| self.is_live(node) && !self.is_degraded(node))
     }
 
     /// How each measure is keeping up.

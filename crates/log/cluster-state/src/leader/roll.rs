@@ -221,6 +221,8 @@ impl Roll {
         };
         if same_life.is_none() {
             self.stragglers.forget(heartbeat.node);
+        } else if same_life.is_some_and(|last| last.heartbeat.is_degraded && last.is_degraded(0)) {
+            self.stragglers.note_degraded(heartbeat.node, now_ms);
         }
         // A resting cell does not ask for pages, so there can be no rest while one may have missed any.
         let is_behind = |cell: &Holding| {

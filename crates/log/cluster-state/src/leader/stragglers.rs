@@ -53,6 +53,8 @@ pub(super) struct Lag {
 pub(super) struct Stragglers {
     spells: BTreeMap<(NodeId, Assignment), Spell>,
     quarantines: BTreeMap<(NodeId, Task), Quarantine>,
+    /// The nodes that have said that they are degraded. For as long as a quarantine lasts, they get only work that needs them.
+    relapses: BTreeMap<NodeId, Quarantine>,
     /// For how long each starved node has held results up.
     starved_ms: BTreeMap<NodeId, u64>,
     reviewed_ms: u64,
@@ -77,6 +79,13 @@ struct Spell {
 struct Quarantine {
     until_ms: u64,
     count: usize,
+}
+
+impl Quarantine {
+    fn begin(&mut self, now_ms: u64) {
+        self.until_ms = now_ms + QUARANTINED_MS[self.count.min(QUARANTINED_MS.len() - 1)];
+        self.count += 1;
+    }
 }
 
 impl Stragglers {
@@ -118,9 +127,17 @@ impl Stragglers {
     }
 
     fn quarantine(&mut self, node: NodeId, task: Task, now_ms: u64) {
-        let quarantine = self.quarantines.entry((node, task)).or_default();
-        quarantine.until_ms = now_ms + QUARANTINED_MS[quarantine.count.min(QUARANTINED_MS.len() - 1)];
-        quarantine.count += 1;
+        self.quarantines.entry((node, task)).or_default().begin(now_ms);
+    }
+
+    pub fn note_degraded(&mut self, node: NodeId, now_ms: u64) {
+        if !self.may_relapse(node, now_ms) {
+            self.relapses.entry(node).or_default().begin(now_ms);
+        }
+    }
+
+    pub fn may_relapse(&self, node: NodeId, now_ms: u64) -> bool {
+        self.relapses.get(&node).is_some_and(|it| now_ms < it.until_ms)
     }
 
     /// How many nodes are behind in `task`, or quarantined.
@@ -133,6 +150,7 @@ impl Stragglers {
 
     /// Gives a node that has restarted a clean slate, as that is what an operator does who has mended one.
     pub fn forget(&mut self, node: NodeId) {
+        self.relapses.remove(&node);
         self.spells.retain(|&(other, _), _| other != node);
         self.quarantines.retain(|&(other, _), _| other != node);
     }

@@ -223,7 +223,7 @@ impl<'a> Survey<'a> {
     }
 
     /// A stranger's work is not moved, as each move makes a later placement, and it would soon pass for a member.
-    fn is_degraded(&self, node: NodeId) -> bool {
+    pub(super) fn is_degraded(&self, node: NodeId) -> bool {
         self.roll.heard(node).is_some_and(|heard| heard.is_degraded(self.slack_ms)) && !self.is_stranger(node)
     }
 
@@ -236,6 +236,11 @@ impl<'a> Survey<'a> {
 
     pub(super) fn is_quarantined(&self, node: NodeId, task: Task) -> bool {
         self.roll.stragglers.is_quarantined(node, task, self.now_ms)
+    }
+
+    /// Whether `node` has lately been degraded. A full disk seems sound once it has no work, and fails again when it gets some.
+    pub(super) fn may_relapse(&self, node: NodeId) -> bool {
+        self.roll.stragglers.may_relapse(node, self.now_ms)
     }
 
     /// Whether `node` could take up work now. It must not be near being taken for lost, or its stand-in would be dropped.

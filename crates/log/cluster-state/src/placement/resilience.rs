@@ -123,11 +123,16 @@ impl ClusterState {
     pub fn single_point_of_failure(&self, is_up: impl Fn(NodeId) -> bool) -> Option<String> {
         let reservations = self.reservations();
         let hosts = Hosts::new(self, &self.placement_state.members, &reservations, &is_up);
-        let mut workers = self
-            .placement_state
-            .members
-            .iter()
-            .filter(|&(&node, _)| is_up(node) && self.placement_state.is_worker(node));
+        let is_stopped = |&it: &Assignment| {
+            self.goes_on_taking_room(&it) && !self.placement_state.holders(it).iter().any(|&node| is_up(node))
+        };
+        if let Some(stopped) = self.placement_state.assignments().find(is_stopped) {
+            return Some(format!(
+                "results of {} have stopped already, as no working node has one of its parts",
+                self.name(stopped.measure)
+            ));
+        }
+        let mut workers = self.placement_state.members.iter().filter(|&(&node, _)| is_up(node));
         workers.find_map(|(&lost, member)| {
             let is_sole = |assignment: &Assignment| self.placement_state.holders(*assignment).iter().all(|&node| node == lost || !is_up(node));
             let (kept, run): (Vec<_>, Vec<_>) =

@@ -20,6 +20,7 @@ pub struct Crew {
     pub down: BTreeSet<NodeId>,
     /// Nodes whose cells never catch up, as when their replays need a cell that has stopped.
     pub behind: BTreeSet<NodeId>,
+    pub degraded: BTreeSet<NodeId>,
     /// How often each node has been restarted.
     pub restarts: BTreeMap<NodeId, u64>,
     /// The newest format of each node that has been given another program.
@@ -41,6 +42,7 @@ impl Crew {
             roll: Roll::new(1, None, 0),
             down: BTreeSet::new(),
             behind: BTreeSet::new(),
+            degraded: BTreeSet::new(),
             restarts: BTreeMap::new(),
             programs: BTreeMap::new(),
             begun_ms: BTreeMap::new(),
@@ -121,7 +123,7 @@ impl Crew {
             placement_version: cluster_state.placement().version,
             running,
             keeping,
-            is_degraded: false,
+            is_degraded: self.degraded.contains(&node),
             starvation: Default::default(),
             failures: Vec::new(),
             vitals: Vitals {

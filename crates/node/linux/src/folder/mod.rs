@@ -27,8 +27,10 @@ pub use self::read_only::ReadOnlyFolder;
 use self::share::Share;
 use crate::Identity;
 
-/// The most files that are kept open in case they have to be put back. Only a log with thousands of patches has more.
-const IN_USE_MAX: usize = 2_048;
+/// Of the files whose names differ only in a number at their end, this many are kept open in case they have to be put back.
+///
+/// Only the patches of a badly damaged log are more. A limit on all files would let one kind crowd out another.
+const SERIES_MAX: usize = 256;
 
 /// A data folder that this process alone has open.
 pub struct Folder {
@@ -115,7 +117,9 @@ impl Folder {
             return Ok(file.clone());
         }
         let file = Arc::new(OpenFile::new(open_shared(&self.files.join(name), is_new)?, self.janitor.clone()));
-        if in_use.remove(name).is_some() || in_use.len() < IN_USE_MAX {
+        let stem = name.trim_end_matches(|it: char| it.is_ascii_digit());
+        let series_count = in_use.range(stem.to_owned()..).take_while(|(other, _)| other.starts_with(stem)).count();
+        if in_use.remove(name).is_some() || series_count < SERIES_MAX {
             in_use.insert(name.to_owned(), file.clone());
         }
         Ok(file)

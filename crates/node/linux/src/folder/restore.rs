@@ -119,6 +119,16 @@ mod tests {
     }
 
     #[test]
+    fn a_file_comes_back_however_many_others_there_are() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::open(root.path(), OURS).unwrap();
+        (0..2_100).for_each(|number| drop(folder.create(&format!("patch-{number}")).unwrap()));
+        folder.create("segment").unwrap().append(b"kept").unwrap();
+        fs::remove_file(root.path().join("files/segment")).and_then(|()| folder.restore_lost()).unwrap();
+        assert_eq!(fs::read(root.path().join("files/segment")).unwrap(), b"kept");
+    }
+
+    #[test]
     fn a_cluster_whose_whole_folder_is_removed_stays_removed() {
         let parent = tempfile::tempdir().unwrap();
         let folder = Folder::open(&parent.path().join("node"), OURS).unwrap();

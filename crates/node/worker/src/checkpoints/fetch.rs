@@ -195,6 +195,7 @@ mod tests {
                 mail_bytes: 0,
                 neighbour_count: 1,
                 is_crowded: false,
+                checkpoint_files_max: usize::MAX,
             });
             shared.checkpoint_files.find_existing(1).unwrap();
             let which = |number| Holding { measure: LayoutId(number), cell: CellId(0), batch: Batch(1) };

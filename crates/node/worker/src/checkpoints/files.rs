@@ -90,10 +90,18 @@ impl CheckpointFiles {
         self.entries.lock().contains_key(&which)
     }
 
-    /// The [`chain::period_max`] of a checkpoint that builds on `which`. It is 1 if that is neither here nor on its way.
-    pub(crate) fn period_max_after(&self, which: Holding, whole_bytes: u64) -> Option<u32> {
-        let len_bytes = self.get(which).and_then(|held| held.chain.joined(None)?.len_bytes());
-        len_bytes.map_or((!self.has(which)).then_some(1), |len_bytes| chain::period_max(len_bytes, whole_bytes))
+    /// The longest period of a checkpoint that builds on `which`. It is 1 if that is neither here nor on its way.
+    ///
+    /// Every file of a chain stays open, so the cells that are kept here share `files_max`.
+    pub(crate) fn period_max_after(&self, which: Holding, whole_bytes: u64, files_max: usize) -> Option<u32> {
+        let held = self.get(which);
+        let cell_count = BTreeSet::from_iter(self.held().iter().map(|it| (it.measure, it.cell))).len().max(1);
+        let by_files =
+            chain::period_within(held.as_ref().map_or(0, |it| it.chain.files().count()), files_max / cell_count);
+        let len_bytes = held.and_then(|held| held.chain.joined(None)?.len_bytes());
+        let by_bytes =
+            len_bytes.map_or((!self.has(which)).then_some(1), |len_bytes| chain::period_max(len_bytes, whole_bytes));
+        by_bytes.into_iter().chain([by_files]).min()
     }
 
     /// The newest checkpoint that is held of the same cell before `which`.

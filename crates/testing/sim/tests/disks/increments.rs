@@ -19,8 +19,12 @@ pub(crate) fn start() -> Simulation {
 }
 
 fn start_on(node_count: u32) -> Simulation {
+    start_as(Cluster::of_size(node_count))
+}
+
+fn start_as(cluster: Cluster) -> Simulation {
     let one = Some(roundhouse_model::Grid::new(1, 1));
-    let cluster = Cluster { checkpoint_every_bytes: Some(100), matching_grid: one, ..Cluster::of_size(node_count) };
+    let cluster = Cluster { checkpoint_every_bytes: Some(100), matching_grid: one, ..cluster };
     let mut sim = Simulation::start(&cluster, 1);
     for first in (0..LOADS).step_by(10_000) {
         sim.save((first..first + 10_000).map(|load| Update::insert(load, load)).collect());
@@ -116,4 +120,13 @@ fn rot_in_an_earlier_file_is_mended_from_another_node_or_else_by_a_whole_checkpo
         assert!((0..3).all(|node| rotten.contains(&node) != files(&mut sim, node).contains_key(&oldest)));
         finish_after_power_loss(sim);
     });
+}
+
+#[test]
+fn chains_keep_within_the_open_files_that_clients_leave() {
+    let mut sim = start_as(Cluster { open_files_max: Some(40), ..Cluster::of_size(3) });
+    for step in 0..40 {
+        trickle(&mut sim, step..step + 1);
+        assert!((0..3).all(|node| files(&mut sim, node).len() < 40 / 4), "{:?}", files(&mut sim, 0));
+    }
 }

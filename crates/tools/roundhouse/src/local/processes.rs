@@ -19,6 +19,9 @@ use crate::node::handover;
 const STOP_PATIENCE: [(Signal, Duration); 2] =
     [(Signal::INT, Duration::from_secs(5)), (Signal::KILL, Duration::from_secs(60))];
 
+/// A handover takes up to 20 s.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(25);
+
 /// A running node.
 pub struct Process {
     /// Which node.
@@ -67,11 +70,25 @@ pub fn stop(mut processes: Vec<Process>) -> Result<()> {
     Ok(())
 }
 
+/// Waits for the end of the nodes of `config` that are handing over. One that takes longer than it may is stopped.
+pub fn await_stopping(config: &Path) -> Result<()> {
+    let deadline = Instant::now() + HANDOVER_PATIENCE;
+    stop(find(config)?.into_iter().filter(|it| it.is_stopping() && !it.ends_by(deadline)).collect())
+}
+
 impl Process {
-    /// Whether it has been killed, even if it has yet to end.
+    /// Whether it has been killed or told to stop, even if it has yet to end.
     pub fn is_doomed(&self) -> bool {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).unwrap_or_default();
-        handover::is_killed(&status) || self.ends_by(Instant::now())
+        handover::is_killed(&self.status()) || self.is_stopping() || self.ends_by(Instant::now())
+    }
+
+    /// Whether it has been told to stop, and is handing over.
+    pub fn is_stopping(&self) -> bool {
+        handover::is_stopping(&self.status())
+    }
+
+    fn status(&self) -> String {
+        fs::read_to_string(format!("/proc/{}/status", self.pid)).unwrap_or_default()
     }
 
     /// Waits for its end, and says whether that came in time.

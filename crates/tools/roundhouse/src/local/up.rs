@@ -80,6 +80,7 @@ impl Up {
 
     /// Gives up the `turn` once the nodes have their processes.
     fn start_all(&self, dir: &Path, turn: Option<File>) -> Result<()> {
+        processes::await_stopping(&super::config_path(dir))?;
         let lock = super::lock(dir)?;
         ensure!(
             !self.unless_running
@@ -91,11 +92,12 @@ impl Up {
         let security = crate::security::Security::of(plan.cluster(), &super::config_path(dir));
         let asker = readiness::Asker::with(security.keys.as_ref())?;
 
-        let running = processes::find(&super::config_path(dir))?;
+        let mut running = processes::find(&super::config_path(dir))?;
+        running.retain(|process| !process.is_doomed());
         let (mut manifest, mut children) = (ClusterFile { nodes: Vec::new() }, Vec::new());
         for node in plan.cluster().present() {
             let mut member = manifest::entry(dir, &plan, node)?;
-            member.pid = match running.iter().find(|process| process.id == node.id && !process.is_doomed()) {
+            member.pid = match running.iter().find(|process| process.id == node.id) {
                 Some(process) => process.pid,
                 None => {
                     children.push((node.id, start(dir, &member)?));
@@ -109,11 +111,22 @@ impl Up {
 
         // A node that was joining may not even be able to start.
         let is_needed = |id| plan.cluster().node(id).is_some_and(|node| node.pending.is_none());
+        // One that was told to stop a moment ago may not have shown it yet.
+        let mut is_any_stopping = false;
+        let mut look = || {
+            is_any_stopping |= running.iter().any(processes::Process::is_stopping);
+            is_any_stopping
+        };
         let check = || {
+            ensure!(!look(), "a node is stopping");
             let mut needed = children.iter_mut().filter(|(id, _)| is_needed(*id));
             needed.try_for_each(|(id, child)| check_running(dir, *id, child))
         };
-        if let Err(error) = readiness::wait(&manifest, plan.cluster(), &asker, check) {
+        let outcome = readiness::wait(&manifest, plan.cluster(), &asker, check);
+        if look() {
+            return self.start_all(dir, None);
+        }
+        if let Err(error) = outcome {
             children.iter_mut().for_each(|(_, child)| drop(child.kill().and_then(|()| child.wait())));
             return Err(error);
         }

@@ -47,8 +47,17 @@ fn is_ending(status: &str) -> bool {
 
 /// Whether the process with this `/proc/PID/status` has been sent `SIGKILL`.
 pub fn is_killed(status: &str) -> bool {
-    let pending = field(status, "ShdPnd:").and_then(|signals| u64::from_str_radix(signals, 16).ok());
-    pending.is_some_and(|signals| signals >> (Signal::KILL.as_raw() - 1) & 1 == 1)
+    has_signal(status, "ShdPnd:", Signal::KILL)
+}
+
+/// Whether it has been sent `SIGTERM`: see [`show_stopping`](crate::system::show_stopping).
+pub fn is_stopping(status: &str) -> bool {
+    ["ShdPnd:", "SigIgn:"].into_iter().any(|set| has_signal(status, set, Signal::TERM))
+}
+
+fn has_signal(status: &str, set: &str, signal: Signal) -> bool {
+    let signals = field(status, set).and_then(|signals| u64::from_str_radix(signals, 16).ok());
+    signals.is_some_and(|signals| signals >> (signal.as_raw() - 1) & 1 == 1)
 }
 
 fn field<'a>(status: &'a str, name: &str) -> Option<&'a str> {

@@ -112,9 +112,11 @@ impl Run {
 
     async fn serve(&self, plan: Plan, id: NodeId, thrift: Option<Thrift>, mut terminate: Signal) -> Result<()> {
         let departure = OnceLock::new();
+        // A task, so that `up` can tell during a long step too.
+        let told = tokio::spawn(async move { terminate.recv().await.map(|()| system::show_stopping()) });
         tokio::select! {
             outcome = self.run_node(plan, id, thrift, &departure) => return outcome,
-            _ = terminate.recv() => {}
+            _ = told => {}
         }
         if let Some(departure) = departure.into_inner() {
             tracing::info!("handing over before stopping");

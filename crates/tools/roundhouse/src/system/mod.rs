@@ -20,6 +20,12 @@ pub fn raise_open_file_limit() {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
 
+/// Ignores any further SIGTERM. Other processes can see that, and so know that this one is stopping.
+pub fn show_stopping() {
+    // SAFETY: no handler is installed, so no code of ours runs in a signal's context.
+    unsafe { libc::signal(libc::SIGTERM, libc::SIG_IGN) };
+}
+
 /// How many files this process may have open, if there is a limit.
 pub fn open_files_max() -> Option<u64> {
     getrlimit(Resource::Nofile).current

@@ -6,6 +6,7 @@ use std::net::TcpListener;
 use std::process::{Command, Stdio};
 
 use roundhouse_client::{At, Client, ClusterFile, Graph, Update};
+use rustix::process::Signal;
 use serde_json::Value;
 
 use super::{Dir, kill};
@@ -251,4 +252,19 @@ async fn the_folder_of_a_copy_that_has_run_is_refused_by_the_original_and_by_its
     }
     fs::remove_dir_all(dir.0.path().join("node-1")).unwrap();
     assert_eq!(insert(&up(&dir), 3).await, 2);
+}
+
+#[test]
+fn up_starts_a_node_again_that_is_still_handing_over() {
+    let dir = Dir::new();
+    let worker = dir.up("--nodes 4").remove(3);
+    // It cannot end before `up` has seen it.
+    let pid = super::pid(&worker);
+    super::signal(pid, Signal::STOP);
+    while !fs::read_to_string(format!("/proc/{pid}/status")).unwrap().contains("(stopped)") {
+        std::thread::yield_now();
+    }
+    super::signal(pid, Signal::TERM);
+    let again = up(&dir).remove(3);
+    assert!(!super::is_running(&worker) && super::is_running(&again));
 }

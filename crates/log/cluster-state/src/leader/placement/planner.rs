@@ -287,13 +287,20 @@ impl<'a> Planner<'a> {
         }
     }
 
+    fn is_doubtful(&self, node: NodeId, assignment: Assignment) -> bool {
+        let survey = self.survey;
+        !survey.is_reliable(node, assignment.task)
+            || survey.keeps_restarting(node, assignment)
+            || survey.may_relapse(node)
+    }
+
     /// The one of `nodes` that would be missed least.
     fn worst(&self, assignment: Assignment, nodes: &[NodeId]) -> Option<NodeId> {
         let survey = self.survey;
         let holders = survey.cluster_state.placement_state.holders(assignment);
         nodes.iter().copied().max_by_key(|&node| {
             let rank = self.rank(node, assignment, &without(holders, node));
-            let is_doubtful = !survey.is_reliable(node, assignment.task) || survey.keeps_restarting(node, assignment);
+            let is_doubtful = self.is_doubtful(node, assignment);
             (!survey.is_live(node), is_doubtful, rank, !survey.is_doing(node, assignment))
         })
     }
@@ -309,7 +316,7 @@ impl<'a> Planner<'a> {
                 Need::Rescue => survey.is_at_hand(node),
                 Need::Pressing | Need::PeerReplica => survey.is_reliable(node, assignment.task),
                 Need::Balance => {
-                    survey.is_reliable(node, assignment.task) && is_steady(node) && !self.unsettled.contains(&node)
+                    !self.is_doubtful(node, assignment) && is_steady(node) && !self.unsettled.contains(&node)
                 }
             };
             is_suited
@@ -320,8 +327,7 @@ impl<'a> Planner<'a> {
         let mut ranked: Vec<_> = candidates
             .map(|(&node, member)| {
                 let lacks_checkpoint = !member.assignments.contains(&assignment.with(Task::Keep));
-                let is_doubtful =
-                    !survey.is_reliable(node, assignment.task) || survey.keeps_restarting(node, assignment);
+                let is_doubtful = self.is_doubtful(node, assignment);
                 let rank = self.rank(node, assignment, others);
                 (is_doubtful, rank, assignment.task == Task::Run && lacks_checkpoint, member.assignments.len(), node)
             })

@@ -122,16 +122,36 @@ fn a_mended_graph_publishes_the_manual_batches_that_closed_without_it() {
     }
 }
 
-#[test]
-fn a_graph_whose_job_panics_is_named_when_the_log_is_full_and_can_be_dropped() {
+/// A cluster with a small log whose `compat` has halted, and a large request.
+fn halted_beside_a_small_log() -> (Simulation, String) {
     let limits = Cluster { log_bytes_max: Some(1 << 20), checkpoint_every_bytes: Some(1 << 18), ..Cluster::of_size(3) };
     let mut sim = planted(&limits);
     insert(&mut sim, "compat", POISON);
     assert_status_names(&mut sim, "compat");
-    let deletes: String = (0..20_000).map(|load| format!("delete,{},{load}\n", u64::MAX - load)).collect();
+    (sim, (0..20_000).map(|load| format!("delete,{},{load}\n", u64::MAX - load)).collect())
+}
+
+#[test]
+fn a_halted_graph_does_not_fill_the_log_for_the_others_and_keeps_its_updates() {
+    let (mut sim, deletes) = halted_beside_a_small_log();
+    for turn in 0..40 {
+        sim.run_for(12 * SECOND);
+        insert(&mut sim, "compat", turn);
+        let (status, body) = write(&mut sim, "routes", &deletes);
+        assert_eq!(status, 200, "turn {turn}: {body}");
+    }
+    restart_with(&mut sim, None);
+    sim.await_health();
+    let batch = insert(&mut sim, "compat", 40);
+    assert_eq!(edges_through(&mut sim, FIRST_GRAPHS[1], &batch), 42);
+}
+
+#[test]
+fn a_graph_whose_job_panics_is_named_when_its_share_of_the_log_is_full_and_can_be_dropped() {
+    let (mut sim, deletes) = halted_beside_a_small_log();
     let refusal = (0..200).find_map(|_| {
         sim.run_for(SECOND);
-        Some(write(&mut sim, "routes", &deletes)).filter(|(status, _)| *status != 200)
+        Some(write(&mut sim, "compat", &deletes)).filter(|(status, _)| *status != 200)
     });
     let (status, body) = refusal.expect("the log fills up");
     assert!(status == 429 && body.to_string().contains("graph compat keeps failing"), "{body}");
