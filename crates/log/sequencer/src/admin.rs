@@ -235,6 +235,8 @@ async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Pro
     let holds_log = |id| is_log_node(log_node, id);
     let new_id = new.id;
     let Ok(_alone) = timeout(TURN_PATIENCE, log_node.changing_votes.lock()).await else { return ask_again() };
+    // Meanwhile this node may have started over, and its cluster state gone back.
+    log_node.confirm().await?;
     if !holds_log(old) {
         // Another node may have taken the place while `new` was listed for it.
         let holder = vote_holder(log_node, new_id, old);

@@ -87,7 +87,10 @@ async fn hand_over(log_node: &LogNode, old: NodeId, new: NodeId) {
     }
     tracing::warn!(%old, %new, is_lent, "a vote in the log is changing hands");
     let is_wanted = || match is_lent {
-        true => is_log_node(log_node, old) && standby_for(log_node, old) == Some(new),
+        true => {
+            let is_away = log_node.status.borrow().lagging.contains(&old);
+            is_away && is_log_node(log_node, old) && standby_for(log_node, old) == Some(new)
+        }
         false => is_log_node(log_node, new),
     };
     let _tried_again_anyway = move_vote(log_node, old, new, is_wanted).await;

@@ -7,6 +7,7 @@ use roundhouse_model::NodeId;
 use roundhouse_plan::{Cluster, NodeConfig, Plan};
 use roundhouse_protocol::{Admin, AdminError, GetPlacement, GetStatus, LogClient, Progress, Status};
 use roundhouse_sim::{Change, Simulation};
+use roundhouse_sim_machine::Trouble;
 
 use crate::dead_log_node::{publish, start_all_but, stop_all, with_a_lent_vote};
 
@@ -136,4 +137,15 @@ fn a_lone_node_that_has_grown_has_the_replicas_that_it_was_started_with() {
     let compat = placement.measures.values().rfind(|part| part.graph.name == "compat").unwrap();
     assert!(compat.replica_nodes.iter().all(|nodes| nodes.len() == 2), "{compat:?}");
     sim.finish().unwrap();
+}
+
+#[test]
+fn a_standby_that_cannot_write_is_given_up_once_the_log_node_is_back() {
+    let mut sim = started(&Cluster::of_size(4));
+    sim.machines.world.disk(NodeId(3)).set_trouble(Some(Trouble::Full));
+    problems_a_minute_after_losing(&mut sim, 0);
+    sim.machines.start(NodeId(0));
+    sim.run_for(15 * SECOND);
+    let problems = status(&mut sim).problems.concat();
+    assert!(!problems.contains("in place of"), "{problems}");
 }
