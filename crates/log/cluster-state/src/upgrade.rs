@@ -15,6 +15,11 @@ impl ClusterState {
         self.placement().format()
     }
 
+    /// Whether entries are applied by the rules that came after release 0.2.0.
+    pub(crate) fn has_format_16(&self) -> bool {
+        self.format() >= FormatVersion(16)
+    }
+
     /// The last job of the graph under `measure` that release 0.1.0 has published, while that is known.
     pub fn published_by_first_release(&self, measure: LayoutId) -> Option<Batch> {
         let through = |layout| Some(self.placement().conversions.get(&layout)?.through);

@@ -57,7 +57,8 @@ pub(crate) async fn makes_room(log_node: &LogNode, refused: Refused) -> FromLead
         other => other.is_none(),
     };
     let outlook = |cluster_state: &ClusterState, tenure: &mut Tenure| {
-        if tenure.age_ms() < NEW_LEADER_MS || !cluster_state.is_graph(measure) || cluster_state.is_moving() {
+        let may_get_room = !refused.is_by_quota && (tenure.age_ms() < NEW_LEADER_MS || cluster_state.is_moving());
+        if may_get_room || !cluster_state.is_graph(measure) {
             return Some(true);
         }
         let prospects = prospects(log_node, cluster_state, tenure, Some(refused));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roundhouse_cluster_state::leader::{Roll, Waiters, Waits};
+use roundhouse_cluster_state::leader::{FreeingWaits, Roll, Waiters, Waits};
 use roundhouse_cluster_state::{Answer, ClusterState, Command, Entry, Obstacle, Timestamp};
 use roundhouse_consensus::{Failure, Log, StateMachine, Status};
 use roundhouse_environment::{Call, Host};
@@ -98,6 +98,7 @@ pub(crate) struct Tenure {
     looked_at: Instant,
     pub roll: Roll,
     pub waiters: Waiters,
+    pub freeing_waits: FreeingWaits,
     /// The version of the catalogue that each gateway last had, and when it said so.
     pub watchers: BTreeMap<NodeId, (u64, Instant)>,
     /// When an insert last found room that only a checkpoint can free.
@@ -127,6 +128,7 @@ impl Tenure {
             looked_at,
             roll,
             waiters: Waiters::default(),
+            freeing_waits: FreeingWaits::default(),
             watchers: BTreeMap::new(),
             wanted_room_ms: None,
             held_write_ms: None,

@@ -81,7 +81,7 @@ impl Writes {
     }
 
     async fn submit(self: Arc<Self>, request: Request, memory: Option<OwnedSemaphorePermit>) -> Fate {
-        let (ticket, key, refused) = (request.ticket, retry_key(&request), Refused::from(&request));
+        let (ticket, key, mut refused) = (request.ticket, retry_key(&request), Refused::from(&request));
         if ticket == Some(Ticket::Renewal) {
             self.calm.await_turn().await;
         }
@@ -93,8 +93,11 @@ impl Writes {
             (Some(Ticket::Held(1..)), _) => self.calm.note_honoured(key),
             _ => {}
         }
+        refused.is_by_quota = matches!(fate, Err(Refusal::Quota { .. }));
         match fate {
-            Err(Refusal::Full) if Box::pin(growth::makes_room(&self.log_node, refused)).await == Ok(true) => {
+            Err(Refusal::Full | Refusal::Quota { .. })
+                if Box::pin(growth::makes_room(&self.log_node, refused)).await == Ok(true) =>
+            {
                 Ok(Err(Obstacle::Moving.into()))
             }
             Err(Refusal::Full) => {
@@ -174,17 +177,17 @@ async fn answer_without_the_log(log_node: &LogNode, request: &Request) -> Saved 
 
 /// The cluster state's verdict. If the request wants room that can be got back, this also sets about that.
 fn judge(log_node: &LogNode, cluster_state: &ClusterState, tenure: &mut Tenure, request: &Request) -> Verdict {
-    let verdict = match cluster_state.judge(request, tenure.now_ms()) {
+    let now_ms = tenure.now_ms();
+    let verdict = match cluster_state.judge(request, now_ms) {
         // Claims are few, and a truck is waiting for each.
         Verdict::Accept if tenure.growth.held == Some(request.measure) && request.job_share == 0 => {
             Verdict::Refuse(Obstacle::Moving)
         }
-        verdict => verdict,
+        verdict => tenure.freeing_waits.review(cluster_state, request, verdict, now_ms),
     };
     if let Verdict::Refuse(obstacle) = verdict
         && !is_early(request, verdict)
     {
-        let now_ms = tenure.now_ms();
         if tenure.held_write_ms.replace(now_ms).is_none_or(|at_ms| at_ms + HOLD.as_millis() as u64 <= now_ms) {
             log_node.close_asked.notify_one();
         }

@@ -213,13 +213,16 @@ impl ClusterState {
     fn accept(&mut self, request: &Request, index: u64) -> Receipt {
         (self.position, self.is_job_owed) = (self.position + 1, false);
         self.end_promises(request);
+        self.fix_reserve(request);
         self.precedence.take_if(|first| first.key == key(request));
         let receipt = Receipt { batch: self.open_batch, position: self.position };
         // A saved state of 0.1.0's format has no such count, and all log nodes must agree on it.
         let counted_bytes = if self.format() > FormatVersion::FIRST { request.weight_bytes() } else { 0 };
+        let deletes = self.has_format_16() && request.has_deletes && request.job_share == 0;
         let (end, now_ms, (graph, layout_state)) = (self.end, self.now_ms, self.states_mut(request.measure));
         if !request.only_moves_source() {
             graph.take(request, receipt.batch, end, now_ms);
+            graph.has_deleted |= deletes;
             graph.saved.log_bytes += counted_bytes;
             layout_state.needs.reserve(request);
             layout_state.wear.first_update.get_or_insert(end);
@@ -296,8 +299,8 @@ impl ClusterState {
             self.log_entries() + self.entries_kept_from(request) >= ENTRIES_MAX || self.skips.is_full();
         [
             (!request.reserve_bytes.is_empty() && self.is_room_unknown(request.measure)).then_some(Obstacle::Unweighed),
-            self.room_obstacle(request, now_ms),
-            self.quota_obstacle(request),
+            self.room_obstacle(request, self.is_freeing_for(request.measure), now_ms),
+            self.quota_obstacle(request, self.is_freeing(request.measure)),
             self.edge_count_obstacle(request),
             ahead.is_some_and(|first| self.is_in_the_way(request, first)).then_some(Obstacle::Reservations),
             (overfills && graph.has_updates).then_some(Obstacle::OpenBatch),

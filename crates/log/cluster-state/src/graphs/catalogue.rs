@@ -138,9 +138,8 @@ impl ClusterState {
         let measure = self.placement().next_measure;
         let assignments = placement.iter().map(|&(node, task, number)| (node, Assignment { measure, task, number }));
         let (reservations, mut members) = (self.reservations_with(new), self.placement_state.members.clone());
-        let must_spare = self.keeps_spare_room && new.placing.is_none();
         if !self.can_place(assignments.clone(), &reservations, &mut members)
-            || (must_spare && self.indispensable(&members, &reservations).is_some())
+            || (new.placing.is_none() && !self.leaves_spare_room(&members, &reservations))
         {
             return Err(CreateError::Room);
         }

@@ -74,6 +74,9 @@ pub(crate) struct GraphState {
     /// The names that it had when it was dropped, the latest first.
     #[serde(with = "Since::<16>")]
     pub past_lives: Vec<PastLife>,
+    /// Whether any request has had deletes since the cells last had nothing left to do.
+    #[serde(with = "Since::<16>")]
+    pub has_deleted: bool,
 }
 
 /// A graph's requests from its creation up to some point.
@@ -129,6 +132,7 @@ impl GraphState {
             travel_ms: 0,
             churned: None,
             churned_updates: 0,
+            has_deleted: false,
         }
     }
 
@@ -144,7 +148,7 @@ impl GraphState {
 
     /// Whether the cells may be about to need less. They give back the room of a great deletion over several jobs.
     pub fn is_freeing(&self) -> bool {
-        self.was_deleting && self.is_unfinished
+        (self.was_deleting || self.has_deleted) && self.is_unfinished
     }
 
     /// Whether the cells remember much that can no longer be read.

@@ -58,11 +58,13 @@ pub struct Refused {
     pub measure: LayoutId,
     /// Whether the insert was a restore's.
     is_restore: bool,
+    /// Whether it was the graph's quota that refused it.
+    pub is_by_quota: bool,
 }
 
 impl From<&Request> for Refused {
     fn from(request: &Request) -> Self {
-        Self { measure: request.measure, is_restore: request.is_restore() }
+        Self { measure: request.measure, is_restore: request.is_restore(), is_by_quota: false }
     }
 }
 
@@ -77,6 +79,8 @@ pub enum Reason {
     Light,
     /// An insert has been refused.
     Full,
+    /// Its quota has kept an insert out, and it may need less on fewer cells.
+    AtQuota,
     /// Its layout was made for more workers or more memory than there is now.
     Oversized,
     /// Its layout was made for too few workers to have the replicas that the configuration asks for.
@@ -93,13 +97,27 @@ impl Reason {
         match self {
             Self::Large => 150,
             Self::Full | Self::Unlucky => 105,
-            Self::Oversized | Self::LacksReplicas | Self::Busy | Self::Light | Self::MakesWayFor(..) => 0,
+            Self::Oversized
+            | Self::LacksReplicas
+            | Self::AtQuota
+            | Self::Busy
+            | Self::Light
+            | Self::MakesWayFor(..) => 0,
         }
     }
 
     /// Whether the graph needs the move so much that it is worth a long wait for its cells, and holding up its writers.
     pub fn is_pressing(self) -> bool {
         !matches!(self, Self::Large | Self::LacksReplicas | Self::Light | Self::MakesWayFor(..))
+    }
+
+    /// How many hundredths of its quota a graph may take after the move, unless it must move whatever it then takes.
+    fn quota_percent_max(self) -> Option<u64> {
+        match self {
+            Self::Full | Self::Oversized | Self::Unlucky => None,
+            Self::Busy => Some(splits::BUSY_PERCENT_MAX),
+            Self::Large | Self::LacksReplicas | Self::Light | Self::MakesWayFor(..) | Self::AtQuota => Some(100),
+        }
     }
 
     /// The reservations by which grids are compared. A graph that the new cells make way for reserves what it is to gain.
@@ -185,6 +203,9 @@ impl<'a> Layouts<'a> {
 
     /// The changes of layout to try once the cluster [is settled](Survey::is_settled), each graph's best first.
     pub fn prospects(mut self, refused: Option<Refused>) -> Vec<Prospect> {
+        if let Some(Refused { measure, is_by_quota: true, .. }) = refused {
+            return Vec::from_iter(self.merge_for_quota(measure));
+        }
         self.is_for_restore = refused.is_some_and(|it| it.is_restore);
         self.keeps_spare_room &= !self.is_for_restore;
         let full = refused.map(|it| it.measure);
@@ -514,7 +535,8 @@ impl<'a> Layouts<'a> {
         let state = self.survey.cluster_state.graph(from);
         let marks = [state.saved.updates, state.unpublished_updates(), layout_state.needs.settled_bytes()];
         let quota_bytes = self.survey.cluster_state.cell_quota_bytes(from, policy);
-        let allowance_bytes = allowance_bytes.min(quota_bytes.filter(|_| !reason.is_pressing()).unwrap_or(u64::MAX));
+        let quota_bytes = quota_bytes.zip(reason.quota_percent_max()).map(|(bytes, percent)| bytes / 100 * percent);
+        let allowance_bytes = allowance_bytes.min(quota_bytes.unwrap_or(u64::MAX));
         let (is_for_restore, budgets) = (self.is_for_restore, Vec::new());
         Prospect { from, reason, is_for_restore, kind, definition, layout, policy, allowance_bytes, budgets, marks }
     }

@@ -6,6 +6,7 @@
 //! [`Waits`] knows how long updates have waited for their results.
 
 mod demand;
+mod freeing;
 mod growth;
 mod health;
 mod pace;
@@ -19,6 +20,7 @@ mod survey;
 mod waiters;
 mod waits;
 
+pub use freeing::FreeingWaits;
 pub use growth::{Candidate, Layouts, Reason, Refused};
 pub use pace::{Pace, Turn};
 pub use prospects::{Finding, Hindrance, Prospect, Question, Setbacks};

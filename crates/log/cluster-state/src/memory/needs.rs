@@ -54,6 +54,9 @@ pub(crate) struct Needs {
     covers_inherited: bool,
     /// Whether the cells start from a checkpoint of a lost history, and have not said yet what they need with it.
     pub is_guess: bool,
+    /// What a cell had been granted before the offers and retirements that have come since the last insert or change of quota.
+    #[serde(with = "roundhouse_model::Since::<16>")]
+    pub before_reserve_bytes: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -77,6 +80,7 @@ impl Needs {
             has_open_deletes: false,
             covers_inherited: false,
             is_guess: false,
+            before_reserve_bytes: None,
         }
     }
 
@@ -234,6 +238,12 @@ impl Needs {
         let past_bytes = if depth == Depth::Past { self.peak_bytes } else { 0 };
         let needs = self.floor.as_deref().copied().into_iter().chain([self.settled]);
         needs.map(|need| need.reservation_bytes(reserved_bytes)).fold(past_bytes, u64::max)
+    }
+
+    /// Where the reserve for offers and retirements begins, in a cell that is over its graph's quota.
+    pub fn reserve_start_bytes(&self) -> u64 {
+        let granted_bytes = || self.own_reservation_bytes(self.reserved_bytes(&[], Depth::Reserved), Depth::Reserved);
+        self.before_reserve_bytes.unwrap_or_else(granted_bytes)
     }
 
     /// The most that any cell has reserved in the open batch, with `more_bytes` added.

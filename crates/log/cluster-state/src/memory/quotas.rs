@@ -21,6 +21,7 @@ impl ClusterState {
     pub(crate) fn set_quota(&mut self, name: &str, max_bytes: Option<u64>) -> bool {
         let Some(measure) = self.find(name) else { return false };
         if std::mem::replace(&mut self.graph_mut(measure).max_bytes, max_bytes) != max_bytes {
+            self.layout_state_mut(measure).needs.before_reserve_bytes = None;
             // Gateways get the quotas with the catalogue.
             self.placement_state.edit_catalogue();
         }
@@ -46,13 +47,27 @@ impl ClusterState {
         Ok(created)
     }
 
+    /// Keeps the reserve from growing with the offers that use it. `request` is about to be accepted.
+    pub(crate) fn fix_reserve(&mut self, request: &Request) {
+        if self.has_format_16() && !request.reserve_bytes.is_empty() {
+            let needs = &mut self.layout_state_mut(request.measure).needs;
+            needs.before_reserve_bytes =
+                (may_use_reserve(request) && !request.is_restore()).then(|| needs.reserve_start_bytes());
+        }
+    }
+
     /// What its graph's quota has against the inserts of `request`.
-    pub(crate) fn quota_obstacle(&self, request: &Request) -> Option<Obstacle> {
+    pub(crate) fn quota_obstacle(&self, request: &Request, is_freeing: bool) -> Option<Obstacle> {
         let (graph, layout_state) = (self.graph(request.measure), self.layout_state(request.measure));
         let max_bytes = graph.max_bytes?;
-        let cell_bytes_max = self.cell_quota_bytes(request.measure, layout_state.policy)?;
-        // A graph that is at its quota takes offers and retirements, as a full cluster does.
-        let cell_bytes_max = cell_bytes_max + if may_use_reserve(request) { cell_bytes_max / 16 } else { 0 };
+        let mut cell_bytes_max = self.cell_quota_bytes(request.measure, layout_state.policy)?;
+        // A graph that is at its quota, or over it, takes offers and retirements, as a full cluster does.
+        if may_use_reserve(request) {
+            if self.has_format_16() {
+                cell_bytes_max = cell_bytes_max.max(layout_state.needs.reserve_start_bytes());
+            }
+            cell_bytes_max += cell_bytes_max / 16;
+        }
         let passes = |depth| {
             layout_state
                 .needs
@@ -61,7 +76,7 @@ impl ClusterState {
         };
         match passes(Depth::Settled) {
             _ if request.reserve_bytes.is_empty() || request.is_restore() => None,
-            true if !self.is_manual && graph.is_freeing() => Some(Obstacle::Freeing),
+            true if is_freeing => Some(Obstacle::Freeing),
             true => Some(Obstacle::Quota { max_bytes }),
             false => passes(Depth::Reserved).then_some(Obstacle::Reservations),
         }

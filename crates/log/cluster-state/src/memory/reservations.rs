@@ -36,8 +36,13 @@ impl Reservations {
     }
 
     /// The same with every cell's larger by one part in so many.
-    pub fn grown_by_one_in(mut self, parts: u64) -> Self {
-        self.cell_bytes.values_mut().for_each(|bytes| *bytes += *bytes / parts);
+    pub fn grown_by_one_in(self, parts: u64) -> Self {
+        self.grown_by(|_, bytes| bytes / parts)
+    }
+
+    /// The same with every cell's larger by what `more_bytes` gives for its measure and its present one.
+    pub fn grown_by(mut self, more_bytes: impl Fn(LayoutId, u64) -> u64) -> Self {
+        self.cell_bytes.iter_mut().for_each(|(&id, bytes)| *bytes = bytes.saturating_add(more_bytes(id, *bytes)));
         self
     }
 

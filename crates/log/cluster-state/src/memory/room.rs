@@ -12,8 +12,9 @@
 //! *promise* of the room that it had there. Promises keep out only the restore's own requests: any other ends them.
 
 use std::cell::OnceCell;
+use std::collections::BTreeMap;
 
-use roundhouse_model::LayoutId;
+use roundhouse_model::{LayoutId, NodeId};
 use roundhouse_protocol::{Durations, Request};
 
 use crate::graphs::layout_state::LayoutState;
@@ -57,8 +58,18 @@ impl ClusterState {
         }
     }
 
-    /// What keeps the inserts of `request` out, if anything does.
-    pub(crate) fn room_obstacle(&self, request: &Request, now_ms: u64) -> Option<Obstacle> {
+    /// Whether the cells of `measure` may give back room in their next jobs. Under manual batches there may be none.
+    pub(crate) fn is_freeing(&self, measure: LayoutId) -> bool {
+        !self.is_manual && self.graph(measure).is_freeing()
+    }
+
+    /// Whether any cells may give back room that those of `measure` could use.
+    pub(crate) fn is_freeing_for(&self, measure: LayoutId) -> bool {
+        self.is_freeing(measure) || (self.has_format_16() && self.graphs().any(|id| self.is_freeing(id)))
+    }
+
+    /// What keeps the inserts of `request` out, if anything does. No cluster is full while some cell `is_freeing`.
+    pub(crate) fn room_obstacle(&self, request: &Request, is_freeing: bool, now_ms: u64) -> Option<Obstacle> {
         if request.reserve_bytes.is_empty() {
             return None;
         }
@@ -82,8 +93,6 @@ impl ClusterState {
                 || outgrows_layout(depth))
                 && after_bytes > before_bytes
         };
-        // Cells give back the room of deletes in their next jobs, and under manual batches there may be none.
-        let is_freeing = !self.is_manual && self.graph(request.measure).is_freeing();
         // An insert waits for the room of dropped graphs only if that would help. If any drop made it wait, a client
         // that keeps creating and dropping small graphs would turn another's 507 into 429 for ever.
         let fits_after_drops = |member: &Member| {
@@ -106,9 +115,9 @@ impl ClusterState {
         let takes_spare_room = |depth: Depth| {
             let [after, before] = reservations(depth);
             let cell_bytes = after.of(request.measure);
-            let with_reserve =
-                || after.clone().with(request.measure, cell_bytes + self.reserve_of(cell_bytes, request));
-            cell_bytes > before.of(request.measure) && self.takes_spare_room(&with_reserve())
+            let has_reserve = |id| id == request.measure || self.has_format_16();
+            let reserve_bytes = |id, bytes| if has_reserve(id) { self.reserve_of(bytes, request) } else { 0 };
+            cell_bytes > before.of(request.measure) && self.takes_spare_room(&after.clone().grown_by(reserve_bytes))
         };
         let spare_room_obstacle = (!request.is_restore() && takes_spare_room(Depth::Past)).then(|| match () {
             () if !takes_spare_room(Depth::Reserved) => Obstacle::Past,
@@ -216,6 +225,13 @@ impl ClusterState {
     pub(crate) fn reservations_with(&self, new: &NewGraph) -> Reservations {
         self.reservations_bytes(Depth::Past, None, new.placing.is_some())
             .with(self.placement().next_measure, new.reservation_bytes())
+    }
+
+    /// Whether a new graph, with which there are `reservations` on `members`, leaves the spare room and the reserves.
+    pub(crate) fn leaves_spare_room(&self, members: &BTreeMap<NodeId, Member>, reservations: &Reservations) -> bool {
+        let insert = Request::empty(self.placement().next_measure);
+        let reserve_bytes = |_, bytes| if self.has_format_16() { self.reserve_of(bytes, &insert) } else { 0 };
+        !self.keeps_spare_room || self.indispensable(members, &reservations.clone().grown_by(reserve_bytes)).is_none()
     }
 
     /// The share of its room that the fullest node has given out.

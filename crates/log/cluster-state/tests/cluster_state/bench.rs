@@ -22,6 +22,13 @@ impl Bench {
         bench
     }
 
+    /// One that has reached the newest format.
+    pub fn upgraded(cluster: Cluster) -> Self {
+        let mut bench = Self::new(cluster);
+        bench.commit(Command::Upgrade(roundhouse_model::FormatVersion::NEWEST));
+        bench
+    }
+
     pub fn commit(&mut self, command: Command) -> Answer {
         let stamp = Timestamp { at_ms: self.now_ms, ..self.cluster_state.stamp() };
         self.cluster_state.apply(stamp.committed + 1, &Entry { stamp, command })

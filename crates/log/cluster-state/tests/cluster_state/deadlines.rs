@@ -3,7 +3,7 @@
 use roundhouse_cluster_state::leader::{Pace, Turn};
 use roundhouse_cluster_state::{Command, Entry, Timestamp};
 use roundhouse_model::{Batch, LayoutId};
-use roundhouse_plan::{Cluster, MATCHING};
+use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{BatchTime, Durations, LogIndex, Request};
 
 use crate::bench::{Bench, delete, insert, report};
@@ -137,4 +137,15 @@ fn a_salvage_is_not_held_to_a_result_that_a_running_expiry_has_overtaken() {
     assert!(bench.cluster_state.final_summary(MATCHING).is_none());
     publish(&mut bench, batch, None);
     assert!(bench.cluster_state.final_summary(MATCHING).is_some());
+}
+
+#[test]
+fn a_small_graph_leaves_a_large_one_its_reserve_where_spare_room_is_the_limit() {
+    let mut bench = Bench::upgraded(Cluster { quota_bytes_max: Some(131_000), ..Cluster::of_size(3) });
+    tick(&mut bench, 10);
+    bench.commit(Command::KeepSpareRoom(true));
+    bench.save(insert(MATCHING, 64_000)).unwrap();
+    bench.run(false, [64_000, 0]);
+    while bench.status(insert(BETWEENNESS, 10)) == 200 {}
+    assert_eq!(bench.status(timed(Durations::Claims, insert(MATCHING, 1_000))), 200);
 }

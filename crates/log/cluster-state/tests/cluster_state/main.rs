@@ -9,6 +9,7 @@ mod crew;
 mod deadlines;
 mod dropped;
 mod feed;
+mod freeing;
 mod growth;
 mod health;
 mod log;

@@ -3,7 +3,7 @@
 use roundhouse_cluster_state::{Answer, Command};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
-use roundhouse_protocol::{RESTORE_PREFIX, Refusal};
+use roundhouse_protocol::{Durations, RESTORE_PREFIX, Refusal, Request};
 
 use crate::bench::{Bench, delete, from, insert};
 
@@ -21,4 +21,20 @@ fn a_quota_counts_all_cells_and_their_reservations_and_keeps_out_only_its_own_gr
     }
     bench.commit(Command::SetQuota("compat".into(), None));
     assert_eq!(bench.status(insert(MATCHING, 2 * MIB)), 200);
+}
+
+#[test]
+fn a_graph_over_its_quota_takes_a_sixteenth_more_in_offers_and_retirements_and_no_more() {
+    for durations in [Durations::Claims, Durations::Retirements] {
+        let mut bench = Bench::upgraded(Cluster::of_size(1));
+        bench.save(insert(MATCHING, 16 * MIB)).unwrap();
+        bench.run(false, [16 * MIB, 0]);
+        bench.commit(Command::SetQuota("compat".into(), Some(8 * MIB)));
+        let timed = |bytes| Request { durations, ..insert(MATCHING, bytes) };
+        assert_eq!([insert(MATCHING, 1), timed(MIB)].map(|request| bench.status(request)), [507, 200]);
+        bench.run(false, [17 * MIB, 0]);
+        assert_eq!(bench.status(timed(1)), 507);
+        bench.run(false, [16 * MIB, 0]);
+        assert_eq!(bench.status(timed(MIB)), 200);
+    }
 }

@@ -17,7 +17,7 @@ const BUSY_JOB_MS: u64 = 25;
 /// It must also have taken as many updates as make a cell large, at this size. Slow jobs without those are a busy computer's.
 const UPDATE_BYTES: u64 = 16;
 /// A busy graph is split only if it then takes at most this share of what it could have.
-const BUSY_PERCENT_MAX: u64 = 50;
+pub(super) const BUSY_PERCENT_MAX: u64 = 50;
 /// A move for the sake of room must leave a tenth of it free, or free a tenth. So no graph moves to and fro.
 const ROOMIER_PERCENT_MAX: u64 = 90;
 
@@ -64,15 +64,29 @@ impl Layouts<'_> {
                     let gains = |(_, policy): &(_, Policy)| 2 * policy.grid.cell_count() >= 3 * cell_count;
                     if let Some(shape) = split.filter(|shape| gains(shape) && self.is_busy(&graph)) {
                         let allowance_bytes = self.share_bytes(&graph, shape, BUSY_PERCENT_MAX);
+                        let split = self.prospect(&graph, Reason::Busy, self.rehashed(&graph, shape), allowance_bytes);
                         // A count holds up results, so none is begun that may well be in vain.
-                        if 2 * all_bytes <= allowance_bytes * shape.1.grid.cell_count() as u64 {
-                            offer(Reason::Busy, shape, allowance_bytes);
+                        if 2 * all_bytes <= split.allowance_bytes * shape.1.grid.cell_count() as u64 {
+                            prospects.push(split);
                         }
                     }
                 }
             }
         }
         prospects
+    }
+
+    /// The move that takes a split back, as the graph `id` needs its quota for edges.
+    pub(super) fn merge_for_quota(&self, id: LayoutId) -> Option<Prospect> {
+        let cluster_state = self.survey.cluster_state;
+        let graph = cluster_state.is_graph(id).then(|| self.subject(id))?.filter(|graph| graph.kind.is_urgent())?;
+        let (shape, all_bytes) = (self.plan.widest_shape(true), cluster_state.layout_state(id).state_bytes());
+        let cell_count = shape.1.grid.cell_count();
+        (cell_count < graph.layout.setup.grid.cell_count()).then(|| {
+            let allowance_bytes =
+                (all_bytes / cell_count as u64 / 100 * ROOMIER_PERCENT_MAX).min(self.share_bytes(&graph, shape, 100));
+            self.prospect(&graph, Reason::AtQuota, self.rehashed(&graph, shape), allowance_bytes)
+        })
     }
 
     /// Time must not decide anything under manual batches, and on a slow network it is not the cores that jobs wait for.

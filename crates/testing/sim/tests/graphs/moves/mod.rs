@@ -3,6 +3,7 @@
 mod exports;
 mod flawed;
 mod neighbours;
+mod quotas;
 mod readers;
 mod recovery;
 mod room;

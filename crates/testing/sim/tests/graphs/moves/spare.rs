@@ -133,3 +133,33 @@ fn betweenness_becomes_lean_when_it_is_full_and_gives_up_under_a_fifth_of_its_ed
     let ((sparing, is_lean), (all, is_lean_without)) = (fill(None), fill(Some(false)));
     assert!(is_lean && !is_lean_without && sparing >= all * 4 / 5, "{sparing} of {all}");
 }
+
+#[test]
+fn a_trickle_of_deletes_keeps_back_neither_a_move_nor_the_507() {
+    let fill = |has_trickle: bool| {
+        let mut story = Story::new(&small(3), 1, "matching");
+        assert_eq!(story.insist(Method::PUT, "graphs/named", r#"{"measure": "matching", "ids": "text"}"#).0, 201);
+        let (mut count, mut refusals) = (0, 0);
+        loop {
+            let lines = (count..count + 500).map(|id| format!("insert,load-{id:030},truck-{id:030}\n"));
+            let send = |sim: &mut Simulation, body: String| {
+                sim.machines.send_plain(NodeId(0), Method::POST, "/v1/graphs/named/updates", body).unwrap()
+            };
+            let mut insert = send(&mut story.sim, lines.collect());
+            let status = loop {
+                let _delete = has_trickle.then(|| send(&mut story.sim, "delete,no-load,no-truck".into()));
+                story.sim.run_for(SECOND / 20);
+                if let Some(reply) = insert.poll() {
+                    break reply.flatten().unwrap().0;
+                }
+            };
+            (count, refusals) = if status == 200 { (count + 500, 0) } else { (count, refusals + 1) };
+            assert!(refusals < 100, "only {status} after {count} edges");
+            if status == 507 {
+                return count;
+            }
+        }
+    };
+    let (alone, beside_deletes) = (fill(false), fill(true));
+    assert!(beside_deletes >= alone * 19 / 20, "{beside_deletes} of {alone}");
+}
