@@ -51,7 +51,9 @@ const TOKEN: &str = "0123456789abcdef";
 async fn exchange(address: &str, bytes: &[u8]) -> Vec<u8> {
     let (mut socket, mut answer) = (TcpStream::connect(address).await.expect("the node listens"), Vec::new());
     let _may_have_hung_up = socket.write_all(bytes).await.and(socket.shutdown().await);
-    let _may_be_reset = timeout(ANSWER_TIMEOUT, socket.read_buf(&mut answer)).await.expect("the node hangs");
+    // A gateway sends the first byte of a slow answer ahead, to learn whether the client has gone.
+    let mut status = (&mut socket).take("HTTP/1.1 200".len() as u64);
+    let _may_be_reset = timeout(ANSWER_TIMEOUT, status.read_to_end(&mut answer)).await.expect("the node hangs");
     while let Ok(Ok(1..)) = timeout(QUIET_MAX, socket.read(&mut [0; 4096])).await {}
     answer
 }
@@ -156,4 +158,23 @@ async fn eavesdrop(tap: TcpListener, address: &str, wire: &mut Vec<u8>) -> io::R
         to_callee.write_all(&wire[wire.len() - count..]).await?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_status_that_comes_in_two_parts_is_read_whole() {
+        runtime().block_on(async {
+            let (listener, address) = listen().await;
+            tokio::spawn(async move {
+                let mut socket = listener.accept().await.unwrap().0;
+                socket.write_all(b"H").await.unwrap();
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                socket.write_all(b"TTP/1.1 200 OK\r\n\r\n").await.unwrap();
+            });
+            assert_eq!(exchange(&address, b"").await, b"HTTP/1.1 200");
+        });
+    }
 }
