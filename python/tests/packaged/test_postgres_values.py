@@ -133,3 +133,22 @@ def test_the_delete_of_a_twin_ends_no_claim_although_an_update_follows(
     postgres.sql("""ALTER TABLE edges DROP CONSTRAINT edges_pkey; INSERT INTO edges VALUES (12, 40, 2);
         DELETE FROM edges WHERE note = 2; ALTER TABLE edges ADD PRIMARY KEY (src, dst); UPDATE edges SET note = 3""")
     assert "were the same edge" in connector.failure() and client.matching().claimed == 1
+
+
+def test_a_delete_from_before_the_copy_ends_no_claim_on_the_newer_row(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    """Two bad rows halt the copy, before that row and after it."""
+    postgres.sql(f"{EDGES.replace('bigint', 'text')}; INSERT INTO edges VALUES (1, 'x'), (2, '2'), (3, 'x')")
+    assert "is bad" in connect(cluster, *feeding(postgres)).failure()
+    postgres.sql("DELETE FROM edges WHERE src < '3'; INSERT INTO edges VALUES (2, 2)")
+    assert "is bad" in connect(cluster, *feeding(postgres)).failure()
+    assert client.claim(2, 2, owner=7).granted
+    postgres.sql("DELETE FROM edges WHERE src = '3'")
+    connector = connect(cluster, *feeding(postgres))
+    eventually("the snapshot", lambda: "is read" in connector.output)
+    postgres.sql("INSERT INTO edges VALUES (4, 4)")
+    eventually("the next row", lambda: client.matching().edges == 2)
+    assert client.matching().claimed == 1
+    postgres.sql("DELETE FROM edges WHERE src = '2'; INSERT INTO edges VALUES (2, 2)")
+    eventually("a later delete", lambda: client.matching().claimed == 0)

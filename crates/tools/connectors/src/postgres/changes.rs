@@ -162,6 +162,11 @@ impl<'a> Changes<'a> {
         self.reached_lsn
     }
 
+    /// A request ends where this ceases to be so.
+    pub fn is_behind_copy(&self) -> bool {
+        self.position.history.is_behind_copy()
+    }
+
     pub fn is_described(&self) -> bool {
         !self.described.is_empty()
     }
@@ -206,6 +211,7 @@ impl<'a> Changes<'a> {
     }
 
     pub fn take(&mut self, event: ReplicationEvent, rejects: &mut Rejects) -> Result<()> {
+        let was_behind_copy = self.is_behind_copy();
         match event {
             ReplicationEvent::Begin { final_lsn, xid, commit_time_micros } => {
                 let commit = Commit { lsn: final_lsn.as_u64(), micros: Some(commit_time_micros) };
@@ -241,6 +247,9 @@ impl<'a> Changes<'a> {
             // All that committed before has been sent. So the slot advances while only other tables change.
             ReplicationEvent::KeepAlive { wal_end, .. } if self.open.is_none() => self.reach(wal_end.as_u64())?,
             _ => {}
+        }
+        if was_behind_copy && !self.is_behind_copy() {
+            self.flush();
         }
         Ok(())
     }

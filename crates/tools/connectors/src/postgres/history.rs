@@ -110,6 +110,11 @@ impl History {
         self.marks.drain(..self.marks.len().saturating_sub(MARKS_MAX));
     }
 
+    /// Whether the stream has yet to get to where a scan read the table.
+    pub fn is_behind_copy(&self) -> bool {
+        !self.marks.is_empty()
+    }
+
     pub fn meet_mark(&mut self, content: &[u8]) {
         self.marks.retain(|mark| !matches!(&mark.sign, Sign::Content(own) if own.as_bytes() == content));
     }

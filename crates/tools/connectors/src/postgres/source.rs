@@ -25,9 +25,9 @@ use super::changes::{Changes, Position, Request, START_AFRESH, Snapshot};
 use super::history::{History, ensure_same_past};
 use super::origin::Origin;
 use super::raw::Alphabet;
-use super::reverses::spare_edges;
 use super::server::{ServerFlags, await_commits, await_transactions, leave_mark, wal_end};
 use super::stamp::Stamp;
+use super::survivors::spare_edges;
 use super::table::{Row, Signs, Table, TableFlags};
 use super::tally::Tally;
 use super::tunnel::{BAD_TEXT_CODES, is_bad_text};
@@ -426,7 +426,8 @@ impl Reader {
         let (mut tick, mut looked) = (Instant::now() + IDLE_TICK, Instant::now());
         let (check_table, mut first_told) = (self.table_check(sql, &saved.borrow()), None);
         let is_undirected = self.table.graph.definition.shape() == Shape::Undirected;
-        let reverses = if is_undirected { Some(self.connect_for_rows().await?) } else { None };
+        let mut is_behind_copy = changes.is_behind_copy();
+        let mut rows = if is_undirected || is_behind_copy { Some(self.connect_for_rows().await?) } else { None };
         loop {
             let event = match stream.recv().now_or_never() {
                 Some(event) => Some(event),
@@ -468,13 +469,18 @@ impl Reader {
             }
             while let Some(mut request) = changes.ready.pop_front() {
                 let writers = Vec::from_iter(std::mem::take(&mut changes.writers));
-                if let Some(reverses) = &reverses {
+                if let Some(rows) = rows.as_ref().filter(|_| is_behind_copy) {
+                    spare_edges(rows, &self.table, &mut request, false).await?;
+                }
+                is_behind_copy = request.1.history.is_behind_copy();
+                rows = rows.filter(|_| is_undirected || is_behind_copy);
+                if let Some(rows) = rows.as_ref().filter(|_| is_undirected) {
                     let Ok(awaited) = timeout(COMMIT_PATIENCE, await_commits(sql, &writers)).await else {
                         drop(stream);
                         return await_commits(sql, &writers).await;
                     };
                     awaited?;
-                    spare_edges(reverses, &self.table, &mut request).await?;
+                    spare_edges(rows, &self.table, &mut request, true).await?;
                 }
                 self.rejects.sync()?;
                 requests.send(request).await?;
