@@ -12,6 +12,7 @@ import gzip
 import hashlib
 import json
 import sys
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -22,6 +23,7 @@ import pyarrow as pa
 from roundhouse import Client
 
 SETTINGS = ["weighted", "decimals", "objective", "unmatched_cost", "switch_cost", "directed", "refresh_ms", "max_bytes"]
+TIE = "delete_on_release"
 HASHED_FROM = 2**32
 """A smaller id that no name has was a number. A larger one is taken for a name that is missing."""
 
@@ -39,32 +41,56 @@ def old_ids(names: Iterable[str]) -> dict[int, str]:
 
 
 def convert(client: Client, backup: Path, old: str, new: str, texts: Mapping[int, str]) -> None:
-    """Makes the graph `new`, with the edges, capacities and claims that `old` has in a backup."""
+    """Makes the graph `new`, with the edges, capacities, claims and deadlines that `old` has in a backup."""
 
     def text(number: str) -> str:
         if int(number) >= HASHED_FROM and int(number) not in texts:
             raise KeyError(f"no name has the id {number}. If that was a number, list it as a name")
         return texts.get(int(number), number)
 
-    def parts(pattern: str) -> Iterator[list[list[str]]]:
-        for path in sorted(backup.glob(pattern)):
-            with gzip.open(path, "rt") as lines:
+    manifest = json.loads((backup / "backup.json").read_text())
+    [definition] = [it for it in manifest["graphs"] if it["graph"] == old]
+
+    def parts(series: str, count: str) -> Iterator[list[list[str]]]:
+        run = f".{manifest['run']}" if "run" in manifest else ""
+        for number in range(definition.get(count, 0)):
+            with gzip.open(backup / f"{series}-{number:08}{run}.csv.gz", "rt") as lines:
                 yield list(csv.reader(lines))
 
-    [definition] = [it for it in json.loads((backup / "backup.json").read_text())["graphs"] if it["graph"] == old]
     settings = {name: definition[name] for name in SETTINGS if name in definition}
     client.create_graph(new, definition["measure"], ids="text", **settings)
-    for rows in parts(f"{old}-{'[0-9]' * 8}*.csv.gz"):
+    capacities: dict[str, int] = {}
+    for rows in parts(old, "parts"):
         edges = [(text(row[1]), text(row[2]), float([*row, 1][3])) for row in rows if row[0] == "insert"]
         table = pa.table({name: [edge[at] for edge in edges] for at, name in enumerate(["src", "dst", "weight"])})
         if edges:
             client.insert(new, table, src="src", dst="dst", weight="weight" if definition["weighted"] else False)
-        if capacities := {text(row[1]): int(row[2]) for row in rows if row[0] == "capacity"}:
-            client.set_capacities(new, capacities)
-    for rows in parts(f"{old}.claims-*.csv.gz"):
-        for _, left, right, owner in rows:
-            if not (outcome := client.claim(text(left), text(right), int(owner), graph=new)):
-                print(f"{owner} cannot hold {text(left)} with {text(right)}: {outcome.reason}", file=sys.stderr)
+        capacities |= {text(row[1]): int(row[2]) for row in rows if row[0] == "capacity"}
+
+    # A vertex keeps its claims when its capacity is lowered, so it may need a higher one until they are made.
+    claims = [(text(it[1]), text(it[2]), int(it[3])) for rows in parts(f"{old}.claims", "claim_parts") for it in rows]
+    counts = Counter(right for _, right, _ in claims)
+    raised = {right: count for right, count in counts.items() if count > capacities.get(right, 1)}
+    if capacities | raised:
+        client.set_capacities(new, capacities | raised)
+    for left, right, owner in claims:
+        if not (outcome := client.claim(left, right, owner, graph=new)):
+            raise RuntimeError(f"{owner} cannot hold {left} with {right}: {outcome.reason}")
+    if raised:
+        client.set_capacities(new, {right: capacities.get(right, 1) for right in raised})
+
+    # An edge must be tied to its claim before a deadline that has passed can end that.
+    deadlines = [row for rows in parts(f"{old}.deadlines", "deadline_parts") for row in rows]
+    if tied := [{"op": it[0], "src": text(it[1]), "dst": text(it[2])} for it in deadlines if it[0] == TIE]:
+        client.apply(new, pa.Table.from_pylist(tied))
+    if timed := [row for row in deadlines if row[0] != TIE]:
+        columns = {
+            "op": [row[0] for row in timed],
+            "src": [text(row[1]) for row in timed],
+            "dst": [text(row[2]) if row[3:] else None for row in timed],
+            "until_ms": [int(row[-1].removeprefix("@")) for row in timed],
+        }
+        client.apply(new, columns)
 
 
 if __name__ == "__main__":

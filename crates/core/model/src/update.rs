@@ -201,6 +201,9 @@ pub struct Update {
     pub owner: u64,
 }
 
+/// Set in an [`Op::Time`] from format 16 on. A cell learns a job's format only after it has applied that job's updates.
+const LIFTS_PAST_BARS: u64 = 1 << 62;
+
 impl Update {
     /// The most pairs that a right vertex can be allowed.
     pub const CAPACITY_MAX: u32 = 1_000_000;
@@ -262,7 +265,17 @@ impl Update {
 
     /// Says that a batch of this time starts.
     pub const fn time(time_ms: u64) -> Self {
+        Self::on_vertex(Op::Time, time_ms | LIFTS_PAST_BARS)
+    }
+
+    /// The same under the rule of format 15, by which a block or a retirement whose time has passed lasts to the end of its batch.
+    pub const fn time_in_format_15(time_ms: u64) -> Self {
         Self::on_vertex(Op::Time, time_ms)
+    }
+
+    /// The time that an [`Op::Time`] tells, and whether it was made by [`Update::time`].
+    pub const fn told_time(&self) -> (u64, bool) {
+        (self.src & !LIFTS_PAST_BARS, self.src & LIFTS_PAST_BARS != 0)
     }
 
     /// The same claim, or operation that [needs a term](Op::needs_term), for `ttl_ms` from the time of its batch.

@@ -234,6 +234,12 @@ pub struct GraphInfo {
     pub sources: u32,
     /// No claim has been saved in a later batch.
     pub claims_through: Batch,
+    /// Whether anything in it is yet to run out.
+    #[serde(with = "Since::<16>")]
+    pub has_deadlines: bool,
+    /// The mark of the restore that has sent its last updates, unless another client has.
+    #[serde(with = "Since::<16>")]
+    pub restore_mark: Option<u32>,
 }
 
 /// Asks the leader what is new in the catalogue and in the results of all graphs. So an idle graph costs no calls.

@@ -120,6 +120,11 @@ impl Request {
         self.producer.as_ref().is_some_and(|producer| producer.name.starts_with(RESTORE_PREFIX))
     }
 
+    /// The number that follows [`RESTORE_PREFIX`] in its producer's name. A restore knows its own work by that.
+    pub fn restore_mark(&self) -> Option<u32> {
+        self.producer.as_ref()?.name.strip_prefix(RESTORE_PREFIX)?.split_once('.')?.0.parse().ok()
+    }
+
     /// At least what it takes in memory or in the log.
     pub fn weight_bytes(&self) -> u64 {
         let position_bytes = self.source.as_ref().and_then(|step| step.position.as_ref()).map_or(0, String::len);

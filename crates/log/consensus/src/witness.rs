@@ -25,7 +25,7 @@ use crate::timing::CALL_TIMEOUT;
 use crate::types::{EntryId, encode};
 
 /// The file with a witness's latest sighting. It is no part of the log, and stays if that is given up.
-const NOTE: &str = "witnessed";
+pub(crate) const NOTE: &str = "witnessed";
 /// The least time between two writes of it.
 const NOTE_PAUSE: Duration = Duration::from_secs(1);
 /// How long all witnesses are waited for, and how long a majority of them. The log must be able to start without any.

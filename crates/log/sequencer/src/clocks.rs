@@ -2,6 +2,7 @@
 //!
 //! The leader's own clock may be wrong, so it keeps asking the other voters for theirs. It takes the latest time that a majority
 //! have reached. That is right if a majority's clocks are, and is never ahead unless a majority's clocks are.
+//! In the same way, the leader counts time no faster than a majority's clocks run.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use roundhouse_protocol::{BatchTime, FromLeader, GetBatchTime, ReadClock};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::closes::await_close;
+use crate::drift::Drift;
 use crate::log_node::{LogNode, ask_again};
 use crate::volatile::Readings;
 
@@ -53,7 +55,14 @@ async fn read_clock(log_node: Arc<LogNode>, voter: NodeId) {
     if let Ok(wall_ms) = log_node.host.call(voter, &ReadClock, ANSWER_TIMEOUT).await
         && asked_at.elapsed() < ANSWER_TIMEOUT
     {
-        log_node.readings.send_modify(|readings| _ = readings.latest.insert(voter, (wall_ms, Instant::now())));
+        let voters = log_node.status.borrow().voters.clone();
+        log_node.readings.send_modify(|Readings { clocks, excess, .. }| {
+            clocks.entry(voter).or_default().note(wall_ms, asked_at);
+            let others = voters.iter().filter_map(|voter| Some(clocks.get(voter)?.rate()));
+            let mut rates = Vec::from_iter(others.chain([1.0]));
+            rates.sort_by(f64::total_cmp);
+            *excess = 1.0 - rates[rates.len().saturating_sub(voters.len() / 2 + 1)];
+        });
     }
 }
 
@@ -66,7 +75,7 @@ impl LogNode {
     /// The same, and whether a majority's clocks agree.
     fn reading(&self) -> Option<(u64, bool)> {
         let (voters, readings) = (self.status.borrow().voters.clone(), self.readings.borrow());
-        let reading_of = |voter: &NodeId| match readings.latest.get(voter) {
+        let reading_of = |voter: &NodeId| match readings.clocks.get(voter).and_then(Drift::latest) {
             _ if *voter == self.host.id() => Some(self.host.wall_clock_ms()),
             Some((wall_ms, at)) if at.elapsed() < READING_LIFE => Some(wall_ms + at.elapsed().as_millis() as u64),
             _ => None,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use roundhouse_cluster_state::{Fences, Mark, Stretch};
 use roundhouse_consensus::Status;
-use roundhouse_model::{Lane, RecordsBuilder, Update};
+use roundhouse_model::{Lane, RecordsBuilder};
 use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, LogIndex, Placement};
 use roundhouse_rounds::Measure;
 use tokio::sync::Semaphore;
@@ -139,8 +139,8 @@ impl Feeder {
                 through = LogIndex(index.0 - 1);
                 break;
             }
-            if let Some(time_ms) = stretch.time_before(index) {
-                picking.waiting.push(Box::new(move |picked| picked.push(Lane::ALL_CELLS, Update::time(time_ms))));
+            if let Some(time) = stretch.telling_before(index) {
+                picking.waiting.push(Box::new(move |picked| picked.push(Lane::ALL_CELLS, time)));
             }
             match mark {
                 Mark::Closed(job) => end = Some(FeedItem::Close(job, terms.placement.format_at(job.batch))),

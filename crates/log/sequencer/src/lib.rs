@@ -22,6 +22,7 @@ mod catalogue;
 mod clocks;
 mod closes;
 mod counts;
+mod drift;
 mod drops;
 mod entries;
 mod feed;

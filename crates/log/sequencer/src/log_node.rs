@@ -213,6 +213,7 @@ impl LogNode {
                 return Err(NotServed::NotLeader(status.leader));
             }
         };
+        let excess = self.readings.borrow().excess;
         self.read(|cluster_state| {
             if !self.is_current(cluster_state) {
                 return ask_again();
@@ -223,7 +224,8 @@ impl LogNode {
             let tenure = slot.get_or_insert_with(|| Tenure::new(term, self.followed.lock().take(), stamped_ms));
             let now = Instant::now();
             let passed = now - std::mem::replace(&mut tenure.looked_at, now);
-            tenure.clock = (tenure.clock + passed.min(CLOCK_STEP_MAX)).max(Duration::from_millis(stamped_ms));
+            let step = passed.min(CLOCK_STEP_MAX);
+            tenure.clock = (tenure.clock + step - step.mul_f64(excess)).max(Duration::from_millis(stamped_ms));
             if let Some(missed) = passed.checked_sub(CLOCK_STEP_MAX) {
                 tenure.roll.note_gap(tenure.now_ms(), missed.as_millis() as u64);
             }

@@ -8,13 +8,16 @@ use roundhouse_model::{LayoutId, NodeId};
 use roundhouse_protocol::NodeEntry;
 use tokio::time::Instant;
 
+use crate::drift::Drift;
+
 /// What the other voters' clocks have shown.
 #[derive(Default)]
 pub(crate) struct Readings {
     /// When this node began to lead.
     pub since: Option<Instant>,
-    /// Each with the moment at which it arrived.
-    pub latest: BTreeMap<NodeId, (u64, Instant)>,
+    pub clocks: BTreeMap<NodeId, Drift>,
+    /// The share of this node's time that a majority's clocks do not count, as they run slower.
+    pub excess: f64,
 }
 
 /// A backup's order for checkpoints at one batch. Busy graphs nearly always have one pending, so until then they begin none.

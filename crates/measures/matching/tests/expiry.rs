@@ -159,3 +159,24 @@ fn time_that_passes_keeps_no_grid_from_resting_and_the_last_deadline_ends_its_te
     assert_eq!(rest.expect("it never rests").deadline_ms, Some(START_MS + 60_000));
     assert_eq!(grid.run(60_000, &[]).outcome.deadline_ms, None);
 }
+
+#[test]
+fn a_claim_outlives_the_expire_claim_of_its_batch_whatever_other_deadlines_there_are() {
+    for others in [vec![], vec![Update::on_edge(Op::Block, 8, 9).lasting(60_000)]] {
+        let (mut grid, claim) = (Timed::on((1, 1)), Update::claim(12, 40, 7));
+        grid.run(0, &[vec![Update::insert(12, 40), claim], others].concat());
+        grid.run(1, &[claim, Update::on_edge(Op::ExpireClaim, 12, 40).lasting(100)]);
+        assert_eq!(grid.counts(500, &[]), [1, 1]);
+    }
+}
+
+#[test]
+fn a_bar_whose_fixed_time_has_passed_deletes_and_replaces_but_swallows_no_insert() {
+    for bar in [Update::on_edge(Op::Block, 1, 2), Update::on_vertex(Op::RetireLeft, 1), Update::on_vertex(Op::RetireRight, 2)] {
+        let (mut grid, past, insert) = (Timed::on((2, 2)), bar.until(START_MS), Update::insert(1, 2));
+        assert_eq!(grid.counts(0, &[past, insert]), [1, 0]);
+        assert_eq!(grid.counts(1, &[past]), [0, 0]);
+        assert_eq!(grid.counts(1, &[bar.lasting(9_000), insert]), [0, 0]);
+        assert_eq!(grid.counts(1, &[past, insert]), [1, 0]);
+    }
+}

@@ -100,3 +100,22 @@ fn a_slow_calendar_that_steps_while_a_right_one_is_away_ends_no_offer_early() {
     assert!((19_800..20_400).contains(&ends_after_ms(&mut sim, since)));
     sim.finish().unwrap();
 }
+
+#[test]
+fn a_leader_whose_clock_runs_fast_keeps_results_readable_for_their_minute() {
+    let (mut sim, leader) = healthy();
+    sim.machines.world.set_clock_rate(leader, 2);
+    sim.run_for(Duration::from_secs(10));
+    let mut publish = |load| {
+        sim.save(vec![Update::insert(load, load)]);
+        sim.run_for(Duration::from_secs(1));
+        sim.summary_through(0).batch
+    };
+    let (url, _) = (format!("/v1/graphs/compat/matching?batch={}", publish(1)), publish(2));
+    for (after_s, is_readable) in [(58, true), (10, false)] {
+        sim.run_for(Duration::from_secs(after_s));
+        let mut task = sim.machines.send_plain(leader, Method::GET, &url, "".into()).unwrap();
+        let body = sim.machines.world.run_until(Duration::from_secs(9), |_| task.poll()).flatten().flatten().unwrap().2;
+        assert_eq!(body.contains("graph_digest"), is_readable, "{body}");
+    }
+}

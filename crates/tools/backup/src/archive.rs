@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 /// The second has a run in the names of its parts. The first is still written where that is not needed.
-/// The third has deadlines, which a program that reads only the others would drop.
+/// The third has deadlines or further settings, which a program that reads only the others would drop.
 const FORMATS: [u32; 3] = [1, 2, 3];
 /// Whoever makes this file may give its parts names without a run. It stays if that command is killed.
 const BEGUN: &str = "backup.begun";
@@ -40,6 +40,7 @@ const MANIFEST_BYTES_MAX: u64 = 256 << 10;
 
 /// What a backup holds. It is written last, so a backup that has one is whole.
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Manifest {
     format: u32,
     /// What is in the names of its parts, if another backup may have been begun in the same place.
@@ -60,6 +61,26 @@ pub struct Manifest {
 #[derive(Deserialize)]
 struct Versioned {
     format: u32,
+}
+
+/// Fails if reading the graphs of a manifest has passed over anything that is `written` of them.
+///
+/// Serde cannot deny unknown fields beside flattened ones, and takes a definition that it cannot read for none.
+fn ensure_understood(written: &serde_json::Value, manifest: &Manifest) -> Result<()> {
+    const FIELDS: &str = "graph parts claim_parts claims deadline_parts sources lacks_sources edges graph_digest";
+    const SETTINGS: &str =
+        "measure weighted decimals objective unmatched_cost switch_cost ids max_bytes directed refresh_ms";
+    for (number, Contents { graph, .. }) in manifest.graphs.iter().enumerate() {
+        let (fields, unknown) = (&written["graphs"][number], || {
+            format!("this program does not understand what {MANIFEST} says of {graph}")
+        });
+        let is_in = |list: &str, name: &str| list.split(' ').any(|it| it == name);
+        for name in fields.as_object().into_iter().flat_map(|it| it.keys()).filter(|name| !is_in(FIELDS, name)) {
+            ensure!(is_in(SETTINGS, name), "{}: it has the field {name}", unknown());
+            Definition::deserialize(fields).with_context(unknown)?;
+        }
+    }
+    Ok(())
 }
 
 /// One graph of a backup.
@@ -94,6 +115,15 @@ pub struct Contents {
 }
 
 impl Contents {
+    /// Whether release 0.1.0, which skips the fields that it does not know, would restore another graph.
+    fn needs_third_format(&self) -> bool {
+        let has_new_meaning = |it: &Definition| {
+            let has_amounts = it.decimals.is_some() || it.switch_cost.is_some();
+            has_amounts || it.objective == Objective::MinCost || it.ids == Ids::Text || it.directed
+        };
+        self.deadline_parts > 0 || self.definition.as_ref().is_some_and(has_new_meaning)
+    }
+
     /// How its weights are written.
     pub(crate) fn ids(&self) -> Ids {
         self.definition.as_ref().map_or(Ids::Number, |definition| definition.ids)
@@ -194,6 +224,7 @@ impl Archive {
         ensure!(FORMATS.contains(&format), "the backup has format {format}, and this program reads {FORMATS:?}");
         let manifest: Manifest = serde_json::from_slice(&bytes).with_context(damaged)?;
         ensure!(!manifest.graphs.is_empty(), "{}: it lists no graphs", damaged());
+        ensure_understood(&serde_json::from_slice(&bytes)?, &manifest)?;
         Ok(Some(manifest))
     }
 
@@ -321,8 +352,8 @@ impl Draft {
     pub async fn seal(self, batch: Batch, graphs: Vec<Contents>) -> Result<Manifest> {
         let (archive, run) = (&self.archive, self.archive.run);
         let has_layouts = self.part_counts.lock().expect("nothing panics").contains_key(&Series::Layouts);
-        let has_deadlines = graphs.iter().any(|contents| contents.deadline_parts > 0);
-        let format = FORMATS[if has_deadlines { 2 } else { usize::from(run.is_some()) }];
+        let needs_third = graphs.iter().any(Contents::needs_third_format);
+        let format = FORMATS[if needs_third { 2 } else { usize::from(run.is_some()) }];
         let manifest = Manifest { format, run, batch, is_unordered: true, has_layouts, graphs };
         let bytes = serde_json::to_vec_pretty(&manifest)?;
         // The failure may be of a repeat of this very write, or of a store that knows no conditions.
@@ -438,5 +469,34 @@ impl<'a> Parts<'a> {
         };
         // All end before an error is passed on, so that none comes after the draft has been removed.
         join_all(std::mem::take(&mut self.packing).into_iter().zip(count..).map(write)).await.into_iter().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_graph_that_the_first_release_would_misread_needs_the_third_format() {
+        let needs_it = |more: &str| {
+            let usual = r#""graph":"g","measure":"matching","weighted":true,"parts":0,"edges":0,"graph_digest":"0""#;
+            serde_json::from_str::<Contents>(&format!("{{{usual}{more}}}")).unwrap().needs_third_format()
+        };
+        assert!(!needs_it(""));
+        assert!([r#","objective":"min_cost""#, r#","directed":true"#, r#","ids":"text""#].into_iter().all(needs_it));
+    }
+
+    #[test]
+    fn a_field_or_a_setting_that_is_not_understood_is_refused() {
+        let is_read = |of_graph: &str, of_backup: &str| {
+            let graph =
+                r#""graph":"compat","measure":"matching","weighted":true,"parts":0,"edges":0,"graph_digest":"0""#;
+            let text = format!(r#"{{"format":3,"batch":1,"graphs":[{{{graph}{of_graph}}}]{of_backup}}}"#);
+            serde_json::from_str(&text).is_ok_and(|it| ensure_understood(&text.parse().unwrap(), &it).is_ok())
+        };
+        assert!(is_read(r#","ids":"number","decimals":2,"switch_cost":0.25,"lacks_sources":false"#, ""));
+        assert!(
+            !is_read(r#","floor":1"#, "") && !is_read(r#","objective":"fairest""#, "") && !is_read("", r#","key":1"#)
+        );
     }
 }

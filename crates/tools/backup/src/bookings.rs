@@ -12,9 +12,9 @@ use anyhow::Result;
 use roundhouse_client::NamedUpdate;
 use roundhouse_conversion::{Replay, read_cell};
 use roundhouse_environment::Disk;
-use roundhouse_model::{Batch, Op, Update};
+use roundhouse_model::{Batch, FormatVersion, Op, Update};
 use roundhouse_protocol::GraphEntry;
-use roundhouse_rounds::{Definition, Kind, Lockstep, Measure};
+use roundhouse_rounds::{Definition, Kind, Lockstep, Measure, Named};
 use roundhouse_store::checkpoint::{self, SavedCell};
 
 use crate::checkpoints::Copied;
@@ -23,6 +23,9 @@ use crate::graph::Makings;
 
 /// The conversion makes more passes over its updates if they would take more than half of this.
 const CONVERSION_BYTES: u64 = 1 << 30;
+
+/// How many runs of updates there were at the end of a job, and the format that it runs in.
+pub(crate) type JobEnd = (usize, FormatVersion);
 
 /// The part of a graph that depends on who was granted what.
 #[derive(Default)]
@@ -49,11 +52,10 @@ pub(crate) fn judge(kind: &dyn Kind, graph: &GraphEntry) -> Arc<dyn Measure> {
 
 /// The bookings after all of `makings`.
 ///
-/// The `judge` is for a graph of numbers. Each end is how many runs of updates there were at the end of a job.
-/// The `old_ends` are those of the jobs of 0.1.0.
+/// The `judge` is for a graph of numbers. The `old_ends` are those of the jobs of 0.1.0.
 pub(crate) fn replay(
     makings: &Makings,
-    (old_ends, new_ends): (&[usize], &[usize]),
+    (old_ends, new_ends): (&[JobEnd], &[JobEnd]),
     judge: Arc<dyn Measure>,
     scratch: &Arc<dyn Disk>,
 ) -> Result<Bookings> {
@@ -81,14 +83,18 @@ pub(crate) fn replay(
         io::Result::Ok(job)
     };
     if !old_ends.is_empty() {
-        job = convert(old_ends.iter().map(|&end| job_through(end, std::mem::take(&mut job))), scratch)?;
+        job = convert(old_ends.iter().map(|&(end, _)| job_through(end, std::mem::take(&mut job))), scratch)?;
     }
     // The checkpoint, or what the old jobs have left, is a job of its own.
     let (mut cells, first_end) = (Lockstep::new(judge), old_ends.last());
-    for (batch, &end) in (1..).map(Batch).zip(first_end.into_iter().chain(new_ends)) {
-        let updates = job_through(end, std::mem::take(&mut job))?;
+    for (batch, &(end, format)) in (1..).map(Batch).zip(first_end.into_iter().chain(new_ends)) {
+        let mut updates = job_through(end, std::mem::take(&mut job))?;
+        // Cells with text ids hear of a job's claims last.
+        if Named::of(makings.measure).is_some() {
+            updates.sort_by_key(|update| update.op.is_claim());
+        }
         if !updates.is_empty() {
-            cells.run(batch, &updates);
+            format.applying_to(|| cells.run(batch, &updates));
         }
     }
     Ok(Bookings { named, contents: cells.contents(), names })

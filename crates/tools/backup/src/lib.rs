@@ -30,6 +30,7 @@ mod restore;
 mod salvage;
 mod source;
 mod sources;
+mod stage;
 mod tail;
 mod take;
 

@@ -6,11 +6,14 @@ use anyhow::{Context, Result, ensure};
 use futures::future::{try_join, try_join_all};
 use roundhouse_client::Graph;
 use roundhouse_model::Batch;
-use roundhouse_protocol::{CloseForAll, GetGraph, GetPlacement, GetStatus, GraphEntry, LayoutPlacement, Placement};
+use roundhouse_protocol::{
+    CloseForAll, GetGraph, GetPlacement, GetStatus, GraphEntry, LayoutPlacement, Placement, Watch,
+};
 use roundhouse_store::Runs;
 use tokio::time::{sleep, timeout};
 
 use crate::Missed;
+use crate::bookings::JobEnd;
 use crate::describe::Described;
 use crate::source::{ATTEMPT_PAUSE, Chosen, Source};
 use crate::tail::Tail;
@@ -25,7 +28,7 @@ impl Source {
         named: Option<Batch>,
         closed: Option<Batch>,
         is_repeat: bool,
-    ) -> Result<(Batch, Vec<(Runs, Vec<usize>)>, Vec<Described>)> {
+    ) -> Result<(Batch, Vec<(Runs, Vec<JobEnd>)>, Vec<Described>)> {
         // The first two graphs come to a common batch by themselves. With others, each has jobs only as it needs them.
         // And the positions of sources are kept only for a batch that is closed for all.
         // Under manual batches, a later graph may have been created at batch 0 too.
@@ -45,6 +48,7 @@ impl Source {
                 status.measures.values().map(|measure| measure.published).max().unwrap_or_default()
             }
         };
+        self.ensure_is_not_lost(named).await?;
         let mut positions = self.positions_at(&ids, wanted).await?;
         let oldest = chosen.iter().map(|(_, part)| part.stable.batch).max().unwrap_or_default();
         ensure!(wanted >= oldest, "batch {wanted} is before the newest checkpoint, which is at batch {oldest}");
@@ -86,6 +90,16 @@ impl Source {
         let updates = updates
             .map_err(|error| if named.is_some() { error } else { error.context(Missed("a common batch".into())) })?;
         Ok((batch, updates, described))
+    }
+
+    /// Fails if a forced recovery has given up the `named` batch. The log would give the graphs as they were before it.
+    async fn ensure_is_not_lost(&self, named: Option<Batch>) -> Result<()> {
+        let Some(batch) = named else { return Ok(()) };
+        // With an older version, changes of the catalogue would wait for this command as for a gateway.
+        let call = Watch { gateway: self.host.id(), after: None, version: u64::MAX, wait_ms: 0, awaited: Vec::new() };
+        let is_lost = self.log.ask(&call, self.patience).await?.lost_batches.iter().any(|lost| lost.contains(&batch));
+        ensure!(!is_lost, "batch {batch} was lost in a forced recovery");
+        Ok(())
     }
 
     /// Whether a backup of the newest published batch would lack updates that have been acknowledged.

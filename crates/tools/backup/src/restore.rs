@@ -5,18 +5,22 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_client::{At, Body, Client, Definition, Error, Graph, GraphState, Member, Producer, Status};
-use roundhouse_model::{Update, mix};
-use roundhouse_protocol::{Placing, RESTORE_PREFIX};
+use roundhouse_model::{Batch, Update, mix};
+use roundhouse_protocol::Placing;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use crate::archive::Series;
+use crate::check::tally;
 use crate::claims::Reclaim;
 use crate::layouts::Layouts;
+use crate::stage::Stage;
 use crate::{Archive, Contents, Manifest, sources};
 
 /// How long a silent worker is waited for. The graphs of a full cluster may not fit without it.
 const WORKER_WAIT: Duration = Duration::from_secs(15);
+const CLOSE_TRIES: u32 = 10;
+const CLOSE_PAUSE: Duration = Duration::from_millis(500);
 const PARTS_AHEAD: usize = 8;
 /// This many parts always fit the open batch.
 const PARTS_PER_BATCH: u64 = 10;
@@ -48,17 +52,23 @@ impl Restore {
             ensure!(manifest.graphs.iter().any(|contents| contents.graph == *graph), "the backup has no graph {graph}");
         }
         manifest.graphs.retain(|contents| self.only.is_empty() || self.only.contains(&contents.graph));
-        self.make_way(&manifest, client).await?;
+        self.make_way(archive, &manifest, client).await?;
         client.skip_batches_past(manifest.batch).await.context("cannot go on above the backup's batch")?;
         if self.closes_batches {
-            client.close_batch().await?;
+            close_batch(client).await?;
         }
         let is_laid_out =
             manifest.has_layouts && self.only.is_empty() && self.lay_out(archive, &manifest, client).await?;
-        let mut producer = new_producer(client)?;
         // Otherwise one by one, so that each is placed knowing how large the earlier ones are.
         for contents in &manifest.graphs {
             self.create(contents, &manifest, client).await?;
+            if self.is_repeat
+                && let Some(state) = client.graph_state(contents.graph).await?
+                && Stage::of(contents, &manifest, &state) == Some(Stage::Deadlines)
+            {
+                continue;
+            }
+            let mut producer = Stage::Filling.producer(contents, &manifest, client)?;
             let mut at = self.fill(archive, contents, &manifest, client, &mut producer).await?;
             if is_laid_out {
                 // This hands back what the graph has not used of the room that was kept for it.
@@ -73,8 +83,13 @@ impl Restore {
         }
         // Only now, as what has run out meanwhile would have spoilt the proof.
         for contents in &manifest.graphs {
+            let mut producer = Stage::Deadlines.producer(contents, &manifest, client)?;
             self.set_deadlines(archive, contents, client, &mut producer).await?;
             sources::restore(archive, contents, client).await?;
+        }
+        // A backup has no source that is still in an open manual batch.
+        if self.closes_batches && manifest.graphs.iter().any(|contents| contents.sources > 0) {
+            close_batch(client).await?;
         }
         Ok(manifest)
     }
@@ -86,11 +101,20 @@ impl Restore {
         client: &Client,
         producer: &mut Producer,
     ) -> Result<()> {
-        for number in 0..contents.deadline_parts {
+        // A deadline that has passed ends its claim in the next batch, and `delete_on_release` would then do nothing.
+        // So a first pass sends only those.
+        let passes = [true, false].into_iter().flat_map(|pass| std::iter::repeat(pass).zip(0..contents.deadline_parts));
+        for (is_first_pass, number) in passes {
             let part = archive.read(Series::Deadlines(contents.graph), number).await?;
-            let at = send_in_pieces(producer, contents.graph, part.as_ref(), async || Ok(false)).await?;
+            let lines = part.as_ref().split_inclusive(|&byte| byte == b'\n');
+            let csv =
+                Vec::from_iter(lines.filter(|it| it.starts_with(b"delete_on_release,") == is_first_pass)).concat();
+            if csv.is_empty() {
+                continue;
+            }
+            let at = send_in_pieces(producer, contents.graph, &csv, async || Ok(false)).await?;
             if self.closes_batches {
-                client.close_batch().await?;
+                close_batch(client).await?;
             }
             shown(contents, client, at).await?;
         }
@@ -137,7 +161,7 @@ impl Restore {
         let id = contents.graph_digest.bytes().fold(0, |id, digit| mix(id ^ u64::from(digit)));
         let receipt = producer.send(contents.graph, &[Update::delete(id, mix(id))]).await?;
         if self.closes_batches {
-            client.close_batch().await?;
+            close_batch(client).await?;
         }
         Ok(At::showing(receipt))
     }
@@ -195,7 +219,7 @@ impl Restore {
             if may_overlap {
                 match producer.send_body_before(graph, body.clone(), next.clone().map(|(_, body)| body)).await {
                     Err(Error::Refused { status: 507, .. }) => {
-                        (*producer, may_overlap) = (new_producer(client)?, false)
+                        (*producer, may_overlap) = (Stage::Filling.producer(contents, manifest, client)?, false)
                     }
                     sent => {
                         at = At::showing(sent?);
@@ -205,13 +229,13 @@ impl Restore {
             }
             let settle = async || {
                 if self.closes_batches {
-                    shown(At::AtLeast(client.close_batch().await?)).await?;
+                    shown(At::AtLeast(close_batch(client).await?)).await?;
                 }
                 Ok(self.closes_batches)
             };
             at = send_in_pieces(producer, graph, body.as_ref(), settle).await?;
             if self.closes_batches && (count % PARTS_PER_BATCH == 0 || count == contents.parts) {
-                client.close_batch().await?;
+                close_batch(client).await?;
             }
         }
         if contents.claims > 0 {
@@ -220,15 +244,23 @@ impl Restore {
         Ok(at)
     }
 
-    /// Fails, having changed nothing, unless the backup's graphs are empty or missing.
-    async fn make_way(&self, manifest: &Manifest, client: &Client) -> Result<()> {
+    /// Fails, having changed nothing, unless the backup's graphs are empty, missing, or the work of a run that this repeats.
+    async fn make_way(&self, archive: &Archive, manifest: &Manifest, client: &Client) -> Result<()> {
         let mut in_the_way = Vec::new();
         for contents @ &Contents { graph, .. } in &manifest.graphs {
             let Some(state) = client.graph_state(graph).await? else { continue };
             let is_the_same = state.definition == definition(contents)?;
-            if !(self.is_repeat && is_the_same)
-                && let Some(held) = held_by(client, graph, &state).await?
-            {
+            if self.is_repeat && is_the_same {
+                if !can_take_up(contents, manifest, &state, client).await? {
+                    // Nobody should drop a graph for a backup that cannot be read.
+                    for contents in &manifest.graphs {
+                        tally(archive, contents, false).await?;
+                    }
+                    bail!(
+                        "{graph} is no interrupted restore of this backup: another client has written to it, so the digest of {graph}, its claims or its deadlines may differ. Drop it, or choose others with --graph"
+                    );
+                }
+            } else if let Some(held) = held_by(client, graph, &state).await? {
                 bail!(
                     "the cluster is not empty: {graph} has {held}. Drop it, or choose others with --graph. --again takes up a restore that was interrupted"
                 );
@@ -249,8 +281,27 @@ impl Restore {
     }
 }
 
-fn new_producer(client: &Client) -> Result<Producer> {
-    Ok(client.resume_producer(&format!("{RESTORE_PREFIX}{}", client.producer().name()), 1)?.taking_over())
+/// Whether sending a graph's `contents` again would undo no other client's write.
+async fn can_take_up(contents: &Contents, manifest: &Manifest, state: &GraphState, client: &Client) -> Result<bool> {
+    if Stage::of(contents, manifest, state).is_some() || held_by(client, contents.graph, state).await?.is_none() {
+        return Ok(true);
+    }
+    // Nothing at all is sent to a graph that has all of it.
+    let is_plain = [contents.claims, contents.deadline_parts, contents.sources, state.unpublished_updates] == [0; 4];
+    Ok(is_plain && !state.has_deadlines && shown(contents, client, At::Latest).await? == expected(contents))
+}
+
+/// Closes a manual batch. The client does not repeat a close whose outcome is unknown, but a second one does a restore no harm.
+pub(crate) async fn close_batch(client: &Client) -> Result<Batch, Error> {
+    for _ in 1..CLOSE_TRIES {
+        match client.close_batch().await {
+            ended @ (Ok(_) | Err(Error::Refused { status: 400..500, .. })) => return ended,
+            Err(_) => sleep(CLOSE_PAUSE).await,
+        }
+        // This waits for a leader, as patiently as any read.
+        client.graph_state(Graph::Compat).await?;
+    }
+    client.close_batch().await
 }
 
 async fn does_worker_stay_silent(client: &Client) -> Result<bool> {
@@ -299,6 +350,7 @@ async fn held_by(client: &Client, graph: Graph, state: &GraphState) -> Result<Op
         (state.sources.into(), "sources"),
     ];
     let counted = counts.iter().find(|&&(count, _)| count > 0).map(|(count, what)| format!("{count} {what}"));
+    let counted = counted.or_else(|| state.has_deadlines.then(|| "deadlines that are still running".into()));
     Ok(counted.or_else(|| (result.graph_digest != 0).then(|| "capacities".into())))
 }
 

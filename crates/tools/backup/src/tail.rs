@@ -8,6 +8,7 @@ use roundhouse_protocol::{FeedError, FeedItem, Follow, Placement};
 use roundhouse_store::Runs;
 use tokio::time::{Instant, sleep};
 
+use crate::bookings::JobEnd;
 use crate::{Missed, Source};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -21,8 +22,8 @@ pub(crate) struct Tail<'a> {
     call: Follow,
     timeout: Duration,
     runs: Runs,
-    /// The checkpoint's batch and then each job's, with how many runs there were at its end.
-    jobs: Vec<(Batch, usize)>,
+    /// The checkpoint's batch and then each job's, with its end.
+    jobs: Vec<(Batch, JobEnd)>,
 }
 
 impl<'a> Tail<'a> {
@@ -36,7 +37,7 @@ impl<'a> Tail<'a> {
             call: Follow { measure, lanes, after: stable.closed_at, pipe: None },
             timeout: CALL_TIMEOUT,
             runs: Runs::new(&**source.host.disk())?,
-            jobs: vec![(stable.batch, 0)],
+            jobs: vec![(stable.batch, (0, placement.format_at(stable.batch)))],
         })
     }
 
@@ -69,10 +70,10 @@ impl<'a> Tail<'a> {
     /// The updates through `batch`, which must have been reached, and how many runs of them there were at the end of each job.
     ///
     /// A measure that skipped it cannot tell where it ended. That does not matter if the job around it had no updates.
-    pub fn through(&self, batch: Batch) -> Result<(Runs, Vec<usize>)> {
+    pub fn through(&self, batch: Batch) -> Result<(Runs, Vec<JobEnd>)> {
         let place = self.place_of(batch);
-        let (job, run_count) = self.jobs[place];
-        let is_exact = job == batch || self.jobs[place - 1].1 == run_count;
+        let (job, (run_count, _)) = self.jobs[place];
+        let is_exact = job == batch || self.jobs[place - 1].1.0 == run_count;
         ensure!(is_exact, "a measure skipped batch {batch}; the next one that it has is {job}");
         let mut runs = self.runs.clone();
         runs.places.truncate(run_count);
@@ -85,7 +86,7 @@ impl<'a> Tail<'a> {
 
     fn keep(&mut self, item: FeedItem) -> Result<()> {
         match item {
-            FeedItem::Close(job, _) => self.jobs.push((job.batch, self.runs.places.len())),
+            FeedItem::Close(job, format) => self.jobs.push((job.batch, (self.runs.places.len(), format))),
             FeedItem::Weigh(_) => {}
             FeedItem::Updates(records, _) => self.runs.push(&records)?,
         }

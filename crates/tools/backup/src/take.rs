@@ -19,7 +19,7 @@ use roundhouse_rounds::Measure;
 use tokio::time::{Instant, sleep};
 
 use crate::archive::{Draft, TAKEN};
-use crate::bookings;
+use crate::bookings::{self, JobEnd};
 use crate::check::check;
 use crate::describe::Described;
 use crate::graph::Makings;
@@ -124,7 +124,7 @@ impl Source {
         draft: &Draft,
         (mut contents, claims, positions): Described,
         makings: Makings<'_>,
-        (judge, job_ends): (Arc<dyn Measure>, &[usize]),
+        (judge, job_ends): (Arc<dyn Measure>, &[JobEnd]),
     ) -> Result<Contents> {
         let is_undirected = makings.is_undirected;
         let replay = || bookings::replay(&makings, (&[], job_ends), judge, self.host.disk());

@@ -257,6 +257,11 @@ pub struct GraphState {
     pub unpublished_updates: u64,
     /// How many sources it has.
     pub sources: u32,
+    /// Whether anything in it is yet to run out.
+    #[serde(default)]
+    pub has_deadlines: bool,
+    /// The mark of the restore that has sent its last updates, unless another client has.
+    pub restore_mark: Option<u32>,
 }
 
 impl<I: VertexId> Client<I> {

@@ -216,18 +216,23 @@ impl ClusterState {
         self.fix_reserve(request);
         self.precedence.take_if(|first| first.key == key(request));
         let receipt = Receipt { batch: self.open_batch, position: self.position };
+        let has_format_16 = self.has_format_16();
         // A saved state of 0.1.0's format has no such count, and all log nodes must agree on it.
         let counted_bytes = if self.format() > FormatVersion::FIRST { request.weight_bytes() } else { 0 };
-        let deletes = self.has_format_16() && request.has_deletes && request.job_share == 0;
+        let deletes = has_format_16 && request.has_deletes && request.job_share == 0;
         let (end, now_ms, (graph, layout_state)) = (self.end, self.now_ms, self.states_mut(request.measure));
         if !request.only_moves_source() {
             graph.take(request, receipt.batch, end, now_ms);
             graph.has_deleted |= deletes;
             graph.saved.log_bytes += counted_bytes;
+            graph.restore_mark = request.restore_mark().filter(|_| has_format_16);
             layout_state.needs.reserve(request);
             layout_state.wear.first_update.get_or_insert(end);
             if graph.has_deadlines() {
                 layout_state.batch_times.hold_from(index);
+                if has_format_16 {
+                    layout_state.batch_times.format_16_from.get_or_insert(index);
+                }
             }
         }
         if let Some(step) = &request.source {

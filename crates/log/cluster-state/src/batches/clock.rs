@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::batches::results::READABLE_MS;
 use crate::{ClusterState, Timestamp};
 
+/// From this format on, neither a drop nor a usage probe gives a batch a second time, or tells its time twice.
+pub(crate) const ONE_TIME_PER_BATCH: FormatVersion = FormatVersion(16);
 /// Readings fall by less than this from the delays of a network, or from a leader whose clock runs fast. The time then only stands still.
 const JITTER_MS: u64 = 950;
 /// A time that is ahead loses a millisecond in so many.

@@ -4,7 +4,7 @@
 //! no relay is fed them until their batch has ended, and then its time comes first. A job may cover several batches, each with its time.
 //! Other graphs are fed as their updates are saved, and are never told the time.
 
-use roundhouse_model::LayoutId;
+use roundhouse_model::{LayoutId, Since, Update};
 use roundhouse_protocol::LogIndex;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,12 @@ pub(crate) struct BatchTimes {
     held_from: Option<u64>,
     /// Since the stable checkpoint: the entries before which the cells are told a time, and that time.
     told: Vec<(u64, u64)>,
+    /// The open batch's time, if the cells have it already. Told again, it would end deadlines in the middle of that batch.
+    #[serde(with = "Since::<16>")]
+    told_early_ms: Option<u64>,
+    /// The first entry whose updates were saved in format 16 or later.
+    #[serde(with = "Since::<16>")]
+    pub format_16_from: Option<u64>,
 }
 
 impl BatchTimes {
@@ -35,7 +41,14 @@ impl BatchTimes {
 
     /// Lets the held updates go, as their batch has the time `time_ms`.
     pub fn release(&mut self, time_ms: u64) {
-        self.told.extend(self.held_from.take().map(|index| (index, time_ms)));
+        let is_news = self.told_early_ms.take() != Some(time_ms);
+        self.told.extend(self.held_from.take().filter(|_| is_news).map(|index| (index, time_ms)));
+    }
+
+    /// The same for a batch that stays open. Its time is not told again.
+    pub fn release_early(&mut self, time_ms: u64) {
+        self.release(time_ms);
+        self.told_early_ms = Some(time_ms);
     }
 
     /// Forgets the entries through `index`.
@@ -58,17 +71,23 @@ impl BatchTimes {
             stretch.through = stretch.through.min(LogIndex(held_from - 1)).max(after);
         }
         let [start, end] = [after, stretch.through].map(|index| self.told.partition_point(|it| it.0 <= index.0));
-        Stretch { times: self.told[start..end].to_vec(), ..stretch }
+        let times = self.told[start..end].iter().map(|&(index, time_ms)| (index, self.telling(index, time_ms)));
+        Stretch { times: times.collect(), ..stretch }
+    }
+
+    fn telling(&self, index: u64, time_ms: u64) -> Update {
+        let is_new = self.format_16_from.is_some_and(|first| first <= index);
+        if is_new { Update::time(time_ms) } else { Update::time_in_format_15(time_ms) }
     }
 }
 
 impl ClusterState {
     /// The time that the cells of the graph under `measure` are told before the entry `index`, or would be if its batch ended now.
-    pub fn time_before(&self, measure: LayoutId, index: u64) -> Option<u64> {
+    pub fn telling_before(&self, measure: LayoutId, index: u64) -> Option<Update> {
         [measure, self.oldest_layout(measure)].into_iter().find_map(|layout| {
-            let BatchTimes { told, held_from, .. } = &self.layout_state(layout).batch_times;
+            let times @ BatchTimes { told, held_from, .. } = &self.layout_state(layout).batch_times;
             let found = told.binary_search_by_key(&index, |it| it.0).ok().map(|at| told[at].1);
-            found.or((*held_from == Some(index)).then(|| self.clock.open_ms()))
+            Some(times.telling(index, found.or((*held_from == Some(index)).then(|| self.clock.open_ms()))?))
         })
     }
 }

@@ -115,6 +115,13 @@ impl ClusterState {
             };
             self.add_job(measure, batch, time_ms, checkpoint);
         }
+        // Claims are judged in the batch of their receipt, even if their graph has been dropped and waits for a checkpoint.
+        for measure in Vec::from_iter(self.winding_down().filter(|_| self.format() >= clock::ONE_TIME_PER_BATCH)) {
+            let is_newest = self.placement().migration_from(measure).is_none();
+            if is_newest && self.graph(measure).has_claims() && self.newest_job(measure) < batch {
+                self.add_job(measure, batch, time_ms, false);
+            }
+        }
         self.states.layouts.values_mut().for_each(|layout_state| layout_state.batch_times.release(time_ms));
         self.is_job_owed = self.is_manual && self.graphs().any(|measure| self.lacks_job(measure));
         batch

@@ -87,6 +87,8 @@ impl ClusterState {
             saved_updates: graph.saved.updates,
             unpublished_updates: graph.unpublished_updates(),
             sources: self.source_names(measure).len() as u32,
+            has_deadlines: graph.has_deadlines(),
+            restore_mark: graph.restore_mark,
             claims_through: if graph.has_claims() { self.open_batch } else { self.newest_job(measure) },
         })
     }

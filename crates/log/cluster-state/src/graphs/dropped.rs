@@ -17,6 +17,7 @@ use roundhouse_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::batches::clock::ONE_TIME_PER_BATCH;
 use crate::limits::{ENTRIES_MAX, GRAPHS_MAX};
 use crate::placement::member::Member;
 use crate::{Assignment, Closing, ClusterState, Command, FirstPlacement, Remains, Task};
@@ -223,10 +224,18 @@ impl ClusterState {
             Some(Step::Save) => {
                 let (batch, time_ms) = (self.open_batch, self.clock.open_ms());
                 // Only a client may end a manual batch, so that ends for this graph alone.
+                // The job comes first, or the batch's end would give the graph another for its claims.
+                let is_job_first = self.format() >= ONE_TIME_PER_BATCH;
+                if is_job_first {
+                    self.clock.fix_open();
+                    self.add_job(measure, batch, time_ms, true);
+                }
                 if !self.is_manual {
                     self.end_batch(&[], &Closing::default());
                 }
-                self.add_job(measure, batch, time_ms, true);
+                if !is_job_first {
+                    self.add_job(measure, batch, time_ms, true);
+                }
             }
             Some(Step::Stop) => self.placement_state.keep_only_checkpoints(measure, &self.reservations()),
             None => {}

@@ -77,6 +77,9 @@ pub(crate) struct GraphState {
     /// Whether any request has had deletes since the cells last had nothing left to do.
     #[serde(with = "Since::<16>")]
     pub has_deleted: bool,
+    /// The mark of the restore that has sent its last updates, unless another client has.
+    #[serde(with = "Since::<16>")]
+    pub restore_mark: Option<u32>,
 }
 
 /// A graph's requests from its creation up to some point.
@@ -133,6 +136,7 @@ impl GraphState {
             churned: None,
             churned_updates: 0,
             has_deleted: false,
+            restore_mark: None,
         }
     }
 

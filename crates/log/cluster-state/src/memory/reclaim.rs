@@ -11,6 +11,8 @@
 use roundhouse_model::LayoutId;
 use roundhouse_protocol::{LogIndex, Positions};
 
+use crate::batches::clock::ONE_TIME_PER_BATCH;
+use crate::batches::deadlines::BatchTimes;
 use crate::{ClusterState, Command, Obstacle};
 
 impl ClusterState {
@@ -36,11 +38,12 @@ impl ClusterState {
 
     /// Begins a usage probe in the entry that is being applied, if there is still a use for one.
     pub(crate) fn weigh(&mut self, measure: LayoutId) {
+        let release = if self.format() >= ONE_TIME_PER_BATCH { BatchTimes::release_early } else { BatchTimes::release };
         let (index, layout_state) = (self.end.index, self.states.layouts.get_mut(&measure).expect("it is a measure"));
         if layout_state.needs.can_weigh() {
             // The cells cannot apply the open batch without its time, so it gets that now.
             if layout_state.batch_times.is_holding() {
-                layout_state.batch_times.release(self.clock.fix_open());
+                release(&mut layout_state.batch_times, self.clock.fix_open());
             }
             layout_state.needs.begin_usage_probe(index);
             layout_state.trail.weigh(index);

@@ -145,7 +145,7 @@ impl ClusterState {
             // How many updates it has is lost. With none at all, a move would take it for empty.
             graph.saved.updates = graph.saved.updates.max(1);
             layout_state.close(graph, through, time_ms, false, index, now_ms);
-            graph.dropped_through = through;
+            (graph.dropped_through, graph.restore_mark) = (through, None);
             graph.is_past_dropped |= batch.generation() > open_batch.generation();
         }
         layout_state.skip_jobs_through(graph, through);

@@ -105,6 +105,8 @@ impl ClusterState {
         let graph = self.graph(measure);
         let is_final = graph.unpublished_updates() == 0 && !graph.has_updates && !self.has_adopted(measure);
         // A job without updates changes the graph too, if something runs out in it.
-        (is_final && self.layout_state(measure).in_flight.is_empty()).then(|| graph.results.newest_summary())
+        let running = self.layout_state(measure).in_flight.back();
+        let may_expire = running.zip(graph.deadline_ms).is_some_and(|(job, due_ms)| due_ms <= job.time_ms);
+        (is_final && !may_expire).then(|| graph.results.newest_summary())
     }
 }

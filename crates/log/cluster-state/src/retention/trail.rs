@@ -6,7 +6,7 @@
 //! A manual batch may leave hundreds of thousands of marks in hundreds of trails. So they are kept encoded, mostly in a
 //! byte or two, and become coarser when all trails together grow large.
 
-use roundhouse_model::{Batch, LayoutId};
+use roundhouse_model::{Batch, LayoutId, Update};
 use roundhouse_protocol::{FeedError, Job, LogIndex};
 use serde::{Deserialize, Serialize};
 
@@ -47,15 +47,20 @@ pub struct Stretch {
     /// Earlier layouts of the measure's graph. Each was left in the given entry.
     pub formers: Vec<(LayoutId, u64)>,
     /// The entries before which the cells are to be told a batch's time, and that time.
-    pub times: Vec<(u64, u64)>,
+    pub times: Vec<(u64, Update)>,
     /// Where to read the entries that have been carried. A later carrier may lack what the measure no longer needs by then.
     pub carriers: Carriers,
 }
 
 impl Stretch {
     /// The time that the cells are to be told before the entry `index`, if any.
-    pub fn time_before(&self, LogIndex(index): LogIndex) -> Option<u64> {
-        self.times.iter().find(|&&(told, _)| told == index).map(|&(_, time_ms)| time_ms)
+    pub fn time_before(&self, index: LogIndex) -> Option<u64> {
+        Some(self.telling_before(index)?.told_time().0)
+    }
+
+    /// The update that tells them.
+    pub fn telling_before(&self, LogIndex(index): LogIndex) -> Option<Update> {
+        self.times.iter().find(|&&(told, _)| told == index).map(|&(_, update)| update)
     }
 
     /// The layout that the graph's requests in the entry `index` name, if that is not its present one.

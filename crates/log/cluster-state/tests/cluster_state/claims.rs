@@ -4,7 +4,7 @@ use roundhouse_cluster_state::leader::{Pace, Turn};
 use roundhouse_cluster_state::{Answer, Closing, Command, Mark};
 use roundhouse_model::{Batch, LayoutId};
 use roundhouse_plan::{Cluster, MATCHING};
-use roundhouse_protocol::{LogIndex, Request};
+use roundhouse_protocol::{DropGraph, LogIndex, Request};
 use roundhouse_rounds::Definition;
 
 use crate::bench::{Bench, delete, empty_graph, report};
@@ -100,4 +100,18 @@ fn a_close_waits_a_while_for_a_busy_graph_that_has_claims() {
     assert!(closes_at(&bench, 100));
     bench.save(claim()).unwrap();
     assert!(!closes_at(&bench, 1_000) && closes_at(&bench, 1_200));
+}
+
+#[test]
+fn a_dropped_graphs_claims_are_judged_in_their_own_batch() {
+    let mut bench = two_matchings();
+    bench.commit(Command::Upgrade(roundhouse_model::FormatVersion::NEWEST));
+    bench.save(delete(MATCHING)).unwrap();
+    // The drop's own job has to wait for this checkpoint.
+    bench.commit(Command::Close(Closing { joining: vec![MATCHING], early: vec![MATCHING], ..Closing::default() }));
+    let receipt = bench.save(claim()).unwrap();
+    bench.commit(Command::DropAndKeep(DropGraph { name: "compat".into(), ..DropGraph::default() }));
+    assert!(last_job(&bench) < Some(receipt.batch));
+    close(&mut bench, OTHER);
+    assert_eq!(last_job(&bench), Some(receipt.batch));
 }

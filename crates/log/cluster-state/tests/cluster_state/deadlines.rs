@@ -4,7 +4,7 @@ use roundhouse_cluster_state::leader::{Pace, Turn};
 use roundhouse_cluster_state::{Command, Entry, Timestamp};
 use roundhouse_model::{Batch, LayoutId};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
-use roundhouse_protocol::{BatchTime, Durations, LogIndex, Request};
+use roundhouse_protocol::{BatchTime, DropGraph, Durations, LogIndex, Request};
 
 use crate::bench::{Bench, delete, insert, report};
 use crate::claims::{OTHER, close, two_matchings};
@@ -148,4 +148,45 @@ fn a_small_graph_leaves_a_large_one_its_reserve_where_spare_room_is_the_limit() 
     bench.run(false, [64_000, 0]);
     while bench.status(insert(BETWEENNESS, 10)) == 200 {}
     assert_eq!(bench.status(timed(Durations::Claims, insert(MATCHING, 1_000))), 200);
+}
+
+/// A cluster with manual batches, whose open batch has a duration.
+fn with_open_duration() -> Bench {
+    let mut bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(3) });
+    bench.commit(Command::Upgrade(roundhouse_model::FormatVersion::NEWEST));
+    tick(&mut bench, 10);
+    bench.save(timed(Durations::Others, insert(MATCHING, 1_000))).unwrap();
+    bench
+}
+
+#[test]
+fn a_drop_fixes_the_time_of_an_open_manual_batch() {
+    let mut bench = with_open_duration();
+    bench.commit(Command::DropAndKeep(DropGraph { name: "compat".into(), ..DropGraph::default() }));
+    tick(&mut bench, 5_000);
+    let batch = bench.try_close(false).unwrap();
+    assert_eq!(fed(&bench, MATCHING)[0], Some(10));
+    assert_eq!(bench.cluster_state.batch_time(batch), BatchTime::Known(START_MS + 10));
+}
+
+#[test]
+fn a_batchs_time_is_told_once_despite_a_usage_probe() {
+    let mut bench = with_open_duration();
+    bench.commit(Command::Weigh(MATCHING));
+    for _ in 0..2 {
+        bench.save(delete(MATCHING)).unwrap();
+        tick(&mut bench, 20);
+        bench.try_close(false).unwrap();
+    }
+    assert_eq!(Vec::from_iter(fed(&bench, MATCHING).into_iter().flatten()), [10, 20]);
+}
+
+#[test]
+fn a_salvage_is_held_to_the_last_result_while_a_job_runs_in_which_nothing_is_due() {
+    let mut bench = with_open_duration();
+    let batch = bench.try_close(false).unwrap();
+    publish(&mut bench, batch, Some(40));
+    tick(&mut bench, 39);
+    bench.try_close(false).unwrap();
+    assert!(bench.cluster_state.final_summary(MATCHING).is_some());
 }

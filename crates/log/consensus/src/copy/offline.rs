@@ -9,14 +9,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roundhouse_environment::{Disk, is_damage};
-use roundhouse_model::FormatVersion;
+use roundhouse_model::{FormatVersion, NodeId};
 use serde::de::DeserializeOwned;
 
 use super::inspect::read_record;
 use super::record::Owner;
 use super::{Point, files};
+use crate::messages::Sighting;
 use crate::store::Store;
-use crate::types::{EntryId, ORIGIN, Payload, Term};
+use crate::types::{EntryId, Members, ORIGIN, Payload, Term};
+use crate::witness;
 
 /// What one disk has of a log.
 pub struct StoredLog {
@@ -25,6 +27,8 @@ pub struct StoredLog {
     cut: Option<(EntryId, Bytes)>,
     /// Each entry that can be read, and the one before it.
     links: Vec<(EntryId, EntryId)>,
+    /// Who was in the group at its cut, and at each entry that changed that.
+    members: Vec<(EntryId, Members)>,
     /// The [history](crate::StateMachine::history) that it belongs to, if an entry or its term says.
     pub history: Option<u64>,
     /// Whether it still has all that it had synced.
@@ -34,7 +38,9 @@ pub struct StoredLog {
 impl StoredLog {
     /// Checks every record. Damage is passed over, but a read that fails is an error, as what it hides may be sound.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let cut = unless_damaged(files::read::<Point>(&*disk, files::CUT))?.map(|(point, state)| (point.id, state));
+        let cut = unless_damaged(files::read::<Point>(&*disk, files::CUT))?;
+        let mut members = Vec::from_iter(cut.iter().map(|(point, _)| (point.id, point.members.membership().clone())));
+        let cut = cut.map(|(point, state)| (point.id, state));
         let first_needed = cut.as_ref().map_or(0, |(id, _)| id.index) + 1;
         let store = Store::open(disk.clone(), 0, first_needed)?;
         if let Some(name) = store.unread_file(None) {
@@ -46,12 +52,15 @@ impl StoredLog {
             if let Some(record) = unless_damaged(read_record(&*disk, &store, index))? {
                 owner = record.owner.or(owner);
                 links.push((record.entry.log_id, record.previous));
+                if let Payload::Membership(new) = record.entry.payload {
+                    members.push((record.entry.log_id, new));
+                }
             }
         }
         let needed = first_needed..extent.synced_end;
         let is_intact = links.iter().map(|(id, _)| id.index).filter(|index| needed.contains(index)).eq(needed.clone())
             && extent.synced_end > 0;
-        Ok(Self { disk, store, cut, links, history: owner.map(|(_, history)| history), is_intact })
+        Ok(Self { disk, store, cut, links, members, history: owner.map(|(_, history)| history), is_intact })
     }
 
     /// The state at its cut, if it has one.
@@ -71,6 +80,9 @@ pub struct JoinedLog {
     holders: BTreeMap<u64, usize>,
     /// The oldest of their cuts that it goes through.
     start: EntryId,
+    end: EntryId,
+    /// Who was in the group at its end.
+    members: Option<Members>,
 }
 
 impl JoinedLog {
@@ -87,12 +99,26 @@ impl JoinedLog {
             starts.extend(starts.get(previous).map(|&start| (id, start)));
         }
         let (mut last, start) = starts.pop_last().expect("the origin is among them");
-        let mut holders = BTreeMap::new();
+        let changes = BTreeMap::from_iter(logs.iter().flat_map(|log| log.members.iter().cloned()));
+        let (mut holders, end, mut members) = (BTreeMap::new(), last, changes.get(&last));
         while let Some((previous, holder)) = links.remove(&last) {
             holders.insert(last.index, holder);
             last = previous;
+            members = members.or(changes.get(&last));
         }
-        Self { logs, holders, start }
+        Self { logs, holders, start, end, members: members.cloned() }
+    }
+
+    /// The voters at its end. There are two sets while they change.
+    pub fn voters(&self) -> Vec<Vec<NodeId>> {
+        let sets = self.members.iter().flat_map(|members| members.get_joint_config());
+        sets.map(|set| set.iter().copied().map(NodeId).collect()).collect()
+    }
+
+    /// Whether the witness that had `disk` saw more of `history` committed than this has.
+    pub fn is_behind_witness(&self, disk: &dyn Disk, history: u64) -> io::Result<bool> {
+        let noted = unless_damaged(files::read::<Sighting>(disk, witness::NOTE))?;
+        Ok(noted.is_some_and(|(seen, _)| seen.history == history && seen.entry > self.end))
     }
 
     /// The last entry that it lacks before those that it has.

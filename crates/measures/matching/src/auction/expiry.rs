@@ -3,7 +3,7 @@
 //! No message is needed. A claim's deadline and a blocked edge are kept in the edge's cell, and a vertex's deadline in every cell of its
 //! line. All cells are told the same times at the same places among the updates, so each does its own share of an expiry.
 
-use roundhouse_model::{Op, Update};
+use roundhouse_model::{FormatVersion, Op, Update};
 use roundhouse_rounds::EdgeChange;
 
 use super::market::Market;
@@ -14,6 +14,8 @@ use crate::weight::Weight;
 
 /// A vertex that has claims is cleared so many edges at a time.
 const CLEARED_AT_ONCE: usize = 2048;
+/// From this format on, a claim without a duration outlives its batch's `expire_claim` even in a cell with no other deadline.
+const EVERY_CLAIM_SETS_ITS_TERM: FormatVersion = FormatVersion(16);
 
 impl<W: Weight> Market<W> {
     /// Applies an update that is about deadlines or spares claims. `found` has the slots of the vertices that it names.
@@ -25,7 +27,7 @@ impl<W: Weight> Market<W> {
     ) {
         let (ids, side) = ([update.src, update.dst], Side::of(update.op));
         match (update.op, found[side], found[0].zip(found[1]).map(<[Slot; 2]>::from)) {
-            (Op::Time, ..) => self.begin_batch(update.src, report),
+            (Op::Time, ..) => self.begin_batch(update.told_time(), report),
             (Op::Claim | Op::Renew, ..) => return self.note_claim_term(update),
             (Op::ClearLeft | Op::ClearRight, Some(slot), _) => self.clear_unclaimed(side, slot, report),
             (Op::RetireLeft | Op::RetireRight, Some(slot), _) => self.delete_all(side, slot, report),
@@ -35,7 +37,15 @@ impl<W: Weight> Market<W> {
             _ => {}
         }
         if let Some(term) = update.term() {
-            let (due_ms, deadlines) = (term.deadline_ms(self.expiry.now_ms), &mut self.expiry.deadlines);
+            let Expiry { deadlines, now_ms, lifts_past_bars, .. } = &mut self.expiry;
+            let due_ms = term.deadline_ms(*now_ms);
+            // It still replaces an earlier one of its kind.
+            if due_ms <= *now_ms
+                && *lifts_past_bars
+                && matches!(update.op, Op::Block | Op::RetireLeft | Op::RetireRight)
+            {
+                return deadlines.remove((update.op, ids));
+            }
             deadlines.set((update.op, ids), due_ms);
             if update.op == Op::Block {
                 Side::BOTH.into_iter().for_each(|side| deadlines.extend((PINS[side], [ids[side], 0]), due_ms));
@@ -43,8 +53,8 @@ impl<W: Weight> Market<W> {
         }
     }
 
-    fn begin_batch(&mut self, time_ms: u64, report: &mut impl FnMut(EdgeChange)) {
-        self.expiry.now_ms = time_ms;
+    fn begin_batch(&mut self, told @ (time_ms, _): (u64, bool), report: &mut impl FnMut(EdgeChange)) {
+        (self.expiry.now_ms, self.expiry.lifts_past_bars) = told;
         while let Some((op, ids)) = self.expiry.deadlines.pop_due(time_ms) {
             self.expiry.ran_out += 1;
             let side = Side::of(op);
@@ -102,9 +112,11 @@ impl<W: Weight> Market<W> {
     }
 
     fn note_claim_term(&mut self, claim: &Update) {
-        let may_matter = claim.term().is_some() || self.expiry.charged_count() > 0;
-        if !may_matter || self.layout.cell_of(claim.src, claim.dst) != self.cell() {
+        if self.layout.cell_of(claim.src, claim.dst) != self.cell() {
             return;
+        }
+        if claim.term().is_none() && self.expiry.charged_count() == 0 {
+            return push(&mut self.expiry.plain_claims, *claim);
         }
         let Expiry { claims, offer_count, first_offer_ms, now_ms, .. } = &mut self.expiry;
         push(claims, *claim);
@@ -119,7 +131,11 @@ impl<W: Weight> Market<W> {
     /// That is all there is to a renewal, which is granted if its owner turns out to hold the pair.
     pub fn settle_claim_terms(&mut self) {
         (self.expiry.offer_count, self.expiry.first_offer_ms) = (0, None);
-        for claim in std::mem::take(&mut self.expiry.claims) {
+        let mut plain_claims = std::mem::take(&mut self.expiry.plain_claims);
+        if FormatVersion::in_use() < EVERY_CLAIM_SETS_ITS_TERM || self.expiry.deadlines.count() == 0 {
+            plain_claims.clear();
+        }
+        for claim in plain_claims.into_iter().chain(std::mem::take(&mut self.expiry.claims)) {
             let ids = [claim.src, claim.dst];
             if self.find(ids).is_some_and(|it| self.is_claimed(it) && self.owner(it[Side::Left]) == Some(claim.owner)) {
                 match claim.term().map(|term| term.deadline_ms(self.expiry.now_ms)) {

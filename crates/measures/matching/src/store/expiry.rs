@@ -13,11 +13,15 @@ pub struct Expiry {
     pub deadlines: Deadlines,
     /// The time of the latest batch. It is told again before any duration, so it is not saved.
     pub now_ms: u64,
+    /// Whether a block or a retirement whose time has passed bars nothing. That is told with the time.
+    pub lifts_past_bars: bool,
     /// The coming job's claims on this cell's edges, in order, from the first that may change a deadline.
     pub claims: Vec<Update>,
     /// How many of those have a duration, and when the first would run out.
     pub offer_count: u64,
     pub first_offer_ms: Option<u64>,
+    /// The claims before those. None has a duration, but each undoes an `expire_claim` that follows it in its batch.
+    pub plain_claims: Vec<Update>,
     /// How many deadlines have run out since this was last taken.
     pub ran_out: u64,
 }

@@ -9,8 +9,8 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use roundhouse_keys::Grant;
 use roundhouse_protocol::{
-    CreateError, CreateGraph, DropAndKeep, DropError, DropGraph, GetGraph, GraphEntry, GraphInfo, Placing, Refusal,
-    Ticket, VoidTicket,
+    CreateError, CreateGraph, DropAndKeep, DropError, DropGraph, GetGraph, GraphEntry, Placing, Refusal, Ticket,
+    VoidTicket,
 };
 use roundhouse_rounds::{Costs, Kinds};
 use serde::{Deserialize, Serialize};
@@ -352,6 +352,12 @@ pub(super) struct Held {
     sources: u32,
     /// No claim has been saved in a later batch. So none is judged after a release that is in one.
     claims_through: u64,
+    /// Whether anything in it is yet to run out. It is left out if not.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_deadlines: bool,
+    /// The mark of the restore that has sent its last updates, unless another client has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    restore_mark: Option<u32>,
 }
 
 /// One graph's state in the log.
@@ -368,7 +374,15 @@ pub(super) async fn graph_state(State(gateway): Shared, Segment(name): Segment) 
         return Err(Error::no_graph(&name));
     }
     let state = gateway.log.ask(&GetGraph(name.clone()), LOG_TIMEOUT).await?.ok_or_else(|| Error::no_graph(&name))?;
-    let GraphInfo { id, definition, max_bytes, saved_updates, unpublished_updates, sources, claims_through } = state;
-    let (definition, claims_through) = (Described::new(&definition, &gateway.graphs.kinds), claims_through.0);
-    Ok(Json(Held { id, definition, max_bytes, saved_updates, unpublished_updates, sources, claims_through }))
+    Ok(Json(Held {
+        id: state.id,
+        definition: Described::new(&state.definition, &gateway.graphs.kinds),
+        max_bytes: state.max_bytes,
+        saved_updates: state.saved_updates,
+        unpublished_updates: state.unpublished_updates,
+        sources: state.sources,
+        claims_through: state.claims_through.0,
+        has_deadlines: state.has_deadlines,
+        restore_mark: state.restore_mark,
+    }))
 }

@@ -111,7 +111,7 @@ fn trade(history: &mut History, edges: u64) {
     history.run((0..edges).map(offer).chain(fleets).collect());
     history.rest();
     for turn in 0..16 {
-        let (pairs, mut updates) = (history.pairs(), vec![Update::time(START_MS + 100 * turn)]);
+        let (pairs, mut updates) = (history.pairs(), vec![Update::time_in_format_15(START_MS + 100 * turn)]);
         let ending = pairs.iter().step_by(if turn % 5 == 2 { 2 } else { 97 });
         updates.extend(ending.map(|&(left, right)| Update::delete(left, right)));
         updates.extend((0..edges / if turn == 13 { 2 } else { 100 }).map(|it| offer((turn + 1) * edges + it)));
@@ -137,7 +137,7 @@ fn trade(history: &mut History, edges: u64) {
             history.move_to(Grid::new(3, 2));
         }
     }
-    history.run(vec![Update::time(START_MS + 10_000)]);
+    history.run(vec![Update::time_in_format_15(START_MS + 10_000)]);
     history.rest();
 }
 

@@ -119,3 +119,23 @@ fn a_salvage_reads_a_chain_of_increments_from_the_disk_that_has_all_of_it() {
     let salvaged = disks.without(&[2], |name| name.contains(".earlier")).salvage();
     assert_eq!(salvaged.losses, ["compat has no whole checkpoint, and is left out"]);
 }
+
+#[test]
+fn logs_that_end_before_what_a_witness_has_seen_are_a_loss() {
+    let mut sim = filled(3);
+    let mut old = Disks::of(&mut sim.machines);
+    sim.save(vec![Update::insert(5_000, 5_000)]);
+    sim.run_for(Duration::from_secs(5));
+    assert_eq!(old.outcome().2, "");
+    for (files, new) in old.0.values_mut().zip(Disks::of(&mut sim.machines).0.into_values()) {
+        files.0.extend(new.0.into_iter().filter(|(name, _)| name.starts_with("witnessed")));
+    }
+    assert!(old.outcome().2.contains("has seen the log go further"));
+}
+
+#[test]
+fn a_salvage_counts_the_standby_that_had_a_vote() {
+    let (mut sim, standby) = crate::dead_log_node::with_a_lent_vote(&Cluster::of_size(5));
+    let losses = Disks::of(&mut sim.machines).without(&[1, standby.0], |_| true).salvage().losses;
+    assert!(losses[0].starts_with(&format!("the logs of nodes [1, {standby}] are missing")), "{losses:?}");
+}

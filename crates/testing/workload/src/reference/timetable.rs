@@ -63,6 +63,10 @@ impl Timetable {
             Op::RetireRight => self.pass_on(Update::on_vertex(Op::DeleteRight, src), plain),
             Op::Block => self.pass_on(Update::delete(src, dst), plain),
             Op::ExpireLeft | Op::ExpireRight => {}
+            Op::ExpireClaim => {
+                let due_ms = self.due_ms(update).filter(|_| self.owners.contains_key(&(src, dst)));
+                return self.offers.extend(due_ms.map(|due_ms| ((src, dst), due_ms)));
+            }
             Op::Release if self.owners.get(&(src, dst)) == Some(&owner) => {
                 self.pass_on(update, plain);
                 if self.end_claim((src, dst)) {
@@ -73,7 +77,8 @@ impl Timetable {
         }
         if let Some(due_ms) = self.due_ms(update).filter(|_| !op.is_claim()) {
             self.deadlines.retain(|(it, _)| (it.op, it.src, it.dst) != (op, src, dst));
-            self.deadlines.push((update, due_ms));
+            let is_over = due_ms <= self.now_ms && !matches!(op, Op::ExpireLeft | Op::ExpireRight);
+            self.deadlines.extend((!is_over).then_some((update, due_ms)));
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use roundhouse_cluster_state::{Base, ClusterState, Entry, Fit, Form, Mark, Salvageable};
 use roundhouse_environment::Disk;
-use roundhouse_model::{Batch, LayoutId, Op, RecordsBuilder, Update};
+use roundhouse_model::{Batch, FormatVersion, LayoutId, Op, RecordsBuilder, Update};
 use roundhouse_protocol::Holding;
 use roundhouse_rounds::{Figures, Kind, Kinds};
 use roundhouse_store::Runs;
@@ -60,17 +60,18 @@ impl Salvage {
                 }
             }
         }
-        job_ends.push(updates.places.len());
+        let format_at = |batch| log.map_or(FormatVersion::NEWEST, |(it, _)| it.placement().format_at(batch));
+        job_ends.push((updates.places.len(), format_at(base.batch)));
         let old_through = log.and_then(|(cluster_state, id)| cluster_state.published_by_first_release(id));
         let mut old_job_count = 0;
         for (index, mark, layout) in
             log.into_iter().flat_map(|(cluster_state, id)| cluster_state.marks_after(id, base.batch))
         {
-            if let Some(time_ms) = log.and_then(|(cluster_state, id)| cluster_state.time_before(id, index)) {
-                updates.push(&tagged(&mut [Update::time(time_ms)].into_iter()))?;
+            if let Some(time) = log.and_then(|(cluster_state, id)| cluster_state.telling_before(id, index)) {
+                updates.push(&tagged(&mut [time].into_iter()))?;
             }
             if let Mark::Closed(job) = mark {
-                job_ends.push(updates.places.len());
+                job_ends.push((updates.places.len(), format_at(job.batch)));
                 old_job_count = if Some(job.batch) <= old_through { job_ends.len() } else { old_job_count };
             } else if let Mark::Saved { skipped } = mark
                 && let Some((cluster_state, _)) = log
@@ -80,7 +81,7 @@ impl Salvage {
                 updates.push(&tagged(&mut applied.flat_map(|(_, records)| records.updates())))?;
             }
         }
-        job_ends.push(updates.places.len());
+        job_ends.push((updates.places.len(), format_at(Batch(u64::MAX))));
 
         let is_undirected = !kind.is_bipartite() && !base.graph().definition.is_directed;
         let is_weighted = base.graph().definition.is_weighted;

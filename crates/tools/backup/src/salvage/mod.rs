@@ -38,6 +38,8 @@ pub struct Salvage {
     cluster_state: Option<ClusterState>,
     /// The nodes whose logs have all that they had synced.
     intact_logs: BTreeSet<NodeId>,
+    /// The disks that have seen the log go further than it does now.
+    witnesses: Vec<String>,
     /// For each checkpoint, a disk with a sound copy.
     holders: BTreeMap<Holding, Arc<dyn Disk>>,
     graphs: BTreeMap<String, Salvageable>,
@@ -54,8 +56,11 @@ impl Salvage {
         let log = JoinedLog::of(logs.into_iter().map(|(_, log)| log).collect());
         let cluster_state = replay(&log).context("cannot replay the log")?;
 
-        let (mut remains, mut holders) = (Remains::default(), BTreeMap::new());
+        let (mut remains, mut holders, mut witnesses) = (Remains::default(), BTreeMap::new(), Vec::new());
         for stopped @ StoppedDisk { disk, .. } in disks {
+            if log.is_behind_witness(&**disk, history).with_context(|| unreadable(stopped))? {
+                witnesses.push(stopped.name.clone());
+            }
             let mut found = inventory::take(&**disk, history).with_context(|| unreadable(stopped))?;
             ensure!(found.layouts.is_some(), "{}: a read of layouts fails", unreadable(stopped));
             for &which in &found.checkpoints {
@@ -75,18 +80,17 @@ impl Salvage {
             graphs.values().any(|it| it.base.is_some()),
             "the folders have no graph whole: give those of all nodes"
         );
-        Ok(Self { history, log, cluster_state, intact_logs, holders, graphs })
+        Ok(Self { history, log, cluster_state, intact_logs, witnesses, holders, graphs })
     }
 
     /// Each reason to think that the backup would lack acknowledged updates, in words for an operator.
     pub fn losses(&self) -> Vec<String> {
         let of_log = self.cluster_state.as_ref().map_or(Some("no log is left".into()), |cluster_state| {
-            let log_nodes = cluster_state.placement().nodes.iter().filter(|node| node.roles.log).map(|node| node.id.0);
-            let (intact, lacking): (Vec<_>, Vec<_>) = log_nodes.partition(|&id| self.intact_logs.contains(&NodeId(id)));
-            (intact.len() <= lacking.len()).then(|| {
-                format!(
-                    "the logs of nodes {lacking:?} are missing or damaged, and only they may have had the last updates"
-                )
+            let log_nodes = cluster_state.placement().nodes.iter().filter(|node| node.roles.log).map(|node| node.id);
+            // A standby may have had the vote of one of the log nodes.
+            let mut groups = [log_nodes.collect()].into_iter().chain(self.log.voters());
+            groups.find_map(|group| self.loss_among(&group)).or_else(|| {
+                Some(format!("{} has seen the log go further than any that is left", self.witnesses.first()?))
             })
         });
         let of_graphs = self.graphs.iter().filter_map(|(name, found)| match &found.base {
@@ -97,6 +101,14 @@ impl Salvage {
             }
         });
         of_log.into_iter().chain(of_graphs).collect()
+    }
+
+    /// What may be lost, unless most of `voters` have their logs intact.
+    fn loss_among(&self, voters: &[NodeId]) -> Option<String> {
+        let lacking = Vec::from_iter(voters.iter().filter(|id| !self.intact_logs.contains(id)).map(|id| id.0));
+        (2 * lacking.len() >= voters.len()).then(|| {
+            format!("the logs of nodes {lacking:?} are missing or damaged, and only they may have had the last updates")
+        })
     }
 
     /// Writes the backup. `scratch` needs room for one graph's part of the log, and `run` is a random number.

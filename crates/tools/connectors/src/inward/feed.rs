@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail};
 use roundhouse_client::{Body, Error, NamedUpdate};
+use roundhouse_model::Batch;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +63,8 @@ pub struct Feed<P> {
     overtakers_end: Option<P>,
     /// When the cluster was last found full.
     refused: Instant,
+    /// The batch of its last updates, unless that is known to have ended.
+    open_batch: Option<Batch>,
 }
 
 impl<P: Place> Feed<P> {
@@ -92,6 +95,7 @@ impl<P: Place> Feed<P> {
                     backlog,
                     overtakers_end: None,
                     refused,
+                    open_batch: None,
                 });
             }
             for feed in &mut feeds {
@@ -126,6 +130,19 @@ impl<P: Place> Feed<P> {
     #[cfg(feature = "kafka")]
     pub fn has_backlog(&self) -> bool {
         !self.backlog.is_empty()
+    }
+
+    /// Waits until the batch of its last updates has ended, unless batches are manual.
+    #[cfg(feature = "kafka")]
+    pub async fn await_close(&mut self) -> Result<()> {
+        let mut retries = Retries::new(&self.context.metrics);
+        while let Some(batch) = self.open_batch {
+            match self.context.client.batch_time_ms(batch).await {
+                Ok(_) | Err(Error::Refused { status: 404 | 410, .. }) => self.open_batch = None,
+                Err(error) => retries.outlast(Err(error.into())).await?,
+            }
+        }
+        Ok(())
     }
 
     /// Saves up to [`Body::UPDATES_MAX`] updates, which were read on the way to `position`. It outlasts any outage of the
@@ -280,6 +297,7 @@ impl<P: Place> Feed<P> {
             Ok(receipt) => {
                 self.version = receipt.position;
                 if has_updates {
+                    self.open_batch = Some(receipt.batch);
                     self.context.metrics.batch.set(receipt.batch.0 as i64);
                 }
                 Ok(true)

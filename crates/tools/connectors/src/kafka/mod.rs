@@ -1,6 +1,7 @@
 //! The connectors from and to Kafka.
 
 mod brokers;
+mod expiries;
 mod gaps;
 mod guard;
 mod moves;

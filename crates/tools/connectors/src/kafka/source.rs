@@ -26,6 +26,7 @@ use tokio::time::timeout;
 use super::brokers::{
     BrokerFlags, COMMITTED, Consumer, first_contact, partition_count, partitions_at, positions, watermarks,
 };
+use super::expiries::Expiries;
 use super::guard::{Guard, UNSOUND_KEYS, recall_table};
 use super::moves::Placing;
 use super::tails::{SavedTails, Tails};
@@ -181,6 +182,8 @@ impl Gap {
 struct Chunk {
     /// For each graph.
     updates: Vec<Groups<Position>>,
+    /// Whether they must not share a batch with the chunks before.
+    begins_batch: bool,
     /// For each graph, the checksum of its rows after those.
     row_sums: Vec<Option<u32>>,
     offsets: Vec<i64>,
@@ -196,8 +199,8 @@ struct Chunk {
     watched: Arc<Mutex<Watched>>,
 }
 
-/// Updates and a [`Position::row_sum`] for each graph, and the position after them.
-type Request = (Vec<(Groups<Position>, Option<u32>)>, Position);
+/// Updates and a [`Position::row_sum`] for each graph, the position after them, and [`Chunk::begins_batch`].
+type Request = (Vec<(Groups<Position>, Option<u32>)>, Position, bool);
 
 #[derive(Default)]
 struct Watched {
@@ -228,6 +231,7 @@ struct Reader {
     trusts_keys: bool,
     /// The table as the last session left it, and the offsets that it had come to.
     kept_table: Option<(Table, Vec<i64>)>,
+    expiries: Expiries,
 }
 
 impl FromKafka {
@@ -243,6 +247,7 @@ impl FromKafka {
         let source = self.source.unwrap_or_else(|| topic.clone());
         let mut reader = Reader {
             kept_table: None,
+            expiries: Expiries::default(),
             mapping,
             brokers: self.brokers,
             decoder,
@@ -304,7 +309,11 @@ async fn save(
     progress: watch::Sender<Option<i64>>,
 ) -> Result<()> {
     let (mut all_saved, mut is_first) = (Instant::now(), true);
-    while let Some((updates, read)) = next_request(feeds, &mut queue, is_first).await? {
+    while let Some((updates, read, begins_batch)) = next_request(feeds, &mut queue, is_first).await? {
+        // An earlier session's last records may have been expiries.
+        if begins_batch || is_first {
+            try_join_all(feeds.iter_mut().map(Feed::await_close)).await?;
+        }
         is_first = false;
         // A quiet graph's offsets move too, now and then, or the topic would discard the records that they point at.
         let is_for_all = all_saved.elapsed() >= IDLE_TICK;
@@ -463,6 +472,7 @@ impl Reader {
         self.check_tails(&tails_before(&vec![i64::MAX; offsets.len()]), watermarks)?;
         let table = self.table_at(saved, &lows(watermarks))?;
         Ok(Chunk {
+            begins_batch: false,
             row_sums: (0..saved.len()).map(|graph| table.as_ref()?.sum(graph)).collect(),
             tails: tails_before(&offsets),
             updates: vec![Groups::default(); saved.len()],
@@ -607,8 +617,10 @@ impl Reader {
             return Gap { partition, end: offset + 1 }.lost(&doubt);
         }
         let size = NamedUpdate::size_of(routed.iter().map(|(_, update)| update));
-        if chunk.updates.iter().any(|updates| updates.size() + size > Body::UPDATES_MAX) {
+        let begins_batch = self.expiries.note(routed, record.timestamp().to_millis().map_or(u64::MAX, |ms| ms as u64));
+        if begins_batch || chunk.updates.iter().any(|updates| updates.size() + size > Body::UPDATES_MAX) {
             self.send(chunk, chunks)?;
+            chunk.begins_batch = begins_batch;
         }
         routed.retain(|&(graph, _)| is_due(graph));
         routed.sort_by_key(|&(graph, _)| graph);
@@ -631,7 +643,10 @@ impl Reader {
     fn send(&mut self, chunk: &mut Chunk, chunks: &mpsc::Sender<Request>) -> Result<()> {
         self.rejects.sync()?;
         let updates = chunk.updates.iter_mut().map(std::mem::take).zip(chunk.row_sums.iter().copied()).collect();
-        chunks.blocking_send((updates, self.position(chunk))).ok().context("nothing is saved any more")
+        chunks
+            .blocking_send((updates, self.position(chunk), std::mem::take(&mut chunk.begins_batch)))
+            .ok()
+            .context("nothing is saved any more")
     }
 
     /// Where the reading has got to.

@@ -566,3 +566,35 @@ fn the_command_the_status_the_nodes_and_the_metrics_show_the_version() {
         eventually(&line, || gateway.get("/metrics").text().contains(&line).then_some(()));
     }
 }
+
+/// The graphs that a backup lists, and the lines of its parts, each after the name of its series.
+fn read_backup(folder: &Path) -> (Value, BTreeSet<String>) {
+    let mut lines = BTreeSet::new();
+    for path in folder.read_dir().unwrap().map(|it| it.unwrap().path()).filter(|it| it.extension().unwrap() == "gz") {
+        let (series, _) = path.file_name().unwrap().to_str().unwrap().rsplit_once('-').unwrap();
+        let part = BufReader::new(flate2::read::GzDecoder::new(File::open(&path).unwrap()));
+        lines.extend(part.lines().map(|line| format!("{series} {}", line.unwrap())));
+    }
+    let mut graphs = read_json::<Value>(&folder.join("backup.json"))["graphs"].take();
+    graphs.as_array_mut().unwrap().sort_by_key(|it| it["graph"].to_string());
+    (graphs, lines)
+}
+
+#[test]
+fn released_costs_text_ids_directions_and_deadlines_outlast_a_salvage_a_start_and_a_restore() {
+    let ((mut old, _), new) = (stopped_cluster("0.2.0/varied"), Cluster::new(1, ""));
+    let dir = old.dir.path().to_owned();
+    let run = |command: &str, backup: &str, cluster: &Path| {
+        let output = roundhouse(&format!("{command} {}", dir.join(backup).display()), cluster);
+        assert!(output.status.success(), "{output:?}");
+        read_backup(&dir.join(backup))
+    };
+    let released = run("restore", "backup-3", new.dir.path());
+    // The log's last jobs come to these only by the rules of format 15.
+    assert!(released.1.contains("offers.deadlines expire_claim,3,101,@7000000000000"));
+    assert!(!released.1.iter().any(|line| line.starts_with("offers insert,7,100")));
+    assert_eq!(run("backup", "of-restored", new.dir.path()), released);
+    assert_eq!(run("salvage", "salvaged", &dir), released);
+    old.up();
+    assert_eq!(run("backup", "of-upgraded", &dir), released);
+}

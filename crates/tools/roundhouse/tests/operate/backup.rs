@@ -230,3 +230,14 @@ async fn a_restore_of_many_small_graphs_may_take_the_spare_room_and_leaves_a_war
     assert_eq!(status.details["published"].as_object().unwrap().len(), count + 2);
     assert!(status.details["warnings"].to_string().contains("would publish nothing while node"), "{status:?}");
 }
+
+#[tokio::test]
+async fn a_graph_with_running_deadlines_is_not_empty() {
+    let (dir, folder) = (Dir::new(), tempfile::tempdir().unwrap());
+    let (writer, place) = (client(&dir.up("--nodes 1")), folder.path().display());
+    writer.producer().send(Graph::Compat, &[Update::insert(1, 2)]).await.unwrap();
+    succeeded(dir.run(&format!("backup {place}")));
+    let emptying = [Update::on_vertex(roundhouse_model::Op::ExpireLeft, 1).lasting(3_600_000), Update::delete(1, 2)];
+    writer.matching(At::showing(writer.producer().send(Graph::Compat, &emptying).await.unwrap())).await.unwrap();
+    assert!(failed(dir.run(&format!("restore {place}"))).contains("deadlines"));
+}

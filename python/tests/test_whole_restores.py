@@ -1,0 +1,123 @@
+"""A restore or a copy that succeeds is whole, and one that is refused has changed nothing."""
+
+import gzip
+import json
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import Any
+from urllib.request import Request, urlopen
+
+from conftest import PATIENCE_S, ROOT, Cluster, Start, eventually
+
+from roundhouse import Client
+
+
+def ask(cluster: Cluster, path: str, body: bytes | None = None) -> Any:
+    request = Request(f"http://{cluster.nodes[0]['http']}/v1/graphs/{path}", body, {"Content-Type": "text/csv"})
+    with urlopen(request) as answer:
+        return json.load(answer)
+
+
+def add_sources(cluster: Cluster, graph: str, count: int) -> None:
+    for number in range(count):
+        ask(cluster, f"{graph}/updates?source=feed-{number}&source_version=0&source_position=41", b"")
+
+
+def give_deadlines(backup: Path, parts: list[str]) -> None:
+    """Gives a backup's only graph several parts of deadlines, for which a real one needs tens of thousands."""
+    manifest = json.loads((backup / "backup.json").read_text())
+    manifest["format"], manifest["graphs"][0]["deadline_parts"] = 3, len(parts)
+    (backup / "backup.json").write_text(json.dumps(manifest))
+    for number, part in enumerate(parts):
+        (backup / f"compat.deadlines-{number:08}.csv.gz").write_bytes(gzip.compress(f"{part}\n".encode()))
+
+
+def test_a_restore_goes_on_after_deadlines_have_run_out(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    client.insert("compat", [(load, load) for load in range(1, 5)])
+    assert client.claim(1, 1, 7)
+    cluster.run("backup", backup := tmp_path / "backup", "--graph", "compat")
+    give_deadlines(backup, ["expire_claim,1,1,@5\nexpire_left,2,@5", "spoilt", "delete_on_release,1,1"])
+    client.drop_graph("compat")
+    cluster.run("restore", backup, fails=True)
+    eventually("two edges to go", lambda: ask(cluster, "compat/matching")["edges"] == 2)
+
+    give_deadlines(backup, ["expire_claim,1,1,@5\nexpire_left,2,@5", "expire_left,3,@5", "delete_on_release,1,1"])
+    cluster.run("restore", backup, "--again")
+    eventually("a third to go", lambda: ask(cluster, "compat/matching")["edges"] == 1)
+
+
+def test_a_second_restore_leaves_other_work_alone(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    for load, name in enumerate(["early", "late"]):
+        client.insert("compat", [(load, load)])
+        cluster.run("backup", tmp_path / name)
+
+    def is_refused(name: str) -> bool:
+        before = ask(cluster, "compat/state")["saved_updates"]
+        said = cluster.run("restore", tmp_path / name, "--again", fails=True).stderr
+        return b"no interrupted restore" in said and ask(cluster, "compat/state")["saved_updates"] == before
+
+    assert is_refused("early")
+    client.drop_graph("compat")
+    cluster.run("restore", tmp_path / "late")
+    assert is_refused("early")
+    ask(cluster, "compat/updates", b"delete,1,1")
+    assert is_refused("late")
+
+
+def test_a_restore_gets_its_sources_once_the_dropped_graph_is_purged(cluster: Cluster, tmp_path: Path) -> None:
+    ask(cluster, "compat/updates", b"insert,1,1")
+    add_sources(cluster, "compat", 100)
+    cluster.run("backup", tmp_path / "backup")
+    cluster.client().drop_graph("compat")
+    assert b"purge a dropped graph" in cluster.run("restore", tmp_path / "backup", fails=True).stderr
+    cluster.run("purge", "compat")
+    cluster.run("restore", tmp_path / "backup", "--again")
+    assert ask(cluster, "compat/state")["sources"] == 100
+
+
+def test_a_manual_restore_outlasts_its_leader_and_closes_its_sources(start: Start, tmp_path: Path) -> None:
+    cluster = start(3, "--manual-batches")
+    ask(cluster, "compat/updates", b"insert,1,1")
+    add_sources(cluster, "compat", 1)
+    cluster.client().close_batch()
+    cluster.run("backup", tmp_path / "first", "--graph", "compat")
+    give_deadlines(tmp_path / "first", [f"expire_left,{load},@7000000000000" for load in range(150)])
+    cluster.client().drop_graph("compat")
+    with subprocess.Popen(cluster.words("restore", tmp_path / "first")) as restore:
+        for _ in range(3):
+            time.sleep(0.3)
+            cluster.signal(signal.SIGKILL, leader := cluster.status()["leader"])
+            cluster.restart(leader)
+            eventually("health", lambda: cluster.client().status().healthy)
+        assert restore.wait(PATIENCE_S) == 0
+    cluster.run("backup", tmp_path / "second", "--graph", "compat")
+    assert json.loads((tmp_path / "second/backup.json").read_text())["graphs"][0]["sources"] == 1
+
+
+def test_a_batch_that_a_forced_recovery_lost_has_no_backup(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    batch = client.matching(after=client.insert("compat", [(1, 1)])).batch
+    for words in (["down"], ["force-recovery", "--accept-data-loss"], ["up"]):
+        cluster.run(*words)
+    said = cluster.run("backup", tmp_path / "backup", "--batch", batch + 1000, fails=True).stderr
+    assert b"lost in a forced recovery" in said
+
+
+def test_a_copy_with_names_has_all_claims_and_deadlines(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    client.apply("compat", [("insert", 1, 40), ("insert", 2, 40), ("insert", 3, 41), ("capacity", 40, 2)])
+    assert client.claim(1, 40, 7) and client.claim(2, 40, 7) and client.claim(3, 41, 8, ttl_ms=10**7)
+    client.apply("compat", [("capacity", 40, 0), ("delete_on_release", 3, 41), ("retire_left", 9, 10**7)])
+    cluster.run("backup", tmp_path / "compat", "--graph", "compat")
+    (tmp_path / "compat/compat-00000001.77.csv.gz").write_bytes(b"of a backup that was killed")
+    words: list[Any] = [tmp_path / "compat", "compat", "new", "/dev/null", cluster.nodes[0]["http"]]
+    subprocess.run([sys.executable, ROOT / "examples/convert_hashed_names.py", *words], check=True)
+    cluster.run("backup", tmp_path / "new", "--graph", "new")
+    old, new = (
+        sorted(
+            line for part in (tmp_path / it).glob("*0.csv.gz") for line in gzip.decompress(part.read_bytes()).split()
+        )
+        for it in ("compat", "new")
+    )
+    assert len(old) == 10 and new == old
