@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import shutil
 import signal
 import subprocess
 import sys
@@ -108,7 +109,7 @@ def test_a_batch_that_a_forced_recovery_lost_has_no_backup(cluster: Cluster, cli
 def test_a_copy_with_names_has_all_claims_and_deadlines(cluster: Cluster, client: Client, tmp_path: Path) -> None:
     client.apply("compat", [("insert", 1, 40), ("insert", 2, 40), ("insert", 3, 41), ("capacity", 40, 2)])
     assert client.claim(1, 40, 7) and client.claim(2, 40, 7) and client.claim(3, 41, 8, ttl_ms=10**7)
-    client.apply("compat", [("capacity", 40, 0), ("delete_on_release", 3, 41), ("retire_left", 9, 10**7)])
+    ask(cluster, "compat/updates", b"capacity,40,0\ndelete_on_release,3,41\nretire_left,9,10000000")
     cluster.run("backup", tmp_path / "compat", "--graph", "compat")
     (tmp_path / "compat/compat-00000001.77.csv.gz").write_bytes(b"of a backup that was killed")
     words: list[Any] = [tmp_path / "compat", "compat", "new", "/dev/null", cluster.nodes[0]["http"]]
@@ -121,3 +122,40 @@ def test_a_copy_with_names_has_all_claims_and_deadlines(cluster: Cluster, client
         for it in ("compat", "new")
     )
     assert len(old) == 10 and new == old
+
+
+def restore_behind_a_nodes_back(start: Start, folder: Path) -> tuple[Cluster, int]:
+    """A stopped cluster with checkpoints from after a restore that node 2 has missed, and its last batch."""
+    cluster = start(3, "--checkpoint-every", "4KiB")
+    write(cluster, range(5))
+    cluster.run("backup", folder / "backup", "--graph", "routes")
+    eventually("health", lambda: cluster.client().status().healthy)
+    cluster.signal(signal.SIGKILL, 2)
+    cluster.run("restore", folder / "backup")
+
+    def has_checkpoint() -> bool:
+        write(cluster, range(1000, 3000))
+        return len(list(cluster.folder.glob(f"node-*/files/*{'[0-9]' * 13}*.checkpoint"))) > 1
+
+    eventually("a checkpoint", has_checkpoint)
+    batch = write(cluster, range(1))["batch"]
+    cluster.run("down")
+    return cluster, batch
+
+
+def write(cluster: Cluster, loads: range) -> Any:
+    client = cluster.client()
+    batch = client.matching(after=client.insert("compat", [(load, load) for load in loads])).batch
+    return ask(cluster, f"compat/matching?batch={batch}")
+
+
+def test_a_recovery_goes_on_above_a_restore_that_its_log_lacks(start: Start, tmp_path: Path) -> None:
+    cluster, batch = restore_behind_a_nodes_back(start, tmp_path)
+    shutil.copytree(cluster.folder, tmp_path / "copy")
+    for _ in range(2):
+        cluster.run("force-recovery", "--lost", "0,1", "--accept-data-loss")
+        cluster.run("up")
+        last, batch = batch, write(cluster, range(1))["batch"]
+        assert batch // 10**12 == last // 10**12 + 1
+        shutil.copy(cluster.folder / "config.json", tmp_path / "copy")
+        cluster.put_back(tmp_path / "copy")

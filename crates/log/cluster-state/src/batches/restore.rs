@@ -8,6 +8,7 @@
 //!
 //! The offset never falls: a forced recovery puts all unpublished batches into one generation, where they must keep their order.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use roundhouse_model::{Batch, mix};
@@ -21,10 +22,31 @@ const LATER_STEP: u64 = 100_000_000;
 /// The rest of a generation is left for its batches.
 const OFFSET_MAX: u64 = 900_000_000_000;
 
+fn offset_of(batch: Batch) -> u64 {
+    batch.in_generation(0).0
+}
+
 impl ClusterState {
+    /// Gives the open batch the generation of the last restore that this log lacks, if any of the `used` numbers show one.
+    pub(crate) fn catch_up_with_restores(&mut self, used: &BTreeSet<Batch>) {
+        let mut reached = self.open_batch;
+        for &batch in used {
+            if batch > reached && offset_of(batch) >= offset_of(reached) + LATER_STEP {
+                reached = batch;
+            }
+        }
+        self.open_batch = self.open_batch.in_generation(reached.generation());
+    }
+
+    /// Whether `batch` follows a restore that a forced recovery has given up without seeing a trace of it.
+    pub(crate) fn follows_lost_restore(&self, batch: Batch) -> bool {
+        let is_drawn = |batch| offset_of(batch) >= DRAWN_OFFSETS.start;
+        batch.generation() <= self.generation() && is_drawn(batch) && !is_drawn(self.open_batch)
+    }
+
     /// Goes on with numbers that the cluster whose backup is of the batch `old` has not used. Returns the open batch.
     pub(crate) fn skip_past(&mut self, old: Batch, random: u64) -> Result<Batch, Obstacle> {
-        let offset = self.open_batch.next().in_generation(0).0;
+        let offset = offset_of(self.open_batch.next());
         let is_drawn = offset >= DRAWN_OFFSETS.start;
         if is_drawn && self.generation() > old.generation() {
             return Ok(self.open_batch);

@@ -81,7 +81,7 @@ impl ClusterState {
             let saved = remains.provenances.get(&(layout, batch));
             let has_job = [measure, oldest].into_iter().any(|id| self.has_job_of(id, batch, saved));
             let fit = match batch > stable_batch {
-                true if self.is_lost(batch) => Fit::Behind,
+                true if self.is_lost(batch) || self.follows_lost_restore(batch) => Fit::Behind,
                 true if !has_job => Fit::Ahead,
                 _ if batch < stable_batch || self.replays_through(cut, measure, batch) => Fit::Behind,
                 _ => Fit::Joined,

@@ -24,6 +24,7 @@ mod remains;
 mod revival;
 mod salvage;
 
+use std::collections::BTreeSet;
 use std::mem::take;
 
 use roundhouse_model::{Batch, FormatVersion, LayoutId, Since};
@@ -45,6 +46,8 @@ pub struct Draft {
     before: ClusterState,
     after: ClusterState,
     displaced: Vec<LayoutId>,
+    /// The batches that any file is of.
+    used: BTreeSet<Batch>,
     /// Whether some graph has found no checkpoint to go on from.
     pub strands_a_graph: bool,
     /// A checkpoint that a graph goes on from, although it is unknown which of its sources' records that has.
@@ -67,7 +70,14 @@ impl Draft {
     pub fn of(cluster_state: &ClusterState) -> Self {
         let mut before = cluster_state.clone();
         (before.producers, before.skips) = Default::default();
-        Self { after: before.clone(), before, displaced: Vec::new(), strands_a_graph: false, unread: None }
+        Self {
+            after: before.clone(),
+            before,
+            displaced: Vec::new(),
+            used: BTreeSet::new(),
+            strands_a_graph: false,
+            unread: None,
+        }
     }
 
     /// The cluster state after the changes so far.
@@ -81,6 +91,7 @@ impl Draft {
     /// without a checkpoint is *stranded*: it takes no updates, as it could never publish them.
     pub fn merge(&mut self, remains: &Remains, cut: u64, blank: impl Fn(&GraphEntry) -> Option<(Policy, Outcome)>) {
         let returned = self.after.take_later_lives(remains);
+        self.used.extend(remains.batches());
         self.after.vacate_contested(remains);
         for measure in self.after.graphs() {
             match self.after.best_base(measure, remains, cut) {
@@ -130,6 +141,7 @@ impl Draft {
     /// The entry that puts all changes in force, and begins the generation `number`.
     pub fn finish(self, number: u16) -> Command {
         let (before, mut cluster_state) = (self.before.states, self.after);
+        cluster_state.catch_up_with_restores(&self.used);
         // A graph's state goes only together with its layout's, as the format of release 0.1.0 has the two in one record.
         let bytes = |states: &States, id: &LayoutId| {
             FormatVersion::NEWEST.encode(&(states.graphs.get(id), states.layouts.get(id)))

@@ -91,6 +91,11 @@ impl Remains {
         batches.filter_map(move |batch| Some((batch, self.grade(id, part, batch)?)))
     }
 
+    /// The batch of each file, whole or not.
+    pub(crate) fn batches(&self) -> impl Iterator<Item = Batch> {
+        self.files.keys().map(|it| it.batch)
+    }
+
     /// The number after those of all layouts that have left a trace.
     pub(crate) fn first_unused(&self) -> LayoutId {
         let used = self.files.keys().map(|it| it.measure).chain(self.layouts.keys().copied());
