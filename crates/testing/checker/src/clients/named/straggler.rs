@@ -5,7 +5,7 @@ use fastrand::Rng;
 
 use super::Caller;
 use super::wire::wire;
-use crate::answers::Receipt;
+use crate::answers::Closed;
 use crate::clients::http::{CSV, Wire};
 use crate::clients::session::ANSWER_TIMEOUT;
 use crate::clients::{Gateway, Session};
@@ -60,7 +60,7 @@ impl Straggler {
         session.exchange(gateway, self.request.clone(), &self.wire, session.patience);
     }
 
-    /// Repeats it at any gateway until it has a receipt, and gives that batch.
+    /// Repeats it at any gateway until it succeeds, and gives its batch.
     pub fn deliver(&self, caller: &mut Caller) -> Option<u64> {
         let (session, mut receipt) = (caller.session, None);
         session.insist(Goal::Acknowledged, session.patience, || {
@@ -69,7 +69,7 @@ impl Straggler {
             receipt = exchange.and_then(|it| it.success()?.json().ok());
             receipt.is_some()
         });
-        receipt.map(|Receipt { batch, .. }| batch)
+        receipt.map(|Closed { batch }| batch)
     }
 }
 
