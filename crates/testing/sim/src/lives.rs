@@ -44,6 +44,7 @@ pub fn run_with_undrops(seed: u64) -> Result<Report, Broken> {
         manual_batches: rng.u8(..3) == 0,
         // A recovery then finds every write in a checkpoint.
         checkpoint_every_bytes: Some(1),
+        spread_from_bytes: pick(&mut rng, &[None, Some(1)]),
         ..Cluster::of_size(pick(&mut rng, &[3, 3, 5, 9]))
     };
     tracing::info!(nodes = cluster.nodes.len(), cluster.manual_batches, "the cluster");
