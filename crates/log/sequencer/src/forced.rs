@@ -34,11 +34,11 @@ struct Answers {
 
 impl Answers {
     /// Why `draft` must wait, in words for an operator. To go on may cost a whole graph for good, so only the operator may decide that.
-    fn obstacle(&self, draft: &Draft) -> Option<String> {
+    fn obstacle(&self, draft: &Draft, purges_a_graph: bool) -> Option<String> {
         let Self { silent, without_notes, checking, .. } = self;
         let unsure_count = silent.len() + without_notes.len();
         let may_hide_one = unsure_count + self.lost_count >= draft.cluster_state().replicas();
-        let needs_all = may_hide_one || draft.strands_a_graph;
+        let needs_all = may_hide_one || draft.strands_a_graph || purges_a_graph;
         Some(if !checking.is_empty() {
             format!("the forced recovery is waiting while nodes {checking:?} check their checkpoints")
         } else if needs_all && !silent.is_empty() {
@@ -73,7 +73,7 @@ impl LogNode {
         let (answers, cut) = (self.ask_workers().await, self.log.cut_index());
         let (trial, purges) = self.read(|it| (Draft::of(it), it.purges_before_recovery(&answers.remains, cut)));
         let index = trial.cluster_state().stamp().committed;
-        let obstacle = answers.obstacle(&self.merged(trial, &answers.remains, cut));
+        let obstacle = answers.obstacle(&self.merged(trial, &answers.remains, cut), !purges.is_empty());
         self.inquiry.lock().obstacle.clone_from(&obstacle);
         match obstacle {
             Some(_) => Vec::new(),

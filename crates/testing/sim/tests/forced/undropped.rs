@@ -97,3 +97,31 @@ fn a_graph_whose_name_has_passed_to_another_is_kept_among_the_dropped() {
         ));
     }
 }
+
+#[test]
+fn a_recovery_waits_for_the_only_worker_that_has_a_dropped_graphs_files() {
+    let (mut sim, [.., kept]) = start(Cluster::of_size(16));
+    // The first graphs go to nodes that the log waits for in any case.
+    ["create b", "create c", "create a", "fill a 100", "drop a", "rest"]
+        .into_iter()
+        .for_each(|step| take_step(&mut sim, step));
+    let placement = sim.machines.layouts.placement().unwrap();
+    let (measure, part) = placement.measures.iter().find(|(_, part)| part.graph.is_dropped()).unwrap();
+    let (prefix, mut holders) = (format!("{measure}-"), part.checkpoint_replicas[0].clone());
+    holders.sort();
+    let silent = holders.pop().unwrap();
+    assert!(silent.0 > 4, "{silent}");
+    sim.machines.force_recovery(&[kept]);
+    sim.machines.world.cut_power(silent);
+    for node in holders {
+        sim.machines.world.cut_power(node);
+        let mut files = sim.machines.world.disk(node).copy();
+        assert!(files.0.keys().any(|name| name.starts_with(&prefix)));
+        files.0.retain(|name, _| !name.starts_with(&prefix));
+        sim.machines.world.disk(node).restore(&files);
+        sim.machines.start(node);
+    }
+    sim.run_for(Duration::from_secs(60));
+    sim.machines.start_all();
+    ["undrop a a", "has a 100"].into_iter().for_each(|step| take_step(&mut sim, step));
+}
