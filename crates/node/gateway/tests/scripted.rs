@@ -494,3 +494,48 @@ fn a_right_vertex_lists_its_first_ten_thousand_partners() {
         );
     }
 }
+
+/// Waits until all `streams` have been dropped as `unavailable`, which must leave them half of their batch's minute.
+fn expect_sent_away(stage: &mut Stage, streams: impl IntoIterator<Item = Task<Answer>>) {
+    for stream in streams {
+        let events = stage.finish(stream).1.unwrap();
+        assert!(events.contains("event: dropped") && events.contains(r#""code":"unavailable""#), "{events}");
+    }
+    assert!(stage.world.now() < Duration::from_secs(30), "{:?}", stage.world.now());
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_from_the_cells_sends_its_subscribers_away_in_time_to_resume() {
+    let mut stage = Stage::new(&[0, 1]);
+    let early = ["/subscribe", "/subscribe?left=0"].map(|tail| stage.begin_get(tail));
+    stage.world.run_for(Duration::from_secs(1));
+    stage.world.partition(&[GATEWAY], &COPIES);
+    stage.script.lock().published.extend([2, 3]);
+    stage.world.run_for(Duration::from_secs(1));
+    let late = stage.begin_get("/subscribe?left=0&from=2");
+    expect_sent_away(&mut stage, early.into_iter().chain([late]));
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_from_the_log_sends_its_subscribers_away_in_time_to_resume() {
+    let mut stage = Stage::new(&[0, 1]);
+    let streams = ["/subscribe", "/subscribe?left=0"].map(|tail| stage.begin_get(tail));
+    stage.world.run_for(Duration::from_secs(1));
+    stage.world.partition(&[GATEWAY], &[LEADER]);
+    expect_sent_away(&mut stage, streams);
+}
+
+#[test]
+fn subscribers_outlast_a_quiet_graph_and_short_faults() {
+    let mut stage = Stage::new(&[0, 1]);
+    let mut streams = ["/subscribe", "/subscribe?left=0"].map(|tail| stage.begin_get(tail));
+    for batch in 2..12 {
+        stage.world.run_for(Duration::from_secs(26));
+        let paused = if batch % 2 == 0 { &[LEADER][..] } else { &COPIES };
+        paused.iter().for_each(|&node| stage.world.set_paused(node, true));
+        stage.script.lock().published.push(batch);
+        stage.world.run_for(Duration::from_secs(5));
+        paused.iter().for_each(|&node| stage.world.set_paused(node, false));
+    }
+    assert!(streams.iter_mut().all(|stream| stream.poll().is_none()));
+}

@@ -13,6 +13,8 @@ use crate::places::Places;
 const SILENCE_MAX: Duration = Duration::from_secs(4);
 /// After that they wait only this long, or a gateway that is cut off would fill up with them.
 pub(super) const BRIEF_WAIT: Duration = Duration::from_millis(500);
+/// A stream is worth a longer wait than one read.
+const STREAM_SILENCE_MAX: Duration = Duration::from_secs(10);
 
 /// Asks the leader for news on behalf of all readers of all graphs.
 pub(crate) struct Confirmer {
@@ -56,6 +58,17 @@ impl Confirmer {
             return Ok(());
         }
         Err(Error::unavailable("this node has not heard of that graph or batch, and cannot reach a quorum"))
+    }
+
+    /// Fails if the leader has long been out of reach, so that having no news means nothing.
+    pub async fn ensure_in_touch(&self) -> Result<(), Error> {
+        let is_recent = self.heard_at.lock().elapsed() < STREAM_SILENCE_MAX;
+        match is_recent || self.confirm().await.is_ok() {
+            true => Ok(()),
+            false => {
+                Err(Error::unavailable("this node cannot reach a quorum to hear of new batches: resume on another"))
+            }
+        }
     }
 
     async fn insist(&self) {

@@ -104,6 +104,11 @@ impl Results {
         *awaited = Some((own.0.max(others.0), own.1.max(others.1)));
     }
 
+    /// Fails if this gateway may long have missed results.
+    pub async fn ensure_in_touch(&self) -> Result<(), Error> {
+        self.confirmer.ensure_in_touch().await
+    }
+
     /// The newest result that this gateway has heard of.
     pub fn at_hand(&self) -> Option<Published> {
         self.catalog.borrow().newest().cloned()

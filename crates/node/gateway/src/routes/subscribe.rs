@@ -158,7 +158,7 @@ impl Subscriber {
             }
             Step::Wait => {
                 let Ok(next) = timeout(QUIET_MAX, results.after(self.result.batch)).await else {
-                    return Ok(NO_NEWS.into());
+                    return Box::pin(results.ensure_in_touch()).await.map(|()| NO_NEWS.into());
                 };
                 let next = next.ok_or_else(|| too_slow(results))?;
                 self.previous = Some(std::mem::replace(&mut self.result, next));

@@ -16,7 +16,7 @@ use roundhouse_model::{Batch, PLACING_BITS};
 use roundhouse_protocol::Published;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Row, Vertex};
 use crate::Gateway;
@@ -29,6 +29,8 @@ use crate::routes::subscribe::QUIET_MAX;
 /// The most items that wait for one follower. With half of them waiting, it is left behind until it has taken those.
 const INBOX_MAX: usize = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// Followers wait this long for a step that fails. That leaves them most of their batch's minute to resume elsewhere.
+const STEP_PATIENCE: Duration = Duration::from_secs(7);
 /// Followers that have had no news are reminded in so many groups, so that no burst of reminders holds up a change.
 const REMINDER_GROUPS: u32 = 50;
 
@@ -44,6 +46,8 @@ pub(super) enum Item {
     Quiet(Batch),
     /// Its batch has expired, or the graph is gone.
     Lost,
+    /// This gateway cannot tell what has changed, and another may.
+    Stranded,
 }
 
 /// The followers of one graph.
@@ -77,6 +81,8 @@ struct Entry {
     /// The task that is taking it a step further.
     stepping: Option<Task>,
     has_overflowed: bool,
+    /// Whether its step has failed for too long.
+    is_stuck: bool,
     /// Whether it has been told anything since its group last had its turn for a reminder.
     was_told: bool,
     inbox: Vec<Item>,
@@ -126,7 +132,7 @@ impl Membership {
             let stepper = |task| Stepper { gateway: gateway.clone(), graph: graph.clone(), task };
             state.tasks.spawn(stepper(Task::Front).lead());
             state.tasks.spawn(stepper(Task::Sweep).sweep());
-            state.tasks.spawn(remind(graph.followers.clone()));
+            state.tasks.spawn(remind(graph.clone()));
         }
         state.last_number += 1;
         let key = (vertex, state.last_number);
@@ -135,6 +141,7 @@ impl Membership {
             wants_claims,
             stepping: None,
             has_overflowed: false,
+            is_stuck: false,
             was_told: true,
             inbox: Vec::new(),
             waker: None,
@@ -174,15 +181,20 @@ impl Drop for Membership {
     }
 }
 
-async fn remind(followers: Arc<Followers>) {
+/// It also sends away those who cannot be served here, so that they do not all come to the next gateway at once.
+async fn remind(graph: Arc<Graph>) {
+    let mut is_in_touch = true;
     for group in (0..REMINDER_GROUPS).cycle() {
         sleep(QUIET_MAX / 2 / REMINDER_GROUPS).await;
-        for (&(_, number), entry) in &mut followers.state.lock().entries {
+        if group == 0 {
+            is_in_touch = graph.results.ensure_in_touch().await.is_ok();
+        }
+        for (&(_, number), entry) in &mut graph.followers.state.lock().entries {
             if number as u32 % REMINDER_GROUPS == group
                 && !std::mem::take(&mut entry.was_told)
                 && entry.whole_count() == 0
             {
-                entry.tell(Item::Quiet(entry.through));
+                entry.tell(if is_in_touch && !entry.is_stuck { Item::Quiet(entry.through) } else { Item::Stranded });
                 // It goes before the rows of a step that is under way.
                 entry.inbox.rotate_right(1);
             }
@@ -236,7 +248,17 @@ impl Stepper {
         state.entries.values_mut().filter(|entry| entry.stepping == Some(self.task)).for_each(visit);
     }
 
-    /// It keeps trying for as long as `from` is readable. To drop the followers would only bring them all back at once.
+    /// Marks all whom this task holds up: those of its step, and those who wait for a later one.
+    fn note_stuck(&self) {
+        let newest = self.graph.results.at_hand().map(|result| result.batch);
+        let State { entries, front, .. } = &mut *self.graph.followers.state.lock();
+        for entry in entries.values_mut().filter(|entry| Some(entry.through) < newest) {
+            let next = if entry.through < *front { Task::Sweep } else { Task::Front };
+            entry.is_stuck |= entry.stepping.unwrap_or(next) == self.task;
+        }
+    }
+
+    /// It keeps trying for as long as `from` is readable, and any of its followers is left.
     async fn step(&self, from: Batch, next: Option<Published>) {
         let (mut is_wanted, mut wants_claims) = (false, false);
         for entry in self.graph.followers.state.lock().entries.values_mut() {
@@ -247,16 +269,27 @@ impl Stepper {
         if !is_wanted {
             return;
         }
+        let began = Instant::now();
         let reached = loop {
             let Some((older, newer)) = self.graph.results.readable(from).zip(next.as_ref()) else { break None };
             if self.hand_out(&older, newer, wants_claims).await.is_ok() {
                 break Some(newer.batch);
             }
-            self.for_each_stepping(Entry::discard_step);
+            is_wanted = false;
+            self.for_each_stepping(|entry| {
+                entry.discard_step();
+                is_wanted = true;
+            });
+            if began.elapsed() >= STEP_PATIENCE {
+                self.note_stuck();
+            }
+            if !is_wanted {
+                return;
+            }
             sleep(RETRY_PAUSE).await;
         };
         self.for_each_stepping(|entry| {
-            (entry.stepping, entry.through) = (None, reached.unwrap_or(from));
+            (entry.stepping, entry.through, entry.is_stuck) = (None, reached.unwrap_or(from), false);
             match reached {
                 None => entry.tell(Item::Lost),
                 Some(batch) if entry.has_overflowed => {

@@ -137,6 +137,9 @@ impl Follower {
                     self.cursor = Some(Box::new(Cursor::new(Some(since), batch)));
                     break Ok(Vec::new());
                 }
+                Some(Item::Stranded) => {
+                    break Err(Error::unavailable("this node cannot reach the newest changes: resume on another"));
+                }
                 Some(Item::Lost) | None => break Err(too_slow(&self.interest.graph.results)),
             }
         };
