@@ -62,7 +62,7 @@ pub struct Limits {
     pub wide_streams_max: usize,
     /// Pages that wait in memory for their streams (256 KiB). The rest wait on disk, in up to three files a stream.
     pub backlog_bytes: usize,
-    /// Connections with TLS (1,024 of 5 KiB, and 17 KiB more for 112 that are stalled), which have a second
+    /// Connections with TLS (1,024 of 5 KiB, and 1 MiB for records that have come in part), which have a second
     /// share of the same size. At the cap the one that has been idle longest is closed.
     pub tls_max: usize,
 }

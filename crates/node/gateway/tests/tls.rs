@@ -60,6 +60,10 @@ impl Server {
             .route("/echo", post(|body: Bytes| async { body }))
             .route("/long", get(|| async { vec![7; 20_000_000] }))
             .route("/quiet", get(|| async { Body::from_stream(stream::pending::<io::Result<Bytes>>()) }))
+            .route(
+                "/endless",
+                get(|| async { Body::from_stream(stream::repeat_with(|| io::Result::Ok(vec![7; 30_000]))) }),
+            )
             .route("/poll", get(std::future::pending::<()>))
             .route(
                 "/stream",
@@ -264,4 +268,35 @@ fn a_reader_takes_neither_the_turns_of_writers_nor_their_places() {
     assert!(rest(server.open(head("POST /echo", TOKEN, 2) + "ok")).unwrap().ends_with(b"ok"));
     writer.write_all(&[b'x'; 8996]).unwrap();
     assert!(rest(writer).unwrap().starts_with(b"HTTP/1.1 200"));
+}
+
+#[test]
+fn as_many_downloads_as_the_server_admits_may_wait_for_their_clients() {
+    let limits = Limits::within(1 << 20);
+    let server = Server::start(limits);
+    let clients = Vec::from_iter((0..limits.streams_max).map(|_| server.open("GET /endless HTTP/1.1\r\n\r\n")));
+    std::thread::sleep(Duration::from_secs(2));
+    for client in clients {
+        // That is more than the kernel holds.
+        assert_eq!(io::copy(&mut client.take(20 << 20), &mut io::sink()).unwrap(), 20 << 20);
+    }
+}
+
+#[test]
+fn as_many_uploads_as_the_server_admits_may_be_within_a_record() {
+    let limits = Limits::within(1 << 20);
+    let server = Server::start(limits);
+    let begun = Vec::from_iter((0..limits.uploads_max as u8).map(|number| {
+        let (mut client, mut record) =
+            (server.open("POST /echo HTTP/1.0\r\nContent-Length: 16000\r\n\r\n"), Vec::new());
+        client.conn.writer().write_all(&[number; 16_000]).unwrap();
+        client.conn.write_tls(&mut record).unwrap();
+        client.sock.write_all(&record[..15_000]).unwrap();
+        (client, record, number)
+    }));
+    assert!(hears_hello(&mut server.open(GET)));
+    for (mut client, record, number) in begun {
+        client.sock.write_all(&record[15_000..]).unwrap();
+        assert!(rest(client).unwrap().ends_with(&[number; 16_000]));
+    }
 }

@@ -72,10 +72,11 @@ impl Link {
     /// Decrypts some of what the client has sent, if anything.
     async fn pass_request(&mut self) -> io::Result<()> {
         let turn = unless_displaced(&self.stalled, self.front.turns_to_read.acquire()).await?;
-        let Opened { plaintext, reply } = match read(&self.client, |records| self.session.open(records)) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
-            opened => opened?,
-        };
+        let Opened { plaintext, reply } =
+            match read(&self.client, |records| self.session.open(records, &self.front.record_spooler)) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                opened => opened?,
+            };
         let trust = trust_after(*self.trust.lock(), self.front.tokens.as_deref(), &plaintext);
         (*self.trust.lock(), self.stalled) = (trust, None);
         if self.session.has_unopened_bytes() {

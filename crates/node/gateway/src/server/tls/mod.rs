@@ -4,7 +4,7 @@
 //! decrypted into a connection of its own to a port on loopback, which has the same routes and demands the same tokens.
 //!
 //! Between two requests a client costs its keys and a task, and no buffer. One that has sent part of a record, or has
-//! not taken all that it was sent, also needs one of a few places for the stalled.
+//! not taken all that it was sent, has those bytes in a spool, and needs a place for its file.
 
 mod link;
 mod session;
@@ -46,6 +46,8 @@ struct Front {
     tokens: Option<Arc<Tokens>>,
     server: SocketAddr,
     spooler: Spooler,
+    /// For the first parts of records. It is apart so that slow readers do not send every upload's to the disk.
+    record_spooler: Spooler,
     stalled: Places,
     turns_to_read: Semaphore,
 }
@@ -61,16 +63,19 @@ pub async fn serve_tls(
 ) -> io::Result<()> {
     rustix::net::listen(&listener, BACKLOG)?;
     let inner = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+    let clients_max = limits.tls_max.min(limits.waiting_max / DESCRIPTORS_PER_CLIENT);
+    // The socket of a client that the server has admitted is counted both there and here, which leaves a file for each.
+    let admitted_max = limits.streams_max + limits.downloads_max + limits.uploads_max + limits.writes_max;
     let front = Front {
         tls,
         tokens: tokens.clone(),
         server: inner.local_addr()?,
         spooler: Spooler::new(disk.clone(), limits.spool_bytes),
-        stalled: Places::new(limits.downloads_max - limits.downloads_max / 8),
+        record_spooler: Spooler::new(disk.clone(), limits.uploads_max / 4 * session::UNOPENED_BYTES_MAX),
+        stalled: Places::new(admitted_max + limits.waiting_max - DESCRIPTORS_PER_CLIENT * clients_max),
         turns_to_read: Semaphore::new(TURNS_TO_READ),
     };
-    let clients = Places::new(limits.tls_max.min(limits.waiting_max / DESCRIPTORS_PER_CLIENT));
-    tokio::spawn(accept(listener, Arc::new(front), clients));
+    tokio::spawn(accept(listener, Arc::new(front), Places::new(clients_max)));
     serve_behind(true, inner, router, tokens, limits, disk).await
 }
 

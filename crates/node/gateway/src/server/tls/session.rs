@@ -7,13 +7,15 @@ use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::server::UnbufferedServerConnection;
 use tokio_rustls::rustls::unbuffered::{ConnectionState, EncodeError, EncryptError};
 
+use crate::server::spool::{Spool, Spooler};
+
 /// The largest record. It also bounds a handshake message that is spread over several: a true one has about 2 KiB.
-const UNOPENED_BYTES_MAX: usize = (16 << 10) + 256 + 5;
+pub(super) const UNOPENED_BYTES_MAX: usize = (16 << 10) + 256 + 5;
 
 pub(super) struct Session {
     connection: UnbufferedServerConnection,
     /// The start of a record. It cannot wait in the kernel, which may take no more until its last packet is read.
-    unopened: Vec<u8>,
+    unopened: Option<Box<Spool>>,
     has_client_ended: bool,
 }
 
@@ -29,11 +31,15 @@ pub(super) struct Opened {
 impl Session {
     pub fn new(config: Arc<ServerConfig>) -> io::Result<Self> {
         let connection = UnbufferedServerConnection::new(config).map_err(io::Error::other)?;
-        Ok(Self { connection, unopened: Vec::new(), has_client_ended: false })
+        Ok(Self { connection, unopened: None, has_client_ended: false })
     }
 
     pub fn has_unopened_bytes(&self) -> bool {
-        !self.unopened.is_empty()
+        self.unopened.is_some()
+    }
+
+    fn unopened(&self) -> io::Result<Vec<u8>> {
+        self.unopened.as_ref().map_or(Ok(Vec::new()), |spool| spool.peek(UNOPENED_BYTES_MAX))
     }
 
     /// Whether the client has said that it will send no more.
@@ -42,11 +48,12 @@ impl Session {
     }
 
     /// Takes the next bytes from the client.
-    pub fn open(&mut self, bytes: &[u8]) -> io::Result<Opened> {
-        self.unopened.extend_from_slice(bytes);
+    pub fn open(&mut self, bytes: &[u8], spooler: &Spooler) -> io::Result<Opened> {
+        let mut unopened = [&self.unopened()?, bytes].concat();
+        self.unopened = None;
         let (mut opened, mut needs_more) = (Opened::default(), false);
         while !needs_more {
-            let status = self.connection.process_tls_records(&mut self.unopened);
+            let status = self.connection.process_tls_records(&mut unopened);
             let mut used_bytes = status.discard;
             match status.state.map_err(io::Error::other)? {
                 ConnectionState::ReadTraffic(mut traffic) => {
@@ -66,18 +73,20 @@ impl Session {
                 ConnectionState::PeerClosed => self.has_client_ended = true,
                 _ => needs_more = true,
             }
-            self.unopened.drain(..used_bytes);
+            unopened.drain(..used_bytes);
         }
-        self.unopened.shrink_to_fit();
-        match self.unopened.len() {
-            ..=UNOPENED_BYTES_MAX => Ok(opened),
-            _ => Err(io::Error::other("a message is too large")),
+        match unopened.len() {
+            0 => {}
+            count @ ..=UNOPENED_BYTES_MAX => self.unopened.insert(spooler.spool(count)?.into()).append(&unopened)?,
+            _ => return Err(io::Error::other("a message is too large")),
         }
+        Ok(opened)
     }
 
     /// The records that carry `plaintext` or, with none, that say that there will be no more.
     pub fn seal(&mut self, plaintext: Option<&[u8]>) -> io::Result<Vec<u8>> {
-        let state = self.connection.process_tls_records(&mut self.unopened).state;
+        let mut unopened = self.unopened()?;
+        let state = self.connection.process_tls_records(&mut unopened).state;
         let Ok(ConnectionState::WriteTraffic(mut traffic)) = state else {
             return Err(io::Error::other("the session takes no data"));
         };
