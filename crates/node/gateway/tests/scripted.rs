@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
+use futures::StreamExt;
 use parking_lot::Mutex;
 use roundhouse_gateway::{Limits, Parts, router};
 use roundhouse_matching::{Summary, Table, digest_term};
@@ -21,6 +22,8 @@ const GATEWAY: NodeId = NodeId(0);
 const LEADER: NodeId = NodeId(1);
 const COPIES: [NodeId; 2] = [NodeId(2), NodeId(3)];
 const SUMMARY: &str = "/v1/graphs/compat/matching";
+/// The one batch whose summary counts a claim.
+const CLAIMED_BATCH: u64 = 77;
 const RECEIPT: Receipt = Receipt { batch: Batch(4), position: 9 };
 
 /// In batch `b`, each left vertex below `b` is matched to `b`. The cells take the vertices in turn.
@@ -38,6 +41,7 @@ struct Script {
     /// The copies leave out this vertex.
     dropped: Option<u64>,
     scans: usize,
+    lookups: usize,
     /// Entries beside the pairs, by batch.
     entries: Vec<(u64, Key, u64)>,
 }
@@ -53,7 +57,8 @@ type Answer = (u16, Option<String>);
 
 fn published(batch: u64) -> Published {
     let matching_digest = (0..batch).map(|left| digest_term(left, batch)).fold(0, u64::wrapping_add);
-    let summary = Summary { size: batch, matching_digest, ..Summary::default() };
+    let summary =
+        Summary { size: batch, matching_digest, claimed: (batch == CLAIMED_BATCH).into(), ..Summary::default() };
     Published { batch: Batch(batch), summary: summary.encode(), rounds: 4, time_ms: 1_000 * batch }
 }
 
@@ -95,7 +100,8 @@ fn play_leader(host: &roundhouse_environment::Host, graph: Arc<GraphEntry>, scri
 fn play_copy(host: &roundhouse_environment::Host, cell_count: usize, script: Arc<Mutex<Script>>) {
     let lookups = script.clone();
     host.serve(move |_, Lookup { view, starts, entries_max }| {
-        let script = lookups.lock();
+        let mut script = lookups.lock();
+        script.lookups += 1;
         let is_reached = script.unreached != Some(view.batch.0);
         let page = |start: Key| {
             if start.table != Table::PairsByLeft as u8 {
@@ -538,4 +544,51 @@ fn subscribers_outlast_a_quiet_graph_and_short_faults() {
         paused.iter().for_each(|&node| stage.world.set_paused(node, false));
     }
     assert!(streams.iter_mut().all(|stream| stream.poll().is_none()));
+}
+
+/// A stage on which the right vertex 40 has so many pairs, of which that of the left vertex 100 is claimed.
+fn stage_with_fleet(pair_count: u64) -> Stage {
+    let mut stage = Stage::new(&[0]);
+    let pairs = (0..pair_count).map(|left| (CLAIMED_BATCH, key(Table::PairsByRight, 40, left), 0));
+    stage.script.lock().entries = pairs.chain([(CLAIMED_BATCH, key(Table::Claims, 100, 40), 7)]).collect();
+    stage.script.lock().published.push(CLAIMED_BATCH);
+    COPIES.into_iter().for_each(|copy| stage.world.set_distance(copy, 2));
+    stage
+}
+
+impl Stage {
+    /// Subscribes, and reads up to the first `batch` event.
+    fn begin_snapshot(&self, query: &str) -> Task<Answer> {
+        let request = Request::get(format!("{SUMMARY}/subscribe?{query}")).body(Body::empty()).unwrap();
+        let response = self.router.clone().oneshot(request);
+        self.world.spawn(GATEWAY, |_| async move {
+            let (mut body, mut events) = (response.await.unwrap().into_body().into_data_stream(), String::new());
+            while !events.contains("event: batch") {
+                events += str::from_utf8(&body.next().await.unwrap().unwrap()).unwrap();
+            }
+            (200, Some(events))
+        })
+    }
+}
+
+#[test]
+fn the_snapshot_of_a_fleet_asks_for_the_claims_of_a_whole_page_at_once() {
+    let mut stage = stage_with_fleet(640);
+    let events = stage.finish(stage.begin_snapshot("right=40&claims=true")).1.unwrap();
+    assert!(events.matches("data: +,").count() == 641 && events.contains("event: claims\ndata: +,100,40,7\n\n"));
+    assert_eq!(stage.script.lock().lookups, 20);
+}
+
+#[test]
+fn followers_of_a_fleet_have_few_pages_in_hand_and_hold_up_no_other_follower() {
+    let mut stage = stage_with_fleet(1_280);
+    let crowd = Vec::from_iter((0..200).map(|_| stage.begin_snapshot("right=40")));
+    stage.world.run_for(Duration::from_millis(150));
+    let (before, mut other) = (stage.script.lock().lookups, stage.begin_snapshot("left=1&min_batch=1"));
+    stage.world.run_for(Duration::from_millis(10));
+    let page_count = stage.script.lock().lookups - before;
+    assert!(other.poll().is_some() && page_count < 16, "{page_count} pages in two round trips");
+    for follower in crowd {
+        assert_eq!(stage.finish(follower).1.unwrap().matches("data: +,").count(), 1_280);
+    }
 }

@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use super::{Row, Vertex};
+use super::{LongFetches, Row, Vertex};
 use crate::Gateway;
 use crate::error::Error;
 use crate::graphs::Graph;
@@ -55,6 +55,7 @@ pub(super) enum Item {
 pub(crate) struct Followers {
     state: Mutex<State>,
     someone_is_behind: Notify,
+    pub(super) long_fetches: LongFetches,
     /// The `batch` event that was made last. It is the same for all.
     pub(super) last_conclusion: Mutex<Option<(Batch, Vec<u8>)>>,
 }

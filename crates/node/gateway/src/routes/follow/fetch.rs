@@ -2,6 +2,9 @@
 //!
 //! Between two pages only a cursor is kept, so a slow client costs no memory.
 
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_matching::{Side, Table};
 use roundhouse_model::{Batch, CellId, LayoutId};
 use roundhouse_protocol::{Holding, Lookup, Scan};
@@ -14,7 +17,8 @@ use crate::routes::diff::Only;
 use crate::routes::matching::figures;
 use crate::routes::partners::first_entry;
 
-const PAIRS_PER_PAGE: u16 = 64;
+const PAIRS_PER_PAGE: u16 = Lookup::STARTS_MAX as u16;
+const LOOKUPS_AT_ONCE: usize = 8;
 const CLAIMS_PER_PAGE: u16 = 256;
 
 /// What is left of the rows that lead from the batch `since`, or from nothing, to `batch`.
@@ -39,6 +43,11 @@ impl Cursor {
         [self.since.unwrap_or_default(), self.batch]
     }
 
+    /// Whether it has had a page of pairs, and has more.
+    pub fn is_long(&self) -> bool {
+        self.start.is_some() && self.claims_in.is_none()
+    }
+
     /// The next rows, and what is left after them.
     pub async fn fetch(self, interest: &Interest) -> Result<(Vec<Row>, Option<Self>), Error> {
         let Interest { gateway, graph, vertex: (side, id), .. } = interest;
@@ -58,7 +67,7 @@ impl Cursor {
 
     async fn fetch_pairs(self, interest: &Interest, start: Key) -> Result<(Vec<Row>, Option<Self>), Error> {
         let (Self { since, batch, number: id, .. }, side) = (self, interest.vertex.0);
-        let (Interest { gateway, graph, wants_claims, .. }, summary) = (interest, figures(&interest.result(batch)?)?);
+        let (Interest { graph, wants_claims, .. }, summary) = (interest, figures(&interest.result(batch)?)?);
         let layout = graph.readable();
         let view = Holding { measure: layout.id, cell: layout.matching()?.home(side, id), batch };
         let page = match since {
@@ -78,11 +87,7 @@ impl Cursor {
             Row::new(if new.is_some() { Only::Newer } else { Only::Older }, &ends)
         }));
         if *wants_claims && since.is_none() && summary.claimed > 0 {
-            for Row { fields: [left, right, _], .. } in rows.clone() {
-                let start = Key::first(Table::Claims as u8, left);
-                let claim = first_entry(gateway, graph, batch, start, Patience::LONG).await?;
-                rows.extend(claim.map(|(_, owner)| Row::new(Only::Newer, &[left, right, owner])));
-            }
+            rows.extend(claims_of(interest, batch, &rows).await?);
         }
         let more_pairs = page.next.filter(|next| next.id == id).map(|start| Self { start: Some(start), ..self });
         let claims = (*wants_claims && since.is_some()).then(|| self.to_claims_in(layout.id, CellId(0)));
@@ -114,4 +119,28 @@ impl Cursor {
         let rest = page.next.map(|start| Self { start: Some(start), ..self });
         Ok((rows, rest.or(next_cell.map(|cell| self.to_claims_in(measure, cell)))))
     }
+}
+
+/// The claims on a page of `pairs`, with one call to each cell that may have any.
+async fn claims_of(Interest { gateway, graph, .. }: &Interest, batch: Batch, pairs: &[Row]) -> Result<Vec<Row>, Error> {
+    let (layout, mut by_home) = (graph.readable(), BTreeMap::<CellId, Vec<Key>>::new());
+    for &Row { fields: [left, ..], .. } in pairs {
+        by_home
+            .entry(layout.matching()?.home(Side::Left, left))
+            .or_default()
+            .push(Key::first(Table::Claims as u8, left));
+    }
+    let of_cell = |(cell, starts)| async move {
+        let lookup = Lookup { view: Holding { measure: layout.id, cell, batch }, starts, entries_max: 1 };
+        let (pages, mut rows) = (gateway.cells.look_up(&lookup, Patience::LONG).await?, Vec::new());
+        for (start, page) in lookup.starts.into_iter().zip(pages) {
+            let claim = match (page.changes.iter().find_map(|it| Some((it.key.second, it.new?))), page.next) {
+                (None, Some(next)) => Box::pin(first_entry(gateway, graph, batch, next, Patience::LONG)).await?,
+                (claim, _) => claim,
+            };
+            rows.extend(claim.map(|(right, owner)| Row::new(Only::Newer, &[start.id, right, owner])));
+        }
+        Ok(rows)
+    };
+    stream::iter(by_home).map(of_cell).buffered(LOOKUPS_AT_ONCE).try_concat().await
 }

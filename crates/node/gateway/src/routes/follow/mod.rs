@@ -14,6 +14,7 @@ use futures::stream;
 use roundhouse_matching::Side;
 use roundhouse_model::{Batch, PLACING_BITS, fnv};
 use roundhouse_protocol::Published;
+use tokio::sync::Semaphore;
 
 pub(crate) use self::dispatch::Followers;
 use self::dispatch::{Item, Membership};
@@ -30,6 +31,18 @@ use crate::read::Patience;
 
 /// A page of rows takes so many turns. The names of a few take one, so that more followers can share a call.
 pub(crate) const TURNS_PER_FETCH: u32 = 4;
+/// How many followers may fetch a page beyond their first. The node's relays and its peers' messages share the gateway's thread,
+/// and each of their steps waits for all the pages that are in hand.
+const LONG_FETCHES_MAX: usize = 4;
+
+/// The turns for that. Each graph has its own, so that a lost cell of one does not hold up another's.
+struct LongFetches(Semaphore);
+
+impl Default for LongFetches {
+    fn default() -> Self {
+        Self(Semaphore::new(LONG_FETCHES_MAX))
+    }
+}
 
 /// Whose rows a follower is handed. A name's number may change, so it gets those of all that share its placing bits.
 type Vertex = (Side, u64);
@@ -104,10 +117,12 @@ impl Follower {
             ));
         }
         if let Some(cursor) = self.cursor.take() {
-            let turn = Box::pin(self.interest.gateway.follower_turns.acquire_many(TURNS_PER_FETCH)).await;
+            let Interest { gateway, graph, .. } = &self.interest;
+            let long_turn = Box::pin(graph.followers.long_fetches.0.acquire_many(cursor.is_long().into())).await;
+            let turn = Box::pin(gateway.follower_turns.acquire_many(TURNS_PER_FETCH)).await;
             let (rows, rest) = Box::pin(cursor.fetch(&self.interest)).await?;
             let text = Box::pin(self.interest.events(&rows, cursor.batches())).await?;
-            drop(turn);
+            drop((turn, long_turn));
             self.cursor = rest.map(Box::new);
             return if rest.is_some() { Ok(text) } else { self.conclude(text, cursor.batch) };
         }
