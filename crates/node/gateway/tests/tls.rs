@@ -12,7 +12,8 @@ use axum::routing::{get, post};
 use futures::stream;
 use roundhouse_gateway::{BODY_BYTES_MAX, Limits, serve_tls};
 use roundhouse_keys::{Keys, client_tls};
-use roundhouse_sim_machine::SimDisk;
+use roundhouse_linux::{Folder, Identity};
+use roundhouse_model::NodeId;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::sync::oneshot;
 use tokio_rustls::rustls::{ClientConfig, ClientConnection, HandshakeKind, NamedGroup, StreamOwned};
@@ -74,18 +75,21 @@ impl Server {
         listener.set_nonblocking(true).unwrap();
         let address = listener.local_addr().unwrap();
         let ((stop, stopped), (report, heap_bytes_max)) = (oneshot::channel(), mpsc::channel());
+        let tls = client_tls(Some(&folder.path().join("ca.pem"))).unwrap();
         std::thread::spawn(move || {
+            // A simulated one would count as heap.
+            let disk =
+                Arc::new(Folder::open(&folder.path().join("node"), Identity { cluster: 1, node: NodeId(0) }).unwrap());
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
             let heap = allocation_counter::measure(|| {
                 runtime.block_on(async {
-                    let disk = SimDisk::new(0).mount();
                     tokio::spawn(serve_tls(listener.try_into().unwrap(), certificate, router, tokens, limits, disk));
                     let _ = stopped.await;
                 });
             });
             report.send(heap.bytes_max)
         });
-        Self { address, tls: client_tls(Some(&folder.path().join("ca.pem"))).unwrap(), stop, heap_bytes_max, pause }
+        Self { address, tls, stop, heap_bytes_max, pause }
     }
 
     fn open(&self, sent: impl AsRef<[u8]>) -> Client {
