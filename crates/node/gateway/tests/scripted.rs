@@ -592,3 +592,31 @@ fn followers_of_a_fleet_have_few_pages_in_hand_and_hold_up_no_other_follower() {
         assert_eq!(stage.finish(follower).1.unwrap().matches("data: +,").count(), 1_280);
     }
 }
+
+#[test]
+fn p7_bodies_of_every_route_that_wait_for_the_log_stay_within_the_memory_for_packing() {
+    const COUNT: usize = 384;
+    for (route, line) in [("updates", "delete,1,"), ("matching/claims/import", "1,2,")] {
+        let mut stage = Stage::new(&[0]);
+        stage.world.partition(&[GATEWAY], &[LEADER]);
+        let heap = allocation_counter::measure(|| {
+            let _waiting = [(); COUNT].map(|()| {
+                let body =
+                    futures::stream::once(async move { Ok::<_, String>(format!("{line}{:0>110}\n", 7).repeat(256)) });
+                let request = Request::post(format!("/v1/graphs/compat/{route}?producer=p&seq=2"));
+                stage.begin(request.header("content-type", "text/csv").body(Body::from_stream(body)).unwrap())
+            });
+            stage.world.run_for(Duration::from_secs(1));
+        });
+        let bytes_max = Limits::within(8 << 20).packing_bytes + COUNT * (8 << 10);
+        assert!((1 << 20..bytes_max).contains(&(heap.bytes_max as usize)), "{route}: {heap:?}");
+    }
+}
+
+#[test]
+fn p7_no_reader_waits_with_an_id_that_is_too_long() {
+    let mut stage = Stage::new(&[0]);
+    for name in ["left", "right", "%6Ceft"] {
+        assert_eq!(stage.get(&format!("/subscribe?min_batch=9&wait_ms=20000&{name}={}", "x".repeat(8000))).0, 400);
+    }
+}

@@ -7,14 +7,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, HttpBody, to_bytes};
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use futures::future::try_join;
 use roundhouse_matching::{Side, Table};
-use roundhouse_model::{Batch, Op, Term, Update, leading_csv_field};
+use roundhouse_model::{Batch, NAME_BYTES_MAX, Op, Term, Update, leading_csv_field};
 use roundhouse_protocol::{FindFormer, Life, Published, Request, Ticket};
 use roundhouse_rounds::{Key, Namer};
 use serde::{Deserialize, Serialize};
@@ -33,7 +33,7 @@ use crate::graphs::Graph;
 use crate::id::{Id, WrittenId};
 use crate::later::{Later, MayAnswerLater};
 use crate::read::{Patience, Wanted};
-use crate::write::{Fault, Number, claim_lines, decimal};
+use crate::write::{Charge, Fault, Number, claim_lines, decimal};
 use crate::{Format, Gateway, Limits};
 
 /// The contract's time for an outcome.
@@ -44,8 +44,9 @@ const RESERVATION_BYTES_MAX: usize = 4 << 10;
 /// The most claims in one request of [`import`], and the most that its body can then take.
 const IMPORTED_MAX: usize = 256;
 const IMPORT_BYTES_MAX: usize = IMPORTED_MAX * 128;
-/// With text ids, an import holds its body, the unpacked updates with their names, the records, and a frame of those.
-const IMPORT_BYTES_PER_BYTE: usize = 8;
+/// With text ids, a body becomes unpacked updates with their names, the records, and a frame of those.
+const MADE_BYTES_PER_BYTE: usize = 6;
+const MADE_BYTES_PER_LINE: usize = 256;
 
 /// The memory for claims that are saved and not yet answered.
 pub(crate) struct WaitingClaims {
@@ -144,12 +145,13 @@ pub(super) async fn claim(
 ) -> Result<Response, Error> {
     let (sender, deadline) = (sender.checked()?, Instant::now() + OUTCOME_TIMEOUT);
     format.must_be(Format::Json, "application/json")?;
-    let unread = |cause| Error::larger_than(RESERVATION_BYTES_MAX).or_unreadable(cause);
-    let body = to_bytes(body, RESERVATION_BYTES_MAX).await.map_err(unread)?;
+    // Its names are short, however long the body is.
+    let made_bytes = |body_bytes: usize| MADE_BYTES_PER_BYTE * body_bytes.min(2 * NAME_BYTES_MAX);
+    let (body, memory) = gateway.writer.read(body, RESERVATION_BYTES_MAX, made_bytes, sender.is_some()).await?;
     let parse = |has_text_ids| parse_claim(&body, has_text_ids);
     let saved = async {
         let (graph, (updates, ends)) = parsed_for(&gateway, graph, &name, parse).await?;
-        let receipt = save(&gateway, &graph, sender.clone(), ticket, true, &updates).await?;
+        let receipt = save(&gateway, &graph, sender.clone(), ticket, true, &updates, &memory).await?;
         Ok((graph, updates, ends, receipt))
     };
     let (graph, updates, ends, receipt) = match saved.await {
@@ -166,7 +168,7 @@ pub(super) async fn claim(
     {
         return Ok(respond(receipt, outcome));
     }
-    drop(body);
+    drop((body, memory));
     let claim = updates.into_iter().next_back().expect("the claim follows its names");
 
     let is_published = graph.results.at_hand().is_some_and(|newest| newest.batch >= receipt.batch);
@@ -260,6 +262,7 @@ async fn save(
     ticket: Option<Ticket>,
     is_restricted: bool,
     claims: &[Update],
+    memory: &Charge<'_>,
 ) -> Result<roundhouse_protocol::Receipt, Error> {
     let layout = graph.newest();
     let claims_per_job_max = layout.matching()?.claims_per_job_max();
@@ -268,7 +271,7 @@ async fn save(
         return Err(Error::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message));
     }
     let request = layout.packer.pack_claims(claims, claims_per_job_max, sender);
-    match gateway.writer.submit(Request { ticket, is_restricted, ..request }).await {
+    match gateway.writer.submit(Request { ticket, is_restricted, ..request }, memory).await {
         Ok(receipt) => Ok(receipt),
         Err(refusal) => Err(explain(gateway, graph, refusal).await),
     }
@@ -408,15 +411,13 @@ pub(super) async fn import(
 ) -> Result<Json<Receipt>, Error> {
     let sender = sender.checked()?;
     format.must_be(Format::Csv, "text/csv")?;
-    let unread = |cause| Error::larger_than(IMPORT_BYTES_MAX).or_unreadable(cause);
-    let body_bytes = body.size_hint().exact().map_or(IMPORT_BYTES_MAX, |bytes| IMPORT_BYTES_MAX.min(bytes as usize));
-    let _memory =
-        gateway.writer.reserve(IMPORT_BYTES_PER_BYTE * body_bytes + IMPORT_BYTES_MAX, sender.is_some()).await?;
-    let body = to_bytes(body, IMPORT_BYTES_MAX).await.map_err(unread)?;
+    let made_bytes =
+        |body_bytes: usize| MADE_BYTES_PER_BYTE * body_bytes + MADE_BYTES_PER_LINE * body_bytes.min(IMPORTED_MAX);
+    let (body, memory) = gateway.writer.read(body, IMPORT_BYTES_MAX, made_bytes, sender.is_some()).await?;
     let parse = |has_text_ids| parse_lines(&body, has_text_ids);
     let saved = async {
         let (graph, claims) = parsed_for(&gateway, graph, &name, parse).await?;
-        save(&gateway, &graph, sender.clone(), ticket, is_restricted, &claims).await
+        save(&gateway, &graph, sender.clone(), ticket, is_restricted, &claims, &memory).await
     };
     let receipt = match saved.await {
         Ok(receipt) => receipt,

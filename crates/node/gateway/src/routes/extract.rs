@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::Method;
 use axum::http::request::Parts;
+use percent_encoding::percent_decode_str;
 use roundhouse_model::Batch;
 use roundhouse_protocol::Ticket;
 use serde::Deserialize;
@@ -20,7 +21,7 @@ use crate::read::Wanted;
 use crate::write::decimal;
 
 const WAIT_MS_MAX: u64 = 30_000;
-/// Far more than any name or id has. Routes keep their segments while they wait, and no budget counts those.
+/// Far more than any name or id has. Routes keep their segments and ids while they wait, and no budget counts those.
 const SEGMENT_BYTES_MAX: usize = 256;
 /// Where the measure stands in `/v1/graphs/{graph}/{measure}`.
 const MEASURE_SEGMENT: usize = 4;
@@ -32,11 +33,17 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Params<T> {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Error> {
-        // `Query` would make U+FFFD of such bytes, and so name another vertex.
-        let mut given = parts.uri.query().unwrap_or_default().split('&').filter_map(|it| it.split_once('='));
-        let is_text = |value| percent_encoding::percent_decode_str(value).decode_utf8().is_ok();
-        if given.any(|(name, value)| matches!(name, "left" | "right" | "vertex") && !is_text(value)) {
-            return Err(Error::bad_request("an id in an address is percent-encoded UTF-8"));
+        let given = parts.uri.query().unwrap_or_default().split('&').filter_map(|it| it.split_once('='));
+        for (name, value) in given.map(|(name, value)| (percent_decode_str(name), percent_decode_str(value))) {
+            if matches!(&*name.decode_utf8_lossy(), "left" | "right" | "vertex") {
+                // `Query` would make U+FFFD of other bytes, and so name another vertex.
+                let id = value
+                    .decode_utf8()
+                    .map_err(|_| Error::bad_request("an id in an address is percent-encoded UTF-8"))?;
+                if id.len() > SEGMENT_BYTES_MAX {
+                    return Err(Error::bad_request("an id in the query is too long"));
+                }
+            }
         }
         let query = Query::try_from_uri(&parts.uri).map_err(|error| Error::bad_request(error.body_text()))?;
         Ok(Self(query.0))
@@ -71,7 +78,7 @@ impl<S: Send + Sync> FromRequestParts<S> for VertexSegment {
         let Segment(id) = Segment::from_request_parts(parts, state).await?;
         match Params::<InQuery>::from_request_parts(parts, state).await?.0.vertex {
             None => Ok(Self(id)),
-            Some(vertex) if id == "-" && vertex.len() <= SEGMENT_BYTES_MAX => Ok(Self(vertex)),
+            Some(vertex) if id == "-" => Ok(Self(vertex)),
             Some(_) => Err(Error::bad_request("`vertex` is an id, and takes the place of a `-` in the path")),
         }
     }

@@ -15,6 +15,7 @@ use super::updates::is_name;
 use crate::Gateway;
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graph;
+use crate::write::Charge;
 
 const LOG_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -113,7 +114,7 @@ pub(super) async fn get_source(State(gateway): Shared, names: Segments) -> Resul
 pub(super) async fn forget_source(State(gateway): Shared, names: Segments) -> Result<Json<Source>, Error> {
     let (graph, name, state) = find(&gateway, names).await?;
     let step = SourceStep { name, version: state.version(), position: None, fingerprint: 0 };
-    gateway.writer.submit(graph.newest().packer.pack_step(step)).await?;
+    gateway.writer.submit(graph.newest().packer.pack_step(step), &Charge::WITHIN_TURN).await?;
     Ok(Json(state.into()))
 }
 

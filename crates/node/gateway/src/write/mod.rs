@@ -59,6 +59,19 @@ pub(crate) struct Marks {
     pub is_restricted: bool,
 }
 
+/// The memory of one request, from [`Writer::read`]. None can be submitted without it.
+pub(crate) struct Charge<'a>(Option<SemaphorePermit<'a>>);
+
+impl Charge<'_> {
+    /// For a request of up to [`Self::TURN_BYTES`], which its turn at the server has paid for.
+    pub const WITHIN_TURN: Self = Self(None);
+    const TURN_BYTES: usize = 4 << 10;
+
+    fn shrink_to(&mut self, bytes: usize) {
+        self.0.iter_mut().for_each(|held| drop(held.split(held.num_permits().saturating_sub(bytes))));
+    }
+}
+
 /// Packs requests and submits them, within a budget of memory.
 pub(crate) struct Writer {
     host: Host,
@@ -75,14 +88,31 @@ impl Writer {
         Self { host, log, graphs, memory: Semaphore::new(memory_bytes), memory_bytes, claims }
     }
 
-    /// Waits for memory for a request, which `may_repeat` an earlier one.
-    pub async fn reserve(&self, bytes: usize, may_repeat: bool) -> Result<SemaphorePermit<'_>, Error> {
-        let turn = timeout(TURN_TIMEOUT, self.memory.acquire_many(bytes.min(self.memory_bytes) as u32)).await;
-        turn.ok().and_then(Result::ok).ok_or_else(|| {
-            let busy = "this gateway has too many requests in hand";
-            // Only the log knows whether this repeats an applied request, and a repeat is never refused.
-            if may_repeat { Error::unavailable(busy) } else { Refusal::Behind(busy.into()).into() }
-        })
+    /// Waits for the memory for `body`, and for the `made_bytes` that one of its length becomes. Only then is it read.
+    ///
+    /// The server has all of the body, so this is never held while a client dawdles.
+    pub async fn read(
+        &self,
+        body: Body,
+        bytes_max: usize,
+        made_bytes: impl FnOnce(usize) -> usize,
+        may_repeat: bool,
+    ) -> Result<(Bytes, Charge<'_>), Error> {
+        let body_bytes = body.size_hint().exact().map_or(bytes_max, |bytes| bytes as usize);
+        if body_bytes > bytes_max {
+            return Err(Error::larger_than(bytes_max));
+        }
+        let mut charge = Charge::WITHIN_TURN;
+        let charge_bytes = (body_bytes + made_bytes(body_bytes)).min(self.memory_bytes);
+        if charge_bytes > Charge::TURN_BYTES {
+            let Ok(Ok(memory)) = timeout(TURN_TIMEOUT, self.memory.acquire_many(charge_bytes as u32)).await else {
+                let busy = "this gateway has too many requests in hand";
+                // Only the log knows whether this repeats an applied request, and a repeat is never refused.
+                return Err(if may_repeat { Error::unavailable(busy) } else { Refusal::Behind(busy.into()).into() });
+            };
+            charge = Charge(Some(memory));
+        }
+        Ok((collect(body, body_bytes, bytes_max).await?, charge))
     }
 
     /// Has the log save `body`.
@@ -93,16 +123,10 @@ impl Writer {
         Marks { sender, source, ticket, is_restricted }: Marks,
         body: Body,
     ) -> Result<Receipt, Error> {
-        let body_bytes = body.size_hint().exact().map_or(BODY_BYTES_MAX, |bytes| bytes as usize);
-        if body_bytes > BODY_BYTES_MAX {
-            return Err(Error::too_large());
-        }
-        let overhead_bytes = packer.overhead_bytes();
-        // The body, and its records. The server has all of the body, so this is never held
-        // while a client dawdles.
-        let charge_bytes = (body_bytes + packer.packing_bytes(body_bytes) + overhead_bytes).min(self.memory_bytes);
-        let mut memory = self.reserve(charge_bytes, sender.is_some() || source.is_some()).await?;
-        let (body, packer) = (collect(body, body_bytes).await?, packer.clone());
+        let (overhead_bytes, may_repeat) = (packer.overhead_bytes(), sender.is_some() || source.is_some());
+        let made_bytes = |body_bytes| packer.packing_bytes(body_bytes) + overhead_bytes;
+        let (body, mut memory) = self.read(body, BODY_BYTES_MAX, made_bytes, may_repeat).await?;
+        let (body_bytes, packer) = (body.len(), packer.clone());
         let pack = move || {
             let producer = sender.map(|(name, seq)| Producer { name, seq, fingerprint: packer.fingerprint(&body) });
             match source.map(|step| SourceStep { fingerprint: packer.fingerprint(&body) as u64, ..step }) {
@@ -124,8 +148,8 @@ impl Writer {
             }
         };
         // What is left is the records, and their copy in a frame.
-        drop(memory.split(charge_bytes.saturating_sub(2 * request.records.as_bytes().len() + overhead_bytes)));
-        self.submit(Request { ticket, is_restricted, ..request }).await
+        memory.shrink_to(2 * request.records.as_bytes().len() + overhead_bytes);
+        self.submit(Request { ticket, is_restricted, ..request }, &memory).await
     }
 
     /// The receipt, if `body` repeats the latest request of a producer to the graph `name`, which has been dropped since.
@@ -137,9 +161,7 @@ impl Writer {
         (producer, seq): (String, u64),
         body: Body,
     ) -> Result<Option<Receipt>, Error> {
-        let memory = self.reserve(BODY_BYTES_MAX, true).await?;
-        let fingerprint = pack::fingerprint(name, &collect(body, 0).await?);
-        drop(memory);
+        let fingerprint = pack::fingerprint(name, &self.read(body, BODY_BYTES_MAX, |_| 0, true).await?.0);
         self.receipt_of(Some(Producer { name: producer, seq, fingerprint })).await
     }
 
@@ -180,7 +202,7 @@ impl Writer {
     }
 
     /// Has the log save a request that is packed already.
-    pub async fn submit(&self, request: Request) -> Result<Receipt, Error> {
+    pub async fn submit(&self, request: Request, _memory: &Charge<'_>) -> Result<Receipt, Error> {
         // Format 15 cannot tell the log that a request is restricted.
         if request.is_restricted && request.asks_to_restore() && self.host.format() < FormatVersion(16) {
             return Err(Error::unavailable("until all nodes have been upgraded, a restore takes the admin's token"));
@@ -224,13 +246,13 @@ impl Writer {
 }
 
 /// The whole body. One that comes in one piece is not copied.
-async fn collect(mut body: Body, expected_bytes: usize) -> Result<Bytes, Error> {
+async fn collect(mut body: Body, expected_bytes: usize, bytes_max: usize) -> Result<Bytes, Error> {
     let mut bytes = Vec::new();
     while let Some(frame) = body.frame().await {
         let frame = frame.map_err(|error| Error::unavailable(format!("the body could not be read: {error}")))?;
         let data = frame.into_data().unwrap_or_default();
-        if bytes.len() + data.len() > BODY_BYTES_MAX {
-            return Err(Error::too_large());
+        if bytes.len() + data.len() > bytes_max {
+            return Err(Error::larger_than(bytes_max));
         }
         if bytes.is_empty() && body.size_hint().exact() == Some(0) {
             return Ok(data);
