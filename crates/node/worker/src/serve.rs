@@ -236,6 +236,12 @@ impl Server {
         if call.ids.len() > ReadNames::IDS_MAX {
             return Err(ReadError::Unable);
         }
+        let read_left = |pinned: &Results| Names { live: None, view: Some(pinned.clone()) }.texts(call.clone()).ok();
+        if call.pins
+            && let Some(texts) = self.shared.left_pins.read(call.view, Instant::now(), read_left)
+        {
+            return Ok(texts);
+        }
         self.read_names(call.view, call.pins, |names| names.texts(call)).await
     }
 

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use roundhouse_environment::Call;
-use roundhouse_model::{Batch, CellId, NAME_BYTES_MAX, fnv};
+use roundhouse_model::{Batch, CellId, NAME_BYTES_MAX, NodeId, fnv};
 use roundhouse_protocol::{FindNames, Holding, ReadError, ReadNames};
 use roundhouse_rounds::{Named, Side};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -56,7 +57,26 @@ pub(crate) struct NamesAt<'a> {
     graph: &'a Graph,
     batch: Batch,
     patience: Patience,
-    pins: bool,
+    pins: Option<&'a NamePins>,
+}
+
+/// Where the names are kept for a stream that may outlast its batch. They stay there even if the cells move.
+pub(crate) struct NamePins {
+    layout: Arc<Graph>,
+    servers: Mutex<BTreeMap<CellId, NodeId>>,
+}
+
+impl NamePins {
+    pub fn new(layout: Arc<Graph>) -> Self {
+        Self { layout, servers: Mutex::default() }
+    }
+
+    /// Goes on to the readers' layout, if that still has `batch`.
+    pub fn follow_moves(&mut self, batch: Batch) {
+        while let Some(next) = self.layout.readable_successor().filter(|next| !next.results.has_expired(batch)) {
+            *self = Self::new(next.clone());
+        }
+    }
 }
 
 impl Names {
@@ -78,13 +98,13 @@ impl Names {
     }
 
     pub fn at<'a>(&'a self, graph: &'a Graph, batch: Batch, patience: Patience) -> NamesAt<'a> {
-        NamesAt { names: self, graph, batch, patience, pins: false }
+        NamesAt { names: self, graph, batch, patience, pins: None }
     }
 }
 
-impl NamesAt<'_> {
-    /// The same for a stream that may outlast its batch, if it `pins`.
-    pub fn pinning(self, pins: bool) -> Self {
+impl<'a> NamesAt<'a> {
+    /// The same for a stream that may outlast its batch, if it has `pins`.
+    pub fn pinning(self, pins: Option<&'a NamePins>) -> Self {
         Self { pins, ..self }
     }
 
@@ -112,7 +132,7 @@ impl NamesAt<'_> {
 
     /// Those of several, in their order.
     pub async fn ids(self, end: impl Into<Side>, numbers: &[u64]) -> Result<Vec<Id>, Error> {
-        let layout = self.graph.readable();
+        let layout = self.pins.map_or(self.graph.readable(), |pins| &pins.layout);
         match Named::of(&*layout.measure) {
             None => Ok(numbers.iter().copied().map(Id::Number).collect()),
             Some(named) => Box::pin(self.texts(layout, named, named.side(end.into()), numbers)).await,
@@ -120,7 +140,7 @@ impl NamesAt<'_> {
     }
 
     async fn texts(self, layout: &Graph, named: &Named, side: Side, numbers: &[u64]) -> Result<Vec<Id>, Error> {
-        let texts = if numbers.len() <= FEW_NAMES_MAX && !self.pins {
+        let texts = if numbers.len() <= FEW_NAMES_MAX && self.pins.is_none() {
             let ask = |&number: &u64| {
                 let view = Holding { measure: layout.id, cell: named.home(side, number), batch: self.batch };
                 self.ask_with_others(&self.names.texts, (view, side), number, move |ids| ReadNames {
@@ -165,8 +185,16 @@ impl NamesAt<'_> {
         (0..numbers.len()).for_each(|place| by_home.entry(named.home(side, numbers[place])).or_default().push(place));
         let ask = |cell, places: Vec<usize>| async move {
             let view = Holding { measure: layout.id, cell, batch: self.batch };
-            let call = ReadNames { view, side, ids: places.iter().map(|&at| numbers[at]).collect(), pins: self.pins };
-            self.names.cells.ask(view, None, &call, HEDGE_AFTER, self.patience).await.map(|(texts, ..)| (places, texts))
+            let call = ReadNames {
+                view,
+                side,
+                ids: places.iter().map(|&at| numbers[at]).collect(),
+                pins: self.pins.is_some(),
+            };
+            let last = self.pins.and_then(|pins| pins.servers.lock().get(&cell).copied());
+            let (texts, _, node) = self.names.cells.ask(view, last, &call, HEDGE_AFTER, self.patience).await?;
+            self.pins.inspect(|pins| _ = pins.servers.lock().insert(cell, node));
+            Ok::<_, Error>((places, texts))
         };
         let mut calls = Vec::new();
         for (cell, places) in by_home {

@@ -20,7 +20,7 @@ use crate::Gateway;
 use crate::error::Error;
 use crate::graphs::Graph;
 use crate::id::Id;
-use crate::read::{Holder, Pages, Patience, Span};
+use crate::read::{Holder, NamePins, Pages, Patience, Span};
 
 /// A stream of a whole result that has taken this long has the cells keep its names.
 const PIN_AFTER: Duration = Duration::from_secs(10);
@@ -40,7 +40,7 @@ impl NamedRow {
         graph: &Graph,
         rows: &[Row],
         batches: [Batch; 2],
-        (patience, pins): (Patience, bool),
+        (patience, pins): (Patience, Option<&NamePins>),
     ) -> Result<Vec<Self>, Error> {
         let of_result = |only: Only| async move {
             let names = gateway.names.at(graph, batches[only as usize], patience).pinning(pins);
@@ -77,6 +77,7 @@ pub(super) struct Naming {
     subject: Subject,
     span: Span,
     began: Instant,
+    pins: NamePins,
     /// Once they have been sought: a Bloom filter of the vertices that are to be revisited, which is empty if there are none.
     doubted: Option<Vec<u64>>,
     /// The whole result that it is going through.
@@ -85,8 +86,8 @@ pub(super) struct Naming {
 
 impl Naming {
     pub fn new(gateway: &Arc<Gateway>, graph: &Arc<Graph>, subject: Subject, span: Span) -> Self {
-        let (gateway, graph) = (gateway.clone(), graph.clone());
-        Self { gateway, graph, subject, span, began: Instant::now(), doubted: None, revisited: None }
+        let (gateway, graph, pins) = (gateway.clone(), graph.clone(), NamePins::new(graph.clone()));
+        Self { gateway, graph, subject, span, began: Instant::now(), pins, doubted: None, revisited: None }
     }
 
     fn pages(&self, span: Span) -> Pages {
@@ -162,7 +163,8 @@ impl Naming {
         }
         rows.retain(|row| self.is_doubted(row) == is_revisiting);
         let _turn = self.gateway.names.turn(Holder::Stream, 2 * rows.len()).await?;
-        let pins = self.span.since == Batch(0) && self.began.elapsed() > PIN_AFTER;
+        self.pins.follow_moves(self.span.batch);
+        let pins = (self.span.since == Batch(0) && self.began.elapsed() > PIN_AFTER).then_some(&self.pins);
         let mut named = NamedRow::of_all(&self.gateway, &self.graph, &rows, self.batches(), (patience, pins)).await?;
         if is_revisiting {
             for row in std::mem::take(&mut named) {

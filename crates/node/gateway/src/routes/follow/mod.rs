@@ -87,7 +87,7 @@ impl Interest {
 
     /// The events for those of `rows` that are its vertex's. They lead from the first of `batches` to the second.
     async fn events(&self, rows: &[Row], batches: [Batch; 2]) -> Result<Vec<u8>, Error> {
-        let mut rows = NamedRow::of_all(&self.gateway, &self.graph, rows, batches, (Patience::LONG, false)).await?;
+        let mut rows = NamedRow::of_all(&self.gateway, &self.graph, rows, batches, (Patience::LONG, None)).await?;
         rows.retain(|row| row.ends[self.vertex.0] == self.vertex.1);
         let mut text = Vec::new();
         for (is_claim, head) in [(false, "event: changes\n"), (true, "event: claims\n")] {

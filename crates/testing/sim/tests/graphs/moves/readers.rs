@@ -100,7 +100,11 @@ fn a_read_of_edges_waits_for_a_move_that_takes_over_half_a_minute() {
 
 /// Whether a steady download is whole, if its batch expires meanwhile and workers are then added.
 fn is_a_long_download_whole(added_count: usize, quota_bytes_max: Option<u64>) -> bool {
-    let mut story = paired(Cluster { quota_bytes_max, ..Cluster::of_size(3) });
+    let story = paired(Cluster { quota_bytes_max, ..Cluster::of_size(3) });
+    outlasts(story, Story::publish, added_count, quota_bytes_max)
+}
+
+fn outlasts(mut story: Story, publish: fn(&mut Story), added_count: usize, quota_bytes_max: Option<u64>) -> bool {
     let (routes, is_slow) = (story.sim.machines.routes(NodeId(0)), Arc::new(AtomicBool::new(true)));
     let (first, path) = (story.layout().0, format!("graphs/g/matching?batch={}", story.batch));
     let is_still_slow = is_slow.clone();
@@ -116,9 +120,9 @@ fn is_a_long_download_whole(added_count: usize, quota_bytes_max: Option<u64>) ->
         true
     });
     story.sim.run_for(SECOND);
-    story.publish();
+    publish(&mut story);
     story.sim.run_for(80 * SECOND);
-    story.publish();
+    publish(&mut story);
     assert_eq!(story.insist(Method::GET, &path, "").0, 410);
     assert!(download.poll().is_none(), "the download is over too soon");
     if added_count > 0 {
@@ -144,4 +148,21 @@ fn a_download_that_has_outlasted_its_batch_goes_on_across_a_move() {
 #[test]
 fn a_download_that_has_outlasted_its_batch_goes_on_across_a_move_by_way_of_the_disks() {
     assert!(is_a_long_download_whole(3, Some(18 * MIB)), "a move cuts off a download whose batch has expired");
+}
+
+#[test]
+fn a_download_with_text_ids_that_has_outlasted_its_batch_goes_on_across_a_move() {
+    let cluster = Cluster { seed: Some(1), manual_batches: true, spread_from_bytes: Some(4096), ..Cluster::of_size(3) };
+    let mut story = Story::new(&Cluster { memory_bytes: 256 * MIB, ..cluster }, 1, "matching");
+    story.insist(Method::DELETE, "graphs/g", "");
+    story.insist(Method::PUT, "graphs/g", r#"{"measure": "matching", "weighted": true, "ids": "text"}"#);
+    let publish = |story: &mut Story| {
+        story.batch = story.insist(Method::POST, "batches", "").1["batch"].as_u64().unwrap();
+        story.insist(Method::GET, &format!("graphs/g/matching?min_batch={}&wait_ms=2000", story.batch), "");
+    };
+    let edges = Vec::from_iter((0..PAIR_COUNT).map(|id| ((mix(id), mix(!id)), 1)));
+    edges.chunks(4000).for_each(|request| assert!(story.write(request)));
+    publish(&mut story);
+    story.sim.run_for(30 * SECOND);
+    assert!(outlasts(story, publish, 3, None), "a move cuts off a download whose batch has expired");
 }
