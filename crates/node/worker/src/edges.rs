@@ -4,7 +4,7 @@
 //! microseconds, except for a *hub*. So a node reads hubs one at a time, and rests in between for longer than it took.
 //! Readers of other vertices do not wait behind those, and readers of the same hub and batch share one answer.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Weak;
 use std::time::Duration;
@@ -13,11 +13,11 @@ use parking_lot::Mutex;
 use roundhouse_environment::Host;
 use roundhouse_protocol::{CellEdges, Holding, ReadEdges, ReadError, Terms};
 use roundhouse_rounds::{EdgeChange, NameTables, Neighbour, Side, WeakNameTables};
-use roundhouse_store::{Found, Heaviest, Results};
+use roundhouse_store::{Found, Heaviest, Results, UndoStretch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::cell::State;
-use crate::names::FirstByName;
+use crate::ties::first_by_name;
 
 /// A vertex with more edges than this in one cell is a hub.
 const HUB_DEGREE: u32 = 8192;
@@ -30,9 +30,6 @@ const NAMING_COST: u32 = 8;
 const TURN_TIMEOUT: Duration = Duration::from_millis(1400);
 /// A step that takes longer must not keep a thread waiting.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(50);
-
-/// With text ids, a read is declined if more of the vertex's edges have changed since its batch.
-const CHANGED_MAX: usize = 1 << 15;
 
 /// Why a read ended without an answer.
 pub(crate) enum Failure {
@@ -150,16 +147,7 @@ impl Source {
                 let since = with_state(state, |State { cell, undo, .. }| {
                     undo.as_mut()?.since(view.batch).inspect(|_| cell.neighbours(side, vertex, &mut add))
                 })?;
-                let undo = |EdgeChange { src, dst, old, new }| {
-                    let (near, id) = if side == Side::Left { (src, dst) } else { (dst, src) };
-                    if near == vertex {
-                        heaviest.count(Neighbour { id, weight: old }, 1);
-                        heaviest.count(Neighbour { id, weight: new }, -1);
-                    }
-                };
-                if !since.map_or(Ok(false), |since| since.read(undo)).map_err(Failure::Disk)? {
-                    return Err(Failure::Declined(ReadError::Forgotten));
-                }
+                take_back(since, (side, vertex), &mut |edge, sign| heaviest.count(edge, sign))?;
             }
         }
         let outcome = match heaviest.finish() {
@@ -185,42 +173,26 @@ impl Source {
     ) -> Result<(), Failure> {
         let Some(&Neighbour { weight, .. }) = heaviest.last() else { return Ok(()) };
         let count = heaviest.len() - heaviest.partition_point(|edge| edge.weight > weight);
-        let choose = |list: &mut dyn FnMut(&mut FirstByName) -> Result<(), Failure>| {
+        let choose = |list: &mut dyn FnMut(&mut Count) -> Result<(), Failure>| {
             let names = names.map(NameTables::read);
-            let mut first = FirstByName::new(names.as_ref(), far_side, batch, weight, count);
-            list(&mut first)?;
-            first.finish()
+            let name = |id| names.as_ref()?.text(far_side, id, batch);
+            first_by_name(count, name, |add| {
+                list(&mut |edge, sign| _ = (edge.weight == weight).then(|| add(edge.id, sign)))
+            })
         };
         let chosen = match self {
-            Self::View(results, table) => choose(&mut |first| {
-                results.neighbours(batch, *table, vertex, |it| first.offer(it)).map_err(Failure::Disk)
-            }),
+            Self::View(results, table) => {
+                choose(&mut |count| results.neighbours(batch, *table, vertex, |it| count(it, 1)).map_err(Failure::Disk))
+            }
             Self::Cell(state) => with_state(state, |State { cell, undo, .. }| {
-                // For each edge that has changed since: its old weights less its new ones, plus its present one.
-                let mut changed = BTreeMap::<u64, u32>::new();
-                let note = |EdgeChange { src, dst, old, new }| {
-                    let (near, id) = if side == Side::Left { (src, dst) } else { (dst, src) };
-                    if near == vertex && changed.len() <= CHANGED_MAX {
-                        let sum = changed.entry(id).or_default();
-                        *sum = sum.wrapping_add(old).wrapping_sub(new);
-                    }
-                };
-                let since = undo.as_mut().and_then(|undo| undo.since(batch));
-                if !since.map_or(Ok(false), |it| it.read(note)).map_err(Failure::Disk)? || changed.len() > CHANGED_MAX {
-                    return Err(Failure::Declined(ReadError::Forgotten));
-                }
-                choose(&mut |first| {
-                    cell.neighbours(side, vertex, &mut |edge| match changed.get_mut(&edge.id) {
-                        Some(sum) => *sum = sum.wrapping_add(edge.weight),
-                        None => first.offer(edge),
-                    });
-                    changed.iter().for_each(|(&id, &weight)| first.offer(Neighbour { id, weight }));
-                    Ok(())
+                choose(&mut |count| {
+                    cell.neighbours(side, vertex, &mut |edge| count(edge, 1));
+                    take_back(undo.as_mut().and_then(|undo| undo.since(batch)), (side, vertex), count)
                 })
             })?,
         };
         heaviest.truncate(heaviest.len() - count);
-        heaviest.extend(chosen?);
+        heaviest.extend(chosen?.into_iter().map(|id| Neighbour { id, weight }));
         Ok(())
     }
 
@@ -232,6 +204,22 @@ impl Source {
             vertices.map(|(side, id)| Terms { price: cell.price(side, id), capacity: capacity(side, id) }).collect()
         })
     }
+}
+
+/// Takes an edge, and 1 or -1.
+type Count<'a> = dyn FnMut(Neighbour, i32) + 'a;
+
+/// Counts what leads from a vertex's present edges back to those that it had before the changes `since` some batch.
+fn take_back(since: Option<UndoStretch>, (side, vertex): (Side, u64), count: &mut Count) -> Result<(), Failure> {
+    let undo = |EdgeChange { src, dst, old, new }| {
+        let (near, id) = if side == Side::Left { (src, dst) } else { (dst, src) };
+        if near == vertex {
+            count(Neighbour { id, weight: old }, 1);
+            count(Neighbour { id, weight: new }, -1);
+        }
+    };
+    let is_remembered = since.map_or(Ok(false), |since| since.read(undo)).map_err(Failure::Disk)?;
+    is_remembered.then_some(()).ok_or(Failure::Declined(ReadError::Forgotten))
 }
 
 fn with_state<T>(state: &Weak<Mutex<State>>, look: impl FnOnce(&mut State) -> T) -> Result<T, Failure> {

@@ -49,6 +49,7 @@ mod serve;
 mod shared;
 mod starvation;
 mod supervisor;
+mod ties;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;

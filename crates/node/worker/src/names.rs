@@ -1,8 +1,7 @@
 //! Serves a graph's text ids as of a published batch: from the cell's own table, or else from its view, which is slower.
 
-use roundhouse_model::Batch;
-use roundhouse_protocol::{FindNames, ReadEdges, ReadError, ReadNames};
-use roundhouse_rounds::{LiveNames, NameTables, Neighbour, Side};
+use roundhouse_protocol::{FindNames, ReadError, ReadNames};
+use roundhouse_rounds::NameTables;
 use roundhouse_store::Results;
 
 use crate::edges::Failure;
@@ -38,56 +37,5 @@ impl Names {
 
     fn view(&self) -> Result<&Results, Failure> {
         self.view.as_ref().ok_or(Failure::Declined(ReadError::Forgotten))
-    }
-}
-
-/// Picks the first few by name among a vertex's edges of one weight.
-///
-/// It cannot place a vertex whose name has been freed since the batch, so it keeps all those too.
-pub(crate) struct FirstByName<'a> {
-    names: Option<&'a LiveNames<'a>>,
-    /// Of the far ends.
-    side: Side,
-    batch: Batch,
-    weight: u32,
-    count: usize,
-    named: Vec<(&'a [u8], u64)>,
-    unnamed: Vec<u64>,
-}
-
-impl<'a> FirstByName<'a> {
-    pub(crate) fn new(names: Option<&'a LiveNames<'a>>, side: Side, batch: Batch, weight: u32, count: usize) -> Self {
-        Self { names, side, batch, weight, count, named: Vec::new(), unnamed: Vec::new() }
-    }
-
-    pub(crate) fn offer(&mut self, Neighbour { id, weight }: Neighbour) {
-        if weight != self.weight {
-            return;
-        }
-        match self.names.and_then(|names| names.text(self.side, id, self.batch)) {
-            Some(text) => self.named.push((text, id)),
-            None if self.unnamed.len() <= ReadEdges::LIMIT_MAX.into() => self.unnamed.push(id),
-            None => {}
-        }
-        if self.named.len() > 2 * self.count + 64 {
-            self.trim();
-        }
-    }
-
-    fn trim(&mut self) {
-        if self.named.len() > self.count {
-            self.named.select_nth_unstable(self.count);
-            self.named.truncate(self.count);
-        }
-    }
-
-    /// Those that may be among the first. A later batch will do better if too many have gone since this one.
-    pub(crate) fn finish(mut self) -> Result<impl Iterator<Item = Neighbour> + use<>, Failure> {
-        self.trim();
-        if self.unnamed.len() > ReadEdges::LIMIT_MAX.into() {
-            return Err(Failure::Declined(ReadError::Forgotten));
-        }
-        self.unnamed.extend(self.named.iter().map(|&(_, id)| id));
-        Ok(self.unnamed.into_iter().map(move |id| Neighbour { id, weight: self.weight }))
     }
 }

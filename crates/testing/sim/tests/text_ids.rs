@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use axum::http::Method;
@@ -68,8 +68,12 @@ struct Story {
 impl Story {
     fn new(seed: u64, measure: &str) -> Self {
         let cluster = Cluster { seed: Some(seed), spread_from_bytes: Some(1), ..Cluster::of_size(4) };
+        Self::within(&cluster, seed, measure)
+    }
+
+    fn within(cluster: &Cluster, seed: u64, measure: &str) -> Self {
         let (sim, rng, (edges, claims, barred, past)) =
-            (Simulation::start(&cluster, seed), Rng::with_seed(seed), Default::default());
+            (Simulation::start(cluster, seed), Rng::with_seed(seed), Default::default());
         let mut story = Self { sim, rng, has_sides: measure == "matching", seq: 0, edges, claims, barred, past };
         story.sim.await_health();
         story.ask(Method::PUT, "", json!({ "measure": measure, "weighted": true, "ids": "text" }).to_string());
@@ -313,4 +317,22 @@ fn a_whole_mebibyte_of_short_names_is_saved() {
             story.post("updates", body);
         }
     });
+}
+
+#[test]
+fn a_hubs_edges_can_be_read_however_many_the_open_batch_changes() {
+    let mut story = Story::within(&Cluster { manual_batches: true, ..Cluster::of_size(3) }, 1, "matching");
+    let lines = |op: &str, loads: Range<u32>| String::from_iter(loads.map(|load| format!("{op},{load},hub\n")));
+    story.post("updates", lines("insert", 90_000..90_200));
+    crate::graphs::ask(&mut story.sim, 0, Method::POST, "batches", "");
+    story.sim.run_for(Duration::from_secs(2));
+    for first in [0, 20_000, 40_000] {
+        story.post("updates", lines("insert", first..first + 20_000) + &lines("delete", 90_000..90_001));
+    }
+    story.sim.run_for(Duration::from_secs(2));
+    let found = story.get("/edges?right=hub&limit=2");
+    assert_eq!(
+        json!([found["degree"], found["edges"][0]["src"], found["edges"][1]["src"]]),
+        json!([200, "90000", "90001"])
+    );
 }

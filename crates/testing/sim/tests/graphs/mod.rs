@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 
 const SECOND: Duration = Duration::from_secs(1);
 
-fn ask(sim: &mut Simulation, gateway: u32, method: Method, path: &str, body: &str) -> (u16, Value) {
+pub fn ask(sim: &mut Simulation, gateway: u32, method: Method, path: &str, body: &str) -> (u16, Value) {
     let mut task = sim.machines.send_plain(NodeId(gateway), method, &format!("/v1/{path}"), body.into()).unwrap();
     loop {
         sim.step();
