@@ -251,14 +251,59 @@ impl View for NoView {
 
 #[test]
 fn a_cell_with_names_of_128_bytes_stays_within_what_was_reserved_and_what_was_forecast() {
-    let measure = measure(&matching(Batching::Stream), (1, 1), 1);
+    stays_within_its_memory(Batching::Stream, 40, |batch| {
+        let mut lines = long_names(Update::insert(0, 0), 3000 * batch..3000 * (batch + 1));
+        lines.extend(long_names(Update::on_vertex(Op::DeleteLeft, 0), 1000 * batch..1000 * (batch + 1)));
+        lines
+    });
+}
+
+/// Each name has the FNV-1a of one other.
+fn twins(update: Update, count: usize) -> Vec<Line> {
+    let name = |number: usize| format!("{}{}", TWINS[number % 2], number / 2);
+    (0..count).map(|number| (update, name(number), name(number))).collect()
+}
+
+#[test]
+fn a_cell_with_colliding_names_stays_within_what_was_reserved_and_what_was_forecast() {
+    stays_within_its_memory(Batching::Manual, 1, |_| twins(Update::insert(0, 0), 100_000));
+}
+
+#[test]
+fn colliding_names_are_charged_as_much_as_others() {
+    let (measure, colliding) = (measure(&matching(Batching::Stream), (1, 1), 1), twins(Update::insert(0, 0), 100));
+    let backward = |name: &String| name.chars().rev().collect();
+    let others = Vec::from_iter(colliding.iter().map(|(update, src, dst)| (*update, backward(src), backward(dst))));
+    let [colliding, others] =
+        [colliding, others].map(|it| roundhouse_rounds::charges(&*measure, request(true, &it).into_iter()));
+    assert_eq!(colliding, others);
+}
+
+#[test]
+fn a_request_with_more_colliding_names_than_its_namer_remembers_keeps_them_apart() {
+    for kind in [&matching(Batching::Manual) as &dyn Kind, &BetweennessKind(Effort::USUAL)] {
+        let (mut grid, mut model) = (Lockstep::new(measure(kind, (1, 2), 1)), Model::default());
+        let line = |number: u64| {
+            // Names come back both soon and late, and some edges' ends share a slot.
+            let mut ends = [mix(number / 3) % 6_000, 6_000 + mix(!number) % 6_000].map(name);
+            ends.sort();
+            let [src, dst] = ends;
+            (if mix(number).is_multiple_of(5) { Update::delete(0, 0) } else { Update::insert(0, 0) }, src, dst)
+        };
+        let lines = Vec::from_iter((0..60_000).map(line));
+        lines.iter().for_each(|line| model.apply(line));
+        let outcome = grid.run(Batch(1), &request(kind.is_bipartite(), &lines)).outcome;
+        assert_eq!(kind.figures(&outcome.summary).unwrap().graph_digest, model.digest(kind.is_bipartite()));
+    }
+}
+
+fn stays_within_its_memory(batching: Batching, batch_count: u64, lines_of: impl Fn(u64) -> Vec<Line>) {
+    let measure = measure(&matching(batching), (1, 1), 1);
     let (mut cell, mut outcome) = (None, measure.empty());
     let mut held_bytes = allocation_counter::measure(|| cell = Some(measure.new_cell(CellId(0)))).bytes_current;
     let mut cell = cell.unwrap();
-    for batch in 1..=40 {
-        let mut lines = long_names(Update::insert(0, 0), 3000 * batch..3000 * (batch + 1));
-        lines.extend(long_names(Update::on_vertex(Op::DeleteLeft, 0), 1000 * batch..1000 * (batch + 1)));
-        let updates = request(true, &lines);
+    for batch in 1..=batch_count {
+        let updates = request(true, &lines_of(batch));
         let reserved_bytes = roundhouse_rounds::charges(&*measure, updates.iter().copied())[0];
         let quota_bytes = outcome.need().reservation_bytes(reserved_bytes);
         let used = allocation_counter::measure(|| {

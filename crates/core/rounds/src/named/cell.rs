@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::claims::{End, HeldClaims};
 use super::digests::{Errors, PairChanges, WatchedView};
+use super::meanings::Meanings;
 use super::opening::{self, Figures, Heard, Opening, Sweep};
 use super::table::{self, NameTables, SHARDS, Table};
 use super::{Named, SIDES, most_bytes, side_of, view};
@@ -50,8 +51,7 @@ struct Carried {
 #[derive(Default)]
 struct Intake {
     reader: NameReader,
-    /// The ids in updates that do not stand for themselves: for an alias, or for no vertex. There are hardly ever any.
-    meanings: [BTreeMap<u64, Option<u64>>; 2],
+    meanings: [Meanings; 2],
     /// The last name of each side that was mentioned, if it was unknown.
     unknown: [Option<Box<[u8]>>; 2],
     heard: [Heard; 2],
@@ -89,38 +89,33 @@ impl Intake {
             (found, heard.admitted) = (Some(own), heard.admitted + 1);
             self.has_imports |= is_given;
             if own != id {
-                // The request may still use it for an unknown vertex, which was harmless while it was vacant.
-                meanings.entry(own).or_insert(None);
+                meanings.hide(table, own);
             }
         }
         heard.all += 1;
-        if found.map_or_else(|| table.get(id).is_none(), |own| own == id) {
-            meanings.remove(&id);
-        } else {
-            meanings.insert(id, found);
-        }
+        meanings.learn(table, is_right, id, found);
     }
 
     #[inline]
-    fn meaning(&self, side: Side, id: u64) -> Option<u64> {
-        self.meanings[side as usize].get(&id).copied().unwrap_or(Some(id))
+    fn meaning(&self, tables: &[Table; 2], side: Side, id: u64) -> Option<u64> {
+        self.meanings[side as usize].of(&tables[side as usize], side == Side::Right, id)
     }
 
     /// `update` with the true ids of its vertices, unless it surely does nothing.
     #[inline]
-    fn translate(&self, measure: &Named, mut update: Update) -> Option<Update> {
-        update.src = self.meaning(side_of(update.op.is_on_right()), update.src)?;
+    fn translate(&self, tables: &[Table; 2], measure: &Named, mut update: Update) -> Option<Update> {
+        update.src = self.meaning(tables, side_of(update.op.is_on_right()), update.src)?;
         if update.op.is_on_edge() {
-            update.dst = self.meaning(measure.side(Side::Right), update.dst)?;
+            update.dst = self.meaning(tables, measure.side(Side::Right), update.dst)?;
         }
         Some(update)
     }
 
     /// Holds a claim, of which each end `is_in_line` or not.
-    fn hold(&mut self, claim: Update, is_in_line: [bool; 2]) {
+    fn hold(&mut self, tables: &[Table; 2], claim: Update, is_in_line: [bool; 2]) {
         let mut end = |side: Side, id| match self.unknown[side as usize].take_if(|_| is_in_line[side as usize]) {
             Some(text) => End::Unknown(text),
-            None if is_in_line[side as usize] => End::Known(self.meaning(side, id).unwrap_or(id)),
+            None if is_in_line[side as usize] => End::Known(self.meaning(tables, side, id).unwrap_or(id)),
             None => End::Known(id),
         };
         let ends = [end(Side::Left, claim.src), end(Side::Right, claim.dst)];
@@ -159,9 +154,9 @@ impl NamedCell {
                     Op::Time => plain.push(*update),
                     op if op.is_claim() => {
                         let edges_cell = self.measure.cell_of(update.src, update.dst);
-                        self.intake.hold(*update, SIDES.map(|side| self.shares_line(side, edges_cell)));
+                        self.intake.hold(&tables, *update, SIDES.map(|side| self.shares_line(side, edges_cell)));
                     }
-                    _ => plain.extend(self.intake.translate(&self.measure, *update)),
+                    _ => plain.extend(self.intake.translate(&tables, &self.measure, *update)),
                 }
             }
             drop(tables);
@@ -276,7 +271,7 @@ impl NamedCell {
         }
         let tables = self.tables.read();
         let errors = Errors { measure: &self.measure, tables: &tables.0 };
-        self.inner.step(at, inbox, &mut WatchedView { view, errors, changes: &mut job.pair_changes })
+        self.inner.step(at, inbox, &mut WatchedView { view, here: self.here, errors, changes: &mut job.pair_changes })
     }
 
     /// This cell's own errors, after the first of the exchanges that put the digests right.
@@ -383,7 +378,8 @@ impl Cell for NamedCell {
                 Step::Done(outcome) if !job.all.has_aliases => return Step::Done(self.close(job, outcome, at, view)),
                 Step::Done(outcome) => {
                     job.outcome = Some((outcome, at.round));
-                    std::mem::take(&mut job.pair_changes).messages(&self.measure, &self.peers)
+                    self.carried.pairs_error = self.carried.pairs_error.wrapping_add(job.pair_changes.own_error);
+                    std::mem::take(&mut job.pair_changes).messages(&self.peers)
                 }
             },
             Some((_, 1)) => to_all(self.errors(&inbox), inbox.len()),

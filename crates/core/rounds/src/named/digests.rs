@@ -3,6 +3,8 @@
 //! Only an edge's cell has the names of both ends, so that works out by how much the edge's term is off. The homes of
 //! aliases first tell it of their pairs' changes. Then the errors are added up along the rows, and along the columns.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use roundhouse_model::{CellId, Update};
 
@@ -68,23 +70,24 @@ impl Errors<'_> {
 
 /// How one job has changed the pairs of the aliases whose home a cell is.
 #[derive(Default)]
-pub(super) struct PairChanges(Vec<PairChange>);
+pub(super) struct PairChanges {
+    /// The error of those whose edges it has itself.
+    pub own_error: u64,
+    /// The others, by the cell of the edge.
+    others: BTreeMap<CellId, Vec<u8>>,
+}
 
 impl PairChanges {
     /// For each of `peers`, those of its edges.
-    pub fn messages(self, measure: &Named, peers: &[CellId]) -> Vec<Bytes> {
-        let mut messages = vec![Vec::new(); peers.len()];
-        for change in self.0 {
-            let place = peers.binary_search(&measure.cell_of(change[0], change[1]));
-            messages[place.expect("a vertex's edges are in its line")].extend(bytemuck::bytes_of(&change));
-        }
-        messages.into_iter().map(Bytes::from).collect()
+    pub fn messages(mut self, peers: &[CellId]) -> Vec<Bytes> {
+        peers.iter().map(|peer| self.others.remove(peer).unwrap_or_default().into_boxed_slice().into()).collect()
     }
 }
 
 /// A view that notes those changes on their way to the real one.
 pub(super) struct WatchedView<'a> {
     pub view: &'a mut dyn View,
+    pub here: CellId,
     pub errors: Errors<'a>,
     pub changes: &'a mut PairChanges,
 }
@@ -98,7 +101,12 @@ impl View for WatchedView<'_> {
             && self.errors.is_alias(side, key.id)
         {
             let [left, right] = if side == Side::Left { [key.id, key.second] } else { [key.second, key.id] };
-            self.changes.0.push([left, right, side as u64, if new.is_some() { 1 } else { u64::MAX }]);
+            let change: PairChange = [left, right, side as u64, if new.is_some() { 1 } else { u64::MAX }];
+            let (PairChanges { own_error, others }, change) = (&mut *self.changes, bytemuck::bytes_of(&change));
+            match self.errors.measure.cell_of(left, right) {
+                cell if cell == self.here => *own_error = own_error.wrapping_add(self.errors.of_pairs(change)),
+                cell => others.entry(cell).or_default().extend(change),
+            }
         }
         self.view.record(change);
     }

@@ -17,8 +17,10 @@
 mod cell;
 mod claims;
 mod digests;
+mod meanings;
 mod namer;
 mod opening;
+mod stand_ins;
 mod table;
 mod view;
 
@@ -31,6 +33,7 @@ use roundhouse_model::{CellId, Lane, NamePiece, Op, PLACING_BITS, Purpose, Updat
 
 use self::cell::NamedCell;
 pub use self::namer::Namer;
+use self::stand_ins::StandIns;
 pub use self::table::{LiveNames, NameTables, WeakNameTables};
 pub use self::view::{NAME_TABLES, ViewedNames, may_hide_a_change, names_key};
 use crate::{Cell, EdgeSource, Key, Measure, Need, Outcome, Ramp, Setup, Side, Slope};
@@ -190,12 +193,24 @@ impl Measure for Named {
     fn reserve(&self, request: &[Update], cell_bytes: &mut [u64]) {
         let (mut plain, mut homes_bytes) = (Vec::new(), vec![[0; 2]; cell_bytes.len()]);
         let (name_bytes, byte_thousandths) = (self.names_bytes(1, 0), self.names_bytes(0, 1000));
+        let mut stand_ins = SIDES.map(|_| StandIns::new(self.setup.seed));
         for update in request {
             match NamePiece::of(update) {
-                None => plain.push(*update),
+                None => {
+                    let src = stand_ins[usize::from(update.op.is_on_right())].of(update.src);
+                    let far = &stand_ins[self.side(Side::Right) as usize];
+                    plain.push(Update {
+                        src,
+                        dst: if update.op.is_on_edge() { far.of(update.dst) } else { update.dst },
+                        ..*update
+                    });
+                }
                 Some(piece) if piece.purpose() == Purpose::Mention => {}
                 Some(piece) => {
                     let side = side_of(piece.is_right());
+                    if piece.purpose() == Purpose::Admit {
+                        stand_ins[side as usize].hear(update, piece);
+                    }
                     homes_bytes[self.home(side, update.src).index()][side as usize] += name_bytes
                         * u64::from(piece.is_first())
                         + (byte_thousandths * piece.len_bytes() as u64).div_ceil(1000);

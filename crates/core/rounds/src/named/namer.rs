@@ -6,6 +6,12 @@ use roundhouse_model::{NAME_BYTES_MAX, Naming, Purpose, Update, candidate_id, ch
 const BODY_BYTES_PER_SLOT: usize = 256;
 const SLOTS_MAX: usize = 2048;
 
+/// Of the ids that agree in this, any namer remembers only the one that it named last. Cells rely on that, also in old logs.
+#[inline]
+pub(super) fn slot_of(is_right: bool, id: u64) -> u16 {
+    (mix(id ^ u64::from(is_right)) as usize % SLOTS_MAX) as u16
+}
+
 /// Names the ends of one request's updates. A name that it still remembers is not sent again.
 pub struct Namer {
     has_sides: bool,
@@ -104,7 +110,7 @@ impl Namer {
         sink: &mut impl FnMut(Update),
     ) -> Result<usize, &'static str> {
         // Names of one id must share a slot, as the later takes the id over.
-        let place = mix(id ^ u64::from(is_right)) as usize & (self.slots.len() - 1);
+        let place = usize::from(slot_of(is_right, id)) & (self.slots.len() - 1);
         let slot = &mut self.slots[place];
         if slot.id != id || !slot.has(is_right, text) || (admits && !slot.is_admitted) {
             checked_name(text)?;

@@ -19,6 +19,7 @@ const BORN: Range<usize> = 8..12;
 const FLAGS: usize = 12;
 const IS_ALIAS: u8 = 1;
 const IS_MARKED: u8 = 2;
+const IS_HIDDEN: u8 = 4;
 /// A place in an index takes 5 bytes, and at least 7 of 16 are filled. The rest is for the shard that is being moved.
 const INDEX_BYTES: u64 = 13;
 /// What a table takes beyond [`bytes_for`]: its shards, and the least that an index takes in each.
@@ -220,6 +221,18 @@ impl Table {
         }
     }
 
+    /// Hides a new name from updates that have its id, at most until it is [settled](Self::settle).
+    pub fn hide(&mut self, id: u64, is_hidden: bool) {
+        if let Some((number, start)) = self.start_of(id) {
+            let flags = &mut self.shards[number].bytes[start + FLAGS];
+            *flags = (*flags & !IS_HIDDEN) | (IS_HIDDEN * u8::from(is_hidden));
+        }
+    }
+
+    pub fn is_hidden(&self, id: u64) -> bool {
+        self.get(id).is_some_and(|entry| entry.0[FLAGS] & IS_HIDDEN != 0)
+    }
+
     /// Keeps those names of a shard for which `is_used` says so, in order. Shows `forget` the others, if a job has seen them.
     pub fn sweep(&mut self, number: usize, mut is_used: impl FnMut() -> bool, mut forget: impl FnMut(Entry)) {
         let shard = &mut self.shards[number];
@@ -251,6 +264,7 @@ impl Table {
         self.newest = batch;
         for Shard { bytes, settled_bytes, .. } in &mut self.shards {
             while *settled_bytes < bytes.len() {
+                bytes[*settled_bytes + FLAGS] &= !IS_HIDDEN;
                 bytes[*settled_bytes..][BORN].copy_from_slice(&(batch.0 as u32).to_le_bytes());
                 let entry = Entry::at(bytes, *settled_bytes);
                 *settled_bytes += entry.0.len();
