@@ -322,6 +322,7 @@ fn a_whole_mebibyte_of_short_names_is_saved() {
 #[test]
 fn a_hubs_edges_can_be_read_however_many_the_open_batch_changes() {
     let mut story = Story::within(&Cluster { manual_batches: true, ..Cluster::of_size(3) }, 1, "matching");
+    story.sim.hold_batch_open();
     let lines = |op: &str, loads: Range<u32>| String::from_iter(loads.map(|load| format!("{op},{load},hub\n")));
     story.post("updates", lines("insert", 90_000..90_200));
     crate::graphs::ask(&mut story.sim, 0, Method::POST, "batches", "");
