@@ -101,3 +101,9 @@ def test_the_commands_take_dots_for_names(cluster: Cluster, client: Client) -> N
     cluster.run("release", "..", ".", "--owner", 7, "--graph", "new")
     client.score(".", graph="paths", after=client.insert("paths", [("a", "."), (".", "b")], create="betweenness"))
     assert cluster.json("top", "--vertex", ".", "--graph", "paths")["score"] > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
+@pytest.mark.parametrize("text", ["load,carrier,Zustand\n1,40,storniert\n", "3 2\n1 2\n2 3\n"], ids=["state", "counts"])
+def test_a_row_that_nothing_tells_from_an_edge_is_refused(cluster: Cluster, text: str) -> None:
+    cluster.run("load", "-", stdin=text.encode(), fails=True)

@@ -5,12 +5,14 @@ import shlex
 import shutil
 import signal
 from collections.abc import Iterator
+from pathlib import Path
 from urllib.parse import quote
 
 import pytest
 import urllib3
 from conftest import PATIENCE_S, Cluster, Start, eventually
 from playwright.sync_api import Browser, Dialog, Locator, Page, Request, Route, expect, sync_playwright
+from test_keys import gateway as gateway
 
 from roundhouse import Client
 
@@ -531,3 +533,18 @@ def test_a_phone_shows_whole_names_and_the_outcome_of_a_press(page: Page, client
     assert page.locator("#options td:nth-child(3)").evaluate_all(
         "all => all.every(it => it.scrollWidth <= it.clientWidth)"
     )
+
+
+def test_with_tls_and_tokens_a_booking_asks_for_a_token_that_may_write(browser: Browser, gateway: str) -> None:
+    read, write = (Path(f"keys/{right}.token").read_text().strip() for right in ("read", "write"))
+    client = Client(gateway, token=write, ca_file="keys/ca.pem")
+    client.insert("compat", [(1, 41)])
+    with browser.new_page(ignore_https_errors=True, http_credentials={"username": "", "password": read}) as page:
+        page.goto(f"https://{gateway}/#left/1")
+        page.get_by_label("Who books").fill("7")
+        page.get_by_role("button", name="Book").click()
+        page.get_by_label("A token that may write").fill(write)
+        assert list(client.claims()) == []
+        page.get_by_role("button", name="Try again").click()
+        expect(page.locator("#outcome")).to_have_text("Booked load 1 on carrier 41.")
+    assert list(client.claims()) == [(1, 41, 7)]

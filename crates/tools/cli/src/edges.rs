@@ -7,7 +7,7 @@ use indicatif::HumanCount;
 use roundhouse_client::{Alternative, At, Batch, Edge, Explanation, Graph, Holder, Id, Vertex};
 
 use crate::connect::Connect;
-use crate::load::csv_field;
+use crate::load::csv_ends;
 use crate::write_json;
 
 /// The flags of `roundhouse edges`.
@@ -56,9 +56,10 @@ impl ShowEdges {
         let [listed, degree] = [found.edges.len() as u64, found.degree].map(HumanCount);
         remark!("Batch {}: {listed} of its {degree} edges.", found.batch);
         writeln!(out, "src,dst,weight")?;
-        Ok(found.edges.iter().try_for_each(|Edge { src, dst, weight }| {
-            writeln!(out, "{},{},{weight}", csv_field(src), csv_field(dst))
-        })?)
+        Ok(found
+            .edges
+            .iter()
+            .try_for_each(|Edge { src, dst, weight }| writeln!(out, "{},{weight}", csv_ends(src, dst)))?)
     }
 }
 

@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::connect::Connect;
 use crate::edges::describe_options;
-use crate::load::csv_field;
+use crate::load::csv_ends;
 use crate::write_json;
 
 /// Which batch answers. Without either flag, the latest does.
@@ -75,7 +75,7 @@ async fn copy_pairs(out: &mut impl Write, mut rows: Rows<Pair<Id>>) -> Result<()
     remark!("Batch {}:", rows.batch());
     writeln!(out, "left,right")?;
     while let Some(pairs) = rows.next().await? {
-        let lines = pairs.iter().map(|(left, right)| format!("{},{}\n", csv_field(left), csv_field(right)));
+        let lines = pairs.iter().map(|(left, right)| format!("{}\n", csv_ends(left, right)));
         out.write_all(String::from_iter(lines).as_bytes())?;
     }
     Ok(())
@@ -150,11 +150,7 @@ impl ShowMatching {
         }
         while let Some(claims) = rows.next().await? {
             for claim @ Claim { left, right, owner } in &claims {
-                if self.json {
-                    write_json(out, claim)
-                } else {
-                    writeln!(out, "{},{},{owner}", csv_field(left), csv_field(right))
-                }?;
+                if self.json { write_json(out, claim) } else { writeln!(out, "{},{owner}", csv_ends(left, right)) }?;
             }
         }
         Ok(())

@@ -27,8 +27,8 @@ use crate::{Client, Error, VertexId};
 /// To start one more, the oldest is dropped, and its outcome stays unknown.
 const ATTEMPTS_IN_FLIGHT_MAX: usize = 3;
 /// The copies of a large body share the uplink, and on a slow one each would be dropped before it has arrived. So each drop
-/// doubles the time between attempts, up to what the body takes at this rate.
-const SLOW_UPLINK_BYTES_PER_S: f64 = 125_000.;
+/// doubles the time between attempts, up to what the body takes at this rate, at which the largest takes a minute.
+const SLOW_UPLINK_BYTES_PER_S: f64 = 17_000.;
 /// Each failure after the first adds this to the time between the starts of two attempts.
 const BACKOFF_STEP: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(200);

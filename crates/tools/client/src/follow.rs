@@ -92,6 +92,9 @@ impl<I: VertexId> Follower<I> {
                 Err(error) => {
                     self.stream = None;
                     let Error::CutOff(_) = error else { return Err(error) };
+                    if self.client.options.sticky {
+                        self.client.shared.rotation.lock().move_on();
+                    }
                     tokio::time::sleep(Duration::from_millis(fastrand::u64(..RESUME_PAUSE_MS_MAX))).await;
                 }
             }

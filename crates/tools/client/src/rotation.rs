@@ -19,6 +19,11 @@ impl Rotation {
         Self { rests_until: vec![None; count], next: first }
     }
 
+    /// Ends a sticky pick's turn.
+    pub fn move_on(&mut self) {
+        self.next += 1;
+    }
+
     /// The next gateway that is not resting or, if all are, the one that has rested longest.
     ///
     /// A `sticky` pick keeps its turn.

@@ -349,3 +349,21 @@ async fn a_follower_shows_the_bookmark_of_its_last_event() {
     let outcome = client.follow(roundhouse_client::Vertex::Left(1)).unwrap().next().await;
     assert!(matches!(outcome, Err(Error::HistoryChanged(_))), "{outcome:?}");
 }
+
+#[tokio::test]
+async fn a_write_gets_through_an_uplink_of_a_tenth_of_a_megabit() {
+    let options = Options { hedge_after: Duration::from_millis(50), ..Options::default() };
+    // Three copies of 25 kB share it.
+    let (_, client) = Script::serve(&[Reply::SavedAfter(Duration::from_secs(6)); 1_000], options).await;
+    let updates = vec![Update::insert(u64::MAX, u64::MAX); 500];
+    assert_eq!(client.producer().send(Graph::Compat, &updates).await.unwrap(), RECEIPT);
+}
+
+#[tokio::test]
+async fn a_sticky_follower_leaves_a_gateway_that_has_no_news() {
+    let replies = [Reply::Chunks(&[": no news\n\n"]), Reply::Status(400)];
+    let (script, client) = Script::serve(&replies, Options { sticky: true, ..unhurried() }).await;
+    client.follow(roundhouse_client::Vertex::Left(1)).unwrap().next().await.unwrap_err();
+    let requests = script.requests.lock();
+    assert_ne!(requests[0].0, requests[1].0);
+}

@@ -118,6 +118,10 @@ impl CsvTable {
         self.row.clear();
         while self.lines.take(&mut self.line)? {
             self.row_line = self.lines.number;
+            // Each of several files that were joined may have a byte order mark.
+            if self.line.starts_with("\u{feff}".as_bytes()) {
+                self.line.drain(..3);
+            }
             let is_edge = self.opening.as_ref().is_some_and(|opening| opening.format.is_edge(&self.line));
             if let Some(opening) = &self.opening {
                 opening.format.rewrite(&mut self.line).with_context(|| self.place())?;
@@ -255,6 +259,10 @@ impl Table for CsvTable {
             !self.may_be_comment,
             "it may be a comment or a row: put its first field in quotes, or leave it out with --skip-bad-rows"
         );
+        ensure!(
+            !self.has_text_ids || !self.ends.iter().any(|&end| self.row.goes_on_after_quotes(end)),
+            "an id goes on after its closing quote. If the quotes belong to it, add --quotes false"
+        );
         let (found, usual) = (self.row.iter().len(), self.heading.width());
         // If the last column may be empty, so may the field that a stray delimiter has pushed out of it.
         let is_padded = || {
@@ -280,8 +288,12 @@ impl Table for CsvTable {
             && self.ends.iter().any(|&end| self.row.quoted(end).is_some())
     }
 
-    fn has_decimal_point(&self) -> bool {
+    fn is_graph_format(&self) -> bool {
         self.opening.is_some()
+    }
+
+    fn has_semicolons(&self) -> bool {
+        self.row.delimiter == Delimiter::Byte(b';')
     }
 
     fn passed_over(&self) -> Option<String> {

@@ -29,7 +29,7 @@ pub fn ensure_no_labels(number: usize, fields: &[String]) -> Result<()> {
 /// Fails if a file's first line has two readings, as `steel Acme 9,50` and `a|b,40` have.
 pub fn ensure_one_delimiter(number: usize, line: &str) -> Result<()> {
     let [before, after] = Vec::from_iter(line.trim().splitn(3, ','))[..] else { return Ok(()) };
-    let is_number = |text: &str| text.parse::<u64>().is_ok();
+    let is_number = |text: &str| text.replace('.', "").parse::<u64>().is_ok();
     let other = match Vec::from_iter(line.matches([';', '|', '\t', '"']).take(2))[..] {
         [] if is_number(after) && before.split_whitespace().skip(2).last().is_some_and(is_number) => " ",
         [other @ (";" | "|")] if !after.starts_with(' ') => other,

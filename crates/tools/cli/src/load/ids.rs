@@ -8,7 +8,7 @@ use roundhouse_model::checked_name;
 
 use super::input::{Field, Table};
 use super::layout::Layout;
-use super::names::{is_among, is_placeholder};
+use super::names::{Role, is_placeholder};
 use super::numbers::{Padding, whole};
 use super::preamble::is_numeric;
 use super::second_header::{ensure_no_header, is_underline};
@@ -26,50 +26,73 @@ pub fn name<'a>(role: &str, field: Field<'a>) -> Result<Cow<'a, str>> {
     }
 }
 
-/// The same, unless it is likelier what a program has left of a number or of a missing value.
-pub fn unquoted_name<'a>(role: &str, field: Field<'a>) -> Result<Cow<'a, str>> {
+/// The name in a `column`, unless it has no quotes, and is likelier what a program has left of a number or of a missing value.
+///
+/// `has_only_numbers` is of the earlier rows, if there are any. Among numbers, `NA` is not Namibia.
+pub fn name_in<'a>(
+    role: &str,
+    table: &'a dyn Table,
+    column: Option<usize>,
+    has_only_numbers: &mut Option<bool>,
+) -> Result<Cow<'a, str>> {
+    let quoted = column.and_then(|at| table.quoted(at));
+    let field = quoted.or_else(|| table.field(column?)).unwrap_or(Field::Missing);
     let name = name(role, field)?;
-    if is_doubtful(&name) {
+    if quoted.is_none() && (is_doubtful(&name) || *has_only_numbers == Some(true) && is_placeholder(name.as_bytes())) {
         bail!(
             "{role} is {field}, which may be a missing value or a number that has lost its spelling. If it is a name, put it in quotes, or add --verbatim-ids"
         );
     }
+    *has_only_numbers = Some(*has_only_numbers != Some(false) && name.bytes().all(|byte| byte.is_ascii_digit()));
     Ok(name)
 }
 
 /// Whether it is like `#N/A`, `\N`, `17.0` or `1.23457E+11`.
 fn is_doubtful(name: &str) -> bool {
-    const MISSING: &[&str] = &["\\N", "NULL", "null", "None", "nan", "NaN", "<NA>", "N/A", "n/a", "#N/A", "#NV"];
+    const MISSING: &[&str] =
+        &["\\N", "NULL", "null", "None", "nan", "NaN", "<NA>", "N/A", "n/a", "#N/A", "#NV", "TBD", "-", "?"];
     let is_spreadsheets_error = matches!(name.as_bytes(), [b'#', b'A'..=b'Z', .., b'A'..=b'Z' | b'0', b'!' | b'?']);
     let is_float = || {
         let has_zeros = name.ends_with('0') && name.trim_end_matches('0').ends_with('.');
-        (has_zeros || name.contains("E+") || name.contains("e+")) && name.replace(',', ".").parse::<f64>().is_ok()
+        (has_zeros || name.contains(['e', 'E']) && name.contains(['+', '.']))
+            && name.replace(',', ".").parse::<f64>().is_ok()
     };
     MISSING.contains(&name) || is_spreadsheets_error || name.starts_with(|c: char| c.is_ascii_digit()) && is_float()
 }
 
-/// `id` as a field of CSV that a load reads back as the same vertex.
-pub fn csv_field(id: &Id) -> String {
+/// An edge's ends as two fields of CSV that a load reads back as the same vertices.
+pub fn csv_ends(src: &Id, dst: &Id) -> String {
     let needs_quotes = |name: &str| {
         name.starts_with(['#', '%', '`', ' ', '\u{feff}'])
             || name.ends_with(' ')
             || is_doubtful(name)
             || is_underline(name.as_bytes())
             || is_placeholder(name.as_bytes())
-            || is_among(name.as_bytes(), &["left", "right", "owner"])
             || name.parse::<f64>().is_ok() && !name.bytes().all(|byte| byte.is_ascii_digit())
     };
-    match id {
-        Id::Text(name) if needs_quotes(name) => {
+    let field = |id: &Id, is_first: bool| match id {
+        Id::Text(name)
+            if needs_quotes(name) || is_first && matches!(Role::of(name), Role::Src | Role::Dst | Role::Owner) =>
+        {
             format!("\"{}\"", name.replace('"', "\"\""))
         }
         _ => id.to_csv(),
-    }
+    };
+    format!("{},{}", field(src, true), field(dst, false))
+}
+
+/// Whether `text` is a number in some country's spelling, as `-1 250,5` and `$5` are, and `2024-001` and `1.2.3` are not.
+fn is_amount(text: &str) -> bool {
+    let digits = text.trim_matches(|c: char| "+-$€£¥%() ".contains(c));
+    let groups = Vec::from_iter(digits.split(['.', ',', '\'', ' ', '\u{a0}', '\u{202f}']));
+    let is_grouped = groups.iter().all(|group| group.bytes().all(|byte| byte.is_ascii_digit()))
+        && groups.iter().skip(1).rev().skip(1).all(|group| group.len() == 3);
+    is_numeric(text) && (text.parse::<f64>().is_ok() || is_grouped && text.parse::<std::net::Ipv4Addr>().is_err())
 }
 
 /// Whether `field` is more like a name than like a bad number.
 pub fn is_word(field: Option<Field>) -> bool {
-    matches!(field, Some(Field::Text(text)) if checked_name(text).is_ok_and(|it| !is_numeric(it)) && !is_placeholder(text))
+    matches!(field, Some(Field::Text(text)) if checked_name(text).is_ok_and(|it| !is_amount(it)) && !is_placeholder(text))
 }
 
 /// One of the file's ids that a graph of numbers would not take, or would not keep apart from another.
@@ -98,15 +121,6 @@ pub fn first_name(table: &mut dyn Table, layout: &Layout) -> Option<String> {
                 Ok(_) if text.contains(['e', 'E']) && !text.contains(['+', '-', '.']) => true,
                 Ok(id) => sides[side * usize::from(layout.shape.has_sides())].check(Some(field), id).is_err(),
                 Err(_) if bytes.iter().all(u8::is_ascii_digit) => true,
-                // An order number such as `2024-001`, or an IP address.
-                Err(_)
-                    if bytes[0].is_ascii_digit()
-                        && text.parse::<f64>().is_err()
-                        && text.contains(['-', '/', ':', '_']) =>
-                {
-                    true
-                }
-                Err(_) if text.parse::<std::net::Ipv4Addr>().is_ok() => true,
                 Err(_) => {
                     let is_header = table.heading().name(column).eq_ignore_ascii_case(&format!("`{text}`"));
                     is_word(Some(field)) && !is_header

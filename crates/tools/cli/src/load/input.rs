@@ -52,8 +52,12 @@ pub trait Table {
     fn is_marked_as_names(&self) -> bool {
         false
     }
-    /// Whether its format rules out a point between thousands.
-    fn has_decimal_point(&self) -> bool {
+    /// Whether it has a format that only programs write, with no second header and no point between thousands.
+    fn is_graph_format(&self) -> bool {
+        false
+    }
+    /// Whether semicolons separate its fields, as they do where a point stands between thousands.
+    fn has_semicolons(&self) -> bool {
         false
     }
     /// What to say of the lines that were no rows, if there were any.

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use roundhouse_client::{Graph, NamedUpdate, Op, Update};
 use roundhouse_model::{Fields, Rules, Shape};
 
-use super::ids::{is_word, name, unquoted_name};
+use super::ids::{is_word, name_in};
 use super::input::{Field, Heading, Table};
 use super::names::{Seen, op_spelt};
 use super::numbers::{DecimalMark, Padding, weight, whole};
@@ -144,13 +144,11 @@ impl Layout {
         let [dst_column, weight_column] = places;
         let mut names = None;
         let (src, dst) = if self.has_text_ids {
-            let text = |role, column: Option<usize>| match column.and_then(|at| table.quoted(at)) {
-                Some(quoted) => name(role, quoted),
-                None => unquoted_name(role, field(column).unwrap_or(Field::Missing)),
-            };
+            let mut text =
+                |role, column, side: bool| name_in(role, table, column, &mut sides[usize::from(side)].has_only_numbers);
             let has_dst = op.is_on_edge() || !matches!(field(dst_column), None | Some(Field::Missing));
-            let dst = has_dst.then(|| text("dst", dst_column)).transpose()?;
-            let [src, dst] = names.insert([text("src", Some(self.src))?, dst.unwrap_or_default()]);
+            let dst = has_dst.then(|| text("dst", dst_column, true)).transpose()?;
+            let [src, dst] = names.insert([text("src", Some(self.src), op.is_on_right())?, dst.unwrap_or_default()]);
             // These numbers stand in for the names, and are equal if those are.
             (0, has_dst.then_some(u64::from(src != dst)))
         } else {

@@ -34,7 +34,7 @@ use anyhow::{Context, Result, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use roundhouse_client::{At, Client, Decimal, Definition, Graph, Ids, NamedUpdate};
 
-pub(crate) use self::ids::csv_field;
+pub(crate) use self::ids::csv_ends;
 use self::report::{Doubt, Report, StartOver};
 use self::send::Sender;
 use self::source::Source;

@@ -141,6 +141,8 @@ pub struct Padding {
     padded: Option<(usize, u64)>,
     /// The least length of any, and one that has it.
     shortest: Option<(usize, u64)>,
+    /// With text ids, whether all so far are digits.
+    pub has_only_numbers: Option<bool>,
 }
 
 impl Padding {

@@ -7,7 +7,7 @@ use super::csv::Dialect;
 use super::first_line;
 use super::input::{Field, Heading};
 use super::lines::{Lines, is_empty_cells};
-use super::names::{Role, is_vertex, op_spelt};
+use super::names::{Role, are_vertices, is_detail, is_vertex, looks_like_a_state, op_spelt};
 use super::numbers::decimal;
 use super::record::Delimiter;
 
@@ -214,7 +214,17 @@ fn header_in(comment: &str, delimiter: Delimiter) -> Option<Vec<String>> {
     let names = delimiter.split(comment.trim_start().trim_start_matches(['#', '%']));
     // Between spaces, a word such as `price` is more likely prose.
     let tells = |role| role == Role::Capacity || role != Role::Other && delimiter != Delimiter::Spaces;
-    let has_vertices =
-        delimiter != Delimiter::Spaces && names.iter().any(|name| !name.contains(' ') && is_vertex(name));
-    (names_the_columns(&names) || has_vertices || names.iter().any(|name| tells(Role::of(name)))).then_some(names)
+    let are_words = names.len() > 1 && names.iter().all(|name| !name.contains(' ') && !is_numeric(name));
+    let may_be_header = match (delimiter, &names[..]) {
+        (Delimiter::Spaces, [first, _]) => are_words && is_vertex(first),
+        (Delimiter::Spaces, [src, dst, last]) => {
+            are_words && are_vertices(&[src.clone(), dst.clone()]) && (is_detail(last) || looks_like_a_state(last, ""))
+        }
+        (Delimiter::Spaces, _) => false,
+        _ => {
+            are_words && !begins_with_a_tag(comment.as_bytes()) && names.len() == 2
+                || names.iter().any(|name| !name.contains(' ') && (is_vertex(name) || is_detail(name)))
+        }
+    };
+    (names_the_columns(&names) || may_be_header || names.iter().any(|name| tells(Role::of(name)))).then_some(names)
 }

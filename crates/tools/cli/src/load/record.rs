@@ -33,6 +33,14 @@ impl Delimiter {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Quotes {
+    None,
+    /// The field begins with a quote, and so far does not end with its counterpart.
+    Open,
+    Closed,
+}
+
 /// The fields of one row, without their quotes and the space around them.
 pub struct Record {
     reader: Reader,
@@ -41,9 +49,8 @@ pub struct Record {
     ends: Vec<usize>,
     has_quotes: bool,
     /// For each of the `ends`, and for a field that is still open.
-    are_quoted: Vec<bool>,
-    /// Each with whether it is quoted.
-    fields: Vec<(Range<usize>, bool)>,
+    quotes: Vec<Quotes>,
+    fields: Vec<(Range<usize>, Quotes)>,
 }
 
 impl Record {
@@ -53,7 +60,7 @@ impl Record {
             reader,
             delimiter,
             has_quotes,
-            are_quoted: Vec::new(),
+            quotes: Vec::new(),
             bytes: Vec::new(),
             ends: Vec::new(),
             fields: Vec::new(),
@@ -63,7 +70,7 @@ impl Record {
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.ends.clear();
-        self.are_quoted.clear();
+        self.quotes.clear();
         self.fields.clear();
     }
 
@@ -79,16 +86,27 @@ impl Record {
         // The reader gets one field at a time, as it neither tells of quotes nor sees one behind a space.
         let delimiter = self.delimiter.byte();
         for mut piece in line.split_inclusive(|&byte| byte == delimiter).chain([&b"\n"[..]]) {
-            if self.are_quoted.len() == count {
-                let rest = &piece[piece.iter().take_while(|&&byte| byte == b' ').count()..];
+            if self.quotes.len() == count {
+                let rest = piece.trim_ascii_start();
                 let is_quoted = self.has_quotes && rest.starts_with(b"\"");
                 piece = if is_quoted { rest } else { piece };
-                self.are_quoted.push(is_quoted);
+                self.quotes.push(if is_quoted { Quotes::Closed } else { Quotes::None });
             }
-            let (written, ended);
-            (state, _, written, ended) =
-                self.reader.read_record(piece, &mut self.bytes[length..], &mut self.ends[count..]);
-            (length, count) = (length + written, count + ended);
+            let (mut text, end) = piece.split_at(piece.len() - usize::from(piece.ends_with(&[delimiter])));
+            if let Some(quotes @ (Quotes::Open | Quotes::Closed)) =
+                self.quotes.last_mut().filter(|_| text.contains(&b'"'))
+            {
+                let is_open = (*quotes == Quotes::Open) == memchr::memchr_iter(b'"', text).count().is_multiple_of(2);
+                text = if is_open { text } else { text.trim_ascii_end() };
+                *quotes = if !is_open && text.ends_with(b"\"") { Quotes::Closed } else { Quotes::Open };
+            }
+            // To the reader, no input is the end of the file.
+            for part in [text, end].into_iter().filter(|part| !part.is_empty()) {
+                let (written, ended);
+                (state, _, written, ended) =
+                    self.reader.read_record(part, &mut self.bytes[length..], &mut self.ends[count..]);
+                (length, count) = (length + written, count + ended);
+            }
         }
         self.bytes.truncate(length);
         self.ends.truncate(count);
@@ -98,7 +116,7 @@ impl Record {
         let fields = [0].iter().chain(&self.ends).zip(&self.ends).map(|(&start, &end)| start..end);
         self.fields.extend(
             fields
-                .zip(self.are_quoted.drain(..))
+                .zip(self.quotes.drain(..))
                 .filter(|(field, _)| self.delimiter != Delimiter::Spaces || !field.is_empty()),
         );
         true
@@ -110,7 +128,7 @@ impl Record {
         let mut start = 0;
         for end in memchr::memchr_iter(self.delimiter.byte(), line).chain([line.len()]) {
             if self.delimiter != Delimiter::Spaces || start < end {
-                self.fields.push((start..end, false));
+                self.fields.push((start..end, Quotes::None));
             }
             start = end + 1;
         }
@@ -126,7 +144,12 @@ impl Record {
 
     /// A field with all the space that its quotes enclose, if it has any quotes.
     pub fn quoted(&self, column: usize) -> Option<&[u8]> {
-        self.fields.get(column).filter(|field| field.1).map(|field| &self.bytes[field.0.clone()])
+        self.fields.get(column).filter(|field| field.1 != Quotes::None).map(|field| &self.bytes[field.0.clone()])
+    }
+
+    /// Whether a field is like `"Big" Joe`.
+    pub fn goes_on_after_quotes(&self, column: usize) -> bool {
+        self.fields.get(column).is_some_and(|field| field.1 == Quotes::Open)
     }
 
     /// The fields with the space around them.

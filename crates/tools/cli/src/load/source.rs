@@ -98,7 +98,7 @@ impl Source {
     /// The decimals that a new graph needs for the file's weights. A pipe cannot be read twice, and gets none.
     pub fn decimals_needed(&self, definition: &Definition) -> Option<u8> {
         let (mut table, layout) = self.preview(definition).filter(|_| definition.weighted)?;
-        let has_decimal_point = self.dialect.decimal_point || table.has_decimal_point();
+        let has_decimal_point = self.dialect.decimal_point || table.is_graph_format();
         super::decimals::needed(&mut *table, &layout, has_decimal_point)
     }
 
@@ -188,7 +188,7 @@ impl Source {
         {
             layout.mark = super::decimals::mark_in(&mut *ahead, column);
         }
-        layout.mark.has_fractions = self.decimals.is_some();
+        layout.mark.has_fractions = self.decimals.is_some_and(|places| places >= 3 || !table.has_semicolons());
         say(layout.describe(table.heading(), self.graph));
         let outcome = self.read_rows(&mut *table, &layout, progress, take);
         table.passed_over().into_iter().for_each(say);
@@ -259,7 +259,7 @@ impl Source {
             if layout.has_text_ids {
                 ensure_no_header(table, layout)?;
             }
-            layout.update(table, self.dialect.decimal_point || table.has_decimal_point(), &mut sides)
+            layout.update(table, self.dialect.decimal_point || table.is_graph_format(), &mut sides)
         };
         let exact =
             |table: &dyn Table| decimal(table.field(layout.weight.filter(|_| self.repeats == Some(Rule::Sum))?)?);

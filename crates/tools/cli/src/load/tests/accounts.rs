@@ -10,7 +10,11 @@ fn no_row_of_names_is_passed_over() {
     check(&[
         (NEW, "from,to\n#a,x\n##b,y\n", "insert,#a,x insert,##b,y"),
         (NEW, "#a x {}\nb y {}\n#c z {}\n", "insert,#a,x insert,b,y insert,#c,z"),
-        (&format!("{NEW} --header true"), "w1,w2\nin,out\nfrom,to\nx,y\n", "insert,in,out insert,from,to insert,x,y"),
+        (
+            &format!("{NEW} --header true"),
+            "w1,w2\nin,out\n\"from\",to\nx,y\n",
+            "insert,in,out insert,from,to insert,x,y",
+        ),
     ]);
     check_starts(&[
         (NAMES, "from,to\n# 1 quay,x\n", "! line 2: it may be a comment or a row"),
@@ -22,13 +26,32 @@ fn no_row_of_names_is_passed_over() {
 
 #[test]
 fn what_is_no_name_becomes_no_vertex() {
-    for row in ["to,from", "from,to", "----,--", "b,#N/A", "b,\\N", "8.0,y", "4.5E+12,y"] {
+    for row in [
+        "to,from",
+        "from,to",
+        "----,--",
+        "b,#N/A",
+        "b,\\N",
+        "8.0,y",
+        "4.5E+12,y",
+        "4.5E12,y",
+        "b,TBD",
+        "Load ID,Carrier ID",
+        "\"to\",\"from\"",
+        "\"Big\" Joe,y",
+    ] {
         check_starts(&[(NEW, &format!("from,to\na,x\n{row}\n"), "insert,a,x ! line 3")]);
     }
-    check_starts(&[(NEW, "from,to\n1,2\nto,from\n", "insert,1,2 ! line 3: a second header")]);
+    check_starts(&[
+        (NEW, "from,to\n1,2\nto,from\n", "insert,1,2 ! line 3: a second header"),
+        (NEW, "5,6\ndst,src\n", "insert,5,6 ! line 2: a second header"),
+        (NEW, "from,to\na,2\nb,NA\n", "insert,a,2 ! line 3"),
+    ]);
     check(&[
         (NEW, "from,to\na, \"x\"\n\"8.0\",\"#N/A\"\n", "insert,a,x insert,8.0,#N/A"),
         (NEW, "from,to\n1,3E2\n1,300\n", "insert,1,3E2 insert,1,300"),
+        (NEW, "from,to\na,\t\"x\" \n\u{feff}b,\"y, \"\" \"\n", "insert,a,x insert,b,\"y, \"\" \""),
+        (NEW, "from,to\n1.2.3,5\n", "insert,1.2.3,5"),
         (NEW, "from,to\n26-01,5\n", "insert,26-01,5"),
     ]);
 }
@@ -39,13 +62,14 @@ fn printed_ids_load_back() {
         ["", "#", "%", " ", "a", "1", "0", ".0", ",", "\"", "```", "\u{feff}", "N/A", ";", "-", "+", "E", "left", "{}"];
     let names = parts.iter().flat_map(|a| parts.iter().flat_map(move |b| parts.map(|c| format!("{a}{b}{c}"))));
     for name in names.filter(|name| !name.is_empty()) {
-        let field = csv_field(&name.as_str().into());
-        let edges = [[&*name, &name], [&name, "x"], ["y", &name]].map(|[src, dst]| NamedUpdate::insert(src, dst));
-        let text = format!("left,right\n{field},{field}\n{field},x\ny,{field}\ny,x\n");
+        let ends = [[&*name, &name], [&name, "right"], ["to", &name]];
+        let edges = ends.map(|[src, dst]| NamedUpdate::insert(src, dst));
+        let rows = ends.map(|[src, dst]| csv_ends(&src.into(), &dst.into()));
+        let text = format!("left,right\n{}\ny,x\n", rows.join("\n"));
         check(&[(NAMES, &text, &(edges.map(|it| it.to_string()).join(" ") + " insert,y,x"))]);
     }
     for name in ["1 ", "1.0", "+1", "1e0"] {
-        let text = format!("left,right\n1,2\n{},3\n", csv_field(&name.into()));
+        let text = format!("left,right\n1,2\n{}\n", csv_ends(&name.into(), &"3".into()));
         check(&[(NEW, &text, &format!("insert,1,2 insert,{name},3"))]);
     }
 }
@@ -55,6 +79,11 @@ fn numbers_with_two_meanings_are_refused() {
     let cents = &*format!("{NEW} --decimals 2");
     check_starts(&[
         (cents, "1;2;3.500\n2;3;7,25\n", "! line 1"),
+        (cents, "1;2;3.500\n", "! line 1"),
+        ("", "# driver seats\n5 2\n", "! the names "),
+        ("", "# Lkw;Plätze\n5;2\n", "! the names "),
+        (BIDS, "# u v timestamp\n1 2 1700000000\n", "! choose columns"),
+        (BIDS, "steel Acme 1.009,50\n", "! line 1 may be split"),
         (cents, "1;2;3.000\n", "! line 1"),
         (cents, "1;2;3.500\n2;3;7.25\n", "insert,1,2,350 insert,2,3,725"),
         (BIDS, "insert,1,2,0.0625\nblock,3,4,9000000\n", "insert,1,2,625 "),
