@@ -6,8 +6,9 @@
 
 **Cause.** Clusters were founded in `OLDEST`, and the leader raises the format only when it has heard every member.
 
-**Fix.** The first leader asks its witnesses for their formats, and the second entry takes the newest that all who answer know.
+**Fix.** The first entry takes the newest format that all nodes know which have connected to the leader, as their hellos say.
+Asking them by a call failed with seed 119: a lost message passed for an old release.
 
-**Cost.** A second more to found a cluster that has a node of 0.2.0.
+**Cost.** A node of 0.2.0 cannot join a new cluster that was founded without it.
 
 **Test.** `a_nodes_traffic_grows_within_the_root_from_64_nodes_to_576` counted the late change as traffic at rest.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roundhouse_model::NodeId;
+use roundhouse_model::{FormatVersion, NodeId};
 
 /// The largest frame. A sender drops a larger one, and a receiver hangs up on it.
 pub const FRAME_BYTES_MAX: usize = 6 << 20;
@@ -30,6 +30,11 @@ pub trait Net: Send + Sync {
 
     /// The same, unless an address of `node` is known. The log has only the one that it joined with, which may be old.
     fn assume(&self, _node: NodeId, _address: &str) {}
+
+    /// The newest format that this node knows, and all that have connected to it since it started.
+    fn shared_format(&self) -> FormatVersion {
+        FormatVersion::NEWEST
+    }
 
     /// Says that frames from `nodes`, and from no others now, are not worth waking up for until all that is awaited has come.
     /// It is only a hint.

@@ -88,8 +88,8 @@ pub use sources::{
 };
 pub use stale::{GetStalePlacement, StaleAnswer, StalePlacement, WatchStale};
 pub use status::{
-    AskFormat, AskWitness, CheckpointWeight, GetLogObstacle, GetStatus, GetVitals, Inventory, ListCheckpoints,
-    LogObstacle, MeasureStatus, NotedLayout, Status, Testimony, WeighCheckpoint,
+    AskWitness, CheckpointWeight, GetLogObstacle, GetStatus, GetVitals, Inventory, ListCheckpoints, LogObstacle,
+    MeasureStatus, NotedLayout, Status, Testimony, WeighCheckpoint,
 };
 pub use time::{BatchTime, GetBatchTime, ReadClock};
 pub use write::{

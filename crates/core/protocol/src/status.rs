@@ -63,11 +63,6 @@ call!(130, GetVitals => FromLeader<BTreeMap<NodeId, Vitals>>);
 pub struct AskWitness;
 call!(77, AskWitness => Testimony);
 
-/// Asks any node for the newest format that it knows, before a cluster is founded. Release 0.2.0 does not answer.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AskFormat;
-call!(245, AskFormat => roundhouse_model::FormatVersion);
-
 /// Asks a worker which checkpoints of this history are on its disk, checked or not. `None` if it cannot tell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListCheckpoints(pub u64);

@@ -40,6 +40,15 @@ impl ClusterState {
         self.placement_state.edit_whole().formats.push((self.open_batch, format));
     }
 
+    /// The [founding](Self::founding) entry of a cluster that begins in `format`.
+    pub fn founding_in(&self, format: FormatVersion) -> Option<crate::Command> {
+        let mut founding = self.founding()?;
+        if let crate::Command::Found(first) = &mut founding {
+            first.upgrade(format);
+        }
+        Some(founding)
+    }
+
     /// Whether an upgrade has withdrawn all results of `measure`, and no job for another has been closed.
     pub(crate) fn lacks_readable_job(&self, measure: LayoutId) -> bool {
         self.format() > FormatVersion::FIRST && self.graph(measure).results.is_withheld(self.newest_job(measure))

@@ -13,7 +13,7 @@ use roundhouse_cluster_state::{ClusterState, Command, Entry, Timestamp};
 use roundhouse_environment::{Disk, Host};
 use roundhouse_model::{FormatVersion, NodeId};
 use roundhouse_plan::Plan;
-use roundhouse_protocol::{AskFormat, AskWitness, Placement, Status, Testimony};
+use roundhouse_protocol::{AskWitness, Placement, Status, Testimony};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -34,7 +34,6 @@ const LONE_TELL_PAUSE: Duration = Duration::from_millis(5);
 /// Has this node, whatever its roles, note that it serves in `generation` once it has a placement, and say so when asked.
 pub fn serve_as_witness(host: &Host, generation: u16, mut placement: watch::Receiver<Option<Arc<Placement>>>) {
     let (asked, host) = (host.clone(), host.clone());
-    host.serve(|_, AskFormat| async { FormatVersion::NEWEST });
     host.serve(move |_, AskWitness| {
         let (host, disk) = (asked.clone(), asked.disk().clone());
         async move { host.blocking(move || testify(&*disk)).await }
@@ -97,16 +96,19 @@ impl LogNode {
         if !self.status.borrow().is_leading || self.read(|cluster_state| self.is_current(cluster_state)) {
             return;
         }
-        let commands = match self.read(ClusterState::founding) {
-            // The entry after the first is the first to be marked with its history.
-            Some(founding) => {
-                self.may_found().await.map_or(Vec::new(), |format| vec![founding, Command::Upgrade(format)])
+        let commands = match self.read(ClusterState::is_founded) {
+            false if self.may_found().await => {
+                // The witnesses have connected by now. A node that is late does not hold the cluster in an old format.
+                let founding = self.read(|cluster_state| cluster_state.founding_in(self.host.net().shared_format()));
+                // The entry after the first is the first to be marked with its history.
+                founding.map_or(Vec::new(), |founding| vec![founding, Command::Tick])
             }
+            false => Vec::new(),
             // Nodes of an older format cannot connect to this one, so there is nobody to wait for.
-            None if self.read(|cluster_state| self.has_begun(cluster_state)) => {
+            true if self.read(|cluster_state| self.has_begun(cluster_state)) => {
                 vec![Command::Upgrade(FormatVersion::OLDEST)]
             }
-            None => self.recovery_entries().await,
+            true => self.recovery_entries().await,
         };
         // If one fails they are all worked out again, by this leader or the next.
         for command in commands {
@@ -134,18 +136,12 @@ impl LogNode {
         Some(Status { problems: vec![obstacle], leader: self.host.id(), single_point_of_failure, ..Status::default() })
     }
 
-    /// If a cluster may be founded: in which format. It is the newest that all witnesses know, so a node that is late holds no fix back.
-    async fn may_found(&self) -> Option<FormatVersion> {
+    async fn may_found(&self) -> bool {
         let witnesses = listed_witnesses(&self.plan);
-        let ask = |&node: &NodeId| async move {
-            let testimony = self.host.call(node, &AskWitness, ASK_TIMEOUT).await.ok()?;
-            Some((testimony, self.host.call(node, &AskFormat, ASK_TIMEOUT).await.unwrap_or(FormatVersion::OLDEST)))
-        };
-        let answers = join_all(witnesses.iter().map(ask)).await;
-        let format = answers.iter().flatten().map(|&(_, format)| format).min();
+        let answers = join_all(witnesses.iter().map(|&node| self.host.call(node, &AskWitness, ASK_TIMEOUT))).await;
         let (mut silent, mut objector) = (Vec::new(), None);
         for (NodeId(node), answer) in witnesses.iter().zip(answers) {
-            match answer.map_or(Testimony::Unsure, |(testimony, _)| testimony) {
+            match answer.unwrap_or(Testimony::Unsure) {
                 Testimony::Unsure => silent.push(node),
                 // A forced recovery is the operator's word that the history is to be given up.
                 Testimony::Served(last) if last >= self.plan.cluster().generation.number => objector = Some(node),
@@ -166,6 +162,6 @@ impl LogNode {
             tracing::error!("{words}");
         }
         inquiry.obstacle = obstacle;
-        format.filter(|_| inquiry.obstacle.is_none())
+        inquiry.obstacle.is_none()
     }
 }

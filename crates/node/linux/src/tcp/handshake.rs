@@ -35,7 +35,7 @@ pub(super) struct Hello {
     /// Where the sender listens, so that a node which has joined can be answered before the placement lists it.
     pub(super) address: String,
     /// The formats that its program can run a cluster in.
-    formats: RangeInclusive<FormatVersion>,
+    pub(super) formats: RangeInclusive<FormatVersion>,
 }
 
 impl Hello {

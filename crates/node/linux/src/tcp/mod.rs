@@ -26,7 +26,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use roundhouse_environment::{FRAME_BYTES_MAX, Host, Hushed, Net};
 use roundhouse_keys::NodeTls;
-use roundhouse_model::NodeId;
+use roundhouse_model::{FormatVersion, NodeId};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
@@ -48,6 +48,7 @@ pub(crate) struct Tcp(Arc<Shared>);
 
 struct Shared {
     hello: Hello,
+    shared_format: Mutex<FormatVersion>,
     tls: Option<NodeTls>,
     dialler: Dialler,
     doze: Option<Doze>,
@@ -58,6 +59,10 @@ struct Shared {
 }
 
 impl Net for Tcp {
+    fn shared_format(&self) -> FormatVersion {
+        *self.0.shared_format.lock()
+    }
+
     fn send(&self, to: NodeId, frame: &Bytes) {
         if frame.len() > FRAME_BYTES_MAX {
             return tracing::error!(%to, bytes = frame.len(), "dropped a frame that is too large");
@@ -85,6 +90,7 @@ impl Tcp {
     pub(crate) fn new(identity: Identity, port: &Port, network_bytes: usize, doze: Option<Doze>) -> Self {
         Self(Arc::new(Shared {
             hello: Hello::new(identity, port.address().to_owned()),
+            shared_format: FormatVersion::NEWEST.into(),
             tls: port.tls.clone(),
             dialler: port.dialler(),
             doze,
@@ -154,7 +160,13 @@ impl Tcp {
         }
     }
 
+    fn note_format(&self, newest: FormatVersion) {
+        let mut shared = self.0.shared_format.lock();
+        *shared = newest.min(*shared);
+    }
+
     async fn carry(self, link: LinkId, greeted: Greeted) {
+        self.note_format(*greeted.hello.formats.end());
         let watched = self.0.doze.as_ref().map(|doze| doze.watch(link.node, greeted.handle));
         let needs_help = self.0.peers.lock().open(link, greeted.writer, watched);
         // The task is nearly always woken to read, and should not have to look up its queue to learn that.
