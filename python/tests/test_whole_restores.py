@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 from urllib.request import Request, urlopen
 
+import pytest
 from conftest import PATIENCE_S, ROOT, Cluster, Start, eventually
 
 from roundhouse import Client
@@ -159,3 +160,32 @@ def test_a_recovery_goes_on_above_a_restore_that_its_log_lacks(start: Start, tmp
         assert batch // 10**12 == last // 10**12 + 1
         shutil.copy(cluster.folder / "config.json", tmp_path / "copy")
         cluster.put_back(tmp_path / "copy")
+
+
+def recover_without_a_trace(start: Start, folder: Path) -> tuple[Cluster, int, dict[Path, bytes]]:
+    """The same after a recovery that has seen no checkpoint of the lost nodes, and those checkpoints."""
+    cluster, batch = restore_behind_a_nodes_back(start, folder)
+    hidden = {path: path.read_bytes() for path in cluster.folder.glob("node-[01]/files/*.checkpoint")}
+    for path in hidden:
+        path.unlink()
+    cluster.run("force-recovery", "--lost", "0,1", "--accept-data-loss")
+    cluster.run("up")
+    return cluster, batch, hidden
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see docs/known-issues.md")
+def test_a_recovery_goes_on_above_a_restore_that_has_left_no_trace(start: Start, tmp_path: Path) -> None:
+    cluster, batch, _ = recover_without_a_trace(start, tmp_path)
+    if write(cluster, range(1))["batch"] < batch:
+        pytest.fail("the numbers have gone back")
+
+
+def test_a_checkpoint_from_after_a_lost_restore_does_not_pass_for_the_newest(start: Start, tmp_path: Path) -> None:
+    cluster, _, hidden = recover_without_a_trace(start, tmp_path)
+    digest = write(cluster, range(50))["graph_digest"]
+    cluster.run("down")
+    for path, content in hidden.items():
+        path.write_bytes(content)
+    cluster.run("salvage", tmp_path / "salvaged")
+    graphs = json.loads((tmp_path / "salvaged/backup.json").read_text())["graphs"]
+    assert [it["graph_digest"] for it in graphs if it["graph"] == "compat"] == [digest]

@@ -414,3 +414,19 @@ def test_names_go_from_one_topic_to_another(cluster: Cluster, client: Client, ka
     eventually("a result", lambda: connector.metric("batch"))
     pair = json.loads(kafka.read("pairs")[0].value() or "")
     assert (pair["left"], pair["right"]) == ('Acme, "A"', "007")
+
+
+def test_offers_from_after_a_deadline_outlast_it_despite_lag(
+    cluster: Cluster, client: Client, kafka: Kafka, connect: Connect
+) -> None:
+    past = {"until_ms": int(time.time() * 1000) - 5_000}
+    records: list[dict[str, object]] = [{"src": 3, "dst": 9}, {"op": "block", "src": 1, "dst": 1, **past}]
+    records += [{"op": "retire_left", "src": 2, **past}, {"op": "expire_left", "src": 3, **past}]
+    records += [{"src": load, "dst": load} for load in (1, 2, 3)]
+    kafka.create("offers", 1)
+    kafka.write("offers", [(None, json.dumps(record)) for record in records])
+    connect(cluster, "from-kafka", *on(kafka, "offers"), "--graph", "compat")
+    eventually("every record", lambda: cluster.saved_updates() == len(records))
+    for _ in range(2):
+        result = client.matching(after=client.delete("compat", [(0, 0)]))
+    assert result.graph_digest == digest([(1, 1), (2, 2), (3, 3)])

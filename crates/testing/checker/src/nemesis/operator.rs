@@ -107,12 +107,21 @@ impl Operator {
 
     /// Takes a backup in place of the last, and records what it holds. The command is killed after this time.
     pub fn back_up(&self, session: &Session, time: Duration) -> Result<bool> {
+        self.record_backup("backup", session, time)
+    }
+
+    /// The same from the folders of a stopped cluster.
+    pub fn salvage(&self, session: &Session) -> Result<bool> {
+        self.record_backup("salvage", session, session.patience)
+    }
+
+    fn record_backup(&self, command: &str, session: &Session, time: Duration) -> Result<bool> {
         let to = self.backup_folder();
         if to.exists() {
             fs::remove_dir_all(&to)?;
         }
         let began_us = session.now_us();
-        let succeeded = run_for(self.command("backup")?.arg(&to), time)?;
+        let succeeded = run_for(self.command(command)?.arg(&to), time)?;
         let done_us = session.now_us();
         let archive = to.join("backup.json").exists().then(|| archive(&to).map_err(|error| format!("{error:#}")));
         session.note(&Event::Backup(Backup { began_us, done_us, succeeded, archive }));

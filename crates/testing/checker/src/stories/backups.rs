@@ -10,7 +10,7 @@ use super::markets::insert;
 use super::{Stage, faults, manual};
 use crate::clients::{Caller, Producer, await_published, await_whole_matching};
 use crate::nemesis::{backed_up, plan};
-use crate::record::{Answer, At, Event, Exchange, Goal, Graph, Request, Route, Spelling, Step, Write};
+use crate::record::{Answer, At, Damage, Event, Exchange, Goal, Graph, Request, Route, Spelling, Step, Write};
 use crate::reference::{Kind, Update};
 
 /// A backup that meets faults may fail or take long. It is killed after this time, and sometimes far sooner.
@@ -33,6 +33,16 @@ pub fn take(stage: &mut Stage) -> Result<()> {
     ensure!(session.insist(Goal::BackedUp, Duration::ZERO, is_taken), "a healthy cluster gave no backup");
     let got_in = operator.restore(&operator.backup_folder(), false, session.patience)?;
     session.note_trespass("a restore into a cluster that is not empty", got_in);
+    Ok(())
+}
+
+/// After chaos, all nodes are killed and one loses its disk. The other folders have to give every saved update.
+pub fn salvage(stage: &mut Stage) -> Result<()> {
+    stage.tell_under_load(faults::chaos)?;
+    let count = stage.cluster.layout().nodes;
+    let wipe = Step::Damage(stage.rng.usize(..count), Damage::Wipe);
+    stage.perform(&[Step::AwaitHealthy, Step::Kill((0..count).collect()), wipe])?;
+    ensure!(stage.cluster.operator().salvage(stage.session)?, "the salvage failed");
     Ok(())
 }
 

@@ -108,6 +108,7 @@ const CAMPAIGN: &[&str] = &[
     "failed-reads --nodes 3 --seconds 50",
     "hung-syncs --nodes 3 --seconds 40 -- --checkpoint-every 16KiB",
     "foreign-disk --nodes 3",
+    "salvage --nodes 4 --seconds 15 -- --checkpoint-every 256KiB",
     "forced-twice --nodes 3 -- --checkpoint-every 4KiB",
     "backup-of-newcomer --nodes 3",
     "offers --nodes 3 --seconds 60",

@@ -100,6 +100,8 @@ pub enum Story {
     ForcedTwice,
     /// A graph is created while a backup waits for its batch.
     BackupOfNewcomer,
+    /// After chaos, all nodes are killed, one disk is wiped, and the others are salvaged.
+    Salvage,
     /// Drops, creations, imports, claims and releases lie at a paused or cut-off gateway while they are undone elsewhere.
     Stragglers,
     /// Dispatchers race the ends of their offers, expiries, retirements and blocks, in chaos.
@@ -182,6 +184,7 @@ impl Story {
             Story::ForeignDisk => Alone(disks::foreign_disk),
             Story::ForcedTwice => Alone(forced::forced_twice),
             Story::BackupOfNewcomer => Manual(backups::of_newcomer),
+            Story::Salvage => Alone(backups::salvage),
             Story::Throng => Alone(throng::throng),
             Story::Forced => Alone(forced::forced),
             Story::AtRest => Alone(faults::at_rest),

@@ -443,12 +443,14 @@ fn a_forced_recovery_adopts_released_checkpoints_that_are_ahead_of_the_log() {
     cluster.await_health();
 }
 
-#[test]
-fn a_forced_recovery_from_a_released_log_adopts_checkpoints_from_after_the_upgrade() {
-    let (mut cluster, record) = stopped_cluster("0.1.0/single");
-    let folder = cluster.dir.path().join("node-0/files");
+/// Upgrades a `cluster`, has `write` run until its checkpoints are all new, and forces a recovery from the logs that it began with.
+///
+/// Returns what `look` has seen before that.
+fn recover_from_released_log<T>(cluster: &mut Cluster, write: impl Fn(&Cluster), look: impl Fn(&Cluster) -> T) -> T {
+    let dir = cluster.dir.path().to_owned();
     let files = |is_wanted: fn(&str) -> bool| {
-        let paths = folder.read_dir().unwrap().map(|it| it.unwrap().path());
+        let folders = (0..).map_while(|node| dir.join(format!("node-{node}/files")).read_dir().ok());
+        let paths = folders.flatten().map(|it| it.unwrap().path());
         Vec::from_iter(paths.filter(|path| is_wanted(path.file_name().unwrap().to_str().unwrap())))
     };
     let (logs, checkpoints) = (|| files(|it| it.starts_with("log-")), || files(|it| it.ends_with(".checkpoint")));
@@ -456,19 +458,45 @@ fn a_forced_recovery_from_a_released_log_adopts_checkpoints_from_after_the_upgra
         (Vec::from_iter(logs().into_iter().map(|path| (fs::read(&path).unwrap(), path))), checkpoints());
     cluster.up();
     eventually("new checkpoints", || {
-        for name in record.graphs.keys() {
-            insist(|| cluster.gateway(0).post(&format!("/v1/graphs/{name}/updates"), "text/csv", "delete,0,999"));
-        }
+        write(cluster);
         old_checkpoints.iter().all(|path| !path.exists()).then_some(())
     });
-    let before = contents(&cluster, &record);
+    let before = look(cluster);
     cluster.down();
     logs().into_iter().for_each(|path| fs::remove_file(path).unwrap());
     old_log.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
-    assert!(roundhouse("force-recovery --accept-data-loss", cluster.dir.path()).status.success());
+    assert!(roundhouse("force-recovery --accept-data-loss", &dir).status.success());
     cluster.up();
+    before
+}
+
+#[test]
+fn a_forced_recovery_from_a_released_log_adopts_checkpoints_from_after_the_upgrade() {
+    let (mut cluster, record) = stopped_cluster("0.1.0/single");
+    let write = |cluster: &Cluster| record.graphs.keys().for_each(|name| send(cluster, name, "delete,0,999"));
+    let before = recover_from_released_log(&mut cluster, write, |cluster| contents(cluster, &record));
     assert_eq!(contents(&cluster, &record), before);
     cluster.await_health();
+}
+
+fn send(cluster: &Cluster, graph: &str, lines: &str) {
+    insist(|| cluster.gateway(0).post(&format!("/v1/graphs/{graph}/updates"), "text/csv", lines));
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "it has not run out"]
+fn the_first_result_after_a_recovery_from_a_log_of_the_first_release_heeds_deadlines() {
+    let (mut cluster, record) = stopped_cluster("0.1.0/manual");
+    // Every checkpoint thus has an edge that the next batch must take away.
+    let write = |cluster: &Cluster| {
+        record.graphs.keys().for_each(|name| send(cluster, name, &"delete,0,999\n".repeat(200)));
+        send(cluster, "compat", "insert,777,777\nexpire_left,777,@5");
+        cluster.gateway(0).close_batch();
+    };
+    recover_from_released_log(&mut cluster, write, |_| ());
+    let degree = insist(|| cluster.gateway(0).get("/v1/graphs/compat/edges?left=777")).number("degree");
+    assert_eq!(degree, 0, "it has not run out");
 }
 
 /// Backs the cluster of `story` up as soon as it has started, and restores that into a new one, which it returns too.
