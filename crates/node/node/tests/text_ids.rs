@@ -297,6 +297,57 @@ fn a_request_with_more_colliding_names_than_its_namer_remembers_keeps_them_apart
     }
 }
 
+/// The most that all cells of a `grid` take together in one job of `lines`, and what is reserved for them.
+fn peak_and_reservation(grid: (u16, u16), lines: &[Line]) -> [u64; 2] {
+    let (measure, updates) = (measure(&matching(Batching::Manual), grid, 1), request(true, lines));
+    let ids = Vec::from_iter(measure.setup().grid.cells());
+    let pages =
+        Vec::from_iter(ids.iter().map(|&id| measure.lanes_of(id)).map(|lanes| {
+            Vec::from_iter(updates.iter().copied().filter(|update| lanes.contains(&measure.lane(update))))
+        }));
+    let used = allocation_counter::measure(|| {
+        let mut cells = Vec::from_iter(ids.iter().map(|&id| measure.new_cell(id)));
+        cells.iter_mut().zip(&pages).for_each(|(cell, page)| cell.apply(page));
+        let (mut at, mut inboxes) = (Moment { batch: Batch(1), round: Round(0) }, vec![Vec::new(); ids.len()]);
+        while at.round == Round(0) || !inboxes[0].is_empty() {
+            for (&id, inbox) in ids.iter().zip(std::mem::replace(&mut inboxes, vec![Vec::new(); ids.len()])) {
+                if let Step::Send(messages) = cells[id.index()].step(at, inbox, &mut NoView) {
+                    measure.peers(id).iter().zip(messages).for_each(|(peer, it)| inboxes[peer.index()].push(it));
+                }
+            }
+            at.round = at.round.next();
+        }
+    });
+    let charges = roundhouse_rounds::charges(&*measure, updates.into_iter());
+    [used.bytes_max, charges.into_iter().map(|bytes| measure.empty().need().reservation_bytes(bytes)).sum()]
+}
+
+#[test]
+fn cells_that_tell_each_other_of_their_aliases_pairs_stay_within_what_was_reserved() {
+    for grid in [(1, 2), (1, 3), (2, 2), (3, 3)] {
+        let [peak_bytes, reserved_bytes] = peak_and_reservation(grid, &twins(Update::insert(0, 0), 100_000));
+        println!("{grid:?}: {peak_bytes} of {reserved_bytes}");
+        assert!(peak_bytes <= reserved_bytes);
+    }
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "one cell has all"]
+fn chosen_names_are_spread_over_the_grid() {
+    // Either block of each pair leads FNV-1a to the same state.
+    const BLOCKS: [[&str; 2]; 3] = [
+        ["WXVn9786Rz1INMWn", "RX0vf7QupHYMKBel"],
+        ["WDJIT2ZuPQ2TJCVo", "XD83W232rwZHGDPm"],
+        ["W72eY18IjhA8NPD9", "P1PsDQo08ZITI1F7"],
+    ];
+    let name = |number: usize| String::from_iter((0..3).map(|at| BLOCKS[at][number >> at & 1]));
+    let lines = Vec::from_iter((0..64).map(|number| (Update::insert(0, 0), name(number), name(number / 8))));
+    let measure = measure(&matching(Batching::Stream), (3, 3), 1);
+    let inserts = request(true, &lines).into_iter().filter(|update| update.op == Op::Insert);
+    assert!(BTreeSet::from_iter(inserts.map(|insert| measure.lane(&insert).0)).len() > 1, "one cell has all edges");
+}
+
 fn stays_within_its_memory(batching: Batching, batch_count: u64, lines_of: impl Fn(u64) -> Vec<Line>) {
     let measure = measure(&matching(batching), (1, 1), 1);
     let (mut cell, mut outcome) = (None, measure.empty());
