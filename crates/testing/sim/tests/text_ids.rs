@@ -270,9 +270,13 @@ impl Story {
     }
 
     /// Each step writes, has a node fail or the cluster grow, and checks every route.
-    fn run(mut self) {
+    fn run(mut self, has_jumps: bool) {
         let mut layouts = BTreeSet::new();
         for step in 0..30 {
+            if has_jumps && matches!(step % 10, 1 | 4 | 7) {
+                let path = format!("batches/skip?past={}", self.write() + 10u64.pow(12) + self.rng.u64(..1 << 32));
+                crate::graphs::ask(&mut self.sim, 0, Method::POST, &path, "");
+            }
             let (batch, node) = (self.write(), NodeId(self.rng.u32(..4)));
             let world = &mut self.sim.machines.world;
             match step % 10 {
@@ -293,13 +297,20 @@ impl Story {
             self.sim.run_for(Duration::from_secs(1));
         }
         assert!(layouts.len() > 1, "the graph has never moved");
+        assert!(!has_jumps || self.write() > 5 * 10u64.pow(12), "the batches have hardly jumped");
     }
 }
 
 #[test]
 fn every_answer_has_the_true_names_through_faults_and_moves() {
     let cases = [(1, "matching"), (2, "matching"), (3, "matching"), (4, "betweenness")];
-    side_by_side(cases, |(seed, measure)| Story::new(seed, measure).run());
+    side_by_side(cases, |(seed, measure)| Story::new(seed, measure).run(false));
+}
+
+#[test]
+fn every_answer_has_the_true_names_while_batch_numbers_jump() {
+    let cases = [(5, "matching"), (6, "matching"), (7, "betweenness")];
+    side_by_side(cases, |(seed, measure)| Story::new(seed, measure).run(true));
 }
 
 #[test]
