@@ -240,9 +240,14 @@ impl Membership {
 
     /// Repeats `change` until it is done, or has made no progress for too long.
     pub fn change(&self, change: &Admin) -> Result<()> {
-        connect::as_guest(&self.plan, &self.path, async |_, log| {
+        connect::as_guest(&self.plan, &self.path, async |host, log| {
             let (mut last_words, mut since) = (String::new(), Instant::now());
             while since.elapsed() < self.patience {
+                // The leader may be a node that another command has listed since.
+                if let Some(plan) = config::read(&self.path).ok().and_then(|cluster| Plan::new(&cluster).ok()) {
+                    plan.cluster().present().for_each(|node| host.net().learn(node.id, &node.address));
+                    log.set_log_nodes(plan.log_contacts());
+                }
                 let words = match log.ask(change, ASK_TIMEOUT.min(self.patience)).await {
                     Ok(Ok(Progress::Done)) => return Ok(()),
                     Ok(Ok(Progress::Moving(count))) => {

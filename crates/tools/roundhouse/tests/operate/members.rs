@@ -268,3 +268,16 @@ fn up_starts_a_node_again_that_is_still_handing_over() {
     let again = up(&dir).remove(3);
     assert!(!super::is_running(&worker) && super::is_running(&again));
 }
+
+#[test]
+fn a_waiting_replace_finds_a_leader_that_was_listed_after_it_began() {
+    let dir = Dir::new();
+    let host = dir.up("--nodes 3")[0]["host"].as_str().unwrap().to_owned();
+    let mut first = Command::new(env!("CARGO_BIN_EXE_roundhouse"));
+    first.args(["replace", "--id", "0", "--address", &format!("{host}:7301"), "--patience", "2m", "--config"]);
+    let mut first = first.arg(dir.0.path().join("config.json")).stderr(Stdio::piped()).spawn().unwrap();
+    BufReader::new(first.stderr.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    ["replace --id 1", "replace --id 2", "drain --id 3"].into_iter().for_each(|words| succeeds(&dir, words));
+    let output = first.wait_with_output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("has been called off"), "{output:?}");
+}
