@@ -14,6 +14,16 @@ pub struct Replacement {
     pub joiner: u8,
     /// How many changes there are. The last takes the leaver out of the group.
     pub changes: u8,
+    /// Whether the vote then goes back: the leaver becomes a learner, there is a joint configuration, and the joiner leaves likewise.
+    pub is_loan: bool,
+}
+
+impl Replacement {
+    /// The one that is under way after so many `changes`, and how many of its own have been made.
+    fn current(self, changes: u8) -> (Self, u8) {
+        let back = Self { leaver: self.joiner, joiner: self.leaver, is_loan: false, ..self };
+        changes.checked_sub(self.changes + 2).map_or((self, changes), |changes| (back, changes))
+    }
 }
 
 impl Members {
@@ -28,17 +38,19 @@ impl Members {
     /// Whether `nodes` can elect or commit after so many `changes`.
     pub fn is_quorum(self, nodes: u8, changes: u8) -> bool {
         let is_majority_of = |voters: u8| 2 * (nodes & voters).count_ones() > voters.count_ones();
-        let Some(Replacement { leaver, joiner, .. }) = self.replacement else { return is_majority_of(self.all()) };
+        let Some((Replacement { leaver, joiner, .. }, changes)) = self.current(changes) else {
+            return is_majority_of(self.all());
+        };
         is_majority_of(self.all() ^ 1 << leaver) && (changes > 0 || is_majority_of(self.all() ^ 1 << joiner))
     }
 
     /// The members after so many `changes`.
     pub fn after(self, changes: u8) -> u8 {
-        self.all() ^ self.replacement.filter(|it| it.changes == changes).map_or(0, |it| 1 << it.leaver)
+        self.all() ^ self.current(changes).filter(|&(it, made)| it.changes == made).map_or(0, |(it, _)| 1 << it.leaver)
     }
 
     pub fn has_vote(self, node: u8, changes: u8) -> bool {
-        changes == 0 || self.replacement.is_none_or(|it| it.leaver != node)
+        self.current(changes).is_none_or(|(it, made)| made == 0 || it.leaver != node)
     }
 
     /// Whether `node` votes, or did until the last change, which may not be committed.
@@ -47,7 +59,11 @@ impl Members {
     }
 
     pub fn is_settled(self, changes: u8) -> bool {
-        self.replacement.is_none_or(|it| it.changes == changes)
+        self.current(changes).is_none_or(|(it, made)| it.changes == made && !it.is_loan)
+    }
+
+    fn current(self, changes: u8) -> Option<(Replacement, u8)> {
+        self.replacement.map(|it| it.current(changes))
     }
 
     fn all(self) -> u8 {

@@ -34,7 +34,7 @@ const FIVE: Group = Group {
 
 /// Node 2 joins three voters, and `leaver` leaves in so many `changes`. Node 1 may lose its disk meanwhile.
 fn replacing(leaver: u8, changes: u8, campaigning: &'static [u8]) -> Group {
-    let members = Members { size: 4, replacement: Some(Replacement { leaver, joiner: 2, changes }) };
+    let members = Members { size: 4, replacement: Some(Replacement { leaver, joiner: 2, changes, is_loan: false }) };
     Group { members, restarting: &[1], campaigning, asked: &[0b0001, 0b0100, 0b1000], ..THREE }
 }
 
@@ -66,6 +66,30 @@ fn five_nodes_lose_nothing() {
 fn a_voter_must_leave_in_three_entries() {
     let group = |changes| Group { asked: &[0b0101, 0b1101], ..replacing(3, changes, &[3]) };
     assert_eq!(side_by_side([1, 2, 3].map(group), can_lose), [true, true, false]);
+}
+
+/// Node 3 lends its vote to node 2 and gets it back, each time in so many `changes`. Node 1 may lose its disk meanwhile.
+fn lending(changes: u8, campaigning: &'static [u8], asked: &'static [u8]) -> Group {
+    let replacement = Some(Replacement { leaver: 3, joiner: 2, changes, is_loan: true });
+    // The changes are entries enough.
+    let budget = Budget { appends: 0, ..LITTLE };
+    Group { members: Members { size: 4, replacement }, asked, budget, ..replacing(3, changes, campaigning) }
+}
+
+#[test]
+#[ignore = "takes some minutes and gigabytes"]
+fn a_vote_can_be_lent_and_returned() {
+    let standby_campaigns = |changes| lending(changes, &[2], &[0b1001, 0b1101]);
+    assert!(can_lose(standby_campaigns(2)));
+    assert!(!can_lose(standby_campaigns(3)));
+    assert!(!can_lose(lending(3, &[3], &[0b0101, 0b1101])));
+}
+
+#[test]
+#[ignore = "takes some minutes and gigabytes"]
+fn one_of_five_voters_can_leave() {
+    let group = replacing(3, 3, &[3]);
+    assert!(!can_lose(Group { members: Members { size: 6, ..group.members }, asked: &[0b110101, 0b111101], ..group }));
 }
 
 #[test]

@@ -5,8 +5,8 @@
 
 use roundhouse_consensus::rule::{EntryId, Floor, Term};
 
-pub const NODES_MAX: usize = 5;
-const ENTRIES_MAX: usize = 5;
+pub const NODES_MAX: usize = 6;
+const ENTRIES_MAX: usize = 10;
 
 /// A term's number and its node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -51,7 +51,7 @@ pub struct Log {
     terms: [Ballot; ENTRIES_MAX],
     pub len: u8,
     /// Which entries change the members, as bits.
-    changes: u8,
+    changes: u16,
 }
 
 impl Log {
@@ -75,7 +75,7 @@ impl Log {
 
     /// The entries through the last one that changes the members.
     pub fn through_changes(self) -> Self {
-        self.prefix((u8::BITS - self.changes.leading_zeros()) as u8)
+        self.prefix((u16::BITS - self.changes.leading_zeros()) as u8)
     }
 
     pub fn prefix(mut self, len: u8) -> Self {

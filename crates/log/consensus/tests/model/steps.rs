@@ -139,7 +139,15 @@ impl Model for Group {
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut next = state.clone();
         self.take(&mut next, step)?;
-        for node in &mut next.nodes {
+        for (own, node) in next.nodes.iter_mut().enumerate() {
+            // Who has acknowledged a committed entry changes nothing, and to forget it makes for far fewer states.
+            if let Role::Leader(synced) = &mut node.role
+                && node.disk.log.starts_with(next.committed)
+            {
+                let others =
+                    synced.iter_mut().enumerate().filter(|(other, len)| *other != own && **len <= next.committed.len);
+                others.for_each(|(_, len)| *len = 0);
+            }
             if matches!(node.standing, Standing::Short(floor) if self.is_reached(floor, node)) {
                 (node.standing, node.inquiry) = Default::default();
             }
