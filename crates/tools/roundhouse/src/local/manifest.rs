@@ -25,10 +25,11 @@ fn names(roles: Roles) -> Vec<String> {
     roles.names().into_iter().map(String::from).collect()
 }
 
-/// The entry of a node that has no process yet. A standby keeps the roles that the log's leader has given it.
+/// The entry of a node that has no process yet. A standby keeps its vote, and a drained node stays no worker.
 pub(super) fn entry(dir: &Path, plan: &Plan, node: &NodeConfig) -> Result<NodeEntry> {
     let roles = plan.roles(node.id);
-    let old = plan.log_standbys().contains(&node.id).then(|| ClusterFile::read(&path(dir)).ok()).flatten();
+    let may_differ = !roles.is_only_worker() || plan.log_standbys().contains(&node.id);
+    let old = may_differ.then(|| ClusterFile::read(&path(dir)).ok()).flatten();
     let listed = old.and_then(|old| old.nodes.into_iter().find(|it| it.id == node.id));
     let mut command = vec![std::env::current_exe()?.display().to_string()];
     command.extend(node::arguments(&super::config_path(dir), dir, node.id));
@@ -43,6 +44,13 @@ pub(super) fn entry(dir: &Path, plan: &Plan, node: &NodeConfig) -> Result<NodeEn
         roles: listed.map_or_else(|| names(roles), |listed| listed.roles),
         command,
     })
+}
+
+/// Notes that the node `id`, which goes on running, is no longer a worker.
+pub fn note_drained(dir: &Path, id: NodeId) -> Result<()> {
+    let (_lock, mut manifest) = (super::lock(dir)?, ClusterFile::read(&path(dir))?);
+    manifest.nodes.iter_mut().filter(|node| node.id == id).for_each(|node| node.roles.retain(|role| role != "worker"));
+    Ok(super::write_json(&path(dir), &manifest)?)
 }
 
 /// Gives a standby the role `log` for as long as it votes, while this node leads. A standby may be down when it loses its vote.

@@ -18,7 +18,7 @@ const ASK_PAUSE: Duration = Duration::from_millis(250);
 
 /// A cluster's configuration, while it is being changed.
 pub(super) struct Membership {
-    dir: Option<PathBuf>,
+    pub dir: Option<PathBuf>,
     pub path: PathBuf,
     patience: Duration,
     pub plan: Plan,

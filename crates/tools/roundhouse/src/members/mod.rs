@@ -122,6 +122,7 @@ impl Drain {
         ensure!(roles.worker, "node {id} is no worker");
         members.change(&Admin::Drain(id))?;
         if roles.log || roles.gateway {
+            members.dir.iter().try_for_each(|dir| crate::local::manifest::note_drained(dir, id))?;
             say!("node {id} is no longer a worker, and must go on running for its other roles");
         } else {
             members.remove(id)?;

@@ -281,3 +281,11 @@ fn a_waiting_replace_finds_a_leader_that_was_listed_after_it_began() {
     let output = first.wait_with_output().unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("has been called off"), "{output:?}");
 }
+
+#[test]
+fn a_drained_log_node_is_no_longer_listed_as_a_worker() {
+    let dir = Dir::new();
+    dir.up("--nodes 4");
+    succeeds(&dir, "drain --id 1");
+    assert_eq!(up(&dir)[1]["roles"], serde_json::json!(["log", "gateway"]));
+}
