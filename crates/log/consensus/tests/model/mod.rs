@@ -88,7 +88,7 @@ fn a_vote_can_be_lent_and_returned() {
 #[test]
 #[ignore = "takes some minutes and gigabytes"]
 fn one_of_five_voters_can_leave() {
-    let group = replacing(3, 3, &[3]);
+    let group = Group { budget: Budget { appends: 0, ..LITTLE }, ..replacing(3, 3, &[3]) };
     assert!(!can_lose(Group { members: Members { size: 6, ..group.members }, asked: &[0b110101, 0b111101], ..group }));
 }
 

@@ -287,5 +287,5 @@ fn a_drained_log_node_is_no_longer_listed_as_a_worker() {
     let dir = Dir::new();
     dir.up("--nodes 4");
     succeeds(&dir, "drain --id 1");
-    assert_eq!(up(&dir)[1]["roles"], serde_json::json!(["log", "gateway"]));
+    assert_eq!(up(&dir)[1]["roles"], serde_json::json!(["gateway", "log"]));
 }
