@@ -41,6 +41,8 @@ pub struct Folder {
     /// The lock is on the folder itself, so that emptying the folder cannot shed it.
     root_handle: fs::File,
     identity: Identity,
+    /// What the identity file says, or is to say again if it is lost. The lock is held while that is written.
+    format: Mutex<FormatVersion>,
     /// The files that this process has made or opened. The lock is held while a name changes.
     in_use: Mutex<BTreeMap<String, Arc<OpenFile>>>,
     restored_count: AtomicU64,
@@ -90,12 +92,13 @@ impl Folder {
         let root = std::path::absolute(root)?;
         fs::create_dir_all(&root)?;
         let lock = lock(&root, FlockOperation::NonBlockingLockExclusive)?;
-        take_ownership(&root.join("identity"), identity, FormatVersion::OLDEST)?;
+        let format = take_ownership(&root.join("identity"), identity, FormatVersion::OLDEST)?.into();
         let files = root.join("files");
         private_folder().recursive(true).create(&files)?;
         let janitor = Janitor::new(Share { node_count: 1 });
         let (files_handle, (in_use, restored_count)) = (fs::File::open(&files)?, Default::default());
-        let folder = Self { files_handle, files, root, janitor, root_handle: lock, identity, in_use, restored_count };
+        let folder =
+            Self { files_handle, files, root, janitor, root_handle: lock, identity, format, in_use, restored_count };
         // A synced file is still lost with the power if the name of a folder above it is not.
         folder
             .root
@@ -168,11 +171,13 @@ fn read_identity(path: &Path) -> Result<Option<(FormatVersion, Identity)>, Folde
 }
 
 /// Checks the identity file, or writes it. It then names the format `least` or a later one, so that no older program opens the folder.
-fn take_ownership(path: &Path, wanted: Identity, least: FormatVersion) -> Result<(), FolderError> {
+///
+/// Returns that format.
+fn take_ownership(path: &Path, wanted: Identity, least: FormatVersion) -> Result<FormatVersion, FolderError> {
     match read_identity(path)? {
         Some((_, found)) if found != wanted => Err(FolderError::Foreign { found, wanted }),
-        Some((format, _)) if format >= least => Ok(()),
-        _ => Ok(write_identity(path, wanted, least)?),
+        Some((format, _)) if format >= least => Ok(format),
+        _ => Ok(write_identity(path, wanted, least).map(|()| least)?),
     }
 }
 
@@ -201,7 +206,10 @@ fn parse_identity(bytes: &[u8]) -> Option<(FormatVersion, Identity)> {
 
 impl Disk for Folder {
     fn require_format(&self, format: FormatVersion) -> io::Result<()> {
-        take_ownership(&self.root.join("identity"), self.identity, format).map_err(io::Error::other)
+        let mut named = self.format.lock();
+        *named =
+            take_ownership(&self.root.join("identity"), self.identity, format.max(*named)).map_err(io::Error::other)?;
+        Ok(())
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {

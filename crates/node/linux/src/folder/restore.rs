@@ -9,11 +9,12 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::sync::atomic::Ordering;
 
+use roundhouse_environment::Disk;
 use roundhouse_model::FormatVersion;
 use rustix::fs::{FlockOperation, flock};
 
+use super::Folder;
 use super::file::{OpenFile, is_at, redirect};
-use super::{Folder, take_ownership};
 
 /// What a file is called, beside `files`, until all of it is back.
 const DRAFT: &str = "restoring";
@@ -60,7 +61,7 @@ impl Folder {
             fs::File::open(path.join(".."))?.sync_all()?;
             redirect(handle, &new)?;
         }
-        take_ownership(&self.root.join("identity"), self.identity, FormatVersion::OLDEST).map_err(io::Error::other)
+        self.require_format(FormatVersion::OLDEST)
     }
 
     fn restore_file(&self, name: &str, file: &OpenFile) -> io::Result<()> {
@@ -79,13 +80,27 @@ impl Folder {
 mod tests {
     use std::path::Path;
 
-    use roundhouse_environment::Disk;
     use roundhouse_model::NodeId;
 
     use super::*;
     use crate::{FolderError, Identity};
 
     const OURS: Identity = Identity { cluster: 7, node: NodeId(1) };
+
+    #[test]
+    fn an_identity_comes_back_with_its_format_also_after_a_restart() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("identity");
+        for is_restarted in [false, true] {
+            let folder = Folder::open(root.path(), OURS).unwrap();
+            if !is_restarted {
+                folder.require_format(FormatVersion::NEWEST).unwrap();
+            }
+            let before = fs::read_to_string(&path).unwrap();
+            fs::remove_file(&path).and_then(|()| folder.restore_lost()).unwrap();
+            assert_eq!(fs::read_to_string(&path).unwrap(), before);
+        }
+    }
 
     #[test]
     fn files_come_back_with_all_that_was_appended_before_and_after() {
