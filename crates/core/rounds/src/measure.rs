@@ -150,6 +150,9 @@ pub trait Cell: Send {
     /// Tells [`Measure::weighed`] what the updates since the last job have really added. It takes under 512 KiB.
     fn weigh(&self) -> Bytes;
 
+    /// Shows a new cell the names of its vertices, if its graph has text ids. It may read them during its steps.
+    fn use_names(&mut self, _names: NameTables) {}
+
     /// Gives it a disk for the working data of its coming job. A cell that is given none keeps all of that in memory.
     fn use_scratch(&mut self, _scratch: Arc<dyn Scratch>) {}
 

@@ -7,11 +7,12 @@ use std::task::{Context, Poll, Waker};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roundhouse_model::Update;
-use roundhouse_rounds::{Cell, Measure, MemoryScratch, Moment, Outcome, Scratch, Step, View};
+use roundhouse_rounds::{Cell, Measure, MemoryScratch, Moment, NameTables, Outcome, Scratch, Step, View};
 
 use crate::job::{self, Ending};
 use crate::link::{Link, Mailbox, Rounds};
 use crate::paged::Result;
+use crate::ranking::Ties;
 use crate::share::Share;
 use crate::store::Road;
 use crate::{Betweenness, weight};
@@ -53,6 +54,11 @@ impl Cell for RoutesCell {
         let mut layout = Betweenness::new(successor.setup()).layout;
         layout.placing_bits = share.layout.placing_bits;
         weight::forecast(share, &layout)
+    }
+
+    fn use_names(&mut self, names: NameTables) {
+        let share = self.resting.as_mut().expect("a new cell rests");
+        share.ties = Ties(Some((names, share.layout.ways)));
     }
 
     fn use_scratch(&mut self, scratch: Arc<dyn Scratch>) {

@@ -26,6 +26,7 @@
 //! | `plain`, `paged` | graphs that are searched as they are, and arrays that overflow to the disk |
 //! | `estimate`, `ranking`, `scores`, `summary` | the result |
 //! | `room`, `weight`, `allowance`, `effort` | the limits of memory and of work |
+//! | `format` | which jobs must run as an earlier release ran them |
 //! | `count`, `fold`, `queue`, `table`, `way` | small structures whose size is known |
 //!
 //! ```
@@ -56,6 +57,7 @@ mod effort;
 mod estimate;
 mod flow;
 mod fold;
+mod format;
 mod gathered;
 mod job;
 mod layout;

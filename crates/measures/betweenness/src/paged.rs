@@ -249,8 +249,31 @@ impl<T: Pod> Sequence<T> {
         Ok(Self { records: Paged::new(len_max, Access::Sequential, memory, percent)?, len: 0 })
     }
 
+    /// The same, but shorter if it would fit neither in that memory nor in `disk_bytes`. It prefers the disk.
+    pub fn within(len_max: usize, disk_bytes: usize, memory: &Memory, percent: usize) -> Result<Self> {
+        let len_max = len_max.min(disk_bytes.max(memory.part_bytes(percent)) / size_of::<T>());
+        Self::new(len_max, memory, if len_max * size_of::<T>() <= disk_bytes { 0 } else { percent })
+    }
+
     pub fn len(&self) -> usize {
         self.len
+    }
+
+    pub fn len_max(&self) -> usize {
+        self.records.len()
+    }
+
+    /// The memory that it has.
+    pub fn held_bytes(&self) -> usize {
+        self.records.lease.bytes
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.len == self.len_max()
+    }
+
+    pub fn push_unless_full(&mut self, record: T) -> Result<()> {
+        if self.is_full() { Ok(()) } else { self.push(record) }
     }
 
     #[inline]

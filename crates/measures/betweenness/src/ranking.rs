@@ -4,11 +4,13 @@
 //! 2r + 1, so a scan of the first 2k ids reads the top k in order. An edge takes three ids.
 
 use std::cmp::Ordering;
-use std::collections::BinaryHeap;
 
 use bytemuck::{Pod, Zeroable};
 use roundhouse_model::CellId;
-use roundhouse_rounds::{Change, Key, View};
+use roundhouse_rounds::{Change, Key, NameTables, Side, View};
+
+use crate::format::is_format_15;
+use crate::way::Ways;
 
 /// The cell whose view has the ranking.
 pub const RANKING_CELL: CellId = CellId(0);
@@ -84,30 +86,23 @@ impl Rank for RankedEdge {
     }
 }
 
-/// The better of two is the lesser.
-#[derive(Clone, Copy)]
-struct ByRank<T>(T);
+/// The names of a graph with text ids, by which equal scores go when not all of them can be listed.
+#[derive(Clone, Default)]
+pub(crate) struct Ties(pub Option<(NameTables, Ways)>);
 
-impl<T: Rank> Ord for ByRank<T> {
-    fn cmp(&self, other: &Self) -> Ordering {
-        let [(score, ids), (other_score, other_ids)] = [self.0.parts(), other.0.parts()];
-        other_score.total_cmp(&score).then(ids.cmp(&other_ids))
+impl Ties {
+    /// The better of two is the lesser.
+    fn order<T: Rank>(&self, one: &T, other: &T) -> Ordering {
+        let [(score, ids), (other_score, other_ids)] = [one.parts(), other.parts()];
+        other_score.total_cmp(&score).then_with(|| {
+            let Some((tables, ways)) = &self.0 else { return ids.cmp(&other_ids) };
+            let names = tables.read();
+            let [own, others] =
+                [ids, other_ids].map(|ids| ways.ordered(ids.map(|id| names.latest_text(Side::Left, id))));
+            own.cmp(&others)
+        })
     }
 }
-
-impl<T: Rank> PartialOrd for ByRank<T> {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl<T: Rank> PartialEq for ByRank<T> {
-    fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
-    }
-}
-
-impl<T: Rank> Eq for ByRank<T> {}
 
 /// The score that is published for an `estimate`, which may pass 1.
 ///
@@ -116,8 +111,13 @@ pub(crate) fn rounded(estimate: f64) -> f64 {
     f64::from_bits((estimate.min(1.0).to_bits() + (1 << (NOISY_BITS - 1))) >> NOISY_BITS << NOISY_BITS)
 }
 
-/// The best vertices or edges that one cell has seen, and how many it keeps.
-pub(crate) struct Best<T>(BinaryHeap<ByRank<T>>, usize);
+/// The best vertices or edges that one cell has seen.
+pub(crate) struct Best<T> {
+    /// A binary heap with the worst first. The standard one cannot order by names.
+    kept: Vec<T>,
+    len_max: usize,
+    ties: Ties,
+}
 
 impl<T: Rank> Best<T> {
     /// What picking takes among `count`.
@@ -125,9 +125,13 @@ impl<T: Rank> Best<T> {
         RANKS_MAX.min(count as usize) * size_of::<T>()
     }
 
-    pub fn new(count: u64) -> Self {
+    pub fn new(count: u64, ties: &Ties) -> Self {
         let len_max = RANKS_MAX.min(count as usize);
-        Self(BinaryHeap::with_capacity(len_max), len_max)
+        Self {
+            kept: Vec::with_capacity(len_max),
+            len_max,
+            ties: if is_format_15() { Ties(None) } else { ties.clone() },
+        }
     }
 
     /// Takes note of one that no cell has offered before.
@@ -136,36 +140,57 @@ impl<T: Rank> Best<T> {
         if score <= 0.0 {
             return;
         }
-        let ranked = ByRank(ranked.with_score(score));
-        if self.0.len() < self.1 {
-            self.0.push(ranked);
-        } else if let Some(mut worst) = self.0.peek_mut().filter(|worst| ranked < **worst) {
+        let ranked = ranked.with_score(score);
+        if self.kept.len() < self.len_max {
+            self.kept.push(ranked);
+            self.sift_up(self.kept.len() - 1);
+        } else if let Some(worst) = self.kept.first_mut().filter(|worst| self.ties.order(&ranked, worst).is_lt()) {
             *worst = ranked;
+            self.sift_down(0);
+        }
+    }
+
+    fn order_at(&self, one: usize, other: usize) -> Ordering {
+        self.ties.order(&self.kept[one], &self.kept[other])
+    }
+
+    fn sift_up(&mut self, at: usize) {
+        if at > 0 && self.order_at(at, (at - 1) / 2).is_gt() {
+            self.kept.swap(at, (at - 1) / 2);
+            self.sift_up((at - 1) / 2);
+        }
+    }
+
+    fn sift_down(&mut self, at: usize) {
+        let worse = (2 * at + 1..self.kept.len().min(2 * at + 3)).max_by(|&one, &other| self.order_at(one, other));
+        if let Some(child) = worse.filter(|&child| self.order_at(child, at).is_gt()) {
+            self.kept.swap(at, child);
+            self.sift_down(child);
         }
     }
 
     pub fn score_max(&self) -> f64 {
-        self.0.iter().map(|ranked| ranked.0.parts().0).fold(0.0, f64::max)
+        self.kept.iter().map(|ranked| ranked.parts().0).fold(0.0, f64::max)
     }
 
     /// Takes out those that the cell `me` has to send to the ranking's cell.
     pub fn take_for_sending(&mut self, me: usize) -> impl Iterator<Item = T> + use<T> {
-        let sent = if me == RANKING_CELL.index() { BinaryHeap::new() } else { std::mem::take(&mut self.0) };
-        sent.into_iter().map(|ranked| ranked.0)
+        if me == RANKING_CELL.index() { Vec::new() } else { std::mem::take(&mut self.kept) }.into_iter()
     }
 
-    /// The best first.
+    /// The best first, and equal ones by their numbers.
     pub fn into_ranking(self) -> Vec<T> {
-        let mut ranking = self.0.into_sorted_vec();
+        let (mut ranking, order) = (self.kept, |one: &T, other: &T| Ties(None).order(one, other));
+        ranking.sort_unstable_by(order);
         // Two equal sums can lie on both sides of the point where rounding turns, so the nearest neighbours are equal too.
-        let bits = |ranked: &ByRank<T>| ranked.0.parts().0.to_bits();
+        let bits = |ranked: &T| ranked.parts().0.to_bits();
         for equals in ranking.chunk_by_mut(|a, b| bits(a) - bits(b) <= 2 << NOISY_BITS) {
-            let score = equals[0].0.parts().0;
-            equals.iter_mut().for_each(|ranked| ranked.0 = ranked.0.with_score(score));
-            equals.sort_unstable();
+            let score = equals[0].parts().0;
+            equals.iter_mut().for_each(|ranked| *ranked = ranked.with_score(score));
+            equals.sort_unstable_by(order);
         }
         ranking.shrink_to_fit();
-        ranking.into_iter().map(|ranked| ranked.0).collect()
+        ranking
     }
 }
 

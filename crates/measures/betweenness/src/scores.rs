@@ -11,7 +11,7 @@ use roundhouse_rounds::{Change, Key, View};
 use crate::layout::Layout;
 use crate::link::{Link, Rounds};
 use crate::paged::{Memory, Result, Sequence, Spill};
-use crate::ranking::{self, Best, RANKING_CELL, RANKS_MAX, Rank, Ranked, RankedEdge};
+use crate::ranking::{self, Best, RANKING_CELL, RANKS_MAX, Rank, Ranked, RankedEdge, Ties};
 use crate::room::Shape;
 
 const FEW_SCORES_TABLE: u8 = 2;
@@ -78,9 +78,13 @@ impl Found {
     }
 
     /// For up to `own_count` of the vertices of `graph`.
-    pub fn new(graph: Shape, own_count: usize, memory: &Memory) -> Result<Self> {
+    pub fn new(graph: Shape, own_count: usize, ties: &Ties, memory: &Memory) -> Result<Self> {
         let spread = are_spread(graph.vertices).then(|| Sequence::new(own_count, memory, 50));
-        Ok(Self { vertices: Best::new(graph.vertices), edges: Best::new(graph.edges), spread: spread.transpose()? })
+        Ok(Self {
+            vertices: Best::new(graph.vertices, ties),
+            edges: Best::new(graph.edges, ties),
+            spread: spread.transpose()?,
+        })
     }
 
     pub fn note_vertex(&mut self, vertex: u64, score: f64) -> Result<()> {

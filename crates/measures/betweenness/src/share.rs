@@ -10,7 +10,7 @@ use crate::census::Censuses;
 use crate::directory::Directory;
 use crate::layout::Layout;
 use crate::plain::{Plain, Retained};
-use crate::ranking::Ranked;
+use crate::ranking::{Ranked, Ties};
 use crate::regions::Regions;
 use crate::room::Shape;
 use crate::store::Store;
@@ -21,6 +21,8 @@ pub(crate) struct Share {
     pub layout: Layout,
     pub store: Store,
     pub directory: Directory,
+    /// The layer for text ids saves its names itself.
+    pub ties: Ties,
     /// A cache: any job may drop them.
     pub regions: Option<Regions>,
     /// Another, for a graph that has no regions.
@@ -43,6 +45,7 @@ impl Share {
             layout,
             store,
             directory,
+            ties: Ties::default(),
             regions: None,
             retained: None,
             summary,
@@ -68,7 +71,8 @@ impl Share {
         let mut saver = Saver::new(out, FORMAT)?;
         saver.record(self.summary)?;
         saver.record(self.shape)?;
-        saver.record([self.patience, self.setbacks, self.regions.is_some().into(), self.retained.is_some().into()])?;
+        let retained = self.retained.as_ref().map_or(0, |it| if it.is_of_format_15 { 1 } else { 2 });
+        saver.record([self.patience, self.setbacks, self.regions.is_some().into(), retained])?;
         saver.list(&self.ranking)?;
         self.store.save(&mut saver)?;
         self.directory.save(&mut saver)?;
@@ -80,17 +84,29 @@ impl Share {
     pub fn load(layout: Layout, saved: &mut dyn Read) -> io::Result<Self> {
         let mut loader = Loader::new(saved, FORMAT)?;
         let (summary, shape) = (loader.record()?, loader.record()?);
-        let [patience, setbacks, has_regions, has_retained]: [u64; 4] = loader.record()?;
+        let [patience, setbacks, has_regions, retained]: [u64; 4] = loader.record()?;
         let (ranking, store) = (loader.list()?, Store::load(layout, &mut loader)?);
         let directory = Directory::load(layout, &mut loader)?;
         let regions = if has_regions == 1 { Some(Regions::load(layout, &mut loader)?) } else { None };
-        let retained = if has_retained == 1 { Some(Retained::load(&mut loader)?) } else { None };
+        let retained = if retained > 0 { Some(Retained::load(&mut loader, retained == 1)?) } else { None };
         loader.finish()?;
-        Ok(Self { layout, store, directory, regions, retained, summary, shape, ranking, patience, setbacks })
+        Ok(Self {
+            layout,
+            store,
+            directory,
+            ties: Ties::default(),
+            regions,
+            retained,
+            summary,
+            shape,
+            ranking,
+            patience,
+            setbacks,
+        })
     }
 
     /// The graph as the searches without contraction need it. `lightest` is the least weight of any edge.
     pub fn plain<'a>(&'a self, censuses: &'a Censuses, lightest: u32, coin: Coin) -> Plain<'a> {
-        Plain::new(self.layout, &self.store, &self.directory, censuses, lightest, coin)
+        Plain::new(self, censuses, lightest, coin)
     }
 }

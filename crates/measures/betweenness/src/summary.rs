@@ -63,9 +63,14 @@ impl Summary {
         [Method::Exact, Method::Contraction, Method::Sources, Method::Pairs][self.method as usize % 4]
     }
 
-    /// Whether `error_bound` is more than half of the best score, so that the ranking may say little.
+    /// Whether `error_bound` is more than half of the best vertex's score, so that the ranking may say little.
     pub fn is_rough(&self) -> bool {
         self.is_rough != 0
+    }
+
+    /// The same for any ranking of this result that begins with `best_score`.
+    pub fn is_rough_beside(&self, best_score: f64) -> bool {
+        self.error_bound > best_score / 2.0
     }
 
     /// The number of cells beyond which more would not add to the work that was spent on samples, if there is one.

@@ -1,6 +1,8 @@
 //! The measure on metered cells, against exact scores.
 
+mod coverage;
 mod details;
+mod disk;
 mod exact;
 mod failing_disk;
 mod misses;
@@ -10,3 +12,4 @@ mod revised;
 mod room;
 mod sampled;
 mod support;
+mod ties;

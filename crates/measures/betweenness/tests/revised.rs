@@ -57,3 +57,16 @@ fn the_port_of_a_remote_island_keeps_its_score_until_its_link_closes() {
     let closed = rig.run(&[Update::delete(100, PORT)]);
     assert!(rig.score(closed.summary, PORT) < score / 20.0);
 }
+
+/// A pair of two depots' customers took a few steps, and now crosses a whole town.
+#[test]
+fn roads_that_make_pairs_far_dearer_end_the_revision() {
+    const DEPOTS: [u64; 2] = [10_000, 10_001];
+    let customers = (0..14_000).map(|at| (DEPOTS[usize::from(at >= 12_000)], 20_000 + at, 10));
+    let mut rig = Rig::new(measure(2, 2, 1).on_own_nodes().with_effort(Effort { pairs_max: 20_000, ..FEW }));
+    let first = rig.run(&inserts(customers.chain(routes::grid(900, 1_000, 1)).collect()));
+    let revised = rig.run(&[Update::weighted(DEPOTS[0], 40_000, 10)]);
+    let joined = rig.run(&inserts(vec![(DEPOTS[0], 0, 100), (DEPOTS[1], 899, 100)]));
+    let samples = [first, revised, joined].map(|result| result.summary.samples);
+    assert!(samples[..2] == [20_000; 2] && samples[2] < 20_000, "{samples:?}");
+}

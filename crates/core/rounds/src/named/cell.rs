@@ -125,7 +125,8 @@ impl Intake {
 
 impl NamedCell {
     pub fn new(measure: Named, here: CellId) -> Self {
-        let (inner, tables) = (measure.inner.new_cell(here), NameTables::new(measure.setup.seed));
+        let (mut inner, tables) = (measure.inner.new_cell(here), NameTables::new(measure.setup.seed));
+        inner.use_names(tables.clone());
         let (carried, intake) = Default::default();
         Self { peers: measure.peers(here), measure, here, inner, tables, carried, intake, job: None }
     }
@@ -136,6 +137,7 @@ impl NamedCell {
         cell.tables.write().iter_mut().try_for_each(|table| table.load(&mut loader))?;
         loader.finish()?;
         cell.inner = cell.measure.inner.load_cell(here, saved)?;
+        cell.inner.use_names(cell.tables.clone());
         Ok(cell)
     }
 
@@ -360,6 +362,9 @@ impl Cell for NamedCell {
         let own = self.tables.read().0.each_ref().map(|table| self.bytes_of(table));
         [bytemuck::bytes_of(&own), &self.inner.weigh()].concat().into()
     }
+
+    /// It has its own.
+    fn use_names(&mut self, _: NameTables) {}
 
     fn use_scratch(&mut self, scratch: Arc<dyn Scratch>) {
         self.inner.use_scratch(scratch);

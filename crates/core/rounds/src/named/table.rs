@@ -356,6 +356,11 @@ impl LiveNames<'_> {
         (start < shard.settled_bytes && entry.born_by(table.newest) <= batch).then(|| entry.text())
     }
 
+    /// The name that `id` has in the job that is running.
+    pub fn latest_text(&self, side: Side, id: u64) -> Option<&[u8]> {
+        self.0[side as usize].get(id).map(|entry| entry.text())
+    }
+
     /// Makes the next few hundred calls of [`Self::text`] faster.
     pub fn fetch(&self, side: Side, ids: &[u64]) {
         self.0[side as usize].fetch(ids.iter().copied());

@@ -27,6 +27,7 @@ use crate::flow::{Errors, Flow, Peaks};
 use crate::layout::Layout;
 use crate::link::Link;
 use crate::paged::{Access, Memory, Paged, Result, VISITS_PER_TRANSFER};
+use crate::ranking::Ties;
 use crate::regions::{Listed, Passed, Regions, Shortcut};
 use crate::room::Shape;
 use crate::scores::Found;
@@ -62,6 +63,7 @@ struct Findings {
 /// One search of the core.
 pub(crate) struct Gathering {
     layout: Layout,
+    ties: Ties,
     /// The whole graph, and how many of its vertices this cell is the home of.
     graph: Shape,
     residents: usize,
@@ -72,10 +74,10 @@ pub(crate) struct Gathering {
 }
 
 impl Gathering {
-    pub fn new(layout: Layout, censuses: &Censuses) -> Self {
+    pub fn new(layout: Layout, ties: Ties, censuses: &Censuses) -> Self {
         let (starts, expansion_bytes) = (censuses.starts(|cell| cell.core), censuses.max(|cell| cell.expansion_bytes));
         let residents = censuses.0[layout.me].stored.vertices as usize;
-        Self { layout, graph: censuses.shape(), residents, starts, expansion_bytes }
+        Self { layout, ties, graph: censuses.shape(), residents, starts, expansion_bytes }
     }
 
     fn total(&self) -> Part {
@@ -143,7 +145,7 @@ impl Gathering {
 
         let memory = Memory::new(scratch, windows.scores_bytes);
         let members = listed.iter().map(|vertex| vertex.mass as usize).sum();
-        let (mut found, mut outcome) = (Found::new(self.graph, members, &memory)?, Ok(()));
+        let (mut found, mut outcome) = (Found::new(self.graph, members, &self.ties, &memory)?, Ok(()));
         let (mut peaks, mut errors) = (Peaks::default(), Errors::default());
         let mut credit = |passed: Passed, flow: &Flow| {
             let score = flow.pairs / pair_count(self.graph.vertices);

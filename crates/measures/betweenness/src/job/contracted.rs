@@ -53,7 +53,7 @@ impl Job<'_> {
     /// Searches the core, if all cells have contracted and it fits.
     async fn search_core(&mut self, censuses: &Censuses, listed: &[Listed]) -> Option<Result<Estimate>> {
         let (core, regions) = (censuses.core()?, self.share.regions.as_mut()?);
-        let gathering = Gathering::new(self.share.layout, censuses);
+        let gathering = Gathering::new(self.share.layout, self.share.ties.clone(), censuses);
         let windows = gathering.windows(left_of(self.allowance, censuses), regions.cut.spills == 1)?;
         self.summary.core_edges = core.edges;
         if regions.cut.spills == 0 {

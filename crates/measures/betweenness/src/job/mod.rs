@@ -77,9 +77,9 @@ pub(crate) async fn run(share: &mut Share, link: &mut Link, scratch: Arc<dyn Scr
 
     let Estimate { scores, method, samples, error_bound, best_score, .. } = job.estimate(&openings, roads).await?;
     let confidence = if error_bound == 0.0 { 1.0 } else { CONFIDENCE };
-    let (vertices, method, is_rough) =
-        (job.share.shape.vertices, method as u32, (error_bound > best_score / 2.0).into());
-    share.summary = Summary { vertices, samples, error_bound, confidence, method, is_rough, ..job.summary };
+    let (vertices, method) = (job.share.shape.vertices, method as u32);
+    let summary = Summary { vertices, samples, error_bound, confidence, method, ..job.summary };
+    share.summary = Summary { is_rough: summary.is_rough_beside(best_score).into(), ..summary };
     Ok(Ending { scores: Some(scores), peak_bytes: openings.peak_bytes(share.shape) })
 }
 

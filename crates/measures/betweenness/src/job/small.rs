@@ -60,7 +60,7 @@ impl Job<'_> {
     pub(super) fn search_alone(&mut self, roads: Vec<Road>) -> Result<Estimate> {
         let (ids, mut scores) = (self.take_in(&roads), Scores::default());
         if self.link.me == RANKING_CELL.index() && !roads.is_empty() {
-            scores = self.search_exactly(ids, roads, [0, 1])?.into_scores();
+            scores = self.search_exactly(ids, roads, [0, 1])?.into_scores(&self.share.ties);
         }
         Ok(Estimate::exact(scores, self.share.shape.vertices))
     }
@@ -79,7 +79,7 @@ impl Job<'_> {
             return Ok(None);
         }
         let sums = self.search_exactly(ids, roads, [self.link.me, self.link.cells])?;
-        Ok(Some(Estimate::exact(sums.add_up(self.link).await.into_scores(), samples)))
+        Ok(Some(Estimate::exact(sums.add_up(self.link).await.into_scores(&self.share.ties), samples)))
     }
 
     /// As [`Exact::search`], in what this cell has free, now that it knows the shape of the graph.

@@ -7,7 +7,7 @@ use super::scaling::Scaling;
 use super::sources::Search;
 use crate::link::Link;
 use crate::paged::{Access, Memory, Result};
-use crate::ranking::{Best, RANKING_CELL, Ranked, RankedEdge};
+use crate::ranking::{Best, RANKING_CELL, Ranked, RankedEdge, Ties};
 use crate::scores::Scores;
 use crate::store::Road;
 use crate::way::{Way, Ways};
@@ -38,7 +38,7 @@ impl Exact {
         (EDGE..).zip(&roads).try_for_each(|(edge, road)| sorter.join({ road.ends }.map(number), road.weight, edge))?;
         let graph = Reduced::unchanged(sorter.into_lists(ids.len(), Access::Random, memory)?, memory)?;
         let mut search = Search::new(graph, memory)?;
-        let mut hop_sums = HopSums::new(&search.graph, memory)?;
+        let mut hop_sums = HopSums::new(&search.graph, false, memory)?;
         for source in (first..ids.len()).step_by(step) {
             search.run_with(source as u32, Way::Forward, Scaling::Even, &mut hop_sums)?;
         }
@@ -52,8 +52,8 @@ impl Exact {
         for (vertex, sum) in of_vertices.iter_mut().enumerate() {
             *sum = moments.get(vertex)?.mean(1.0);
         }
-        hop_sums.drain(graph, |edge, sum| {
-            of_edges[(edge - EDGE) as usize] += sum;
+        hop_sums.drain(graph, |credit| {
+            of_edges[(credit.number - EDGE) as usize] += credit.moments.sum;
             Ok(())
         })?;
         Ok(Self { ids, roads, sums })
@@ -67,12 +67,12 @@ impl Exact {
         self
     }
 
-    pub fn into_scores(self) -> Scores {
+    pub fn into_scores(self, ties: &Ties) -> Scores {
         let Self { ids, roads, sums } = self;
-        let (count, mut vertices) = (ids.len() as f64, Best::new(ids.len() as u64));
+        let (count, mut vertices) = (ids.len() as f64, Best::new(ids.len() as u64, ties));
         let mut scores = sums.into_iter().map(|sum| sum / count);
         ids.into_iter().zip(&mut scores).for_each(|(vertex, score)| vertices.offer(Ranked { vertex, score }));
-        let (ranking, mut edges) = (vertices.into_ranking(), Best::new(roads.len() as u64));
+        let (ranking, mut edges) = (vertices.into_ranking(), Best::new(roads.len() as u64, ties));
         roads.into_iter().zip(scores).for_each(|(road, score)| edges.offer(RankedEdge { ends: road.ends, score }));
         Scores { ranking, edges: edges.into_ranking(), spread: None }
     }

@@ -13,12 +13,16 @@ use roundhouse_model::Coin;
 use super::lists::Sorter;
 use super::reduced::Reduced;
 use super::spread_number;
+use crate::format::is_format_15;
 use crate::paged::{Access, Memory, Paged, Result};
 use crate::way::{Way, Ways};
 
 /// A window is this part of the line, which is less than the last of the best thousand vertices have below them.
 const WINDOWS: usize = 2_048;
 const WINDOW_MAX: usize = 256;
+/// The second ends of so many draws in a row are shuffled. In order, two draws that take opposite halves of the line at one
+/// end would do so at the other too, which doubles the variance of a bridge between those halves. This leaves 1% of that.
+const SHUFFLED_DRAWS: u64 = 256;
 
 /// A vertex, and a hash of its id.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -72,6 +76,9 @@ impl Lineup {
     /// Two different vertices, each such pair being as likely. The ends of any first few draws are spread evenly.
     pub fn pair(&mut self, coin: Coin, draw: u64) -> Result<[u32; 2]> {
         let (first, mut attempt) = (self.end(coin.with(0), draw)?, 1);
+        let (block, place) = (draw / SHUFFLED_DRAWS, draw % SHUFFLED_DRAWS);
+        let shuffled = block * SHUFFLED_DRAWS + spread_number(place, SHUFFLED_DRAWS, coin.with(u64::MAX).with(block));
+        let draw = if is_format_15() { draw } else { shuffled };
         loop {
             match self.end(coin.with(attempt), draw)? {
                 second if second == first => attempt += 1,
@@ -153,5 +160,29 @@ impl Forest {
         let next = size_or_next.checked_sub(PLACED).map_or_else(|| self.take_places(parent, size_or_next), Ok)?;
         self.branches.get_mut(branch as usize)?.size_or_next = PLACED + next + count;
         Ok(next)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use roundhouse_rounds::MemoryScratch;
+
+    use super::*;
+
+    #[test]
+    fn the_pairs_that_cross_the_middle_vary_no_more_than_independent_ones() -> Result<()> {
+        const DRAWS: u64 = 1_000;
+        let mut lineup =
+            Lineup(Paged::new(2_048, Access::Random, &Memory::new(Arc::new(MemoryScratch), 1 << 20), 100)?);
+        (0..2_048).try_for_each(|vertex| lineup.0.get_mut(vertex as usize).map(|it| it.vertex = vertex))?;
+        let squared_error = |seed| {
+            let halves = (0..DRAWS).map(|draw| lineup.pair(Coin::new(seed), draw).unwrap().map(|end| end / 1_024));
+            (halves.filter(|[a, b]| a != b).count() as u64).abs_diff(DRAWS / 2).pow(2)
+        };
+        let variance = (0..1_000).map(squared_error).sum::<u64>() / 1_000;
+        assert!(variance < DRAWS / 4 * 115 / 100, "{variance}");
+        Ok(())
     }
 }

@@ -7,6 +7,7 @@
 //! costs about the root of what a source does in a small world, and nearly as much in a grid. No statistic of the
 //! degrees tells the two apart, so some pairs are simply tried. Pairs are [`retained`], and a job of few changes is a [`revision`] of them.
 
+mod bound;
 mod edges;
 mod exact;
 mod frontier;
@@ -29,11 +30,12 @@ use std::sync::Arc;
 use roundhouse_model::Coin;
 use roundhouse_rounds::Scratch;
 
+use self::bound::{Drawn, Findings};
 use self::edges::HopSums;
 pub(crate) use self::exact::Exact;
 use self::lineup::Lineup;
 use self::lists::{Lists, Sorter};
-use self::moments::{Drawn, Shares, Sums};
+use self::moments::{Shares, Sums};
 use self::numbering::Numbering;
 use self::pairs::Trial;
 use self::reduced::Reduced;
@@ -44,23 +46,29 @@ use self::scaling::Scaling;
 use self::sources::Search;
 use crate::allowance::Allowance;
 use crate::census::Censuses;
-use crate::directory::{Directory, Ends};
+use crate::directory::Ends;
 use crate::effort::Whole;
 use crate::estimate::{EXACT_VERTICES_MAX, Estimate};
+use crate::format::is_format_15;
 use crate::layout::Layout;
 use crate::link::Link;
 use crate::paged::{Access, Memory, Paged, Result, Sequence, VISITS_PER_TRANSFER};
+use crate::ranking::Ties;
 use crate::scores::Found;
+use crate::share::Share;
 use crate::store::Store;
 use crate::way::{Way, Ways};
 
 /// Pairs are retained if that takes no more of what is free. A revision needs the rest.
 const RETAINED_PERCENT_MAX: usize = 45;
+/// A small graph has far more pairs than edges. A list of them takes no more of the disk than this for each edge.
+const LISTED_BYTES_PER_EDGE: usize = 32;
 
 /// What one cell's searches came to.
 struct Searched {
     shares: Shares,
     drawn: Drawn,
+    findings: Findings,
     pairs: Option<(Sequence<Pair>, StandIns)>,
 }
 
@@ -68,6 +76,7 @@ struct Searched {
 pub(crate) struct Plain<'a> {
     layout: Layout,
     store: &'a Store,
+    ties: &'a Ties,
     censuses: &'a Censuses,
     numbering: Numbering<'a>,
     vertices: usize,
@@ -78,17 +87,11 @@ pub(crate) struct Plain<'a> {
 }
 
 impl<'a> Plain<'a> {
-    pub fn new(
-        layout: Layout,
-        store: &'a Store,
-        directory: &'a Directory,
-        censuses: &'a Censuses,
-        lightest: u32,
-        coin: Coin,
-    ) -> Self {
+    pub fn new(share: &'a Share, censuses: &'a Censuses, lightest: u32, coin: Coin) -> Self {
+        let (Share { store, directory, ties, .. }, layout) = (share, share.layout);
         let (numbering, shape) = (Numbering::new(layout, directory, censuses), censuses.shape());
         let (vertices, edges) = (shape.vertices as usize, shape.edges as usize);
-        Self { layout, store, censuses, numbering, vertices, edges, lightest, coin }
+        Self { layout, store, ties, censuses, numbering, vertices, edges, lightest, coin }
     }
 
     /// `allowance` is what is free on the fullest cell. It gives up unless it can afford `pairs_min` pairs.
@@ -118,7 +121,7 @@ impl<'a> Plain<'a> {
                 lineup = Some(Lineup::new(&mut graph, hash_of, &memory)?);
             }
         }
-        let Searched { shares, drawn, mut pairs } = match lineup {
+        let Searched { shares, drawn, findings, mut pairs } = match lineup {
             Some(lineup) => self.search_pairs(graph, lineup, trial, &memory)?,
             None if trial.affordable < pairs_min => return Ok(None),
             None => self.search_sources(link, graph, &memory).await?,
@@ -126,24 +129,25 @@ impl<'a> Plain<'a> {
         if let Some(((pairs, _), numbers)) = pairs.as_mut().zip(numbers.as_mut()) {
             renumber(pairs, numbers)?;
         }
-        let mut sums = Sums::default();
+        let listed_bytes = pairs.as_ref().filter(|_| !is_format_15()).map_or(0, |(pairs, _)| pairs.held_bytes());
+        let (mut sums, left) = (Sums::default(), allowance.less(listed_bytes));
         link.post(drawn);
-        sums.add(self, link, allowance, &memory, shares, numbers).await?;
+        sums.add(self, link, left, &memory, shares, numbers).await?;
         let drawn: Vec<Drawn> = link.notices();
         let estimate =
-            sums.rank(self, link, allowance.less(Sums::bytes_max(self)), scratch, Drawn::sum(&drawn)).await?;
-        let pairs = pairs.filter(|_| self.has_room_to_retain(&drawn, allowance));
+            sums.rank(self, link, left.less(Sums::bytes_max(self)), scratch, Drawn::sum(&drawn), findings).await?;
+        let pairs = pairs.filter(|(pairs, _)| self.has_room_to_retain(&drawn, pairs.len_max(), allowance));
         let retained = pairs.map(|pairs| Retained::new(pairs, Drawn::sum(&drawn), sums, self.store));
         Ok(Some((estimate, retained.transpose()?)))
     }
 
-    /// Whether every cell has, after it has `drawn` its pairs.
-    fn has_room_to_retain(&self, drawn: &[Drawn], allowance: Allowance) -> bool {
+    /// Whether every cell has, after it has `drawn` its pairs and listed up to `listed_max`.
+    fn has_room_to_retain(&self, drawn: &[Drawn], listed_max: usize, allowance: Allowance) -> bool {
         let pairs = drawn.iter().map(|cell| cell.samples() as usize).max().unwrap_or(0);
         let (vertices, edges) =
             (self.censuses.max(|cell| cell.stored.vertices), self.censuses.max(|cell| cell.stored.edges));
         let free_bytes = allowance.less(Found::details_bytes(self.censuses.shape())).free_bytes();
-        Retained::bytes_for(pairs, vertices, edges) <= free_bytes / 100 * RETAINED_PERCENT_MAX
+        pairs <= listed_max && Retained::bytes_for(pairs, vertices, edges) <= free_bytes / 100 * RETAINED_PERCENT_MAX
     }
 
     /// The result of `retained` pairs, which leave `allowance` free.
@@ -154,7 +158,7 @@ impl<'a> Plain<'a> {
         scratch: Arc<dyn Scratch>,
         retained: &Retained,
     ) -> Result<Estimate> {
-        retained.sums.rank(self, link, allowance, scratch, retained.drawn).await
+        retained.sums.rank(self, link, allowance, scratch, retained.drawn, retained.findings()).await
     }
 
     /// Sends a hash of every vertex's id to every cell, if a [`Lineup`] may need them.
@@ -245,7 +249,7 @@ impl<'a> Plain<'a> {
         let mut sources = evenly_spread(vertices, self.coin).enumerate().skip(me).step_by(cells);
         let (scaling, ways) =
             if is_exact { (Scaling::Even, Ways::Undirected) } else { (Scaling::Cubic, self.layout.ways) };
-        let mut hop_sums = HopSums::new(&search.graph, memory)?;
+        let mut hop_sums = HopSums::new(&search.graph, !is_exact && !is_format_15(), memory)?;
         let mut run =
             |(_, source)| ways.each().try_for_each(|way: Way| search.run_with(source, way, scaling, &mut hop_sums));
         let (mut count, searches) = (vertices, ways.count() as u64);
@@ -261,7 +265,8 @@ impl<'a> Plain<'a> {
         sources.take_while(|&(at, _)| at < count as usize).try_for_each(run)?;
         let ((graph, moments), own_count) = (search.end(), count.saturating_sub(me as u64).div_ceil(cells as u64));
         let edges = hop_sums.into_shares(graph, memory)?;
-        Ok(Searched { shares: Shares { moments, edges }, drawn: Drawn::of_sources(own_count, searches), pairs: None })
+        let drawn = Drawn::of_sources(own_count, searches);
+        Ok(Searched { shares: Shares { moments, edges }, drawn, findings: Findings::default(), pairs: None })
     }
 }
 

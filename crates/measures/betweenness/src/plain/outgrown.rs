@@ -75,7 +75,7 @@ impl Outgrown {
             let scaling = Scaling::Only { target, weight };
             search.run(source, Way::Forward, scaling)?;
             let distance = search.distance(target, Way::Forward)?.unwrap_or(UNREACHED);
-            searched.push(Pair { ends: [source, target], distance })?;
+            searched.push_unless_full(Pair { ends: [source, target], distance })?;
             search.credit_hops(source, Way::Forward, scaling, |graph, hop, share| match graph.via(hop)? {
                 edge @ EDGE.. => edges.push(edge, share),
                 _ => Ok(()),

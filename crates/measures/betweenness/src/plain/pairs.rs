@@ -1,13 +1,15 @@
 //! One cell's share of a new sample of pairs, and the trial that decides whether there is one.
 
+use super::bound::{Drawn, Findings};
 use super::lineup::Lineup;
 use super::meet::Meeting;
-use super::moments::{Drawn, Shares};
+use super::moments::Shares;
 use super::outgrown::{Budget, Outgrown};
 use super::reduced::Reduced;
 use super::retained::Pair;
-use super::{Plain, Searched, random_pair};
+use super::{LISTED_BYTES_PER_EDGE, Plain, RETAINED_PERCENT_MAX, Searched, random_pair};
 use crate::estimate::UNSEEN_SAMPLES;
+use crate::format::is_format_15;
 use crate::layout::Layout;
 use crate::paged::{Memory, Result, Sequence, Spill, VISITS_PER_TRANSFER};
 
@@ -21,7 +23,7 @@ const OUTGROWN_PERCENT: u64 = 25;
 /// A source tells about as much as this many pairs.
 const PAIRS_PER_SOURCE: u64 = 24;
 /// Work is counted in visits, and a step of a pair's search costs this many.
-const VISITS_PER_STEP: u64 = 3;
+pub(super) const VISITS_PER_STEP: u64 = 3;
 /// At first each side of a search has room for the steps of so many usual pairs, which leaves the rest to the graph.
 const USUAL_PAIRS_PER_SIDE: u64 = 8;
 
@@ -72,17 +74,22 @@ impl Plain<'_> {
         let mut meeting = Meeting::with_room_for(first_steps, memory, self.lightest);
         graph.fringe.refit(0)?;
         graph.kept.refit(95)?;
-        let mut shares = Shares::new(self.vertices, memory, 50)?;
+        let mut shares = Shares::new(self.vertices, self.edges, memory, 50)?;
         // These are read a few times for each pair, and get what is left.
         graph.kept.vias.refit(60)?;
         lineup.refit(50)?;
         graph.fringe.refit(80)?;
         graph.fringe.vias.refit(100)?;
+        if !is_format_15() {
+            // All cells have done the same so far, so their lists are equally long.
+            pairs =
+                Sequence::within(pairs.len_max(), self.edges * LISTED_BYTES_PER_EDGE, memory, RETAINED_PERCENT_MAX)?;
+        }
         let mut search = |meeting: &mut Meeting, graph: &mut Reduced, shares: &mut Shares, ends| {
             memory.ensure_wanted()?;
             let has_met = meeting.run(graph, ends)?;
             if has_met {
-                pairs.push(Pair { ends, distance: meeting.distance() })?;
+                pairs.push_unless_full(Pair { ends, distance: meeting.distance() })?;
                 meeting.credit(graph, |number, share| shares.note(number, share))?;
             }
             Ok(has_met)
@@ -119,9 +126,11 @@ impl Plain<'_> {
         }
         let finished_min = effort.sources_min.div_ceil(cells as u64).max(2);
         let budget = Budget { visits_max: visits * OUTGROWN_PERCENT / 100, finished_min };
+        let stood_for = outgrown.count().saturating_sub(1) as f64;
         let (shares, stand_ins) = outgrown.finish(graph, shares, &mut pairs, budget, memory)?;
         // Where one pair stands for many, as many times more can hide. Summed over the cells, this has their mean weight.
         let unseen = (UNSEEN_SAMPLES * (stand_ins.weight - 1.0) / cells as f64).ceil() as u64;
-        Ok(Searched { shares, drawn: Drawn::of_pairs(count, unseen), pairs: Some((pairs, stand_ins)) })
+        let findings = Findings::with_stand_ins(stand_ins.weight, stood_for);
+        Ok(Searched { shares, drawn: Drawn::of_pairs(count, unseen), findings, pairs: Some((pairs, stand_ins)) })
     }
 }

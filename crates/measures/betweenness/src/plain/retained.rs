@@ -8,7 +8,9 @@ use std::io;
 use bytemuck::{Pod, Zeroable};
 use roundhouse_rounds::{Loader, Saver};
 
-use super::moments::{Drawn, Moments, Sums};
+use super::bound::{Drawn, Findings};
+use super::moments::{Moments, Sums};
+use crate::format::is_format_15;
 use crate::paged::{Result, Sequence};
 use crate::store::Store;
 
@@ -46,6 +48,8 @@ pub(crate) struct Retained {
     pub(super) weights: Vec<u32>,
     /// How many edges have changed since the pairs were drawn.
     pub drift: u64,
+    /// No later format can prove its bound from such pairs and their squares.
+    pub is_of_format_15: bool,
 }
 
 impl Retained {
@@ -58,7 +62,13 @@ impl Retained {
         let (mut pairs, mut weights) = (Vec::with_capacity(searched.len()), Vec::with_capacity(store.table().len()));
         searched.into_records().try_for_each(|pair| pair.map(|pair| pairs.push(pair)))?;
         weights.extend(store.table().iter().map(|edge| edge.weight));
-        Ok(Self { pairs, stand_ins, drawn, sums, weights, drift: 0 })
+        Ok(Self { pairs, stand_ins, drawn, sums, weights, drift: 0, is_of_format_15: is_format_15() })
+    }
+
+    /// What the error bound needs to know of its pairs.
+    pub(super) fn findings(&self) -> Findings {
+        let StandIns { first, weight } = self.stand_ins;
+        Findings::with_stand_ins(weight, weight * (self.pairs.len() as u64).saturating_sub(first) as f64)
     }
 
     pub(super) fn bytes_for(pairs: usize, vertices: usize, edges: usize) -> usize {
@@ -79,14 +89,15 @@ impl Retained {
         saver.record(self.drift)
     }
 
-    pub fn load(loader: &mut Loader) -> io::Result<Self> {
+    pub fn load(loader: &mut Loader, is_of_format_15: bool) -> io::Result<Self> {
         Ok(Self {
             pairs: loader.list()?,
             stand_ins: loader.record()?,
             drawn: loader.record()?,
-            sums: Sums { vertices: loader.list()?, edges: loader.list()? },
+            sums: Sums { vertices: loader.list()?, edges: loader.list()?, edge_squares: Vec::new() },
             weights: loader.list()?,
             drift: loader.record()?,
+            is_of_format_15,
         })
     }
 }

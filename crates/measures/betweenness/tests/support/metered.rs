@@ -22,13 +22,16 @@ pub struct Meter {
     pub peak_bytes: AtomicU64,
     /// How many temporary files the cells have made.
     pub files: AtomicU64,
+    /// What those of all cells take now, and the most that they have taken.
+    pub disk_bytes: Arc<[AtomicU64; 2]>,
 }
 
 /// Real files, so that they take no heap and cost what they do on a node.
 impl Scratch for Meter {
     fn create(&self, page_bytes: usize) -> Result<Box<dyn ScratchFile>, ScratchFailed> {
         self.files.fetch_add(1, Ordering::Relaxed);
-        Ok(Box::new(Pages { file: tempfile::tempfile().unwrap(), buffer: vec![0; page_bytes] }))
+        let (file, disk_bytes) = (tempfile::tempfile().unwrap(), self.disk_bytes.clone());
+        Ok(Box::new(Pages { file, buffer: vec![0; page_bytes], len_bytes: 0, disk_bytes }))
     }
 }
 
@@ -36,10 +39,22 @@ struct Pages {
     file: File,
     /// As large as a node's.
     buffer: Vec<u8>,
+    len_bytes: u64,
+    disk_bytes: Arc<[AtomicU64; 2]>,
+}
+
+impl Drop for Pages {
+    fn drop(&mut self) {
+        self.disk_bytes[0].fetch_sub(self.len_bytes, Ordering::Relaxed);
+    }
 }
 
 impl ScratchFile for Pages {
     fn write(&mut self, page: usize, bytes: &[u8]) -> Result<(), ScratchFailed> {
+        let more_bytes = ((page * self.buffer.len() + bytes.len()) as u64).saturating_sub(self.len_bytes);
+        let [now, peak] = &*self.disk_bytes;
+        peak.fetch_max(now.fetch_add(more_bytes, Ordering::Relaxed) + more_bytes, Ordering::Relaxed);
+        self.len_bytes += more_bytes;
         self.file.write_all_at(bytes, (page * self.buffer.len()) as u64).map_err(|error| panic!("{error}"))
     }
 

@@ -159,6 +159,11 @@ impl Rig {
         self.meter.files.load(Ordering::Relaxed)
     }
 
+    /// The most that the temporary files of all cells have taken together.
+    pub fn disk_peak_bytes(&self) -> u64 {
+        self.meter.disk_bytes[1].load(Ordering::Relaxed)
+    }
+
     /// The most that a cell took in the last job, and its room now.
     pub fn peak_and_quota_bytes(&self) -> (u64, u64) {
         (self.meter.peak_bytes.load(Ordering::Relaxed), self.meter.quota_bytes.load(Ordering::Relaxed))

@@ -59,7 +59,7 @@ struct Estimate {
     samples: u64,
     /// With probability `confidence`, every listed score is within this of the truth. It is 0 if they are exact.
     error_bound: f64,
-    /// Whether `error_bound` is more than half of the best score, so that the ranking may say little.
+    /// Whether `error_bound` is more than half of the best score in this answer, so that the ranking may say little.
     rough: bool,
     /// At least 0.9.
     confidence: f64,
@@ -158,8 +158,8 @@ pub(super) async fn top(
     let graph = sought.graph(wanted).await?;
     let ranks = how_many.checked()?;
     let (result, summary) = choose(&graph, wanted).await?;
-    let answer = Betweenness { estimate: Estimate::of(&result, &summary), top: Vec::new() };
-    with_ranking::<Ranked>(&gateway, &graph, result.batch, answer, if summary.edges > 0 { ranks } else { 0 }).await
+    let answer = |_| Betweenness { estimate: Estimate::of(&result, &summary), top: Vec::new() };
+    with_ranking::<Ranked, _>(&gateway, &graph, result.batch, answer, if summary.edges > 0 { ranks } else { 0 }).await
 }
 
 /// The most central edges.
@@ -176,8 +176,12 @@ pub(super) async fn top_edges(
     let graph = sought.graph(wanted).await?;
     let ranks = how_many.checked()?;
     let (result, summary) = choose(&graph, wanted).await?;
-    let answer = EdgeBetweenness { estimate: Estimate::of(&result, &summary), top: Vec::new() };
-    with_ranking::<RankedEdge>(&gateway, &graph, result.batch, answer, if summary.edges > 0 { ranks } else { 0 }).await
+    let answer = |best_score| {
+        let rough = summary.is_rough_beside(best_score);
+        EdgeBetweenness { estimate: Estimate { rough, ..Estimate::of(&result, &summary) }, top: Vec::new() }
+    };
+    with_ranking::<RankedEdge, _>(&gateway, &graph, result.batch, answer, if summary.edges > 0 { ranks } else { 0 })
+        .await
 }
 
 /// Any vertex's score.
@@ -212,29 +216,38 @@ async fn choose(graph: &Graph, wanted: Wanted) -> Result<(Published, Summary), E
     Ok((result, summary.ok_or_else(|| Error::unavailable("this result is in an unknown format"))?))
 }
 
-/// Sends `answer`, whose last field is an empty list, with the first `ranks` of one of the graph's rankings in that.
-pub(super) async fn with_ranking<T: Listed>(
+/// Sends the first `ranks` of one of the graph's rankings. They go in the last field of the `answer` for their best score,
+/// which is an empty list.
+pub(super) async fn with_ranking<T: Listed, A: Serialize>(
     gateway: &Gateway,
     graph: &Graph,
     batch: Batch,
-    answer: impl Serialize,
+    answer: impl FnOnce(f64) -> A,
     ranks: usize,
 ) -> Result<Response, Error> {
-    let mut head = serde_json::to_vec(&answer).expect("it is plain data");
-    head.truncate(head.len() - END.len());
-
     let scan = (ranks > 0).then_some(Scan {
         view: Holding { measure: graph.readable().id, cell: RANKING_CELL, batch },
         since: Batch(0),
         start: Key::first(T::TABLE, 0),
         changes_max: ScanPage::CHANGES_MAX as u16,
     });
-    let ranking = Ranking { pager: graph.pager.clone(), scan, head, values: Vec::new(), listed: 0, ranks: Some(ranks) };
-    let answer = match graph.has_text_ids() {
-        true => Box::pin(ranking.respond_by_name::<T>(gateway, graph, batch, ranks)).await,
-        false => ranking.respond::<T>(batch).await,
+    let (head, values) = Default::default();
+    let mut ranking = Ranking { pager: graph.pager.clone(), scan, head, values, listed: 0, ranks: Some(ranks) };
+    let answer = async {
+        let _turn = match graph.has_text_ids() {
+            true => Some(gateway.names.turn(Holder::List, 2 * ranks + ScanPage::CHANGES_MAX / 2).await?),
+            false => None,
+        };
+        ranking.fetch::<T>(Patience::USUAL).await?;
+        let best_score = T::from_view(&ranking.values).next().map_or(0.0, |best| best.parts().0);
+        ranking.head = serde_json::to_vec(&answer(best_score)).expect("it is plain data");
+        ranking.head.truncate(ranking.head.len() - END.len());
+        match graph.has_text_ids() {
+            true => Box::pin(ranking.respond_by_name::<T>(gateway, graph, batch, ranks)).await,
+            false => ranking.respond::<T>(batch).await,
+        }
     };
-    answer.map_err(|error| graph.results.explain(batch, error))
+    answer.await.map_err(|error| graph.results.explain(batch, error))
 }
 
 /// The vertices or edges of an answer that are still to come.
@@ -272,10 +285,9 @@ impl Ranking {
         label: Batch,
         ranks: usize,
     ) -> Result<Response, Error> {
-        let _turn = gateway.names.turn(Holder::List, 2 * ranks + ScanPage::CHANGES_MAX / 2).await?;
         let (names, mut best) = (gateway.names.at(graph, label, Patience::USUAL), Vec::<(T, [Id; 2])>::new());
-        while self.scan.is_some() {
-            self.fetch(Patience::USUAL).await?;
+        while self.scan.is_some() || self.values.len() >= T::ENTRIES {
+            self.fetch::<T>(Patience::USUAL).await?;
             let mut page = Vec::from_iter(T::from_view(&self.values));
             self.values.drain(..page.len() * T::ENTRIES);
             let last = best.iter().map(|(ranked, _)| ranked).chain(&page).nth(ranks - 1).map(|it| it.parts().0);
@@ -304,8 +316,11 @@ impl Ranking {
         Ok(labelled(label, ([(CONTENT_TYPE, "application/json")], text)))
     }
 
-    async fn fetch(&mut self, patience: Patience) -> Result<(), Error> {
-        if let Some(scan) = self.scan.take() {
+    /// Gets the next page, unless the last has yet to be listed.
+    async fn fetch<T: Listed>(&mut self, patience: Patience) -> Result<(), Error> {
+        while self.values.len() < T::ENTRIES
+            && let Some(scan) = self.scan.take()
+        {
             let page = self.pager.fetch(scan.clone(), patience).await?;
             self.values.extend(page.changes.iter().filter_map(|change| change.new));
             self.scan = page.next.map(|start| Scan { start, ..scan });
@@ -315,7 +330,7 @@ impl Ranking {
 
     async fn next<T: Listed>(&mut self, patience: Patience) -> Result<Option<Vec<u8>>, Error> {
         let Some(ranks) = self.ranks else { return Ok(None) };
-        self.fetch(patience).await?;
+        self.fetch::<T>(patience).await?;
         let mut text = std::mem::take(&mut self.head);
         for ranked in T::from_view(&self.values).take(ranks - self.listed) {
             text.extend((self.listed > 0).then_some(b','));

@@ -61,7 +61,8 @@ pub(super) async fn result(
     };
     match answer.top {
         Some(_) => {
-            with_ranking::<Ranked>(&gateway, &graph, result.batch, answer, if edges > 0 { ranks } else { 0 }).await
+            with_ranking::<Ranked, _>(&gateway, &graph, result.batch, |_| answer, if edges > 0 { ranks } else { 0 })
+                .await
         }
         None => Ok(labelled(result.batch, Json(answer))),
     }

@@ -137,6 +137,31 @@ fn an_open_batch_takes_200_000_inserts_into_either_graph_on_four_nodes() {
     fill_an_open_batch(4);
 }
 
+#[test]
+fn the_edges_of_a_star_are_rough_although_its_hub_stands_out() {
+    let (cluster, mut network) = (Cluster::new(1, ""), Network::default());
+    let gateway = cluster.gateway(0);
+    let batch = send(gateway, &mut network, (1..=20_000).map(|spoke| Update::insert(0, spoke)).collect());
+    assert_eq!(read(gateway, &format!("min_batch={batch}"))["rough"], false);
+    let edges = gateway.get("/v1/graphs/routes/betweenness/edges?k=1").json();
+    let [bound, best_score] = [&edges["error_bound"], &edges["top"][0]["score"]].map(|it| it.as_f64().unwrap());
+    assert!(bound > best_score / 2.0 && edges["rough"] == true, "{edges}");
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "bytes an edge for old results"]
+fn the_results_of_the_last_minute_fit_in_the_promised_temporary_files() {
+    let (cluster, mut network) = (Cluster::new(1, ""), Network::default());
+    let (gateway, mut traffic) = (cluster.gateway(0), Traffic::new(routes::roads(300, 1), 1));
+    let mut rank = |updates| read(gateway, &format!("min_batch={}", send(gateway, &mut network, updates)));
+    let edges = rank(traffic.load(usize::MAX))["edges"].as_u64().unwrap();
+    let (_, before_bytes) = cluster.disk_bytes();
+    (0..20).for_each(|at| drop(rank(vec![Update::insert(traffic.id(at), at)])));
+    let edge_bytes = cluster.disk_bytes().1.saturating_sub(before_bytes) / edges;
+    assert!(edge_bytes <= 150, "{edge_bytes} bytes an edge for old results");
+}
+
 /// Among lone edges every score is zero, so any error bound is too wide.
 #[test]
 fn a_rough_result_says_so_in_the_status_and_the_metrics_until_it_is_mended() {

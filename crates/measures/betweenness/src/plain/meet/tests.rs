@@ -51,11 +51,11 @@ fn check(routes: &[routes::Route], ways: Ways) -> Result<()> {
         })?;
     }
     let (shares, mut searched) =
-        (Shares::new(VERTICES as usize, &memory, 100)?, Sequence::new(PAIRS as usize, &memory, 0)?);
+        (Shares::new(VERTICES as usize, routes.len(), &memory, 100)?, Sequence::new(PAIRS as usize, &memory, 0)?);
     let budget = Budget { visits_max: u64::MAX, finished_min: 2 };
     let (Shares { mut moments, edges }, _) = outgrown.finish(graph, shares, &mut searched, budget, &memory)?;
     for share in edges.add_up(&memory)?.into_records() {
-        from_one.insert(share?.edge, share?.share / PAIRS);
+        from_one.insert(share?.number, share?.moments.sum / PAIRS);
     }
     let mut scores = Vec::from_iter((EDGE..).zip(routes.iter().map(|&(a, b, _)| truth.edges[&[a, b]])));
     for vertex in 0..VERTICES {

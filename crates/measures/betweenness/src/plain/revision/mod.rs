@@ -18,20 +18,22 @@ use roundhouse_rounds::Scratch;
 
 use self::changes::{Changes, Version};
 use self::nearness::Nearness;
-use super::Plain;
 use super::lists::Lists;
 use super::meet::Meeting;
 use super::moments::Shares;
+use super::pairs::VISITS_PER_STEP;
 use super::reduced::Reduced;
 use super::retained::{Pair, Retained, StandIns};
+use super::{LISTED_BYTES_PER_EDGE, Plain};
 use crate::allowance::Allowance;
 use crate::directory::Newcomer;
+use crate::format::is_format_15;
 use crate::link::Link;
-use crate::paged::{Access, Memory, Paged, Result, Sequence};
+use crate::paged::{Access, Memory, Paged, Result, Sequence, VISITS_PER_TRANSFER};
 
 /// What a revision takes on every cell for each changed edge of the graph.
 pub(crate) const CHANGE_BYTES: usize = Changes::EDGE_BYTES;
-/// All other cells wait for the solver, so it takes on the pairs of so many at most. It also takes no more than half of all.
+/// All other cells wait for the solver, so it takes on the pairs and the work of so many at most, and half of all pairs.
 const CELLS_OF_STALE_PAIRS_MAX: usize = 2;
 
 /// A pair that is searched again, and its place among those of the cell that drew it.
@@ -73,7 +75,7 @@ impl Union {
 impl Plain<'_> {
     /// Makes `retained` true of the new graph, in which this cell is the home of the `newcomers`.
     ///
-    /// All cells give up if too many pairs are stale, or if the search of one outgrows its memory.
+    /// All cells give up if too many pairs are stale, if they take too long, or if the search of one outgrows its memory.
     pub async fn revise(
         &self,
         link: &mut Link,
@@ -94,8 +96,9 @@ impl Plain<'_> {
         let count = retained.drawn.samples() as usize;
         let shares = match &mut union {
             _ if stale.len() > (count * CELLS_OF_STALE_PAIRS_MAX / link.cells).min(count / 2) => None,
+            _ if stale.is_full() => None,
             Some(union) => self.search_stale(union, &changes, &mut stale, &link.notices(), &memory)?,
-            None => Some(Shares::new(0, &memory, 0)?),
+            None => Some(Shares::new(0, 0, &memory, 0)?),
         };
         let numbers = union.map(|union| union.job_numbers);
         link.post(u8::from(shares.is_some()));
@@ -123,14 +126,21 @@ impl Plain<'_> {
         let nearness = union.map(|union| Nearness::new(union, changes, memory)).transpose()?;
         let _inbox = memory.lease(window_bytes, 100);
         let mut nearness = nearness.map(Nearness::cached).transpose()?;
-        let (mut stale, mut outcome) = (Sequence::new(retained.drawn.samples() as usize, memory, 0)?, Ok(()));
+        let disk_bytes = if is_format_15() { usize::MAX } else { self.edges * LISTED_BYTES_PER_EDGE };
+        let mut stale = Sequence::within(retained.drawn.samples() as usize, disk_bytes, memory, 20)?;
+        let mut outcome = Ok(());
         let (solver, mut counts) = (link.cells - 1, vec![0; link.cells]);
         let mut sift = |cell: usize, old: Pair| {
             let index = counts[cell];
             counts[cell] += 1;
             let ends = changes.redraw(old.ends, self.coin.with(cell as u64).with(index.into()), self.vertices);
             if ends != old.ends || nearness.as_mut().expect("only the solver gets pairs").may_affect(old)? {
-                stale.push(Stale { cell: cell as u32, index, old_ends: old.ends, new: Pair { ends, ..old } })?;
+                stale.push_unless_full(Stale {
+                    cell: cell as u32,
+                    index,
+                    old_ends: old.ends,
+                    new: Pair { ends, ..old },
+                })?;
             }
             Ok(())
         };
@@ -142,7 +152,7 @@ impl Plain<'_> {
     }
 
     /// Leaves in `stale` those that have really changed, with their new distances. Returns their new shares less their old,
-    /// unless a search outgrew its memory.
+    /// unless they took too long or a search outgrew its memory.
     fn search_stale(
         &self,
         union: &mut Union,
@@ -153,10 +163,18 @@ impl Plain<'_> {
     ) -> Result<Option<Shares>> {
         let mut meeting =
             Meeting::new(memory, changes.edges().map(|edge| edge.lightest()).fold(self.lightest, u32::min));
-        let mut shares = Shares::new(self.vertices, memory, 20)?;
+        let mut shares = Shares::new(self.vertices, self.edges, memory, 20)?;
         union.graph.kept.refit(100)?;
+        // The number of pairs was chosen for the graph as it was, and one new edge can make each a thousand times dearer.
+        let spent = |meeting: &Meeting| meeting.steps * VISITS_PER_STEP + memory.transfers() * VISITS_PER_TRANSFER;
+        let visits = self.layout.effort.visits_on_pairs(self.whole(&union.graph), self.layout.cells as u64);
+        let spent_max =
+            if is_format_15() { u64::MAX } else { spent(&meeting) + visits * CELLS_OF_STALE_PAIRS_MAX as u64 };
         stale.retain(|&Stale { old_ends, new, .. }| {
             memory.ensure_wanted()?;
+            if spent(&meeting) > spent_max {
+                return Ok(true);
+            }
             let ends = union.ends(old_ends)?;
             let mut has_changed = new.ends != old_ends || !meeting.run(&mut union.graph, ends)?;
             if !has_changed {
@@ -176,7 +194,7 @@ impl Plain<'_> {
                 let weight = stand_ins[*cell as usize].weight_of(*index);
                 let (ends, weight) = if version == Version::Old { (*old_ends, -weight) } else { (new.ends, weight) };
                 let ends = union.ends(ends)?;
-                if !meeting.run(&mut union.graph, ends)? {
+                if spent(&meeting) > spent_max || !meeting.run(&mut union.graph, ends)? {
                     return Ok(None);
                 }
                 new.distance = meeting.distance();
