@@ -422,3 +422,87 @@ the row says otherwise. What is still open is in [the known issues](../../docs/k
 | [load-in-two-pairs](load-in-two-pairs.md) | A load was in two pairs, and the cluster then never started again |
 | [lone-edges-wait](lone-edges-wait.md) | Loads waited beside their free carriers for a job longer |
 | [storm-rounds](storm-rounds.md) | Deleting a thousand pairs took two thousand rounds |
+
+| found in 0.2.0 and since | |
+|---|---|
+| [a-cut-off-gateway-says-no-news](a-cut-off-gateway-says-no-news.md) | A gateway that is cut off says "no news" |
+| [a-move-cuts-a-download-of-names-off](a-move-cuts-a-download-of-names-off.md) | A move cuts off a long download of a graph with text ids |
+| [a-split-passes-the-quota](a-split-passes-the-quota.md) | A split over cores took a graph to three times its quota |
+| [a-trickle-of-deletes-gives-429-for-ever](a-trickle-of-deletes-gives-429-for-ever.md) | A trickle of deletes or releases gave inserts 429 without end |
+| [backup-is-misread](backup-is-misread.md) | A backup was read as another graph, or made of a lost batch |
+| [batch-has-two-times](batch-has-two-times.md) | A drop or a usage probe gave a batch a second time |
+| [booking-stays-after-a-lost-write](booking-stays-after-a-lost-write.md) | A pair stayed booked if its release was the first to find a lost write |
+| [busy-topic-never-starts](busy-topic-never-starts.md) | from-kafka stood still, and its metrics hid that |
+| [chains-use-up-open-files](chains-use-up-open-files.md) | Checkpoint chains used up the open files |
+| [clients-pass-their-rights](clients-pass-their-rights.md) | A writer passed its quota by its producer's name, and four lesser holes in the guards |
+| [confirmed-claim-expires](confirmed-claim-expires.md) | A confirmed claim ran out, and a backup invented its deadline |
+| [console-shows-false-things](console-shows-false-things.md) | The console showed false things as current |
+| [corrected-node-taken-for-another](corrected-node-taken-for-another.md) | A pending node whose address or memory was corrected was taken for another |
+| [damaged-record-applied](damaged-record-applied.md) | from-kafka applied a damaged record |
+| [debezium-table-guessed](debezium-table-guessed.md) | from-kafka guessed what Debezium's table is like |
+| [destination-is-no-published-result](destination-is-no-published-result.md) | A table or a topic held what was never published |
+| [dots-vanish-from-a-path](dots-vanish-from-a-path.md) | The commands could not look up the text ids `.` and `..` |
+| [edge-lists-misread](edge-lists-misread.md) | `load` misread NetworkX's edge lists |
+| [fast-leader-expires-results](fast-leader-expires-results.md) | A leader with a fast clock cut a result's minute short |
+| [feed-stuck-at-a-quota](feed-stuck-at-a-quota.md) | A feed stayed stuck at a quota, although its source fitted |
+| [feeds-stop-without-reason](feeds-stop-without-reason.md) | Feeds stopped without a reason, or too early |
+| [few-deletes-restart-the-graph](few-deletes-restart-the-graph.md) | Six deleted pairs started the whole graph anew |
+| [folder-of-a-copy-overrules-the-original](folder-of-a-copy-overrules-the-original.md) | A folder from a copy of the cluster overruled the original's logs |
+| [followers-of-fleets-stop-results](followers-of-fleets-stop-results.md) | Followers of large fleets stop a graph's results |
+| [full-disk-gets-its-work-back](full-disk-gets-its-work-back.md) | A worker with a full disk stopped results every 15 s |
+| [fuzzer-reads-half-a-status](fuzzer-reads-half-a-status.md) | The fuzzer of HTTP failed now and then on a sound answer |
+| [grown-node-forgets-replicas](grown-node-forgets-replicas.md) | One node with `--replicas 2` kept one replica after it had grown |
+| [halted-graph-fills-the-log](halted-graph-fills-the-log.md) | A halted matching stopped all graphs' writes |
+| [imports-of-claims-pass-the-cap](imports-of-claims-pass-the-cap.md) | Imports of claims take a gateway over its cap |
+| [job-never-ends](job-never-ends.md) | A job beside a huge fleet never ended |
+| [kafka-fields-misread](kafka-fields-misread.md) | from-kafka took one field for another |
+| [keys-spelt-in-two-ways](keys-spelt-in-two-ways.md) | The check of keys looked at their numbers, and not at their bytes |
+| [late-drop-undoes-an-undrop](late-drop-undoes-an-undrop.md) | The late copy of a drop undid an undrop |
+| [load-guesses-at-numbers](load-guesses-at-numbers.md) | `load` guessed at numbers and columns with two meanings |
+| [load-loses-rows-of-names](load-loses-rows-of-names.md) | `load` lost or invented rows of names, and succeeded |
+| [load-reports-untruly](load-reports-untruly.md) | `load` succeeded although its graph did not show its rows |
+| [load-takes-one-column-for-another](load-takes-one-column-for-another.md) | `load` took a carrier or a weight for a duration |
+| [manual-job-waits-for-cancelled-bidders](manual-job-waits-for-cancelled-bidders.md) | A manual batch that cancelled bidders was never published |
+| [many-files-are-not-put-back](many-files-are-not-put-back.md) | Beyond 2,048 files, removed log files went unnoticed |
+| [names-lose-their-age-when-batches-jump](names-lose-their-age-when-batches-jump.md) | Names lose their age when batch numbers jump |
+| [nested-market-rests-poor](nested-market-rests-poor.md) | A nested market came to rest at 0.68 of the best |
+| [new-cluster-in-the-old-format](new-cluster-in-the-old-format.md) | A new cluster began in the released format |
+| [new-load-waits-after-a-move](new-load-waits-after-a-move.md) | After a move, a load with a free truck of its own waited 14 results |
+| [offers-lose-their-reserve](offers-lose-their-reserve.md) | A graph over its quota, or beside a small one, refused offers and retirements |
+| [old-delete-follows-the-copy](old-delete-follows-the-copy.md) | A delete from before the copy ended a claim on the newer row |
+| [open-batch-makes-a-hub-unreadable](open-batch-makes-a-hub-unreadable.md) | With text ids, many changes make a vertex's edges unreadable |
+| [past-deadline-eats-inserts](past-deadline-eats-inserts.md) | A deadline that had passed swallowed the inserts after it |
+| [position-says-too-little](position-says-too-little.md) | A position in a topic said too little |
+| [postgres-in-plain-text](postgres-in-plain-text.md) | The connectors spoke to Postgres in plain text, where psql would not |
+| [postgres-values-spelt-twice](postgres-values-spelt-twice.md) | from-postgres spelt one value in two ways |
+| [python-writes-untruly](python-writes-untruly.md) | Python's writes dropped input or reported untruly |
+| [read-loses-its-headers-in-a-drop](read-loses-its-headers-in-a-drop.md) | A read that raced a drop lacked `Roundhouse-Ids`, and Python turned `007` into 7 |
+| [recovery-after-a-lost-restore](recovery-after-a-lost-restore.md) | A forced recovery from a log that lacked a restore sent batch numbers back |
+| [recovery-loses-an-undropped-graph](recovery-loses-an-undropped-graph.md) | A forced recovery deleted or stranded an undropped graph, and a salvage gave a name the wrong data |
+| [recovery-purges-while-a-worker-is-silent](recovery-purges-while-a-worker-is-silent.md) | A forced recovery purged a dropped graph whose files a silent worker had |
+| [refused-claim-comes-back](refused-claim-comes-back.md) | A claim was answered `not_held`, and was held after an undrop |
+| [reject-follows-half-a-line](reject-follows-half-a-line.md) | A reject's line followed half of itself |
+| [repeated-claim-gives-an-old-grant](repeated-claim-gives-an-old-grant.md) | A claim that was made again returned a grant that had ended |
+| [repeated-import-is-refused](repeated-import-is-refused.md) | The repeat of an applied claim or import got 409 once its name had passed to a graph with other ids |
+| [replace-ends-while-the-old-node-is-needed](replace-ends-while-the-old-node-is-needed.md) | `replace` succeeded while the old node was still needed |
+| [restore-and-deadlines](restore-and-deadlines.md) | Restores went wrong beside deadlines, other writers and manual batches |
+| [resumed-copy-skips-rows](resumed-copy-skips-rows.md) | A copy that went on after a crash skipped rows |
+| [reverse-row-loses-its-edge](reverse-row-loses-its-edge.md) | In an undirected graph, deleting one direction's row took the other's edge |
+| [rewritten-file-loses-its-permissions](rewritten-file-loses-its-permissions.md) | `replace` made a private configuration readable by all |
+| [salvage-misses-losses](salvage-misses-losses.md) | A salvage lacked acknowledged updates, and did not say so |
+| [second-readings-saved](second-readings-saved.md) | Input with a second reading was saved |
+| [slow-clock-puts-time-ahead](slow-clock-puts-time-ahead.md) | One slow clock put batch time hours ahead |
+| [small-graph-not-exact](small-graph-not-exact.md) | Small graphs were not solved exactly |
+| [stale-reads-need-all-restarted](stale-reads-need-all-restarted.md) | Stale reads failed unless every node had restarted |
+| [standbys-came-from-each-nodes-file](standbys-came-from-each-nodes-file.md) | Each node worked the standbys out from its own file |
+| [status-hides-full-disks](status-hides-full-disks.md) | With all disks full, the status did not say so |
+| [sticky-follower-stays](sticky-follower-stays.md) | A Rust follower with `sticky` never left a gateway that was cut off |
+| [stray-copy-deletes-the-log](stray-copy-deletes-the-log.md) | An operator's copy of a log file made a node delete the original |
+| [subscriber-misses-another-history](subscriber-misses-another-history.md) | A subscriber kept a claim that the cluster had lost |
+| [sums-of-rounded-weights](sums-of-rounded-weights.md) | `sum` added up rounded weights |
+| [survives-node-loss-gives-false-comfort](survives-node-loss-gives-false-comfort.md) | `survives_node_loss` was true although one loss stopped everything |
+| [tansu-crashes-the-kafka-library](tansu-crashes-the-kafka-library.md) | An answer of Tansu's crashes the Kafka library (open) |
+| [tls-clients-cut-each-other-off](tls-clients-cut-each-other-off.md) | With TLS, steady clients cut each other off |
+| [twin-delete-ends-a-claim](twin-delete-ends-a-claim.md) | A twin's delete ended a claim, if an update followed |
+| [up-skips-a-stopping-node](up-skips-a-stopping-node.md) | `kill PID; roundhouse up` left the node down |
+| [write-lands-in-a-renamed-graph](write-lands-in-a-renamed-graph.md) | A write for one name landed in a graph that had been brought back under another |
