@@ -12,4 +12,4 @@ with more where one pair stands for several. So a revision keeps nothing new. Th
 
 **Cost.** The bound is wider where edges vary more than vertices. Sources take 4 more bytes a hop.
 
-**Test.** `measures/betweenness/tests/coverage.rs` counts misses over many seeds for all three methods. `the_pairs_that_cross_the_middle_vary_no_more_than_independent_ones` is for the draws.
+**Test.** `measures/betweenness/tests/coverage.rs` counts misses over many seeds for all three methods. `pairs_cover_the_spokes_of_a_large_star` missed in 10 of 10 without the fix. `the_pairs_that_cross_the_middle_vary_no_more_than_independent_ones` is for the draws.

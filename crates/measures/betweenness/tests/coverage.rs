@@ -70,3 +70,16 @@ fn a_contraction_covers_the_edges() {
         assert_missed_at_most_once_in_ten(Method::Contraction, Effort::of_samples(200), 2, 50, &[inserts(routes)]);
     }
 }
+
+/// The ends of pairs are spread less evenly over a large graph, so here each spoke varies as much as the hub.
+#[test]
+fn pairs_cover_the_spokes_of_a_large_star() {
+    let (effort, spokes) = (Effort { visits_per_cell: 10_000_000, pairs_max: 300_000, ..PAIRS }, 30_000);
+    let is_miss = |seed| {
+        let result = Rig::new(measure(1, 2, seed).with_effort(effort)).run(&inserts(star(0, spokes).collect()));
+        assert_eq!(result.summary.method(), Method::Pairs);
+        result.top_edges[0].score - 2.0 / (spokes + 1) as f64 > result.summary.error_bound
+    };
+    let misses = side_by_side(0..10, is_miss).into_iter().filter(|&it| it).count();
+    assert!(misses <= 1, "{misses} misses in 10");
+}
