@@ -10,11 +10,11 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, CellId, Coin, LayoutId, NodeId, Update};
+use roundhouse_model::{Batch, CellId, Coin, LayoutId, NAME_BYTES_MAX, NodeId, Update};
 use roundhouse_plan::Policy;
 use roundhouse_plan::budget::Budget;
 use roundhouse_protocol::{CountFor, Holding};
-use roundhouse_rounds::{Definition, Forecast, Kind, Layout, Measure, Need, Setup, charges};
+use roundhouse_rounds::{Definition, Forecast, Kind, Layout, Measure, Named, Namer, Need, Setup, Side, charges};
 
 use super::growth::{Candidate, Reason};
 use crate::memory::needs::Depth;
@@ -189,7 +189,16 @@ impl Prospect {
 /// The most that one update can add to a cell of `measure`.
 fn update_bytes(measure: &dyn Measure) -> u64 {
     let dearest = [Update::insert(0, 1), Update::capacity(0, 2), Update::claim(0, 1, 0).lasting(1)];
-    dearest.into_iter().flat_map(|update| charges(measure, [update].into_iter())).max().unwrap_or(0)
+    dearest.into_iter().flat_map(|update| charges(measure, with_names(measure, update).into_iter())).max().unwrap_or(0)
+}
+
+/// `update`, after the longest names for its ends if the graph has text ids.
+fn with_names(measure: &dyn Measure, update: Update) -> Vec<Update> {
+    let Some(named) = Named::of(measure) else { return vec![update] };
+    let (mut namer, mut updates) = (Namer::new(named.side(Side::Right) == Side::Right, 0), Vec::new());
+    let ends: [&[u8]; 2] = [&[b'l'; NAME_BYTES_MAX], &[b'r'; NAME_BYTES_MAX]];
+    namer.push(update, ends, &mut |it| updates.push(it)).expect("those are names");
+    updates
 }
 
 /// The layouts that were counted in vain, so that the cells are not asked about them again and again.
@@ -243,5 +252,21 @@ impl Setbacks {
         let has_more_room = prospect.allowance_bytes > setback.allowance_bytes + setback.allowance_bytes / 64;
         let is_unchanged = setback.hindrance == Hindrance::TooLarge && setback.marks == prospect.marks;
         (!has_more_room && (is_unchanged || now_ms < setback.until_ms)).then_some(setback.hindrance)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_matching::Matching;
+    use roundhouse_model::{Grid, NAME_BYTES_MAX};
+    use roundhouse_rounds::Setup;
+
+    use super::update_bytes;
+
+    #[test]
+    fn an_update_that_a_count_has_missed_may_bring_two_of_the_longest_names() {
+        let setup = Setup { seed: 1, grid: Grid::new(1, 1), cell_bytes_max: 40 << 20, epsilon_thousandths: 100 };
+        let with_numbers = update_bytes(&Matching::new(setup));
+        assert!(update_bytes(&Matching::new(setup).named()) > with_numbers + 2 * NAME_BYTES_MAX as u64);
     }
 }
