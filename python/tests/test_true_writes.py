@@ -128,3 +128,31 @@ def test_dicts_of_columns_and_lists_of_dicts_are_tables(client: Client) -> None:
     assert client.matching(after=client.set_capacities("compat", {"carrier": [9], "capacity": [2]})).size == 2
     with pytest.raises(TypeError, match="list of ids"):
         client.delete_vertices("left", {"load": [1]})
+
+
+@pytest.mark.parametrize(
+    ("entries", "has_directions"),
+    [
+        ([(1, 2, 5), (2**40, 3, 5)], True),
+        ([(1, 2**40, 5), (2**40, 1, 6)], True),
+        ([(1, 2, 5), (2, 3, 5), (3, 1, 5)], True),
+        ([(2**40, 1, 2), (1, 2**40, 5), (2**40, 1, 3), (7, 8, 0)], False),
+    ],
+)
+def test_a_sparse_array_takes_memory_by_its_entries(entries: list[tuple[int, int, int]], has_directions: bool) -> None:
+    src, dst, weights = zip(*entries, strict=True)
+    matrix = scipy.sparse.coo_array((weights, (src, dst)), shape=(2**60, 2**60))
+    assert read_edges("insert", matrix, None, None, None).has_directions == has_directions
+    assert read_edges("insert", matrix, None, None, None, "sum").has_directions == has_directions
+
+
+def test_a_large_mix_may_have_delete_on_release(client: Client) -> None:
+    client.create_graph("new", weighted=True)
+    rows: list[dict[str, object]] = [{"op": "insert", "src": at, "dst": at, "weight": 2} for at in range(19_996)]
+    rows += [
+        {"op": "delete_on_release", "src": 5, "dst": 5},
+        {"op": "block", "src": 6, "dst": 6, "ttl_ms": 3_600_000},
+        {"op": "release", "src": 7, "dst": 7, "owner": 1},
+        {"op": "capacity", "src": 8, "capacity": 2},
+    ]
+    assert len(list(client.pairs(graph="new", after=client.apply("new", pandas.DataFrame(rows))))) == 19_995

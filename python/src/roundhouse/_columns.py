@@ -8,6 +8,7 @@ from collections.abc import Iterable, Mapping, Sequence, Sized
 from typing import Any, Literal
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from ._roles import role_of
 
@@ -73,6 +74,19 @@ def summed(matrix: Any) -> Any:
     matrix.data = matrix.data.astype("int64") if is_narrow else matrix.data
     matrix.sum_duplicates()
     return matrix
+
+
+def is_symmetric(matrix: Any) -> bool:
+    """Whether a square sparse array equals its transpose. SciPy's `!=` takes memory for each row, even an empty one."""
+    matrix = summed(matrix)
+    matrix.eliminate_zeros()
+    places = pa.table({"row": matrix.row, "col": matrix.col})
+    by_row, by_col = (
+        pc.sort_indices(places, [(first, "ascending"), (second, "ascending")]).to_numpy()
+        for first, second in [("row", "col"), ("col", "row")]
+    )
+    mirrored = [(matrix.row, matrix.col), (matrix.col, matrix.row), (matrix.data, matrix.data)]
+    return all((one[by_row] == other[by_col]).all() for one, other in mirrored)
 
 
 def columns_of_matrix(matrix: Any) -> dict[str, Any]:

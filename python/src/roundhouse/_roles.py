@@ -15,7 +15,7 @@ OP_LETTERS = {"i", "u", "d", "c", "r"}
 """Those of a change feed: I, U and D, or Debezium's c, r, u and d."""
 FIELDS = {
     **dict.fromkeys(["insert", "add"], ("src", "dst", "weight")),
-    **dict.fromkeys(["delete", "remove"], ("src", "dst")),
+    **dict.fromkeys(["delete", "remove", "delete_on_release"], ("src", "dst")),
     "capacity": ("src", "capacity"),
     "release": ("src", "dst", "owner"),
     **dict.fromkeys(["block", "expire_claim"], ("src", "dst", "ttl_ms")),

@@ -12,7 +12,17 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from ._arrays import OWN_NAMES, own_copy, read_ends, read_ids, with_graphs_ids
-from ._columns import NO_END, Triples, array_of, attributes_of, columns_of, columns_of_matrix, is_a, summed
+from ._columns import (
+    NO_END,
+    Triples,
+    array_of,
+    attributes_of,
+    columns_of,
+    columns_of_matrix,
+    is_a,
+    is_symmetric,
+    summed,
+)
 from ._doubts import Doubt, ensure_no_doubt
 from ._guesses import (
     ensure_harmless,
@@ -110,7 +120,7 @@ def read_edges(
         nonzero.eliminate_zeros()
         read = partial(read_edges, op, src=src, dst=dst, weight=weight, repeats=repeats, ignore=ignore)
         with_zeros = read(columns_of_matrix(matrix)) if matrix.dtype != bool and not matrix.data.all() else None
-        has_directions = len(set(matrix.shape)) == 1 and bool((matrix != matrix.T).nnz)
+        has_directions = len(set(matrix.shape)) == 1 and not is_symmetric(matrix)
         is_triangle = has_directions and ((matrix.row <= matrix.col).all() or (matrix.row >= matrix.col).all())
         rows = replace(read(columns_of_matrix(nonzero)), with_zeros=with_zeros, has_directions=has_directions)
         return replace(rows, doubt="triangle" if is_triangle else None)
