@@ -159,14 +159,18 @@ impl CsvTable {
     }
 
     /// Whether a line that begins like a comment is a row whose first name does, as `#general,alice` is.
-    fn is_row_of_names(&self) -> bool {
+    fn is_row_of_names(&mut self) -> bool {
         let has_width = || self.row.delimiter.split(&String::from_utf8_lossy(&self.line)).len() == self.heading.width();
         let (is_tag, is_delimited) = (preamble::begins_with_a_tag(&self.line), self.row.delimiter != Delimiter::Spaces);
         // Until a row has shown numbers, this may be the one that shows names.
         let may_be_row = if self.has_text_ids {
             is_tag || is_delimited
         } else {
-            is_tag && is_delimited && self.row_count == 0 && !self.line.contains(&b' ')
+            is_tag
+                && is_delimited
+                && self.row_count == 0
+                && !self.line.contains(&b' ')
+                && !preamble::numbers_follow(&mut self.lines, self.row.delimiter)
         };
         may_be_row && !self.line.trim_ascii().is_empty() && has_width()
     }
@@ -286,6 +290,10 @@ impl Table for CsvTable {
         !self.lines.has_skipped_quote
             && matches!(self.heading, Heading::Names(_))
             && self.ends.iter().any(|&end| self.row.quoted(end).is_some())
+    }
+
+    fn begins_like_a_comment(&self) -> bool {
+        self.opening.is_none() && self.quoted(0).is_none() && matches!(self.row.get(0), Some([b'#' | b'%', ..]))
     }
 
     fn is_graph_format(&self) -> bool {

@@ -98,8 +98,10 @@ pub fn is_word(field: Option<Field>) -> bool {
 /// One of the file's ids that a graph of numbers would not take, or would not keep apart from another.
 ///
 /// What is only a bad number, such as `-1` or `TBD`, is left for the load itself to name. So is a header that is repeated.
+/// So is `#1,2` among rows of numbers, which may be a row that was made a comment.
 pub fn first_name(table: &mut dyn Table, layout: &Layout) -> Option<String> {
     let (ends, mut sides) = ([Some(layout.src), layout.dst], <[Padding; 2]>::default());
+    let (mut in_a_comment, mut has_plain_rows) = (None, false);
     for _ in 0..ROWS_MAX {
         if !table.advance().ok()? {
             break;
@@ -107,6 +109,8 @@ pub fn first_name(table: &mut dyn Table, layout: &Layout) -> Option<String> {
         if ensure_no_header(table, layout).is_err() {
             continue;
         }
+        let may_be_comment = ends.contains(&Some(0)) && table.begins_like_a_comment();
+        has_plain_rows |= !may_be_comment && table.check_width().is_ok();
         for (side, column) in ends.into_iter().enumerate().filter(|_| table.check_width().is_ok()) {
             let marked = column.and_then(|at| table.quoted(at)).filter(|_| table.is_marked_as_names());
             let Some((column, field @ Field::Text(bytes))) =
@@ -126,10 +130,12 @@ pub fn first_name(table: &mut dyn Table, layout: &Layout) -> Option<String> {
                     is_word(Some(field)) && !is_header
                 }
             };
-            if is_name {
+            if is_name && may_be_comment {
+                in_a_comment.get_or_insert_with(|| text.into());
+            } else if is_name {
                 return Some(text.into());
             }
         }
     }
-    None
+    in_a_comment.filter(|_| !has_plain_rows)
 }

@@ -52,6 +52,11 @@ pub trait Table {
     fn is_marked_as_names(&self) -> bool {
         false
     }
+
+    /// Whether the row begins with `#` or `%`, and nothing says that this belongs to a name.
+    fn begins_like_a_comment(&self) -> bool {
+        false
+    }
     /// Whether it has a format that only programs write, with no second header and no point between thousands.
     fn is_graph_format(&self) -> bool {
         false

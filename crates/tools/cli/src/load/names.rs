@@ -17,6 +17,10 @@ const DETAILS: &str = "name city country currency lat lon lng latitude longitude
 /// The same for whole names. After another word, as in `end_date` or `status_id`, these could say so.
 const WHOLE_DETAILS: &str = "id time timestamp date datetime day year created_at updated_at remark remarks";
 
+/// Words for what a whole file holds, with which a title such as `carrier offers` ends.
+const CONTENTS: &str = "list table file data dataset export dump sample example graph network map matrix edges links \
+                        pairs offers bids";
+
 /// Beginnings of words in the names of columns that may say whether a row counts.
 const STATES: &str = "stat phase stage activ inactiv valid invalid enabl disabl avail cancel void expir retir releas closed \
                       archiv obsolet delet remov chang sign event end until";
@@ -113,6 +117,13 @@ pub fn are_vertices(names: &[String; 2]) -> bool {
 /// Whether a name says that its column has vertices.
 pub fn is_vertex(name: &str) -> bool {
     matches!(Role::of(name), Role::Src | Role::Dst) || ends_in(&in_snake_case(name), VERTICES)
+}
+
+/// Whether two words say what a file is or where it is from, as `node list`, `from OSM` and `source: OSM` do.
+pub fn is_a_title(first: &str, second: &str) -> bool {
+    first.ends_with(':')
+        || is_among(first.as_bytes(), &["from", "to"])
+        || CONTENTS.split(' ').any(|word| second.trim_end_matches(['.', ':']).eq_ignore_ascii_case(word))
 }
 
 /// Whether a name that has no [`Role`] is known to say nothing of whether its row counts.

@@ -7,7 +7,7 @@ use super::csv::Dialect;
 use super::first_line;
 use super::input::{Field, Heading};
 use super::lines::{Lines, is_empty_cells};
-use super::names::{Role, are_vertices, is_detail, is_vertex, looks_like_a_state, op_spelt};
+use super::names::{Role, are_vertices, is_a_title, is_detail, is_vertex, looks_like_a_state, op_spelt};
 use super::numbers::decimal;
 use super::record::Delimiter;
 
@@ -89,8 +89,8 @@ pub fn read(lines: &mut Lines, dialect: &Dialect) -> Result<(Heading, Delimiter)
     } else if is_update(&fields) {
         Heading::Updates
     } else {
-        let names =
-            header_in(&comment, delimiter).filter(|names| names.len() == fields.len() && dialect.header.is_none());
+        let names = header_in(&comment, &line, delimiter)
+            .filter(|names| names.len() == fields.len() && dialect.header.is_none());
         names.map_or(Heading::Bare(fields.len()), Heading::Names)
     };
     Ok((heading, delimiter))
@@ -105,6 +105,12 @@ pub fn ensure_none_passed(lines: &Lines, is_row: impl Fn(&str) -> bool) -> Resul
         Some((number, _)) => bail!("line {number} may be a title or a row: remove it, or add --header false"),
         None => Ok(()),
     }
+}
+
+/// Whether the next line, after any comments, is a row of numbers.
+pub fn numbers_follow(lines: &mut Lines, delimiter: Delimiter) -> bool {
+    let next = (0..TITLE_LINES_MAX).map_while(|at| lines.look_ahead(at)).find(|line| !is_no_row(line.as_bytes()));
+    next.is_some_and(|line| !begins_with_a_tag(line.as_bytes()) && is_row(&delimiter.split(&line), delimiter))
 }
 
 /// Whether later rows may be asked what the first one is. A pipe's first row must not wait for them.
@@ -210,19 +216,21 @@ fn names_the_columns(names: &[String]) -> bool {
 }
 
 /// The header that NumPy and SNAP write as a comment, or one whose first column is called `#`.
-fn header_in(comment: &str, delimiter: Delimiter) -> Option<Vec<String>> {
+fn header_in(comment: &str, first_row: &str, delimiter: Delimiter) -> Option<Vec<String>> {
     let names = delimiter.split(comment.trim_start().trim_start_matches(['#', '%']));
     // Between spaces, a word such as `price` is more likely prose.
     let tells = |role| role == Role::Capacity || role != Role::Other && delimiter != Delimiter::Spaces;
     let are_words = names.len() > 1 && names.iter().all(|name| !name.contains(' ') && !is_numeric(name));
     let may_be_header = match (delimiter, &names[..]) {
-        (Delimiter::Spaces, [first, _]) => are_words && is_vertex(first),
+        (Delimiter::Spaces, [first, second]) => are_words && is_vertex(first) && !is_a_title(first, second),
         (Delimiter::Spaces, [src, dst, last]) => {
             are_words && are_vertices(&[src.clone(), dst.clone()]) && (is_detail(last) || looks_like_a_state(last, ""))
         }
         (Delimiter::Spaces, _) => false,
         _ => {
-            are_words && !begins_with_a_tag(comment.as_bytes()) && names.len() == 2
+            // A header is spaced like its rows, and `Berlin, Germany` over `1,2` is not.
+            let is_prose = comment.contains(", ") && !first_row.contains(", ");
+            are_words && !is_prose && !begins_with_a_tag(comment.as_bytes()) && names.len() == 2
                 || names.iter().any(|name| !name.contains(' ') && (is_vertex(name) || is_detail(name)))
         }
     };

@@ -165,3 +165,32 @@ fn a_sum_is_rounded_once() {
         (&format!("{flags} --skip 3"), text, "insert,1,2,6"),
     ]);
 }
+
+#[test]
+fn a_comment_of_two_words_is_no_header() {
+    for comment in ["source: OSM", "carrier offers", "node list", "target graph", "from OSM"] {
+        check(&[(NEW, &format!("# {comment}\n1 2\n2 3\n"), "insert,1,2 insert,2,3")]);
+    }
+    check(&[(NEW, "# Berlin, Germany\n1,2\n2,3\n", "insert,1,2 insert,2,3")]);
+    for text in ["# truck, slots\n5,2\n", "# Lkw, Plätze\n5, 2\n", "# truck loads\n5 2\n"] {
+        check_starts(&[(NEW, text, "! the names ")]);
+    }
+}
+
+#[test]
+fn a_comment_among_numbers_gives_no_text_ids() {
+    for flags in ["", NEW] {
+        check(&[(flags, "src,dst\n#int,int\n#id,id\n3,4\n#a,b\n5,6\n", "insert,3,4 insert,5,6")]);
+        check_starts(&[
+            (flags, "src,dst\n#1,2\n3,4\n", "! line 2: src is `#1`"),
+            (flags, "#1,2\n3,4\n", "! line 1: src is `#1`"),
+            (flags, "src,dst\n3,4\n#1,2\n", "insert,3,4 ! line 3: src is `#1`"),
+        ]);
+    }
+    check(&[
+        (NEW, "src,dst\n#1,2\n#3,4\n", "insert,#1,2 insert,#3,4"),
+        (NEW, "src,dst\n\"#1\",2\n3,4\n", "insert,#1,2 insert,3,4"),
+        (NEW, "src,dst\n#a,x\n3,4\nb,5\n", "insert,#a,x insert,3,4 insert,b,5"),
+        (NAMES, "src,dst\n#1,2\n3,4\n", "insert,#1,2 insert,3,4"),
+    ]);
+}
