@@ -107,3 +107,9 @@ def test_the_commands_take_dots_for_names(cluster: Cluster, client: Client) -> N
 @pytest.mark.parametrize("text", ["load,carrier,Zustand\n1,40,storniert\n", "3 2\n1 2\n2 3\n"], ids=["state", "counts"])
 def test_a_row_that_nothing_tells_from_an_edge_is_refused(cluster: Cluster, text: str) -> None:
     cluster.run("load", "-", stdin=text.encode(), fails=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
+@pytest.mark.parametrize(("text", "is_header"), [("# source OSM\n1 2\n", False), ("# Lkw, Sitze\n5,2\n", True)])
+def test_any_two_words_of_a_comment_are_told_from_a_header(cluster: Cluster, text: str, is_header: bool) -> None:
+    cluster.run("load", "-", stdin=text.encode(), fails=is_header)
