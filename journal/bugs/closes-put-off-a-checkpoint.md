@@ -9,8 +9,8 @@ in 500 to 700 simulated seconds.
 
 **Fix.** None, as no promise is broken. The write is not acknowledged, 429 says truly that the cluster is behind, results keep coming, and the status is unhealthy once a saved
 update has waited 30 s. A shorter queue would refuse the closes in place of the writes. Holding the simulation's closer back was tried, and undone, as it eased the workload.
-So those seeds still fail. [The limits](../../docs/limits.md) say what to do.
+Holding closes while a write is being refused was undone too, as no test showed a gain. Those seeds now pass with no fix for this. [The limits](../../docs/limits.md) say what to do.
 
 **Cost.** None.
 
-**Test.** None of its own. `the_cluster_is_not_healthy_while_an_update_has_waited_half_a_minute` in `crates/testing/sim/tests/closes.rs` shows that such a queue drains at that pace, and that the status tells of it.
+**Test.** `a_write_does_not_wait_long_for_the_manual_batches_that_were_queued_before_it` is expected to fail. `the_cluster_is_not_healthy_while_an_update_has_waited_half_a_minute` in `crates/testing/sim/tests/closes.rs` shows that such a queue drains at that pace, and that the status tells of it.

@@ -87,7 +87,7 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
             open_batch: cluster_state.open_batch(),
             measures,
             silent: survey.silent(),
-            fullness: cluster_state.fullness(),
+            fullness: cluster_state.shown_fullness(),
             log_bytes: cluster_state.log_bytes(),
             single_point_of_failure: fragile_log
                 .or_else(|| reach::fragile_link(&sound, voter_count, &tenure.cut_links))

@@ -288,17 +288,22 @@ fn a_graph_grows_while_another_is_created_and_dropped_ten_times_a_second() {
 
 #[test]
 fn a_drop_gives_back_all_the_room_of_a_full_cluster() {
-    let mut sim = start(Cluster::of_size(3));
-    let [first_count, second_count] = [(); 2].map(|()| {
-        let empty = ask(&mut sim, Method::GET, "status", "").1["fullness"].clone();
-        create(&mut sim, "g");
-        let count = fill(&mut sim, "g", 0..1_000_000);
-        assert_eq!(insist(&mut sim, Method::DELETE, "graphs/g", "").0, 200);
-        sim.run_for(5 * SECOND);
-        assert_eq!(ask(&mut sim, Method::GET, "status", "").1["fullness"], empty);
-        count
-    });
-    assert!(first_count > 80_000 && second_count + STEP >= first_count, "{first_count}, and then {second_count}");
+    for spare_room in [false, true] {
+        let mut sim = start(Cluster { spare_room: Some(spare_room), ..Cluster::of_size(3) });
+        let counts = [0, 1, 2].map(|turn| {
+            let empty = ask(&mut sim, Method::GET, "status", "").1["fullness"].clone();
+            create(&mut sim, "g");
+            let count = fill(&mut sim, "g", 0..1_000_000);
+            assert_eq!(insist(&mut sim, Method::DELETE, "graphs/g", "").0, 200);
+            sim.run_for(5 * SECOND);
+            let left = ask(&mut sim, Method::GET, "status", "").1["fullness"].clone();
+            // To leave spare room, the two empty graphs give up cells the first time.
+            let has_gained = spare_room && turn == 0 && left.as_f64() < empty.as_f64();
+            assert!(left == empty || has_gained, "{left} is left of {empty}");
+            count
+        });
+        assert!(counts[0] > 80_000 && counts.iter().all(|count| count + STEP >= counts[0]), "{counts:?}");
+    }
 }
 
 #[test]

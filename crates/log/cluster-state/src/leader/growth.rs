@@ -14,6 +14,7 @@
 
 mod narrowing;
 mod splits;
+mod trials;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -25,6 +26,7 @@ use roundhouse_plan::{Plan, Policy};
 use roundhouse_protocol::{NodeEntry, Request};
 use roundhouse_rounds::{Definition, Kind, Kinds, Layout, Measure};
 
+use self::trials::Trial;
 use super::{Prospect, Survey};
 use crate::memory::needs::Depth;
 use crate::memory::reservations::{MARGIN_PARTS, Reservations};
@@ -89,6 +91,8 @@ pub enum Reason {
     Unlucky,
     /// Another graph has had an insert refused, and each of its cells could have this many bytes if this one moved.
     MakesWayFor(LayoutId, u64),
+    /// Another graph has had an insert refused, and this one is so small that most of its cells only take room.
+    ShrinksFor(LayoutId),
 }
 
 impl Reason {
@@ -102,13 +106,14 @@ impl Reason {
             | Self::AtQuota
             | Self::Busy
             | Self::Light
-            | Self::MakesWayFor(..) => 0,
+            | Self::MakesWayFor(..)
+            | Self::ShrinksFor(_) => 0,
         }
     }
 
     /// Whether the graph needs the move so much that it is worth a long wait for its cells, and holding up its writers.
     pub fn is_pressing(self) -> bool {
-        !matches!(self, Self::Large | Self::LacksReplicas | Self::Light | Self::MakesWayFor(..))
+        !matches!(self, Self::Large | Self::LacksReplicas | Self::Light | Self::MakesWayFor(..) | Self::ShrinksFor(_))
     }
 
     /// How many hundredths of its quota a graph may take after the move, unless it must move whatever it then takes.
@@ -116,7 +121,12 @@ impl Reason {
         match self {
             Self::Full | Self::Oversized | Self::Unlucky => None,
             Self::Busy => Some(splits::BUSY_PERCENT_MAX),
-            Self::Large | Self::LacksReplicas | Self::Light | Self::MakesWayFor(..) | Self::AtQuota => Some(100),
+            Self::Large
+            | Self::LacksReplicas
+            | Self::Light
+            | Self::MakesWayFor(..)
+            | Self::ShrinksFor(_)
+            | Self::AtQuota => Some(100),
         }
     }
 
@@ -156,6 +166,8 @@ pub struct Layouts<'a> {
     keeps_spare_room: bool,
     /// Whether it is a restore that has had an insert refused.
     is_for_restore: bool,
+    /// The graph that has.
+    full: Option<LayoutId>,
 }
 
 /// A layout that a graph is known to fit, and that has no nodes yet.
@@ -164,6 +176,8 @@ pub struct Candidate {
     pub(super) migration_plan: MigrationPlan,
     pub(super) reason: Reason,
     pub(super) is_for_restore: bool,
+    /// Whether it is this graph that has had an insert refused.
+    pub(super) is_refused: bool,
     /// The memory that each of its cells could come to have.
     pub(super) allowance_bytes: u64,
     /// What workers are about to have in place of their present memory.
@@ -198,7 +212,7 @@ impl<'a> Layouts<'a> {
         let is_drain_stuck = draining.any(|(&node, _)| survey.is_drain_stuck(node));
         let (plan, keeps_spare_room) =
             (plan.for_members(survey.cluster_state.staying_members()), survey.cluster_state.keeps_spare_room);
-        Self { survey, plan, kinds, fresh_seed, is_drain_stuck, keeps_spare_room, is_for_restore: false }
+        Self { survey, plan, kinds, fresh_seed, is_drain_stuck, keeps_spare_room, is_for_restore: false, full: None }
     }
 
     /// The changes of layout to try once the cluster [is settled](Survey::is_settled), each graph's best first.
@@ -209,11 +223,15 @@ impl<'a> Layouts<'a> {
         self.is_for_restore = refused.is_some_and(|it| it.is_restore);
         self.keeps_spare_room &= !self.is_for_restore;
         let full = refused.map(|it| it.measure);
+        self.full = full;
         let subjects = self.survey.cluster_state.graphs().filter_map(|id| self.subject(id));
         let due = subjects.filter_map(|graph| Some(self.worthwhile(&graph, self.reason(&graph, full)?)));
         let last_resorts = refused.into_iter().flat_map(|it| match it.is_restore {
             true => Vec::from_iter(self.afresh(it.measure)),
-            false => [self.making_way_for(it.measure), self.freeing_a_worker_for(it.measure)].concat(),
+            false => {
+                [self.making_way_for(it.measure), self.freeing_a_worker_for(it.measure), self.shrinking_for(it.measure)]
+                    .concat()
+            }
         });
         let lean = full.into_iter().flat_map(|id| self.leaner_for(id));
         let graphs = self.survey.cluster_state.graphs().filter(|_| full.is_none());
@@ -321,6 +339,35 @@ impl<'a> Layouts<'a> {
         };
         let others = cluster_state.graphs().filter(|&id| id != full && would_help(id));
         others.filter_map(|id| self.subject(id)).flat_map(|graph| self.worthwhile(&graph, Reason::Full)).collect()
+    }
+
+    /// Fewer cells for the small graphs beside `full`, if that is short of room. Each cell has its overheads, and needs them spare too.
+    ///
+    /// Several may have to shrink before `full` gains anything, so it is enough that it loses nothing.
+    fn shrinking_for(&self, full: LayoutId) -> Vec<Prospect> {
+        let cluster_state = self.survey.cluster_state;
+        let is_due = self.keeps_spare_room && cluster_state.is_graph(full) && !cluster_state.has_promises();
+        // A restore makes small graphs anew beside the first ones as they began, so a cluster that was full of those might not fit its equal.
+        let is_large = || {
+            let cell_bytes_max = cluster_state.placement().measures[&full].graph.layout.setup.cell_bytes_max;
+            cluster_state.layout_state(full).needs.settled_bytes() > cell_bytes_max / 4
+        };
+        if !is_due || !is_large() || !Trial::of(cluster_state).is_hemmed_in(full) {
+            return Vec::new();
+        }
+        let smaller = |graph: Subject| {
+            let (cell_count, mut grids) =
+                (graph.layout.setup.grid.cell_count(), self.plan.grids(graph.kind.is_urgent()));
+            let cells_min = self.stored_bytes(&graph) * cell_count as u64 / self.large_bytes(&graph).max(1) + 1;
+            grids.retain(|grid| (cells_min..cell_count as u64).contains(&(grid.cell_count() as u64)));
+            grids.sort_by_key(|grid| grid.cell_count());
+            let all_bytes = cluster_state.layout_state(graph.id).state_bytes();
+            Vec::from_iter(grids.into_iter().take(2).map(|grid| {
+                let allowance_bytes = all_bytes / grid.cell_count() as u64;
+                self.prospect(&graph, Reason::ShrinksFor(full), self.shape(&graph, grid), allowance_bytes)
+            }))
+        };
+        cluster_state.graphs().filter(|&id| id != full).filter_map(|id| self.subject(id)).flat_map(smaller).collect()
     }
 
     /// A graph's own grid again: on roomier nodes if there are any, and otherwise only for a better hash.
@@ -537,8 +584,20 @@ impl<'a> Layouts<'a> {
         let quota_bytes = self.survey.cluster_state.cell_quota_bytes(from, policy);
         let quota_bytes = quota_bytes.zip(reason.quota_percent_max()).map(|(bytes, percent)| bytes / 100 * percent);
         let allowance_bytes = allowance_bytes.min(quota_bytes.unwrap_or(u64::MAX));
-        let (is_for_restore, budgets) = (self.is_for_restore, Vec::new());
-        Prospect { from, reason, is_for_restore, kind, definition, layout, policy, allowance_bytes, budgets, marks }
+        let (is_for_restore, is_refused, budgets) = (self.is_for_restore, self.full == Some(from), Vec::new());
+        Prospect {
+            from,
+            reason,
+            is_for_restore,
+            is_refused,
+            kind,
+            definition,
+            layout,
+            policy,
+            allowance_bytes,
+            budgets,
+            marks,
+        }
     }
 }
 
@@ -566,6 +625,7 @@ impl Survey<'_> {
                 .with(from, old_bytes)
                 .with(to, new_bytes);
             self.place_among(members.clone(), reservations, candidate.migration_plan.policy, None)
+                .filter(|placement| self.passes_trial(&candidate, placement, need_bytes))
         };
         let without_old = cluster_state.members_without(from);
         // Beside the old cells, a node must have room for both now, and for what is wanted once they have gone.

@@ -113,18 +113,23 @@ impl Survey<'_> {
 
     /// The same for a dropped graph that is to come back. It needs no nodes if its cells still run.
     pub fn place_dropped(&self, measure: LayoutId) -> Option<FirstPlacement> {
-        let (cluster_state, reservations) = (self.cluster_state, self.cluster_state.reservations());
+        let members = self.cluster_state.placement_state.members.clone();
+        self.place_dropped_among(members, self.cluster_state.reservations(), measure)
+    }
+
+    pub(super) fn place_dropped_among(
+        &self,
+        members: BTreeMap<NodeId, Member>,
+        reservations: Reservations,
+        measure: LayoutId,
+    ) -> Option<FirstPlacement> {
+        let cluster_state = self.cluster_state;
         if cluster_state.runs(measure) {
             return Some(FirstPlacement::new());
         }
         let cell_bytes = reservations.of(measure);
         let reservations = reservations.with(cluster_state.placement().next_measure, cell_bytes);
-        self.place_among(
-            cluster_state.placement_state.members.clone(),
-            reservations,
-            cluster_state.layout_state(measure).policy,
-            None,
-        )
+        self.place_among(members, reservations, cluster_state.layout_state(measure).policy, None)
     }
 
     /// Whether workers are away that are still expected back, or all are. Finding no room then proves nothing.

@@ -34,6 +34,7 @@ pub struct Prospect {
     /// Why it would move.
     pub reason: Reason,
     pub(super) is_for_restore: bool,
+    pub(super) is_refused: bool,
     pub(super) kind: Arc<dyn Kind>,
     pub(super) definition: Definition,
     /// The seeds that are tried follow from this one's.
@@ -168,6 +169,7 @@ impl Prospect {
             migration_plan,
             reason: self.reason,
             is_for_restore: self.is_for_restore,
+            is_refused: self.is_refused,
             allowance_bytes,
             budgets: self.budgets.clone(),
         }
@@ -218,6 +220,7 @@ pub enum Hindrance {
 
 struct Setback {
     outline: (LayoutId, Layout),
+    reason: Reason,
     hindrance: Hindrance,
     allowance_bytes: u64,
     marks: [u64; 3],
@@ -242,14 +245,19 @@ impl Setbacks {
             Hindrance::NotYet => (Self::REST_PER_MS * took_ms).min(Self::REST_MS_MIN),
             _ => (Self::REST_PER_MS * took_ms).max(Self::REST_MS_MIN),
         };
-        let (outline, &Prospect { allowance_bytes, marks, .. }) = (prospect.outline(), prospect);
-        self.0.push(Setback { outline, hindrance, allowance_bytes, marks, until_ms: now_ms + rest_ms });
+        let (outline, &Prospect { reason, allowance_bytes, marks, .. }) = (prospect.outline(), prospect);
+        self.0.push(Setback { outline, reason, hindrance, allowance_bytes, marks, until_ms: now_ms + rest_ms });
     }
 
     /// What has hindered `prospect`, if it is too soon to try again.
     pub fn of(&self, prospect: &Prospect, now_ms: u64) -> Option<Hindrance> {
         let setback = self.0.iter().find(|it| it.outline == prospect.outline())?;
-        let has_more_room = prospect.allowance_bytes > setback.allowance_bytes + setback.allowance_bytes / 64;
+        // A graph that is full may have nodes that it was denied while it was not.
+        let asks_less = setback.hindrance == Hindrance::NoNodes
+            && matches!(setback.reason, Reason::Large | Reason::Busy | Reason::Light)
+            && prospect.reason == Reason::Full;
+        let has_more_room =
+            asks_less || prospect.allowance_bytes > setback.allowance_bytes + setback.allowance_bytes / 64;
         let is_unchanged = setback.hindrance == Hindrance::TooLarge && setback.marks == prospect.marks;
         (!has_more_room && (is_unchanged || now_ms < setback.until_ms)).then_some(setback.hindrance)
     }

@@ -239,6 +239,12 @@ impl ClusterState {
         self.fullness_at(Depth::Past)
     }
 
+    /// The same without what is kept only for a replay, which stays until an insert wants it, however much was deleted.
+    /// It does count if a node has given out more than it has.
+    pub fn shown_fullness(&self) -> f64 {
+        Some(self.fullness()).filter(|&share| share > 1.0).unwrap_or_else(|| self.fullness_at(Depth::Reserved))
+    }
+
     /// The entry that notes a refusal for want of room, unless it would change nothing.
     pub fn note_of_refusal(&self) -> Option<Command> {
         (self.refused_percent != Some(self.settled_percent())).then_some(Command::NoteFull)

@@ -74,6 +74,7 @@ fn room_that_one_measure_freed_goes_to_another_only_after_a_checkpoint() {
     bench.run(false, [900, 0]);
     bench.save(delete(MATCHING)).unwrap();
     bench.run(false, [100, 0]);
+    assert_eq!(bench.cluster_state.shown_fullness(), 0.1);
     assert_eq!(bench.status(insert(BETWEENNESS, 500)), 429);
     let batch = bench.run(true, [100, 0]);
     assert_eq!(bench.status(insert(BETWEENNESS, 500)), 429);

@@ -11,6 +11,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use super::probes::{COMPAT, Case, FORBIDDEN_INSERT};
 use super::session::RETRY_PAUSE;
 use super::{Gateway, Session};
+use crate::record::{Event, Siege};
 
 const CONNECTIONS_OF_EACH_KIND: usize = 150;
 const WHOLE_BODIES_AT_ONCE: usize = 64;
@@ -43,7 +44,7 @@ pub fn besiege(session: &Session, gateway: &Gateway, hold: Duration) -> Result<(
     let scripts = scripts();
     let mut waiting = scripts.iter().cycle().take(scripts.len() * CONNECTIONS_OF_EACH_KIND);
     let mut open: Vec<(TcpStream, &[u8])> = Vec::new();
-    let began = Instant::now();
+    let (began, began_us) = (Instant::now(), session.now_us());
     while began.elapsed() < hold {
         // A node may turn connections away or leave them in its backlog: both keep it under its cap.
         for script in waiting.by_ref().take(100) {
@@ -63,5 +64,6 @@ pub fn besiege(session: &Session, gateway: &Gateway, hold: Duration) -> Result<(
             scope.spawn(|| largest.send(session, gateway));
         }
     });
+    session.note(&Event::Siege(Siege { gateway: gateway.node, began_us, ended_us: session.now_us() }));
     Ok(())
 }

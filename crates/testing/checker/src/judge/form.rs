@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 
 use super::{History, Rule, Verdict};
 use crate::answers::{Closed, Status};
-use crate::record::{Answer, At, Call, Follow, Request, Route, View};
+use crate::record::{Answer, At, Call, Event, Exchange, Follow, Request, Route, View};
 use crate::reference::Side;
 
 pub fn check(history: &History, verdict: &mut Verdict) {
@@ -19,10 +19,18 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             (Request::Probe(_), _) => verdict.count("probes"),
             _ => {}
         }
-        if let Err(error) = check_answer(&exchange.request, answer) {
+        if let Err(error) = check_answer(&exchange.request, answer, || is_besieged(history, exchange)) {
             verdict.breach(Rule::Form, format!("{exchange}: {error:#}"));
         }
     }
+}
+
+/// Whether a crowd was at the gateway of `exchange`. The other clients are too few to reach its cap on streams.
+fn is_besieged(history: &History, exchange: &Exchange) -> bool {
+    history.events.iter().any(|event| {
+        matches!(event, Event::Siege(siege)
+            if siege.gateway == exchange.gateway && siege.began_us <= exchange.done_us && exchange.sent_us <= siege.ended_us)
+    })
 }
 
 /// Whether the answer may be of any length, so that a gateway may stream it.
@@ -38,7 +46,7 @@ fn is_stream(request: &Request) -> bool {
     )
 }
 
-fn check_answer(request: &Request, answer: &Answer) -> Result<()> {
+fn check_answer(request: &Request, answer: &Answer, is_besieged: impl Fn() -> bool) -> Result<()> {
     let allowed: &[u16] = match request {
         Request::Write(_) => &[200, 409, 429, 503, 507],
         Request::Read(Route::Changes(_), _) | Request::Read(_, At::Exact(_)) => &[200, 404, 410, 503],
@@ -57,7 +65,7 @@ fn check_answer(request: &Request, answer: &Answer) -> Result<()> {
         // Its status is a matter of access.
         Request::Intrude(_) => &[answer.status],
     };
-    let is_over_stream_cap = answer.status == 429 && is_stream(request);
+    let is_over_stream_cap = answer.status == 429 && is_stream(request) && is_besieged();
     ensure!(
         allowed.contains(&answer.status) || is_over_stream_cap,
         "got {}, expected one of {allowed:?}",

@@ -53,6 +53,19 @@ pub enum Event {
     Trespass(Trespass),
     /// `compat` is too large to record, and its writes are abridged.
     Sample(Sample),
+    /// A crowd asked a gateway for more streams than it takes.
+    Siege(Siege),
+}
+
+/// Where and when the crowd, whose requests are not recorded, had its connections open.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Siege {
+    /// The node.
+    pub gateway: NodeId,
+    /// Just before the first connection.
+    pub began_us: u64,
+    /// Just after the last request.
+    pub ended_us: u64,
 }
 
 /// What the benchmark tells of a graph of billions of edges. Its writes are complete only for a sample of the left vertices.

@@ -137,6 +137,7 @@ const CAMPAIGN: &[&str] = &[
     "power-cuts --nodes 5 --seconds 50 --loads 3000 --rides --spread-from 20000 -- --checkpoint-every 256KiB",
     "upgrade --nodes 5 --seconds 40 --loads 3000 --rides",
     "full --nodes 3 --loads 600 --rides",
+    "full --nodes 3 --loads 3000 --rides",
 ];
 
 /// The runs of the whole campaign. Each has its own seed, made from this one, and clients that subscribe and speak Arrow.

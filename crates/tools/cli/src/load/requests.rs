@@ -1,5 +1,6 @@
 //! From rows to requests, on a thread between the one that reads and the one that sends.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -27,12 +28,26 @@ impl Request {
     pub fn body(&self) -> Option<&Body> {
         if let Some(Content::Updates(body)) = &self.content { Some(body) } else { None }
     }
+
+    /// Its rows as two requests, if it has several claims.
+    pub fn halves(&self) -> Option<[Self; 2]> {
+        let Some(Content::Claims(claims, counts_before)) = &self.content else { return None };
+        let middle = Some(claims.len() / 2).filter(|&count| count > 0)?;
+        let half = |range: Range<usize>, start: Counts, end: Counts| {
+            let counts_before = counts_before[range.clone()].iter().map(|counts| counts.since(start)).collect();
+            let content = Some(Content::Claims(claims[range].to_vec(), counts_before));
+            Self { content, counts: end.since(start), is_full: false }
+        };
+        let between = counts_before[middle];
+        Some([half(0..middle, Counts::default(), between), half(middle..claims.len(), between, self.counts)])
+    }
 }
 
 /// A file's rows are all claims, or none is.
 pub enum Content {
     Updates(Body),
-    Claims(Vec<Claim<Id>>),
+    /// For each claim, it also has the counts of the request's rows before it.
+    Claims(Vec<Claim<Id>>, Vec<Counts>),
 }
 
 /// How many rows have come to what.
@@ -47,6 +62,14 @@ impl Counts {
     pub fn rows(self) -> usize {
         self.updates + self.bad + self.self_loops
     }
+
+    fn since(self, start: Self) -> Self {
+        Self {
+            updates: self.updates - start.updates,
+            bad: self.bad - start.bad,
+            self_loops: self.self_loops - start.self_loops,
+        }
+    }
 }
 
 /// The requests for `bunches` of rows, up to the first error. The first `repeated_rows` are cut just as an earlier load has cut them.
@@ -60,7 +83,15 @@ pub fn start(
 ) -> Receiver<Result<Request>> {
     let (queue, requests) = mpsc::channel(2);
     std::thread::spawn(move || {
-        let mut cutter = Cutter { queue, rules, updates: Vec::new(), counts: Counts::default(), size: 0, pauses: 0 };
+        let mut cutter = Cutter {
+            queue,
+            rules,
+            updates: Vec::new(),
+            counts_before: Vec::new(),
+            counts: Counts::default(),
+            size: 0,
+            pauses: 0,
+        };
         if let Err(error) = cutter.run(bunches, is_file, repeated_rows) {
             let _or_stopped = cutter.queue.blocking_send(Err(error));
         }
@@ -73,6 +104,8 @@ struct Cutter {
     queue: Sender<Result<Request>>,
     rules: Rules,
     updates: Vec<NamedUpdate>,
+    /// The counts before each claim.
+    counts_before: Vec<Counts>,
     counts: Counts,
     size: usize,
     pauses: u32,
@@ -126,7 +159,11 @@ impl Cutter {
         }
         self.size += size;
         match row {
-            Row::Update(update) => self.updates.push(update),
+            Row::Update(update) => {
+                self.counts_before.extend((update.update.op == Op::Claim).then_some(self.counts));
+                self.counts.updates += 1;
+                self.updates.push(update);
+            }
             Row::Bad => self.counts.bad += 1,
             Row::SelfLoop => self.counts.self_loops += 1,
         }
@@ -138,11 +175,12 @@ impl Cutter {
             Claim { left, right, owner: named.update.owner }
         };
         let content = self.updates.first().map(|first| match first.update.op {
-            Op::Claim => Content::Claims(self.updates.iter().map(claim).collect()),
+            Op::Claim => {
+                Content::Claims(self.updates.iter().map(claim).collect(), std::mem::take(&mut self.counts_before))
+            }
             _ => Content::Updates(Body::named_by_rules(&self.updates, self.rules)),
         });
-        let counts = Counts { updates: self.updates.len(), ..self.counts };
-        let _or_stopped = self.queue.blocking_send(Ok(Request { content, counts, is_full }));
+        let _or_stopped = self.queue.blocking_send(Ok(Request { content, counts: self.counts, is_full }));
         self.updates.clear();
         (self.counts, self.size, self.pauses) = Default::default();
     }

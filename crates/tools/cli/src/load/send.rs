@@ -103,7 +103,7 @@ impl Sender {
         let (outcome, signal) = {
             let mut sending = pin!(async {
                 match content {
-                    Content::Claims(claims) => self.producer.import_claims(self.graph, claims).await,
+                    Content::Claims(claims, _) => self.producer.import_claims(self.graph, claims).await,
                     Content::Updates(body) => {
                         self.producer
                             .send_body_before(self.graph, body.clone(), next.and_then(Request::body).cloned())
@@ -120,6 +120,15 @@ impl Sender {
                 Err(signal) => (timeout(GRACE, sending).await.ok(), Some(signal)),
             }
         };
+        // Cells with little memory judge fewer claims at once, and long names take more of a request.
+        if let (Some(Err(Error::Refused { status: 413, .. })), None) = (&outcome, &signal)
+            && let Some([first, second]) = request.halves()
+        {
+            return match Box::pin(self.send(&first, None, None)).await? {
+                None => Box::pin(self.send(&second, None, None)).await,
+                signal => Ok(signal),
+            };
+        }
         match &outcome {
             Some(Ok(receipt)) => {
                 self.report.in_doubt = None;

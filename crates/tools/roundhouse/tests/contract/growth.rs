@@ -230,3 +230,27 @@ fn a_graph_is_not_full_while_its_neighbour_can_make_way() {
     cluster.check_memory();
     cluster.down();
 }
+
+#[test]
+fn a_full_graph_takes_a_file_of_more_claims_than_it_judges_at_once() {
+    let (mut cluster, mut model) = (Cluster::new(3, "--memory 24MiB"), Model::default());
+    fill(&cluster, &mut model);
+    let rows = Vec::from_iter(lone_edges(0).iter().take(1000).map(|edge| format!("{},{},7\n", edge.src, edge.dst)));
+    let file = cluster.dir.path().join("claims.csv");
+    std::fs::write(&file, format!("left,right,owner\n{}", rows.concat())).unwrap();
+    operate(&mut cluster, &format!("load {} --src left --dst right --owner owner", file.display()));
+    eventually("all claims", || (cluster.gateway(0).matching("").json()["claimed"] == 1000).then_some(()));
+    cluster.down();
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "claims at once"]
+fn a_full_graph_on_the_smallest_nodes_takes_an_import_of_256_claims() {
+    let mut cluster = Cluster::new(3, "--memory 24MiB");
+    fill(&cluster, &mut Model::default());
+    let body = String::from_iter(lone_edges(0).iter().take(256).map(|edge| format!("{},{},7\n", edge.src, edge.dst)));
+    let answer = cluster.gateway(0).post("/v1/graphs/compat/matching/claims/import", "text/csv", body);
+    cluster.down();
+    assert_eq!(answer.status, 200, "{}", answer.text());
+}

@@ -347,6 +347,15 @@ fn answers_out_of_form_are_caught() {
 }
 
 #[test]
+fn a_stream_may_get_429_only_while_a_crowd_is_at_its_gateway() {
+    let busy = error(429).map(|answer| Answer { retry_after: Some(Default::default()), ..answer });
+    for (gateway, ended_s, broken) in [(0, 21, &[][..]), (1, 21, &[Form]), (0, 19, &[Form])] {
+        let siege = Event::Siege(Siege { gateway, began_us: 0, ended_us: ended_s * SECOND_US });
+        assert_breaks(broken, &[siege, at(20, Request::Read(Route::Pairs, At::Plain), busy.clone())]);
+    }
+}
+
+#[test]
 fn a_gap_between_matchings_is_caught_only_while_gaps_are_limited() {
     let limited = |from, to, ms| [fault(from, Step::LimitGaps(Some(ms))), fault(to, Step::LimitGaps(None))];
     assert_breaks(&[], &limited(2, 9, 4000));

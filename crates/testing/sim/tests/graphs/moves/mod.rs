@@ -6,6 +6,7 @@ mod neighbours;
 mod quotas;
 mod readers;
 mod recovery;
+mod refusals;
 mod room;
 mod sources;
 mod spare;

@@ -1,0 +1,136 @@
+//! A refusal at rest stays one, and room that is freed comes back.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use axum::http::Method;
+use roundhouse_plan::Cluster;
+use roundhouse_plan::budget::MIB;
+use roundhouse_sim::Simulation;
+use serde_json::json;
+
+use super::Story;
+use crate::cases::side_by_side;
+use crate::graphs::{SECOND, ask};
+
+impl Story {
+    /// A cluster that has the two first graphs, and one with each of `measures`, named by its place among them.
+    fn of_graphs(cluster: Cluster, measures: &[&str]) -> Self {
+        let mut sim = Simulation::start(&Cluster { quota_bytes_max: Some(8 * MIB), ..cluster }, 1);
+        sim.await_health();
+        let mut story = Self { sim, measure: "matching", edges: BTreeMap::new(), producer: "story", seq: 1, batch: 0 };
+        for (graph, measure) in measures.iter().enumerate() {
+            let body = json!({ "measure": measure }).to_string();
+            assert_eq!(story.insist(Method::PUT, &format!("graphs/g{graph}"), &body).0, 201);
+        }
+        story
+    }
+
+    /// Whether `op` is taken for the lone edges `ids`.
+    fn takes(&mut self, graph: usize, op: &str, ids: Range<u64>) -> bool {
+        let body = String::from_iter(ids.map(|id| format!("{op},{},{}\n", 2 * id, 2 * id + 1)));
+        self.insist(Method::POST, &format!("graphs/g{graph}/updates"), &body).0 == 200
+    }
+
+    /// Offers each graph that has so many edges some more. Says whether any took them.
+    fn offer_more(&mut self, counts: &mut [u64]) -> bool {
+        let mut has_grown = false;
+        for (graph, count) in counts.iter_mut().enumerate() {
+            let end = *count + 500 * (graph as u64 + 1);
+            if self.takes(graph, "insert", *count..end) {
+                (*count, has_grown) = (end, true);
+            }
+        }
+        has_grown
+    }
+
+    fn fill_all(&mut self, graph_count: usize) -> Vec<u64> {
+        let mut counts = vec![0; graph_count];
+        while self.offer_more(&mut counts) {}
+        counts
+    }
+}
+
+const ONE: &[&str] = &["matching"];
+const THREE: &[&str] = &["matching", "betweenness", "matching"];
+
+#[test]
+fn a_full_cluster_stays_full_and_at_rest_through_restarts_and_takes_deleted_edges_again() {
+    fill_restart_and_refill([(3, ONE), (4, ONE), (3, THREE)]);
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "on 5 nodes: "]
+fn what_fits_five_nodes_depends_on_neither_restarts_nor_deletes() {
+    fill_restart_and_refill([(5, ONE), (5, THREE)]);
+}
+
+#[test]
+fn no_graph_is_full_while_empty_ones_have_cells_to_give_up() {
+    let mut story = Story::of_graphs(Cluster::of_size(5), ONE);
+    story.fill_all(1);
+    let placement = story.sim.machines.layouts.placement().unwrap();
+    let empty = placement.measures.values().filter(|part| part.graph.name != "g0");
+    assert_eq!(Vec::from_iter(empty.map(|part| part.replica_nodes.len())), [1, 1]);
+}
+
+fn fill_restart_and_refill<const COUNT: usize>(cases: [(u32, &'static [&'static str]); COUNT]) {
+    side_by_side(cases, |(node_count, measures)| {
+        let mut story = Story::of_graphs(Cluster::of_size(node_count), measures);
+        let mut counts = story.fill_all(measures.len());
+        story.sim.run_for(SECOND);
+        let (case, layout) = (format!("{counts:?} on {node_count} nodes"), story.layout().0);
+        for node in story.sim.machines.nodes().into_iter().skip(1) {
+            story.sim.machines.world.kill(node);
+            story.sim.run_for(3 * SECOND);
+            story.sim.machines.start(node);
+            story.sim.await_health();
+            story.sim.run_for(10 * SECOND);
+            assert!(!story.offer_more(&mut counts), "{case}: a 507 has passed after the restart of {node}");
+            assert_eq!(story.layout().0, layout, "{case}: a graph has moved in vain");
+        }
+        for (graph, count) in counts.iter().enumerate() {
+            assert!((0..count / 2).step_by(250).all(|first| story.takes(graph, "delete", first..first + 250)));
+        }
+        story.sim.run_for(10 * SECOND);
+        for (graph, count) in counts.iter().enumerate() {
+            let refused =
+                (0..count * 9 / 20).step_by(500).find(|&first| !story.takes(graph, "insert", first..first + 500));
+            assert_eq!(refused, None, "{case}: the deleted edges of g{graph} do not fit again");
+        }
+    });
+}
+
+#[test]
+fn no_neighbour_spreads_into_the_room_that_an_undrop_needs() {
+    let mut story = Story::of_graphs(Cluster { spare_room: Some(false), ..Cluster::of_size(3) }, &["matching"; 3]);
+    story.fill_all(3);
+    for graph in 0..3 {
+        assert_eq!(story.insist(Method::DELETE, &format!("graphs/g{graph}"), "").0, 200);
+        story.sim.run_for(20 * SECOND);
+        assert_eq!(story.insist(Method::POST, &format!("graphs/g{graph}/undrop"), "").0, 200, "g{graph}");
+        story.sim.await_health();
+    }
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "a write has waited for half a minute"]
+fn a_write_does_not_wait_long_for_the_manual_batches_that_were_queued_before_it() {
+    let cluster = Cluster { manual_batches: true, round_delay_ms: 150, ..Cluster::of_size(3) };
+    let mut story = Story::new(&Cluster { quota_bytes_max: Some(4 * MIB), ..cluster }, 1, "matching");
+    (0..200).for_each(|_| assert_eq!(story.insist(Method::POST, "batches", "").0, 200));
+    // These fit any number of times, but each reserves a good part of the room.
+    let body = String::from_iter((0..20_000).map(|id| format!("insert,{},{},1\n", id / 100, id % 100)));
+    let mut refusals = 0;
+    for _ in 0..40 {
+        let began = story.sim.machines.world.now();
+        while ask(&mut story.sim, 0, Method::POST, "graphs/g/updates", &body).0 == 429 {
+            refusals += 1;
+            assert!(story.sim.machines.world.now() < began + 30 * SECOND, "a write has waited for half a minute");
+            (0..3).for_each(|_| assert_eq!(ask(&mut story.sim, 0, Method::POST, "batches", "").0, 200));
+        }
+    }
+    assert!(refusals > 0);
+}
