@@ -148,11 +148,12 @@ def test_a_sparse_array_takes_memory_by_its_entries(entries: list[tuple[int, int
 
 def test_a_large_mix_may_have_delete_on_release(client: Client) -> None:
     client.create_graph("new", weighted=True)
-    rows: list[dict[str, object]] = [{"op": "insert", "src": at, "dst": at, "weight": 2} for at in range(19_996)]
+    rows: list[dict[str, object]] = [{"op": "insert", "src": at, "dst": at, "weight": 2} for at in range(19_995)]
     rows += [
         {"op": "delete_on_release", "src": 5, "dst": 5},
         {"op": "block", "src": 6, "dst": 6, "ttl_ms": 3_600_000},
+        {"op": "block", "src": 9, "dst": 9, "until_ms": 7 * 10**12},
         {"op": "release", "src": 7, "dst": 7, "owner": 1},
         {"op": "capacity", "src": 8, "capacity": 2},
     ]
-    assert len(list(client.pairs(graph="new", after=client.apply("new", pandas.DataFrame(rows))))) == 19_995
+    assert len(list(client.pairs(graph="new", after=client.apply("new", pandas.DataFrame(rows))))) == 19_993
