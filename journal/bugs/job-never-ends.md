@@ -10,7 +10,7 @@ The last resort was an auction in which no price falls, so the proof never came.
 **Fix.** A fleet with that many spare places lists no pairs, and so keeps its price. The last resort is now `swaps`, whose end and proof rest on no price.
 A job of format 15 runs as it did, so that a replay gives the published result. Only after 512 cuts in which nothing moves does it go on to the swaps.
 
-**Cost.** A cluster that is stuck under 0.2.0 must change all nodes at once, as an old cell cannot swap.
+**Cost.** A job that is stuck under 0.2.0 [ends only once all nodes are upgraded](stuck-job-aborts-an-upgrade.md).
 
 **Test.** `a_fleet_with_more_spare_places_than_a_bid_can_say_holds_no_job_up`, `an_auction_of_format_15_that_stands_still_without_a_proof_is_ended`,
 `jobs_end_among_fleets_floods_of_bids_and_cancelled_bidders` and `every_job_ends_even_if_only_the_last_resort_may_evict`.

@@ -319,6 +319,20 @@ impl RunningCell<'_> {
                 Stepped::Sent(messages, own) => self.exchange(stamp, messages, own).await,
             };
             round = round.next();
+            if round.0 == FormatVersion::ROUNDS_ALIKE_IN_15 && self.handle.definition.is_urgent() {
+                self.outwait_old_peers().await;
+            }
+        }
+    }
+
+    /// Holds a stuck job while a peer may run release 0.2.0, and then replays it, to forget what such peers have sent.
+    async fn outwait_old_peers(&self) {
+        let is_later = |format: &FormatVersion| *format > FormatVersion(15);
+        if !is_later(&self.shared.host.format()) {
+            tracing::warn!(graph = self.handle.graph.name, "a stuck job waits until all nodes are upgraded");
+            drop(self.shared.host.formats().wait_for(is_later).await);
+            self.handle.ask_for_restart("all nodes can end its job now");
+            std::future::pending().await
         }
     }
 

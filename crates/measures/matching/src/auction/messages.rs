@@ -44,8 +44,6 @@ pub const WHOLE_FLEETS: Topic<WholeFleet> = Topic::new(41);
 pub const PROPOSALS: Topic<Proposal> = Topic::new(53);
 pub const HOLDINGS: Topic<Holding> = Topic::new(54);
 pub const SWAPS: Topic<Swap> = Topic::new(55);
-/// To both lines, beside any proposals: the sender takes part.
-pub const PROPOSING: Topic<u8> = Topic::new(56);
 /// To the column: the loads of the bids that name them, in their order.
 pub const NAMED_BIDDERS: Topic<u64> = Topic::new(60);
 /// To the row, from the sender's column.

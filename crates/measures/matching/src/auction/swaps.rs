@@ -22,7 +22,7 @@ use roundhouse_model::Coin;
 
 use super::calls::Agenda;
 use super::market::Market;
-use super::messages::{HOLDINGS, Holding, PROPOSALS, PROPOSING, Proposal, SWAPS, Swap, VACATED};
+use super::messages::{HOLDINGS, Holding, PROPOSALS, Proposal, SWAPS, Swap, VACATED};
 use super::quotas::Quotas;
 use super::rules::UNIT;
 use crate::layout::Side;
@@ -100,7 +100,6 @@ impl<W: Weight> Market<W> {
             });
             uncovered.max().into_iter().for_each(|edge| best.offer(Reverse(edge)));
         }
-        Side::BOTH.into_iter().for_each(|side| outbox.broadcast(side, PROPOSING, 1));
         for Reverse((_, load, carrier, weight, gain)) in best.into_sorted() {
             let [left, right] = self.ids([load, carrier]);
             for side in Side::BOTH {
@@ -112,11 +111,6 @@ impl<W: Weight> Market<W> {
     /// Names as many of each vertex's lightest pairs as it has proposals.
     fn answer_proposals(&self, inbox: &Inbox, outbox: &mut Outbox) -> Leading {
         let [of_row, of_column] = Side::BOTH.map(|side| {
-            assert_eq!(
-                inbox.read(side, PROPOSING).count(),
-                self.layout.line_len(side),
-                "release 0.2.0 cannot end this job: stop all nodes, and start them with a later release"
-            );
             let mut proposals = collect(|| inbox.read(side, PROPOSALS));
             proposals.sort_unstable_by_key(|it| it.order(side));
             for rivals in proposals.chunk_by(|one, other| one.end(side) == other.end(side)) {
