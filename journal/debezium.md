@@ -26,4 +26,6 @@ A repeated delete and insert bring the edge back, but not its claim.
 An insert is logged before it waits for a unique index, so it may have a lesser place than the delete before it. The first version therefore let through any insert of the same millisecond.
 The model of a table found that this moves a row back, and ends a claim. Such an insert is now dropped if its row is alive.
 
+A tester then found that [a snapshot's place orders nothing](bugs/debezium-change-behind-the-snapshot.md), and [three repeats without a lesser place](bugs/debezium-repeats-unnoticed.md).
+
 None of this has run against Debezium itself. The records in the tests are written after its documents and its source.

@@ -20,7 +20,7 @@ use super::records::{Decoder, Routed};
 use crate::sessions::fatal;
 #[cfg(feature = "kafka")]
 pub use recent::RECENT_MAX;
-use recent::{Last, Recent};
+use recent::Recent;
 use rows::Rows;
 
 /// Why the records do not say which edges the table has.
@@ -74,6 +74,8 @@ pub struct Table {
     /// For each partition, the number of its current run of records without a gap.
     runs: BTreeMap<usize, u32>,
     run_count: u32,
+    /// For each partition whose last record is a delete, the hash of that edge.
+    just_deleted: BTreeMap<usize, u128>,
     /// Whether it has been given every row that the topic ever had.
     is_whole: bool,
     snapshot: Option<Moment>,
@@ -95,6 +97,7 @@ impl Table {
             sums: vec![0; decoder.graphs().len()],
             runs: BTreeMap::new(),
             run_count: 0,
+            just_deleted: BTreeMap::new(),
             is_whole: true,
             snapshot: None,
         }
@@ -109,6 +112,7 @@ impl Table {
     pub fn note_gap(&mut self, partition: usize) {
         self.is_whole = false;
         self.runs.remove(&partition);
+        self.just_deleted.remove(&partition);
     }
 
     /// Turns the decoded `updates` of a record into what its `change` does to the graphs that it `is_due` for.
@@ -121,8 +125,12 @@ impl Table {
         is_due: impl Fn(usize) -> bool,
         updates: &mut Vec<Routed>,
     ) -> Result<Option<Doubt>> {
+        let just_deleted = self.just_deleted.remove(&spot.partition);
         let Some(change) = change else {
-            if self.rows.is_some() {
+            // The tombstone after a delete says nothing new, and is a repeat if that is.
+            if self.rows.is_some()
+                || matches!(&updates[..], [only] if only.1.update.op == Op::Delete && Some(decoder.edge_hash(only)) == just_deleted)
+            {
                 updates.clear();
             } else if !updates.is_empty() {
                 self.note_gap(spot.partition);
@@ -150,7 +158,8 @@ impl Table {
                 let edge = decoder.edge_hash(routed);
                 let is_stranger = is_old && self.recent.get(edge).is_none() && self.must_be_known(&change);
                 doubt = doubt.or(is_stranger.then_some(NO_ROW)).or(self.second_row(edge, run, &change));
-                self.recent.admit(edge, Last { moment: change.moment, alive_in: is_insert.then_some(run) })
+                self.just_deleted.extend((change.kind == Kind::Deleted).then_some((spot.partition, edge)));
+                self.recent.admit(edge, &change, run, is_insert)
             }
         });
         Ok(doubt)
@@ -185,9 +194,8 @@ impl Table {
             if let Some(key) = old {
                 is_known |= self.recent.get(key).is_some() || rows.has(key)?;
             }
-            let last = |alive_in| Last { moment: change.moment, alive_in };
-            let gone = old.filter(|&key| old != new && self.recent.admit(key, last(None)));
-            let new = new.filter(|&key| self.recent.admit(key, last(Some(run))));
+            let gone = old.filter(|&key| old != new && self.recent.admit(key, change, run, false));
+            let new = new.filter(|&key| self.recent.admit(key, change, run, true));
             let own = insert.as_ref().filter(|(_, routed)| new.is_some() && routed.0 == index);
             for key in gone.into_iter().chain(new) {
                 // An edge that stays is not deleted, as that ends a claim.
@@ -212,7 +220,7 @@ impl Table {
 
     fn second_row(&self, row: u128, run: u32, change: &Change) -> Option<Doubt> {
         let last = self.recent.get(row).filter(|_| change.kind == Kind::Inserted)?;
-        (last.alive_in == Some(run) && last.moment.is_well_before(change.moment)).then_some(SECOND_ROW)
+        (last.is_alive && last.run == run && last.moment.is_well_before(change.moment)).then_some(SECOND_ROW)
     }
 }
 

@@ -23,9 +23,13 @@ pub struct Moment {
 }
 
 impl Moment {
+    pub fn is_known(self) -> bool {
+        self.place != [0; 3] && self.time_ms != 0
+    }
+
     /// Neither part is enough alone. Clocks go back, and a new server's log may begin at a lesser place.
     pub fn is_before(self, other: Self) -> bool {
-        self.place != [0; 3] && self.time_ms != 0 && self.place < other.place && self.time_ms <= other.time_ms
+        self.is_known() && self.place < other.place && self.time_ms <= other.time_ms
     }
 
     /// Whether it was also committed before.
@@ -55,6 +59,8 @@ pub struct Change {
     pub moment: Moment,
     /// A hash of the names of its table, and of its key's columns.
     pub table: u32,
+    /// A hash of the values in the record's key.
+    pub record_key: u32,
     /// Hashes of the row's values of `--row-key` before and after, where the record has them.
     pub old_key: Option<u128>,
     pub new_key: Option<u128>,
@@ -80,12 +86,15 @@ impl Decoder {
     pub fn change(&self, key: Option<&[u8]>, value: Option<&[u8]>) -> Option<Change> {
         let (change, key) = (Object::payload(unless_null(value)?).ok()?, key.and_then(|key| Object::payload(key).ok()));
         let key_names = key.iter().flat_map(|key| key.0.keys()).map(|name| name.0.as_bytes());
+        let key_values = key.iter().flat_map(|key| key.0.keys().filter_map(|name| key.field(&name.0)));
+        let record_key = hash(key_values) as u32;
         if self.mapping.format != Format::Debezium {
             let added = |name: &str| change.field(&format!("__source_{name}")).or(change.field(&format!("__{name}")));
             return Some(Change {
                 kind: if super::is_deleted(|name| change.entry(name))? { Kind::Deleted } else { Kind::Stated },
                 moment: Moment::of(added, change.field("__source_ts_ms")),
                 table: hash(key_names) as u32,
+                record_key,
                 old_key: None,
                 new_key: None,
                 is_old_blank: self.has_blank_identity(&change),
@@ -110,6 +119,7 @@ impl Decoder {
             kind,
             moment: if is_incremental { Moment::default() } else { Moment::of(source, source("ts_ms")) },
             table: hash(["schema", "table"].into_iter().filter_map(source).chain(key_names)) as u32,
+            record_key,
             // An update has no old row if its key stays.
             old_key: row_key(&before).or_else(|| row_key(&key)).or_else(|| row_key(&after)),
             new_key: row_key(&after),

@@ -10,6 +10,7 @@ use crate::inward::records::tests::decoder;
 
 const TRUSTED: &str = "--format debezium --trust-table";
 const BY_ID: &str = "--format debezium --row-key id";
+const UNWRAPPED: &str = "--format json --trust-table";
 
 type Edges = BTreeMap<(u64, u64), u32>;
 /// An id, the ends and a weight.
@@ -23,6 +24,28 @@ fn record(op: &str, before: Option<Row>, after: Option<Row>, lsn: u64, time_ms: 
     let source = json!({"table": "offers", "lsn": lsn, "ts_ms": time_ms});
     let value = json!({"op": op, "before": row(before), "after": row(after), "source": source});
     (json!({"id": after.or(before).unwrap()[0]}).to_string(), value.to_string())
+}
+
+/// The records of a change if the ends are their key. An empty value is a tombstone.
+fn keyed_by_ends(
+    flags: &str,
+    op: &str,
+    before: Option<Row>,
+    after: Option<Row>,
+    lsn: u64,
+    time_ms: u64,
+) -> Vec<Record> {
+    if before.zip(after).is_some_and(|(old, new)| old[1..3] != new[1..3]) {
+        let halves = [("d", before, None), ("c", None, after)];
+        return halves.map(|(op, before, after)| keyed_by_ends(flags, op, before, after, lsn, time_ms)).concat();
+    }
+    let [_, src, dst, weight] = after.or(before).unwrap();
+    let flat = json!({
+        "src": src, "dst": dst, "weight": weight, "__deleted": (op == "d").to_string(), "__lsn": lsn, "__source_ts_ms": time_ms
+    });
+    let value = if flags == UNWRAPPED { flat.to_string() } else { record(op, before, after, lsn, time_ms).1 };
+    let values = [value].into_iter().chain((op == "d").then(String::new));
+    values.map(|value| (json!({"src": src, "dst": dst}).to_string(), value)).collect()
 }
 
 /// A connector and its graph, on each of whose edges a claim is made at once.
@@ -40,7 +63,8 @@ impl Fed {
     }
 
     fn take(&mut self, (key, value): &Record) -> Option<Doubt> {
-        let (key, value, mut updates) = (Some(key.as_bytes()), Some(value.as_bytes()), Vec::new());
+        let (key, value, mut updates) =
+            (Some(key.as_bytes()), Some(value.as_bytes()).filter(|it| !it.is_empty()), Vec::new());
         self.decoder.decode(key, value, &mut updates).unwrap();
         let (spot, change) = (Spot { partition: 0, is_only_partition: true }, self.decoder.change(key, value));
         let doubt = self.table.take(&self.decoder, spot, change, |_| true, &mut updates).unwrap();
@@ -63,17 +87,28 @@ fn edges_of(rows: &[Row]) -> Edges {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(2000))]
+    #![proptest_config(ProptestConfig::with_cases(8000))]
     #[test]
     fn edges_and_claims_are_the_tables_whatever_is_repeated(
         steps in prop::collection::vec(([1..5_u64, 1..3, 1..3, 1..9], any::<[bool; 2]>(), prop::option::weighted(0.3, 1..12_usize)), 0..40),
-        (flags, is_full) in prop::sample::select(vec![(TRUSTED, true), (BY_ID, true), (BY_ID, false)]),
+        (flags, is_full, has_key_of_ends) in prop::sample::select(vec![
+            (TRUSTED, true, false), (BY_ID, true, false), (BY_ID, false, false),
+            (TRUSTED, true, true), (BY_ID, true, true), (UNWRAPPED, true, true),
+        ]),
+        // The changes before it are of transactions that were open then.
+        (snapshot_lsn, snapshot_ms) in prop_oneof![Just((1, 1)), (1..40_u64, 1..12_u64)],
+        waits in any::<[bool; 42]>(),
     ) {
         let (mut fed, mut rows, mut log, mut time_ms) = (Fed::new(flags), vec![[1, 1, 1, 1]], Vec::new(), 2);
-        prop_assert_eq!(fed.take(&record("r", None, Some(rows[0]), 1, 1)), None);
-        for (lsn, (new, [deletes, is_later], repeat_count)) in (2..).zip(steps) {
+        let records = |op, before, after, lsn, time_ms| match has_key_of_ends {
+            true => keyed_by_ends(flags, op, before, after, lsn, time_ms),
+            false => vec![record(op, before, after, lsn, time_ms)],
+        };
+        prop_assert_eq!(fed.take(&records("r", None, Some(rows[0]), snapshot_lsn, snapshot_ms)[0]), None);
+        let mut last_op = "r";
+        for (step, (new, [deletes, is_later], repeat_count)) in (2..).zip(steps) {
             let (had, old) = (edges_of(&rows), rows.iter().copied().find(|row| row[0] == new[0]));
-            if flags == TRUSTED && rows.iter().any(|row| row[0] != new[0] && row[1..3] == new[1..3]) {
+            if flags != BY_ID && rows.iter().any(|row| row[0] != new[0] && row[1..3] == new[1..3]) {
                 continue;
             }
             time_ms += u64::from(is_later);
@@ -84,13 +119,17 @@ proptest! {
             };
             rows.retain(|row| row[0] != new[0]);
             rows.extend(after);
-            log.push(record(op, before, after, lsn, time_ms));
+            // It is logged before the delete, and waits for that at the unique index.
+            let has_waited = std::mem::replace(&mut last_op, op) == "d" && op == "c" && is_later && waits[step as usize];
+            log.push(records(op, before, after, 2 * step - 3 * u64::from(has_waited), time_ms));
             fed.ended_claims.clear();
-            prop_assert_eq!(fed.take(log.last().unwrap()), None);
+            for each in log.last().unwrap() {
+                prop_assert_eq!(fed.take(each), None);
+            }
             let has = edges_of(&rows);
             let gone = BTreeSet::from_iter(had.keys().filter(|edge| !has.contains_key(edge)));
             prop_assert_eq!(BTreeSet::from_iter(&fed.ended_claims), gone);
-            for repeat in &log[log.len().saturating_sub(repeat_count.unwrap_or(0))..] {
+            for repeat in log[log.len().saturating_sub(repeat_count.unwrap_or(0))..].iter().flatten() {
                 prop_assert_eq!(fed.take(repeat), None);
             }
             prop_assert!(fed.ended_claims.iter().all(|edge| !has.contains_key(edge)));
@@ -112,6 +151,32 @@ fn a_lesser_place_alone_makes_no_repeat() {
     // A new server.
     assert_eq!(fed.take(&record("d", second, None, 5, 10)), None);
     assert_eq!(fed.edges, Edges::new());
+}
+
+#[test]
+fn the_delete_that_an_insert_waited_for_in_one_millisecond_is_not_applied_twice() {
+    let row = Some([1, 12, 40, 5]);
+    let tail = [record("d", row, None, 300, 9), record("c", None, row, 200, 9)];
+    for (flags, op) in [(TRUSTED, "c"), (TRUSTED, "r"), (BY_ID, "c"), (BY_ID, "r")] {
+        let mut fed = Fed::new(flags);
+        for each in [record(op, None, row, 100, 9)].iter().chain(&tail).chain(&tail) {
+            assert_eq!(fed.take(each), None);
+        }
+        assert_eq!((fed.edges.len(), fed.ended_claims.len()), (1, 1));
+    }
+}
+
+/// It is open: see `journal/bugs/debezium-repeats-unnoticed.md`.
+#[test]
+#[should_panic(expected = "the repeat has ended a claim")]
+fn two_inserts_that_wait_in_one_millisecond_keep_their_claims() {
+    let (mut fed, row) = (Fed::new(TRUSTED), Some([1, 12, 40, 5]));
+    let (insert, delete) = (|lsn| record("c", None, row, lsn, 9), |lsn| record("d", row, None, lsn, 9));
+    for each in [insert(100), delete(300), insert(200), delete(400), insert(250), delete(400), insert(250)] {
+        assert_eq!(fed.take(&each), None);
+    }
+    assert_eq!(fed.edges.len(), 1);
+    assert_eq!(fed.ended_claims.len(), 2, "the repeat has ended a claim");
 }
 
 #[test]
