@@ -1,5 +1,7 @@
 """from-postgres takes each row for the same edge in its copy and in its stream."""
 
+from pathlib import Path
+
 import pytest
 from conftest import Cluster, eventually
 from services import Connect, Postgres, digest
@@ -152,3 +154,25 @@ def test_a_delete_from_before_the_copy_ends_no_claim_on_the_newer_row(
     assert client.matching().claimed == 1
     postgres.sql("DELETE FROM edges WHERE src = '2'; INSERT INTO edges VALUES (2, 2)")
     eventually("a later delete", lambda: client.matching().claimed == 0)
+
+
+def test_a_row_spares_no_edge_of_another_spelling(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    """A bad row halts the copy, so that the update comes before its end."""
+    client.create_graph("g", ids="text")
+    postgres.sql(f"CREATE EXTENSION citext; {EDGES.replace('bigint', 'citext')}")
+    postgres.sql("INSERT INTO edges VALUES ('a', 'x'), ('b', '')")
+    assert "is bad" in connect(cluster, *feeding(postgres, "--graph", "g")).failure()
+    postgres.sql("DELETE FROM edges WHERE dst = ''; UPDATE edges SET src = 'A', dst = 'X'")
+    connect(cluster, *feeding(postgres, "--graph", "g"))
+    eventually("the new spelling alone", lambda: list(client.pairs(graph="g")) == [("A", "X")])
+
+
+def test_a_copied_row_with_a_bad_weight_leaves_the_edge_of_its_reverse(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, tmp_path: Path
+) -> None:
+    postgres.sql("CREATE TABLE edges (src int, dst int, weight int, PRIMARY KEY (src, dst))")
+    postgres.sql("INSERT INTO edges VALUES (1, 2, 5), (2, 1, NULL), (3, 4, NULL), (4, 3, 1), (5, 6, NULL)")
+    connect(cluster, *feeding(postgres, "--graph", "routes", "--rejects", str(tmp_path / "rejects")))
+    eventually("the good rows", lambda: client.betweenness().graph_digest == digest([(1, 2, 5), (3, 4, 1)]))

@@ -146,8 +146,11 @@ pub async fn look_up(
             (column, _) => format!("concat(t.{column}) = edge.{end}"),
         })
         .collect();
+    // A type's `=` may hold for other spellings too, which are other ids.
+    let [src, dst] = [0, 1].map(|end| table.as_id(end));
     let query = format!(
-        "SELECT edge.src, edge.dst, {value}::text FROM unnest($1::text[], $2::text[]) edge (src, dst) JOIN {} t ON {}",
+        "SELECT edge.src, edge.dst, {value}::text FROM unnest($1::text[], $2::text[]) edge (src, dst) JOIN {} t ON {} \
+         WHERE ({src} = edge.src AND {dst} = edge.dst) IS TRUE",
         table.name,
         tests.join(" AND ")
     );

@@ -403,16 +403,27 @@ impl Reader {
             }
             last = Some(found);
             if updates.size() + STOP_EVERY * self.table.size_max() > Body::UPDATES_MAX {
-                self.rejects.sync()?;
-                requests.send((std::mem::take(&mut updates), position.clone())).await?;
+                self.send_copied((std::mem::take(&mut updates), position.clone()), requests).await?;
             }
         };
         updates.push(group);
-        self.rejects.sync()?;
-        requests.send((updates, position.clone())).await?;
+        self.send_copied((updates, position.clone()), requests).await?;
         outcome?;
         tracing::info!("the snapshot of {} is read", self.table.name);
         Ok(true)
+    }
+
+    /// Sends a part of the copy. Its deletes are of rows with a bad weight, whose reverse rows may be good.
+    async fn send_copied(&mut self, mut request: Request, requests: &mpsc::Sender<Request>) -> Result<()> {
+        let is_undirected = self.table.graph.definition.shape() == Shape::Undirected;
+        if is_undirected && request.0.iter().any(|named| named.update.op == Op::Delete) {
+            let sql = self.connect_for_rows().await?;
+            // It could wait for ever behind a migration that waits for the scan.
+            sql.batch_execute("SET lock_timeout = '2s'").await?;
+            spare_edges(&sql, &self.table, &mut request, true).await?;
+        }
+        self.rejects.sync()?;
+        Ok(requests.send(request).await?)
     }
 
     async fn stream(

@@ -281,6 +281,12 @@ impl Table {
         format!("CASE WHEN t.{0} IS NOT NULL THEN concat(t.{0}) END", quoted(&self.columns[index]))
     }
 
+    /// SQL for the [`Self::text`] of an end of the row `t`, which compares byte for byte.
+    pub fn as_id(&self, end: usize) -> String {
+        let trim = if self.forms[end].1 == "padded" { "rtrim" } else { "" };
+        format!("{trim}({} COLLATE \"C\")", self.as_streamed(end))
+    }
+
     /// Whether each value of one end's column is one of the other's too.
     pub fn has_like_ends(&self) -> bool {
         self.forms[0].1 == self.forms[1].1
