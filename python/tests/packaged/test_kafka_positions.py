@@ -39,10 +39,7 @@ def written(broker: ModelBroker, name: str) -> list[str]:
     return ["from-kafka", *on(broker, "offers"), *FEEDS[name][0]]
 
 
-@pytest.mark.parametrize("name", FEEDS)
-def test_it_goes_on_from_a_position_of_0_2_0(
-    cluster: Cluster, broker: ModelBroker, connect: Connect, name: str
-) -> None:
+def fed_by_0_2_0(cluster: Cluster, broker: ModelBroker, name: str) -> list[str]:
     words = written(broker, name)
     position = json.loads(Path(__file__).with_name("positions-0.2.0.json").read_text())[name]
     query = urlencode({"source": "offers", "source_version": 0, "source_position": json.dumps(position)})
@@ -51,6 +48,24 @@ def test_it_goes_on_from_a_position_of_0_2_0(
     assert (
         urllib3.request("POST", url, body=body, headers={"Content-Type": "text/csv"}, timeout=PATIENCE_S).status == 200
     )
+    return words
+
+
+def test_a_position_of_0_2_0_shows_that_a_live_row_is_discarded(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    words = fed_by_0_2_0(cluster, broker, "tracked")
+    broker.topics["offers"][2].start = 1
+    assert "no longer has all" in connect(cluster, *words, "--row-key", "id").failure()
+
+
+@pytest.mark.parametrize(("name", "is_dead_row_discarded"), [*((name, False) for name in FEEDS), ("tracked", True)])
+def test_it_goes_on_from_a_position_of_0_2_0(
+    cluster: Cluster, broker: ModelBroker, connect: Connect, name: str, is_dead_row_discarded: bool
+) -> None:
+    words = fed_by_0_2_0(cluster, broker, name)
+    if is_dead_row_discarded:
+        broker.topics["offers"][0].start = 2
     broker.write("offers", [record(name, "delete", 1), record(name, "insert", 5)])
     connector = connect(cluster, *words, *FEEDS[name][1])
     wanted = digest((load, 40) for load in (2, 3, 5))

@@ -1,6 +1,8 @@
 //! From the bytes of a Kafka record to updates.
 
 pub mod changes;
+#[cfg(feature = "kafka")]
+pub mod old_sums;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;

@@ -12,6 +12,7 @@ use super::gaps::Gaps;
 use super::moves::{Moves, Placing};
 use super::tombstones::Retention;
 use crate::inward::keys::Keying;
+use crate::inward::records::old_sums::{OldRows, OldSums};
 use crate::inward::records::{Decoder, Flaw, Routed};
 use crate::inward::table::{Doubt, RECENT_MAX, Shown, Spot, Table};
 use crate::sessions::{fatal, lost};
@@ -165,7 +166,7 @@ pub fn recall_table(
     brokers: &BrokerFlags,
     decoder: &mut Decoder,
     lows: &[i64],
-    saved: &[(Vec<i64>, Option<u32>)],
+    saved: &[(Vec<i64>, Option<u32>, Option<OldRows>)],
     mut shown: Shown,
 ) -> Result<Table> {
     let offsets = |partition: usize| saved.iter().map(move |saved| saved.0[partition]);
@@ -174,7 +175,8 @@ pub fn recall_table(
     let ends = Vec::from_iter((0..lows.len()).map(|at| offsets(at).max().unwrap_or(0)));
     let (mut table, mut gaps, mut next) = (Table::new(decoder), Gaps::default(), vec![0; lows.len()]);
     // Without a checksum, only a topic that is whole will do.
-    let must_be_whole = decoder.has_row_key() && saved.iter().any(|(_, sum)| sum.is_none());
+    let must_be_whole = decoder.has_row_key() && saved.iter().any(|(_, sum, _)| sum.is_none());
+    let mut old_sums = OldSums::new(decoder);
     let mut doubt = (must_be_whole && lows.iter().any(|&low| low > 0)).then_some(RECORDS_GONE);
     brokers.read_again(&starts, &ends, |record, expected| {
         let (partition, offset) = (record.partition() as usize, record.offset());
@@ -194,11 +196,18 @@ pub fn recall_table(
         if let Some(change) = change.as_ref().filter(|_| offsets(partition).all(|end| offset < end)) {
             shown.note(change, partition);
         }
+        let is_due = |graph: usize| offset < saved[graph].0[partition];
+        if let Some((change, value)) = change.as_ref().zip(record.payload()).filter(|_| must_be_whole) {
+            old_sums.take(decoder, partition, change, value, &updates, is_due)?;
+        }
         // These records have been judged already.
-        table.take(decoder, spot, change, |graph| offset < saved[graph].0[partition], &mut updates).map(drop)
+        table.take(decoder, spot, change, is_due, &mut updates).map(drop)
     })?;
     (0..lows.len()).filter(|&at| next[at] < ends[at]).for_each(|at| table.note_gap(at));
     table.shown = shown;
+    if saved.iter().enumerate().all(|(graph, (_, sum, old))| sum.is_some() || *old == Some(old_sums.of(graph))) {
+        doubt = None;
+    }
     let differs = |graph: usize| saved[graph].1.zip(table.sum(graph)).is_some_and(|(saved, found)| saved != found);
     // This stays true while the flags do, so it is not saved.
     if let Some(doubt) = doubt.or((0..saved.len()).any(differs).then_some(RECORDS_GONE)) {

@@ -34,6 +34,7 @@ use super::tombstones::{SAVED_STEP_S, now_s};
 use super::witness::{Probe, Witness};
 use crate::graphs::Graph;
 use crate::inward::keys::Keying;
+use crate::inward::records::old_sums::OldRows;
 use crate::inward::records::{Decoder, Flaw, Mapping, Routed};
 use crate::inward::table::{Shown, Table};
 use crate::inward::{Feed, Groups, IDLE_TICK, Place, RejectFlags, Rejects, Rewound};
@@ -107,6 +108,9 @@ struct Position {
     /// With `--row-key`, the checksum of the graph's rows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     row_sum: Option<u32>,
+    /// What release 0.2.0 saved in its place.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    rows: Option<OldRows>,
 }
 
 /// It has no room for a second set of offsets. So a new session takes those deletes to reach as far as the topic does.
@@ -379,6 +383,7 @@ impl Reader {
                 placing,
                 table: None,
                 row_sum: None,
+                rows: None,
             },
             ends,
         ))
@@ -505,7 +510,7 @@ impl Reader {
         }
         let shown = saved.iter().map(|saved| saved.table.clone().unwrap_or_default()).reduce(Shown::and);
         let offsets = |saved: &Position| (0..lows.len()).map(|partition| saved.offset(partition)).collect();
-        let saved = Vec::from_iter(saved.iter().map(|saved| (offsets(saved), saved.row_sum)));
+        let saved = Vec::from_iter(saved.iter().map(|saved| (offsets(saved), saved.row_sum, saved.rows)));
         recall_table(&self.brokers, &mut self.decoder, lows, &saved, shown.unwrap_or_default()).map(Some)
     }
 
@@ -676,6 +681,7 @@ impl Reader {
             placing: (!self.trusts_keys).then_some(chunk.guard.moves.placing),
             table: chunk.guard.table.as_ref().map(|table| table.shown.clone()),
             row_sum: None,
+            rows: None,
         }
     }
 }
