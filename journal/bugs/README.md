@@ -1,7 +1,7 @@
 # Bugs
 
-One file for each bug of `c43bc34`, or of a fix since: how it showed, its cause, its fix, what that cost, and its test. All of these are fixed, unless
-the row says otherwise. What is still open is in [the known issues](../../docs/known-issues.md).
+One file for each bug: how it showed, its cause, its fix, what that cost, and its test. All of these are fixed, unless
+the row or the file says otherwise. What is still open is in [the known issues](../../docs/known-issues.md).
 
 | the matching | |
 |---|---|
@@ -426,6 +426,7 @@ the row says otherwise. What is still open is in [the known issues](../../docs/k
 | found in 0.2.0 and since | |
 |---|---|
 | [a-cut-off-gateway-says-no-news](a-cut-off-gateway-says-no-news.md) | A gateway that is cut off says "no news" |
+| [a-move-charges-no-names](a-move-charges-no-names.md) | A move charges no names for the updates that its count has missed |
 | [a-move-cuts-a-download-of-names-off](a-move-cuts-a-download-of-names-off.md) | A move cuts off a long download of a graph with text ids |
 | [a-split-passes-the-quota](a-split-passes-the-quota.md) | A split over cores took a graph to three times its quota |
 | [a-trickle-of-deletes-gives-429-for-ever](a-trickle-of-deletes-gives-429-for-ever.md) | A trickle of deletes or releases gave inserts 429 without end |
@@ -435,6 +436,8 @@ the row says otherwise. What is still open is in [the known issues](../../docs/k
 | [busy-topic-never-starts](busy-topic-never-starts.md) | from-kafka stood still, and its metrics hid that |
 | [chains-use-up-open-files](chains-use-up-open-files.md) | Checkpoint chains used up the open files |
 | [clients-pass-their-rights](clients-pass-their-rights.md) | A writer passed its quota by its producer's name, and four lesser holes in the guards |
+| [colliding-names-pass-the-cap](colliding-names-pass-the-cap.md) | Colliding names take a node past its cap |
+| [commands-fail-on-a-full-cluster](commands-fail-on-a-full-cluster.md) | `load --owner` and `restore --graph` failed on full clusters |
 | [confirmed-claim-expires](confirmed-claim-expires.md) | A confirmed claim ran out, and a backup invented its deadline |
 | [console-shows-false-things](console-shows-false-things.md) | The console showed false things as current |
 | [corrected-node-taken-for-another](corrected-node-taken-for-another.md) | A pending node whose address or memory was corrected was taken for another |
@@ -442,7 +445,10 @@ the row says otherwise. What is still open is in [the known issues](../../docs/k
 | [debezium-table-guessed](debezium-table-guessed.md) | from-kafka guessed what Debezium's table is like |
 | [destination-is-no-published-result](destination-is-no-published-result.md) | A table or a topic held what was never published |
 | [dots-vanish-from-a-path](dots-vanish-from-a-path.md) | The commands could not look up the text ids `.` and `..` |
+| [drained-log-node-listed-as-a-worker](drained-log-node-listed-as-a-worker.md) | `cluster.json` still called a drained log node a worker |
 | [edge-lists-misread](edge-lists-misread.md) | `load` misread NetworkX's edge lists |
+| [edge-ranking-not-rough](edge-ranking-not-rough.md) | A ranking of edges that was only noise had `rough: false` |
+| [edges-outside-the-error-bound](edges-outside-the-error-bound.md) | Scores of edges were outside `error_bound` |
 | [fast-leader-expires-results](fast-leader-expires-results.md) | A leader with a fast clock cut a result's minute short |
 | [feed-stuck-at-a-quota](feed-stuck-at-a-quota.md) | A feed stayed stuck at a quota, although its source fitted |
 | [feeds-stop-without-reason](feeds-stop-without-reason.md) | Feeds stopped without a reason, or too early |
@@ -450,9 +456,11 @@ the row says otherwise. What is still open is in [the known issues](../../docs/k
 | [folder-of-a-copy-overrules-the-original](folder-of-a-copy-overrules-the-original.md) | A folder from a copy of the cluster overruled the original's logs |
 | [followers-of-fleets-stop-results](followers-of-fleets-stop-results.md) | Followers of large fleets stop a graph's results |
 | [full-disk-gets-its-work-back](full-disk-gets-its-work-back.md) | A worker with a full disk stopped results every 15 s |
+| [fullness-without-a-warning](fullness-without-a-warning.md) | The status gave a fullness of 1.00 without a warning |
 | [fuzzer-reads-half-a-status](fuzzer-reads-half-a-status.md) | The fuzzer of HTTP failed now and then on a sound answer |
 | [grown-node-forgets-replicas](grown-node-forgets-replicas.md) | One node with `--replicas 2` kept one replica after it had grown |
 | [halted-graph-fills-the-log](halted-graph-fills-the-log.md) | A halted matching stopped all graphs' writes |
+| [identity-put-back-in-old-format](identity-put-back-in-old-format.md) | A removed `identity` file came back with an older format |
 | [imports-of-claims-pass-the-cap](imports-of-claims-pass-the-cap.md) | Imports of claims take a gateway over its cap |
 | [job-never-ends](job-never-ends.md) | A job beside a huge fleet never ended |
 | [kafka-fields-misread](kafka-fields-misread.md) | from-kafka took one field for another |
@@ -461,20 +469,26 @@ the row says otherwise. What is still open is in [the known issues](../../docs/k
 | [load-guesses-at-numbers](load-guesses-at-numbers.md) | `load` guessed at numbers and columns with two meanings |
 | [load-loses-rows-of-names](load-loses-rows-of-names.md) | `load` lost or invented rows of names, and succeeded |
 | [load-reports-untruly](load-reports-untruly.md) | `load` succeeded although its graph did not show its rows |
+| [load-takes-comments-for-headers-and-names](load-takes-comments-for-headers-and-names.md) | `load` took comments for headers, and for rows of names |
 | [load-takes-one-column-for-another](load-takes-one-column-for-another.md) | `load` took a carrier or a weight for a duration |
 | [manual-job-waits-for-cancelled-bidders](manual-job-waits-for-cancelled-bidders.md) | A manual batch that cancelled bidders was never published |
 | [many-files-are-not-put-back](many-files-are-not-put-back.md) | Beyond 2,048 files, removed log files went unnoticed |
+| [moves-that-only-seem-to-gain](moves-that-only-seem-to-gain.md) | A 507 came while much still fitted, and an undrop found its room taken |
 | [names-lose-their-age-when-batches-jump](names-lose-their-age-when-batches-jump.md) | Names lose their age when batch numbers jump |
 | [nested-market-rests-poor](nested-market-rests-poor.md) | A nested market came to rest at 0.68 of the best |
 | [new-cluster-in-the-old-format](new-cluster-in-the-old-format.md) | A new cluster began in the released format |
 | [new-load-waits-after-a-move](new-load-waits-after-a-move.md) | After a move, a load with a free truck of its own waited 14 results |
 | [offers-lose-their-reserve](offers-lose-their-reserve.md) | A graph over its quota, or beside a small one, refused offers and retirements |
 | [old-delete-follows-the-copy](old-delete-follows-the-copy.md) | A delete from before the copy ended a claim on the newer row |
+| [old-log-ignores-deadlines](old-log-ignores-deadlines.md) | After a recovery from a log of 0.1.0, the first result has what has run out |
+| [old-scores-outgrow-temporary-files](old-scores-outgrow-temporary-files.md) | A minute of results takes more temporary files than are promised (open) |
 | [open-batch-makes-a-hub-unreadable](open-batch-makes-a-hub-unreadable.md) | With text ids, many changes make a vertex's edges unreadable |
 | [past-deadline-eats-inserts](past-deadline-eats-inserts.md) | A deadline that had passed swallowed the inserts after it |
 | [position-says-too-little](position-says-too-little.md) | A position in a topic said too little |
 | [postgres-in-plain-text](postgres-in-plain-text.md) | The connectors spoke to Postgres in plain text, where psql would not |
 | [postgres-values-spelt-twice](postgres-values-spelt-twice.md) | from-postgres spelt one value in two ways |
+| [python-large-mix-refuses-delete-on-release](python-large-mix-refuses-delete-on-release.md) | A large `apply` refused `delete_on_release` |
+| [python-sparse-array-takes-memory-by-shape](python-sparse-array-takes-memory-by-shape.md) | A square sparse array took memory by its shape |
 | [python-writes-untruly](python-writes-untruly.md) | Python's writes dropped input or reported untruly |
 | [read-loses-its-headers-in-a-drop](read-loses-its-headers-in-a-drop.md) | A read that raced a drop lacked `Roundhouse-Ids`, and Python turned `007` into 7 |
 | [recovery-after-a-lost-restore](recovery-after-a-lost-restore.md) | A forced recovery from a log that lacked a restore sent batch numbers back |
@@ -485,12 +499,16 @@ the row says otherwise. What is still open is in [the known issues](../../docs/k
 | [repeated-claim-gives-an-old-grant](repeated-claim-gives-an-old-grant.md) | A claim that was made again returned a grant that had ended |
 | [repeated-import-is-refused](repeated-import-is-refused.md) | The repeat of an applied claim or import got 409 once its name had passed to a graph with other ids |
 | [replace-ends-while-the-old-node-is-needed](replace-ends-while-the-old-node-is-needed.md) | `replace` succeeded while the old node was still needed |
+| [replace-misses-a-new-leader](replace-misses-a-new-leader.md) | Of several `replace` commands at once, all but one failed |
 | [restore-and-deadlines](restore-and-deadlines.md) | Restores went wrong beside deadlines, other writers and manual batches |
 | [resumed-copy-skips-rows](resumed-copy-skips-rows.md) | A copy that went on after a crash skipped rows |
 | [reverse-row-loses-its-edge](reverse-row-loses-its-edge.md) | In an undirected graph, deleting one direction's row took the other's edge |
+| [revision-takes-minutes](revision-takes-minutes.md) | Two inserts took minutes, where ranking the graph anew took two seconds |
 | [rewritten-file-loses-its-permissions](rewritten-file-loses-its-permissions.md) | `replace` made a private configuration readable by all |
+| [rounded-squares-erase-the-variance](rounded-squares-erase-the-variance.md) | The best vertices missed `error_bound` by ten times where paths tied three ways |
 | [salvage-misses-losses](salvage-misses-losses.md) | A salvage lacked acknowledged updates, and did not say so |
 | [second-readings-saved](second-readings-saved.md) | Input with a second reading was saved |
+| [shares-of-edges-fill-the-disk](shares-of-edges-fill-the-disk.md) | A job on 30,000 edges took 200 MiB of temporary files |
 | [slow-clock-puts-time-ahead](slow-clock-puts-time-ahead.md) | One slow clock put batch time hours ahead |
 | [small-graph-not-exact](small-graph-not-exact.md) | Small graphs were not solved exactly |
 | [stale-reads-need-all-restarted](stale-reads-need-all-restarted.md) | Stale reads failed unless every node had restarted |
@@ -498,10 +516,12 @@ the row says otherwise. What is still open is in [the known issues](../../docs/k
 | [status-hides-full-disks](status-hides-full-disks.md) | With all disks full, the status did not say so |
 | [sticky-follower-stays](sticky-follower-stays.md) | A Rust follower with `sticky` never left a gateway that was cut off |
 | [stray-copy-deletes-the-log](stray-copy-deletes-the-log.md) | An operator's copy of a log file made a node delete the original |
+| [stuck-job-aborts-an-upgrade](stuck-job-aborts-an-upgrade.md) | Upgrading a cluster with a stuck job aborted two of its nodes |
 | [subscriber-misses-another-history](subscriber-misses-another-history.md) | A subscriber kept a claim that the cluster had lost |
 | [sums-of-rounded-weights](sums-of-rounded-weights.md) | `sum` added up rounded weights |
 | [survives-node-loss-gives-false-comfort](survives-node-loss-gives-false-comfort.md) | `survives_node_loss` was true although one loss stopped everything |
 | [tansu-crashes-the-kafka-library](tansu-crashes-the-kafka-library.md) | An answer of Tansu's crashes the Kafka library (open) |
+| [text-ties-cut-by-hash](text-ties-cut-by-hash.md) | With text ids, ties at rank 10,000 were cut by hash |
 | [tls-clients-cut-each-other-off](tls-clients-cut-each-other-off.md) | With TLS, steady clients cut each other off |
 | [twin-delete-ends-a-claim](twin-delete-ends-a-claim.md) | A twin's delete ended a claim, if an update followed |
 | [up-skips-a-stopping-node](up-skips-a-stopping-node.md) | `kill PID; roundhouse up` left the node down |

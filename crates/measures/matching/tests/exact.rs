@@ -26,7 +26,11 @@ fn assert_best(grid: &Checked, before: &BTreeSet<Edge>, switch_cost: u32, at: (u
         }
     }
     let best = favoured.problem().keeping(grid.claims.keys().copied()).optimum().weight;
-    assert_eq!(grid.pairs.iter().map(|&pair| u64::from(value(pair))).sum::<u64>(), best, "{at:?}");
+    assert_eq!(
+        grid.pairs.iter().map(|&pair| u64::from(value(pair))).sum::<u64>(),
+        best,
+        "{at:?} is not the best by the switch cost"
+    );
 }
 
 #[test]
@@ -63,4 +67,24 @@ fn a_switch_cost_gives_way_only_to_the_promise_of_two_and_epsilon() {
     assert_eq!(grid.pairs, BTreeSet::from([(1, 1)]));
     grid.run(&[Update::weighted(3, 1, 211)]);
     assert_eq!(grid.pairs, BTreeSet::from([(3, 1)]));
+}
+
+#[test]
+#[should_panic = "is not the best by the switch cost"]
+fn the_batch_that_makes_a_graph_small_keeps_to_the_switch_cost() {
+    for seed in 0..8 {
+        let (coin, mut grid) = (Coin::new(seed), Checked::with_costs(setup(seed, (1, 3), ROOMY), None, 200));
+        let edge = |at: u64| {
+            Update::weighted(
+                coin.below(3 * at, 900),
+                coin.below(3 * at + 1, 900),
+                1 + coin.below(3 * at + 2, 1000) as u32,
+            )
+        };
+        grid.run(&Vec::from_iter((0..9000).map(edge)));
+        grid.rest();
+        let before = grid.pairs.clone();
+        grid.run(&Vec::from_iter((0..3000).map(edge).map(|it| Update::delete(it.src, it.dst))));
+        assert_best(&grid, &before, 200, (seed, 0));
+    }
 }
