@@ -442,6 +442,9 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [console-shows-false-things](console-shows-false-things.md) | The console showed false things as current |
 | [corrected-node-taken-for-another](corrected-node-taken-for-another.md) | A pending node whose address or memory was corrected was taken for another |
 | [damaged-record-applied](damaged-record-applied.md) | from-kafka applied a damaged record |
+| [debezium-change-behind-the-snapshot](debezium-change-behind-the-snapshot.md) | From-kafka dropped a change whose transaction was open at Debezium's snapshot |
+| [debezium-checksum-of-0.2.0](debezium-checksum-of-0.2.0.md) | --row-key refused a feed of 0.2.0 whose topic had discarded only dead rows |
+| [debezium-repeats-unnoticed](debezium-repeats-unnoticed.md) | Three kinds of repeated delete still ended a claim |
 | [debezium-table-guessed](debezium-table-guessed.md) | from-kafka guessed what Debezium's table is like |
 | [destination-is-no-published-result](destination-is-no-published-result.md) | A table or a topic held what was never published |
 | [dots-vanish-from-a-path](dots-vanish-from-a-path.md) | The commands could not look up the text ids `.` and `..` |
@@ -480,12 +483,14 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [new-load-waits-after-a-move](new-load-waits-after-a-move.md) | After a move, a load with a free truck of its own waited 14 results |
 | [offers-lose-their-reserve](offers-lose-their-reserve.md) | A graph over its quota, or beside a small one, refused offers and retirements |
 | [old-delete-follows-the-copy](old-delete-follows-the-copy.md) | A delete from before the copy ended a claim on the newer row |
-| [old-log-ignores-deadlines](old-log-ignores-deadlines.md) | After a recovery from a log of 0.1.0, the first result has what has run out |
+| [old-log-ignores-deadlines](old-log-ignores-deadlines.md) | After a recovery from a log of 0.1.0, the first result has what has run out. **Open** |
 | [old-scores-outgrow-temporary-files](old-scores-outgrow-temporary-files.md) | A minute of results takes more temporary files than are promised (open) |
 | [open-batch-makes-a-hub-unreadable](open-batch-makes-a-hub-unreadable.md) | With text ids, many changes make a vertex's edges unreadable |
 | [past-deadline-eats-inserts](past-deadline-eats-inserts.md) | A deadline that had passed swallowed the inserts after it |
 | [position-says-too-little](position-says-too-little.md) | A position in a topic said too little |
+| [postgres-bad-reverse-row-in-the-copy](postgres-bad-reverse-row-in-the-copy.md) | A copied row with a bad weight deleted the edge of its reverse row |
 | [postgres-in-plain-text](postgres-in-plain-text.md) | The connectors spoke to Postgres in plain text, where psql would not |
+| [postgres-spares-another-spelling](postgres-spares-another-spelling.md) | From-postgres kept the edge of a name's old spelling |
 | [postgres-values-spelt-twice](postgres-values-spelt-twice.md) | from-postgres spelt one value in two ways |
 | [python-large-mix-refuses-delete-on-release](python-large-mix-refuses-delete-on-release.md) | A large `apply` refused `delete_on_release` |
 | [python-sparse-array-takes-memory-by-shape](python-sparse-array-takes-memory-by-shape.md) | A square sparse array took memory by its shape |

@@ -1,0 +1,28 @@
+# What the fixes since 0.2.0 cost
+
+Release builds took turns on 32 cores of an AMD EPYC, three runs each, with every answer checked. Quality is the share that `upper_bound` proves.
+
+    python3 peers/rows.py dense --edges 50M --nodes 128 --rate 500k --seed 1141 --quality-samples 0
+
+| | 3e8a577a | f812b0c7 |
+|---|---|---|
+| freshness p99, ms | 276, 127, 88 | 168, 120, 72 |
+| proved share, median | 0.997, 0.997, 0.997 | 0.996, 0.997, 0.997 |
+| churn, % a second | 1.58, 1.62, 1.60 | 1.60, 1.61, 1.60 |
+| CPU-s a million updates | 21.1, 22.6, 21.9 | 21.6, 22.7, 21.0 |
+| longest gap, ms | 226, 126, 81 | 258, 176, 152 |
+
+The host was busy and grew quieter, which favours the new code, so its lower p99 is no gain. That commit has no overflow checks yet.
+
+    python3 peers/rows.py storm --edges 50M --nodes 128 --rate 500k --round-delay 150ms --seed 1141 --quality-samples 0
+
+| | 3e8a577a | 472c7b66 |
+|---|---|---|
+| freshness p99, ms | 1268, 1349, 1214 | 1319, 1331, 1354 |
+| proved share, median | 0.946, 0.945, 0.947 | 0.947, 0.947, 0.943 |
+| proved share 2 s after a storm | 0.634, 0.635, 0.808 | 0.619, 0.618, 0.644 |
+| churn, % a second | 10.94, 10.92, 11.05 | 10.92, 10.91, 10.78 |
+| CPU-s a million updates | 22.3, 22.0, 22.2 | 22.6, 22.1, 22.8 |
+| pair wait p99 of new loads, ms | 1725, 1827, 1676 | 1808, 1858, 1852 |
+
+CPU, pair wait and the share after a storm were a little worse in all three pairs. Three runs of one seed are weak evidence for such small differences.
