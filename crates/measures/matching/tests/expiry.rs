@@ -172,7 +172,9 @@ fn a_claim_outlives_the_expire_claim_of_its_batch_whatever_other_deadlines_there
 
 #[test]
 fn a_bar_whose_fixed_time_has_passed_deletes_and_replaces_but_swallows_no_insert() {
-    for bar in [Update::on_edge(Op::Block, 1, 2), Update::on_vertex(Op::RetireLeft, 1), Update::on_vertex(Op::RetireRight, 2)] {
+    for bar in
+        [Update::on_edge(Op::Block, 1, 2), Update::on_vertex(Op::RetireLeft, 1), Update::on_vertex(Op::RetireRight, 2)]
+    {
         let (mut grid, past, insert) = (Timed::on((2, 2)), bar.until(START_MS), Update::insert(1, 2));
         assert_eq!(grid.counts(0, &[past, insert]), [1, 0]);
         assert_eq!(grid.counts(1, &[past]), [0, 0]);

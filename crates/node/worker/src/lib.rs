@@ -24,7 +24,10 @@
 //! let worker = world.start(NodeId(1), |host| {
 //!     let log = LogClient::start(host.clone(), vec![NodeId(0)]);
 //!     let (kinds, round_delay, mail_bytes, is_crowded) = Default::default();
-//!     Worker::start(Parts { host, log, placement, is_at_rest, kinds, round_delay, mail_bytes, neighbour_count: 1, is_crowded })
+//!     let (neighbour_count, checkpoint_files_max) = (1, 128);
+//!     Worker::start(Parts {
+//!         host, log, placement, is_at_rest, kinds, round_delay, mail_bytes, neighbour_count, is_crowded, checkpoint_files_max,
+//!     })
 //! });
 //! world.run_for(Duration::from_secs(1));
 //! assert!(worker.heartbeat().running.is_empty(), "it runs nothing until it has a placement");
