@@ -1,9 +1,13 @@
 """Following one vertex, by the client and by the command."""
 
 import json
+import re
 import signal
 import subprocess
+from contextlib import closing
 
+import pytest
+import urllib3
 from conftest import Start, eventually
 
 
@@ -35,3 +39,20 @@ def test_watch_prints_the_changes_of_one_vertex(start: Start) -> None:
         for edge in (2, 20), (1, 10):
             client.matching(after=client.delete("compat", [edge]))
         assert json.loads(watch.stdout.readline())["removed"] == [[1, 10]]
+
+
+@pytest.mark.parametrize("query", ["", "?left=1"])
+@pytest.mark.parametrize("headers", [{}, {"Roundhouse-Events": "bookmark"}])
+def test_a_stream_has_only_the_events_that_were_asked_for(start: Start, query: str, headers: dict[str, str]) -> None:
+    cluster = start(1, "--manual-batches")
+    client = cluster.client()
+    client.insert("compat", [(1, 2)])
+    client.matching(min_batch=client.close_batch())
+    address = f"http://{cluster.nodes[0]['http']}/v1/graphs/compat/matching/subscribe{query}"
+    text = b""
+    with closing(urllib3.request("GET", address, headers=headers, preload_content=False)) as stream:
+        while not (b"event: batch" in text and text.endswith(b"\n\n")):
+            text += stream.read(1)
+    changes = rb"event: snapshot\ndata: {.*}\n\nevent: changes\ndata: \+,1,2\n\n"
+    bookmark = rb"event: bookmark\ndata: \S+\n\n" if headers else b""
+    assert re.fullmatch(changes + bookmark + rb"event: batch\nid: 1\ndata: {.*}\n\n", text), text

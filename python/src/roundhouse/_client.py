@@ -511,6 +511,7 @@ class Client:
                 stream = self._gateways.call(
                     f"{graph_path(graph)}/matching/subscribe?{query}".rstrip("?"),
                     lambda response: response,
+                    headers={"Roundhouse-Events": "bookmark"},
                     shows_bookmark=True,
                     timeout_s=_SILENCE_MAX_S,
                 )

@@ -51,8 +51,6 @@ def whole_batches(stream: Iterable[bytes], ids: pa.DataType) -> Iterator[tuple[C
         field, _, value = line.partition(b": ")
         if field == b"event":
             event = value.strip()
-        elif field == b"bookmark":
-            bookmark = value.strip().decode()
         elif field == b"data":
             data += value
         elif line.startswith(b":") or event == b"dropped":
@@ -64,6 +62,8 @@ def whole_batches(stream: Iterable[bytes], ids: pa.DataType) -> Iterator[tuple[C
                 lines += data
             elif event == b"claims":
                 claim_lines += data
+            elif event == b"bookmark":
+                bookmark = data.strip().decode()
             elif event == b"batch":
                 batch = json.loads(data)["batch"]
                 yield changes_of(batch, bytes(lines), ids, is_snapshot, bytes(claim_lines)), bytes(data), bookmark

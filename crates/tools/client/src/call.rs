@@ -83,11 +83,21 @@ pub struct Call {
     pub numbered: Option<(u64, SystemTime)>,
     /// Whether it is to fail if the cluster has lost what this client has seen.
     pub shows_bookmark: bool,
+    /// Further headers, by name.
+    pub headers: &'static [(&'static str, &'static str)],
 }
 
 impl Call {
     pub fn get(target: String) -> Self {
-        Self { method: Method::GET, target, body: None, repeat: Repeat::Safe, numbered: None, shows_bookmark: false }
+        Self {
+            method: Method::GET,
+            target,
+            body: None,
+            repeat: Repeat::Safe,
+            numbered: None,
+            shows_bookmark: false,
+            headers: &[],
+        }
     }
 
     /// A read of a result.
@@ -96,7 +106,7 @@ impl Call {
     }
 
     pub fn post(target: String, body: Bytes, repeat: Repeat) -> Self {
-        Self { method: Method::POST, target, body: Some(body), repeat, numbered: None, shows_bookmark: false }
+        Self { method: Method::POST, body: Some(body), repeat, ..Self::get(target) }
     }
 
     fn slow_upload_time(&self) -> Duration {
@@ -315,6 +325,9 @@ impl<I: VertexId> Client<I> {
         let mut request = self.shared.http.request(call.method.clone(), url);
         if let Some(body) = &call.body {
             request = request.header(CONTENT_TYPE, media_type(body)).body(body.clone());
+        }
+        for &(name, value) in call.headers {
+            request = request.header(name, value);
         }
         if let Some(ticket) = ticket {
             request = request.header(TICKET, ticket);

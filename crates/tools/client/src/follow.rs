@@ -104,7 +104,8 @@ impl<I: VertexId> Follower<I> {
     async fn open(&self, graph: Graph) -> Result<Stream<I>, Error> {
         let asked = self.client.asked(graph, None, self.last.map_or(At::Latest, At::Exactly));
         let from = self.last.map(|batch| format!("&from={batch}")).unwrap_or_default();
-        let call = Call::read(format!("/v1/graphs/{graph}/{}{from}", self.route));
+        let target = format!("/v1/graphs/{graph}/{}{from}", self.route);
+        let call = Call { headers: &[("roundhouse-events", "bookmark")], ..Call::read(target) };
         let response = self.client.call(&call, futures::future::ok).await?;
         let bookmark = response.headers().contains_key(BOOKMARK).then(String::new);
         let rows = Rows::new(self.client.checked_label(asked, response.headers())?, response, SILENCE_MAX);
@@ -122,7 +123,7 @@ impl<I: VertexId> Stream<I> {
             let bad = || Error::BadAnswer(format!("it has the line `{line}`"));
             match (line.split_once(": "), self.event.as_str()) {
                 (Some(("event", name)), _) => self.event = name.into(),
-                (Some(("bookmark", text)), _) if self.bookmark.is_some() => self.bookmark = Some(text.into()),
+                (Some(("data", text)), "bookmark") if self.bookmark.is_some() => self.bookmark = Some(text.into()),
                 (Some(("data", _)), "snapshot") => self.changes.0 = true,
                 (Some(("data", row)), "changes") => {
                     self.changes.1.push(Row::parse(row, self.rows.ids).ok_or_else(bad)?)

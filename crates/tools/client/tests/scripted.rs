@@ -332,14 +332,15 @@ async fn a_write_or_claim_that_lands_before_a_batch_that_was_read_fails_and_no_o
 #[tokio::test]
 async fn a_follower_shows_the_bookmark_of_its_last_event() {
     use axum::http::{HeaderMap, StatusCode};
-    const EVENT: &str = "event: batch\nid: 4\nbookmark: 02\ndata: {\"batch\":4,\"size\":0,\"weight\":0,\"claimed\":0,\
+    const EVENT: &str = "event: bookmark\ndata: 02\n\n\
+                         event: batch\nid: 4\ndata: {\"batch\":4,\"size\":0,\"weight\":0,\"claimed\":0,\
                          \"upper_bound\":0,\"edges\":0,\"graph_digest\":\"0000000000000000\",\
                          \"matching_digest\":\"0000000000000000\",\"rounds\":1}\n\n";
     let answer = async |headers: HeaderMap| {
         let (status, body) = match headers.get("roundhouse-bookmark").map(|it| it.as_bytes()) {
-            None => (200, EVENT),
+            None if headers["roundhouse-events"] == "bookmark" => (200, EVENT),
             Some(b"02") => (409, r#"{"error": {"code": "history_changed", "message": "m"}}"#),
-            Some(_) => (400, r#"{"error": {"code": "bad_request", "message": "an old bookmark"}}"#),
+            _ => (400, r#"{"error": {"code": "bad_request", "message": "an old bookmark"}}"#),
         };
         (StatusCode::from_u16(status).unwrap(), [("roundhouse-batch", "3"), ("roundhouse-bookmark", "01")], body)
     };

@@ -68,6 +68,8 @@ pub(super) struct Followed {
 ///
 /// With `claims=true` there are also `claims` events, of lines `-,left,right,owner` for claims that have ended and
 /// `+,left,right,owner` for those that have begun. They are applied as `changes` are.
+///
+/// With the header `Roundhouse-Events: bookmark`, a `bookmark` event goes before each `batch`.
 #[utoipa::path(
     get, path = "/v1/graphs/{graph}/matching/subscribe", tag = "matching", params(GraphName, Resume, Followed, Which),
     responses((status = 200, description = "Events.", content_type = "text/event-stream", body = String), ReadErrors),
@@ -82,6 +84,7 @@ pub(super) async fn subscribe(
 ) -> Result<Response, Error> {
     let last_id = headers.get("last-event-id").map(|id| decimal(id.as_bytes()));
     let from = last_id.map(|id| id.ok_or_else(|| Error::bad_request("Last-Event-ID is a batch"))).transpose()?.or(from);
+    let wants_bookmarks = headers.get("roundhouse-events").is_some_and(|kind| kind == "bookmark");
     drop(headers);
     if left.is_some() && right.is_some() {
         return Err(Error::bad_request("give left or right, not both"));
@@ -96,11 +99,11 @@ pub(super) async fn subscribe(
     let head = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
     if let Some((side, id)) = left.map(|id| (Side::Left, id)).or(right.map(|id| (Side::Right, id))) {
         let vertex = (side, Id::parse(&graph, &id)?);
-        let events =
-            Interest { gateway, graph, vertex, wants_claims: claims }.follow(label, matches!(step, Step::Snapshot));
+        let events = Interest { gateway, graph, vertex, wants_claims: claims, wants_bookmarks }
+            .follow(label, matches!(step, Step::Snapshot));
         return Ok(labelled(label, (head, Extension(OfOneVertex), events)));
     }
-    let subscriber = Subscriber { gateway, graph, wants_claims: claims, previous: None, result, step };
+    let subscriber = Subscriber { gateway, graph, wants_claims: claims, wants_bookmarks, previous: None, result, step };
     let events = stream::unfold(Some(subscriber), |subscriber| async move {
         let mut subscriber = subscriber?;
         Some(match subscriber.next().await {
@@ -115,6 +118,7 @@ struct Subscriber {
     gateway: Arc<Gateway>,
     graph: Arc<Graph>,
     wants_claims: bool,
+    wants_bookmarks: bool,
     /// The result that it had before `result`.
     previous: Option<Published>,
     /// The result that it has, or is being sent.
@@ -154,7 +158,8 @@ impl Subscriber {
             }
             Step::Conclude => {
                 self.step = Step::Wait;
-                conclusion(&self.gateway, &self.graph, &self.result)
+                let bookmark = bookmark_event(&self.gateway, self.wants_bookmarks);
+                Ok([bookmark, conclusion(&self.graph, &self.result)?].concat())
             }
             Step::Wait => {
                 let Ok(next) = timeout(QUIET_MAX, results.after(self.result.batch)).await else {
@@ -174,10 +179,16 @@ pub(super) fn too_slow(results: &Results) -> Error {
     results.ending().unwrap_or_else(|| Error::gone("too slow: your batch has expired, so subscribe afresh"))
 }
 
-/// The `batch` event of `result`. Its bookmark is a field of its own, which readers of server-sent events pass over.
-pub(super) fn conclusion(gateway: &Gateway, graph: &Graph, result: &Published) -> Result<Vec<u8>, Error> {
-    let head = format!("batch\nid: {}\nbookmark: {}", result.batch, gateway.graphs.bookmarks.newest());
-    Ok(event(&head, &MatchingSummary::of(graph, result)?))
+/// The `batch` event of `result`.
+pub(super) fn conclusion(graph: &Graph, result: &Published) -> Result<Vec<u8>, Error> {
+    Ok(event(&format!("batch\nid: {}", result.batch), &MatchingSummary::of(graph, result)?))
+}
+
+/// The event that goes before a `batch`. It is sent only on request, as readers may reject any line that they do not expect,
+/// and the clients leave a gateway at any comment.
+pub(super) fn bookmark_event(gateway: &Gateway, is_wanted: bool) -> Vec<u8> {
+    let text = is_wanted.then(|| format!("event: bookmark\ndata: {}\n\n", gateway.graphs.bookmarks.newest()));
+    text.unwrap_or_default().into()
 }
 
 pub(super) fn event(head: &str, data: &impl Serialize) -> Vec<u8> {

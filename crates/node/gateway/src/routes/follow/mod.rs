@@ -22,7 +22,7 @@ use self::fetch::Cursor;
 use super::diff::Row;
 use super::matching::MatchingSummary;
 use super::naming::NamedRow;
-use super::subscribe::{MARKS, NO_NEWS, conclusion, event, too_slow};
+use super::subscribe::{MARKS, NO_NEWS, bookmark_event, conclusion, event, too_slow};
 use crate::Gateway;
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graph;
@@ -53,6 +53,7 @@ pub(super) struct Interest {
     pub graph: Arc<Graph>,
     pub vertex: (Side, Id),
     pub wants_claims: bool,
+    pub wants_bookmarks: bool,
 }
 
 struct Follower {
@@ -165,10 +166,11 @@ impl Follower {
     fn conclude(&mut self, mut events: Vec<u8>, batch: Batch) -> Result<Vec<u8>, Error> {
         self.concluded = batch;
         let (graph, result) = (&self.interest.graph, self.interest.result(batch)?);
+        events.extend(bookmark_event(&self.interest.gateway, self.interest.wants_bookmarks));
         let mut last = graph.followers.last_conclusion.lock();
         let (_, text) = match &mut *last {
             Some(last) if last.0 == batch => last,
-            last => last.insert((batch, conclusion(&self.interest.gateway, graph, &result)?)),
+            last => last.insert((batch, conclusion(graph, &result)?)),
         };
         events.extend_from_slice(text);
         Ok(events)
