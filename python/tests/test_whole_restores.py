@@ -125,9 +125,12 @@ def test_a_copy_with_names_has_all_claims_and_deadlines(cluster: Cluster, client
     assert len(old) == 10 and new == old
 
 
-def restore_behind_a_nodes_back(start: Start, folder: Path) -> tuple[Cluster, int]:
+def restore_behind_a_nodes_back(start: Start, folder: Path, is_second: bool = False) -> tuple[Cluster, int]:
     """A stopped cluster with checkpoints from after a restore that node 2 has missed, and its last batch."""
     cluster = start(3, "--checkpoint-every", "4KiB")
+    if is_second:
+        cluster.run("backup", folder / "first", "--graph", "routes")
+        cluster.run("restore", folder / "first")
     write(cluster, range(5))
     cluster.run("backup", folder / "backup", "--graph", "routes")
     eventually("health", lambda: cluster.client().status().healthy)
@@ -139,6 +142,7 @@ def restore_behind_a_nodes_back(start: Start, folder: Path) -> tuple[Cluster, in
         return len(list(cluster.folder.glob(f"node-*/files/*{'[0-9]' * 13}*.checkpoint"))) > 1
 
     eventually("a checkpoint", has_checkpoint)
+    eventually("a note of the restore", lambda: any(cluster.folder.glob("node-*/files/eras")))
     batch = write(cluster, range(1))["batch"]
     cluster.run("down")
     return cluster, batch
@@ -162,26 +166,37 @@ def test_a_recovery_goes_on_above_a_restore_that_its_log_lacks(start: Start, tmp
         cluster.put_back(tmp_path / "copy")
 
 
-def recover_without_a_trace(start: Start, folder: Path) -> tuple[Cluster, int, dict[Path, bytes]]:
-    """The same after a recovery that has seen no checkpoint of the lost nodes, and those checkpoints."""
-    cluster, batch = restore_behind_a_nodes_back(start, folder)
-    hidden = {path: path.read_bytes() for path in cluster.folder.glob("node-[01]/files/*.checkpoint")}
+def recover_without(cluster: Cluster, *patterns: str) -> dict[Path, bytes]:
+    """Forces a recovery that sees none of these files of the lost nodes, and returns them."""
+    paths = [path for pattern in patterns for path in cluster.folder.glob(f"node-[01]/files/{pattern}")]
+    hidden = {path: path.read_bytes() for path in paths}
     for path in hidden:
         path.unlink()
     cluster.run("force-recovery", "--lost", "0,1", "--accept-data-loss")
     cluster.run("up")
-    return cluster, batch, hidden
+    return hidden
+
+
+def test_a_recovery_goes_on_above_a_restore_that_has_left_no_checkpoint(start: Start, tmp_path: Path) -> None:
+    cluster, batch = restore_behind_a_nodes_back(start, tmp_path)
+    recover_without(cluster, "*.checkpoint")
+    assert write(cluster, range(1))["batch"] > batch
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see docs/known-issues.md")
 def test_a_recovery_goes_on_above_a_restore_that_has_left_no_trace(start: Start, tmp_path: Path) -> None:
-    cluster, batch, _ = recover_without_a_trace(start, tmp_path)
+    cluster, batch = restore_behind_a_nodes_back(start, tmp_path)
+    recover_without(cluster, "*.checkpoint", "eras")
     if write(cluster, range(1))["batch"] < batch:
         pytest.fail("the numbers have gone back")
 
 
-def test_a_checkpoint_from_after_a_lost_restore_does_not_pass_for_the_newest(start: Start, tmp_path: Path) -> None:
-    cluster, _, hidden = recover_without_a_trace(start, tmp_path)
+@pytest.mark.parametrize("is_second", [False, True])
+def test_a_checkpoint_from_after_a_lost_restore_does_not_pass_for_the_newest(
+    start: Start, tmp_path: Path, is_second: bool
+) -> None:
+    cluster, _ = restore_behind_a_nodes_back(start, tmp_path, is_second)
+    hidden = recover_without(cluster, "*.checkpoint", "eras")
     digest = write(cluster, range(50))["graph_digest"]
     cluster.run("down")
     for path, content in hidden.items():
@@ -189,3 +204,6 @@ def test_a_checkpoint_from_after_a_lost_restore_does_not_pass_for_the_newest(sta
     cluster.run("salvage", tmp_path / "salvaged")
     graphs = json.loads((tmp_path / "salvaged/backup.json").read_text())["graphs"]
     assert [it["graph_digest"] for it in graphs if it["graph"] == "compat"] == [digest]
+    cluster.run("force-recovery", "--accept-data-loss")
+    cluster.run("up")
+    assert write(cluster, range(1))["graph_digest"] == digest

@@ -38,6 +38,7 @@ mod catalogue;
 mod changes;
 mod dropped;
 mod edges;
+mod eras;
 mod feed;
 mod forward;
 mod heartbeat;
@@ -68,6 +69,7 @@ pub use dropped::{
     DropAndKeep, DroppedGraph, FindFormer, FormerGraph, ListDropped, Purge, PurgeWithTicket, Undrop, UndropError,
 };
 pub use edges::{CellEdges, ReadEdges, Terms};
+pub use eras::Era;
 pub use feed::{CheckpointOrder, Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex, Weigh};
 pub use forward::Forward;
 pub use heartbeat::{

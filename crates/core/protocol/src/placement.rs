@@ -7,7 +7,7 @@ use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId, NodeId, Since};
 use serde::{Deserialize, Serialize};
 
-use crate::{FromLeader, GraphEntry, LogIndex, Migration, Sender};
+use crate::{Era, FromLeader, GraphEntry, LogIndex, Migration, Sender};
 
 /// The committed assignment of work. Safety never rests on a node having the newest: an old one only wastes effort.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +34,9 @@ pub struct Placement {
     /// The layouts on which release 0.1.0 has published jobs.
     #[serde(with = "Since::<15>")]
     pub conversions: BTreeMap<LayoutId, Conversion>,
+    /// Where the batches' numbers have skipped, the oldest first.
+    #[serde(with = "Since::<16>")]
+    pub eras: Vec<Era>,
 }
 
 impl Placement {

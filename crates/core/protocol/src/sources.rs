@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use roundhouse_model::{Batch, LayoutId};
+use roundhouse_model::{Batch, LayoutId, Since};
 use serde::{Deserialize, Serialize};
 
 use crate::{FromLeader, Receipt};
@@ -67,6 +67,9 @@ pub struct Provenance {
     pub positions: Positions,
     /// A hash of all the graph's requests so far, in their order.
     pub fingerprint: u32,
+    /// The number of the [last forced recovery before it](crate::Era::recovery_before). Whoever writes the file fills that in.
+    #[serde(with = "Since::<16>")]
+    pub recovery: u16,
 }
 
 /// Asks any log node for the positions that belong in a layout's checkpoint, and the rest of its [`Provenance`].

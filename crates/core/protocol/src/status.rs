@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, LayoutId, NodeId};
+use roundhouse_model::{Batch, LayoutId, NodeId, Since};
 use serde::{Deserialize, Serialize};
 
-use crate::{FromLeader, GraphEntry, Holding, LayoutPlacement, Provenance, Vitals};
+use crate::{Era, FromLeader, GraphEntry, Holding, LayoutPlacement, Provenance, Vitals};
 
 /// Asks the leader how the cluster is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -83,6 +83,9 @@ pub struct Inventory {
     pub layouts: Option<Vec<NotedLayout>>,
     /// From each file of a first cell in which that can be read.
     pub provenances: Vec<(Holding, Provenance)>,
+    /// The eras of the last history that it has worked for.
+    #[serde(with = "Since::<16>")]
+    pub eras: Vec<Era>,
 }
 
 /// Asks a worker to load one file of an adopted checkpoint, weigh the cell, and drop it again. It is repeated until that is done.

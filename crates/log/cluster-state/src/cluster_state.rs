@@ -251,7 +251,7 @@ impl ClusterState {
             step @ (Command::Adopt(..) | Command::AdoptMoved(..) | Command::Revive(_) | Command::Vacate(..)) => {
                 self.replay_recovery_step(step)
             }
-            Command::Upgrade(format) => self.upgrade(*format),
+            Command::Upgrade(format) => self.apply_upgrade(*format),
             Command::Begin(generation) => self.begin(*generation),
             Command::Precede(contender) if self.may_precede(*contender, self.now_ms) => {
                 self.precedence = Some(*contender)

@@ -6,8 +6,8 @@
 use roundhouse_model::{Batch, FormatVersion, LayoutId};
 use roundhouse_protocol::Conversion;
 
-use crate::ClusterState;
 use crate::memory::needs::Depth;
+use crate::{ClusterState, Command};
 
 impl ClusterState {
     /// The format that the cluster has reached.
@@ -38,12 +38,40 @@ impl ClusterState {
             self.convert_all();
         }
         self.placement_state.edit_whole().formats.push((self.open_batch, format));
+        self.begin_era(self.open_batch);
+    }
+
+    /// The graphs that go on from checkpoints which may have deadlines, although this log of 0.1.0 knows nothing of time.
+    fn untimed(&self) -> Vec<LayoutId> {
+        let may_have_deadlines = |&id: &LayoutId| self.has_adopted(id) && self.is_urgent(id);
+        self.graphs().filter(|_| self.format() == FormatVersion::FIRST).filter(may_have_deadlines).collect()
+    }
+
+    /// The entry that leaves the format of 0.1.0, if all nodes that have connected know the format `shared`.
+    pub fn first_upgrade(&self, shared: FormatVersion) -> Command {
+        Command::Upgrade(if self.untimed().is_empty() { FormatVersion::OLDEST } else { shared })
+    }
+
+    /// Applies a [`Command::Upgrade`]. From format 16 on, an [untimed](Self::untimed) graph shows no result until it is told the time.
+    pub(crate) fn apply_upgrade(&mut self, format: FormatVersion) {
+        let untimed = self.untimed();
+        if untimed.is_empty() || format < FormatVersion(16) {
+            return self.upgrade(format);
+        }
+        // The lost history has run this log's last jobs in format 15, and may have published them.
+        self.upgrade(FormatVersion(15));
+        self.upgrade(format);
+        for measure in untimed {
+            let (open_batch, index, graph) = (self.open_batch, self.end.index, self.graph_mut(measure));
+            graph.deadline_ms = Some(0);
+            graph.results.withhold_before(open_batch, index);
+        }
     }
 
     /// The [founding](Self::founding) entry of a cluster that begins in `format`.
-    pub fn founding_in(&self, format: FormatVersion) -> Option<crate::Command> {
+    pub fn founding_in(&self, format: FormatVersion) -> Option<Command> {
         let mut founding = self.founding()?;
-        if let crate::Command::Found(first) = &mut founding {
+        if let Command::Found(first) = &mut founding {
             first.upgrade(format);
         }
         Some(founding)

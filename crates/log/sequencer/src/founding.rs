@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use roundhouse_cluster_state::{ClusterState, Command, Entry, Timestamp};
 use roundhouse_environment::{Disk, Host};
-use roundhouse_model::{FormatVersion, NodeId};
+use roundhouse_model::NodeId;
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{AskWitness, Placement, Status, Testimony};
 use tokio::sync::watch;
@@ -106,7 +106,8 @@ impl LogNode {
             false => Vec::new(),
             // Nodes of an older format cannot connect to this one, so there is nobody to wait for.
             true if self.read(|cluster_state| self.has_begun(cluster_state)) => {
-                vec![Command::Upgrade(FormatVersion::OLDEST)]
+                // The entry after it is the first whose format has a place for the time.
+                vec![self.read(|it| it.first_upgrade(self.host.net().shared_format())), Command::Tick]
             }
             true => self.recovery_entries().await,
         };

@@ -82,6 +82,7 @@ pub fn take(disk: &dyn Disk, history: u64) -> io::Result<Inventory> {
         exports: checkpoints.iter().copied().filter(is_export).collect(),
         provenances: checkpoints.iter().filter(|it| it.cell == CellId(0)).filter_map(provenance).collect(),
         layouts: layouts::read(disk, history).ok(),
+        eras: layouts::read_eras(disk, history).unwrap_or_default(),
         checkpoints,
         ..Inventory::default()
     })

@@ -1,14 +1,15 @@
-//! The file in which a node notes the layouts that its checkpoints belong to. A forced recovery and a salvage use it.
+//! The files in which a node notes the layouts and the eras that its checkpoints belong to. A forced recovery and a salvage use them.
 
 use std::io;
 
 use roundhouse_environment::{Disk, is_damage};
 use roundhouse_model::FormatVersion;
-use roundhouse_protocol::NotedLayout;
+use roundhouse_protocol::{Era, NotedLayout};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const LAYOUTS: &str = "layouts";
+const ERAS: &str = "eras";
 
 /// Replaces the notes of layouts.
 ///
@@ -25,6 +26,16 @@ pub fn write(disk: &dyn Disk, format: FormatVersion, history: u64, layouts: &[No
 /// The layouts that have been noted.
 pub fn read(disk: &dyn Disk, history: u64) -> io::Result<Vec<NotedLayout>> {
     read_note(disk, LAYOUTS, history)
+}
+
+/// Replaces the note of eras.
+pub fn write_eras(disk: &dyn Disk, format: FormatVersion, history: u64, eras: &[Era]) -> io::Result<()> {
+    write_note(disk, ERAS, format, history, eras)
+}
+
+/// The eras that have been noted.
+pub fn read_eras(disk: &dyn Disk, history: u64) -> io::Result<Vec<Era>> {
+    read_note(disk, ERAS, history)
 }
 
 /// Replaces a file, so that a crash leaves the old one or the new one.

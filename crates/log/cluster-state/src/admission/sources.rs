@@ -115,7 +115,7 @@ impl ClusterState {
     pub fn checkpoint_positions(&self, measure: LayoutId, batch: Batch) -> Option<Provenance> {
         let checkpoint = &self.states.layouts.get(&measure)?.last_checkpoint;
         let (_, positions) = checkpoint.positions.as_ref().filter(|(ordered, _)| *ordered == batch)?;
-        Some(Provenance { positions: positions.clone(), fingerprint: checkpoint.fingerprint })
+        Some(Provenance { positions: positions.clone(), fingerprint: checkpoint.fingerprint, ..Provenance::default() })
     }
 
     /// The positions that go with the graph as the job of `batch` has left it, if they are still known.

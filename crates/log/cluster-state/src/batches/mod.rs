@@ -146,7 +146,9 @@ impl ClusterState {
     ///
     /// It closes only an empty batch. A client that has sent half of its updates must not see that half published.
     pub(crate) fn close_if_owed(&mut self) {
-        if self.is_job_owed && self.bound().into_iter().any(|measure| self.lacks_job(measure)) {
+        let awaits_time =
+            || self.has_format_16() && !self.knows_time() && self.states.graphs.values().any(|it| it.has_deadlines());
+        if self.is_job_owed && !awaits_time() && self.bound().into_iter().any(|measure| self.lacks_job(measure)) {
             let _or_a_later_entry_will = self.close(&Closing::default());
         }
     }

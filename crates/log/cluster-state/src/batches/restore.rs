@@ -39,6 +39,8 @@ impl ClusterState {
     }
 
     /// Whether `batch` follows a restore that a forced recovery has given up without seeing a trace of it.
+    ///
+    /// This goes by the numbers alone, for a recovery under format 15, which has begun no [era](roundhouse_protocol::Era).
     pub(crate) fn follows_lost_restore(&self, batch: Batch) -> bool {
         let is_drawn = |batch| offset_of(batch) >= DRAWN_OFFSETS.start;
         batch.generation() <= self.generation() && is_drawn(batch) && !is_drawn(self.open_batch)
@@ -64,6 +66,7 @@ impl ClusterState {
             false => DRAWN_OFFSETS.start + draw % (DRAWN_OFFSETS.end - DRAWN_OFFSETS.start),
         };
         self.open_batch = Batch(offset).in_generation(self.generation().max(old.generation()).saturating_add(1));
+        self.begin_era(self.open_batch);
         Ok(self.open_batch)
     }
 }

@@ -324,6 +324,7 @@ impl ClusterState {
     ///
     /// They come before the adoptions. A graph that the lost history has brought back is not among them.
     pub fn purges_before_recovery(&self, remains: &Remains, cut: u64) -> Vec<Command> {
+        let remains = &remains.beside(self);
         let is_intact = |measure| {
             let (part, layout_state) = (&self.placement().measures[&measure], self.layout_state(measure));
             self.has_reported(measure)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use roundhouse_model::{Batch, LayoutId};
-use roundhouse_protocol::{GraphEntry, Receipt};
+use roundhouse_protocol::{Era, GraphEntry, Receipt};
 
 use crate::{ClusterState, Remains};
 
@@ -32,6 +32,14 @@ impl ClusterState {
     /// Whether a forced recovery has given up the number `batch`.
     pub(crate) fn is_lost(&self, batch: Batch) -> bool {
         self.lost_batches.iter().any(|lost| lost.contains(&batch))
+    }
+
+    /// Notes that the batches' numbers go on from `first`.
+    pub(crate) fn begin_era(&mut self, first: Batch) {
+        if self.has_format_16() && first.generation() > 0 {
+            let era = Era { recovery: self.recovery_number(), first };
+            self.placement_state.edit_whole().eras.push(era);
+        }
     }
 
     /// Gives other numbers to the layouts whose own the lost history has given to other graphs.
@@ -105,6 +113,7 @@ impl ClusterState {
         renumber(&mut self.open_batch);
         self.clock.batches_mut().for_each(renumber);
         self.tickets.begin(recovery_number);
+        self.begin_era(Batch(0).in_generation(generation));
         // A position is also the version of a source, which a client may have kept from the lost history.
         self.position = Batch(0).in_generation(recovery_number).0;
         for measure in self.measures() {

@@ -46,7 +46,7 @@ pub struct Draft {
     before: ClusterState,
     after: ClusterState,
     displaced: Vec<LayoutId>,
-    /// The batches that any file is of.
+    /// The batches that have left any trace.
     used: BTreeSet<Batch>,
     /// Whether some graph has found no checkpoint to go on from.
     pub strands_a_graph: bool,
@@ -90,8 +90,9 @@ impl Draft {
     /// The log is cut at the entry `cut`. `blank` says how a graph is run, and what its measure makes of no edges. A graph
     /// without a checkpoint is *stranded*: it takes no updates, as it could never publish them.
     pub fn merge(&mut self, remains: &Remains, cut: u64, blank: impl Fn(&GraphEntry) -> Option<(Policy, Outcome)>) {
-        let returned = self.after.take_later_lives(remains);
         self.used.extend(remains.batches());
+        let remains = &remains.beside(&self.before);
+        let returned = self.after.take_later_lives(remains);
         self.after.vacate_contested(remains);
         for measure in self.after.graphs() {
             match self.after.best_base(measure, remains, cut) {

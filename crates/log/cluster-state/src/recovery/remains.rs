@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use roundhouse_model::{Batch, CellId, LayoutId};
-use roundhouse_protocol::{GraphEntry, Holding, Inventory, LayoutPlacement, NotedLayout, Provenance};
+use roundhouse_protocol::{Era, GraphEntry, Holding, Inventory, LayoutPlacement, NotedLayout, Provenance};
+
+use crate::ClusterState;
 
 /// How far a checkpoint can be relied on, the least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,13 +20,15 @@ pub(crate) enum Grade {
 }
 
 /// What the workers' disks hold together.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Remains {
     /// Each file, as its best copy is.
     files: BTreeMap<Holding, Grade>,
     pub(crate) layouts: BTreeMap<LayoutId, LayoutPlacement>,
     exports: BTreeSet<(LayoutId, Batch)>,
     pub(crate) provenances: BTreeMap<(LayoutId, Batch), Provenance>,
+    /// Those of the latest history that any worker has noted.
+    eras: Vec<Era>,
 }
 
 impl Remains {
@@ -41,8 +45,11 @@ impl Remains {
     fn add_as(
         &mut self,
         if_intact: Grade,
-        Inventory { checkpoints, exports, layouts, provenances, damaged, .. }: Inventory,
+        Inventory { checkpoints, exports, layouts, provenances, damaged, eras, .. }: Inventory,
     ) {
+        if eras.last() > self.eras.last() {
+            self.eras = eras;
+        }
         self.provenances.extend(provenances.into_iter().map(|(it, provenance)| ((it.measure, it.batch), provenance)));
         for file in checkpoints {
             let grade = if damaged.contains(&file) { Grade::Damaged } else { if_intact };
@@ -76,6 +83,18 @@ impl Remains {
         self.layouts.insert(measure, part);
     }
 
+    /// The same, with the eras of `log` as far as that goes. The workers may have noted those of a history that it has displaced.
+    pub(crate) fn beside(&self, log: &ClusterState) -> Self {
+        let is_later = |era: &&Era| era.first.generation() > log.generation() && era.recovery >= log.recovery_number();
+        let eras = log.placement().eras.iter().chain(self.eras.iter().filter(is_later)).copied().collect();
+        Self { eras, ..self.clone() }
+    }
+
+    /// Whether a checkpoint was made before a forced recovery that has gone on with lower numbers, and so without it.
+    fn is_bygone(&self, id: LayoutId, batch: Batch) -> bool {
+        self.provenances.get(&(id, batch)).is_some_and(|it| it.recovery < Era::recovery_before(&self.eras, batch))
+    }
+
     /// The sound checkpoints of all layouts that are noted.
     pub(crate) fn noted_checkpoints(&self) -> impl Iterator<Item = (Batch, LayoutId, &LayoutPlacement)> {
         self.layouts.iter().flat_map(|(&id, part)| {
@@ -87,13 +106,13 @@ impl Remains {
     /// The whole checkpoints of one layout.
     pub(crate) fn checkpoints_of(&self, id: LayoutId, part: &LayoutPlacement) -> impl Iterator<Item = (Batch, Grade)> {
         let firsts = self.files.keys().filter(move |it| (it.measure, it.cell) == (id, CellId(0))).map(|it| it.batch);
-        let batches = firsts.filter(move |&batch| !self.exports.contains(&(id, batch)));
+        let batches = firsts.filter(move |&batch| !self.exports.contains(&(id, batch)) && !self.is_bygone(id, batch));
         batches.filter_map(move |batch| Some((batch, self.grade(id, part, batch)?)))
     }
 
-    /// The batch of each file, whole or not.
+    /// The batch of each file, whole or not, and the first of each era.
     pub(crate) fn batches(&self) -> impl Iterator<Item = Batch> {
-        self.files.keys().map(|it| it.batch)
+        self.files.keys().map(|it| it.batch).chain(self.eras.iter().map(|era| era.first))
     }
 
     /// The number after those of all layouts that have left a trace.

@@ -23,6 +23,13 @@ pub struct Salvageable {
 impl Remains {
     /// What is left of each graph, by its name. With the cluster state comes the entry through which its log is cut.
     pub fn salvageable(&self, log: Option<(&ClusterState, u64)>) -> BTreeMap<String, Salvageable> {
+        match log {
+            Some((cluster_state, _)) => self.beside(cluster_state).all_left(log),
+            None => self.all_left(None),
+        }
+    }
+
+    fn all_left(&self, log: Option<(&ClusterState, u64)>) -> BTreeMap<String, Salvageable> {
         let cluster_state = log.map(|(cluster_state, _)| cluster_state);
         let mut found = BTreeMap::<String, (Arc<GraphEntry>, bool, Salvageable)>::new();
         let mut offer = |graph: Arc<GraphEntry>, is_proved: bool, mut left: Salvageable| {

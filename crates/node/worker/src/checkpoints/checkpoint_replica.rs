@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use roundhouse_environment::Crew;
 use roundhouse_model::{Batch, CellId, LayoutId, NodeId};
-use roundhouse_protocol::{GraphEntry, Holding, NotedLayout, Placement};
+use roundhouse_protocol::{Era, GraphEntry, Holding, NotedLayout, Placement};
 use roundhouse_store::layouts;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,11 +22,12 @@ const FAR_BEHIND_BATCHES: u64 = 8;
 /// Fetches what this node should hold and does not, and drops what a newer stable checkpoint or a drop has made needless.
 pub(crate) async fn keep(shared: &Arc<Shared>) {
     let (mut placements, files) = (shared.placement.clone(), &shared.checkpoint_files);
-    let mut noted = Vec::new();
+    let (mut noted, mut noted_era) = (Vec::new(), None);
     loop {
         sleep(RETRY_PAUSE).await;
         let Some(placement) = placements.borrow_and_update().clone() else { continue };
         note_layouts(shared, &placement, &mut noted).await;
+        note_eras(shared, &placement, &mut noted_era).await;
         let wanted = wanted(&placement, shared.host.id());
         // With an older one, only the changes since have to be fetched.
         let lacking = wanted.iter().filter(|&&which| !files.is_held(which));
@@ -76,6 +77,15 @@ async fn note_layouts(shared: &Shared, placement: &Placement, noted: &mut Vec<(L
     // If it fails, it is tried again at the next look.
     if shared.host.blocking_on(Crew::Syncs, move || layouts::write(&*disk, format, history, &notes)).await.is_ok() {
         *noted = due;
+    }
+}
+
+/// Notes the eras on the disk, unless the last is `noted` already. A forced recovery whose log lacks a restore then skips its numbers.
+async fn note_eras(shared: &Shared, placement: &Arc<Placement>, noted: &mut Option<Era>) {
+    let (last, placement, disk) = (placement.eras.last().copied(), placement.clone(), shared.host.disk().clone());
+    let write = move || layouts::write_eras(&*disk, placement.format(), placement.history, &placement.eras);
+    if last > *noted && shared.host.blocking_on(Crew::Syncs, write).await.is_ok() {
+        *noted = last;
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_environment::File;
-use roundhouse_protocol::{CheckpointPositions, Holding, Provenance};
+use roundhouse_protocol::{CheckpointPositions, Era, Holding, Provenance};
 use roundhouse_store::checkpoint::Draft;
 use tokio::time::{Instant, sleep};
 
@@ -37,7 +37,8 @@ pub(crate) async fn finish_in_turn(
     sleep(Duration::from_millis((spread_ms * u64::from(turn)) >> u32::BITS)).await;
     let provenance = if known.is_some() { known } else { ask_for_positions(&shared, write_lock.which).await };
     // As after a fault of the disk, the checkpoint replica fetches the file, or has a replay make it.
-    let Some(provenance) = provenance else { return };
+    let Some(mut provenance) = provenance else { return };
+    provenance.recovery = shared.with_whole_placement(|it| Era::recovery_before(&it.eras, write_lock.which.batch));
     match shared.host.blocking(move || draft.finish(&provenance)).await {
         Ok(file) => commit_gently(shared, write_lock, file).await,
         Err(error) => shared.degradation.note_disk_error("finishing a checkpoint", &error),

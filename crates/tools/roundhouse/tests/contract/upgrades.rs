@@ -483,9 +483,7 @@ fn send(cluster: &Cluster, graph: &str, lines: &str) {
     insist(|| cluster.gateway(0).post(&format!("/v1/graphs/{graph}/updates"), "text/csv", lines));
 }
 
-/// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic = "it has not run out"]
 fn the_first_result_after_a_recovery_from_a_log_of_the_first_release_heeds_deadlines() {
     let (mut cluster, record) = stopped_cluster("0.1.0/manual");
     // Every checkpoint thus has an edge that the next batch must take away.
