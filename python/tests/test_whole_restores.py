@@ -69,6 +69,19 @@ def test_a_second_restore_leaves_other_work_alone(cluster: Cluster, client: Clie
     assert is_refused("late")
 
 
+def test_a_second_restore_puts_no_position_back(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    client.insert("compat", [(1, 1)])
+    add_sources(cluster, "compat", 1)
+    cluster.run("backup", tmp_path / "backup")
+    client.drop_graph("compat")
+    cluster.run("restore", tmp_path / "backup")
+    cluster.run("restore", tmp_path / "backup", "--again")
+    version = ask(cluster, "compat/sources/feed-0")["version"]
+    ask(cluster, f"compat/updates?source=feed-0&source_version={version}&source_position=42", b"")
+    assert b"no interrupted restore" in cluster.run("restore", tmp_path / "backup", "--again", fails=True).stderr
+    assert ask(cluster, "compat/sources/feed-0")["position"] == "42"
+
+
 def test_a_restore_gets_its_sources_once_the_dropped_graph_is_purged(cluster: Cluster, tmp_path: Path) -> None:
     ask(cluster, "compat/updates", b"insert,1,1")
     add_sources(cluster, "compat", 100)

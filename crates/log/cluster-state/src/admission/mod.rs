@@ -237,6 +237,8 @@ impl ClusterState {
         }
         if let Some(step) = &request.source {
             graph.sources.take(step, receipt);
+            // A restore only creates sources. Taken up again, it would put this one back.
+            graph.restore_mark.take_if(|_| step.version != 0);
         }
         if request.is_restore() {
             self.yield_spare_room();
