@@ -26,6 +26,18 @@ pub struct Follow {
 }
 call!(22, Follow => Result<Feed, FeedError>);
 
+/// The same, but no further than an entry. It needs format 16.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FollowThrough(pub Follow, pub LogIndex);
+call!(191, FollowThrough => Result<Feed, FeedError>);
+
+/// Asks the leader which entry has ended a batch, as a graph that has halted has no job to show that. It needs format 16.
+///
+/// The leader knows that of the batch of the latest [`CloseForAll`](crate::CloseForAll).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EndOfBatch(pub Batch);
+call!(192, EndOfBatch => FromLeader<Option<LogIndex>>);
+
 /// A stretch of the log, as one relay sees it. It ends with the entry that takes it past 256 KiB, if not sooner.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Feed {

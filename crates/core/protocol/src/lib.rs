@@ -70,7 +70,9 @@ pub use dropped::{
 };
 pub use edges::{CellEdges, ReadEdges, Terms};
 pub use eras::Era;
-pub use feed::{CheckpointOrder, Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex, Weigh};
+pub use feed::{
+    CheckpointOrder, EndOfBatch, Feed, FeedError, FeedItem, Finished, Follow, FollowThrough, Job, LogIndex, Weigh,
+};
 pub use forward::Forward;
 pub use heartbeat::{
     Beacon, Bulletin, CellFailure, DatedHeartbeat, Heartbeat, Heartbeats, Holders, MayStop, Starvation,

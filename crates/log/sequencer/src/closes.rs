@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use roundhouse_cluster_state::{Answer, Closing, ClusterState, Command, Obstacle};
 use roundhouse_model::{Batch, LayoutId};
-use roundhouse_protocol::{CloseBatch, CloseForAll, FromLeader, Refusal, SkipPast};
+use roundhouse_protocol::{CloseBatch, CloseForAll, EndOfBatch, FromLeader, Refusal, SkipPast};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::log_node::{LogNode, Tenure, ask_again};
+use crate::sources::read_confirmed;
 use crate::volatile::Order;
 
 /// How long a close may wait for the jobs before it.
@@ -45,13 +46,18 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let server = log_node.clone();
     log_node.serve(ask_again, move |call| close_for_all(server.clone(), call));
     let server = log_node.clone();
+    log_node.serve_rare(ask_again, move |EndOfBatch(batch)| {
+        read_confirmed(server.clone(), move |it| it.end_of_batch(batch))
+    });
+    let server = log_node.clone();
     log_node.serve_rare(ask_again, move |SkipPast(old)| {
         let server = server.clone();
         async move { propose(&server, Command::SkipPast(old, server.host.incarnation())).await }
     });
 }
 
-async fn close_for_all(log_node: Arc<LogNode>, CloseForAll { graphs, with_checkpoints }: CloseForAll) -> Closed {
+async fn close_for_all(log_node: Arc<LogNode>, CloseForAll { mut graphs, with_checkpoints }: CloseForAll) -> Closed {
+    log_node.lead(|cluster_state, _| graphs.retain(|&id| !cluster_state.has_halted(id)))?;
     if with_checkpoints {
         await_checkpoints(&log_node, &graphs).await?;
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use roundhouse_cluster_state::{Fences, Mark, Stretch};
 use roundhouse_consensus::Status;
 use roundhouse_model::{Lane, RecordsBuilder};
-use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, LogIndex, Placement};
+use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, FollowThrough, LogIndex, Placement};
 use roundhouse_rounds::Measure;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -73,15 +73,19 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let sift_bytes = if read_count > READS_MAX { LARGE_SIFT_BYTES } else { 0 };
     let feeder =
         Arc::new(Feeder { log_node: log_node.clone(), entries, pipes: Pipes::default(), reads, cores, sift_bytes });
-    log_node.serve(|| Err(FeedError::Unable), move |call| feeder.clone().follow(call));
+    let bounded = feeder.clone();
+    log_node.serve(|| Err(FeedError::Unable), move |call| feeder.clone().follow(call, LogIndex(u64::MAX)));
+    log_node.serve_rare(|| Err(FeedError::Unable), move |FollowThrough(call, last)| bounded.clone().follow(call, last));
 }
 
 impl Feeder {
-    async fn follow(self: Arc<Self>, mut call: Follow) -> Result<Feed, FeedError> {
+    async fn follow(self: Arc<Self>, mut call: Follow, last: LogIndex) -> Result<Feed, FeedError> {
         let (arrived, cursor) = (Instant::now(), self.pipes.cursor(call.pipe));
         let mut cursor = cursor.lock().await;
         call.after = call.after.max(cursor.through);
-        let (stretch, terms) = self.wait(&call, arrived, cursor.is_behind).await?;
+        let (mut stretch, terms) = self.wait(&call, arrived, cursor.is_behind).await?;
+        stretch.marks.retain(|&(index, _)| index <= last);
+        stretch.through = stretch.through.min(last);
         let (items, through) = self.read(&call, &stretch, &terms).await?;
         (cursor.through, cursor.is_behind) = (through, through < stretch.through);
         Ok(Feed { items, after: call.after, through, held_ms: arrived.elapsed().as_millis() as u32 })

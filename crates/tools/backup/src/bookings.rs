@@ -50,6 +50,20 @@ pub(crate) fn judge(kind: &dyn Kind, graph: &GraphEntry) -> Arc<dyn Measure> {
     kind.build(&Definition { has_text_ids: false, ..graph.definition.clone() }, &graph.layout)
 }
 
+/// The bookings of a `graph` whose last updates no result vouches for. Only some kinds have any.
+pub(crate) fn unpublished(
+    makings: &Makings,
+    job_ends: (&[JobEnd], &[JobEnd]),
+    kind: &dyn Kind,
+    graph: &GraphEntry,
+    scratch: &Arc<dyn Disk>,
+) -> Result<Bookings> {
+    match kind.claims(&makings.measure.empty().summary) {
+        Some(_) => replay(makings, job_ends, judge(kind, graph), scratch),
+        None => Ok(Bookings::default()),
+    }
+}
+
 /// The bookings after all of `makings`.
 ///
 /// The `judge` is for a graph of numbers. The `old_ends` are those of the jobs of 0.1.0.

@@ -34,6 +34,7 @@ impl Source {
     pub(crate) async fn order_checkpoints(
         &self,
         chosen: &[Chosen<'_>],
+        halted: &[LayoutId],
     ) -> Result<(Batch, Arc<Placement>, Vec<LayoutId>)> {
         let batch = self.close_for_all(chosen, true).await?;
         let (mut placement, mut unsaved) = (self.log.ask(&GetPlacement, self.patience).await?, Vec::new());
@@ -43,7 +44,7 @@ impl Source {
             }
             let is_known = chosen.iter().any(|&(known, _)| known == id);
             ensure!(is_known && part.stable.batch <= batch, Missed(format!("{} at batch {batch}", part.graph.name)));
-            if part.pending == Some(batch) {
+            if part.pending == Some(batch) && !halted.contains(&id) {
                 part.stable.batch = batch;
                 unsaved.push(id);
             }

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use roundhouse_client::NamedUpdate;
 use roundhouse_model::Batch;
-use roundhouse_protocol::{GetGraph, LayoutPlacement, Newest, Placement, Positions};
+use roundhouse_protocol::{GetGraph, GraphEntry, LayoutPlacement, Newest, Placement, Positions};
 use roundhouse_rounds::{ClaimsTable, Figures, Kind};
 
 use crate::source::{Chosen, Source};
@@ -47,11 +47,14 @@ impl Source {
             Some(table) => self.copy_claims(chosen, batch, table).await?,
             None => Vec::new(),
         };
-        let state = self.log.ask(&GetGraph(graph.name.clone()), self.patience).await?;
-        let max_bytes = state.ok_or(Missed(graph.name.clone()))?.max_bytes;
-        let contents =
-            Contents { edges, graph_digest: format!("{graph_digest:016x}"), ..Contents::of(graph, max_bytes)? };
+        let contents = Contents { edges, graph_digest: format!("{graph_digest:016x}"), ..self.outline(graph).await? };
         Ok((batch, contents, claims))
+    }
+
+    /// What is known of a graph without any result.
+    pub(crate) async fn outline(&self, graph: &GraphEntry) -> Result<Contents> {
+        let state = self.log.ask(&GetGraph(graph.name.clone()), self.patience).await?;
+        Contents::of(graph, state.ok_or(Missed(graph.name.clone()))?.max_bytes)
     }
 
     async fn readable_result(

@@ -15,6 +15,7 @@ use roundhouse_store::{Runs, RunsBuilder};
 
 use crate::archive::{Draft, Parts, Series};
 use crate::bookings::Bookings;
+use crate::check::tally;
 use crate::checkpoints::Copied;
 use crate::dictionary::Dictionary;
 use crate::net::Net;
@@ -64,6 +65,21 @@ impl Makings<'_> {
         contents.claim_parts = parts.finish().await?;
         contents.sources = sources::store(draft, contents, positions).await?;
         Ok(())
+    }
+
+    /// The same for a graph that no result describes. Its edges and its digest are those of the parts as they are read back.
+    pub async fn store_unpublished(
+        self,
+        draft: &Draft,
+        mut contents: Contents,
+        bookings: Bookings,
+        positions: Positions,
+        disk: &Arc<dyn Disk>,
+    ) -> Result<Contents> {
+        let (is_undirected, booked) = (self.is_undirected, (bookings.claims(), self.is_timed()?.then_some(bookings)));
+        self.store(draft, &mut contents, booked, positions, disk).await?;
+        (contents.edges, contents.graph_digest) = tally(&draft.archive, &contents, is_undirected).await?;
+        Ok(contents)
     }
 
     /// Has the measure's own cells apply the updates, one cell after another, and writes what they have then.

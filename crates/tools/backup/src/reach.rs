@@ -5,9 +5,9 @@ use std::cell::Cell;
 use anyhow::{Context, Result, ensure};
 use futures::future::{try_join, try_join_all};
 use roundhouse_client::Graph;
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{
-    CloseForAll, GetGraph, GetPlacement, GetStatus, GraphEntry, LayoutPlacement, Placement, Watch,
+    CloseForAll, EndOfBatch, GetGraph, GetPlacement, GetStatus, GraphEntry, LayoutPlacement, Placement, Watch,
 };
 use roundhouse_store::Runs;
 use tokio::time::{sleep, timeout};
@@ -20,11 +20,12 @@ use crate::tail::Tail;
 
 impl Source {
     /// Finds the backup's batch, unless that is `named` or has been `closed` for it. Returns that, and for each graph its
-    /// updates since its checkpoint and its description.
+    /// updates since its checkpoint and its description. Those that have `halted` have no result to be described by.
     pub(crate) async fn reach(
         &self,
         placement: &Placement,
         chosen: &[Chosen<'_>],
+        halted: &[LayoutId],
         named: Option<Batch>,
         closed: Option<Batch>,
         is_repeat: bool,
@@ -37,6 +38,7 @@ impl Source {
         let ids = Vec::from_iter(chosen.iter().map(|&(id, _)| id));
         // Coming to a common batch takes a link that keeps up with the writes, so a second try does without.
         let needs_close = is_repeat
+            || !halted.is_empty()
             || placement.measures.values().any(|part| is_later(&part.graph))
             || self.has_sources(&ids).await?
             || (named.is_none() && self.has_unpublished_updates(chosen).await?);
@@ -54,11 +56,18 @@ impl Source {
         ensure!(wanted >= oldest, "batch {wanted} is before the newest checkpoint, which is at batch {oldest}");
 
         let mut tails = chosen.iter().map(|&(id, _)| Tail::new(self, id, placement)).collect::<Result<Vec<_>>>()?;
+        for (tail, _) in tails.iter_mut().zip(&ids).filter(|(_, id)| halted.contains(id)) {
+            let end = self.log.ask(&EndOfBatch(wanted), self.patience).await?;
+            tail.end_with(end.ok_or(Missed(format!("the end of batch {wanted}")))?, wanted, placement);
+        }
+        let describe = async |it: Chosen<'_>, batch| match halted.contains(&it.0) {
+            true => Ok((batch, self.outline(&it.1.graph).await?, Vec::new())),
+            false => self.describe(it, placement, batch).await,
+        };
         let is_settled = needs_close || named.is_some();
         let reaching = async {
             // Copying the log may take longer than a result stays readable.
-            let early =
-                try_join_all(chosen.iter().filter(|_| is_settled).map(|&it| self.describe(it, placement, wanted)));
+            let early = try_join_all(chosen.iter().filter(|_| is_settled).map(|&it| describe(it, wanted)));
             let ((batch, jobs), early) = tokio::select! {
                 followed = try_join(self.follow(&mut tails, wanted, named, is_settled), early) => followed?,
                 Err(error) = self.close_for_all_after(chosen, named.filter(|_| needs_close)) => return Err(error),
@@ -74,7 +83,7 @@ impl Source {
                 chosen.iter().zip(jobs).zip(early).zip(positions).map(async |(((&it, job), early), positions)| {
                     let (found, mut contents, claims) = match early.filter(|&(found, ..)| found == job) {
                         Some(early) => early,
-                        None => self.describe(it, placement, job).await?,
+                        None => describe(it, job).await?,
                     };
                     ensure!(found == job, Missed(format!("batch {job}, which is no longer readable")));
                     contents.lacks_sources = positions.is_none();

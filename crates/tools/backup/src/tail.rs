@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use roundhouse_model::{Batch, LayoutId, NodeId};
-use roundhouse_protocol::{FeedError, FeedItem, Follow, Placement};
+use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId};
+use roundhouse_protocol::{FeedError, FeedItem, Follow, FollowThrough, LogIndex, Placement};
 use roundhouse_store::Runs;
 use tokio::time::{Instant, sleep};
 
@@ -24,6 +24,8 @@ pub(crate) struct Tail<'a> {
     runs: Runs,
     /// The checkpoint's batch and then each job's, with its end.
     jobs: Vec<(Batch, JobEnd)>,
+    /// For a graph that has halted: the entry to stop at, with the batch that it ends and its format.
+    last: Option<(LogIndex, Batch, FormatVersion)>,
 }
 
 impl<'a> Tail<'a> {
@@ -38,7 +40,13 @@ impl<'a> Tail<'a> {
             timeout: CALL_TIMEOUT,
             runs: Runs::new(&**source.host.disk())?,
             jobs: vec![(stable.batch, (0, placement.format_at(stable.batch)))],
+            last: None,
         })
+    }
+
+    /// Has it end with the entry `end`, as if that had closed a job for `batch`.
+    pub fn end_with(&mut self, end: LogIndex, batch: Batch, placement: &Placement) {
+        self.last = Some((end, batch, placement.format_at(batch)));
     }
 
     /// The first job so far that includes `batch`.
@@ -49,7 +57,15 @@ impl<'a> Tail<'a> {
     /// Copies the next stretch of the log, or tries to.
     pub async fn advance(&mut self) -> Result<()> {
         let began = Instant::now();
-        let answer = self.source.host.call(self.log_nodes[0], &self.call, self.timeout).await;
+        let (host, node) = (&self.source.host, self.log_nodes[0]);
+        let answer = match self.last {
+            Some((end, batch, format)) if self.call.after >= end => {
+                self.jobs.push((batch, (self.runs.places.len(), format)));
+                return Ok(());
+            }
+            Some((end, ..)) => host.call(node, &FollowThrough(self.call.clone(), end), self.timeout).await,
+            None => host.call(node, &self.call, self.timeout).await,
+        };
         if began.elapsed() >= self.timeout {
             self.timeout = (2 * self.timeout).min(CALL_TIMEOUT_MAX);
         }

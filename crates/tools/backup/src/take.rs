@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_client::NamedUpdate;
-use roundhouse_model::{Batch, LayoutId};
+use roundhouse_model::{Batch, FormatVersion, LayoutId};
 use roundhouse_protocol::{GetPlacement, GetStatus, HoldLog, LayoutPlacement, MeasureStatus, Placement};
 use roundhouse_rounds::Measure;
 use tokio::time::{Instant, sleep};
@@ -53,11 +53,13 @@ impl Source {
         let mut placement = self.log.ask(&GetPlacement, self.patience).await?;
         let status = self.log.ask(&GetStatus, self.patience).await?;
         ensure_steady(&self.choose(&placement, named)?, &placement, &status.measures, named)?;
+        let halted = status.measures.iter().filter(|(_, it)| it.is_halted && named.is_none());
+        let halted = Vec::from_iter(halted.map(|(&id, _)| id));
         // Tries that hold the log alternate with these, as only a hold keeps very many claims readable.
         let (is_repeat, mut closed, mut unsaved) = (earlier_count > 0, None, Vec::new());
         if named.is_none() && is_repeat && earlier_count.is_multiple_of(2) {
             let batch;
-            (batch, placement, unsaved) = self.order_checkpoints(&self.choose(&placement, None)?).await?;
+            (batch, placement, unsaved) = self.order_checkpoints(&self.choose(&placement, None)?, &halted).await?;
             closed = Some(batch);
         }
         placement.nodes.iter().for_each(|node| self.host.net().assume(node.id, &node.address));
@@ -69,7 +71,7 @@ impl Source {
             let reached = tokio::select! {
                 biased;
                 never = self.hold_log(held.collect()), if holds_log => match never {},
-                reached = self.reach(&placement, &chosen, named, closed, is_repeat) => reached?,
+                reached = self.reach(&placement, &chosen, &halted, named, closed, is_repeat) => reached?,
             };
             self.await_checkpoints(&unsaved, reached.0).await?;
             let copies = stream::iter(&chosen).map(|&(id, part)| self.copy_checkpoints(id, part));
@@ -80,22 +82,21 @@ impl Source {
         let draft = archive.begin(self.run).await?;
         let (mut graphs, gathered) = (Vec::new(), described.into_iter().zip(checkpoints).zip(updates));
         let storing = async {
-            for (&(_, LayoutPlacement { graph, .. }), ((described, checkpoints), (updates, job_ends))) in
+            for (&(id, LayoutPlacement { graph, .. }), ((described, checkpoints), (updates, job_ends))) in
                 chosen.iter().zip(gathered)
             {
                 let (measure, judge) = (self.measure(graph)?, bookings::judge(&**self.kind(graph)?, graph));
                 let (measure, is_undirected) =
                     (&*measure, !self.kind(graph)?.is_bipartite() && !graph.definition.is_directed);
                 let is_weighted = graph.definition.is_weighted;
-                graphs.push(
-                    self.store(
-                        &draft,
-                        described,
-                        Makings { measure, is_weighted, is_undirected, checkpoints, updates },
-                        (judge, &job_ends),
-                    )
-                    .await?,
-                );
+                let makings = Makings { measure, is_weighted, is_undirected, checkpoints, updates };
+                graphs.push(if halted.contains(&id) {
+                    let ((contents, _, positions), kind) = (described, &**self.kind(graph)?);
+                    let bookings = bookings::unpublished(&makings, (&[], &job_ends), kind, graph, self.host.disk())?;
+                    makings.store_unpublished(&draft, contents, bookings, positions, self.host.disk()).await?
+                } else {
+                    self.store(&draft, described, makings, (judge, &job_ends)).await?
+                });
             }
             // A restore that follows them clears out the empty graphs of a new cluster, so they must cover all graphs.
             match Layouts::of(&chosen, &placement, &status).filter(|_| self.only.is_empty()) {
@@ -157,7 +158,7 @@ fn ensure_steady(
             }
         };
         ensure!(
-            !is_moving(id) && named.is_some_and(|batch| batch <= *published),
+            !is_moving(id) && named.map_or(placement.format() >= FormatVersion(16), |batch| batch <= *published),
             "the job of graph {name} keeps failing, so it has no result to back up: see the status, and meanwhile \
              name the other graphs with --graph{last_result}"
         );
@@ -177,15 +178,6 @@ mod tests {
         let (memory_bytes, published, saved_updates, waiting_ms, freshness_ms) = Default::default();
         let name = "routes".into();
         MeasureStatus { name, memory_bytes, published, saved_updates, waiting_ms, freshness_ms, is_halted }
-    }
-
-    /// Expected to fail: see docs/known-issues.md.
-    #[test]
-    #[should_panic = "so it has no result to back up"]
-    fn a_graph_whose_job_keeps_failing_can_be_backed_up() {
-        let placement = Plan::new(&Cluster::of_size(3)).unwrap().first_placement(2);
-        let chosen = Vec::from_iter(placement.measures.iter().map(|(&id, part)| (id, part)));
-        ensure_steady(&chosen, &placement, &[(LayoutId(1), status_of_routes(true))].into(), None).unwrap();
     }
 
     #[test]

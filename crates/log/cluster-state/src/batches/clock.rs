@@ -6,8 +6,8 @@
 
 use std::collections::VecDeque;
 
-use roundhouse_model::{Batch, FormatVersion};
-use roundhouse_protocol::BatchTime;
+use roundhouse_model::{Batch, FormatVersion, Since};
+use roundhouse_protocol::{BatchTime, LogIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::batches::results::READABLE_MS;
@@ -29,6 +29,9 @@ pub(crate) struct Clock {
     open_ms: Option<u64>,
     /// The last minute's batches, and always the last one.
     closed: VecDeque<Closed>,
+    /// The last batch that a backup may be of, and the entry that has ended it.
+    #[serde(with = "Since::<16>")]
+    pub noted_end: Option<(Batch, LogIndex)>,
 }
 
 /// The time at one entry, and what its stamp said. All are 0 until some stamp has had a calendar time.
@@ -142,6 +145,11 @@ impl ClusterState {
             Some(time_ms) => BatchTime::Known(time_ms),
             None => BatchTime::Forgotten,
         }
+    }
+
+    /// The entry that has ended `batch`, if that is the last one that a backup may be of.
+    pub fn end_of_batch(&self, batch: Batch) -> Option<LogIndex> {
+        self.clock.noted_end.filter(|&(noted, _)| noted == batch).map(|(_, end)| end)
     }
 
     /// Whether some graph has updates that are in no job yet.

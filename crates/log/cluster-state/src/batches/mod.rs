@@ -9,7 +9,7 @@ mod restore;
 pub(crate) mod results;
 
 use roundhouse_model::{Batch, LayoutId};
-use roundhouse_protocol::{Checkpoint, Positions};
+use roundhouse_protocol::{Checkpoint, LogIndex, Positions};
 
 use crate::graphs::graph_state::Tally;
 use crate::graphs::layout_state::{LayoutState, OrderedCheckpoint, Wear};
@@ -41,6 +41,11 @@ impl ClusterState {
     /// Notes that a cell of `measure` keeps failing, if anything still waits for it.
     pub(crate) fn halt(&mut self, measure: LayoutId) {
         self.layout_state_mut(measure).is_halted = self.is_awaited(measure);
+    }
+
+    /// Whether `measure` is in the catalogue, and has [halted](crate::Command::Halt).
+    pub fn has_halted(&self, measure: LayoutId) -> bool {
+        self.states.layouts.get(&measure).is_some_and(|it| it.is_halted)
     }
 
     /// Whether a job waits for the cells of `measure`, or a move for their first checkpoint.
@@ -96,10 +101,11 @@ impl ClusterState {
         let batch = self.open_batch;
         self.open_batch = batch.next();
         let time_ms = self.clock.close(batch, self.now_ms);
+        if closing.is_for_backup || self.is_manual {
+            self.clock.noted_end = self.has_format_16().then_some((batch, LogIndex(self.end.index)));
+            self.graphs().for_each(|measure| self.graph_mut(measure).sources.note(batch));
+        }
         for measure in self.graphs() {
-            if closing.is_for_backup || self.is_manual {
-                self.graph_mut(measure).sources.note(batch);
-            }
             let graph = self.graph(measure);
             let is_joining = closing.joining.contains(&measure) && self.job_obstacle(measure).is_none();
             if !bound.contains(&measure) && !graph.has_claims() && !is_joining {

@@ -7,10 +7,14 @@ mod forced;
 use std::collections::BTreeMap;
 use std::io::read_to_string;
 use std::path::Path;
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
-use roundhouse_backup::{Archive, Contents, Salvage, StoppedDisk};
+use roundhouse_backup::{Archive, Contents, Salvage, Source, StoppedDisk};
 use roundhouse_model::NodeId;
 use roundhouse_plan::Cluster;
+use roundhouse_protocol::LogClient;
 use roundhouse_sim::{Machines, Simulation};
 use roundhouse_sim_machine::{DiskCopy, SimDisk};
 
@@ -84,6 +88,28 @@ impl Disks {
         assert!(disks.iter().zip(self.0.values()).all(|(disk, files)| disk.copy() == *files), "it has changed a disk");
         let graphs = manifest.graphs.iter().map(|it| (it.graph.name().to_owned(), Graph::read(folder.path(), it)));
         Ok(Salvaged { losses: salvage.losses(), graphs: graphs.collect() })
+    }
+}
+
+/// What a backup of the running cluster holds. `meanwhile` is called between its steps.
+pub fn back_up(sim: &mut Simulation, mut meanwhile: impl FnMut(&mut Simulation)) -> (u64, BTreeMap<String, Graph>) {
+    let (folder, log_nodes) = (tempfile::tempdir().unwrap(), sim.machines.log_nodes());
+    let (archive, kinds) =
+        (Archive::at(folder.path().to_str().unwrap()).unwrap(), roundhouse_node::kinds(sim.machines.plan.cluster()));
+    let source = sim.machines.world.enter(NodeId(0), |host| {
+        let (log, patience) = (LogClient::start(host.clone(), log_nodes), Duration::from_secs(60));
+        Source { host, log, kinds, only: Vec::new(), patience, run: 1 }
+    });
+    let mut taking = pin!(source.back_up(None, &archive));
+    loop {
+        let polled =
+            sim.machines.world.enter(NodeId(0), |_| taking.as_mut().poll(&mut Context::from_waker(Waker::noop())));
+        if let Poll::Ready(manifest) = polled.map(Result::unwrap) {
+            let graphs = manifest.graphs.iter().map(|it| (it.graph.name().to_owned(), Graph::read(folder.path(), it)));
+            return (manifest.batch.0, graphs.collect());
+        }
+        meanwhile(sim);
+        sim.step();
     }
 }
 

@@ -14,8 +14,7 @@ use roundhouse_store::{export, inventory};
 use super::Salvage;
 use crate::Contents;
 use crate::archive::Draft;
-use crate::bookings::{self, Bookings};
-use crate::check::tally;
+use crate::bookings;
 use crate::checkpoints::Copied;
 use crate::graph::Makings;
 
@@ -86,20 +85,9 @@ impl Salvage {
         let is_undirected = !kind.is_bipartite() && !base.graph().definition.is_directed;
         let is_weighted = base.graph().definition.is_weighted;
         let makings = Makings { measure: &*measure, is_weighted, is_undirected, checkpoints, updates };
-        let bookings = match kind.claims(&measure.empty().summary) {
-            Some(_) => bookings::replay(
-                &makings,
-                job_ends.split_at(old_job_count),
-                bookings::judge(&**kind, last_graph),
-                scratch,
-            )?,
-            None => Bookings::default(),
-        };
-        let max_bytes = log.and_then(|(cluster_state, id)| cluster_state.max_bytes(id));
-        let mut contents = Contents::of(base.graph(), max_bytes)?;
-        let (claims, bookings) = (bookings.claims(), makings.is_timed()?.then_some(bookings));
-        makings.store(draft, &mut contents, (claims, bookings), found.positions.clone(), scratch).await?;
-        (contents.edges, contents.graph_digest) = tally(&draft.archive, &contents, is_undirected).await?;
+        let bookings = bookings::unpublished(&makings, job_ends.split_at(old_job_count), &**kind, last_graph, scratch)?;
+        let contents = Contents::of(base.graph(), log.and_then(|(cluster_state, id)| cluster_state.max_bytes(id)))?;
+        let contents = makings.store_unpublished(draft, contents, bookings, found.positions.clone(), scratch).await?;
         log.into_iter()
             .try_for_each(|(cluster_state, id)| hold_against_result(&contents, &**kind, cluster_state, id))?;
         Ok(contents)

@@ -162,6 +162,31 @@ fn a_graph_whose_job_panics_is_named_when_its_share_of_the_log_is_full_and_can_b
 }
 
 #[test]
+fn a_graph_whose_job_keeps_failing_can_be_backed_up() {
+    for (manual_batches, name) in [(false, "compat"), (false, "routes"), (true, "compat"), (true, "routes")] {
+        let mut sim = planted(&Cluster { manual_batches, checkpoint_every_bytes: Some(1), ..Cluster::of_size(3) });
+        if name == "compat" {
+            ask(&mut sim, 0, Method::POST, "graphs/compat/matching/claims/import", "1,1000,7");
+        }
+        let mut batches = Vec::new();
+        for src in [1, 2, POISON].into_iter().chain(3..10) {
+            batches.push(insert(&mut sim, name, src));
+            sim.run_for(5 * SECOND);
+        }
+        assert_status_names(&mut sim, name);
+        let (batch, graphs) = crate::salvage::back_up(&mut sim, |sim| {
+            if batches.len() < 40 {
+                batches.push(write(sim, name, &format!("insert,{},1000", batches.len())).1["batch"].clone());
+            }
+        });
+        let edges = batches.iter().filter(|it| it.as_u64().unwrap() <= batch).count();
+        assert!((10..batches.len()).contains(&edges), "{edges} of {}", batches.len());
+        assert_eq!(graphs[name].edges, edges as u64);
+        assert_eq!(graphs["compat"].claims, Vec::from_iter((name == "compat").then_some([1, 1000, 7])));
+    }
+}
+
+#[test]
 fn a_salvage_has_the_updates_that_a_failing_job_has_never_published() {
     for (name, _) in FIRST_GRAPHS {
         let mut sim = planted(&Cluster::of_size(3));
