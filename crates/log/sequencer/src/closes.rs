@@ -115,8 +115,11 @@ async fn close_for_backup(log_node: &LogNode, joining: Vec<LayoutId>, with_check
     })
 }
 
-/// Has `graphs` begin no checkpoint, and waits a while for those that they have pending.
-async fn await_checkpoints(log_node: &LogNode, graphs: &[LayoutId]) -> FromLeader<bool> {
+/// Has `graphs` begin no checkpoint, and waits for those that they have pending. The caller asks again meanwhile.
+///
+/// That costs writers little, as the log is not cut before those are stable either. But it is cut past a slow graph, which is
+/// therefore waited for only a while.
+async fn await_checkpoints(log_node: &LogNode, graphs: &[LayoutId]) -> FromLeader<()> {
     // An earlier try of the backup may still hold the log, which keeps the pending checkpoints from becoming stable.
     log_node.lead(|_, tenure| tenure.roll.log_holds.retain(|measure, _| !graphs.contains(measure)))?;
     let order = Order { graphs: graphs.to_vec(), is_ripe: false, until: Instant::now() + 2 * HOLD };
@@ -124,9 +127,9 @@ async fn await_checkpoints(log_node: &LogNode, graphs: &[LayoutId]) -> FromLeade
     let is_free = |cluster_state: &ClusterState, id| {
         cluster_state.placement().measures.get(id).is_none_or(|part| part.pending.is_none())
     };
-    log_node
-        .lead_until(Instant::now() + HOLD, |cluster_state, _| graphs.iter().all(|id| is_free(cluster_state, id)))
-        .await
+    log_node.lead_until(Instant::now() + HOLD, |it, _| graphs.iter().all(|id| is_free(it, id))).await?;
+    let is_over = log_node.lead(|it, _| graphs.iter().all(|id| is_free(it, id) || it.is_carried(*id)))?;
+    if is_over { Ok(()) } else { ask_again() }
 }
 
 /// Has the leader's own loop close the open batch.

@@ -99,10 +99,13 @@ impl<'a> Survey<'a> {
     /// Whether a backup still needs the log since the stable checkpoint of `measure`, and the cluster can afford to keep it.
     fn is_log_held(&self, measure: LayoutId) -> bool {
         let cluster_state = self.cluster_state;
+        let has_room = || {
+            cluster_state.log_bytes() < cluster_state.limits.log_bytes_max(cluster_state.state_bytes()) / 2
+                && !cluster_state.is_short_of_entries()
+        };
         self.roll.log_holds.get(&measure).is_some_and(|&until_ms| self.now_ms < until_ms)
             && cluster_state.is_graph(measure)
-            && cluster_state.log_bytes() < cluster_state.limits.log_bytes_max(cluster_state.state_bytes()) / 2
-            && !cluster_state.is_short_of_entries()
+            && (cluster_state.is_carried(measure) || has_room())
     }
 
     /// The cells that live nodes have given up and are still meant to run, each with its node.

@@ -152,6 +152,11 @@ impl ClusterState {
         &self.carriers
     }
 
+    /// Whether the layout `measure` is of a slow graph, so that the log can be cut past its updates.
+    pub fn is_carried(&self, measure: LayoutId) -> bool {
+        self.is_slow(self.placement().migration_from(measure).map_or(measure, |migration| migration.to))
+    }
+
     /// What to carry next, if the log is long and only slow graphs keep it from being cut.
     pub fn carry_plan(&self) -> Option<CarryPlan> {
         let slow_bytes = self.slow_bytes()?.max(self.carriers.0.values().map(|carried| carried.len_bytes).sum());
@@ -165,8 +170,7 @@ impl ClusterState {
         {
             return None;
         }
-        let is_slow = |id| self.is_slow(self.placement().migration_from(id).map_or(id, |migration| migration.to));
-        let others = self.states.layouts.iter().filter(|&(&id, _)| !is_slow(id));
+        let others = self.states.layouts.iter().filter(|&(&id, _)| !self.is_carried(id));
         let others_first = others.filter_map(|(_, it)| self.first_read(&it.trail)).min();
         let goal = self.cuts.newest_before(others_first.unwrap_or(u64::MAX))?;
         // An old carrier is copied before any further entry. The log cannot be cut past it, so carrying later entries

@@ -143,9 +143,7 @@ fn a_backup_gets_checkpoints_at_its_batch_although_some_graph_always_has_one_pen
     order_checkpoints_of_busy_graphs(100);
 }
 
-/// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic = "some graph still needs its log"]
 fn a_backup_gets_checkpoints_at_its_batch_although_others_stay_pending_for_long() {
     order_checkpoints_of_busy_graphs(2500);
 }
