@@ -140,8 +140,8 @@ impl Cluster {
     }
 
     pub(super) fn force_recovery(&self, lost: &[NodeId]) -> Result<()> {
-        let lost = Vec::from_iter(lost.iter().map(|&node| self.nodes[node].id.to_string())).join(",");
-        run_to_end(self.operator.command("force-recovery")?.args(["--lost", &lost, "--accept-data-loss"]))
+        let lost = lost.iter().map(|&node| format!("--lost={}", self.nodes[node].id));
+        run_to_end(self.operator.command("force-recovery")?.args(lost).arg("--accept-data-loss"))
     }
 
     /// Reads every node's peak memory for the last time, and checks that `down` stops them all.

@@ -21,6 +21,7 @@ pub fn damage(disk: &Path, older_copy: &Path, damage: Damage) -> Result<()> {
     let seed = match damage {
         Damage::Wipe => return empty(disk),
         Damage::OlderCopy => return copy(older_copy, disk),
+        Damage::LoseLog => return remove_log(disk),
         Damage::FlipBytes(seed) | Damage::Truncate(seed) => seed,
     };
     let mut rng = Rng::with_seed(seed);
@@ -40,6 +41,11 @@ pub fn damage(disk: &Path, older_copy: &Path, damage: Damage) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn remove_log(disk: &Path) -> Result<()> {
+    let is_log = |path: &Path| path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"log-"));
+    Ok(files(disk)?.into_iter().filter(|(path, _)| is_log(path)).try_for_each(|(path, _)| fs::remove_file(path))?)
 }
 
 fn empty(folder: &Path) -> Result<()> {

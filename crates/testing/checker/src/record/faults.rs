@@ -132,6 +132,8 @@ pub enum Damage {
     Wipe,
     /// Replaced by its last copy.
     OlderCopy,
+    /// Its log removed, and its checkpoints left.
+    LoseLog,
     /// Bytes flipped at places drawn from this seed.
     FlipBytes(u64),
     /// Files cut short at places drawn from this seed.

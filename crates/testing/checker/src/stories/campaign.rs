@@ -138,6 +138,7 @@ const CAMPAIGN: &[&str] = &[
     "upgrade --nodes 5 --seconds 40 --loads 3000 --rides",
     "full --nodes 3 --loads 600 --rides",
     "full --nodes 3 --loads 3000 --rides",
+    "forced-behind --nodes 5 --seconds 15 -- --checkpoint-every 4KiB",
 ];
 
 /// The runs of the whole campaign. Each has its own seed, made from this one, and clients that subscribe and speak Arrow.

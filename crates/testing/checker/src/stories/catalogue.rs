@@ -98,6 +98,8 @@ pub enum Story {
     ForeignDisk,
     /// Two forced recoveries, and then a node returns with a disk from before the first.
     ForcedTwice,
+    /// A forced recovery from a log that is older than the checkpoints.
+    ForcedBehind,
     /// A graph is created while a backup waits for its batch.
     BackupOfNewcomer,
     /// After chaos, all nodes are killed, one disk is wiped, and the others are salvaged.
@@ -183,6 +185,7 @@ impl Story {
             Story::LargeNodes => Alone(moves::large_nodes),
             Story::ForeignDisk => Alone(disks::foreign_disk),
             Story::ForcedTwice => Alone(forced::forced_twice),
+            Story::ForcedBehind => Alone(forced::forced_behind),
             Story::BackupOfNewcomer => Manual(backups::of_newcomer),
             Story::Salvage => Alone(backups::salvage),
             Story::Throng => Alone(throng::throng),
