@@ -165,11 +165,17 @@ fn a_graph_whose_job_panics_is_named_when_its_share_of_the_log_is_full_and_can_b
 fn a_graph_whose_job_keeps_failing_can_be_backed_up() {
     for (manual_batches, name) in [(false, "compat"), (false, "routes"), (true, "compat"), (true, "routes")] {
         let mut sim = planted(&Cluster { manual_batches, checkpoint_every_bytes: Some(1), ..Cluster::of_size(3) });
-        if name == "compat" {
-            ask(&mut sim, 0, Method::POST, "graphs/compat/matching/claims/import", "1,1000,7");
-        }
         let mut batches = Vec::new();
         for src in [1, 2, POISON].into_iter().chain(3..10) {
+            if (name, src) == ("compat", POISON) {
+                // A gateway takes no claim for a planted kind.
+                let kinds = sim.machines.kinds.take();
+                restart_with(&mut sim, None);
+                sim.await_health();
+                assert_eq!(ask(&mut sim, 0, Method::POST, "graphs/compat/matching/claims/import", "1,1000,7").0, 200);
+                restart_with(&mut sim, kinds);
+                sim.await_health();
+            }
             batches.push(insert(&mut sim, name, src));
             sim.run_for(5 * SECOND);
         }
