@@ -11,9 +11,17 @@ newer ones, and lost acknowledged writes. A recovery that was forced again from 
 that was named as lost, and the recovery counts from there. If no such file was to be seen, one that turns up later is behind the log, as
 that has come to the same generation without a restore. No entry is applied in another way.
 
-**Left.** If no node that answers has a file from after the restore, the numbers are still lower than the lost ones, though none is used twice.
-If the log then also has an earlier restore, the two offsets are too near to tell a file that turns up later from a newer one.
+That left two holes. A restore without a checkpoint after it had no trace. And after an earlier restore the offsets are too near to tell, so a returning
+node's checkpoint still passed for the newest, and acknowledged writes were lost. Numbers alone cannot settle that. From format 16:
 
-**Cost.** None.
+- The placement lists its *eras*: where a restore or a recovery has skipped numbers, and after which recovery. Every worker notes them in a file, and a recovery goes on above any that it is shown.
+- A checkpoint names the last recovery before its batch. If the history has a later one before that batch, the checkpoint is no base for a recovery or a salvage.
 
-**Test.** `test_a_recovery_goes_on_above_a_restore_that_its_log_lacks`.
+The mark follows from the placement and not from the node's configuration, so that a checkpoint which is written again after a recovery has the same bytes.
+
+**Left.** If no node that answers has seen the restore, the numbers are still lower than the lost ones. No fix exists: the disks are then those of a cluster that
+was never restored, whose recovery is promised to add 10¹², and a restore may skip any number of generations.
+
+**Cost.** One small file, synced on each worker at a restore or a recovery, and a byte in a checkpoint.
+
+**Test.** `test_a_recovery_goes_on_above_a_restore_that_its_log_lacks` and those after it in `python/tests/test_whole_restores.py`.

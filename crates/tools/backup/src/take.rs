@@ -190,16 +190,27 @@ mod tests {
         assert!(outcome(Some(Batch(7))).is_ok() && outcome(Some(Batch(8))).is_err());
     }
 
-    #[test]
-    fn a_move_that_keeps_failing_is_named_and_holds_up_no_backup_of_other_graphs() {
+    /// What is said of the layouts `ids` while `routes` moves from 1 to 2.
+    fn outcome(ids: &[LayoutId], is_halted: bool) -> Result<()> {
         let mut placement = Plan::new(&Cluster::of_size(3)).unwrap().first_placement(2);
-        let [other, from, to] = [0, 1, 2].map(LayoutId);
+        let [from, to] = [1, 2].map(LayoutId);
+        placement.formats.push((Batch(0), FormatVersion::NEWEST));
         placement.measures.insert(to, placement.measures[&from].clone());
         placement.migrations.push(Migration { from, to, saved_as: None, is_imported: false });
-        let outcome = |ids: &[LayoutId], is_halted| {
-            let chosen = Vec::from_iter(ids.iter().map(|id| (*id, &placement.measures[id])));
-            ensure_steady(&chosen, &placement, &[(to, status_of_routes(is_halted))].into(), None)
-        };
+        let chosen = Vec::from_iter(ids.iter().map(|id| (*id, &placement.measures[id])));
+        ensure_steady(&chosen, &placement, &[(to, status_of_routes(is_halted))].into(), None)
+    }
+
+    /// Expected to fail: see docs/known-issues.md.
+    #[test]
+    #[should_panic = "so it has no result to back up"]
+    fn a_graph_whose_move_keeps_failing_can_be_backed_up() {
+        outcome(&[0, 1, 2].map(LayoutId), true).unwrap();
+    }
+
+    #[test]
+    fn a_move_that_keeps_failing_is_named_and_holds_up_no_backup_of_other_graphs() {
+        let [other, from, to] = [0, 1, 2].map(LayoutId);
         assert!(outcome(&[other], true).is_ok() && outcome(&[other], false).is_ok());
         assert!(outcome(&[other, from, to], false).unwrap_err().is::<Missed>());
         assert!(outcome(&[other, from, to], true).unwrap_err().to_string().contains("graph routes keeps failing"));
