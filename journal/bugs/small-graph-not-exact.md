@@ -12,6 +12,6 @@
 
 **Test.** `every_result_of_a_small_graph_is_the_best_with_costs_idle_jobs_and_capacities`.
 
-**What is left.** A tester of this fix found that the batch which takes a graph under 8,192 edges does not keep to the switch cost exactly.
-Its job begins as an auction, and cells note that cut as published before the totals tell them the new size. The solver then favours those pairs.
-`the_batch_that_makes_a_graph_small_keeps_to_the_switch_cost` is expected to fail.
+**Afterwards.** A tester of this fix found that the batch which takes a graph under 8,192 edges did not keep to the switch cost.
+Its job begins as an auction, and cells note that cut as published before the totals tell them the new size. The solver then favoured those pairs.
+A small cell now remembers the mates that a job has replaced. The test is `the_batch_that_makes_a_graph_small_keeps_to_the_switch_cost`.

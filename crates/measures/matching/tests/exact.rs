@@ -70,7 +70,6 @@ fn a_switch_cost_gives_way_only_to_the_promise_of_two_and_epsilon() {
 }
 
 #[test]
-#[should_panic = "is not the best by the switch cost"]
 fn the_batch_that_makes_a_graph_small_keeps_to_the_switch_cost() {
     for seed in 0..8 {
         let (coin, mut grid) = (Coin::new(seed), Checked::with_costs(setup(seed, (1, 3), ROOMY), None, 200));

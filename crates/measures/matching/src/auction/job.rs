@@ -31,7 +31,7 @@ use crate::weight::Weight;
 use crate::{Batching, Matching, Summary};
 
 /// A graph of up to so many edges is solved whole after every change, which takes about a millisecond.
-const SMALL_EDGES_MAX: u64 = 8192;
+pub const SMALL_EDGES_MAX: u64 = 8192;
 /// Every cell solves a gathered graph, so on a larger grid only a small graph is worth that.
 const SOLVING_CELLS_MAX: usize = 16;
 /// How often a graph that does not change is solved on a selection of its edges, if each time gains weight.

@@ -4,6 +4,8 @@
 //! the two ends' homes of the differences so that they arrive together with the totals of the same moment. All cells then decide
 //! alike whether to take them. So the auction may go on through a batch that changes nothing, and readers see its work only if it has gained weight.
 
+use std::collections::BTreeMap;
+
 use roundhouse_rounds::{Change, Key, View};
 
 use super::market::Market;
@@ -39,6 +41,33 @@ impl Told {
         self.pairs
             .iter()
             .map(|&[load, carrier, weight]| (load, carrier.checked_sub(1).map(|carrier| (carrier, weight))))
+    }
+}
+
+/// The last result's carrier of each load whose mate the job has changed since.
+///
+/// Cells tell the homes of a job's first cuts before they know that the graph has become small. Its exact solution then owes the
+/// switch cost to the pairs that readers have seen, and not to those.
+#[derive(Default)]
+pub struct Former(Option<BTreeMap<u64, Option<u64>>>);
+
+impl Former {
+    pub fn new(is_needed: bool) -> Self {
+        Self(is_needed.then(BTreeMap::new))
+    }
+
+    /// Notes the mates that `told` is about to replace.
+    pub fn note<W: Weight>(&mut self, market: &Market<W>, told: &Told) {
+        let Some(carriers) = &mut self.0 else { return };
+        for (load, _) in told.iter().filter(|&(load, _)| !market.sides[Side::Left].adjacency.is_bare(load)) {
+            let carrier = market.mate(load).map(|slot| market.sides[Side::Right].ids.id(slot));
+            carriers.entry(market.sides[Side::Left].ids.id(load)).or_insert(carrier);
+        }
+    }
+
+    /// Whether the last result had this pair, if its load's mate has changed.
+    pub fn had(&self, [left, right]: [u64; 2]) -> Option<bool> {
+        Some(*self.0.as_ref()?.get(&left)? == Some(right))
     }
 }
 

@@ -5,11 +5,11 @@ use roundhouse_rounds::{Moment, Step, View};
 use super::calls::Agenda;
 use super::cell::State;
 use super::early::{self, Early, Naming};
-use super::job::{BULK_SHARE, Job, Order, Phase, small_edges_max};
+use super::job::{BULK_SHARE, Job, Order, Phase, SMALL_EDGES_MAX, small_edges_max};
 use super::judge::Judging;
 use super::market::Market;
 use super::messages::{Call, Notice, Surplus};
-use super::publish::Told;
+use super::publish::{Former, Told};
 use super::quotas::Quotas;
 use super::ration::effort;
 use super::rules::{Mode, Rules};
@@ -37,6 +37,7 @@ pub struct Progress<W> {
     leading: Leading,
     /// The changes that it has just told the homes, unless it knows that they will be taken.
     told: Told,
+    former: Former,
     /// Whether it has said in its totals that it will tell all changes in the next exchange.
     tells_all: bool,
     /// Whether it knows by itself that the published pairs must change.
@@ -72,6 +73,9 @@ impl<W: Weight> Progress<W> {
             bids: Vec::new(),
             leading: Vec::new(),
             told: Told::default(),
+            former: Former::new(
+                measure.switch_cost > 0 && market.sums.edges.count <= SMALL_EDGES_MAX && !is_format_15(),
+            ),
             tells_all: false,
             is_forced: std::mem::take(&mut market.method.has_cut_capacity) || may_dangle || applied.imported > 0,
             may_dangle,
@@ -92,6 +96,7 @@ impl<W: Weight> Progress<W> {
         }
         if step >= 2 {
             if self.job.takes::<W>(step, totals, &state.carried) {
+                self.former.note(&state.market, &told);
                 state.market.note_published(told);
                 Market::<W>::show(&inbox, view);
             }
@@ -176,7 +181,10 @@ impl<W: Weight> Turn<'_, W> {
         market.tell(&told, &mut self.outbox);
         progress.may_dangle &= !told.is_complete;
         match progress.is_forced || progress.job.is_forced {
-            true => market.note_published(told),
+            true => {
+                progress.former.note(market, &told);
+                market.note_published(told);
+            }
             false => progress.told = told,
         }
     }
@@ -230,7 +238,12 @@ impl<W: Weight> Turn<'_, W> {
             Order::Gather => {
                 let items_max = carried.items + applied.inserted * market.layout.line_len(Side::Left) as u64;
                 match self.at.round.0 > 0 || items_max <= small_edges_max::<W>(measure) {
-                    true => market.gather(self.progress.job.selection, totals.has_idle_capacities(), &mut self.outbox),
+                    true => market.gather(
+                        self.progress.job.selection,
+                        totals.has_idle_capacities(),
+                        &self.progress.former,
+                        &mut self.outbox,
+                    ),
                     false => self.counts.ungathered = 1,
                 }
             }

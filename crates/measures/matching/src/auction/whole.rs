@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 
 use super::market::Market;
 use super::messages::{WHOLE_FLEETS, WholeEdge, WholeFleet, whole_edges};
+use super::publish::Former;
 use super::rules::UNIT;
 use super::scale::Scale;
 use super::totals::Totals;
@@ -264,11 +265,17 @@ impl<W: Weight> Market<W> {
     }
 
     /// Sends the row this cell's share of the graph, or of a `selection`. See [`Totals::has_idle_capacities`].
-    pub fn gather(&self, selection: Option<Selection>, has_idle_capacities: bool, outbox: &mut Outbox) {
+    pub fn gather(
+        &self,
+        selection: Option<Selection>,
+        has_idle_capacities: bool,
+        former: &Former,
+        outbox: &mut Outbox,
+    ) {
         let [loads, carriers] = &self.sides;
         let mut send = |load, link: Link<W>| {
             let [left, right] = self.ids([load, link.neighbour()]);
-            let is_published = self.mate(load) == Some(link.neighbour());
+            let is_published = former.had([left, right]).unwrap_or(self.mate(load) == Some(link.neighbour()));
             let state =
                 if link.is_paired() && self.has_claim(load) { CLAIMED } else { PUBLISHED * u8::from(is_published) };
             outbox.broadcast(
