@@ -1,14 +1,29 @@
 //! What a batch's own job must get done, as under manual batches no other need follow. `exchanges` has the counterparts for a stream.
 
-use super::common::{Checked, at_rest, inserts, setup};
+use super::common::{Checked, ROOMY, at_rest, inserts, setup};
 use super::room::{SHAPES, Shape, Weighed, each};
 use crate::cases::side_by_side;
-use roundhouse_model::{Op, Update, mix};
+use roundhouse_model::{Coin, Op, Update, mix};
 use roundhouse_rounds::Measure;
 use roundhouse_workload::{Edge, Workload};
 
+/// `Checked` asks that of every manual batch. In this graph, chains of evictions are long.
 #[test]
-fn a_calm_batch_takes_eight_exchanges_at_most_and_matches_its_new_and_its_freed_loads() {
+fn no_free_load_is_left_beside_a_spare_place() {
+    side_by_side([(1, 1), (2, 2), (1, 3), (3, 4), (5, 5)], |shape| {
+        let (coin, mut grid) = (Coin::new(1), Checked::with_weights(setup(1, shape, ROOMY), true));
+        let edge =
+            |coin: Coin| Update::weighted(coin.below(0, 12_000), coin.below(1, 12_000), 1 + coin.below(2, 1000) as u32);
+        for batch in 0..6 {
+            grid.run(&Vec::from_iter((0..30_000 >> (2 * batch)).map(|at| edge(coin.with(batch).with(at)))));
+            assert_eq!(grid.waiting_count(), 0, "{shape:?}, batch {batch}");
+        }
+    });
+}
+
+/// A move takes four exchanges, and the fill three.
+#[test]
+fn a_calm_batch_takes_seven_exchanges_at_most_and_matches_its_new_and_its_freed_loads() {
     side_by_side(["dense", "weighted-dense"], |family| {
         let mut workload = Workload::named(family, 200_000, 1).unwrap();
         let mut grid = at_rest((3, 3), 6 << 20, &mut workload);
@@ -22,7 +37,7 @@ fn a_calm_batch_takes_eight_exchanges_at_most_and_matches_its_new_and_its_freed_
                 [workload.stream(1000), inserts([(load, load), (load, load - 100)]), taken.collect()].concat();
             let before = grid.pairs.clone();
             let exchanges = grid.run(&updates).exchanges;
-            assert!(exchanges <= 8, "{family}: {exchanges}");
+            assert!(exchanges <= 7, "{family}: {exchanges}");
             assert!([load, last].iter().all(|&load| grid.pairs.iter().any(|pair| pair.0 == load)), "{family}");
             before.difference(&grid.pairs).filter(is_own).for_each(|&(left, right)| workload.unpaired(left, right));
             grid.pairs.difference(&before).filter(is_own).for_each(|&(left, right)| workload.paired(left, right));

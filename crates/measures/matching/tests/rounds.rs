@@ -182,3 +182,16 @@ fn a_full_small_grid_takes_few_exchanges_when_one_batch_takes_all_its_pairs_or_b
         }
     }
 }
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "over nine exchanges"]
+fn deleting_the_pairs_of_a_block_whose_loads_all_like_the_same_carriers_takes_nine_exchanges_at_most() {
+    let mut grid = Checked::with_weights(setup(1, (3, 3), ROOMY), true);
+    grid.run(&Vec::from_iter((0..160_000).map(|at| Update::weighted(at / 400, at % 400, 1 + at as u32 % 400 * 1000))));
+    for _ in 0..3 {
+        let deletes = Vec::from_iter(grid.pairs.iter().map(|&(left, right)| Update::delete(left, right)));
+        let exchanges = grid.run(&deletes).exchanges;
+        assert!(exchanges <= 9, "it takes over nine exchanges: {exchanges}");
+    }
+}

@@ -11,6 +11,7 @@
 //! | a gather | that takes two exchanges, and a job solves once |
 //! | the proof | the weight's share of the bound rises by a 256th within [`STALL_MAX`] exchanges, or else [`Phase::Swapping`] follows. That ends with a proof, and the auction does not run again |
 //! | first chances | it waits only while cuts have more pairs than any before |
+//! | a fill | each turn gives a place back or makes a pair. If a second one has lost the proof, [`Phase::Swapping`] follows |
 //! | the homes to be told | no pair changes in [`Phase::Telling`], and each exchange tells a quota |
 //! | places to come back in a retreat | that begins with no bid under way, and each exchange gives a quota back |
 //! | idle records to go | they have no bids, and every phase gives their places back. The job does not wait once nothing moves |
@@ -53,6 +54,9 @@ const HASTE_FROM_CUT: u32 = 4;
 const HASTE_MAX: u32 = 3;
 /// From a carrier coming free until a load has it.
 const CHANCE_EXCHANGES: u32 = 5;
+/// A fill begins in this step at the earliest, by which a load that was called in the first has moved.
+/// A batch without updates is closed only to improve the pairs, so its loads have time for two bids.
+const FILL_FROM_STEP: [u32; 2] = [4, 6];
 /// A batch that makes the graph a sixteenth larger is a bulk load.
 pub const BULK_SHARE: u64 = 16;
 /// Its job goes on only up to this cut, which makes ten rounds, unless most of the graph is new.
@@ -184,6 +188,8 @@ pub enum Phase {
     Announcing,
     /// The auction has brought no proof, and the job goes on by [`swaps`](super::swaps).
     Swapping,
+    /// The auction has stopped, and free loads get the spare places beside them: see [`fill`](super::fill).
+    Filling,
 }
 
 /// What all cells do in one step, beside the usual.
@@ -198,6 +204,7 @@ pub enum Order {
     Review,
     CallAll,
     Swap,
+    StopBidding,
     /// Only in format 15.
     Restart,
 }
@@ -220,6 +227,8 @@ pub struct Job {
     first_cut: u32,
     /// The pairs that the views have, unless they are in the middle of taking others.
     shown: Option<Sum>,
+    /// Whether they have taken any cut of this job.
+    has_taken: bool,
     bound: u64,
     /// The greatest share of the bound that the weight has had, in 256ths, and the step that learnt of it.
     nearest: (u128, u32),
@@ -230,6 +239,9 @@ pub struct Job {
     has_solution: bool,
     has_swapped: bool,
     has_retreated: bool,
+    /// How many fills have ended, and whether the pairs are still those of the last.
+    fills: u32,
+    is_filled: bool,
     standstill: Standstill,
     /// What is gathered, unless all is.
     pub selection: Option<Selection>,
@@ -253,6 +265,7 @@ impl Job {
             has_rescaled: false,
             first_cut: 0,
             shown: Some(carried.pairs),
+            has_taken: false,
             bound: u64::MAX,
             nearest: (0, 0),
             fullest: None,
@@ -260,6 +273,8 @@ impl Job {
             has_solution: false,
             has_swapped: false,
             has_retreated: false,
+            fills: 0,
+            is_filled: false,
             standstill: Standstill::default(),
             selection: None,
             purpose: Purpose::Result,
@@ -304,6 +319,7 @@ impl Job {
         let has_gained = is_whole && self.shown.is_none_or(is_better);
         let takes = (self.is_forced || has_gained) && !self.is_gathering_alone();
         if takes {
+            self.has_taken = true;
             self.shown = (counts.untold == 0).then_some(sums.pairs);
         }
         takes
@@ -365,9 +381,22 @@ impl Job {
             Phase::Announcing if cut >= self.since && counts.backlog == 0 => {
                 // Pairs from another grid must be published as they are.
                 self.first_cut = self.first_cut.max(step);
-                Some(self.enter(if counts.imported > 0 { Phase::Telling } else { Phase::Trading }, step, Order::Review))
+                let next = match (counts.imported, self.fills) {
+                    (1.., _) => Phase::Telling,
+                    (_, 1..) => Phase::Filling,
+                    _ => Phase::Trading,
+                };
+                Some(self.enter(next, step, Order::Review))
             }
-            Phase::Gathering | Phase::Retreating | Phase::Announcing => Some(Order::None),
+            Phase::Filling if self.hears_fill(step) && counts.loose + counts.ungathered > 0 => {
+                self.since = step - 1;
+                Some(Order::None)
+            }
+            Phase::Filling if self.hears_fill(step) => {
+                (self.fills, self.is_filled, self.first_cut) = (self.fills + 1, true, step);
+                Some(self.enter(Phase::Telling, step, Order::None))
+            }
+            Phase::Gathering | Phase::Retreating | Phase::Announcing | Phase::Filling => Some(Order::None),
             Phase::Trading | Phase::Telling | Phase::Swapping => self.trade::<W>(step, measure, totals, carried),
         }
     }
@@ -381,6 +410,34 @@ impl Job {
             && !is_bulk_load(totals, carried)
             && !self.should_gather::<W>(measure, totals, carried);
         is_usual && is_settled(measure, totals) && self.proves(measure, totals, totals.sums.pairs.weight)
+    }
+
+    /// Whether the vacancies of all cells arrive in `step`.
+    pub fn hears_fill(&self, step: u32) -> bool {
+        self.phase == Phase::Filling && step == self.since + 3
+    }
+
+    /// Whether the job can end in `step`, in which a fill has ended. Its pairs are in these `totals`.
+    pub fn ends_with_fill(&self, step: u32, measure: &Matching, totals: &Totals) -> bool {
+        self.is_filled
+            && self.since == step
+            && is_settled(measure, totals)
+            && self.proves(measure, totals, totals.sums.pairs.weight)
+            && !self.waits_for_room(measure, totals)
+    }
+
+    /// Whether a cut that has these `totals` may have a free load beside a spare place, and must not.
+    fn needs_fill(&self, measure: &Matching, totals: &Totals) -> bool {
+        measure.batching == Batching::Manual
+            && (totals.counts.work > 0 || !self.shows(totals))
+            && (self.has_taken || self.shown.is_some_and(|shown| totals.sums.pairs.weight > shown.weight))
+            && totals.counts.imported == 0
+            && !(self.is_filled || self.has_solution || is_format_15())
+    }
+
+    /// Under manual batches no further job may come to give the room of deleted vertices back.
+    fn waits_for_room(&self, measure: &Matching, totals: &Totals) -> bool {
+        measure.batching == Batching::Manual && self.is_forced && totals.counts.idle > 0 && !self.standstill.has_come()
     }
 
     /// Whether the views have just the pairs of the cut that has these `totals`.
@@ -409,6 +466,7 @@ impl Job {
     fn enter(&mut self, phase: Phase, step: u32, order: Order) -> Order {
         if phase != self.phase {
             (self.phase, self.since) = (phase, step);
+            self.is_filled &= phase == Phase::Telling;
         }
         order
     }
@@ -468,8 +526,17 @@ impl Job {
         let stragglers = if cut > 2 * CHANCE_EXCHANGES { counts.work / 256 } else { 0 };
         let has_chances = counts.first_chances > stragglers && counts.imported == 0 && is_filling;
         let has_time = cut < BULK_CUT_MAX || totals.items() > 2 * carried.items;
+        if self.needs_fill(measure, totals) {
+            // The auction chooses better, and its quotas are larger.
+            let has_many = has_chances && counts.first_chances > (count + 1024) / BULK_SHARE;
+            let is_early = step < FILL_FROM_STEP[usize::from(counts.updates == 0)];
+            return Some(match (is_early || has_many) && !self.has_swapped {
+                true => self.enter(Phase::Trading, step, Order::None),
+                false => self.enter(Phase::Filling, step, Order::StopBidding),
+            });
+        }
         if (measure.batching == Batching::Manual || (is_bulk_load(totals, carried) && has_time))
-            && !(self.has_solution || self.has_swapped)
+            && !(self.has_solution || self.has_swapped || self.is_filled)
             && (has_chances || (counts.work > 0 && cut < 3 && !self.has_gathered))
         {
             return Some(self.enter(Phase::Trading, step, Order::None));
@@ -479,13 +546,13 @@ impl Job {
         }
         let is_astray = self.shown.is_some_and(|shown| shown.digest != totals.sums.pairs.digest);
         let may_retreat = is_format_15() || !self.has_retreated;
-        if is_astray && counts.work == 0 && self.mode == Mode::Closing && may_retreat {
+        // A fill that has not beaten an earlier cut is made again from that one.
+        let is_over = (counts.work == 0 && self.mode == Mode::Closing) || (self.is_filled && self.has_taken);
+        if is_astray && is_over && may_retreat {
             self.has_retreated = true;
             return Some(self.enter(Phase::Retreating, step, Order::DropUnpublished));
         }
-        // Under manual batches no further job may come to give the room of deleted vertices back.
-        (measure.batching == Batching::Manual && self.is_forced && counts.idle > 0 && !self.standstill.has_come())
-            .then_some(Order::None)
+        self.waits_for_room(measure, totals).then_some(Order::None)
     }
 
     fn is_resting(&self, totals: &Totals, carried: &Carried) -> bool {
@@ -547,7 +614,7 @@ impl Job {
         let share = u128::from(weight) * 256 / u128::from(self.bound);
         self.nearest = if share > self.nearest.0 { (share, step) } else { self.nearest };
         self.haste = self.haste.max((step - 1).saturating_sub(HASTE_FROM_CUT).min(HASTE_MAX));
-        match (self.mode, step - self.nearest.1) {
+        match (self.mode, if self.fills > 1 { STALL_MAX } else { step - self.nearest.1 }) {
             (Mode::Ascending, _) if !self.standstill.has_come() => Order::None,
             (Mode::Open | Mode::Closing, STALL_MAX..) if is_format_15() => {
                 (self.mode, self.first_cut) = (Mode::Ascending, step);

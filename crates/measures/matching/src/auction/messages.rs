@@ -44,6 +44,8 @@ pub const WHOLE_FLEETS: Topic<WholeFleet> = Topic::new(41);
 pub const PROPOSALS: Topic<Proposal> = Topic::new(53);
 pub const HOLDINGS: Topic<Holding> = Topic::new(54);
 pub const SWAPS: Topic<Swap> = Topic::new(55);
+/// To the row, and then to the column, in a `fill`.
+pub const VACANCIES: Topic<Vacancy> = Topic::new(56);
 /// To the column: the loads of the bids that name them, in their order.
 pub const NAMED_BIDDERS: Topic<u64> = Topic::new(60);
 /// To the row, from the sender's column.
@@ -229,6 +231,12 @@ packed! {
 packed! {
     /// An edge, and by how much it seems to outweigh the pairs in its way.
     Proposal { left: u64, right: u64, weight: u32, gain: u32 }
+}
+
+packed! {
+    /// An edge of a free load to a carrier with so many `spare` places.
+    /// Its cell lists so many `choices` of the load, and may have left out other loads of a carrier that `has_rivals`.
+    Vacancy { left: u64, right: u64, weight: u32, spare: u32, choices: u8, has_rivals: u8 }
 }
 
 packed! {

@@ -33,6 +33,7 @@
 //!
 //! The result also has what the first exchange adds to that cut, where a whole column knows of it (`early`).
 //! Claims are judged in the same two exchanges (`verdicts`). A graph that fits one cell is gathered there and solved exactly (`whole`).
+//! A manual batch's job ends by giving every free load a spare place that is beside it (`fill`).
 //!
 //! # What holds
 //!
@@ -56,6 +57,7 @@ mod claims;
 mod copies;
 mod early;
 mod expiry;
+mod fill;
 mod fleets;
 mod job;
 mod judge;

@@ -5,6 +5,7 @@ use roundhouse_rounds::{Moment, Step, View};
 use super::calls::Agenda;
 use super::cell::State;
 use super::early::{self, Early, Naming};
+use super::fill::{self, Fill};
 use super::job::{BULK_SHARE, Job, Order, Phase, SMALL_EDGES_MAX, small_edges_max};
 use super::judge::Judging;
 use super::market::Market;
@@ -89,6 +90,8 @@ impl<W: Weight> Progress<W> {
         // Bids and offers are judged by the rules that they were made under.
         let (last_rules, was_gathering) = (self.rules(state, at), self.job.is_gathering_alone());
         let was_swapping = self.job.phase == Phase::Swapping;
+        let fill = if self.job.hears_fill(step) { Fill::of(&inbox) } else { Fill::default() };
+        totals.counts.ungathered += u64::from(fill.is_partial);
         let mut order = Some(if step == 0 { self.job.first_order(&state.carried) } else { Order::None });
         if step == 2 {
             self.verdicts = Verdicts::of(&inbox, &state.market, &mut state.claims);
@@ -113,6 +116,13 @@ impl<W: Weight> Progress<W> {
             self.job.show(amended.sums.pairs);
             (order, *totals) = (None, amended);
         }
+        let mut filled = *totals;
+        filled.sums.pairs = fill.added_to(totals.sums.pairs);
+        if self.job.ends_with_fill(step, &state.measure, &filled) && self.job.shows(totals) {
+            fill.changes().for_each(|change| state.market.publish_directly(change, view));
+            self.job.show(filled.sums.pairs);
+            (order, *totals) = (None, filled);
+        }
         let working_bytes = state.measure.budget.working_bytes(state.carried.items, self.job.inserted);
         let (quotas, outbox) = (Quotas::new(&state.market.layout, working_bytes), Outbox::new(inbox.peers));
         #[cfg(feature = "planted-bugs")]
@@ -129,6 +139,7 @@ impl<W: Weight> Progress<W> {
             if was_swapping {
                 turn.state.market.hear_swaps(&turn.inbox);
             }
+            turn.state.market.fill(&{ fill });
         }
         let Some(order) = order else {
             let State { measure, market, claims, carried, .. } = turn.state;
@@ -279,6 +290,7 @@ impl<W: Weight> Turn<'_, W> {
             }
             Order::CallAll => market.call_all(),
             Order::Swap => market.begin_swaps(agenda),
+            Order::StopBidding => market.stop_bidding(agenda),
             Order::Restart => {
                 *agenda = Agenda::default();
                 market.clear();
@@ -308,6 +320,9 @@ impl<W: Weight> Turn<'_, W> {
             let leading = &mut self.progress.leading;
             self.state.market.send_swaps(steps, leading, coin, &self.quotas, &self.inbox, &mut self.outbox);
         }
+        if self.progress.job.phase == Phase::Filling {
+            self.send_vacancies();
+        }
         let State { market, measure, .. } = &mut *self.state;
         if !self.progress.may_dangle && !self.progress.job.is_gathering_alone() {
             for side in Side::BOTH {
@@ -329,6 +344,17 @@ impl<W: Weight> Turn<'_, W> {
         match fits && row.counts.ungathered == 0 {
             true => whole::pass_on::<W>(&self.inbox, &mut self.outbox),
             false => row.counts.ungathered += 1,
+        }
+    }
+
+    /// Sends this cell's part of a fill, once it has given places back.
+    fn send_vacancies(&mut self) {
+        fill::pass_on(&self.inbox, &mut self.outbox);
+        if self.at.round.0 == self.progress.job.since + 1 {
+            let coin = self.progress.rules(self.state, self.at).coin;
+            let are_all = self.state.market.send_vacancies(coin, &self.quotas, &mut self.outbox);
+            // A place that goes back only now is in no list.
+            self.counts.ungathered += u64::from(!are_all || self.counts.work > 0);
         }
     }
 

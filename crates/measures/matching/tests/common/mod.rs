@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash};
 use std::sync::Arc;
 
-use roundhouse_matching::{Matching, Summary, Table};
-use roundhouse_model::{Batch, Coin, Grid, Op, Update};
+use roundhouse_matching::{Batching, Matching, Summary, Table};
+use roundhouse_model::{Batch, Coin, FormatVersion, Grid, Op, Update};
 use roundhouse_rounds::{JobReport, Lockstep, Moment, Setup};
 use roundhouse_workload::reference::{Graph, digest};
 use roundhouse_workload::{Edge, Workload};
@@ -121,6 +121,9 @@ impl Checked {
             assert!(pairs == self.pairs || summary.weight > before.0.weight, "{at:?}: pairs changed for no gain");
         }
         (self.pairs, self.summary, self.unfinished) = (pairs, summary, report.outcome.unfinished);
+        if super::BATCHING == Batching::Manual && !is_import && FormatVersion::in_use() > FormatVersion(15) {
+            assert_eq!(self.waiting_count(), 0, "{at:?}: a manual batch has left a free load beside a spare place");
+        }
         report
     }
 
