@@ -75,6 +75,10 @@ impl Mailbox {
 
     pub(super) fn want(&mut self, stamp: Stamp, senders: &[Sender]) {
         if stamp > self.wanted {
+            // What was never opened has been released already.
+            while let Some(passed) = self.messages.first_entry().filter(|it| it.key().0 <= self.wanted) {
+                passed.remove();
+            }
             let no_longer_early = self.messages.iter().take_while(|((sent, _), _)| *sent <= stamp);
             self.release(no_longer_early.map(|(_, waiting)| cost(&waiting.message)).sum());
         }
@@ -231,6 +235,14 @@ pub(super) mod tests {
         put(&mut mailbox, 0, 5, b"first");
         put(&mut mailbox, 0, 5, b"first");
         assert_eq!(mailbox.take().unwrap().0, ["first", "second"]);
+    }
+
+    #[test]
+    fn a_message_that_is_never_opened_gives_its_room_back_once() {
+        let mut mailbox = wanting(5);
+        put(&mut mailbox, 0, 6, b"passed over");
+        [7, 8].into_iter().for_each(|after| mailbox.want(stamp(after), &PEERS));
+        assert_eq!((mailbox.early_bytes, mailbox.messages.len()), (0, 0));
     }
 
     #[test]
