@@ -190,7 +190,7 @@ fn lone_edges_that_overflow_the_quotas_are_all_matched_as_fast_as_those_allow_al
                 for ends in ends.windows(2) {
                     let is_done = |it: &Checked| [it.summary.size, it.summary.upper_bound] == [ends[1]; 2];
                     let exchanges = exchanges_until(&mut grid, &inserts((ends[0]..ends[1]).map(|i| (i, i))), is_done);
-                    assert!(exchanges <= if room_mib == 3 { 50 } else { 20 }, "{shape:?}, {room_mib} MiB: {exchanges}");
+                    assert!(exchanges <= if room_mib == 3 { 40 } else { 16 }, "{shape:?}, {room_mib} MiB: {exchanges}");
                 }
             }
         },

@@ -38,13 +38,15 @@ fn a_full_cluster_that_gets_more_nodes_has_more_room_and_the_same_past() {
     let refused = fill(&cluster, &mut model);
     let (older, older_pairs) = model.check(&gateway);
     model.save(&gateway, &Vec::from_iter(lone_edges(0).iter().take(50).map(|edge| Update::delete(edge.src, edge.dst))));
-    let (last, _) = model.check(&gateway);
+    let (last, last_pairs) = model.check(&gateway);
     let past = [format!("/pairs?batch={older}"), format!("/changes?from={older}&batch={last}")];
     let before = past.each_ref().map(|tail| sorted_lines(&gateway, tail));
 
     operate(&mut cluster, "add --count 6");
     eventually("the graph to spread", || (cell_count(&gateway, "compat") > 3).then_some(()));
     model.save(&gateway, &lone_edges(refused));
+    let moved_pairs = BTreeSet::from_iter(model.check(&gateway).1);
+    assert!(last_pairs.iter().all(|pair| moved_pairs.contains(pair)), "the move has dropped a pair");
     let edge_count = (refused as usize + 1) * lone_edges(0).len() - 50;
     let (first, first_pairs) =
         eventually("all lone edges to be pairs", || Some(model.check(&gateway)).filter(|it| it.1.len() == edge_count));
