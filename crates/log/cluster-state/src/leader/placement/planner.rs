@@ -277,8 +277,13 @@ impl<'a> Planner<'a> {
         let pending = survey.cluster_state.pending(assignment.measure);
         let has_pending =
             survey.holders_where(assignment, |node| pending.is_some_and(|batch| survey.keeps(node, assignment, batch)));
+        // Readers look for the view of a cell that a move has stopped among the nodes that keep its checkpoints.
+        let is_read = survey.cluster_state.placement().migration_from(assignment.measure).is_some()
+            && !survey.cluster_state.runs(assignment.measure);
         let spare = survey.holders_where(assignment, |node| {
-            !self.members[&node].assignments.contains(&assignment.with(Task::Run))
+            let has_view = self.members[&node].assignments.contains(&assignment.with(Task::Run))
+                || (is_read && survey.is_live(node) && !self.members[&node].is_draining);
+            !has_view
                 && survey.is_enough(&without(&doing, node))
                 && (!has_pending.contains(&node) || survey.is_enough(&without(&has_pending, node)))
         });
