@@ -9,6 +9,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::budget::{MEMORY_BYTES_MIN, MIB};
 
+/// A file may say "no limit" with any large number. These take its place, so that sums over all nodes, and percentages of those, fit 64 bits.
+const MEMORY_BYTES_MAX: u64 = 8 << 40;
+const CORES_MAX: usize = 4_096;
+
+const ROUND_DELAY_MS_MAX: u64 = 86_400_000;
+
 /// A whole cluster. Only `nodes` must be written down.
 ///
 /// The log's first leader writes what follows from it into the log. From then on `seed` is not looked at, and the other
@@ -200,6 +206,9 @@ pub enum PlanError {
     /// A node could not even start in that memory.
     #[error("a node needs at least {} MiB of memory", MEMORY_BYTES_MIN / MIB)]
     Memory,
+    /// No job would ever end.
+    #[error("the round delay is at most a day")]
+    RoundDelay,
     /// A grid has a side of zero, or too long.
     #[error("a grid has 1 to {} rows and columns", Grid::SIDE_MAX)]
     Grid,
@@ -279,7 +288,7 @@ impl Cluster {
 
     /// The cap on one node's resident memory.
     pub fn memory_bytes_of(&self, id: NodeId) -> u64 {
-        self.node(id).and_then(|node| node.memory_bytes).unwrap_or(self.memory_bytes)
+        self.node(id).and_then(|node| node.memory_bytes).unwrap_or(self.memory_bytes).min(MEMORY_BYTES_MAX)
     }
 
     /// How many nodes run on the computer of `node`.
@@ -300,7 +309,7 @@ impl Cluster {
     /// How many cores `node` may use. Every computer is taken to have as many as this one.
     pub fn cores_of(&self, node: &NodeConfig) -> usize {
         let share = || self.computer_cores.map_or(1, |cores| (cores.get() / self.neighbour_count(node)).max(1));
-        self.cores.map_or_else(share, NonZero::get)
+        self.cores.map_or_else(share, NonZero::get).min(CORES_MAX)
     }
 
     /// The nodes that are meant to be running.
@@ -318,6 +327,9 @@ impl Cluster {
         }
         if self.nodes.iter().filter_map(|node| node.memory_bytes).fold(self.memory_bytes, u64::min) < MEMORY_BYTES_MIN {
             return Err(PlanError::Memory);
+        }
+        if self.round_delay_ms > ROUND_DELAY_MS_MAX {
+            return Err(PlanError::RoundDelay);
         }
         if self.insecure && self.keys.is_some() {
             return Err(PlanError::Security);

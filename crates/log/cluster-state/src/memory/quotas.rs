@@ -66,7 +66,7 @@ impl ClusterState {
             if self.has_format_16() {
                 cell_bytes_max = cell_bytes_max.max(layout_state.needs.reserve_start_bytes());
             }
-            cell_bytes_max += cell_bytes_max / 16;
+            cell_bytes_max = cell_bytes_max.saturating_add(cell_bytes_max / 16);
         }
         let passes = |depth| {
             layout_state

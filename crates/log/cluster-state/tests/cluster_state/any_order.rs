@@ -7,11 +7,12 @@ use roundhouse_cluster_state::{
     Answer, Closing, ClusterState, Command, Draft, Entry, Limits, Mark, Membership, MigrationPlan, NewGraph, Obstacle,
     Remains, Standing, Timestamp,
 };
-use roundhouse_model::{Batch, CellId, Coin, Grid, LayoutId, NodeId};
+use roundhouse_model::{Batch, CellId, Coin, FormatVersion, Grid, LayoutId, NodeId};
 use roundhouse_plan::budget::MIB;
-use roundhouse_plan::{Cluster, MATCHING};
+use roundhouse_plan::{Cluster, MATCHING, Plan};
 use roundhouse_protocol::{
-    DropGraph, Finished, Holding, Inventory, NodeEntry, NotedLayout, Receipt, Request, SourceStep, Ticket, Watch,
+    DropGraph, Durations, Finished, Holding, Inventory, NodeEntry, NotedLayout, Receipt, Request, SourceStep, Ticket,
+    Watch,
 };
 use roundhouse_rounds::Need;
 
@@ -36,12 +37,17 @@ struct Story {
     last_receipt: Option<Receipt>,
     /// A graph goes on from a checkpoint whether or not that fits, so too much room may be given out from then on.
     has_adopted: bool,
+    wall_ms: Option<u64>,
 }
 
 impl Story {
     fn new(seed: u64) -> Self {
         let (manual_batches, twins) = (seed.is_multiple_of(2), Some(seed.is_multiple_of(3)));
-        let crew = Crew::new(Cluster { manual_batches, twins, ..Cluster::of_size(3 + (seed % 5) as u32) }, 0);
+        Self::of(Cluster { manual_batches, twins, ..Cluster::of_size(3 + (seed % 5) as u32) }, seed)
+    }
+
+    fn of(cluster: Cluster, seed: u64) -> Self {
+        let crew = Crew::new(cluster, 0);
         let (reloaded, (past, applied)) = (crew.bench.cluster_state.clone(), Default::default());
         Self {
             crew,
@@ -53,6 +59,7 @@ impl Story {
             fingerprints: BTreeMap::new(),
             last_receipt: None,
             has_adopted: false,
+            wall_ms: None,
         }
     }
 
@@ -75,10 +82,11 @@ impl Story {
     }
 
     fn commit(&mut self, command: Command) -> Answer {
-        let stamp = Timestamp { at_ms: self.crew.bench.now_ms, ..self.cluster_state().stamp() };
+        let stamp = Timestamp { at_ms: self.crew.bench.now_ms, wall_ms: self.wall_ms, ..self.cluster_state().stamp() };
         let fullness = self.cluster_state().fullness();
         let replicas_answer = self.reloaded.apply(stamp.committed + 1, &Entry { stamp, command: command.clone() });
-        let answer = self.crew.bench.commit(command.clone());
+        let answer =
+            self.crew.bench.cluster_state.apply(stamp.committed + 1, &Entry { stamp, command: command.clone() });
         assert_eq!(answer, replicas_answer);
         if matches!(command, Command::Begin(_) | Command::Recover(_)) {
             self.renumber();
@@ -201,7 +209,10 @@ impl Story {
                     return Some(report);
                 }
             }
-            after = stretch.through;
+            // Updates with durations are held until their batch has a time.
+            if std::mem::replace(&mut after, stretch.through) == stretch.through {
+                break;
+            }
         }
         None
     }
@@ -262,7 +273,7 @@ impl Story {
             77 => Some(Command::SaveExport(measure, Vec::new())),
             78 => Some(Command::Halt(measure)),
             79 if count == 1 => Some(Command::Drop(DropGraph { name: name.into(), ..DropGraph::default() })),
-            79 if count == 2 => Some(Command::Begin(self.cluster_state().generation() + 1)),
+            79 if count == 2 => Some(Command::Begin(self.cluster_state().generation().saturating_add(1))),
             79 => Some(Command::NoteFull),
             80 | 81 => self.change_of_members(),
             82 | 83 => self.precede(measure),
@@ -355,6 +366,35 @@ impl Story {
         adopted_count
     }
 
+    /// Commits something that has a client's, an operator's or a clock's `number`.
+    fn give(&mut self, number: u64) -> Option<()> {
+        let (name, measure) = (self.pick(NAMES)?, self.pick(self.cluster_state().measures())?);
+        let command = match self.below(7) {
+            0 => Command::SetQuota(name.into(), Some(number)),
+            1 => Command::Save(vec![Request { durations: Durations::Claims, ..insert(measure, 1) }]),
+            2 => Command::Save(vec![from(
+                "p0",
+                number,
+                0,
+                Request { ticket: Some(Ticket::Held(number)), ..delete(measure) },
+            )]),
+            3 => Command::SkipPast(Batch(number), number),
+            4 => Command::Limit(Limits::of(&Cluster {
+                log_bytes_max: Some(number),
+                checkpoint_every_bytes: Some(number),
+                ..Cluster::default()
+            })),
+            5 => Command::Upgrade(FormatVersion::NEWEST),
+            _ => Command::Close(Closing::default()),
+        };
+        // The kernel's clock has 63 bits of nanoseconds.
+        self.wall_ms = Some(number / 2 / 1_000_000);
+        self.commit(command);
+        let pace = Pace { pause_ms: Some(number), wall_ms: self.wall_ms, ..Pace::default() };
+        pace.turn(self.cluster_state(), self.crew.bench.now_ms);
+        Some(())
+    }
+
     /// With no more faults or requests, every move must end and every update be published.
     fn settle(&mut self, seed: u64) {
         self.crew.down.clear();
@@ -408,4 +448,26 @@ fn no_forced_recovery_from_whatever_checkpoints_are_left_breaks_the_cluster_stat
         story.settle(seed);
     }
     assert!(adopted_count > 200, "only {adopted_count} checkpoints were adopted");
+}
+
+#[test]
+fn no_number_from_outside_overflows() {
+    const NUMBERS: [u64; 6] = [0, 1, 1 << 32, u64::MAX / 2, u64::MAX - 1, u64::MAX];
+    for seed in 0..60 {
+        let number = |item| NUMBERS[Coin::new(seed).below(item, NUMBERS.len() as u64) as usize];
+        let cluster = Cluster {
+            memory_bytes: number(0).max(64 * MIB),
+            quota_bytes_max: Some(number(1)),
+            cores: (number(3) as usize).try_into().ok(),
+            manual_batches: seed.is_multiple_of(4),
+            ..Cluster::of_size(3 + (seed % 7) as u32)
+        };
+        let delayed = Cluster { round_delay_ms: number(2), ..cluster.clone() };
+        assert_eq!(Plan::new(&delayed).is_ok(), number(2) <= 1);
+        let mut story = Story::of(cluster, seed);
+        for item in 4..400 {
+            story.step();
+            story.give(number(item));
+        }
+    }
 }

@@ -45,6 +45,23 @@ impl Cluster {
         cluster
     }
 
+    /// A new cluster whose configuration file has been edited.
+    pub fn configured(node_count: usize, edit: impl FnOnce(&mut serde_json::Value)) -> Self {
+        let mut cluster = Self::new(node_count, "");
+        cluster.down();
+        let path = cluster.dir.path().join("config.json");
+        let mut config = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        edit(&mut config);
+        fs::write(path, config.to_string()).unwrap();
+        for node in &cluster.nodes {
+            fs::remove_dir_all(&node.data_dir).unwrap();
+            fs::remove_file(node.data_dir.with_extension("witnessed")).ok();
+        }
+        cluster.flags.clear();
+        cluster.up();
+        cluster
+    }
+
     pub fn up(&mut self) {
         let output = roundhouse(&format!("up {}", self.flags), self.dir.path());
         assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");

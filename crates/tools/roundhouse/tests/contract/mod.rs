@@ -5,6 +5,7 @@ mod claims;
 mod client;
 mod cluster;
 mod edges;
+mod extremes;
 mod floods;
 mod following;
 mod graphs;
