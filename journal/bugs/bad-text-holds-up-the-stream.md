@@ -11,8 +11,8 @@ Going back to the server's conversion at such an id was tried, and fails: a new 
 
 Such a byte in an id also had each copy or audit of the table fail and begin again, for ever. That now ends the connector, with the byte's value.
 
-**What is left.** An encoding such as EUC_JP has no such table. There a text id that is not ASCII holds the stream up after a bad value.
+An encoding such as EUC_JP at first had no such table, and an id that was not ASCII held the stream up there. Now the server tries every code of up to four bytes, in one block of PL/pgSQL.
 
 **Cost.** One failed session at the first such value after each start.
 
-**Test.** `test_text_that_is_no_utf_8_in_another_column_holds_nothing_up` and the three after it, in `python/tests/packaged/test_postgres.py`.
+**Test.** `test_text_that_is_no_utf_8_in_another_column_holds_nothing_up` and the four after it, in `python/tests/packaged/test_postgres.py`.

@@ -11,3 +11,6 @@
 **Test.** `test_a_small_table_catches_up_under_a_quota`, `test_deletes_overtake_although_a_copy_is_due_before_them` and `a_clear_makes_room_again_after_each_insert_before_it`.
 
 **Cost.** A copy of the position in memory for every 128 updates.
+
+**What is left.** One transaction that sets more weights than there is room for edges. The log's leader does not know which edges exist, so it must count each as new, and to part the transaction would show half of it.
+`test_one_transaction_may_set_more_weights_than_a_quota_has_room_for_edges` is expected to fail.

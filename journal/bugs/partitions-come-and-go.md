@@ -9,7 +9,7 @@ could be booked.
 whenever its partitions or their files change, and a difference stops the connector for good. The catalogue alone would not do: it cannot tell a
 `TRUNCATE` from a `VACUUM FULL`, nor whether a dropped partition was empty.
 
-**Cost.** A partitioned table is read whole each time, beside the stream, and the graph is wrong until that is done.
+**Cost.** A partitioned table is read whole each time, beside the stream, and [later changes wait](changes-saved-after-a-partition-went.md) if rows may have come or gone.
 A hash for each changed row.
 
 **Test.** `python/tests/packaged/test_postgres_partitions.py`.

@@ -29,6 +29,16 @@ def test_a_row_that_somebody_has_edited_is_put_right(
     eventually("the true pair", lambda: postgres.sql("SELECT right_id FROM pairs") == [(2,)])
 
 
+def test_a_label_that_has_gone_is_written_again_while_the_graph_is_quiet(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    batch = client.matching(after=client.insert("compat", [(1, 2)])).batch
+    connector = connect(cluster, *writing(postgres, "pairs"))
+    eventually("a result", lambda: connector.metric("batch"))
+    postgres.sql("TRUNCATE roundhouse_results")
+    eventually("the label", lambda: postgres.sql(f"SELECT 1 FROM roundhouse_results WHERE batch >= {batch}"))
+
+
 def test_a_table_has_a_true_label_under_each_of_its_names(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:

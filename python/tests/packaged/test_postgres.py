@@ -406,6 +406,24 @@ def test_text_ids_are_still_converted_after_bad_text_in_another_column(
     assert set(client.pairs(graph="g")) == {("a", "x"), ("b", "y"), ("Ã¼", "z")}
 
 
+@pytest.mark.parametrize(
+    ("encoding", "name"), [("EUC_JP", "東京ｱé"), ("EUC_JIS_2004", "東𠂉"), ("EUC_KR", "서울"), ("EUC_TW", "台乂")]
+)
+def test_characters_of_several_bytes_are_still_converted_after_bad_text(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, encoding: str, name: str
+) -> None:
+    create = f"CREATE DATABASE freight OWNER feed ENCODING '{encoding}' LOCALE 'C' TEMPLATE template0"
+    postgres.administer("DROP DATABASE freight", create, "ALTER ROLE feed SET client_encoding = 'UTF8'")
+    postgres.sql(f'CREATE TABLE edges (src text, "{name}" text, city text, PRIMARY KEY (src, "{name}"))')
+    client.create_graph("g", ids="text")
+    connect(cluster, *feeding(postgres), "--graph", "g", "--dst", name)
+    bad = r"\x8f\xa2\xa1" if encoding == "EUC_JIS_2004" else r"\xfe\xfe"
+    for count, row in enumerate(["'a', 'x'", f"'b', 'y', E'{bad}'", f"'{name}', 'z'"], 1):
+        postgres.sql(f"INSERT INTO edges VALUES ({row})")
+        eventually("the row", lambda: client.matching(graph="g").size == count)  # noqa: B023
+    assert set(client.pairs(graph="g")) == {("a", "x"), ("b", "y"), (name, "z")}
+
+
 def test_a_copy_stops_at_an_id_that_is_no_text_until_that_is_corrected(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:

@@ -185,6 +185,29 @@ def test_a_partition_that_is_exchanged_for_one_with_other_weights(
     assert connector.output.count("is read") == 1
 
 
+def test_a_lost_weight_of_a_table_that_was_once_rewritten_is_put_right(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    """Its rows' versions do not prove that the server has gone back."""
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{WEIGHTED}; INSERT INTO edges VALUES (1, 1, 5)")
+    postgres.sql("VACUUM FULL edges")
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    await_slot(postgres)
+    postgres.save_copy()
+    postgres.sql("UPDATE edges SET weight = 6")
+    postgres.sql(filler(1_000_000))
+    await_slot(postgres)
+    await_weights(client, postgres)
+    connector.kill()
+
+    postgres.go_back()
+    for statement in [filler(100_000), NEW_SLOT.replace("compat", "berlin"), filler(3_000_000)]:
+        postgres.sql(statement)
+    connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    await_weights(client, postgres)
+
+
 @pytest.mark.parametrize("is_lost", [True, False])
 def test_a_restore_that_loses_only_a_weight_behind_a_slot_made_by_hand(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, is_lost: bool

@@ -28,6 +28,8 @@ class Gate(Cluster):
         """As under a quota, a request with more inserts is refused."""
         self.saved: list[list[str]] = []
         """The lines of each request that was let through."""
+        self.asked: list[tuple[str, str]] = []
+        """The path and the body of each."""
         gate, node = self, cluster.nodes[0]
 
         class Handler(BaseHTTPRequestHandler):
@@ -41,6 +43,8 @@ class Gate(Cluster):
                     answer = urllib3.request(self.command, url, body=body or None, headers=asked, timeout=PATIENCE_S)
                     status, data = answer.status, answer.data
                     headers = {name: answer.headers[name] for name in answer.headers if "roundhouse" in name.lower()}
+                if status == 200:
+                    gate.asked.append((self.path, body.decode()))
                 if status == 200 and body:
                     gate.saved.append(body.decode().split())
                 with suppress(OSError):
@@ -141,3 +145,20 @@ def test_deletes_overtake_although_a_copy_is_due_before_them(
     eventually("the delete", lambda: any(line.startswith("delete,1,") for line in gate.lines()))
     gate.is_full, wanted = False, digest(postgres.sql("TABLE edges"))
     eventually("the new weights", lambda: client.matching(graph="g").graph_digest == wanted)
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/feed-stuck-at-a-quota.md")
+def test_one_transaction_may_set_more_weights_than_a_quota_has_room_for_edges(
+    cluster: Cluster, postgres: Postgres, connect: Connect
+) -> None:
+    (client := cluster.client()).create_graph("g", weighted=True, max_bytes=4 << 20)
+    postgres.sql(f"{EDGES}; {rows(1, 1_000)}; ALTER TABLE edges ADD weight int DEFAULT 1")
+    connector = connect(cluster, *feeding(postgres, "--graph", "g"))
+    eventually("the rows", lambda: client.matching(graph="g").edges == 1_000)
+    count = connector.output.count("still full")
+    postgres.sql("UPDATE edges SET weight = weight + 1;" * 14)
+    eventually(
+        "an outcome", lambda: client.matching(graph="g").weight > 1_000 or connector.output.count("still full") > count
+    )
+    if client.matching(graph="g").weight <= 1_000:
+        raise LookupError(connector.output)

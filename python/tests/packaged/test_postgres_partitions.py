@@ -58,6 +58,21 @@ def test_rows_that_come_or_go_with_a_partition_stop_it(
         assert "stopped for good" in launch(name).failure(), name
 
 
+@pytest.mark.parametrize("upkeep", ["DROP TABLE edges_low", "TRUNCATE edges_low"])
+def test_no_change_is_saved_that_follows_the_loss_of_a_partitions_rows(
+    cluster: Cluster, postgres: Postgres, connect: Connect, upkeep: str
+) -> None:
+    postgres.sql(f"{EDGES} {PARTITIONS.format('edges')}; {rows(1, 1)}")
+    connector = connect(cluster, *feeding(postgres))
+    eventually("the first sum", lambda: census_count(connector))
+    with postgres.connect() as admin:
+        admin.execute(rows(1_000, 1))
+        eventually("the row", lambda: cluster.saved_updates() == 2)
+        admin.execute(upkeep)
+        admin.execute(rows(1_001, 1))
+    assert "not replicated" in connector.failure() and cluster.saved_updates() == 2
+
+
 def test_it_outlasts_the_upkeep_of_partitions_under_load(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:

@@ -176,3 +176,15 @@ def test_a_copied_row_with_a_bad_weight_leaves_the_edge_of_its_reverse(
     postgres.sql("INSERT INTO edges VALUES (1, 2, 5), (2, 1, NULL), (3, 4, NULL), (4, 3, 1), (5, 6, NULL)")
     connect(cluster, *feeding(postgres, "--graph", "routes", "--rejects", str(tmp_path / "rejects")))
     eventually("the good rows", lambda: client.betweenness().graph_digest == digest([(1, 2, 5), (3, 4, 1)]))
+
+
+def test_an_end_need_not_pass_the_checks_of_the_other_ends_domain(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.sql("CREATE DOMAIN small AS int CHECK (VALUE < 10); CREATE DOMAIN depot AS small")
+    postgres.sql("CREATE TABLE edges (src depot, dst int, PRIMARY KEY (src, dst))")
+    postgres.sql("INSERT INTO edges VALUES (1, 40), (2, 40)")
+    connect(cluster, *feeding(postgres, "--graph", "routes"))
+    eventually("the rows", lambda: client.betweenness().edges == 2)
+    postgres.sql("DELETE FROM edges WHERE src = 1")
+    eventually("the delete", lambda: client.betweenness().edges == 1)

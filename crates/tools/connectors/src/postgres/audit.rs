@@ -36,10 +36,10 @@ const LOOKUP_MAX: usize = 50_000;
 
 /// For the columns `$2` of the table `$1`, types that its index can compare with, and that hold all that they have ever held.
 const TYPES: &str = "
-    SELECT CASE WHEN typoutput::text IN ('int2out', 'int4out') THEN 'int8'
-        ELSE format_type(coalesce(nullif(typbasetype, 0), atttypid), -1) END
-    FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
-    WHERE attrelid = $1 AND attnum = ANY ($2) ORDER BY array_position($2, attnum)";
+    WITH RECURSIVE bases (attnum, oid) AS (SELECT attnum, atttypid FROM pg_attribute WHERE attrelid = $1 AND attnum = ANY ($2)
+        UNION ALL SELECT attnum, typbasetype FROM bases JOIN pg_type USING (oid))
+    SELECT CASE WHEN typoutput::text IN ('int2out', 'int4out') THEN 'int8' ELSE format_type(oid, -1) END
+    FROM bases JOIN pg_type USING (oid) WHERE typbasetype = 0 ORDER BY array_position($2, attnum)";
 
 type Ends = [String; 2];
 

@@ -372,10 +372,6 @@ impl<'a> Changes<'a> {
         let gone = old.map(|(Old::Logged(tuple) | Old::SameKey(tuple))| tuple);
         let gone = gone.map(|tuple| row(&self.places, tuple));
         let come = new.map(|tuple| new_row(&self.places, tuple, gone));
-        let is_ascii = || gone.iter().chain(&come).flatten().flatten().all(|text| text.is_ascii());
-        if self.alphabet.as_ref().is_some_and(Alphabet::is_empty) && self.table.graph.has_text_ids() && !is_ascii() {
-            anyhow::bail!("after a value that is no text in the database's encoding, only ids in ASCII can be read");
-        }
         let [minus, plus] = [gone, come].map(|row| row.as_ref().map_or(0, term));
         open.terms = open.terms.wrapping_add(plus).wrapping_sub(minus);
         if self.position.part.is_some_and(|(lsn, saved_count)| lsn == commit_lsn && count <= saved_count) {

@@ -6,8 +6,30 @@ use anyhow::Result;
 use bytes::Bytes;
 use tokio_postgres::Client;
 
-/// The characters beyond ASCII of the database's encoding. It has none if that takes several bytes for each.
-pub struct Alphabet(BTreeMap<u8, String>);
+/// Puts the codes beyond ASCII that the server can convert into a setting, in hex.
+///
+/// A database's encodings with several bytes are all of the EUC family: two bytes from 161 up, or a prefix and one or two such.
+const LIST_CHARACTERS: &str = "
+    DO $$ DECLARE code text; codes text[] := '{}'; own text := current_setting('server_encoding');
+    BEGIN
+        FOR code IN WITH high (byte) AS (SELECT to_hex(generate_series(161, 254)) WHERE own LIKE 'EUC%'),
+                heads (head) AS (SELECT '' UNION SELECT '8f' WHERE own LIKE 'EUC_J%'
+                    UNION SELECT '8e' || to_hex(generate_series(161, 167)) WHERE own = 'EUC_TW')
+            SELECT to_hex(generate_series(128, 255)) UNION ALL SELECT '8e' || byte FROM high
+            UNION ALL SELECT head || one.byte || two.byte FROM heads, high one, high two
+        LOOP
+            BEGIN
+                PERFORM convert(decode(code, 'hex'), own, 'UTF8');
+                codes := array_append(codes, code);
+            EXCEPTION WHEN data_exception THEN
+            END;
+        END LOOP;
+        PERFORM set_config('roundhouse.characters', array_to_string(codes, ' '), false);
+    END $$";
+const CHARACTER_BYTES_MAX: usize = 4;
+
+/// The characters beyond ASCII of the database's encoding.
+pub struct Alphabet(BTreeMap<Vec<u8>, String>);
 
 impl Alphabet {
     /// The database's, unless the server would convert nothing.
@@ -16,20 +38,10 @@ impl Alphabet {
         if ["UTF8", "SQL_ASCII"].contains(&&*encoding) {
             return Ok(None);
         }
-        let mut characters = BTreeMap::new();
-        for byte in 0x80..=0xff {
-            match sql.query_one("SELECT convert_from($1, $2::text::name)", &[&&[byte][..], &encoding]).await {
-                Ok(row) => drop(characters.insert(byte, row.get(0))),
-                // That class is for bad data.
-                Err(error) if error.code().is_some_and(|state| state.code().starts_with("22")) => {}
-                Err(error) => return Err(error.into()),
-            }
-        }
-        Ok(Some(Self(characters)))
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        sql.batch_execute(LIST_CHARACTERS).await?;
+        let query = "SELECT decode(code, 'hex'), convert_from(decode(code, 'hex'), $1::text::name) \
+            FROM unnest(string_to_array(current_setting('roundhouse.characters'), ' ')) code";
+        Ok(Some(Self(sql.query(query, &[&encoding]).await?.iter().map(|row| (row.get(0), row.get(1))).collect())))
     }
 
     /// A message of `pgoutput` with its names and values converted, unless it is cut short.
@@ -69,13 +81,16 @@ impl Alphabet {
         Some(out.into())
     }
 
-    fn text(&self, stored: &[u8], substitute: u8) -> Vec<u8> {
+    fn text(&self, mut stored: &[u8], substitute: u8) -> Vec<u8> {
         let mut text = Vec::with_capacity(stored.len());
-        for byte in stored {
-            match self.0.get(byte) {
-                Some(character) => text.extend(character.bytes()),
-                None => text.push(if byte.is_ascii() { *byte } else { substitute }),
+        while let Some(&byte) = stored.first() {
+            let mut lengths = (1..=CHARACTER_BYTES_MAX).take_while(|_| !byte.is_ascii());
+            let found = lengths.find_map(|length| self.0.get_key_value(stored.get(..length)?));
+            match found {
+                Some((_, character)) => text.extend(character.bytes()),
+                None => text.push(if byte.is_ascii() { byte } else { substitute }),
             }
+            stored = &stored[found.map_or(1, |(code, _)| code.len())..];
         }
         text
     }
@@ -95,7 +110,7 @@ mod tests {
             let row = [b"\0\x02nt\0\0\0", &[value.len() as u8][..], value].concat();
             [b"U\0\0\xdf\xdfO", &row[..], b"N", &row].concat()
         };
-        let alphabet = Alphabet([(0xdf, "ß".into())].into());
+        let alphabet = Alphabet([(vec![0xdf], "ß".into())].into());
         for message in [table, update] {
             assert_eq!(alphabet.convert(message(b"\xdf").into()).unwrap(), message("ß".as_bytes()));
         }

@@ -204,6 +204,9 @@ impl Sink for TableSink {
 
     /// A server that was restored, or has failed over, has lost this connection. A table that is restored from a dump has not.
     async fn check(&mut self) -> Result<()> {
+        let Target { table, sum, .. } = &self.target;
+        let label = self.sql.query_opt("SELECT FROM roundhouse_results WHERE table_name = $1", &[table]).await?;
+        ensure!(label.is_some() || sum.is_none(), "roundhouse_results has lost the row of {table}");
         self.target.check(&self.sql).await
     }
 

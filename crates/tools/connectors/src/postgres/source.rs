@@ -457,7 +457,8 @@ impl Reader {
                 changes.flush();
             }
             // Nothing that follows a change of the table's definition is saved before that has been looked at.
-            if !changes.ready.is_empty() && (changes.is_described() || looked.elapsed() >= IDLE_TICK) {
+            let has_updates = changes.ready.iter().any(|(updates, _)| !updates.is_empty());
+            if !changes.ready.is_empty() && (has_updates || changes.is_described() || looked.elapsed() >= IDLE_TICK) {
                 if changes.is_described() {
                     let Ok(awaited) = timeout(IDLE_TICK, changes.await_alterers(sql)).await else {
                         // The commit may be waiting for this very stream, if the server has made it its synchronous standby.
