@@ -156,6 +156,9 @@ impl Table {
             let (is_old, is_insert) = (std::mem::take(&mut has_old), routed.1.update.op == Op::Insert);
             is_due(routed.0) && {
                 let edge = decoder.edge_hash(routed);
+                // The two directions of an undirected edge are two rows, even if the records have no key.
+                let change =
+                    Change { record_key: change.record_key ^ u32::from(routed.1.ends().is_sorted()), ..change };
                 let is_stranger = is_old && self.recent.get(edge).is_none() && self.must_be_known(&change);
                 doubt = doubt.or(is_stranger.then_some(NO_ROW)).or(self.second_row(edge, run, &change));
                 self.just_deleted.extend((change.kind == Kind::Deleted).then_some((spot.partition, edge)));
@@ -219,10 +222,21 @@ impl Table {
     }
 
     fn second_row(&self, row: u128, run: u32, change: &Change) -> Option<Doubt> {
-        let last = self.recent.get(row).filter(|_| change.kind == Kind::Inserted)?;
-        (last.is_alive && last.run == run && last.moment.is_well_before(change.moment)).then_some(SECOND_ROW)
+        let last = self.recent.get(row).filter(|last| last.is_alive && last.run == run)?;
+        // Within a snapshot or a transaction, only another key tells a second row from a repeat.
+        let is_other = last.key != change.record_key;
+        let is_second = match change.kind {
+            Kind::Listed => is_other,
+            Kind::Inserted => {
+                last.moment.is_well_before(change.moment) || is_other && last.moment.is_before(change.moment)
+            }
+            _ => false,
+        };
+        is_second.then_some(SECOND_ROW)
     }
 }
 
+#[cfg(test)]
+mod cases;
 #[cfg(test)]
 mod tests;

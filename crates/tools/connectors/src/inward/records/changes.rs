@@ -54,8 +54,11 @@ impl Moment {
 }
 
 /// A change to one row.
+#[derive(Clone, Copy)]
 pub struct Change {
     pub kind: Kind,
+    /// Whether a [`Kind::Stated`] row says that it is of no snapshot.
+    pub is_streamed: bool,
     pub moment: Moment,
     /// A hash of the names of its table, and of its key's columns.
     pub table: u32,
@@ -92,6 +95,7 @@ impl Decoder {
             let added = |name: &str| change.field(&format!("__source_{name}")).or(change.field(&format!("__{name}")));
             return Some(Change {
                 kind: if super::is_deleted(|name| change.entry(name))? { Kind::Deleted } else { Kind::Stated },
+                is_streamed: change.field("__op").is_some_and(|op| op != b"r"),
                 moment: Moment::of(added, change.field("__source_ts_ms")),
                 table: hash(key_names) as u32,
                 record_key,
@@ -117,6 +121,7 @@ impl Decoder {
         };
         Some(Change {
             kind,
+            is_streamed: false,
             moment: if is_incremental { Moment::default() } else { Moment::of(source, source("ts_ms")) },
             table: hash(["schema", "table"].into_iter().filter_map(source).chain(key_names)) as u32,
             record_key,

@@ -17,7 +17,7 @@ pub const RECENT_MAX: usize = 400_000;
 pub struct Last {
     pub moment: Moment,
     /// The [`Change::record_key`] at that moment.
-    key: u32,
+    pub key: u32,
     /// The number of the run of records without a gap that it was in.
     pub run: u32,
     pub is_alive: bool,
@@ -36,7 +36,8 @@ impl Last {
         }
         let (moment, unmoved) = (next.moment, Self { moment: self.moment, key: self.key, ..next });
         if moment == Moment::default() {
-            return Some(unmoved);
+            // An incremental snapshot may list a row whose insert is yet to come, so that is in no run.
+            return Some(Self { run: if self.is_alive && is_same_run { next.run } else { 0 }, ..unmoved });
         }
         let marks = || awaited.into_iter().chain([self.moment]);
         if marks().any(|mark| moment.is_before(mark)) {
@@ -80,7 +81,10 @@ impl Recent {
     /// Notes a change and says so, unless a later one has been noted. It is in that `run`, and may leave the row alive.
     pub fn admit(&mut self, row: u128, change: &Change, run: u32, is_alive: bool) -> bool {
         let last = self.get(row);
-        let is_unchanged = change.kind == Kind::Stated && is_alive && last.is_none_or(|last| last.may_be_listed);
+        let is_unchanged = change.kind == Kind::Stated
+            && !change.is_streamed
+            && is_alive
+            && last.is_none_or(|last| last.may_be_listed);
         let may_be_listed = change.kind == Kind::Listed || is_unchanged;
         let next = Last { moment: change.moment, key: change.record_key, run, is_alive, may_be_listed, follows: None };
         let Some(change) = last.map_or(Some(next), |last| last.then(next)) else {

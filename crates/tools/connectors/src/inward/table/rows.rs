@@ -56,3 +56,20 @@ impl Rows {
         Ok(Some((hash, names.map_or(update.into(), |[src, dst]| NamedUpdate::new(update, &src, &dst)))))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_edge_whose_rows_have_gone_takes_no_room() {
+        let (mut rows, insert) = (Rows::default(), Update::weighted(1, 40, 5).into());
+        [1, 2].into_iter().for_each(|key| rows.add(key, Some((7, &insert)), &mut 0).unwrap());
+        rows.add(3, None, &mut 0).unwrap();
+        for key in 1..=3 {
+            rows.remove(key, &mut 0).unwrap();
+            assert!(rows.edges.entry(key).unwrap().is_none());
+        }
+        assert!(rows.weights.entry(7).unwrap().is_empty());
+    }
+}

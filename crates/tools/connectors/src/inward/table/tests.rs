@@ -6,13 +6,14 @@ use proptest::prelude::*;
 use serde_json::{Value, json};
 
 use super::*;
+use crate::inward::records::Flaw;
 use crate::inward::records::tests::decoder;
 
-const TRUSTED: &str = "--format debezium --trust-table";
-const BY_ID: &str = "--format debezium --row-key id";
+pub const TRUSTED: &str = "--format debezium --trust-table";
+pub const BY_ID: &str = "--format debezium --row-key id";
 const UNWRAPPED: &str = "--format json --trust-table";
 
-type Edges = BTreeMap<(u64, u64), u32>;
+pub type Edges = BTreeMap<(u64, u64), u32>;
 /// An id, the ends and a weight.
 type Row = [u64; 4];
 type Record = (String, String);
@@ -49,27 +50,41 @@ fn keyed_by_ends(
 }
 
 /// A connector and its graph, on each of whose edges a claim is made at once.
-struct Fed {
+pub struct Fed {
     decoder: Decoder,
     table: Table,
-    edges: Edges,
+    pub edges: Edges,
     ended_claims: Vec<(u64, u64)>,
+    /// Whether the next record is one that is set aside.
+    pub expects_flaw: bool,
 }
 
 impl Fed {
     fn new(flags: &str) -> Self {
-        let decoder = decoder(flags);
-        Self { table: Table::new(&decoder), decoder, edges: Edges::new(), ended_claims: Vec::new() }
+        Self::with(decoder(flags))
     }
 
-    fn take(&mut self, (key, value): &Record) -> Option<Doubt> {
+    pub fn with(decoder: Decoder) -> Self {
+        Self {
+            table: Table::new(&decoder),
+            decoder,
+            edges: Edges::new(),
+            ended_claims: Vec::new(),
+            expects_flaw: false,
+        }
+    }
+
+    pub fn take(&mut self, (key, value): &Record) -> Option<Doubt> {
         let (key, value, mut updates) =
             (Some(key.as_bytes()), Some(value.as_bytes()).filter(|it| !it.is_empty()), Vec::new());
-        self.decoder.decode(key, value, &mut updates).unwrap();
+        match self.decoder.decode(key, value, &mut updates) {
+            Err(Flaw::Gap(why)) => return Some(why),
+            outcome => assert_eq!(outcome.is_err(), self.expects_flaw, "{outcome:?}"),
+        }
         let (spot, change) = (Spot { partition: 0, is_only_partition: true }, self.decoder.change(key, value));
         let doubt = self.table.take(&self.decoder, spot, change, |_| true, &mut updates).unwrap();
         for update in updates.iter().map(|(_, named)| named.update) {
-            let edge = (update.src, update.dst);
+            let edge = self.decoder.graphs()[0].definition.shape().ordered(update.src, update.dst);
             match update.op {
                 Op::Insert => drop(self.edges.insert(edge, update.weight)),
                 _ => self.ended_claims.extend(self.edges.remove(&edge).map(|_| edge)),
@@ -166,6 +181,15 @@ fn the_delete_that_an_insert_waited_for_in_one_millisecond_is_not_applied_twice(
     }
 }
 
+#[test]
+fn an_unwrapped_insert_outlasts_the_repeat_of_a_delete_that_was_compacted_away() {
+    let (mut fed, row) = (Fed::new(UNWRAPPED), Some([1, 12, 40, 5]));
+    let (key, value) = keyed_by_ends(UNWRAPPED, "c", None, row, 300, 3).remove(0);
+    fed.take(&(key, value.replacen('{', r#"{"__op":"c","#, 1)));
+    keyed_by_ends(UNWRAPPED, "d", row, None, 200, 2).iter().for_each(|each| assert_eq!(fed.take(each), None));
+    assert_eq!((fed.edges.len(), fed.ended_claims.len()), (1, 0));
+}
+
 /// It is open: see `journal/bugs/debezium-repeats-unnoticed.md`.
 #[test]
 #[should_panic(expected = "the repeat has ended a claim")]
@@ -177,6 +201,20 @@ fn two_inserts_that_wait_in_one_millisecond_keep_their_claims() {
     }
     assert_eq!(fed.edges.len(), 1);
     assert_eq!(fed.ended_claims.len(), 2, "the repeat has ended a claim");
+}
+
+/// It is open: see `journal/bugs/debezium-repeats-unnoticed.md`.
+#[test]
+#[should_panic(expected = "the repeat has ended a claim")]
+fn a_repeat_that_reaches_back_beyond_the_remembered_rows_ends_no_claim() {
+    let (mut fed, row) = (Fed::new(TRUSTED), Some([1, 12, 40, 5]));
+    let (delete, insert) = (record("d", row, None, 100, 1), record("c", None, row, 200, 2));
+    assert_eq!([fed.take(&delete), fed.take(&insert)], [None; 2]);
+    let change = fed.decoder.change(None, Some(insert.1.as_bytes())).unwrap();
+    assert!((0..2 * recent::RECENT_MAX as u128).all(|other| fed.table.recent.admit(other, &change, 1, true)));
+    assert_eq!([fed.take(&delete), fed.take(&insert)], [None; 2]);
+    assert_eq!(fed.edges.len(), 1);
+    assert!(fed.ended_claims.is_empty(), "the repeat has ended a claim");
 }
 
 #[test]
