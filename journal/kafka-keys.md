@@ -56,4 +56,4 @@ or for a record that is older than one which was read before the partitions were
 
 ## What it cannot see
 
-Records without a key that a cleaner has dropped are noticed only if they leave a gap of two offsets or more, and the topic's settings can be read.
+Records without a key that a cleaner has dropped are noticed in [all but one case](bugs/unkeyed-records-dropped-unnoticed.md).

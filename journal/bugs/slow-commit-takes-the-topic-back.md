@@ -17,3 +17,5 @@ if its own first `InitProducerId`, or a dead connector's, arrives late, it ends 
 the library takes `60000ms`. A tester found that the error did not name the setting, which it now does.
 
 **Test.** `test_a_connector_whose_commit_is_slow_does_not_take_the_topic_back` in `python/tests/packaged/test_kafka_model.py`. `test_a_timeout_that_is_no_plain_number_is_named` comes after it.
+
+`test_a_connector_that_connects_anew_leaves_the_topic_to_one_that_has_yet_to_write` is expected to fail. A connector that is fenced before its first commit could try again, but would then end a true successor.

@@ -8,7 +8,7 @@ the topic was long enough it applied 50 of its 150 records.
 **Fix.** The verdict is saved with the position. The position also describes a record that was read, which is fetched again at each start
 and every second. If that has been compacted away, the topic's oldest record must not be newer than all that were read.
 
-**Cost.** One more connection to the brokers, and one small fetch a second. A running connector may apply the new topic's records for a
-second or two before it stops.
+**Cost.** One more connection to the brokers, and one small fetch a second. At first a running connector
+[applied the new topic's records for a second or two](records-saved-before-their-topic-is-checked.md).
 
 **Test.** `test_a_topic_that_was_made_again_stops_it_for_good` in `python/tests/packaged/test_kafka_model.py`.

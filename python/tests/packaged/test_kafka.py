@@ -136,6 +136,16 @@ FORMATS: dict[str, tuple[list[str], list[tuple[str | None, str | None]]]] = {
             ('{"id": 9}', None),
         ],
     ),
+    "debezium without keys": (
+        ["--src", "load", "--dst", "carrier", "--trust-table"],
+        [
+            (None, json.dumps(change("r", None, (1, -1)))),
+            (None, json.dumps({"schema": {}, "payload": change("c", None, (2, 3))})),
+            (None, json.dumps(change("c", None, (7, 8)))),
+            (None, json.dumps(change("u", (2, 3), (2, 4)))),
+            (None, json.dumps(change("d", (7, 8), None))),
+        ],
+    ),
 }
 
 
@@ -144,7 +154,7 @@ def test_each_format(cluster: Cluster, client: Client, kafka: Kafka, connect: Co
     flags, records = FORMATS[name]
     kafka.create("offers")
     kafka.write("offers", records)
-    connector = connect(cluster, "from-kafka", *on(kafka, "offers"), "--format", name, *flags)
+    connector = connect(cluster, "from-kafka", *on(kafka, "offers"), "--format", name.split()[0], *flags)
     eventually(
         "the edges", lambda: client.matching().graph_digest == digest([(1, TOP_ID), (2, 4)]) or not connector.is_running
     )

@@ -54,6 +54,7 @@ def test_a_topic_that_was_made_again_stops_it_for_good(
     assert "another --source" in (connector if is_running else connect(cluster, *words)).failure()
     broker.write("offers", inserts(200, 20))
     assert "stopped for good" in connect(cluster, *words).failure()
+    assert cluster.saved_updates() == 10
 
 
 def test_a_topic_that_lost_records_which_were_read_is_the_same_topic(
@@ -393,8 +394,9 @@ def test_a_key_in_two_partitions_stops_it_although_a_restart_comes_between(
 
 
 @pytest.mark.parametrize("partitioner", ["murmur2", "consistent", "fnv1a"])
+@pytest.mark.parametrize("share_a_time", [False, True])
 def test_a_usual_partitioner_needs_no_second_reading_although_partitions_are_added(
-    cluster: Cluster, broker: ModelBroker, connect: Connect, partitioner: str
+    cluster: Cluster, broker: ModelBroker, connect: Connect, partitioner: str, share_a_time: bool
 ) -> None:
     broker.settings["partitioner"] = partitioner
     broker.create("offers", 3)
@@ -402,10 +404,37 @@ def test_a_usual_partitioner_needs_no_second_reading_although_partitions_are_add
     connector = connect(cluster, "from-kafka", *on(broker, "offers"), "--format", "csv")
     eventually("the inserts", lambda: cluster.saved_updates() == 50)
     broker.topics["offers"] += [Partition(), Partition()]
-    # They share a time. Having read a later one first, it could not tell that the others came after the growth.
-    broker.write("offers", [(f"{load},40", f"delete,{load},40") for load in range(50)], time.time_ns() // 10**6)
+    time_ms = time.time_ns() // 10**6 if share_a_time else 0
+    broker.write("offers", [(f"{load},40", f"delete,{load},40") for load in range(50)], time_ms)
     eventually("the deletes", lambda: cluster.saved_updates() == 100 or not connector.is_running)
     assert connector.is_running and "records of offers again" not in connector.output
+
+
+def test_a_record_that_is_read_before_new_partitions_are_noticed_rules_no_partitioner_out(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    def write(op: str, load: int) -> None:
+        count = cluster.saved_updates()
+        broker.write("offers", [(f"{load},40", f"{op},{load},40")])
+        eventually("the record", lambda: cluster.saved_updates() > count or not connector.is_running)
+        assert connector.is_running
+
+    def loads(partitioner: str, count: int, partition: int) -> set[int]:
+        broker.settings["partitioner"] = partitioner
+        broker.create("trial", count)
+        broker.write("trial", [(f"{load},40", str(load)) for load in range(200)])
+        return {int(record.value() or b"") for record in broker.read("trial", partition)}
+
+    other, before, after = loads("consistent", 2, 0), loads("murmur2", 2, 0), loads("murmur2", 3, 0)
+    # Both are where the other partitioner would put them among two.
+    old, new = min(other & before - after), min(other & after - before)
+    broker.create("offers", 2)
+    connector = connect(cluster, "from-kafka", *on(broker, "offers"), "--format", "csv")
+    write("insert", old)
+    broker.topics["offers"].append(Partition())
+    write("insert", new)
+    eventually("a position with the new partition", lambda: len(saved(cluster)["offsets"]) == 3)
+    write("delete", old)
 
 
 def write_row(broker: ModelBroker, key: list[str], op: str, **row: object) -> None:
@@ -450,6 +479,36 @@ def test_it_goes_on_without_the_records_of_live_rows_only_if_the_table_is_truste
         assert "--trust-table" in connect(cluster, *words, *BY_ID).failure() and cluster.saved_updates() == 3
     connect(cluster, *words, *(DEBEZIUM if is_live else BY_ID))
     eventually("the next", lambda: cluster.saved_updates() == 4)
+
+
+def test_a_table_whose_key_is_the_ends_outlasts_its_topics_retention(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("offers")
+    key, words = ["load", "carrier"], ("from-kafka", *on(broker, "offers"), *DEBEZIUM)
+    for op, load, price in [("c", 1, 900), ("c", 2, 900), ("d", 2, 0)]:
+        write_row(broker, key, op, load=load, carrier=40, price=price)
+    connector = connect(cluster, *words)
+    eventually("the records", lambda: cluster.saved_updates() == 3)
+    connector.kill()
+    broker.topics["offers"][0].start = 2
+    for op, load, price in [("c", 3, 900), ("d", 1, 0)]:
+        write_row(broker, key, op, load=load, carrier=40, price=price)
+    connect(cluster, *words)
+    eventually("the next", lambda: client.matching().graph_digest == digest([(3, 40)]))
+
+
+def test_a_key_that_the_table_gets_later_excuses_no_earlier_move(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("offers")
+    for lsn, (op, serial, carrier) in enumerate([("r", 7, 40), ("u", 7, 41), ("d", 0, 41)], 1):
+        ends, source = {"load": 1, "carrier": carrier}, {"lsn": lsn, "ts_ms": lsn}
+        value = {"op": op, "before" if op == "d" else "after": {"id": serial, **ends}, "source": source}
+        write_to(broker, 0, ends, value)
+    for flags in (DEBEZIUM, BY_ID):
+        why = connect(cluster, "from-kafka", *on(broker, "offers"), *flags).failure()
+        assert "never there" in why and cluster.saved_updates() == 0
 
 
 def test_rows_with_a_numeric_weight_in_base64_are_followed_across_a_restart(
@@ -552,11 +611,13 @@ def test_nothing_is_saved_if_debezium_has_filled_a_deletes_key_with_zeros(
     assert "REPLICA IDENTITY FULL" in why and cluster.saved_updates() == 0
 
 
+@pytest.mark.parametrize(("policy", "gap"), [("delete", 10), ("delete", 1), ("unknown", 10)])
 def test_nothing_is_saved_of_a_topic_whose_records_without_keys_were_compacted_away(
-    cluster: Cluster, broker: ModelBroker, connect: Connect
+    cluster: Cluster, broker: ModelBroker, connect: Connect, policy: str, gap: int
 ) -> None:
+    set_policy(broker, policy)
     broker.create("offers")
-    broker.topics["offers"][0].end = 10
+    broker.topics["offers"][0].end = gap
     broker.write("offers", inserts(10, 1))
     assert "has lost records" in connect(cluster, "from-kafka", *on(broker, "offers"), "--format", "csv").failure()
     assert cluster.saved_updates() == 0
@@ -796,6 +857,25 @@ def test_a_connector_whose_commit_is_slow_does_not_take_the_topic_back(
     new = connect(cluster, "to-kafka", *on(broker, "pairs"))
     eventually("one to end", has_one_ended)
     assert new.is_running and "taken over" in old.failure()
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/slow-commit-takes-the-topic-back.md")
+def test_a_connector_that_connects_anew_leaves_the_topic_to_one_that_has_yet_to_write(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("pairs")
+    client.matching(after=client.insert("compat", [(1, 40)]))
+    old = connect(cluster, "to-kafka", *on(broker, "pairs"))
+    eventually("a result", lambda: old.metric("batch"))
+    broker.holds_records = True
+    new = connect(cluster, "to-kafka", *on(broker, "pairs"))
+    eventually("the new one's records", lambda: broker.held_count)
+    broker.topics["pairs"].append(Partition())
+    eventually("the old one's next session", lambda: old.output.count("changes away") > 1 or not old.is_running)
+    broker.holds_records = False
+    eventually("one to end", lambda: not (old.is_running and new.is_running))
+    if not new.is_running:
+        raise LookupError(new.failure())
 
 
 def test_a_timeout_that_is_no_plain_number_is_named(cluster: Cluster, broker: ModelBroker, connect: Connect) -> None:

@@ -13,7 +13,7 @@ from services import Connect, digest, edit_position, while_running
 from services import connect as connect
 from test_kafka import on
 from test_kafka_model import broker as broker
-from test_kafka_model import write_to
+from test_kafka_model import inserts, write_to
 
 WRITTEN_MS = 1_790_000_000_000
 FEEDS = {
@@ -132,6 +132,34 @@ def test_a_damaged_record_is_not_applied(cluster: Cluster, broker: ModelBroker, 
     batches[0] = (batches[0][0], batches[0][1].replace(b'"src": 12', b'"src": 13'))
     assert "BadMessage" in connect(cluster, "from-kafka", *on(broker, "offers")).failure()
     assert cluster.saved_updates() == 0
+    connect(cluster, "from-kafka", *on(broker, "offers"), ROUNDHOUSE_KAFKA_CHECK_CRCS="false")
+    eventually("the record, on the operator's word", cluster.saved_updates)
+
+
+def test_a_topic_that_had_no_record_left_is_told_from_a_new_one(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("offers")
+    broker.topics["offers"][0].start = broker.topics["offers"][0].end = 10
+    words = ("from-kafka", *on(broker, "offers"), "--format", "csv")
+    connector = connect(cluster, *words)
+    eventually("a position", lambda: "feeding compat" in connector.output)
+    connector.kill()
+    broker.create("offers")
+    broker.write("offers", inserts(0, 20))
+    assert "made anew" in connect(cluster, *words).failure()
+
+
+def test_a_position_has_room_for_250_long_partitions(cluster: Cluster, broker: ModelBroker, connect: Connect) -> None:
+    broker.create("offers", 250)
+    for partition in broker.topics["offers"]:
+        partition.start = partition.end = 10**15
+    for count in (1, 2):
+        broker.write("offers", inserts(count, 1))
+        connector = connect(cluster, "from-kafka", *on(broker, "offers"), "--format", "csv")
+        eventually("the record", lambda: cluster.saved_updates() >= count or not connector.is_running)  # noqa: B023
+        assert connector.is_running and cluster.saved_updates() == count
+        connector.kill()
 
 
 def test_a_partition_without_a_leader_shows_in_the_metrics(

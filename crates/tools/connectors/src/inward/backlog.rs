@@ -7,11 +7,12 @@
 //!
 //! A retirement or a block overtakes as the plain delete that it begins with. It also stays in its place, for its duration's sake.
 //! A clear cancels no insert, since that may be of a claimed edge. It stays in its place, and overtakes again after such inserts.
+//! An expiry does the same once it has run out, unless a later one replaces it.
 //!
 //! After a crash such a delete is applied again. That ends no claim, since no insert that follows it is saved before the
 //! position has passed it.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::mem::take;
 
 use roundhouse_client::{Body, Id, NamedUpdate, Op, Update};
@@ -34,7 +35,17 @@ struct Waiting {
     ends_group: bool,
     /// Whether its delete has overtaken.
     is_sent: bool,
+    /// When its duration runs out, counted from when it was read.
+    due_ms: u64,
+    /// Whether it is its vertex's last expiry, and that time has come.
+    has_run_out: bool,
     update: NamedUpdate,
+}
+
+impl Waiting {
+    fn clears(&self) -> bool {
+        self.has_run_out || matches!(self.update.update.op, Op::ClearLeft | Op::ClearRight)
+    }
 }
 
 /// A request's groups that have not overtaken, and the position after them.
@@ -43,6 +54,7 @@ struct Request<P> {
     /// Where it can be parted: the number of an update, and the position after that.
     stops: Vec<(u32, P)>,
     position: P,
+    ends_batch: bool,
 }
 
 pub struct Backlog<P> {
@@ -73,7 +85,7 @@ impl<P: Clone> Backlog<P> {
     }
 
     /// Takes the next request.
-    pub fn push(&mut self, groups: &Groups<P>, position: P) {
+    pub fn push(&mut self, groups: &Groups<P>, position: P, now_ms: u64) {
         let mut waiting = Vec::with_capacity(groups.len());
         for group in groups.each() {
             for (count, update) in (1..).zip(group) {
@@ -82,6 +94,8 @@ impl<P: Clone> Backlog<P> {
                     number: self.count,
                     ends_group: count == group.len(),
                     is_sent: false,
+                    due_ms: update.update.term().map_or(u64::MAX, |term| term.deadline_ms(now_ms)),
+                    has_run_out: false,
                     update: update.clone(),
                 });
             }
@@ -89,14 +103,33 @@ impl<P: Clone> Backlog<P> {
         let stops = groups.stops.iter().map(|(end, position)| (waiting[end - 1].number, position.clone())).collect();
         match self.requests.back_mut() {
             Some(last) if waiting.is_empty() => last.position = position,
-            _ => self.requests.push_back(Request { waiting, stops, position }),
+            _ => self.requests.push_back(Request { waiting, stops, position, ends_batch: false }),
+        }
+    }
+
+    /// Notes that the next request must not share a batch with those that it has.
+    #[cfg(feature = "kafka")]
+    pub fn end_batch(&mut self) {
+        if let Some(last) = self.requests.back_mut() {
+            last.ends_batch = true;
+        }
+    }
+
+    fn mark_expiries(&mut self, now_ms: u64) {
+        let mut later = HashSet::new();
+        for each in self.requests.iter_mut().flat_map(|request| &mut request.waiting).rev() {
+            if let op @ (Op::ExpireLeft | Op::ExpireRight) = each.update.update.op {
+                let [vertex, _] = each.update.ends();
+                each.has_run_out = later.insert((op, vertex)) && each.due_ms <= now_ms;
+            }
         }
     }
 
     /// Takes out the groups that may overtake, and returns their deletes as requests.
     ///
     /// They must be saved in this order, the newest first, since a group may be whole only thanks to a later one.
-    pub fn overtakers(&mut self) -> Vec<Vec<NamedUpdate>> {
+    pub fn overtakers(&mut self, now_ms: u64) -> Vec<Vec<NamedUpdate>> {
+        self.mark_expiries(now_ms);
         let (mut requests, mut found) = (take(&mut self.requests), Vec::<Groups<P>>::new());
         for Request { waiting, .. } in requests.iter_mut().rev() {
             let mut staying = Vec::new();
@@ -105,7 +138,7 @@ impl<P: Clone> Backlog<P> {
                     staying.push(group.to_vec());
                     continue;
                 };
-                let lasting = group.iter().filter(|each| each.update.update.op.needs_term() || is_clear(&each.update));
+                let lasting = group.iter().filter(|each| each.update.update.op.needs_term() || each.clears());
                 staying.push(lasting.map(|each| Waiting { ends_group: true, is_sent: true, ..each.clone() }).collect());
                 let updates =
                     group.iter().map(|each| without_term(&each.update)).filter(|it| it.update.op != Op::Insert);
@@ -129,8 +162,8 @@ impl<P: Clone> Backlog<P> {
         let mut own = Deletes::new();
         for each @ Waiting { number, update, .. } in group.iter().rev() {
             let key = match (without_term(update).update.op, update.ends()) {
-                _ if each.is_sent && !(self.has_moved && is_clear(update)) => return None,
-                (op, [vertex, _]) if is_clear(update) => (op, vertex, None),
+                _ if each.is_sent && !(self.has_moved && each.clears()) => return None,
+                (op, [vertex, _]) if each.clears() => (op, vertex, None),
                 (Op::Delete, ends) => self.edge(ends),
                 (op @ (Op::DeleteLeft | Op::DeleteRight | Op::DeleteVertex), [vertex, _]) => (op, vertex, None),
                 _ if self.is_undone(each, &self.deletes) || self.is_undone(each, &own) => continue,
@@ -159,16 +192,18 @@ impl<P: Clone> Backlog<P> {
         let mut stops = Vec::from_iter(rest.stops.drain(..rest.stops.len().div_ceil(2)));
         let Some((last, position)) = stops.pop() else { return false };
         let waiting = rest.waiting.drain(..rest.waiting.partition_point(|each| each.number <= last)).collect();
-        self.requests.push_front(Request { waiting, stops, position });
+        self.requests.push_front(Request { waiting, stops, position, ends_batch: false });
         true
     }
 
-    pub fn pop_front(&mut self) {
+    /// Drops the oldest request, and says whether its batch must end before the next is sent.
+    pub fn pop_front(&mut self) -> bool {
         self.has_moved = true;
-        self.requests.pop_front();
+        let ends_batch = self.requests.pop_front().is_some_and(|request| request.ends_batch);
         if self.is_empty() {
             self.clear();
         }
+        ends_batch
     }
 
     /// Whether it is an insert that one of `deletes` comes after.
@@ -186,16 +221,14 @@ impl<P: Clone> Backlog<P> {
     }
 }
 
-fn is_clear(named: &NamedUpdate) -> bool {
-    matches!(named.update.op, Op::ClearLeft | Op::ClearRight)
-}
-
-/// The delete that a retirement or a block begins with, and any other update as it is.
+/// The delete that a retirement or a block begins with, the clear that an expiry ends with, and any other update as it is.
 fn without_term(named: &NamedUpdate) -> NamedUpdate {
     let (update, mut plain) = (named.update, named.clone());
     plain.update = match update.op {
         Op::RetireLeft => Update::on_vertex(Op::DeleteLeft, update.src),
         Op::RetireRight => Update::on_vertex(Op::DeleteRight, update.src),
+        Op::ExpireLeft => Update::on_vertex(Op::ClearLeft, update.src),
+        Op::ExpireRight => Update::on_vertex(Op::ClearRight, update.src),
         Op::Block => Update::delete(update.src, update.dst),
         _ => update,
     };
@@ -230,9 +263,9 @@ mod tests {
         let (retirement, mut groups) = (Update::on_vertex(Op::RetireLeft, 1).lasting(500), Groups::default());
         [Update::insert(1, 2), Update::insert(3, 4), retirement].into_iter().for_each(|it| groups.push([it.into()]));
         let mut backlog = Backlog::new(Shape::Bipartite);
-        backlog.push(&groups, ());
-        assert_eq!(backlog.overtakers(), [[Update::on_vertex(Op::DeleteLeft, 1).into()]]);
-        assert!(backlog.overtakers().is_empty());
+        backlog.push(&groups, (), 0);
+        assert_eq!(backlog.overtakers(0), [[Update::on_vertex(Op::DeleteLeft, 1).into()]]);
+        assert!(backlog.overtakers(0).is_empty());
         assert_eq!(backlog.front().unwrap().0, [Update::insert(3, 4), retirement].map(NamedUpdate::from));
     }
 
@@ -241,13 +274,27 @@ mod tests {
         let [first, second, clear] = [Update::insert(1, 2), Update::insert(1, 3), Update::on_vertex(Op::ClearLeft, 1)]
             .map(|it| vec![NamedUpdate::from(it)]);
         let mut backlog = Backlog::new(Shape::Bipartite);
-        [&first, &second, &clear].into_iter().for_each(|group| backlog.push(&Groups::of(group.clone()), ()));
+        [&first, &second, &clear].into_iter().for_each(|group| backlog.push(&Groups::of(group.clone()), (), 0));
         for next in [&first, &second, &clear] {
-            assert_eq!(backlog.overtakers().concat(), clear);
-            assert!(backlog.overtakers().is_empty());
+            assert_eq!(backlog.overtakers(0).concat(), clear);
+            assert!(backlog.overtakers(0).is_empty());
             assert_eq!(backlog.front().unwrap().0, *next);
             backlog.pop_front();
         }
+    }
+
+    #[test]
+    fn an_expiry_makes_room_once_it_has_run_out_unless_a_later_one_replaces_it() {
+        let (expiry, mut backlog) = (|load| Update::on_vertex(Op::ExpireLeft, load), Backlog::new(Shape::Bipartite));
+        for update in [Update::insert(9, 9), expiry(1).until(1100), expiry(2).until(1100), expiry(2).lasting(500)] {
+            backlog.push(&Groups::of([update.into()]), (), 1000);
+        }
+        for (now_ms, load) in [(1099, None), (1100, Some(1)), (1499, None), (1500, Some(2))] {
+            let clear = load.map(|load| NamedUpdate::from(Update::on_vertex(Op::ClearLeft, load)));
+            assert_eq!(backlog.overtakers(now_ms).concat(), clear.as_slice());
+        }
+        backlog.pop_front();
+        assert_eq!(backlog.front().unwrap().0, [expiry(1).until(1100).into()]);
     }
 
     proptest! {
@@ -277,8 +324,8 @@ mod tests {
                     wholes.sort_unstable();
                     wholes.dedup();
                 }
-                backlog.push(&groups, index + 1);
-                apply(&mut found, &backlog.overtakers().concat(), shape);
+                backlog.push(&groups, index + 1, 0);
+                apply(&mut found, &backlog.overtakers(0).concat(), shape);
                 prop_assert!(wholes.contains(&found));
                 let is_last = index + 1 == steps.len() && !crashes;
                 for _ in 0..if is_last { steps.len() } else { usize::from(has_room) } {

@@ -4,7 +4,7 @@
 //! connectors from applying a record twice. To keep them from taking turns for ever, a new one first writes the saved
 //! position back under a name of its own. The old one's next request is then refused, and it ends.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context as _, Result, bail};
 use roundhouse_client::{Body, Error, NamedUpdate};
@@ -63,7 +63,7 @@ pub struct Feed<P> {
     overtakers_end: Option<P>,
     /// When the cluster was last found full.
     refused: Instant,
-    /// The batch of its last updates, unless that is known to have ended.
+    /// The batch of its last request, unless that is known to have ended.
     open_batch: Option<Batch>,
 }
 
@@ -132,9 +132,14 @@ impl<P: Place> Feed<P> {
         !self.backlog.is_empty()
     }
 
-    /// Waits until the batch of its last updates has ended, unless batches are manual.
+    /// Has the next updates go into a later batch than all before them, unless batches are manual.
     #[cfg(feature = "kafka")]
-    pub async fn await_close(&mut self) -> Result<()> {
+    pub async fn end_batch(&mut self) -> Result<()> {
+        self.backlog.end_batch();
+        self.await_close().await
+    }
+
+    async fn await_close(&mut self) -> Result<()> {
         let mut retries = Retries::new(&self.context.metrics);
         while let Some(batch) = self.open_batch {
             match self.context.client.batch_time_ms(batch).await {
@@ -154,7 +159,7 @@ impl<P: Place> Feed<P> {
             self.context.metrics.note_progress();
             return Ok(());
         }
-        self.backlog.push(updates, position);
+        self.backlog.push(updates, position, now_ms());
         match self.backlog.is_full() {
             true => self.drain(Duration::MAX).await,
             false if !must_wait && self.refused.elapsed() >= IDLE_TICK => self.drain(Duration::ZERO).await,
@@ -163,7 +168,7 @@ impl<P: Place> Feed<P> {
     }
 
     async fn drain(&mut self, patience: Duration) -> Result<()> {
-        for deletes in self.backlog.overtakers() {
+        for deletes in self.backlog.overtakers(now_ms()) {
             self.overtakers_end = self.backlog.end().cloned();
             self.offer(&deletes, self.position.clone(), Duration::MAX).await?;
         }
@@ -177,7 +182,9 @@ impl<P: Place> Feed<P> {
                     break;
                 }
             }
-            self.backlog.pop_front();
+            if self.backlog.pop_front() {
+                self.await_close().await?;
+            }
             self.context.metrics.note_progress();
         }
         Ok(())
@@ -296,8 +303,8 @@ impl<P: Place> Feed<P> {
         match self.context.client.advance_source(self.graph.id, &self.source, self.version, position, body).await {
             Ok(receipt) => {
                 self.version = receipt.position;
+                self.open_batch = Some(receipt.batch);
                 if has_updates {
-                    self.open_batch = Some(receipt.batch);
                     self.context.metrics.batch.set(receipt.batch.0 as i64);
                 }
                 Ok(true)
@@ -306,6 +313,10 @@ impl<P: Place> Feed<P> {
             Err(error) => Err(error),
         }
     }
+}
+
+fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }
 
 #[cfg(test)]

@@ -39,16 +39,47 @@ const MOVED_KEY: u8 = 1 << SCHEMES.len();
 /// The habits by which a producer may write one key in several ways. Each has a bit for each way, and one of those must explain all keys.
 ///
 /// The first two are the width to which a number is padded with zeros. The others have two ways each.
-const WIDTHS: [u64; 2] = [0xff_ffff, 0xff_ffff << 24];
-const SIGN: u64 = 3 << 48;
-const ESCAPES: u64 = 3 << 50;
-const QUOTES: [u64; 3] = [3 << 52, 3 << 54, 3 << 56];
+const WIDTHS: [u64; 2] = [0x1f_ffff, 0x1f_ffff << 21];
+const SIGN: u64 = 3 << 42;
+const QUOTES: [u64; 3] = [3 << 44, 3 << 46, 3 << 48];
+/// One for each kind of character that writers of JSON choose to escape or not. Kafka Connect's escapes only emoji and the like.
+const ESCAPES: [u64; 5] = [3 << 50, 3 << 52, 3 << 54, 3 << 56, 3 << 58];
+const CAPITAL_DIGITS: u64 = 3 << 60;
 /// Which end comes first. With both ways, one key is of two edges.
-const ORDER: u64 = 3 << 58;
+const ORDER: u64 = 3 << 62;
 
 /// The way of a habit that a key rules out, by having or lacking a trait.
 fn other_way(habit: u64, has_trait: bool) -> u64 {
     1 << (habit.trailing_zeros() + u32::from(has_trait))
+}
+
+/// The ways of escaping that a piece of JSON rules out.
+fn escaping(mut rest: &str) -> u64 {
+    let mut ruled_out = 0;
+    while let Some(first) = rest.chars().next() {
+        let digits = rest.strip_prefix("\\u").and_then(|after| after.get(..4));
+        let (code, length) = match (digits, rest.as_bytes()) {
+            (Some(digits), _) => (u32::from_str_radix(digits, 16).unwrap_or(0), 6),
+            (_, [b'\\', next @ ..0x80, ..]) => (u32::from(*next), 2),
+            _ => (first.into(), first.len_utf8()),
+        };
+        let kind = match char::from_u32(code) {
+            // Half of a surrogate pair is no character.
+            None | Some('\u{10000}'..) => Some(0),
+            Some('\u{2028}' | '\u{2029}') => None,
+            Some('\u{a0}'..) => Some(1),
+            Some('&' | '<' | '>') => Some(2),
+            Some('/') => Some(3),
+            Some('\'') => Some(4),
+            _ => None,
+        };
+        ruled_out |= kind.map_or(0, |kind| other_way(ESCAPES[kind], first == '\\'));
+        for letter in digits.unwrap_or_default().bytes().filter(u8::is_ascii_alphabetic) {
+            ruled_out |= other_way(CAPITAL_DIGITS, letter.is_ascii_uppercase());
+        }
+        rest = &rest[length..];
+    }
+    ruled_out
 }
 
 /// One record's key.
@@ -62,9 +93,9 @@ pub struct Key<'a> {
 }
 
 impl<'a> Key<'a> {
-    pub fn json(bytes: &[u8], layout: Vec<&'a [u8]>, values: Option<String>) -> Self {
-        let may_escape = values.as_ref().is_some_and(|values| !values.is_ascii());
-        Self { layout, values, ruled_out: if may_escape { other_way(ESCAPES, bytes.is_ascii()) } else { 0 } }
+    /// One that is a JSON object, whose values are `written` so.
+    pub fn json(written: impl Iterator<Item = &'a str>, layout: Vec<&'a [u8]>, values: Option<String>) -> Self {
+        Self { layout, values, ruled_out: written.fold(0, |ruled_out, value| ruled_out | escaping(value)) }
     }
 
     /// One that is any other text. Its fields lose their quotes, as in CSV.
@@ -221,8 +252,12 @@ impl Keying {
             return Some(self);
         }
         let spelling = self.2 | key.map_or(0, |key| key.spelling(graph, named));
-        let is_spelt_alike =
-            WIDTHS.iter().chain(&QUOTES).chain(&[SIGN, ESCAPES]).all(|habit| spelling & habit != *habit);
+        let is_spelt_alike = WIDTHS
+            .iter()
+            .chain(&QUOTES)
+            .chain(&ESCAPES)
+            .chain(&[SIGN, CAPITAL_DIGITS])
+            .all(|habit| spelling & habit != *habit);
         let is_alike = is_spelt_alike && self.1.or(frame) == frame;
         let is = |ids: &[u64]| is_alike && numbers.as_ref().is_some_and(|numbers| spell(numbers, ids));
         let (Update { op, .. }, [src, dst]) = (update, named.ends());

@@ -296,7 +296,7 @@ impl Decoder {
         let value = |value: &&RawValue| String::from_utf8_lossy(&unescaped(unquoted(value.get()))).into_owned() + " ";
         let values = || fields.values().map(value).collect();
         let layout = around(bytes, fields.values().map(|value| unquoted(value.get())).collect());
-        Key::json(bytes, layout, may_be_of_edge.then(values))
+        Key::json(fields.values().map(|value| value.get()), layout, may_be_of_edge.then(values))
     }
 
     fn json(&self, key: Option<&[u8]>, bytes: &[u8], op: Option<Op>, updates: &mut Vec<Routed>) -> Result<(), Flaw> {

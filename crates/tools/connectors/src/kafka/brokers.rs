@@ -20,7 +20,7 @@ use rdkafka::{Message, Offset, TopicPartitionList};
 
 use crate::sessions::fatal;
 
-/// Their offsets fit a source's position, with up to 10 digits each.
+/// Their offsets fit a source's position, with up to 16 digits each.
 const PARTITIONS_MAX: usize = 250;
 /// How long a question to the brokers may take.
 pub const TIMEOUT: Duration = Duration::from_secs(10);
@@ -41,13 +41,14 @@ const USUAL_FOR_READING: &[(&str, &str)] = &[
     // The library would rest for a second whenever its queue is full.
     ("fetch.queue.backoff.ms", "10"),
     ("fetch.wait.max.ms", "100"),
+    ("check.crcs", "true"),
 ];
 /// A consumer with this sees a transaction only once it has committed. With the other, it sees all that was ever sent.
 pub const COMMITTED: (&str, &str) = ("isolation.level", "read_committed");
 pub const UNCOMMITTED: (&str, &str) = ("isolation.level", "read_uncommitted");
 /// What the connectors' promises rest on.
 const FIXED_FOR_READING: &[(&str, &str)] =
-    &[("enable.auto.commit", "false"), ("auto.offset.reset", "error"), COMMITTED, ("check.crcs", "true")];
+    &[("enable.auto.commit", "false"), ("auto.offset.reset", "error"), COMMITTED];
 
 /// Which brokers to talk to, and about which topic.
 #[derive(Clone, clap::Args)]

@@ -1,5 +1,6 @@
 //! Refusing a topic whose partitions or compaction would leave a wrong graph. [`crate::inward::keys`] has the rules.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -11,6 +12,7 @@ use super::brokers::{BrokerFlags, COMMITTED};
 use super::gaps::Gaps;
 use super::moves::{Moves, Placing};
 use super::tombstones::Retention;
+use super::witness::Probe;
 use crate::inward::keys::Keying;
 use crate::inward::records::old_sums::{OldRows, OldSums};
 use crate::inward::records::{Decoder, Flaw, Routed};
@@ -31,13 +33,22 @@ pub struct Guard {
     pub moves: Moves,
     pub retention: Retention,
     pub gaps: Gaps,
+    /// The partitions that have had a record without a key.
+    unkeyed: BTreeSet<i32>,
     /// For Debezium.
     pub table: Option<Table>,
 }
 
 impl Guard {
     pub fn new(keying: Keying, placing: Placing, table: Option<Table>) -> Self {
-        Self { keying, moves: Moves::new(placing), retention: Retention::default(), gaps: Gaps::default(), table }
+        Self {
+            keying,
+            moves: Moves::new(placing),
+            retention: Retention::default(),
+            gaps: Gaps::default(),
+            unkeyed: BTreeSet::new(),
+            table,
+        }
     }
 
     /// Checks the records that a topic has from `offsets` to `ends`, so that none is saved if the topic will be refused.
@@ -127,11 +138,14 @@ impl Guard {
                 return Ok(Some(compacted()));
             }
         }
-        // Kafka's cleaner drops whole segments of records without a key. A gap of one is a marker, and not worth a fetch.
+        // Kafka's cleaner drops all records without a key, from the oldest on. So after one that it has left, a gap of one has
+        // had none. Most are markers, and not worth a fetch unless the cleaner is at work now.
+        let is_first_unkeyed = record.key().is_none() && self.unkeyed.insert(partition);
         if record.key().is_none()
-            && offset > expected + 1
-            && self.retention.is_compacted(brokers)?.is_some()
+            && offset > expected
+            && (is_first_unkeyed || offset > expected + 1 || self.retention.is_compacted(brokers)? == Some(true))
             && self.gaps.has_lost_records(brokers, partition as usize, expected..offset)?
+            && (offset > expected + 1 || !Probe::new(brokers)?.follows_unkeyed(partition, expected)?)
         {
             return Ok(Some(compacted()));
         }

@@ -5,6 +5,7 @@ mod expiries;
 mod gaps;
 mod guard;
 mod moves;
+mod offsets;
 mod partitioner;
 mod sink;
 mod source;

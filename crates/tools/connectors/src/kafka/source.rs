@@ -88,6 +88,7 @@ struct Position {
     /// The [`Mapping::hash`] by which the records were read. A position without one takes the next connector's.
     mapping: Option<u32>,
     /// For each partition, the offset of the next record. A partition that is not listed is new, and begins at 0.
+    #[serde(with = "super::offsets")]
     offsets: Vec<i64>,
     #[serde(default)]
     tails: SavedTails,
@@ -199,6 +200,9 @@ struct Chunk {
     /// For each partition, an offset that no delete which overtook in an earlier session lies beyond.
     overtakers_ends: Vec<i64>,
     guard: Guard,
+    probe: Probe,
+    /// How long [`Reader::check_topic`] last took.
+    check_time: Duration,
     /// What is known of the topic, as [`watch_topic`] keeps it current.
     watched: Arc<Mutex<Watched>>,
 }
@@ -211,10 +215,8 @@ struct Watched {
     /// It has more partitions, or has gone, or the brokers have. The next session finds out which.
     is_changed: bool,
     is_remade: bool,
-    /// The record that is saved as the witness, and the next to be. That may be of a new topic already, so it is trusted only
-    /// once the other has been found again.
+    /// A record that is of this topic for sure. Later ones are, once it has been found again.
     trusted: Option<Witness>,
-    candidate: Option<Witness>,
     /// A time, and where the partitions ended then. It is replaced once they have been read that far.
     ends: Option<(u64, Vec<i64>)>,
     /// Where they ended at the last look.
@@ -316,7 +318,7 @@ async fn save(
     while let Some((updates, read, begins_batch)) = next_request(feeds, &mut queue, is_first).await? {
         // An earlier session's last records may have been expiries.
         if begins_batch || is_first {
-            try_join_all(feeds.iter_mut().map(Feed::await_close)).await?;
+            try_join_all(feeds.iter_mut().map(Feed::end_batch)).await?;
         }
         is_first = false;
         // A quiet graph's offsets move too, now and then, or the topic would discard the records that they point at.
@@ -373,10 +375,10 @@ impl Reader {
                 version: VERSION,
                 topic,
                 mapping: None,
+                witness: Witness::before(&offsets),
                 offsets,
                 tails: SavedTails::default(),
                 newest_ms: 0,
-                witness: None,
                 caught_up_s,
                 is_overtaken: false,
                 keys: Keying::default(),
@@ -399,13 +401,12 @@ impl Reader {
         let (consumer, topic) = (Arc::new(self.brokers.consumer(&[])?), self.brokers.topic.clone());
         let count = first_contact(&consumer, &topic)?.with_context(|| format!("there is no topic {topic}"))?;
         let ends = watermarks(&consumer, &topic, count)?;
-        let probe = Probe::new(&self.brokers)?;
-        let mut chunk = self.resume(saved, &ends, &probe)?;
+        let mut chunk = self.resume(saved, &ends)?;
         consumer.assign(&partitions_at(&topic, chunk.offsets.iter().copied().map(Offset::Offset))?)?;
         let start: i64 = chunk.offsets.iter().sum();
         self.metrics.note_lag(Some(lag(&ends, start)));
         let carried = move || progress.has_changed().ok().map(|_| progress.borrow().unwrap_or(start));
-        watch_topic(consumer.clone(), probe, &chunk, carried, self.metrics.clone());
+        watch_topic(consumer.clone(), Probe::new(&self.brokers)?, &chunk, carried, self.metrics.clone());
         let outcome = self.poll(&consumer, saved, &mut chunk, chunks);
         // After a failure it may have taken a record that the offsets lack.
         self.kept_table = chunk.guard.table.filter(|_| outcome.is_ok()).map(|table| (table, chunk.offsets));
@@ -437,8 +438,10 @@ impl Reader {
                 None => Ok(()),
             };
             is_empty &= !matches!(polled, Some(Ok(_)));
-            // Records gather for as long as the last chunk has not been taken.
-            let is_wanted = !is_empty && chunks.capacity() > 0;
+            // Records gather for as long as the last chunk has not been taken. While more are at hand, the checks must not take
+            // most of the time.
+            let is_worth_a_check = polled.is_none() || sent.elapsed() >= IDLE_TICK.min(4 * chunk.check_time);
+            let is_wanted = !is_empty && chunks.capacity() > 0 && is_worth_a_check;
             if outcome.is_err() || is_wanted || (polled.is_none() && sent.elapsed() >= IDLE_TICK) {
                 // One partition may end in a marker while the others never rest.
                 if outcome.is_ok() && (polled.is_none() || passed.elapsed() >= IDLE_TICK) {
@@ -454,8 +457,8 @@ impl Reader {
     }
 
     /// An empty chunk at the least of the `saved` offsets, unless the topic is not the one that they are of.
-    fn resume(&mut self, saved: &[Position], watermarks: &[(i64, i64)], probe: &Probe) -> Result<Chunk> {
-        let topic = &self.brokers.topic;
+    fn resume(&mut self, saved: &[Position], watermarks: &[(i64, i64)]) -> Result<Chunk> {
+        let (topic, probe) = (&self.brokers.topic, Probe::new(&self.brokers)?);
         if self.is_shorter_than(saved, watermarks)? {
             made_anew(topic)?;
         }
@@ -491,6 +494,8 @@ impl Reader {
                 saved.iter().map(|saved| saved.placing(watermarks.len())).reduce(Placing::and).unwrap_or_default(),
                 table,
             ),
+            probe,
+            check_time: Duration::ZERO,
             watched: Arc::new(Mutex::new(Watched {
                 trusted: witnesses.pop_last(),
                 latest_ends: highs(watermarks),
@@ -635,6 +640,9 @@ impl Reader {
         }
         chunk.offsets[partition] = offset + 1;
         chunk.tails.note(record);
+        if chunk.latest.is_none() {
+            lock(&chunk.watched).trusted.get_or_insert(Witness::of(record, chunk.newest_ms));
+        }
         chunk.newest_ms = chunk.latest.insert(Witness::of(record, chunk.newest_ms)).newest_ms;
         for (graph, _) in routed.drain(..) {
             if chunk.updates[graph].wants_stop() {
@@ -645,7 +653,23 @@ impl Reader {
         Ok(())
     }
 
+    /// Fails if the records since the last call may be of a new topic, or were judged by too few partitions.
+    fn check_topic(&self, chunk: &Chunk) -> Result<()> {
+        let trusted = lock(&chunk.watched).trusted;
+        if let Some((trusted, latest)) = trusted.zip(chunk.latest).filter(|(trusted, latest)| trusted != latest) {
+            if chunk.probe.contradicts(trusted)? {
+                return made_anew(&self.brokers.topic);
+            }
+            chunk.probe.ensure_partitions(chunk.offsets.len())?;
+            lock(&chunk.watched).trusted = Some(latest);
+        }
+        Ok(())
+    }
+
     fn send(&mut self, chunk: &mut Chunk, chunks: &mpsc::Sender<Request>) -> Result<()> {
+        let began = Instant::now();
+        self.check_topic(chunk)?;
+        chunk.check_time = began.elapsed();
         self.rejects.sync()?;
         let updates = chunk.updates.iter_mut().map(std::mem::take).zip(chunk.row_sums.iter().copied()).collect();
         chunks
@@ -658,11 +682,10 @@ impl Reader {
     fn position(&self, chunk: &mut Chunk) -> Position {
         let witness = {
             let mut watched = lock(&chunk.watched);
-            (watched.candidate, watched.trusted) = (chunk.latest, watched.trusted.or(chunk.latest));
             let is_read =
                 |(_, ends): &mut (u64, Vec<i64>)| ends.iter().zip(&chunk.offsets).all(|(end, next)| next >= end);
             chunk.caught_up_s = watched.ends.take_if(is_read).map_or(chunk.caught_up_s, |(time_s, _)| time_s);
-            watched.trusted
+            chunk.latest.or(watched.trusted)
         };
         let (topic, offsets) = (self.brokers.topic.clone(), chunk.offsets.clone());
         let caught_up_s = chunk.caught_up_s - chunk.caught_up_s % SAVED_STEP_S;
@@ -742,11 +765,9 @@ fn watch_topic(
                 watched.ends.get_or_insert((asked_s, highs(&ends)));
                 watched.latest_ends = highs(&ends);
             }
-            let Watched { trusted, candidate, .. } = *lock(&watched);
-            match trusted.map(|trusted| probe.contradicts(trusted)) {
-                Some(Ok(true)) => return lock(&watched).is_remade = true,
-                Some(Ok(false)) => lock(&watched).trusted = candidate.or(trusted),
-                _ => {}
+            let trusted = lock(&watched).trusted;
+            if trusted.is_some_and(|trusted| probe.contradicts(trusted).unwrap_or(false)) {
+                return lock(&watched).is_remade = true;
             }
         }
     });

@@ -199,6 +199,12 @@ fn one_edge_has_one_spelling_of_its_key() {
         (true, r#""a","b"=insert,a,b "c,d","e"=insert,"c,d",e"#, true),
         (true, r#"a,b=insert,a,b "a",b=delete,a,b"#, false),
         (true, r#"{"src":"ü"}=insert,ü,b {"src":"\u00fc"}=delete,ü,b"#, false),
+        (true, r#"{"src":"ü"}=insert,ü,b {"src":"\uD83D\uDE9A"}=delete,🚚,b"#, true),
+        (true, r#"{"src":"ü🚚"}=insert,ü🚚,b {"src":"ü\uD83D\uDE9A"}=delete,ü🚚,b"#, false),
+        (true, r#"{"src":"\u00FC"}=insert,ü,b {"src":"\u00fc"}=delete,ü,b"#, false),
+        (true, r#"{"src":"A&B"}=insert,A&B,b {"src":"A\u0026B"}=delete,A&B,b"#, false),
+        (true, r#"{"src":"A/B"}=insert,A/B,b {"src":"A\/B"}=delete,A/B,b"#, false),
+        (true, r#"{"src":"A/B'"}=insert,A/B',b {"src":"A\u0026B"}=delete,A&B,b {"src":"\\/"}=delete,\/,b"#, true),
     ] {
         let mut decoder = if has_names { text_decoder } else { decoder }("--format csv --signed-ids");
         assert_eq!(suit_partitions(&mut decoder, records), is_taken, "{records}");

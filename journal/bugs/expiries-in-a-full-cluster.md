@@ -1,0 +1,21 @@
+# In a full cluster, an expiry from Kafka took later offers along, and made no room
+
+**Found by** a developer, and a tester of the connectors.
+
+**How it showed.** An offer that was written after its load's expiry was lost, if both had waited for room. A feed stayed stuck although its source had let edges expire.
+
+**Cause.** The backlog did not know [where a batch must end](past-deadline-eats-inserts.md). And only deletes and clears overtook.
+
+**Fix.** The backlog keeps those places. A vertex's last expiry overtakes as a clear once it has run out, and keeps its place too. A new process also ends the batch that its predecessor wrote to.
+
+**Test.** `python/tests/packaged/test_kafka_expiries.py`, and `an_expiry_makes_room_once_it_has_run_out_…`.
+
+**Cost.** Eight bytes for each waiting update. Whether an expiry has run out is judged by the connector's clock.
+
+**What is left.** Under manual batches the offer is still lost, as it is over HTTP. `test_an_offer_from_after_an_expiry_outlasts_it_in_a_manual_batch` is expected to fail. None of these was built:
+
+| option | why not |
+|---|---|
+| Close the batch | Only the operator may. |
+| Wait for the close | One such record would pass in each batch, so the feed could fall behind for ever. An operator who closes at a lag of 0 would never close. |
+| Send a clear before the offer | No op lifts the expiry, which would still act. One with a distant time would spare the claimed edges, and be charged for good. |
