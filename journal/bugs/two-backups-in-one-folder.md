@@ -12,6 +12,10 @@ first cell that hears of it.
 
 **Cost.** A backup reads all that it wrote once more. One that has a run is of format 2, which earlier versions refuse. A killed
 backup's parts are no longer overwritten by the next. On a store that ignores
-`If-None-Match`, which is tried out, every backup has a run. Two that end within one round trip may then both succeed, and the last stands whole.
+`If-None-Match`, which is tried out, every backup has a run.
 
-**Test.** `test_of_two_backups_into_one_folder_one_stands`, and the two after it, in `python/tests/test_whole_backups.py`.
+**On such a store,** two that ended within one round trip still both succeeded, as backups that were started together on rclone's server showed. They now pass
+a splitter of two files first, so at most one of two writes its manifest. That costs a second, both may fail if one comes a second after the other, and a kill
+within it leaves a file that the next backup names. Waiting and reading the manifest back would have been simpler, but safe only while no request is late.
+
+**Test.** `test_of_two_backups_into_one_folder_one_stands`, and the two after it, in `python/tests/test_whole_backups.py`. `test_of_backups_that_end_together_…` in `test_backups.py`.

@@ -129,6 +129,16 @@ def test_a_backup_of_a_batch_that_a_source_has_left_behind_says_so(start: Start,
     assert urllib3.request("POST", step, headers={"Content-Type": "text/csv"}).status == 409
 
 
+def test_of_backups_that_end_together_on_a_store_that_ignores_conditions_one_stands(
+    cluster: Cluster, bucket: Path
+) -> None:
+    with ThreadPoolExecutor() as pool:
+        for day in range(6):
+            attempts = [pool.submit(cluster.attempt, "backup", f"s3://bucket/{day}") for _ in range(2)]
+            assert sum(it.result().returncode == 0 for it in attempts) == (bucket / f"{day}/backup.json").exists()
+    assert any(bucket.glob("*/backup.json"))
+
+
 def test_parts_get_names_of_their_own_on_a_store_that_ignores_conditions(
     cluster: Cluster, client: Client, bucket: Path
 ) -> None:

@@ -24,6 +24,8 @@ use roundhouse_protocol::GraphEntry;
 use serde::{Deserialize, Serialize};
 use tokio::task::{JoinHandle, spawn_blocking};
 
+use crate::turn::{Lost, in_turn};
+
 /// The second has a run in the names of its parts. The first is still written where that is not needed.
 /// The third has deadlines or further settings, which a program that reads only the others would drop.
 const FORMATS: [u32; 3] = [1, 2, 3];
@@ -249,12 +251,14 @@ impl Archive {
     pub(crate) async fn begin(&self, run: u64) -> Result<Draft> {
         let mut is_first = self.put_new(BEGUN, Vec::new()).await.is_ok();
         // A store that lets it be created twice may have let another command create it too.
-        if is_first && self.store.put_opts(&self.path(BEGUN), "".into(), PutMode::Create.into()).await.is_ok() {
+        let again = self.store.put_opts(&self.path(BEGUN), "".into(), PutMode::Create.into()).await;
+        let heeds_conditions = matches!(again, Err(object_store::Error::AlreadyExists { .. }));
+        if again.is_ok() {
             let _harmless = self.store.delete(&self.path(BEGUN)).await;
             is_first = false;
         }
         let archive = Self { run: (!is_first).then_some(run as u32), ..self.clone() };
-        let draft = Draft { archive, part_counts: Mutex::default() };
+        let draft = Draft { archive, part_counts: Mutex::default(), unguarded_run: (!heeds_conditions).then_some(run) };
         // Only now: the last to have made that file removes it once its manifest is there.
         if self.is_taken().await? { Err(draft.abandon(anyhow!(TAKEN)).await) } else { Ok(draft) }
     }
@@ -270,6 +274,17 @@ impl Archive {
             Ok(_) => return Err(object_store::Error::AlreadyExists { path: path.into(), source: TAKEN.into() }),
         }
         self.store.put_opts(&path, bytes.into(), PutMode::Create.into()).await.map(drop)
+    }
+
+    async fn put_manifest(&self, bytes: Vec<u8>) -> Result<()> {
+        // The failure may be of a repeat of this very write, or of a store that knows no conditions.
+        if self.put_new(MANIFEST, bytes.clone()).await.is_err() {
+            match self.manifest().await? {
+                None => drop(self.store.put(&self.path(MANIFEST), bytes.into()).await?),
+                Some(found) => ensure!(serde_json::to_vec_pretty(&found)? == bytes, Lost(TAKEN.into())),
+            }
+        }
+        Ok(())
     }
 
     /// One request's worth of the updates of `graph`.
@@ -332,6 +347,8 @@ fn s3(bucket: &str) -> Result<AmazonS3> {
 pub(crate) struct Draft {
     pub archive: Archive,
     part_counts: Mutex<HashMap<Series, u64>>,
+    /// Its random number, if the store may let one manifest be written over another.
+    unguarded_run: Option<u64>,
 }
 
 impl Draft {
@@ -356,13 +373,14 @@ impl Draft {
         let format = FORMATS[if needs_third { 2 } else { usize::from(run.is_some()) }];
         let manifest = Manifest { format, run, batch, is_unordered: true, has_layouts, graphs };
         let bytes = serde_json::to_vec_pretty(&manifest)?;
-        // The failure may be of a repeat of this very write, or of a store that knows no conditions.
-        if archive.put_new(MANIFEST, bytes.clone()).await.is_err() {
-            match archive.manifest().await? {
-                None => drop(archive.store.put(&archive.path(MANIFEST), bytes.into()).await?),
-                Some(found) if serde_json::to_vec_pretty(&found)? == bytes => {}
-                Some(_) => return Err(self.abandon(anyhow!(TAKEN)).await),
-            }
+        let writing = archive.put_manifest(bytes);
+        let written = match self.unguarded_run {
+            Some(run) => in_turn(&*archive.store, &archive.prefix, run, writing).await,
+            None => writing.await,
+        };
+        match written {
+            Err(error) if error.is::<Lost>() => return Err(self.abandon(error).await),
+            written => written?,
         }
         self.end().await;
         Ok(manifest)

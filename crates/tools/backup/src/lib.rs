@@ -33,6 +33,7 @@ mod sources;
 mod stage;
 mod tail;
 mod take;
+mod turn;
 
 pub use archive::{Archive, Contents, Manifest};
 pub use restore::Restore;
