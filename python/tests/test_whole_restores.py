@@ -220,3 +220,27 @@ def test_a_checkpoint_from_after_a_lost_restore_does_not_pass_for_the_newest(
     cluster.run("force-recovery", "--accept-data-loss")
     cluster.run("up")
     assert write(cluster, range(1))["graph_digest"] == digest
+
+
+def test_a_write_that_only_a_checkpoint_has_kept_is_not_applied_twice(start: Start) -> None:
+    cluster, repeated = start(3, "--checkpoint-every", "4KiB"), "compat/updates?producer=p&seq=1"
+    write(cluster, range(1))
+    eventually("health", lambda: cluster.client().status().healthy)
+    cluster.signal(signal.SIGKILL, 2)
+    write(cluster, range(1))
+    receipt = ask(cluster, repeated, b"insert,7,7")
+    deleted = ask(cluster, "compat/updates", b"delete,7,7")["batch"]
+
+    def is_in_all_checkpoints() -> bool:
+        write(cluster, range(1000, 3000))
+        names = [path.name.split(".")[0] for path in cluster.folder.glob("node-[01]/files/0-*.checkpoint")]
+        return min((int(name.split("-")[2]) for name in names), default=0) > deleted + 20
+
+    eventually("checkpoints", is_in_all_checkpoints)
+    cluster.run("down")
+    for path in cluster.folder.glob("node-[01]/files/log-*"):
+        path.unlink()
+    cluster.run("force-recovery", "--accept-data-loss")
+    cluster.run("up")
+    assert ask(cluster, repeated, b"insert,7,7") == receipt
+    assert write(cluster, range(1))["edges"] == 2001

@@ -85,7 +85,7 @@ pub struct Job {
 pub struct CheckpointOrder {
     /// They may forget the results before this batch.
     pub horizon: Batch,
-    /// Whether the graph has sources, so that the first cell must ask for [their positions](crate::CheckpointPositions).
+    /// Whether the graph has sources or producers, so that the first cell must ask [where they stood](crate::CheckpointPositions).
     pub has_sources: bool,
     /// If not, it needs only this for its [`Provenance`](crate::Provenance).
     pub fingerprint: u32,

@@ -70,6 +70,9 @@ pub struct Provenance {
     /// The number of the [last forced recovery before it](crate::Era::recovery_before). Whoever writes the file fills that in.
     #[serde(with = "Since::<16>")]
     pub recovery: u16,
+    /// The latest requests of the graph's last producers, as the cluster state encodes them.
+    #[serde(with = "Since::<16>")]
+    pub writers: Vec<u8>,
 }
 
 /// Asks any log node for the positions that belong in a layout's checkpoint, and the rest of its [`Provenance`].

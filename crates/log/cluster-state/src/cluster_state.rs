@@ -11,7 +11,7 @@ use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
 use crate::admission::lineage::Lineage;
-use crate::admission::producers::Producers;
+use crate::admission::producers::{MINUTE_MS, Producers};
 use crate::admission::tickets::Tickets;
 use crate::batches::clock::Clock;
 use crate::graphs::States;
@@ -179,6 +179,9 @@ impl ClusterState {
     /// Applies the entry at `index`.
     pub fn apply(&mut self, index: u64, entry: &Entry) -> Answer {
         assert!(index > self.end.index, "entry {index} comes after entry {}", self.end.index);
+        if entry.stamp.at_ms / MINUTE_MS > self.now_ms / MINUTE_MS {
+            self.states.graphs.values_mut().for_each(|graph| graph.writers.sweep(entry.stamp.at_ms));
+        }
         self.now_ms = self.now_ms.max(entry.stamp.at_ms);
         if self.producers.sweep(self.now_ms) {
             self.tickets.void_all();

@@ -79,7 +79,7 @@ fn saved(disk: &Arc<dyn Disk>, history: &History, batch: usize) -> (Arc<dyn File
 }
 
 fn provenance(positions: Positions) -> Provenance {
-    Provenance { positions, fingerprint: u32::MAX, recovery: 0 }
+    Provenance { positions, fingerprint: u32::MAX, ..Provenance::default() }
 }
 
 fn saved_with(disk: &Arc<dyn Disk>, positions: &Provenance) -> Arc<dyn File> {

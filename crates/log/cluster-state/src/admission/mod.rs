@@ -10,6 +10,7 @@ pub(crate) mod precedence;
 pub(crate) mod producers;
 pub(crate) mod sources;
 pub(crate) mod tickets;
+pub(crate) mod writers;
 
 use roundhouse_model::{FormatVersion, LayoutId};
 use roundhouse_protocol::{Receipt, Refusal, Request, Ticket};
@@ -96,12 +97,7 @@ impl ClusterState {
         let by_history = match (&request.source, &request.producer) {
             (Some(_), _) if !self.has_graph_of(request) => Verdict::Refuse(Obstacle::NoGraph),
             (Some(step), _) => self.judge_source(request.measure, step),
-            (None, Some(producer)) => match self.producers.judge(producer) {
-                // The receipt may be for updates that a forced recovery has lost. Writers are told to send those again,
-                // and answering with the old receipt would lose them for good. At worst they are applied twice.
-                Verdict::Repeat(receipt) if self.may_be_dropped(request.measure, receipt) => Verdict::Accept,
-                verdict => verdict,
-            },
+            (None, Some(producer)) => self.judge_producer(request.measure, producer, now_ms),
             (None, None) => Verdict::Accept,
         };
         match by_history {
@@ -120,13 +116,6 @@ impl ClusterState {
     /// Whether the graph that `request` was packed for still has that layout, and the name that its gateway knew it by.
     fn has_graph_of(&self, request: &Request) -> bool {
         self.is_graph(request.measure) && self.placement().measures[&request.measure].graph.life == request.life
-    }
-
-    /// Whether a forced recovery has replaced the request that got `receipt` by a checkpoint which may lack it.
-    fn may_be_dropped(&self, measure: LayoutId, receipt: Receipt) -> bool {
-        let graph =
-            self.has(measure).then(|| self.graph(measure)).filter(|graph| receipt.batch <= graph.dropped_through);
-        graph.is_some_and(|graph| graph.is_past_dropped || self.is_lost(receipt.batch))
     }
 
     /// What a client is told of `obstacle`. One that should pass may not while a graph has halted, so that is named.
@@ -245,6 +234,7 @@ impl ClusterState {
         }
         if let Some(producer) = &request.producer {
             self.producers.remember(producer, receipt, self.now_ms);
+            self.note_writer(request, producer, receipt);
         }
         receipt
     }

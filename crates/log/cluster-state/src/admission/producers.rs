@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits::PRODUCERS_MAX;
 use crate::{Obstacle, Verdict};
 
-const MINUTE_MS: u64 = 60_000;
+pub(crate) const MINUTE_MS: u64 = 60_000;
 /// A request that changes nothing may be answered without an entry, unless the producer's record is this old.
 const REFRESH_AFTER_MINUTES: u16 = 5;
 /// The contract's hour, the age of a record that was not refreshed, and slack for slow commits and fast clocks.
@@ -28,14 +28,14 @@ pub(crate) struct Producers {
     swept_ms: u64,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Latest {
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Latest {
     /// Tells it from the others in its bucket.
-    key: [u8; 8],
-    seq: u64,
+    pub key: [u8; 8],
+    pub seq: u64,
     /// It only catches a client's mistake, so 48 bits are plenty.
     fingerprint: [u8; 6],
-    receipt: Receipt,
+    pub receipt: Receipt,
     /// It wraps after 45 days.
     #[serde(with = "postcard::fixint::le")]
     seen_minute: u16,
@@ -46,9 +46,7 @@ impl Producers {
     pub fn judge(&self, producer: &Producer) -> Verdict {
         let conflict = |latest| Verdict::Refuse(Obstacle::Conflict { latest });
         match self.find(producer) {
-            Some(latest) if (latest.seq, latest.fingerprint) == (producer.seq, fingerprint(producer)) => {
-                Verdict::Repeat(latest.receipt)
-            }
+            Some(latest) if latest.is_repeated_by(producer) => Verdict::Repeat(latest.receipt),
             Some(latest) if latest.seq + 1 == producer.seq => Verdict::Accept,
             Some(latest) => conflict(latest.seq),
             None if producer.seq != 1 => conflict(0),
@@ -59,14 +57,13 @@ impl Producers {
 
     /// Notes an applied request.
     pub fn remember(&mut self, producer: &Producer, receipt: Receipt, now_ms: u64) {
-        let ((bucket, key), fingerprint) = (place(producer), fingerprint(producer));
-        self.put(bucket, Latest { key, seq: producer.seq, fingerprint, receipt, seen_minute: minute(now_ms) });
+        self.put(place(producer).0, Latest::new(producer, receipt, now_ms));
     }
 
     /// Notes a request that was not applied, which also starts the producer's hour again.
     pub fn refresh(&mut self, producer: &Producer, now_ms: u64) {
         if let Some(latest) = self.find(producer).filter(|latest| latest.age_minutes(now_ms) > 0) {
-            self.put(place(producer).0, Latest { seen_minute: minute(now_ms), ..latest });
+            self.put(place(producer).0, latest.seen_at(now_ms));
         }
     }
 
@@ -85,7 +82,7 @@ impl Producers {
         let count = self.count;
         if self.wants_sweep(now_ms) {
             for bucket in 0..self.buckets.len() {
-                self.edit(bucket, |records| records.retain(|latest| latest.age_minutes(now_ms) <= REMEMBER_MINUTES));
+                self.edit(bucket, |records| records.retain(|latest| latest.is_remembered(now_ms)));
             }
             self.swept_ms = now_ms;
         }
@@ -93,8 +90,7 @@ impl Producers {
     }
 
     fn find(&self, producer: &Producer) -> Option<Latest> {
-        let (bucket, key) = place(producer);
-        self.records(bucket).find(|latest| latest.key == key)
+        Latest::find(self.records(place(producer).0), producer)
     }
 
     fn put(&mut self, bucket: usize, latest: Latest) {
@@ -105,12 +101,7 @@ impl Producers {
     }
 
     fn records(&self, bucket: usize) -> impl Iterator<Item = Latest> {
-        let mut rest = self.buckets.get(bucket).map_or(&[][..], |bytes| bytes);
-        std::iter::from_fn(move || {
-            let latest;
-            (latest, rest) = postcard::take_from_bytes(rest).ok()?;
-            Some(latest)
-        })
+        Latest::decode(self.buckets.get(bucket).map_or(&[][..], |bytes| bytes))
     }
 
     fn edit(&mut self, bucket: usize, change: impl FnOnce(&mut Vec<Latest>)) {
@@ -118,13 +109,46 @@ impl Producers {
         self.count -= records.len();
         change(&mut records);
         self.count += records.len();
-        let append = |bytes, latest| postcard::to_extend(latest, bytes).expect("it is plain data");
         self.buckets.resize(self.buckets.len().max(bucket + 1), Bytes::new());
-        self.buckets[bucket] = Bytes::copy_from_slice(&records.iter().fold(Vec::new(), append));
+        self.buckets[bucket] = Bytes::copy_from_slice(&Latest::encode(records.iter()));
     }
 }
 
 impl Latest {
+    pub fn new(producer: &Producer, receipt: Receipt, now_ms: u64) -> Self {
+        let (key, fingerprint) = (place(producer).1, fingerprint(producer));
+        Self { key, seq: producer.seq, fingerprint, receipt, seen_minute: minute(now_ms) }
+    }
+
+    pub fn encode<'a>(records: impl Iterator<Item = &'a Self>) -> Vec<u8> {
+        records.fold(Vec::new(), |bytes, latest| postcard::to_extend(latest, bytes).expect("it is plain data"))
+    }
+
+    pub fn decode(mut rest: &[u8]) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || {
+            let latest;
+            (latest, rest) = postcard::take_from_bytes(rest).ok()?;
+            Some(latest)
+        })
+    }
+
+    pub fn find(mut records: impl Iterator<Item = Self>, producer: &Producer) -> Option<Self> {
+        let key = place(producer).1;
+        records.find(|latest| latest.key == key)
+    }
+
+    pub fn is_repeated_by(&self, producer: &Producer) -> bool {
+        (self.seq, self.fingerprint) == (producer.seq, fingerprint(producer))
+    }
+
+    pub fn seen_at(self, now_ms: u64) -> Self {
+        Self { seen_minute: minute(now_ms), ..self }
+    }
+
+    pub fn is_remembered(&self, now_ms: u64) -> bool {
+        self.age_minutes(now_ms) <= REMEMBER_MINUTES
+    }
+
     fn age_minutes(&self, now_ms: u64) -> u16 {
         minute(now_ms).wrapping_sub(self.seen_minute)
     }

@@ -115,7 +115,12 @@ impl ClusterState {
     pub fn checkpoint_positions(&self, measure: LayoutId, batch: Batch) -> Option<Provenance> {
         let checkpoint = &self.states.layouts.get(&measure)?.last_checkpoint;
         let (_, positions) = checkpoint.positions.as_ref().filter(|(ordered, _)| *ordered == batch)?;
-        Some(Provenance { positions: positions.clone(), fingerprint: checkpoint.fingerprint, ..Provenance::default() })
+        Some(Provenance {
+            positions: positions.clone(),
+            fingerprint: checkpoint.fingerprint,
+            writers: checkpoint.writers.clone(),
+            ..Provenance::default()
+        })
     }
 
     /// The positions that go with the graph as the job of `batch` has left it, if they are still known.

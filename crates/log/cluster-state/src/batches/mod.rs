@@ -183,10 +183,11 @@ impl ClusterState {
     /// Orders a checkpoint of `measure` after the job of `batch`, when its sources had these `positions`.
     pub(crate) fn order_checkpoint(&mut self, measure: LayoutId, batch: Batch, positions: Positions) {
         self.placement_state.edit(measure).pending = Some(batch);
+        let writers = self.graph(measure).writers.saved_through(batch, self.now_ms);
         let (graph, layout_state) = self.states_mut(measure);
         let Tally { fingerprint, log_bytes, .. } = layout_state.saved_through(graph, batch);
         layout_state.last_checkpoint =
-            OrderedCheckpoint { positions: Some((batch, positions)), fingerprint, log_bytes };
+            OrderedCheckpoint { positions: Some((batch, positions)), fingerprint, log_bytes, writers };
     }
 
     /// Whether a checkpoint of `measure` could start now, and would free some room.

@@ -8,6 +8,7 @@ use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
 use crate::admission::sources::Sources;
+use crate::admission::writers::Writers;
 use crate::batches::results::Results;
 use crate::graphs::dropped::PastLife;
 use crate::limits::checkpoint_every_expired_updates;
@@ -80,6 +81,8 @@ pub(crate) struct GraphState {
     /// The mark of the restore that has sent its last updates, unless another client has.
     #[serde(with = "Since::<16>")]
     pub restore_mark: Option<u32>,
+    #[serde(with = "Since::<16>")]
+    pub writers: Writers,
 }
 
 /// A graph's requests from its creation up to some point.
@@ -137,6 +140,7 @@ impl GraphState {
             churned_updates: 0,
             has_deleted: false,
             restore_mark: None,
+            writers: Writers::default(),
         }
     }
 

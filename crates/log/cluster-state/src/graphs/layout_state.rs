@@ -66,6 +66,9 @@ pub(crate) struct OrderedCheckpoint {
     /// These two are from the [`Tally`] of its requests.
     pub fingerprint: u32,
     pub log_bytes: u64,
+    /// Its [last writers](crate::admission::writers), which go into the file too.
+    #[serde(with = "Since::<16>")]
+    pub writers: Vec<u8>,
 }
 
 impl LayoutState {
@@ -262,6 +265,6 @@ impl LayoutState {
 
 /// What the cells are told of a checkpoint that has the `saved` requests of `graph`.
 fn checkpoint_order(graph: &GraphState, saved: Tally) -> CheckpointOrder {
-    let (horizon, has_sources) = (graph.results.oldest(), !graph.sources.is_empty());
+    let (horizon, has_sources) = (graph.results.oldest(), !(graph.sources.is_empty() && graph.writers.is_empty()));
     CheckpointOrder { horizon, has_sources, fingerprint: saved.fingerprint }
 }

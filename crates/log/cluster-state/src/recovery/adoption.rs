@@ -11,6 +11,7 @@ use roundhouse_plan::Policy;
 use roundhouse_protocol::{Checkpoint, GraphEntry, LayoutPlacement, NotedLayout, Positions, Provenance};
 
 use super::remains::Grade;
+use crate::admission::writers::Writers;
 use crate::graphs::graph_state::GraphState;
 use crate::graphs::layout_state::LayoutState;
 use crate::{Assignment, Base, ClusterState, Fit, Remains, Task};
@@ -136,6 +137,7 @@ impl ClusterState {
         self.adopt_positions(measure, batch, is_known, provenance.map(|saved| &saved.positions));
         let (open_batch, index, now_ms) = (self.open_batch, self.end.index, self.now_ms);
         let (time_ms, may_have_deadlines) = (self.clock.open_ms(), self.knows_time() && self.is_urgent(measure));
+        let writers = provenance.filter(|_| self.has_format_16()).map_or(&[][..], |it| &it.writers);
         let (graph, layout_state) = self.states_mut(measure);
         // Only its cells can say whether the checkpoint has any.
         graph.deadline_ms = may_have_deadlines.then_some(0);
@@ -146,6 +148,7 @@ impl ClusterState {
             graph.saved.updates = graph.saved.updates.max(1);
             layout_state.close(graph, through, time_ms, false, index, now_ms);
             (graph.dropped_through, graph.restore_mark) = (through, None);
+            graph.writers = Writers::adopted(writers, now_ms);
             graph.is_past_dropped |= batch.generation() > open_batch.generation();
         }
         layout_state.skip_jobs_through(graph, through);

@@ -8,7 +8,7 @@ use roundhouse_cluster_state::{
 use roundhouse_model::{Batch, CellId, LayoutId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
-use roundhouse_protocol::{Holding, Inventory, LayoutPlacement, NotedLayout};
+use roundhouse_protocol::{Holding, Inventory, LayoutPlacement, NotedLayout, Receipt, Request};
 use roundhouse_rounds::Need;
 
 use crate::bench::{Bench, delete, from, insert, report};
@@ -379,6 +379,42 @@ fn a_repeat_is_applied_if_an_adopted_checkpoint_may_lack_the_request_and_only_th
     let anew = bench.save(request("dropped", MATCHING)).unwrap();
     assert_ne!(anew, dropped, "it is acknowledged, and in no result");
     assert_eq!(bench.save(request("dropped", MATCHING)), Ok(anew));
+}
+
+/// A recovery from a log that lacks the `requests`, with a checkpoint of the matching that has them. It gives their receipts too.
+fn adopting_requests(requests: impl IntoIterator<Item = Request>) -> (Bench, Vec<Receipt>) {
+    let [mut lost, mut bench] = [(); 2].map(|()| Bench::upgraded(Cluster::of_size(3)));
+    let receipts = requests.into_iter().map(|request| lost.save(request).unwrap()).collect();
+    let batch = crate::sources::close_with_checkpoint(&mut lost);
+    lost.save(from("late", 1, 0, delete(MATCHING))).unwrap();
+    bench.adopt(batch, lost.cluster_state.checkpoint_positions(MATCHING, batch), 1);
+    (bench, receipts)
+}
+
+#[test]
+fn a_request_that_only_the_adopted_checkpoint_has_is_not_applied_again() {
+    let write = |name, seq| from(name, seq, 0, delete(MATCHING));
+    let (mut bench, receipts) = adopting_requests([
+        write("whole", 1),
+        from("gap", 1, 1, delete(BETWEENNESS)),
+        write("gap", 2),
+        write("old", 1),
+    ]);
+    assert_eq!([write("whole", 1), write("gap", 2)].map(|it| bench.save(it)), [Ok(receipts[0]), Ok(receipts[2])]);
+    assert!(!bench.cluster_state.has_unclosed_updates());
+    assert_eq!([write("whole", 2), write("gap", 3)].map(|it| bench.status(it)), [200, 409]);
+    assert_eq!(bench.save(write("late", 1)).unwrap().batch.generation(), 1);
+    bench.pass_ms(80 * 60_000);
+    assert_eq!(bench.save(write("old", 1)).unwrap().batch.generation(), 1, "a name is free after its hour");
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "it is applied twice"]
+fn a_checkpoint_knows_the_last_request_of_every_producer() {
+    let write = |number| from(&format!("p{number}"), 1, 0, delete(MATCHING));
+    let (mut bench, receipts) = adopting_requests((0..200).map(write));
+    assert_eq!(bench.save(write(0)), Ok(receipts[0]), "it is applied twice");
 }
 
 #[test]

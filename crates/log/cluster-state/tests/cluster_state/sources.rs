@@ -128,7 +128,7 @@ fn lost_checkpoint(positions: &[&str]) -> Provenance {
     lost.cluster_state.checkpoint_positions(MATCHING, batch).unwrap()
 }
 
-fn close_with_checkpoint(bench: &mut Bench) -> Batch {
+pub fn close_with_checkpoint(bench: &mut Bench) -> Batch {
     let closing = Closing { saving: vec![MATCHING], is_for_backup: true, ..Closing::default() };
     let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
     batch

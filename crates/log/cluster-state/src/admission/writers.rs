@@ -1,0 +1,94 @@
+//! The last requests that are in a graph, so that a repeat is known even after a forced recovery has lost the log that saved it.
+//!
+//! All producers are too many for every checkpoint. But a writer that is in doubt when the log is lost is among the last.
+//! These records never enter the table of producers, as a gap in that tells a writer that other requests have been lost.
+
+use roundhouse_model::{Batch, LayoutId};
+use roundhouse_protocol::{Producer, Receipt, Request};
+use serde::{Deserialize, Serialize};
+
+use super::producers::Latest;
+use crate::{ClusterState, Obstacle, Verdict};
+
+const PER_GRAPH_MAX: usize = 128;
+/// Each graph gets an equal share of this.
+const ALL_MAX: usize = 1_024;
+
+/// The latest request to one graph of each of its last producers, the oldest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Writers(Vec<Latest>);
+
+impl Writers {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Those that are in a checkpoint at `batch`, as that keeps them.
+    pub fn saved_through(&self, batch: Batch, now_ms: u64) -> Vec<u8> {
+        Latest::encode(self.0.iter().filter(|it| it.receipt.batch <= batch && it.is_remembered(now_ms)))
+    }
+
+    /// Those that a checkpoint has `saved`. The lost log had another clock, so their hour begins now.
+    pub fn adopted(saved: &[u8], now_ms: u64) -> Self {
+        Self(Latest::decode(saved).map(|it| it.seen_at(now_ms)).collect())
+    }
+
+    /// Drops those whose time is up, before their ages wrap.
+    pub fn sweep(&mut self, now_ms: u64) {
+        self.0.retain(|it| it.is_remembered(now_ms));
+    }
+
+    fn find(&self, producer: &Producer, now_ms: u64) -> Option<Latest> {
+        Latest::find(self.0.iter().copied(), producer).filter(|it| it.is_remembered(now_ms))
+    }
+}
+
+impl ClusterState {
+    /// Notes a request that has been applied. Claims are left out: their outcomes would be lost, so they must be judged again.
+    pub(super) fn note_writer(&mut self, request: &Request, producer: &Producer, receipt: Receipt) {
+        if self.has_format_16() && request.job_share == 0 {
+            let latest = Latest::new(producer, receipt, self.now_ms);
+            let count_max = (ALL_MAX / self.states.graphs.len()).clamp(1, PER_GRAPH_MAX);
+            let Writers(writers) = &mut self.graph_mut(request.measure).writers;
+            writers.retain(|it| it.key != latest.key);
+            writers.drain(..writers.len().saturating_sub(count_max - 1));
+            writers.shrink_to(count_max);
+            writers.push(latest);
+        }
+    }
+
+    /// What the history of `producer` says of its request to the graph under `measure`.
+    pub(super) fn judge_producer(&self, measure: LayoutId, producer: &Producer, now_ms: u64) -> Verdict {
+        let verdict = self.producers.judge(producer);
+        if self.lost_batches.is_empty() {
+            return verdict;
+        }
+        let kept = self.has(measure).then(|| self.graph(measure).writers.find(producer, now_ms)).flatten();
+        let kept = kept.filter(|it| it.is_repeated_by(producer)).map(|it| it.receipt);
+        let is_kept_unlogged = |seq| {
+            let mut all = self.states.graphs.values().filter_map(|graph| graph.writers.find(producer, now_ms));
+            all.any(|it| it.seq == seq && self.is_lost(it.receipt.batch))
+        };
+        match (verdict, kept) {
+            // The receipt may be for updates that a forced recovery has lost. Writers are told to send those again,
+            // and answering with the old receipt would lose them for good. At worst they are applied twice.
+            (Verdict::Repeat(receipt), None) if self.may_be_dropped(measure, receipt) => Verdict::Accept,
+            (Verdict::Repeat(_), _) => verdict,
+            (_, Some(receipt)) if self.is_lost(receipt.batch) => Verdict::Repeat(receipt),
+            // Nothing of this producer is missing.
+            (Verdict::Refuse(Obstacle::Conflict { latest }), _)
+                if producer.seq == latest + 2 && is_kept_unlogged(latest + 1) =>
+            {
+                Verdict::Accept
+            }
+            _ => verdict,
+        }
+    }
+
+    /// Whether a forced recovery has replaced the request that got `receipt` by a checkpoint which may lack it.
+    fn may_be_dropped(&self, measure: LayoutId, receipt: Receipt) -> bool {
+        let graph =
+            self.has(measure).then(|| self.graph(measure)).filter(|graph| receipt.batch <= graph.dropped_through);
+        graph.is_some_and(|graph| graph.is_past_dropped || self.is_lost(receipt.batch))
+    }
+}
