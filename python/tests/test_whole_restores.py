@@ -229,7 +229,7 @@ def test_a_write_that_only_a_checkpoint_has_kept_is_not_applied_twice(start: Sta
     cluster.signal(signal.SIGKILL, 2)
     write(cluster, range(1))
     receipt = ask(cluster, repeated, b"insert,7,7")
-    deleted = ask(cluster, "compat/updates", b"delete,7,7")["batch"]
+    deleted: int = ask(cluster, "compat/updates", b"delete,7,7")["batch"]
 
     def is_in_all_checkpoints() -> bool:
         write(cluster, range(1000, 3000))
