@@ -44,12 +44,29 @@ pub struct GraphEntry {
     /// Which of its lives this is.
     #[serde(with = "Since::<16>")]
     pub life: Life,
+    /// How many undrops have given it a new [`Self::public_id`].
+    #[serde(default, with = "Since::<16>")]
+    pub renumberings: u16,
+    /// Whether its last drop [had only that id](DropGraph::has_only_id) to make a late copy harmless.
+    #[serde(default, with = "Since::<16>")]
+    pub is_id_spent: bool,
 }
 
 impl GraphEntry {
     /// The first graph of its name, on its first layout.
     pub fn new(name: String, definition: Definition, layout: Layout, created: Batch) -> Self {
-        Self { name, id: 0, definition, layout, created, since: created, former_ids: Vec::new(), life: Life::default() }
+        let (former_ids, life, renumberings, is_id_spent) = Default::default();
+        Self { name, id: 0, definition, layout, created, since: created, former_ids, life, renumberings, is_id_spent }
+    }
+
+    /// The id that clients see. An undrop replaces one that is spent, so that the late copy of a drop finds no graph.
+    pub fn public_id(&self) -> u64 {
+        self.id | u64::from(self.renumberings) << u32::BITS
+    }
+
+    /// Whether that is or was `public_id`.
+    pub fn has_had_id(&self, public_id: u64) -> bool {
+        self.id == u64::from(public_id as u32) && public_id <= self.public_id()
     }
 
     /// Whether a request of `batch` to its name may have gone to another graph, or to another life of this one.
@@ -192,12 +209,15 @@ pub enum CreateError {
 pub struct DropGraph {
     /// Its name.
     pub name: String,
-    /// Its [`GraphEntry::id`]. Without it, the request means whichever graph has the name when it reaches the log.
+    /// Its [`GraphEntry::public_id`]. Without it, the request means whichever graph has the name when it reaches the log.
     pub id: Option<u64>,
     /// Only if it has no source, and its [`GraphInfo::saved_updates`] is still this.
     pub saved_updates: Option<u64>,
     /// Only if this [ticket](crate::Ticket) is still honoured for it, so that it is no newer than the request.
     pub ticket: Option<u64>,
+    /// Whether its client has named the `id`, and shown no ticket.
+    #[serde(with = "Since::<16>")]
+    pub has_only_id: bool,
 }
 call!(31, DropGraph => FromLeader<Result<(), DropError>>);
 
@@ -220,7 +240,7 @@ call!(37, GetGraph => FromLeader<Option<GraphInfo>>);
 /// What the log holds of a graph, whether or not a result shows it yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GraphInfo {
-    /// See [`GraphEntry::id`].
+    /// See [`GraphEntry::public_id`].
     pub id: u64,
     /// What its creator asked for.
     pub definition: Definition,

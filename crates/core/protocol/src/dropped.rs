@@ -45,6 +45,9 @@ pub struct Undrop {
     /// With a [ticket](crate::Ticket), it undoes no drop that has come since that was handed out.
     #[serde(with = "Since::<16>")]
     pub ticket: Option<u64>,
+    /// Whether it is to get a new [public id](crate::GraphEntry::public_id), if its drop has spent that.
+    #[serde(with = "Since::<16>")]
+    pub renumbers: bool,
 }
 call!(153, Undrop => FromLeader<Result<Batch, UndropError>>);
 

@@ -81,7 +81,7 @@ impl ClusterState {
         let measure = self.find(name)?;
         let (entry, graph) = (&self.placement().measures[&measure].graph, self.graph(measure));
         Some(GraphInfo {
-            id: entry.id,
+            id: entry.public_id(),
             definition: entry.definition.clone(),
             max_bytes: graph.max_bytes,
             saved_updates: graph.saved.updates,

@@ -12,8 +12,8 @@ use std::sync::Arc;
 
 use roundhouse_model::{Batch, LayoutId, NodeId};
 use roundhouse_protocol::{
-    CreateError, DropError, DropGraph, DroppedGraph, FindFormer, FormerGraph, LayoutPlacement, Life, Receipt, Undrop,
-    UndropError,
+    CreateError, DropError, DropGraph, DroppedGraph, FindFormer, FormerGraph, GraphEntry, LayoutPlacement, Life,
+    Receipt, Undrop, UndropError,
 };
 use serde::{Deserialize, Serialize};
 
@@ -63,7 +63,7 @@ impl ClusterState {
         let mut found = self.dropped();
         found.retain(|measure| {
             let graph = &self.placement().measures[measure].graph;
-            graph.former_name() == name && id.is_none_or(|id| id == graph.id)
+            graph.former_name() == name && id.is_none_or(|id| id == graph.public_id())
         });
         found
     }
@@ -87,7 +87,7 @@ impl ClusterState {
             let graph = &self.placement().measures[&measure].graph;
             DroppedGraph {
                 name: graph.former_name().into(),
-                id: graph.id,
+                id: graph.public_id(),
                 definition: graph.definition.clone(),
                 saved_updates: self.graph(measure).saved.updates,
                 age_ms: self.dropped_for_ms(measure, now_ms),
@@ -125,6 +125,9 @@ impl ClusterState {
     /// Drops the graph that `call` means, and keeps it unless it has never been written to.
     pub(crate) fn drop_and_keep(&mut self, call: &DropGraph) -> Result<(), DropError> {
         let measure = self.admit_drop(call)?;
+        if call.has_only_id && self.format() >= Life::FORMAT {
+            self.edit_entries(measure, |graph| graph.is_id_spent = true);
+        }
         self.set_aside(measure);
         self.wind_down(measure);
         Ok(())
@@ -152,12 +155,16 @@ impl ClusterState {
     }
 
     pub(crate) fn rename(&mut self, measure: LayoutId, name: &str, life: Life) {
+        self.edit_entries(measure, |graph| (graph.name, graph.life) = (name.into(), life));
+    }
+
+    /// Edits a graph's entry, and that of any layout that it is leaving.
+    fn edit_entries(&mut self, measure: LayoutId, edit: impl Fn(&mut GraphEntry)) {
         let old_layout = self.placement().migration_to(measure).map(|migration| migration.from);
         for (_, part) in
             self.placement_state.edit_catalogue().iter_mut().filter(|it| *it.0 == measure || Some(*it.0) == old_layout)
         {
-            let graph = Arc::make_mut(&mut part.graph);
-            (graph.name, graph.life) = (name.into(), life);
+            edit(Arc::make_mut(&mut part.graph));
         }
     }
 
@@ -254,8 +261,12 @@ impl ClusterState {
         let namesake = self.find(&call.new_name).map(|measure| (measure, &self.placement().measures[&measure].graph));
         let refused = |error| Err(Err(UndropError::Refused(error)));
         let is_void = |name| call.ticket.is_some_and(|ticket| self.check_ticket(ticket, name).is_err());
-        match (self.find_dropped(&call.name, call.id).first(), namesake) {
-            (None, Some((measure, graph))) if call.id == Some(graph.id) => Err(Ok(self.newest_job(measure))),
+        let is_meant =
+            |measure: &&LayoutId| call.id.is_none_or(|id| self.placement().measures[measure].graph.has_had_id(id));
+        match (self.find_dropped(&call.name, None).iter().find(is_meant), namesake) {
+            (None, Some((measure, graph))) if call.id.is_some_and(|id| graph.has_had_id(id)) => {
+                Err(Ok(self.newest_job(measure)))
+            }
             (None, _) => Err(Err(UndropError::Missing)),
             _ if is_void(&call.name) || is_void(&call.new_name) => refused(CreateError::Void(self.tickets.newest)),
             (_, Some((_, graph))) => refused(CreateError::Taken(graph.definition.clone())),
@@ -290,6 +301,12 @@ impl ClusterState {
         }
         let life = if self.format() >= Life::FORMAT { Life(self.open_batch) } else { Life::default() };
         self.rename(measure, &call.new_name, life);
+        if self.placement().measures[&measure].graph.is_id_spent {
+            self.edit_entries(measure, |graph| {
+                (graph.renumberings, graph.is_id_spent) =
+                    (graph.renumberings.wrapping_add(call.renumbers.into()), false);
+            });
+        }
         // Say that this graph's last result is 40, and another graph has since published 90 under the same name.
         // Readers must not go back to 40, so they wait for a new result.
         bound.push(measure);

@@ -84,7 +84,7 @@ fn a_write_for_a_former_name_is_refused_under_format_15() {
     assert_eq!(bench.cluster_state.format().0, 15);
     bench.save(delete(MATCHING)).unwrap();
     bench.commit(Command::DropAndKeep(DropGraph { name: "compat".into(), ..DropGraph::default() }));
-    let call = Undrop { name: "compat".into(), id: None, new_name: "old".into(), ticket: None };
+    let call = Undrop { name: "compat".into(), id: None, new_name: "old".into(), ticket: None, renumbers: false };
     assert!(matches!(bench.commit(Command::Undrop(call.into(), MATCHING, Vec::new())), Answer::Undropped(Ok(_))));
     assert_eq!(bench.status(delete(MATCHING)), 404, "it reaches the renamed graph");
 }

@@ -97,8 +97,15 @@ pub(super) async fn undrop(
     Shown(ticket): Shown,
     grant: Option<Extension<Grant>>,
 ) -> Result<Json<Undropped>, Error> {
-    let call =
-        &Undrop { new_name: options.r#as.unwrap_or_else(|| name.clone()), name, id: options.graph_id, ticket: None };
+    // A program that names the id and uses no tickets may hold on to that id, and drop the graph by it again.
+    let renumbers = options.graph_id.is_none() || ticket.is_some();
+    let call = &Undrop {
+        new_name: options.r#as.unwrap_or_else(|| name.clone()),
+        name,
+        id: options.graph_id,
+        ticket: None,
+        renumbers,
+    };
     let Undrop { name, new_name, .. } = call;
     if !is_graph_name(new_name) {
         return Err(Error::bad_request("a graph's name is 1 to 64 of a-z0-9_-"));

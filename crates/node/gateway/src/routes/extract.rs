@@ -206,7 +206,7 @@ pub(super) struct Meant {
 impl Meant {
     /// The graph called `name`, if that is the one. Only the leader can say that it is not.
     pub async fn find(self, gateway: &Gateway, name: &str) -> Result<Option<Arc<Graph>>, Error> {
-        let is_meant = |graph: &Arc<Graph>| self.graph_id.is_none_or(|id| id == graph.entry.id);
+        let is_meant = |graph: &Arc<Graph>| self.graph_id.is_none_or(|id| graph.entry.has_had_id(id));
         if gateway.graphs.find(name).await?.is_some_and(|graph| !is_meant(&graph)) {
             gateway.graphs.confirm().await?;
         }

@@ -211,9 +211,10 @@ pub(super) async fn drop_graph(
     if !is_graph_name(&name) {
         return Err(Error::no_graph(&name));
     }
-    let (log, name) = (&gateway.log, &name);
+    let (log, name, has_only_id) = (&gateway.log, &name, meant.graph_id.is_some() && ticket.is_none());
     let ask = |ticket| async move {
-        let call = DropGraph { name: name.clone(), id: meant.graph_id, saved_updates, ticket: Some(ticket) };
+        let call =
+            DropGraph { name: name.clone(), id: meant.graph_id, saved_updates, ticket: Some(ticket), has_only_id };
         let answer = match purge {
             true => log.ask_once(&call, LOG_TIMEOUT).await?,
             false => log.ask_once(&DropAndKeep(call), LOG_TIMEOUT).await?,
@@ -331,13 +332,16 @@ pub(super) async fn list_graphs(
 )]
 pub(super) async fn get_graph(State(gateway): Shared, Segment(name): Segment) -> Result<impl IntoResponse, Error> {
     let graph = gateway.graphs.get(&name).await?;
-    Ok(([("roundhouse-graph-id", graph.entry.id.to_string())], Json(Listed::new(&graph.entry, &gateway.graphs))))
+    Ok((
+        [("roundhouse-graph-id", graph.entry.public_id().to_string())],
+        Json(Listed::new(&graph.entry, &gateway.graphs)),
+    ))
 }
 
 /// What the log holds of a graph, whether or not a result shows it yet.
 #[derive(Serialize, ToSchema)]
 pub(super) struct Held {
-    /// Tells it from every other graph that ever has its name.
+    /// Tells it from every other graph that ever has its name. An undrop may give it a new one.
     id: u64,
     #[serde(flatten)]
     definition: Described,

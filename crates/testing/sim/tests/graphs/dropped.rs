@@ -226,6 +226,53 @@ fn a_late_copy_of_a_drop_an_undrop_a_purge_or_a_quota_changes_nothing() {
     assert_eq!(story.read("graphs/berlin/state")["max_bytes"], Value::Null);
 }
 
+/// The status that a second copy of a drop gets, when the first has been followed by the `undrop`.
+fn late_drop_after(undrop: impl Fn(&mut Story, &Value)) -> (Story, Value, u16) {
+    let (mut story, _) = with_a_follower();
+    let id = story.read("graphs/berlin/state")["id"].clone();
+    let drop = format!("graphs/berlin?graph_id={id}");
+    story.insist(Method::DELETE, &drop, "");
+    undrop(&mut story, &id);
+    story.read("graphs/berlin/matching");
+    let status = story.status(Method::DELETE, &drop);
+    (story, id, status)
+}
+
+#[test]
+fn a_late_drop_or_purge_that_has_only_an_id_spares_a_graph_that_was_brought_back() {
+    let by_a_client = |story: &mut Story, id: &Value| {
+        let undrop = format!("/undrop?graph_id={id}");
+        let ticket = story.showing("0", &Method::POST, &undrop).1.unwrap().to_string();
+        assert_eq!(story.showing(&ticket, &Method::POST, &undrop).0, 200);
+        assert_eq!(story.showing(&ticket, &Method::POST, &undrop).0, 200, "a repeat");
+    };
+    assert_eq!(late_drop_after(by_a_client).2, 404);
+    let (mut story, old_id, status) = late_drop_after(|story, _| drop(story.write("graphs/berlin/undrop", "")));
+    assert_eq!(status, 404);
+
+    story.write(&format!("graphs/berlin/updates?graph_id={old_id}"), "delete,8,9");
+    let id = story.read("graphs/berlin/state")["id"].clone();
+    story.insist(Method::DELETE, &format!("graphs/berlin?graph_id={id}"), "");
+    assert_eq!(story.status(Method::POST, &format!("graphs/berlin/purge?graph_id={old_id}")), 404);
+    assert_eq!(story.read("dropped")["graphs"][0]["id"], id);
+    story.write(&format!("graphs/berlin/purge?graph_id={id}"), "");
+}
+
+#[test]
+fn a_program_that_brings_a_graph_back_by_its_id_can_drop_it_by_that_again() {
+    let by_id = |story: &mut Story, id: &Value| drop(story.write(&format!("graphs/berlin/undrop?graph_id={id}"), ""));
+    assert_eq!(late_drop_after(by_id).2, 200);
+}
+
+/// See docs/known-issues.md.
+#[test]
+#[should_panic = "the late copy has dropped the new graph"]
+fn a_plain_drop_that_a_proxy_has_held_back_spares_a_newer_graph() {
+    let mut story = Story::with_berlin_dropped(3, false);
+    story.create_with("insert,1,40,5");
+    assert_ne!(story.status(Method::DELETE, "graphs/berlin"), 200, "the late copy has dropped the new graph");
+}
+
 #[test]
 fn a_read_that_races_a_drop_is_stamped_from_the_graph_that_it_read() {
     let (mut story, gateway) = with_a_follower();
