@@ -296,6 +296,10 @@ impl Table for CsvTable {
         self.opening.is_none() && self.quoted(0).is_none() && matches!(self.row.get(0), Some([b'#' | b'%', ..]))
     }
 
+    fn has_arcs(&self) -> bool {
+        self.opening.as_ref().is_some_and(Opening::has_arcs)
+    }
+
     fn is_graph_format(&self) -> bool {
         self.opening.is_some()
     }

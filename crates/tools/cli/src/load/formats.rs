@@ -78,6 +78,11 @@ impl Opening {
         Ok(Self { format, has_weights: values != "pattern", row_count: Some(count) })
     }
 
+    /// Of DIMACS's problems, those with weights list arcs, and the others edges.
+    pub fn has_arcs(&self) -> bool {
+        self.format == Format::Dimacs && self.has_weights
+    }
+
     pub fn heading(&self) -> Heading {
         Heading::Names(
             ["src", "dst", "weight"][..2 + usize::from(self.has_weights)].iter().map(|&name| name.into()).collect(),

@@ -57,6 +57,12 @@ pub trait Table {
     fn begins_like_a_comment(&self) -> bool {
         false
     }
+
+    /// Whether its format says that each row goes one way.
+    fn has_arcs(&self) -> bool {
+        false
+    }
+
     /// Whether it has a format that only programs write, with no second header and no point between thousands.
     fn is_graph_format(&self) -> bool {
         false

@@ -6,6 +6,7 @@
 mod columns;
 mod csv;
 mod decimals;
+mod directions;
 mod edge_list;
 mod first_line;
 mod formats;

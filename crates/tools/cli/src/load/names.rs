@@ -17,9 +17,14 @@ const DETAILS: &str = "name city country currency lat lon lng latitude longitude
 /// The same for whole names. After another word, as in `end_date` or `status_id`, these could say so.
 const WHOLE_DETAILS: &str = "id time timestamp date datetime day year created_at updated_at remark remarks";
 
-/// Words for what a whole file holds, with which a title such as `carrier offers` ends.
-const CONTENTS: &str = "list table file data dataset export dump sample example graph network map matrix edges links \
-                        pairs offers bids";
+/// Words in names that may say how much a vertex takes.
+const AMOUNTS: &str = "seats slots spots places spaces space room rooms beds bays berths pallets loads units trucks vehicles \
+                       passengers riders orders jobs tasks shifts positions openings vacancies count number num size limit \
+                       max maximum quota qty quantity amount volume supply demand stock free available availability \
+                       sitze plätze plaetze kapazität anzahl menge sièges capacité plazas asientos capacidad posti";
+
+/// Words with which a note on a whole file begins, as in `author,Ann`.
+const LABELS: &str = "source from by author creator title license licence version created generated exported format";
 
 /// Beginnings of words in the names of columns that may say whether a row counts.
 const STATES: &str = "stat phase stage activ inactiv valid invalid enabl disabl avail cancel void expir retir releas closed \
@@ -119,11 +124,14 @@ pub fn is_vertex(name: &str) -> bool {
     matches!(Role::of(name), Role::Src | Role::Dst) || ends_in(&in_snake_case(name), VERTICES)
 }
 
-/// Whether two words say what a file is or where it is from, as `node list`, `from OSM` and `source: OSM` do.
-pub fn is_a_title(first: &str, second: &str) -> bool {
-    first.ends_with(':')
-        || is_among(first.as_bytes(), &["from", "to"])
-        || CONTENTS.split(' ').any(|word| second.trim_end_matches(['.', ':']).eq_ignore_ascii_case(word))
+/// Whether a word begins a note on the whole file, as in `source OSM` or `region: north`.
+pub fn is_a_label(word: &str) -> bool {
+    word.ends_with(':') || LABELS.split(' ').any(|label| word.eq_ignore_ascii_case(label))
+}
+
+/// Whether a name may be that of a column of capacities.
+pub fn is_an_amount(name: &str) -> bool {
+    in_snake_case(name).split('_').any(|word| AMOUNTS.split(' ').any(|amount| amount == word))
 }
 
 /// Whether a name that has no [`Role`] is known to say nothing of whether its row counts.

@@ -7,7 +7,7 @@ use super::csv::Dialect;
 use super::first_line;
 use super::input::{Field, Heading};
 use super::lines::{Lines, is_empty_cells};
-use super::names::{Role, are_vertices, is_a_title, is_detail, is_vertex, looks_like_a_state, op_spelt};
+use super::names::{Role, are_vertices, is_a_label, is_an_amount, is_detail, is_vertex, looks_like_a_state, op_spelt};
 use super::numbers::decimal;
 use super::record::Delimiter;
 
@@ -222,7 +222,19 @@ fn header_in(comment: &str, first_row: &str, delimiter: Delimiter) -> Option<Vec
     let tells = |role| role == Role::Capacity || role != Role::Other && delimiter != Delimiter::Spaces;
     let are_words = names.len() > 1 && names.iter().all(|name| !name.contains(' ') && !is_numeric(name));
     let may_be_header = match (delimiter, &names[..]) {
-        (Delimiter::Spaces, [first, second]) => are_words && is_vertex(first) && !is_a_title(first, second),
+        (_, [first, second])
+            if is_a_label(first) && !is_an_amount(second) && !is_vertex(second) && Role::of(second) == Role::Other =>
+        {
+            return None;
+        }
+        // No prose has a tab between its words.
+        (Delimiter::Spaces, [first, second]) => {
+            let is_a_name = is_an_amount(second) || is_vertex(second) || Role::of(second) != Role::Other;
+            are_words
+                && is_vertex(first)
+                && !is_a_label(first)
+                && (is_a_name || comment.contains(&format!("{first}\t")))
+        }
         (Delimiter::Spaces, [src, dst, last]) => {
             are_words && are_vertices(&[src.clone(), dst.clone()]) && (is_detail(last) || looks_like_a_state(last, ""))
         }
@@ -230,8 +242,11 @@ fn header_in(comment: &str, first_row: &str, delimiter: Delimiter) -> Option<Vec
         _ => {
             // A header is spaced like its rows, and `Berlin, Germany` over `1,2` is not.
             let is_prose = comment.contains(", ") && !first_row.contains(", ");
-            are_words && !is_prose && !begins_with_a_tag(comment.as_bytes()) && names.len() == 2
-                || names.iter().any(|name| !name.contains(' ') && (is_vertex(name) || is_detail(name)))
+            let is_known = |name: &String| !name.contains(' ') && (is_vertex(name) || is_detail(name));
+            are_words
+                && names.len() == 2
+                && (!is_prose && !begins_with_a_tag(comment.as_bytes()) || is_prose && is_an_amount(&names[1]))
+                || names.iter().any(is_known) && (are_words || !is_prose)
         }
     };
     (names_the_columns(&names) || may_be_header || names.iter().any(|name| tells(Role::of(name)))).then_some(names)

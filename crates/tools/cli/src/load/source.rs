@@ -11,6 +11,7 @@ use tokio::sync::mpsc;
 
 use super::columns::Choice;
 use super::csv::Dialect;
+use super::directions::Directions;
 use super::input::{self, Place, Table};
 use super::layout::Layout;
 use super::names::Seen;
@@ -183,6 +184,9 @@ impl Source {
         take: impl FnMut(Row) -> bool,
     ) -> Result<()> {
         let Some((mut table, mut layout)) = self.open(definition, progress, &say)? else { return Ok(()) };
+        if table.has_arcs() {
+            self.ensure_no_direction_lost(definition)?;
+        }
         if let Some(column) = layout.weight.filter(|_| layout.decimals.is_some())
             && let Some((mut ahead, _)) = self.preview(definition)
         {
@@ -197,7 +201,28 @@ impl Source {
 
     /// Fails if the file would be refused before its first row. A pipe cannot be asked.
     pub fn ensure_readable(&self, definition: &Definition) -> Result<()> {
+        self.ensure_no_direction_lost(definition)?;
         if self.can_be_read_twice() { self.open(definition, &ProgressBar::hidden(), drop).map(drop) } else { Ok(()) }
+    }
+
+    /// Fails if the file has one-way edges that the graph would take both ways. A bad row is left for the load itself to name.
+    fn ensure_no_direction_lost(&self, definition: &Definition) -> Result<()> {
+        if definition.rules().shape == Shape::Undirected
+            && self.repeats.is_none()
+            && let Some((mut table, layout)) = self.preview(definition)
+            && let Some(mut directions) = Directions::new(&*table, &layout)
+        {
+            let mut sides = Default::default();
+            loop {
+                match table.advance().map(|has_row| has_row.then(|| layout.update(&*table, true, &mut sides))) {
+                    Ok(None) => return directions.ensure_both_ways(),
+                    Ok(Some(Ok(insert))) => insert.iter().for_each(|insert| directions.note(insert)),
+                    Ok(Some(Err(_))) if self.skip_bad_rows => {}
+                    _ => break,
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The file and how to take its columns, unless it is empty.
@@ -255,11 +280,16 @@ impl Source {
         mut take: impl FnMut(Row) -> bool,
     ) -> Result<()> {
         let (mut repeats, mut sides) = (self.repeats_for(layout)?, Default::default());
+        // A pipe can be judged only at its end.
+        let mut directions =
+            Directions::new(table, layout).filter(|_| self.repeats.is_none() && !self.can_be_read_twice());
         let mut update = |table: &dyn Table| {
             if layout.has_text_ids {
                 ensure_no_header(table, layout)?;
             }
-            layout.update(table, self.dialect.decimal_point || table.is_graph_format(), &mut sides)
+            let update = layout.update(table, self.dialect.decimal_point || table.is_graph_format(), &mut sides)?;
+            directions.iter_mut().zip(&update).for_each(|(directions, insert)| directions.note(insert));
+            anyhow::Ok(update)
         };
         let exact =
             |table: &dyn Table| decimal(table.field(layout.weight.filter(|_| self.repeats == Some(Rule::Sum))?)?);
@@ -324,7 +354,7 @@ impl Source {
         }
         end.transpose()?;
         ensure!(bad_count == 0 || bad_count < self.skip + count, "every row is bad");
-        Ok(())
+        directions.map_or(Ok(()), Directions::ensure_both_ways)
     }
 
     /// What keeps track of the edges' weights or the vertices' capacities, unless the last of them counts anyway.

@@ -168,11 +168,24 @@ fn a_sum_is_rounded_once() {
 
 #[test]
 fn a_comment_of_two_words_is_no_header() {
-    for comment in ["source: OSM", "carrier offers", "node list", "target graph", "from OSM"] {
+    for comment in [
+        "source: OSM",
+        "carrier offers",
+        "node list",
+        "target graph",
+        "from OSM",
+        "source OSM",
+        "load balancing",
+        "Job assignments",
+        "airport routes",
+        "city Berlin",
+    ] {
         check(&[(NEW, &format!("# {comment}\n1 2\n2 3\n"), "insert,1,2 insert,2,3")]);
     }
-    check(&[(NEW, "# Berlin, Germany\n1,2\n2,3\n", "insert,1,2 insert,2,3")]);
-    for text in ["# truck, slots\n5,2\n", "# Lkw, Plätze\n5, 2\n", "# truck loads\n5 2\n"] {
+    for comment in ["Berlin, Germany", "source, OSM", "source,OSM", "author,Ann", "Roads of the north, city"] {
+        check(&[(NEW, &format!("# {comment}\n1,2\n2,3\n"), "insert,1,2 insert,2,3")]);
+    }
+    for text in ["# truck, slots\n5,2\n", "# Lkw, Plätze\n5, 2\n", "# truck loads\n5 2\n", "# Lkw, Sitze\n5,2\n"] {
         check_starts(&[(NEW, text, "! the names ")]);
     }
 }
@@ -192,5 +205,17 @@ fn a_comment_among_numbers_gives_no_text_ids() {
         (NEW, "src,dst\n\"#1\",2\n3,4\n", "insert,#1,2 insert,3,4"),
         (NEW, "src,dst\n#a,x\n3,4\nb,5\n", "insert,#a,x insert,3,4 insert,b,5"),
         (NAMES, "src,dst\n#1,2\n3,4\n", "insert,#1,2 insert,3,4"),
+    ]);
+}
+
+#[test]
+fn one_way_edges_go_into_an_undirected_graph_only_if_that_is_asked_for() {
+    let refusal = "! the graph is not directed, and edges go only one way (1)";
+    let arcs = "p sp 3 3\na 1 2 5\na 2 1 5\na 2 3 7\n";
+    check_starts(&[
+        ("--graph routes", arcs, refusal),
+        ("--graph routes --repeats min", arcs, "insert,1,2,5"),
+        ("--graph roads --create betweenness --directed", arcs, "insert,1,2,5"),
+        ("--graph routes", "p sp 2 3\na 1 2 5\na 2 1 5\na 2 1 5\n", "insert,1,2,5"),
     ]);
 }
