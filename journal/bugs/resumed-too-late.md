@@ -8,8 +8,11 @@ a new request. With a later `seq` it got 409, and the client said that the rows 
 **Fix.** They note when a request was first sent, and the value of `--settle` ends in that time. After an hour they show `renew`. If the producer
 is still remembered, all goes on as before. Otherwise they fail with `Forgotten`: the outcome stays unknown, and nothing more is applied.
 
-**Cost.** A first request that was never applied also ends in `Forgotten` after an hour. The rule trusts the client's wall clock to within ten
-minutes, and a `--settle` that was put together without the time has no such protection.
+**Cost.** A first request that was never applied also ends in `Forgotten` after an hour.
 
-**Test.** `late::a_request_that_is_settled_after_the_cluster_may_have_forgotten_it_is_not_applied_again` among the contract's tests, and
+**Later.** A `--settle` that was put together without the time had no such protection. A random name in Rust now ends in the time that it was made, which stands in for that.
+Python goes by the steady clock while the wall clock is set back. Rust and the commands still trust the wall clock to within ten minutes, as their time passes from one process to another.
+
+**Test.** `a_request_in_doubt_without_its_time_is_as_old_as_its_producer`, `test_a_clock_that_is_set_back_makes_no_write_younger`,
+`late::a_request_that_is_settled_after_the_cluster_may_have_forgotten_it_is_not_applied_again` among the contract's tests, and
 `test_a_write_that_the_cluster_may_have_forgotten_is_neither_applied_again_nor_called_refused` in Python.

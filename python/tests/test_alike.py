@@ -109,7 +109,17 @@ def test_a_row_that_nothing_tells_from_an_edge_is_refused(cluster: Cluster, text
     cluster.run("load", "-", stdin=text.encode(), fails=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
-@pytest.mark.parametrize(("text", "is_header"), [("# source OSM\n1 2\n", False), ("# Lkw, Sitze\n5,2\n", True)])
+UNKNOWN_WORDS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
+
+
+@pytest.mark.parametrize(
+    ("text", "is_header"),
+    [
+        ("# source OSM\n1 2\n", False),
+        ("# Lkw, Sitze\n5,2\n", True),
+        pytest.param("# Berlin,Germany\n1,2\n", False, marks=UNKNOWN_WORDS),
+        pytest.param("# kuorma paikat\n5 2\n", True, marks=UNKNOWN_WORDS),
+    ],
+)
 def test_any_two_words_of_a_comment_are_told_from_a_header(cluster: Cluster, text: str, is_header: bool) -> None:
     cluster.run("load", "-", stdin=text.encode(), fails=is_header)

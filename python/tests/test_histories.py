@@ -279,3 +279,32 @@ def test_a_subscriber_notices_that_another_claim_has_the_batch_of_a_lost_one(clu
     cluster.client().release(1, 40, 8)
     with pytest.raises(HistoryChanged):
         any(news.is_snapshot or list(news.claims_ended) for news in feed)
+
+
+def test_a_receipt_or_a_batch_that_a_forced_recovery_has_lost_is_not_taken_for_saved(
+    start: Start, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = start(3)
+    unharmed, writer, dispatcher = (cluster.client() for _ in range(3))
+    unharmed.matching(after=(kept := unharmed.insert("compat", [(1, 1)])))
+    cluster.snapshot(tmp_path / "snapshot")
+    shown = writer.matching(after=(lost := writer.insert("compat", [(2, 2)]))).batch
+    assert dispatcher.claim(1, 1, 7)
+    recover_from(cluster, tmp_path / "snapshot")
+
+    reader = cluster.client()
+    assert reader.matching(after=kept).edges == 1
+    with pytest.raises(Refused, match="forced recovery may have lost"):
+        reader.matching(after=lost)
+    assert reader.matching(min_batch=lost.batch).edges == 1
+    assert next(reader.subscribe(since=shown)).is_snapshot
+
+    # Idle clients take new names, whose numbers have no gap.
+    monkeypatch.setattr("roundhouse._producer._IDLE_MAX_S", 0)
+    unharmed.insert("compat", [(3, 3)])
+    with pytest.raises(Refused, match="forced recovery"):
+        writer.insert("compat", [(4, 4)])
+    with pytest.raises(Refused, match="forced recovery"):
+        dispatcher.claim(3, 3, 7)
+    assert dispatcher.claim(1, 1, 7)
+    assert sorted(reader.pairs(after=writer.insert("compat", [(5, 5)]))) == [(1, 1), (3, 3), (5, 5)]

@@ -105,3 +105,14 @@ def test_a_token_for_just_its_graphs_restores_a_backup_that_has_layouts(gateway:
     access = {"ROUNDHOUSE_TOKEN": token, "ROUNDHOUSE_CA_FILE": "keys/ca.pem"}
     subprocess.run([PROGRAM, "restore", "full", "--config", "config.json"], env=os.environ | access, check=True)
     assert Client(gateway, token=token, ca_file="keys/ca.pem").matching().edges == count
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="See docs/known-issues.md.")
+def test_a_token_for_other_graphs_cannot_use_up_a_producers_number(gateway: str) -> None:
+    admin, other = (
+        Client(gateway, token=Path(token).read_text(), ca_file="keys/ca.pem", producer="feed")
+        for token in ("keys/admin.token", "first-graphs.token")
+    )
+    admin.create_graph("berlin")
+    other.insert("compat", [(1, 2)])
+    assert admin.matching(graph="berlin", after=admin.insert("berlin", [(3, 4)])).edges == 1

@@ -531,6 +531,11 @@ def test_a_proxys_own_refusal_ends_no_doubt(status: int, body: bytes) -> None:
     assert len(set(requests)) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=Refused, reason="See docs/known-issues.md.")
+def test_a_proxy_that_uses_a_gateways_codes_ends_no_doubt() -> None:
+    test_a_proxys_own_refusal_ends_no_doubt(404, b'{"error": {"code": "not_found", "message": "no route"}}')
+
+
 def test_a_proxys_own_refusal_does_not_say_that_a_graph_is_gone() -> None:
     no_route = answer(404, b"no route")
     with scripted(no_route, answer(200, b'{"id": 5}'), no_route, answer(200, b"{}")) as (client, _):
@@ -542,11 +547,23 @@ def test_a_proxys_own_refusal_ends_a_write_that_it_has_never_let_through() -> No
         client.insert("compat", [(1, 2)])
 
 
-@pytest.mark.xfail(strict=True, raises=Unavailable, reason="See docs/known-issues.md.")
 def test_a_write_to_a_missing_graph_ends_although_a_proxy_has_a_page_of_its_own_for_that() -> None:
-    with scripted(answer(404, b"<h1>Not here</h1>")) as (client, _), pytest.raises(Refused):
+    asking = [*[answer(404, b"<h1>Not here</h1>")] * 3, answer(200, b'{"graphs": [{"name": "compat"}]}')]
+    with scripted(*asking, *asking, RECEIPT) as (client, _):
+        with pytest.raises(Refused, match="no graph compta"):
+            client.insert("compta", [(1, 2)])
+        assert client.insert("compat", [(1, 2)]).batch == 7
+
+
+def test_a_clock_that_is_set_back_makes_no_write_younger(monkeypatch: pytest.MonkeyPatch) -> None:
+    with scripted(void(5)) as (client, _):
         client._gateways.patience_s = 0
-        client.insert("compta", [(1, 2)])
+        with pytest.raises(Unavailable):
+            client.insert("compat", [(1, 2)])
+        client._gateways.patience_s, steady = 60, time.monotonic
+        monkeypatch.setattr(time, "monotonic", lambda: steady() + 7200)
+        with pytest.raises(Forgotten):
+            client.resume()
 
 
 @pytest.mark.parametrize("is_resumed", [False, True])

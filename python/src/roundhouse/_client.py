@@ -25,7 +25,7 @@ from ._edges import Explanation, VertexEdges
 from ._errors import Refused, RoundhouseError
 from ._events import changes_of, claims_of, whole_batches
 from ._folders import gateways_in
-from ._gateways import FIRST_TIMEOUT_S, Gateways, graph_path
+from ._gateways import FIRST_TIMEOUT_S, Gateways, after_header, graph_path
 from ._ids import Ids, Vertex, id_type, text_of
 from ._producer import Claim, Producer
 from ._requests import ARROW
@@ -516,7 +516,7 @@ class Client:
                     timeout_s=_SILENCE_MAX_S,
                 )
             except Refused as refusal:
-                is_lost = refusal.status == 404 and last_summary is not None
+                is_lost = refusal.status == 404 and (last_summary is not None or "forced recovery" in refusal.message)
                 if since is None or not (refusal.status == 410 or is_lost):
                     raise
                 since = None
@@ -634,7 +634,7 @@ class Client:
         headers, body = self._gateways.call(
             f"{graph_path(graph)}/{route}?{urlencode(query)}".rstrip("?"),
             lambda response: (response.headers, response.data),
-            headers={"Accept": accept},
+            headers={"Accept": accept} | after_header(at["after"].batch if "after" in at else None),
             shows_bookmark=True,
         )
         batch = self._seen.check(graph, headers, floor, int(query["from"]) if "from" in query else None)

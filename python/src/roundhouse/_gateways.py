@@ -23,7 +23,8 @@ import urllib3
 from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import ConnectTimeoutError, HTTPError, ReadTimeoutError
 
-from ._errors import Forgotten, Refused, Unavailable, Unreachable
+from ._clock import Clock
+from ._errors import Forgotten, Refused, RoundhouseError, Unavailable, Unreachable
 from ._pools import pools
 from ._requests import media_type
 from ._seen import Seen
@@ -54,6 +55,8 @@ _CODES = {
 """The codes that a gateway refuses with. Some proxies' errors have the same form, and other codes."""
 _FOREIGN = "unknown"
 """The code of a refusal that is not in a gateway's form, and so is that of a proxy in between."""
+_PAGES_MAX = 3
+"""After so many of a proxy's 404s, and no other answer, a write asks whether its graph exists."""
 _REMEMBERED_S = 3600
 """A cluster remembers a producer for at least this long."""
 _BACKOFF_STEP_S = 0.01
@@ -83,6 +86,7 @@ class Gateways:
         self.patience_s = _PATIENCE_S if patience_s is None else patience_s
         self._gives_up_early = patience_s is None
         self.seen = Seen()
+        self.clock = Clock()
         self._ticket = "0"
         self._taken_over: set[str | None] = {None}
 
@@ -123,6 +127,13 @@ class Gateways:
         threading.Thread(target=attempt, daemon=True).start()
         return outcome
 
+    def _lacks(self, graph: str) -> bool:
+        """Whether the cluster's list shows that there is no such graph, for when a proxy hides a gateway's 404."""
+        with suppress(RoundhouseError, ValueError, LookupError, TypeError):
+            listed = self.call("/v1/graphs", lambda response: response.json(), is_repeatable=False)["graphs"]
+            return all(each["name"] != graph for each in listed)
+        return False
+
     def _bookmark(self) -> dict[str, str]:
         return {"Roundhouse-Bookmark": self.seen.bookmark} if self.seen.bookmark else {}
 
@@ -152,10 +163,12 @@ class Gateways:
         early_deadline = time.monotonic() + _FIRST_CONTACT_PATIENCE_S
         ticket = {_TICKET: self._ticket} if (body is not None or method is not None) and is_repeatable else {}
         # The client's ticket may be from after an overdue request was forgotten, and have it applied again.
-        if writes_to not in self._taken_over or _is_overdue(numbered):
+        if writes_to not in self._taken_over or _is_overdue(numbered, self.clock):
             ticket[_TICKET] = "renew"
         bookmark = self._bookmark() if shows_bookmark else {}
         crowd_factors = _crowd_factors(len(self._urls))
+        # How many attempts of a new write have got a proxy's own 404.
+        pages, is_new = 0, not in_doubt
         while (left_s := deadline - time.monotonic()) > 0:
             pause_s = min(_BACKOFF_STEP_S * failures, _BACKOFF_MAX_S)
             failures += 1
@@ -186,7 +199,10 @@ class Gateways:
             else:
                 self.seen.check_refusal(refusal)
                 last_word = str(refusal)
-                if in_doubt and _may_be_forgotten(numbered, refusal.status):
+                pages += is_new and (refusal.status, refusal.code) == (404, _FOREIGN)
+                if writes_to and pages == failures == _PAGES_MAX and self._lacks(writes_to):
+                    raise Refused(404, "not_found", f"there is no graph {writes_to}")
+                if in_doubt and _may_be_forgotten(numbered, self.clock, refusal.status):
                     raise Forgotten("after over an hour the cluster cannot say whether the request was applied")
                 if refusal.status == 412 and _TICKET in response.headers:
                     in_doubt &= ticket.get(_TICKET) != "renew"
@@ -222,6 +238,11 @@ def graph_path(graph: str) -> str:
     return "/v1/graphs/" + graph
 
 
+def after_header(batch: int | None) -> dict[str, str]:
+    """Has a request refused if a forced recovery has given up the batch of an earlier receipt."""
+    return {"Roundhouse-After": str(batch)} if batch else {}
+
+
 def _crowd_factors(gateway_count: int) -> Iterator[float]:
     """How many times `Retry-After` a read waits after each 429: not at all until every gateway has been asked.
 
@@ -237,14 +258,16 @@ def _has_run_out(error: HTTPError) -> bool:
     return isinstance(error, ReadTimeoutError) or any(isinstance(cause, TimeoutError) for cause in error.args)
 
 
-def _is_overdue(numbered: tuple[int, float] | None) -> bool:
-    """Whether the log may have applied a request, and forgotten that. The wall clock goes on while a laptop sleeps."""
-    return numbered is not None and time.time() - numbered[1] > _REMEMBERED_S
+def _is_overdue(numbered: tuple[int, float] | None, clock: Clock) -> bool:
+    """Whether the log may have applied a request, and forgotten that."""
+    return numbered is not None and clock.now() - numbered[1] > _REMEMBERED_S
 
 
-def _may_be_forgotten(numbered: tuple[int, float] | None, status: int) -> bool:
+def _may_be_forgotten(numbered: tuple[int, float] | None, clock: Clock, status: int) -> bool:
     """Whether a log that has forgotten a request would answer with `status`. Only a first can pass for a new one."""
-    return numbered is not None and _is_overdue(numbered) and (status == 409 or (status, numbered[0]) == (412, 1))
+    return (
+        numbered is not None and _is_overdue(numbered, clock) and (status == 409 or (status, numbered[0]) == (412, 1))
+    )
 
 
 def _is_final(refusal: Refused, is_write_in_doubt: bool) -> bool:

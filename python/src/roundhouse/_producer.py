@@ -5,7 +5,6 @@ import os
 import re
 import secrets
 import threading
-import time
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future
 from contextlib import AbstractContextManager, contextmanager, suppress
@@ -16,7 +15,7 @@ import pyarrow as pa
 from urllib3 import BaseHTTPResponse
 
 from ._errors import Forgotten, HistoryChanged, Refused, RoundhouseError, Unavailable, Unreachable
-from ._gateways import Gateways, graph_path
+from ._gateways import Gateways, after_header, graph_path
 from ._requests import REQUEST_ROWS_MAX, bodies_of, media_type
 from ._results import ClaimOutcome, Receipt
 from ._seen import Seen
@@ -57,7 +56,6 @@ class _Place:
 
     name: str
     next_seq: int
-    # The wall clock goes on while a laptop sleeps.
     used_at: float
     graph: str = ""
     # The bodies of the requests. As bytes, they share no memory with what the caller may refill.
@@ -74,6 +72,12 @@ class _Place:
     # The last request that was sent before the one ahead of it had its answer, and when.
     early_seq: int = 0
     early_at: float = 0
+    # The batch of the last answer, also if that was to an earlier name.
+    last_batch: int | None = None
+
+    def headers(self, media_type: str) -> dict[str, str]:
+        """Under a new name, no gap in `seq` can show that the last request was lost."""
+        return {"Content-Type": media_type} | after_header(self.last_batch if self.next_seq == 1 else None)
 
 
 @dataclass
@@ -88,15 +92,12 @@ def _receipt_in(response: BaseHTTPResponse) -> tuple[Receipt, Mapping[str, str]]
     return Receipt._of(response.json()), response.headers
 
 
-def _fresh() -> _Place:
-    return _Place(f"python-{secrets.token_hex(8)}", 1, time.time())
-
-
 class Producer:
     """A sender of numbered requests, in order."""
 
     def __init__(self, gateways: Gateways, seen: Seen, name: str | None, next_seq: int) -> None:
         self._gateways = gateways
+        self._now = gateways.clock.now
         self._seen = seen
         # The oldest batch that may answer the call that is under way.
         self._floor = 0
@@ -110,7 +111,7 @@ class Producer:
         self._loss: BaseException | None = None
         # A read after a write of no rows must show the earlier writes.
         self._last_receipts: dict[str, Receipt] = {}
-        self.place = _fresh() if name is None else _Place(name, next_seq, time.time())
+        self.place = self._fresh() if name is None else _Place(name, next_seq, self._now())
 
     def send(
         self,
@@ -256,6 +257,9 @@ class Producer:
             if self._is_unsettled():
                 raise RoundhouseError("the outcome of the last write is unknown; call resume() first")
 
+    def _fresh(self) -> _Place:
+        return _Place(f"python-{secrets.token_hex(8)}", 1, self._now())
+
     def _alone(self) -> AbstractContextManager[bool]:
         """The lock to hold while sending. It raises in a signal's handler, which has the turn of the call under it."""
         if self._sending.locked():
@@ -276,28 +280,28 @@ class Producer:
             self._gateways.begin_run()
         # A request that was sent behind a refused one would be applied after whichever got that one's number.
         is_spoilt = self.place.early_seq > self.place.next_seq
-        if self._is_anonymous and (is_forked or is_spoilt or time.time() - self.place.used_at > _IDLE_MAX_S):
-            self.place = _fresh()
-        self.place = replace(self.place, sent_at=time.time())
+        if self._is_anonymous and (is_forked or is_spoilt or self._now() - self.place.used_at > _IDLE_MAX_S):
+            self.place = replace(self._fresh(), last_batch=None if is_forked else self.place.last_batch)
+        self.place = replace(self.place, sent_at=self._now())
 
     def _has_lost_its_place(self, error: BaseException) -> bool:
         """Whether a forced recovery has lost its last request, so that it needs a new name. A user's is kept."""
-        latest = (
-            isinstance(error, Refused) and error.status == 409 and re.search(r"latest seq is (\d+):", error.message)
-        )
-        return self._is_anonymous and int(latest[1]) + 1 < self.place.next_seq if latest else False
+        if not (self._is_anonymous and isinstance(error, Refused) and error.status == 409):
+            return False
+        latest = re.search(r"latest seq is (\d+):", error.message)
+        return int(latest[1]) + 1 < self.place.next_seq if latest else "forced recovery" in error.message
 
     def _target(self, graph: str, route: str, ahead: int = 0) -> str:
         return f"{graph_path(graph)}/{route}?producer={quote(self.place.name)}&seq={self.place.next_seq + ahead}"
 
     def _post_claim(self, in_doubt: bool) -> ClaimOutcome:
-        place, claim, started_at = self.place, self.place.unanswered, time.time()
+        place, claim, started_at = self.place, self.place.unanswered, self._now()
         assert claim is not None
         try:
             outcome, headers = self._gateways.call(
                 self._target(claim.graph, "matching/claims"),
                 lambda response: (ClaimOutcome._of(response.json()), response.headers),
-                headers={"Content-Type": "application/json"},
+                headers=place.headers("application/json"),
                 body=json.dumps(
                     {"left": claim.left, "right": claim.right, "owner": claim.owner} | claim.terms
                 ).encode(),
@@ -308,7 +312,7 @@ class Producer:
             )
         except (Refused, Unreachable, Forgotten, HistoryChanged) as error:
             if self._has_lost_its_place(error):
-                self.place, self._loss = _fresh(), error
+                self.place, self._loss = self._fresh(), error
                 error.add_note("A forced recovery has lost earlier writes or claims. Send those that matter again.")
                 raise
             self.place = replace(place, unanswered=None)
@@ -316,7 +320,7 @@ class Producer:
         except BaseException as error:
             error.add_note("The pair may be held. Claim it again to find out, or release it.")
             raise
-        self.place = _Place(place.name, place.next_seq + 1, started_at)
+        self.place = _Place(place.name, place.next_seq + 1, started_at, last_batch=outcome.batch)
         self._seen.check_write(claim.graph, outcome.batch, headers, self._floor)
         return outcome
 
@@ -331,7 +335,7 @@ class Producer:
         except BaseException as error:
             saved_rows = self.place.saved_rows
             if self._has_lost_its_place(error):
-                self.place, self._loss = _fresh(), error
+                self.place, self._loss = self._fresh(), error
                 error.add_note("A forced recovery has lost earlier writes. Send those, and the whole table again.")
                 raise
             rows_in_doubt = self.place.request_rows * (1 + (self.place.early_seq > self.place.next_seq))
@@ -368,7 +372,7 @@ class Producer:
             return self._gateways.call(
                 self._updates_target(ahead),
                 _receipt_in,
-                headers={"Content-Type": media_type(place.unsaved[ahead])},
+                headers=place.headers(media_type(place.unsaved[ahead])),
                 body=place.unsaved[ahead],
                 in_doubt=in_doubt,
                 numbered=(place.next_seq + ahead, place.sent_at),
@@ -382,7 +386,7 @@ class Producer:
         return self._ask(ahead + 1, in_doubt=True)
 
     def _post(self, in_doubt: bool, overlap: _Overlap) -> Receipt:
-        place, started_at = self.place, time.time()
+        place, started_at = self.place, self._now()
         assert place.unsaved is not None
         in_doubt |= place.early_seq >= place.next_seq
         attempt, overlap.attempt = overlap.attempt, None
@@ -397,7 +401,8 @@ class Producer:
             self.place,
             next_seq=place.next_seq + 1,
             used_at=started_at,
-            sent_at=self.place.early_at if self.place.early_seq > place.next_seq else time.time(),
+            last_batch=receipt.batch,
+            sent_at=self.place.early_at if self.place.early_seq > place.next_seq else self._now(),
             unsaved=place.unsaved[1:] or None,
             saved_rows=place.saved_rows + place.request_rows,
         )

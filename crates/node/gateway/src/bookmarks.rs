@@ -1,9 +1,11 @@
 //! Telling a client that the cluster has lost what it was shown, however long ago that was.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use parking_lot::Mutex;
+use roundhouse_model::Batch;
 use roundhouse_protocol::{Bookmark, HasLost, LogClient};
 use tokio::time::Instant;
 
@@ -14,6 +16,8 @@ const WRITE_PATIENCE: Duration = Duration::from_secs(5);
 const SILENCE_MAX: Duration = Duration::from_millis(1_500);
 
 pub(crate) struct Bookmarks {
+    /// The numbers that forced recoveries have given up.
+    lost_batches: Mutex<Vec<Range<Batch>>>,
     log: LogClient,
     heard: Mutex<Heard>,
 }
@@ -27,7 +31,7 @@ struct Heard {
 
 impl Bookmarks {
     pub fn new(log: LogClient) -> Self {
-        Self { log, heard: Mutex::default() }
+        Self { lost_batches: Mutex::default(), log, heard: Mutex::default() }
     }
 
     pub fn learn(&self, bookmark: Bookmark, leaders_mark: Option<u32>) {
@@ -39,6 +43,19 @@ impl Bookmarks {
     /// Stands for all that this gateway has shown or acknowledged.
     pub fn newest(&self) -> Bookmark {
         self.heard.lock().newest
+    }
+
+    pub fn learn_lost(&self, lost_batches: &[Range<Batch>]) {
+        lost_batches.clone_into(&mut self.lost_batches.lock());
+    }
+
+    /// Fails if a forced recovery has given up the `batch` of a receipt. The surviving log may still have had some of its requests.
+    pub fn ensure_kept(&self, batch: Batch) -> Result<(), Error> {
+        if self.lost_batches.lock().iter().any(|lost| lost.contains(&batch)) {
+            let why = format!("a forced recovery may have lost the writes of batch {batch}");
+            return Err(Error::new(StatusCode::CONFLICT, "conflict", why));
+        }
+        Ok(())
     }
 
     /// Fails if the history has lost what a client has `seen`. If no leader can say, a write fails too, and a read gets `false`.

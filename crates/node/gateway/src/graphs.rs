@@ -285,6 +285,7 @@ impl Graphs {
         (heard.through, heard.version) = (Some(through), version);
         self.lender.learn(ticket);
         self.bookmarks.learn(bookmark, leaders_mark);
+        self.bookmarks.learn_lost(&lost_batches);
         if let Some(entries) = graphs {
             heard.quotas = quotas;
             let mut old = std::mem::take(&mut heard.by_id);

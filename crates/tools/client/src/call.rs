@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::error::with_causes;
 use crate::seen::BOOKMARK;
-use crate::{Client, Error, VertexId};
+use crate::{Batch, Client, Error, VertexId};
 
 /// To start one more, the oldest is dropped, and its outcome stays unknown.
 const ATTEMPTS_IN_FLIGHT_MAX: usize = 3;
@@ -83,6 +83,8 @@ pub struct Call {
     pub numbered: Option<(u64, SystemTime)>,
     /// Whether it is to fail if the cluster has lost what this client has seen.
     pub shows_bookmark: bool,
+    /// The batch of a receipt. The call fails if a forced recovery has given that up.
+    pub after: Option<Batch>,
     /// Further headers, by name.
     pub headers: &'static [(&'static str, &'static str)],
 }
@@ -96,6 +98,7 @@ impl Call {
             repeat: Repeat::Safe,
             numbered: None,
             shows_bookmark: false,
+            after: None,
             headers: &[],
         }
     }
@@ -325,6 +328,9 @@ impl<I: VertexId> Client<I> {
         let mut request = self.shared.http.request(call.method.clone(), url);
         if let Some(body) = &call.body {
             request = request.header(CONTENT_TYPE, media_type(body)).body(body.clone());
+        }
+        if let Some(Batch(batch)) = call.after {
+            request = request.header("roundhouse-after", batch);
         }
         for &(name, value) in call.headers {
             request = request.header(name, value);

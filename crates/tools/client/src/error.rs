@@ -49,6 +49,7 @@ impl Error {
     /// Whether this refusal of the request `seq` shows that the cluster lacks earlier ones, as after a forced recovery.
     pub fn shows_loss_before(&self, seq: u64) -> bool {
         self.latest_seq().is_some_and(|latest| latest < seq.saturating_sub(1))
+            || matches!(self, Self::Refused { status: 409, message, .. } if message.starts_with("a forced recovery"))
     }
 }
 

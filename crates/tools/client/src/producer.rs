@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use roundhouse_model::{Batch, Rules, Shape, Update, push_csv_field};
@@ -130,6 +130,8 @@ pub struct Producer {
     /// When it was made or last began a request that was saved, unless its name is the user's. This is the wall clock,
     /// which goes on while a machine sleeps.
     last_used: Option<SystemTime>,
+    /// The batch of its last answer, also if that was to an earlier name.
+    last_batch: Option<Batch>,
     /// The graphs that it has written to, if it [takes over](Self::taking_over).
     taken_over: Option<BTreeSet<Graph>>,
     /// The request after the `unsettled` one, if that has been sent too, and the task that is sending it.
@@ -144,7 +146,8 @@ impl<I: VertexId> Client<I> {
     /// A new producer with a random name.
     pub fn producer(&self) -> Producer {
         // The standard hasher's keys come from the operating system, so two processes never pick the same name.
-        let name = format!("rust-{:016x}", RandomState::new().hash_one(()));
+        let seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let name = format!("rust-{:016x}.{seconds:x}", RandomState::new().hash_one(()));
         Producer { last_used: Some(SystemTime::now()), ..Producer::new(self.with_ids(), name, 1) }
     }
 
@@ -161,8 +164,21 @@ impl<I: VertexId> Client<I> {
 
 impl Producer {
     fn new(client: Client, name: String, next_seq: u64) -> Self {
-        let (unsettled, sent_at, floor, last_used, taken_over, early, sending) = Default::default();
-        Self { client, name, next_seq, unsettled, sent_at, floor, last_used, taken_over, early, sending, kept_to: None }
+        let (unsettled, sent_at, floor, last_used, last_batch, taken_over, early, sending) = Default::default();
+        Self {
+            client,
+            name,
+            next_seq,
+            unsettled,
+            sent_at,
+            floor,
+            last_used,
+            last_batch,
+            taken_over,
+            early,
+            sending,
+            kept_to: None,
+        }
     }
 
     /// Has its updates of `graph` refused once that name no longer stands for the graph with this [id](crate::GraphState::id).
@@ -178,8 +194,15 @@ impl Producer {
     }
 
     /// The same producer, whose next request repeats one that an earlier run has left in doubt, with that run's [`Self::sent_at`].
+    ///
+    /// Without that, the request counts as no newer than a random name, which ends in the time that it was made.
     #[must_use]
     pub fn in_doubt_since(self, sent_at: Option<SystemTime>) -> Self {
+        let sent_at = sent_at.or_else(|| {
+            let seconds =
+                u64::from_str_radix(self.name.strip_prefix("rust-")?.get(16..)?.strip_prefix('.')?, 16).ok()?;
+            UNIX_EPOCH.checked_add(Duration::from_secs(seconds))
+        });
         Self { sent_at, ..self }
     }
 
@@ -251,10 +274,14 @@ impl Producer {
                     (self.unsettled, self.sent_at, self.sending) = (Some(next), next_sent_at, sending)
                 }
                 // It would be applied after whichever request got this one's number.
-                (Err(_), Some(_)) => self.start_afresh(),
+                (Err(_), Some(_)) => {
+                    outcome = outcome.map_err(|error| self.after_refusal(error));
+                    self.start_afresh();
+                }
                 (_, None) => outcome = outcome.map_err(|error| self.after_refusal(error)),
             }
         }
+        self.last_batch = outcome.as_ref().map_or(self.last_batch, |receipt| Some(receipt.batch));
         outcome.inspect(|_| self.note_saved(graph, sent_at))
     }
 
@@ -264,6 +291,7 @@ impl Producer {
         Self {
             sent_at,
             floor: self.floor,
+            last_batch: self.last_batch,
             kept_to: self.kept_to,
             ..Self::new(self.client.clone(), self.name.clone(), next_seq)
         }
@@ -278,13 +306,19 @@ impl Producer {
             message.push_str(
                 ". A forced recovery has lost earlier writes: send those that matter again, and then this one",
             );
+            self.last_batch = None;
             self.start_afresh();
         }
         error
     }
 
     fn start_afresh(&mut self) {
-        *self = Self { taken_over: self.taken_over.take(), kept_to: self.kept_to, ..self.client.producer() };
+        *self = Self {
+            taken_over: self.taken_over.take(),
+            last_batch: self.last_batch,
+            kept_to: self.kept_to,
+            ..self.client.producer()
+        };
     }
 
     /// Sends a new request.
@@ -353,7 +387,9 @@ impl Producer {
         let mut client = self.client.clone();
         client.options.hedge_after *= if is_slow { 2 } else { 1 };
         let numbered = Some((self.next_seq, *self.sent_at.get_or_insert_with(SystemTime::now)));
-        let call = Call { numbered, shows_bookmark: true, ..Call::post(target, body, repeat) };
+        // Under a new name, no gap in `seq` can show that the last request was lost.
+        let after = self.last_batch.filter(|_| self.next_seq == 1);
+        let call = Call { numbered, after, shows_bookmark: true, ..Call::post(target, body, repeat) };
         let read = |mut response: reqwest::Response| async move {
             Ok((std::mem::take(response.headers_mut()), response.bytes().await?))
         };
@@ -367,6 +403,7 @@ impl Producer {
             self.next_seq += u64::from(outcome.is_ok());
         }
         let (answer, batch, headers) = outcome.map_err(|error| self.after_refusal(error))?;
+        self.last_batch = Some(batch);
         let asked = Asked { graph, floor: self.floor, from: None };
         self.client.shared.seen.lock().check_write(asked, batch, &headers).map(|()| answer)
     }
@@ -385,6 +422,27 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn a_request_in_doubt_without_its_time_is_as_old_as_its_producer() {
+        let client = Client::new(["127.0.0.1:1"]).unwrap();
+        let since = |name| client.resume_producer(name, 1).unwrap().in_doubt_since(None).sent_at().unwrap();
+        assert_eq!(since("rust-0123456789abcdef.10"), UNIX_EPOCH + Duration::from_secs(16));
+        let fresh = client.producer();
+        assert!(since(fresh.name()).elapsed().unwrap() < IDLE_MAX);
+    }
+
+    #[tokio::test]
+    async fn a_new_name_keeps_the_batch_whose_loss_it_must_be_told_of() {
+        let client = Client::new(["127.0.0.1:1"]).unwrap();
+        let (last_used, last_batch) = (Some(SystemTime::now() - IDLE_MAX * 2), Some(Batch(41)));
+        let mut producer = Producer { next_seq: 7, last_used, last_batch, ..client.producer() };
+        producer.send(Graph::Compat, &[Update::insert(1, 2)]).now_or_never();
+        assert_eq!((producer.next_seq, producer.last_batch), (1, last_batch));
+        let message = "a forced recovery may have lost the writes of batch 41".into();
+        producer.after_refusal(Error::Refused { status: 409, code: "conflict".into(), message });
+        assert_eq!(producer.last_batch, None);
+    }
 
     #[tokio::test]
     async fn a_producer_that_may_have_been_forgotten_starts_afresh() {

@@ -24,6 +24,8 @@ pub enum At {
     Latest,
     /// The newest that the gateway has, stale or not, once that is this batch or a later one.
     AtLeast(Batch),
+    /// The same for the batch of a receipt. The read fails with 409 if a forced recovery may have lost that write.
+    After(Batch),
     /// This very batch.
     Exactly(Batch),
 }
@@ -34,7 +36,7 @@ impl At {
 
     /// Waits until a write shows.
     pub fn showing(receipt: Receipt) -> Self {
-        Self::AtLeast(receipt.batch)
+        Self::After(receipt.batch)
     }
 }
 
@@ -166,14 +168,15 @@ impl<I: VertexId> Client<I> {
         let query = match at {
             At::Latest => String::new(),
             At::Exactly(batch) => format!("batch={batch}"),
-            At::AtLeast(batch) => {
+            At::AtLeast(batch) | At::After(batch) => {
                 let batch = batch.max(self.shared.seen.lock().newest(graph));
                 // A healthy gateway then says "not yet" before it is taken for a paused one.
                 let wait_ms = (self.options.hedge_after.as_millis() * 4 / 5).min(30_000);
                 format!("min_batch={batch}&wait_ms={wait_ms}")
             }
         };
-        Call::read(format!("/v1/graphs/{}/{route}{query}", graph.name()).trim_end_matches(['?', '&']).to_owned())
+        let target = format!("/v1/graphs/{}/{route}{query}", graph.name()).trim_end_matches(['?', '&']).to_owned();
+        Call { after: if let At::After(batch) = at { Some(batch) } else { None }, ..Call::read(target) }
     }
 }
 

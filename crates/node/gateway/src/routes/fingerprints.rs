@@ -40,8 +40,19 @@ pub(super) async fn identify(gateway: &Gateway, request: Request, next: Next) ->
         Some(seen) if gateway.graphs.bookmarks.verify(seen, request.method() == Method::GET).await? => None,
         seen => seen,
     };
+    let no_batch = || Error::bad_request("Roundhouse-After is the batch of a receipt");
+    let after = request.headers().get("roundhouse-after").map(|batch| decimal(batch.as_bytes()).ok_or_else(no_batch));
+    let (after, is_read) = (after.transpose()?.map(Batch), request.method() == Method::GET);
+    if let Some(batch) = after.filter(|_| !is_read) {
+        Box::pin(gateway.graphs.confirm()).await?;
+        gateway.graphs.bookmarks.ensure_kept(batch)?;
+    }
     let mut route = pin!(FOUND.scope(Cell::default(), next.run(request)));
     let mut response = route.as_mut().await;
+    // A gateway that has a result from after a recovery has heard what that gave up.
+    if let Some(batch) = after.filter(|_| is_read) {
+        gateway.graphs.bookmarks.ensure_kept(batch)?;
+    }
     // A route that only asks the log finds none.
     let graph = route.take_value().and_then(Cell::into_inner).or_else(|| gateway.graphs.known(&name?));
     if let Some(graph) = graph.filter(|_| response.status().is_success()) {

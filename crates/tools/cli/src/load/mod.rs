@@ -115,7 +115,7 @@ impl Load {
         let definition = outcome?;
         if let (true, Some(batch)) = (self.wait, report.last_batch) {
             let client = client.on(graph);
-            let shown = client.headline(&definition.measure, At::AtLeast(batch));
+            let shown = client.headline(&definition.measure, At::After(batch));
             sender.stop.unless(shown).await.context("the rows are saved, but no result shows them yet")??;
         } else if self.wait {
             sender.stop.unless(all_shown(&client, graph)).await.context("no result shows the skipped rows yet")??;
