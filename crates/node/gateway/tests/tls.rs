@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use axum::routing::{get, post};
-use futures::stream;
+use futures::{StreamExt, stream};
 use roundhouse_gateway::{BODY_BYTES_MAX, Limits, serve_tls};
 use roundhouse_keys::{Keys, client_tls};
 use roundhouse_linux::{Folder, Identity};
@@ -64,6 +64,10 @@ impl Server {
             .route(
                 "/endless",
                 get(|| async { Body::from_stream(stream::repeat_with(|| io::Result::Ok(vec![7; 30_000]))) }),
+            )
+            .route(
+                "/news",
+                get(|| async { Body::from_stream(stream::iter([io::Result::Ok("one")]).chain(stream::pending())) }),
             )
             .route("/poll", get(std::future::pending::<()>))
             .route(
@@ -303,4 +307,20 @@ fn as_many_uploads_as_the_server_admits_may_be_within_a_record() {
         client.sock.write_all(&record[15_000..]).unwrap();
         assert!(rest(client).unwrap().ends_with(&[number; 16_000]));
     }
+}
+
+#[test]
+fn a_crowd_of_idle_clients_displaces_nobody_who_is_being_answered() {
+    let limits = Limits::within(1 << 20);
+    let server = Server::start(limits);
+    let [mut quiet, download] = ["news", "endless"].map(|route| {
+        let mut client = server.open(format!("GET /{route} HTTP/1.1\r\n\r\n"));
+        assert!(client.read(&mut [0; 512]).unwrap() > 0);
+        client
+    });
+    let greeted = |_| Some(server.open(GET)).and_then(|mut client| hears_hello(&mut client).then_some(client)).unwrap();
+    let _crowd = Vec::from_iter((0..2 * limits.tls_max).map(greeted));
+    assert_eq!(io::copy(&mut download.take(20 << 20), &mut io::sink()).unwrap(), 20 << 20);
+    quiet.sock.set_nonblocking(true).unwrap();
+    assert_eq!(quiet.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::WouldBlock);
 }

@@ -16,10 +16,10 @@ use tokio::net::TcpStream;
 use tokio::task::coop::consume_budget;
 use tokio::task::yield_now;
 
-use super::Front;
 use super::session::{Opened, Session};
+use super::{Front, Standing};
 use crate::guard::trust_after;
-use crate::places::{Place, Trust};
+use crate::places::Place;
 use crate::server::lazy::Socket;
 use crate::server::send::send;
 use crate::server::socket::{self, Client};
@@ -29,13 +29,15 @@ struct Link {
     client: Socket,
     server: Socket,
     session: Session,
-    trust: Arc<Mutex<Trust>>,
+    standing: Arc<Mutex<Standing>>,
+    /// Whether an answer in chunks has begun, and not ended.
+    is_streaming: bool,
     /// Held while the session has the first part of a record.
     stalled: Option<Place>,
 }
 
 /// Serves one client. After an error it gets no orderly end, and so can tell that an answer was cut off.
-pub(super) async fn carry(front: Arc<Front>, client: TcpStream, trust: Arc<Mutex<Trust>>) -> io::Result<()> {
+pub(super) async fn carry(front: Arc<Front>, client: TcpStream, standing: Arc<Mutex<Standing>>) -> io::Result<()> {
     let server = TcpStream::connect(front.server).await?;
     client.set_nodelay(true).and(server.set_nodelay(true))?;
     // Many clients take a plain FIN for the end of an answer that has no length, so until TLS's own end it must be a reset.
@@ -44,7 +46,15 @@ pub(super) async fn carry(front: Arc<Front>, client: TcpStream, trust: Arc<Mutex
     // A reset is also how the server learns that the client has gone.
     set_socket_linger(&server, Some(Duration::ZERO))?;
     let (client, server) = (client.into_std()?.into(), server.into_std()?.into());
-    let mut link = Link { session: Session::new(front.tls.clone())?, front, client, server, trust, stalled: None };
+    let mut link = Link {
+        session: Session::new(front.tls.clone())?,
+        front,
+        client,
+        server,
+        standing,
+        is_streaming: false,
+        stalled: None,
+    };
     loop {
         consume_budget().await;
         let news = poll_fn(|context| match link.server.poll_read_ready(context) {
@@ -77,8 +87,8 @@ impl Link {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
                 opened => opened?,
             };
-        let trust = trust_after(*self.trust.lock(), self.front.tokens.as_deref(), &plaintext);
-        (*self.trust.lock(), self.stalled) = (trust, None);
+        let trust = trust_after(self.standing.lock().trust, self.front.tokens.as_deref(), &plaintext);
+        (self.standing.lock().trust, self.stalled) = (trust, None);
         if self.session.has_unopened_bytes() {
             self.stalled = Some(self.front.stalled.take_as(trust));
             // Lets the one who was displaced go, before others take more memory.
@@ -99,14 +109,21 @@ impl Link {
 
     /// Encrypts some of what the server has sent, if anything, and breaks off after the last of it.
     async fn pass_answer(&mut self) -> io::Result<ControlFlow<()>> {
-        let (records, flow) = match read(&self.server, |plaintext| self.session.seal(Some(plaintext))) {
+        let seal = |plaintext: &[u8]| {
+            self.is_streaming = (self.is_streaming || begins_stream(plaintext)) && !plaintext.ends_with(b"0\r\n\r\n");
+            self.session.seal(Some(plaintext))
+        };
+        let (records, flow) = match read(&self.server, seal) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(ControlFlow::Continue(())),
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
                 (self.session.seal(None)?, ControlFlow::Break(()))
             }
             records => (records?, ControlFlow::Continue(())),
         };
-        self.send(&self.client, records).await.map(|()| flow)
+        self.standing.lock().is_answering = true;
+        self.send(&self.client, records).await?;
+        self.standing.lock().is_answering = self.is_streaming;
+        Ok(flow)
     }
 
     async fn send(&self, socket: &Socket, bytes: Vec<u8>) -> io::Result<()> {
@@ -114,8 +131,23 @@ impl Link {
     }
 
     fn party<'a>(&'a self, socket: &'a Socket) -> Client<'a> {
-        Client::new(socket, *self.trust.lock(), &self.front.stalled)
+        Client::new(socket, self.standing.lock().trust, &self.front.stalled)
     }
+}
+
+impl Drop for Link {
+    /// A reset would take the end of its last answer from a client that only seems idle.
+    fn drop(&mut self) {
+        let standing = self.standing.lock();
+        if standing.is_displaced && !standing.is_answering {
+            let _ = set_socket_linger(&self.client, None);
+        }
+    }
+}
+
+fn begins_stream(plaintext: &[u8]) -> bool {
+    let mut head = plaintext.split(|&byte| byte == b'\n').take_while(|line| line.len() > 1);
+    plaintext.starts_with(b"HTTP/") && head.any(|line| line.eq_ignore_ascii_case(b"transfer-encoding: chunked\r"))
 }
 
 fn read<T>(socket: &Socket, sink: impl FnOnce(&[u8]) -> io::Result<T>) -> io::Result<T> {

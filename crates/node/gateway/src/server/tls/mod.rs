@@ -17,11 +17,10 @@ use std::task::Poll;
 
 use axum::Router;
 use futures::FutureExt;
-use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use roundhouse_environment::Disk;
 use roundhouse_keys::Tokens;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 use tokio::time::sleep;
@@ -50,6 +49,16 @@ struct Front {
     record_spooler: Spooler,
     stalled: Places,
     turns_to_read: Semaphore,
+    clients: Places,
+    /// For those who keep their place because they are being answered. A quarter of the places stays open to newcomers.
+    reprieves: Semaphore,
+}
+
+/// What decides whether a client keeps its place, and whether it has lost it.
+struct Standing {
+    trust: Trust,
+    is_answering: bool,
+    is_displaced: bool,
 }
 
 /// Does as [`serve`](super::serve) does, for clients that speak TLS.
@@ -74,18 +83,19 @@ pub async fn serve_tls(
         record_spooler: Spooler::new(disk.clone(), limits.uploads_max / 4 * session::UNOPENED_BYTES_MAX),
         stalled: Places::new(admitted_max + limits.waiting_max - DESCRIPTORS_PER_CLIENT * clients_max),
         turns_to_read: Semaphore::new(TURNS_TO_READ),
+        clients: Places::new(clients_max),
+        reprieves: Semaphore::new(clients_max * 3 / 4),
     };
-    tokio::spawn(accept(listener, Arc::new(front), Places::new(clients_max)));
+    tokio::spawn(accept(listener, Arc::new(front)));
     serve_behind(true, inner, router, tokens, limits, disk).await
 }
 
-async fn accept(listener: TcpListener, front: Arc<Front>, clients: Places) {
+async fn accept(listener: TcpListener, front: Arc<Front>) {
     let first_trust = trust_after(Trust::Anonymous, front.tokens.as_deref(), &[]);
     for count in 1.. {
         match listener.accept().await {
             Ok((client, _)) => {
-                let (place, trust) = (clients.take_as(first_trust), Arc::new(Mutex::new(first_trust)));
-                tokio::spawn(while_placed(place, trust.clone(), link::carry(front.clone(), client, trust).boxed()));
+                tokio::spawn(while_placed(front.clone(), client, front.clients.take_as(first_trust), first_trust));
             }
             Err(_out_of_descriptors) => sleep(ACCEPT_PAUSE).await,
         }
@@ -96,15 +106,28 @@ async fn accept(listener: TcpListener, front: Arc<Front>, clients: Places) {
     }
 }
 
-/// Does `work` until the place is lost. Being woken counts as progress.
-async fn while_placed(mut place: Place, trust: Arc<Mutex<Trust>>, mut work: BoxFuture<'static, io::Result<()>>) {
+/// Serves a client until its place is lost. Being woken counts as progress.
+///
+/// One that is being answered is not idle, though it may not be woken for seconds. It takes the next oldest's place.
+async fn while_placed(front: Arc<Front>, client: TcpStream, mut place: Place, trust: Trust) {
+    let standing = Arc::new(Mutex::new(Standing { trust, is_answering: false, is_displaced: false }));
+    let (mut work, mut reprieve) = (link::carry(front.clone(), client, standing.clone()).boxed(), None);
     poll_fn(|context| {
-        if place.lost().poll_unpin(context).is_ready() {
-            return Poll::Ready(());
+        while place.lost().poll_unpin(context).is_ready() {
+            let standing = &mut *standing.lock();
+            let is_deserving = standing.is_answering && standing.trust == Trust::Trusted;
+            reprieve = reprieve.take().or_else(|| front.reprieves.try_acquire().ok()).filter(|_| is_deserving);
+            if reprieve.is_none() {
+                standing.is_displaced = true;
+                return Poll::Ready(());
+            }
+            place = front.clients.take();
         }
         let polled = work.poll_unpin(context).map(drop);
         // Only now, as the work may just have seen a token.
-        place.renew(*trust.lock());
+        let standing = standing.lock();
+        place.renew(standing.trust);
+        reprieve.take_if(|_| !standing.is_answering);
         polled
     })
     .await;
