@@ -48,6 +48,12 @@ def test_the_commands_take_gateways_and_keys_from_the_configuration_unless_given
     assert b"berlin" in run("graphs").stdout
 
 
+def test_a_token_file_may_have_comments_for_the_commands_too(gateway: str) -> None:
+    Path("mine.token").write_text(f"# Ann's\n{Path('keys/read.token').read_text().strip()} # since May\n")
+    words = "graphs --config config.json --token-file mine.token --ca-file keys/ca.pem"
+    assert b"compat" in subprocess.check_output([PROGRAM, *words.split()], timeout=PATIENCE_S)
+
+
 def test_python_needs_the_right_token_and_a_known_issuer(gateway: str) -> None:
     writer, reader = (
         Client(gateway, token=Path(f"keys/{right}.token").read_text(), ca_file="keys/ca.pem")

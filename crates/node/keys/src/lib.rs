@@ -27,7 +27,7 @@ mod tokens;
 use std::path::{Path, PathBuf};
 
 pub use tls::{NodeTls, client_tls, cryptography, public_issuers};
-pub use tokens::{Grant, Right, Tokens};
+pub use tokens::{Grant, Right, Tokens, first_token};
 
 const NODE_FILE: &str = "node.pem";
 const GATEWAY_FILE: &str = "gateway.pem";

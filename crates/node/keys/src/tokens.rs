@@ -121,6 +121,11 @@ fn words(text: &str) -> impl Iterator<Item = &str> {
     lines(text).flat_map(|(line, _)| line.split_whitespace())
 }
 
+/// The token that a client shows, from the `text` of a token file.
+pub fn first_token(text: &str) -> Option<&str> {
+    words(text).next()
+}
+
 /// One line of the file of limited tokens, like `TOKEN write berlin,acme-*`. An error quotes nothing, as any field may be the token.
 fn parse_limited(line: &str) -> Result<(Grant, String), Cause> {
     let form = "a line is a token, then read, write or admin, and then its graphs, like berlin,acme-*";
@@ -140,7 +145,7 @@ impl Keys {
     /// One of the tokens that have just this `right`.
     pub fn token(&self, right: Right) -> Result<String, KeyError> {
         self.with_file(&right.file_name(), |path| {
-            Ok(words(&std::fs::read_to_string(path)?).next().ok_or("it has no token")?.to_owned())
+            Ok(first_token(&std::fs::read_to_string(path)?).ok_or("it has no token")?.to_owned())
         })
     }
 

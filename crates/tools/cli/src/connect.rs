@@ -38,7 +38,10 @@ pub struct Connect {
 impl Connect {
     /// A client of that cluster.
     pub fn client(&self) -> Result<Client> {
-        let read = |path: &PathBuf| fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
+        let read = |path: &PathBuf| {
+            let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+            anyhow::Ok(roundhouse_keys::first_token(&text).unwrap_or_default().to_owned())
+        };
         let usual = Access::from_environment();
         let access = Access {
             token: self.token_file.as_ref().map(read).transpose()?.or(usual.token),

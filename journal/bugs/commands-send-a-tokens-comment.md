@@ -1,0 +1,7 @@
+# The commands sent a token file's comment as part of the token
+
+- **Found by** a tester of the clients.
+- **How it showed:** `--token-file` with `TOKEN # since May` got 401, though gateways take that file.
+- **Cause:** The commands read the file in a way of their own.
+- **Fix:** They use the gateways' reader. It costs nothing.
+- **Test:** `test_a_token_file_may_have_comments_for_the_commands_too`
