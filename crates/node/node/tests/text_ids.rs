@@ -225,9 +225,19 @@ fn names_give_their_memory_back_and_deleting_reserves_none() {
 }
 
 #[test]
-fn a_retired_name_is_kept_until_that_runs_out() {
+fn betweenness_keeps_no_name_that_one_request_inserts_and_deletes() {
+    let mut grid = Lockstep::new(measure(&BetweennessKind(Effort::USUAL), (2, 2), 1));
+    for batch in 1..=20 {
+        let lines = [Update::insert(0, 0), Update::delete(0, 0)].map(|update| long_names(update, batch..=batch));
+        grid.run(Batch(batch), &request(false, &lines.concat()));
+        assert_eq!(names(&grid, 0).len(), 0);
+    }
+}
+
+/// A matching that takes lines at a time, and says how many left names it has once it has settled.
+fn counter_of_names() -> impl FnMut(u64, &[Line]) -> usize {
     let (mut grid, mut batch) = (Lockstep::new(measure(&matching(Batching::Stream), (2, 2), 1)), Batch(0));
-    let mut settled_count = |time_ms, lines: &[Line]| {
+    move |time_ms, lines| {
         let mut updates = [vec![Update::time(time_ms)], request(true, lines)].concat();
         loop {
             batch = batch.next();
@@ -236,7 +246,22 @@ fn a_retired_name_is_kept_until_that_runs_out() {
             }
             updates.truncate(1);
         }
-    };
+    }
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "a name outlasts its last duration"]
+fn the_names_of_a_shortened_block_go_when_it_runs_out() {
+    let mut settled_count = counter_of_names();
+    let block = |ms| long_names(Update { op: Op::Block, ..Update::delete(0, 0) }.lasting(ms), 0..1);
+    assert_eq!([settled_count(1, &block(10_000)), settled_count(2, &block(100))], [1, 1]);
+    assert_eq!(settled_count(200, &[]), 0, "a name outlasts its last duration");
+}
+
+#[test]
+fn a_retired_name_is_kept_until_that_runs_out() {
+    let mut settled_count = counter_of_names();
     let retirements = long_names(Update::on_vertex(Op::RetireLeft, 0).lasting(100), 0..1000);
     assert_eq!([settled_count(1, &retirements), settled_count(50, &[]), settled_count(200, &[])], [1000, 1000, 0]);
 }

@@ -1,0 +1,21 @@
+# Chosen names fill one row (open)
+
+**Found by.** The design notes on text ids, and a tester of moves.
+
+**How it shows.** Names that share the low 32 bits of their FNV-1a lie in one row or column under every seed. Their graph gets 507 when that is full. Nothing acknowledged is lost, and the caps on memory hold.
+
+**Cause.** A name's id is its FNV-1a, and the seeded hash that places it sees only that id.
+
+**Options.** They were worked out from the code, and none was built.
+
+| option | why not |
+|---|---|
+| Place by all 64 bits | Full collisions are easy to chain, and the test uses those |
+| Move the graph under another seed | The seed is applied after the collision |
+| Give a name a keyed hash as its id | It would mend this. But the log's records leave out an id that is its text's FNV-1a, and checkpoints, views and backups rely on it too. Every name would be an alias, so each job would take three more exchanges and a pass over all edges for its digests. Stored graphs would need a move that renumbers them |
+
+**Fix.** None.
+
+**Cost.** None.
+
+**Test.** `chosen_names_are_spread_over_the_grid` (`node/node/tests/text_ids.rs`) is expected to fail.
