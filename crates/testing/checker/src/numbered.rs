@@ -4,15 +4,17 @@ use anyhow::{Context, Result, ensure};
 use csv_core::{ReadFieldResult, Reader};
 use serde_json::Value;
 
-use crate::record::Answer;
-use crate::reference::number_of;
+use crate::record::{Answer, Named};
+use crate::reference::{Ids, Kind, number_of};
 
-pub fn numbered(answer: &Answer, is_csv: bool) -> Result<Answer> {
-    let body = if is_csv {
+pub fn numbered(graph: &Named, answer: &Answer, is_csv: bool) -> Result<Answer> {
+    let body = if graph.ids == Ids::Numbers {
+        answer.body.clone()
+    } else if is_csv {
         answer.body.lines().map(csv_line).collect::<Result<_>>()?
     } else {
         let mut body = answer.json()?;
-        json_field("", &mut body)?;
+        json_field("", &mut body, graph.kind)?;
         body.to_string()
     };
     Ok(Answer { body, ..answer.clone() })
@@ -39,15 +41,15 @@ fn csv_line(line: &str) -> Result<String> {
     Ok(fields.join(",") + "\n")
 }
 
-fn json_field(name: &str, value: &mut Value) -> Result<()> {
+fn json_field(name: &str, value: &mut Value, kind: Kind) -> Result<()> {
     match (name, &mut *value) {
         (_, Value::Null) => {}
-        (_, Value::Object(fields)) => fields.iter_mut().try_for_each(|(name, value)| json_field(name, value))?,
-        (_, Value::Array(items)) => items.iter_mut().try_for_each(|item| json_field(name, item))?,
-        ("left" | "right" | "lefts" | "src" | "dst", id) => {
+        (_, Value::Object(fields)) => fields.iter_mut().try_for_each(|(name, value)| json_field(name, value, kind))?,
+        (_, Value::Array(items)) => items.iter_mut().try_for_each(|item| json_field(name, item, kind))?,
+        ("left" | "right" | "lefts" | "src" | "dst" | "vertex", id) => {
             *id = number_of(id.as_str().with_context(|| format!("the id {id} is no string"))?)?.into();
         }
-        ("weight" | "upper_bound" | "cost", amount) => {
+        ("weight" | "upper_bound" | "cost", amount) if kind == Kind::Rides => {
             let stated = amount.as_f64().with_context(|| format!("{amount} is no number"))?;
             let cents = (stated * 100.0).round() as u64;
             ensure!(cents as f64 / 100.0 == stated, "{amount} is no amount with two decimals");

@@ -58,6 +58,11 @@ fn racing_dispatchers_keep_their_claims_while_graphs_move_and_zones_are_lost() {
     check("zones --nodes 6 --seconds 3 --seed 8 --depots 0 --loads 600 --spread-from 10000 -- --zones 3");
 }
 
+#[test]
+fn graphs_of_every_kind_keep_their_promises_with_text_ids() {
+    check("calm --nodes 3 --seconds 6 --seed 9 --depots 0 --loads 600 --text-ids --spread-from 10000");
+}
+
 /// Run it on three cores, as under `taskset -c 0-2`.
 #[test]
 #[ignore = "it takes minutes, and shows little on a machine with more cores"]

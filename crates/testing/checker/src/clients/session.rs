@@ -16,6 +16,7 @@ use super::http::{CSV, Link, Wire};
 use super::keys::Keys;
 use crate::answers::{Closed, Content, Receipt};
 use crate::record::{Answer, At, Event, Exchange, Goal, Graph, NodeId, Request, Route, Trespass, Waited, Write};
+use crate::reference::Ids;
 
 /// How long a client waits for an answer. Pauses and cuts last longer, so that many outcomes are unknown.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -46,6 +47,8 @@ pub struct Session {
     pub loads: u64,
     /// Whether a graph of rides is among those.
     pub has_rides: bool,
+    /// What the vertices of the other named graphs are called by.
+    pub ids: Ids,
     /// How many claims have been answered.
     pub(super) claims: AtomicU64,
     gateways: Mutex<Vec<Gateway>>,
@@ -75,6 +78,7 @@ impl Session {
             speaks_arrow: false,
             loads: 0,
             has_rides: false,
+            ids: Ids::Numbers,
             claims: AtomicU64::new(0),
             gateways: Mutex::new(gateways),
             link: Link::new(None),

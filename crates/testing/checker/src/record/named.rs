@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::At;
-use crate::reference::{Claim, Kind, Line, Side};
+use crate::reference::{Claim, Ids, Kind, Line, Side};
 
 /// One graph, from its creation to its drop.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -16,6 +16,9 @@ pub struct Named {
     pub generation: u32,
     /// Its definition.
     pub kind: Kind,
+    /// What its vertices are called by.
+    #[serde(default)]
+    pub ids: Ids,
 }
 
 /// What a client asked of such a graph.

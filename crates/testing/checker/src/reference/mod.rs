@@ -20,7 +20,7 @@ pub use cuts::Cuts;
 pub use matcher::maximum_matching;
 pub use named::{Claim, Kind, Line, NamedGraph, Side, UNMATCHED_CENTS};
 pub use routes::Routes;
-pub use texts::{fnv, number_of, text_id};
+pub use texts::{Ids, fnv, number_of, text_id};
 
 /// An edge of `compat` or a pair of its matching, as (left, right).
 pub type Pair = (u64, u64);

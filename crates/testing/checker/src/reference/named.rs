@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::assignment::heaviest_matching;
 use super::brandes::{Scores, scores};
-use super::{Pair, Update, fnv, mix, pair_digest, text_id};
+use super::{Ids, Pair, Update, mix, pair_digest};
 
 /// What a load without a pair costs in a graph of rides.
 pub const UNMATCHED_CENTS: u32 = 20_000;
@@ -36,15 +36,6 @@ impl Kind {
     /// What a pair adds to a summary's `weight`, given the weight or cost of its edge.
     pub fn worth(self, weight: u32) -> u32 {
         if self == Kind::Rides { UNMATCHED_CENTS - weight } else { weight }
-    }
-
-    /// What a pair adds to `matching_digest`.
-    pub fn pair_digest(self, (left, right): Pair) -> u64 {
-        pair_digest((self.in_digests(left), self.in_digests(right)))
-    }
-
-    fn in_digests(self, id: u64) -> u64 {
-        if self == Kind::Rides { fnv(&text_id(id)) } else { id }
     }
 }
 
@@ -84,6 +75,7 @@ pub enum Line {
 /// The graph after some lines and grants.
 pub struct NamedGraph {
     kind: Kind,
+    ids: Ids,
     /// An undirected edge has its smaller end first.
     weights: BTreeMap<Pair, u32>,
     reversed: BTreeSet<Pair>,
@@ -95,9 +87,9 @@ pub struct NamedGraph {
 
 impl NamedGraph {
     /// An empty graph.
-    pub fn new(kind: Kind) -> Self {
+    pub fn new(kind: Kind, ids: Ids) -> Self {
         let (weights, reversed, capacities, claims) = Default::default();
-        NamedGraph { kind, weights, reversed, capacities, claims, digest: 0, changes: 0 }
+        NamedGraph { kind, ids, weights, reversed, capacities, claims, digest: 0, changes: 0 }
     }
 
     /// Applies one line.
@@ -111,7 +103,7 @@ impl NamedGraph {
             Line::Edges(Update::DeleteLeft(id)) => self.delete_vertex(Side::Left, id),
             Line::Edges(Update::DeleteRight(id)) => self.delete_vertex(Side::Right, id),
             Line::Capacity(right, capacity) => {
-                let id = self.kind.in_digests(right);
+                let id = self.ids.in_digests(right);
                 let term = |capacity| if capacity == 1 { 0 } else { pair_digest((!id, u64::from(capacity))) };
                 let old = self.capacities.insert(right, capacity).unwrap_or(1);
                 self.digest = self.digest.wrapping_sub(term(old)).wrapping_add(term(capacity));
@@ -152,10 +144,11 @@ impl NamedGraph {
             }
             self.weights.remove(&edge)
         };
+        let plain = pair_digest(self.key(self.ids.in_digests(left), self.ids.in_digests(right)));
         let term = |weight: Option<u32>| match weight {
             None => 0,
-            Some(_) if self.kind == Kind::Unweighted => pair_digest(edge),
-            Some(weight) => mix(self.kind.pair_digest(edge).wrapping_add(weight.into())),
+            Some(_) if self.kind == Kind::Unweighted => plain,
+            Some(weight) => mix(plain.wrapping_add(weight.into())),
         };
         self.digest = self.digest.wrapping_sub(term(old)).wrapping_add(term(weight));
         self.changes += u64::from(old != weight);

@@ -1,8 +1,30 @@
-//! The text ids of a graph of rides. Each stands for a number, and they are in the same order as those.
+//! Text ids. Each stands for a number, and they are in the same order as those.
 
 use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
 
-use super::mix;
+use super::{Pair, mix, pair_digest};
+
+/// What a graph's vertices are called by. The record always has numbers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Ids {
+    /// By those.
+    #[default]
+    Numbers,
+    /// By the [`text_id`] of each.
+    Texts,
+}
+
+impl Ids {
+    /// What a pair adds to `matching_digest`.
+    pub fn pair_digest(self, (left, right): Pair) -> u64 {
+        pair_digest((self.in_digests(left), self.in_digests(right)))
+    }
+
+    pub(super) fn in_digests(self, id: u64) -> u64 {
+        if self == Ids::Texts { fnv(&text_id(id)) } else { id }
+    }
+}
 
 const DIGITS: usize = 16;
 

@@ -114,7 +114,7 @@ pub fn namesakes(stage: &mut Stage) -> Result<()> {
         session.set_gateways(gateways.iter().filter(|it| it.node != paused.node).cloned().collect());
         stage.perform(&[Step::AwaitHealthy, Step::Pause(vec![paused.node])])?;
         caller.call_at(paused, &kept, &Call::Drop);
-        caller.call_at(paused, &Named { name: "gone".to_owned(), generation, kind: Kind::Weighted }, &Call::Create);
+        caller.call_at(paused, &Named { name: "gone".to_owned(), generation, ..kept.clone() }, &Call::Create);
         let gone = caller.create("gone", generation, Kind::Weighted)?;
         [&gone, &kept]
             .into_iter()

@@ -46,6 +46,7 @@ use crate::clients::{FOLLOWERS_HERE, Session, Shape, closing_batches, settle, un
 use crate::judge::{Verdict, compare, judge};
 use crate::nemesis::{Cluster, perform};
 use crate::record::{self, Event, Graph, Settings, Step};
+use crate::reference::Ids;
 use catalogue::Telling;
 
 /// How long a local cluster is given to heal, acknowledge or publish. P8 names no time; this tells slow from stuck.
@@ -74,6 +75,9 @@ pub struct Load {
     /// Adds one more such graph, with text ids and costs, which meets storms with hubs and has its pairs outbid.
     #[arg(long, requires = "loads")]
     pub rides: bool,
+    /// Gives the named graphs text ids.
+    #[arg(long)]
+    pub text_ids: bool,
     /// Adds clients that subscribe to the matching.
     #[arg(long)]
     pub followers: bool,
@@ -85,6 +89,10 @@ pub struct Load {
 impl Load {
     fn shape(&self) -> Shape {
         Shape { side: self.side, depots: self.depots.max(9) }
+    }
+
+    fn ids(&self) -> Ids {
+        if self.text_ids { Ids::Texts } else { Ids::Numbers }
     }
 
     fn graphs(&self) -> Vec<Graph> {
@@ -202,7 +210,7 @@ impl Run {
         let mut session = Session::new(cluster.gateways(), self.load.graphs(), PATIENCE, &folder.join(RECORD_FILE))?;
         session.followers = if self.load.followers { FOLLOWERS_HERE } else { &[] };
         (session.speaks_arrow, session.loads) = (self.load.arrow, self.load.loads);
-        session.has_rides = self.load.rides;
+        (session.has_rides, session.ids) = (self.load.rides, self.load.ids());
         session.note(&Event::Settings(self.settings()?));
         session.note(&Event::Layout(cluster.layout()));
         self.spread_from.into_iter().try_for_each(|bytes| cluster.spread_from(bytes, &session))?;
@@ -232,7 +240,7 @@ impl Run {
 impl fmt::Display for Run {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let story = self.story.to_possible_value().ok_or(fmt::Error)?;
-        let Load { seed, seconds, side, depots, loads, rides, followers, arrow } = self.load;
+        let Load { seed, seconds, side, depots, loads, rides, text_ids, followers, arrow } = self.load;
         write!(out, "run {} --nodes {} --seed {seed} --seconds {seconds}", story.get_name(), self.nodes)?;
         write!(out, " --side {side} --depots {depots} --loads {loads}")?;
         let Ballast { storms, worlds } = self.ballast;
@@ -241,7 +249,13 @@ impl fmt::Display for Run {
         }
         self.spread_from.into_iter().try_for_each(|bytes| write!(out, " --spread-from {bytes}"))?;
         self.next_binary.iter().try_for_each(|path| write!(out, " --next-binary {path}"))?;
-        let switches = [("--rides", rides), ("--followers", followers), ("--arrow", arrow), ("--keys", self.keys)];
+        let switches = [
+            ("--rides", rides),
+            ("--text-ids", text_ids),
+            ("--followers", followers),
+            ("--arrow", arrow),
+            ("--keys", self.keys),
+        ];
         for (flag, _) in switches.iter().filter(|(_, is_on)| *is_on) {
             write!(out, " {flag}")?;
         }

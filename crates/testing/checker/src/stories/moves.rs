@@ -12,7 +12,7 @@ use super::markets::{delete, insert};
 use crate::answers::Receipt;
 use crate::clients::{Caller, Session};
 use crate::record::{At, Call, Change, Goal, Named, NodeId, Step, View};
-use crate::reference::{Kind, mix, pairs_digest};
+use crate::reference::{Ids, Kind, mix, pairs_digest};
 
 /// So many lone edges nearly fill three nodes of 64 MiB.
 const LONE_EDGES: u64 = 640_000;
@@ -93,6 +93,7 @@ fn make_room_and_settle(stage: &mut Stage, graph: &Named) -> Result<()> {
 /// Inserts edges from this index until 507, checks their number and digest, and gives the next index. Tens of millions
 /// of edges are too many for the record, so the judge sees only the nodes' peaks and how the wait ended.
 fn fill_unrecorded(session: &Session, graph: &Named, mut edges: u64, edge: impl Fn(u64) -> (u64, u64)) -> Result<u64> {
+    ensure!(graph.ids == Ids::Numbers, "this story does not take --text-ids");
     let (root, mut saved, mut progress) = (format!("/v1/graphs/{}", graph.name), 0, Instant::now());
     loop {
         let mut body = String::new();

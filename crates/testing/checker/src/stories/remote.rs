@@ -74,7 +74,7 @@ pub fn record_remote(remote: &Remote) -> Result<()> {
     let mut session = remote.cluster.open(remote.load.graphs(), &mut rng)?;
     session.followers = if remote.load.followers { FOLLOWERS_ELSEWHERE } else { &[] };
     (session.speaks_arrow, session.loads) = (remote.load.arrow, remote.load.loads);
-    session.has_rides = remote.load.rides;
+    (session.has_rides, session.ids) = (remote.load.rides, remote.load.ids());
     let has_healed = thread::scope(|scope| {
         remote.ballast.lay(scope, &session, &mut rng).map(|()| {
             eprintln!("the load is on for {} s: make the faults now", remote.load.seconds);

@@ -9,7 +9,7 @@ use super::Stage;
 use crate::clients::{Caller, vertex};
 use crate::nemesis::plan;
 use crate::record::{At, Call, Change, Goal, Named, Step, View};
-use crate::reference::{Claim, Kind, Line, Side, Update, mix};
+use crate::reference::{Claim, Ids, Kind, Line, Side, Update, mix};
 
 /// As many lines with 20-digit ids and a weight as fit a body of 1 MiB.
 const LINES_A_WRITE: u64 = 15_000;
@@ -80,7 +80,7 @@ pub fn outgrown(stage: &mut Stage) -> Result<()> {
 }
 
 fn weighted(name: &str) -> Named {
-    Named { name: name.to_owned(), generation: 0, kind: Kind::Weighted }
+    Named { name: name.to_owned(), generation: 0, kind: Kind::Weighted, ids: Ids::Numbers }
 }
 
 fn create(caller: &mut Caller, graph: &Named) -> Option<()> {

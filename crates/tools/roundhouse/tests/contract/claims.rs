@@ -12,18 +12,19 @@ use serde_json::{Value, json};
 use super::cluster::Cluster;
 use super::graphs::{BETWEENNESS, create};
 use super::http::{Answer, Gateway, MATCHING, eventually};
+use super::ids::written;
 use super::model::lines;
 
 const JSON: &str = "application/json";
 
 fn claim_as(gateway: &Gateway, query: &str, [left, right, owner]: [u64; 3]) -> Answer {
-    let body = json!({"left": left, "right": right, "owner": owner}).to_string();
+    let body = json!({"left": written(left), "right": written(right), "owner": owner}).to_string();
     gateway.post(&format!("{MATCHING}/claims{query}"), JSON, body)
 }
 
 /// Sends a claim, and leaves its answer in the socket.
 pub fn send_claim(gateway: &Gateway, query: &str, [left, right, owner]: [u64; 3]) -> TcpStream {
-    let body = json!({"left": left, "right": right, "owner": owner}).to_string();
+    let body = json!({"left": written(left), "right": written(right), "owner": owner}).to_string();
     let head =
         format!("POST {MATCHING}/claims{query} HTTP/1.0\r\nContent-Type: {JSON}\r\nContent-Length: {}", body.len());
     let mut socket = TcpStream::connect(&gateway.address).unwrap();

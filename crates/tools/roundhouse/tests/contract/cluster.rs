@@ -42,6 +42,9 @@ impl Cluster {
         let (nodes, gateways, processes, restarted) = Default::default();
         let mut cluster = Self { dir, flags, nodes, gateways, processes, restarted };
         cluster.up();
+        if super::ids::are_text() {
+            super::ids::make_text(cluster.gateway(0));
+        }
         cluster
     }
 

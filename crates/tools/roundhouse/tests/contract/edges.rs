@@ -54,7 +54,7 @@ fn a_hub_is_read_as_of_its_batch_whatever_the_open_one_does_to_it() {
     model.save(cluster.gateway(0), &Vec::from_iter(lefts.iter().map(|&left| Update::insert(left, HUB))));
     model.close(cluster.gateway(0));
     let (batch, lone) = (model.batch, lefts[0]);
-    lefts.sort_unstable();
+    lefts.sort_by_cached_key(super::ids::order);
     let first = Vec::from_iter(lefts[..10_000].iter().map(|&left| (left, HUB, 1)));
     let check = |gateway: &Gateway| {
         assert!(edges(gateway, "compat/edges?right=7&limit=10000", batch) == answer(batch, 100_000, &first));

@@ -32,6 +32,7 @@ pub struct Answer {
     pub label: Option<u64>,
     pub retry_after: Option<u64>,
     pub has_receipt: bool,
+    has_text_ids: bool,
     /// A claim has its receipt in a header.
     receipt_header: Option<(u64, u64)>,
     pub body: String,
@@ -139,6 +140,7 @@ impl Answer {
         let (label, retry_after) = (number("Roundhouse-Batch"), number("Retry-After"));
         let receipt_header =
             response.headers().get("Roundhouse-Receipt").map(|it| super::model::edge(it.to_str().unwrap()));
+        let has_text_ids = response.headers().contains_key("Roundhouse-Ids");
         let has_receipt = receipt_header.is_some();
         let body = response.body_mut().with_config().limit(1 << 30).read_to_string()?;
         let answer = Self {
@@ -146,6 +148,7 @@ impl Answer {
             label,
             retry_after,
             has_receipt,
+            has_text_ids,
             receipt_header,
             body,
             is_repeat: false,
@@ -166,7 +169,11 @@ impl Answer {
 
     #[track_caller]
     pub fn json(&self) -> Value {
-        serde_json::from_str(self.text()).unwrap()
+        let mut value = serde_json::from_str(self.text()).unwrap();
+        if self.has_text_ids && super::ids::are_text() {
+            super::ids::number("", &mut value);
+        }
+        value
     }
 
     #[track_caller]

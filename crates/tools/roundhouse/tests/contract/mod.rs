@@ -11,6 +11,7 @@ mod following;
 mod graphs;
 mod growth;
 mod http;
+mod ids;
 mod late;
 mod model;
 mod reading;

@@ -5,6 +5,7 @@ use roundhouse_workload::Edge;
 use roundhouse_workload::reference::{Graph, Indexed, Pairs};
 
 use super::http::{Answer, Gateway};
+use super::ids::{are_text, digest};
 
 /// The longest lines of this many updates fit one body.
 const REQUEST_UPDATES_MAX: usize = 20_000;
@@ -67,8 +68,12 @@ impl Model {
             assert!(self.graph.contains(left, right), "the pair {left},{right} is no edge at batch {batch}");
             pairs.add((left, right)).unwrap();
         }
-        assert_eq!(summary.json()["graph_digest"], format!("{:016x}", self.graph.digest()));
-        assert_eq!(summary.json()["matching_digest"], format!("{:016x}", pairs.digest()));
+        let (graph_digest, pairs_digest) = match are_text() {
+            true => (digest(self.graph.edges()), digest(pairs.iter())),
+            false => (self.graph.digest(), pairs.digest()),
+        };
+        assert_eq!(summary.json()["graph_digest"], format!("{graph_digest:016x}"));
+        assert_eq!(summary.json()["matching_digest"], format!("{pairs_digest:016x}"));
         let [edge_count, size, bound] = ["edges", "size", "upper_bound"].map(|field| summary.number(field) as usize);
         assert_eq!((edge_count, size), (self.graph.edge_count(), pairs.size()));
         let maximum = Indexed::new(self.graph.edges()).maximum();

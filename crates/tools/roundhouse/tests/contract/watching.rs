@@ -12,6 +12,7 @@ use serde_json::Value;
 
 use super::cluster::Cluster;
 use super::http::{Answer, Gateway, MATCHING, eventually};
+use super::ids::digest;
 use super::model::{Model, edge};
 
 /// Follows the events through the batch `last`, checking each batch's digest, and returns the batches that it saw.
@@ -30,7 +31,7 @@ fn follow(gateway: &Gateway, header: (&str, &str), pairs: &mut Pairs, last: u64,
             "event: batch" => {
                 additions.drain(..).for_each(|pair| pairs.add(pair).unwrap());
                 let summary: Value = serde_json::from_str(data.next().unwrap()).unwrap();
-                assert_eq!(summary["matching_digest"], format!("{:016x}", pairs.digest()));
+                assert_eq!(summary["matching_digest"], format!("{:016x}", digest(pairs.iter())));
                 seen.push(event[1].strip_prefix("id: ").unwrap().parse().unwrap());
                 then();
             }

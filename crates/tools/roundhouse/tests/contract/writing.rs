@@ -5,12 +5,12 @@ use std::io::{Write, read_to_string};
 use std::net::TcpStream;
 
 use roundhouse_client::Update;
-use roundhouse_workload::reference::digest;
 use rustix::process::Signal;
 use serde_json::json;
 
 use super::cluster::Cluster;
 use super::http::{Gateway, UPDATES, eventually};
+use super::ids::digest;
 use super::model::lines;
 
 const MIB: usize = 1 << 20;

@@ -7,14 +7,15 @@ use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use serde_json::Value;
 
-use super::read_whole;
-use super::wire::wire;
+use super::wire::{claim_line, wire};
+use super::{lines_a_write, read_whole};
 use crate::answers::{Outcome, Receipt, pair};
 use crate::clients::http::{CSV, Method, Wire};
 use crate::clients::session::{ANSWER_TIMEOUT, RETRY_PAUSE};
 use crate::clients::{Gateway, Session};
+use crate::numbered::numbered;
 use crate::record::{Answer, At, Call, Exchange, Goal, Named, Probe, Request, View};
-use crate::reference::{Claim, Kind, Line, Pair};
+use crate::reference::{Claim, Ids, Kind, Line, Pair};
 
 pub struct Caller<'a> {
     pub session: &'a Session,
@@ -58,7 +59,7 @@ impl<'a> Caller<'a> {
 
     /// Creates a graph that a story cannot do without.
     pub fn create(&mut self, name: &str, generation: u32, kind: Kind) -> Result<Named> {
-        let graph = Named { name: name.to_owned(), generation, kind };
+        let graph = Named { name: name.to_owned(), generation, kind, ids: self.session.ids };
         let answer = self.administer(&graph, &Call::Create);
         ensure!(answer.is_some_and(|(answer, _)| answer.status <= 201), "{graph:?} was not created");
         Ok(graph)
@@ -66,7 +67,10 @@ impl<'a> Caller<'a> {
 
     /// Writes lines, and waits until every gateway shows them.
     pub fn publish(&mut self, graph: &Named, lines: Vec<Line>) -> Result<()> {
-        let saved = self.write(graph, lines).with_context(|| format!("{graph:?} did not take a write"))?;
+        let mut saved = 0;
+        for lines in lines.chunks(if graph.ids == Ids::Texts { lines_a_write(graph) } else { usize::MAX }) {
+            saved = self.write(graph, lines.into()).with_context(|| format!("{graph:?} did not take a write"))?;
+        }
         ensure!(self.await_published(graph, saved), "{graph:?} did not publish batch {saved}");
         Ok(())
     }
@@ -80,13 +84,13 @@ impl<'a> Caller<'a> {
         });
         let pairs = pairs.with_context(|| format!("{graph:?} cannot be read"))?;
         read_whole(self, graph, pairs.batch.context("the pairs have no batch")?);
-        pairs.body.lines().map(pair).collect()
+        numbered(graph, &pairs, true)?.body.lines().map(pair).collect()
     }
 
     /// Imports claims, and gives the batch in which they were saved. The judge sees only that they were.
     pub fn import(&mut self, graph: &Named, claims: &[Claim]) -> Option<u64> {
         let path = format!("/v1/graphs/{}/matching/claims/import?producer={:x}&seq=1", graph.name, self.rng.u64(..));
-        let lines = claims.iter().map(|Claim { left, right, owner }| format!("{left},{right},{owner}\n"));
+        let lines = claims.iter().map(|&claim| claim_line(graph, claim));
         let (session, wire, mut receipt) = (self.session, Wire::post(path, CSV, String::from_iter(lines)), None);
         session.insist(Goal::Acknowledged, session.patience, || {
             receipt = self.probe_with("an import", graph, &wire, 200).and_then(|it| it.success()?.json().ok());

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 
 use super::workload::Market;
-use super::{Caller, LINES_A_WRITE, read_whole};
+use super::{Caller, lines_a_write, read_whole};
 use crate::answers::{Receipt, pair};
 use crate::clients::Session;
 use crate::record::{Call, Event, Named, Request};
@@ -27,7 +27,7 @@ impl<'a> Lockstep<'a> {
     /// Creates the graph.
     pub fn new(session: &'a Session, rng: &mut Rng) -> Result<Self> {
         let (mut caller, kind) = (Caller::impatient(session, rng), Kind::Weighted);
-        let graph = Named { name: "bids".to_owned(), generation: 0, kind };
+        let graph = Named { name: "bids".to_owned(), generation: 0, kind, ids: session.ids };
         caller.administer(&graph, &Call::Create).context("no graph was created")?;
         Ok(Lockstep { caller, graph, market: Market { kind, loads: session.loads } })
     }
@@ -36,8 +36,11 @@ impl<'a> Lockstep<'a> {
     pub fn draw(&mut self, is_first: bool) -> Vec<Call> {
         let (market, rng, sender) = (self.market, &mut self.caller.rng, || (String::new(), 0));
         let lines = if is_first { market.opening(rng) } else { (0..30).flat_map(|_| market.lines(rng)).collect() };
-        let writes =
-            lines.chunks(LINES_A_WRITE).map(|it| Call::Write { sender: sender(), is_json: false, lines: it.into() });
+        let writes = lines.chunks(lines_a_write(&self.graph)).map(|it| Call::Write {
+            sender: sender(),
+            is_json: false,
+            lines: it.into(),
+        });
         writes.chain((0..3).map(|owner| Call::Claim(sender(), market.claim(owner, rng)))).collect()
     }
 

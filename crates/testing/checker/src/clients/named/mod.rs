@@ -23,7 +23,7 @@ use super::{Session, Shape, vertex};
 use crate::answers::pair;
 use crate::numbered::numbered;
 use crate::record::{At, Call, Named, Request, View};
-use crate::reference::{Claim, Kind, Line, Pair, Side, Update};
+use crate::reference::{Claim, Ids, Kind, Line, Pair, Side, Update};
 pub use caller::Caller;
 pub use lockstep::{Lockstep, saved_calls};
 pub use straggler::Straggler;
@@ -32,9 +32,11 @@ use workload::{Market, OWNERS};
 /// How many there are without the graph of rides.
 pub const DISPATCHERS: usize = 12;
 const TENANTS: usize = 2;
-const LINES_A_WRITE: usize = 10_000;
-/// So many fit in a body even with the longest text ids.
-const RIDES_A_WRITE: usize = 3_000;
+
+/// So many fit in a body even with the longest ids.
+fn lines_a_write(graph: &Named) -> usize {
+    if graph.ids == Ids::Texts { 3_000 } else { 10_000 }
+}
 
 /// A graph that lasts, as its clients share it.
 struct Shared {
@@ -72,8 +74,9 @@ pub fn serve(session: &Session, _: Shape, mut rng: Rng) {
         for (name, kind, dispatchers) in
             graphs.into_iter().chain(session.has_rides.then_some(("rides", Kind::Rides, DISPATCHERS / 2)))
         {
+            let ids = if kind == Kind::Rides { Ids::Texts } else { session.ids };
             let (graph, caller) =
-                (Named { name: name.to_owned(), generation: 0, kind }, Caller::new(session, &mut rng));
+                (Named { name: name.to_owned(), generation: 0, kind, ids }, Caller::new(session, &mut rng));
             let shared = Shared { graph, market: Market { kind, loads: session.loads }, saved: AtomicU64::new(0) };
             scope.spawn(move || shared.run(caller, dispatchers));
         }
@@ -108,7 +111,7 @@ impl Shared {
     }
 
     fn write(&self, caller: &mut Caller, lines: &[Line]) {
-        for lines in lines.chunks(if self.graph.kind == Kind::Rides { RIDES_A_WRITE } else { LINES_A_WRITE }) {
+        for lines in lines.chunks(lines_a_write(&self.graph)) {
             self.saved.fetch_max(caller.write(&self.graph, lines.to_vec()).unwrap_or(0), Ordering::Relaxed);
         }
     }
@@ -216,6 +219,6 @@ fn read_whole(caller: &mut Caller, graph: &Named, batch: u64) {
 /// The pairs that can be read. Whatever is wrong with the answer is left to the judge.
 fn read_pairs(caller: &mut Caller, graph: &Named, at: At) -> Vec<Pair> {
     let answer = caller.read(graph, View::Pairs, at).unwrap_or_default();
-    let answer = if graph.kind == Kind::Rides { numbered(&answer, true).unwrap_or_default() } else { answer };
+    let answer = numbered(graph, &answer, true).unwrap_or_default();
     answer.body.lines().flat_map(pair).collect()
 }

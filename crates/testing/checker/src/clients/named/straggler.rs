@@ -4,11 +4,12 @@ use anyhow::{Context, Result};
 use fastrand::Rng;
 
 use super::Caller;
-use super::wire::wire;
+use super::wire::{claim_line, wire};
 use crate::answers::Closed;
 use crate::clients::http::{CSV, Wire};
 use crate::clients::session::ANSWER_TIMEOUT;
 use crate::clients::{Gateway, Session};
+use crate::numbered::numbered;
 use crate::record::{Call, Goal, Named, Probe, Request};
 use crate::reference::Claim;
 
@@ -30,12 +31,9 @@ impl Straggler {
     }
 
     /// An import by a producer of its own.
-    pub fn import(graph: &Named, Claim { left, right, owner }: Claim, rng: &mut Rng, status: u16) -> Self {
+    pub fn import(graph: &Named, claim: Claim, rng: &mut Rng, status: u16) -> Self {
         let path = format!("/v1/graphs/{}/matching/claims/import?producer={:x}&seq=1", graph.name, rng.u64(..));
-        Straggler {
-            request: probe("an import", status),
-            wire: Wire::post(path, CSV, format!("{left},{right},{owner}")),
-        }
+        Straggler { request: probe("an import", status), wire: Wire::post(path, CSV, claim_line(graph, claim)) }
     }
 
     /// Brings a dropped graph back as `new_name`. The judge takes that for a graph of which it knows nothing.
@@ -109,6 +107,6 @@ impl Caller<'_> {
             claims = session.unrecorded(&path, None).filter(|answer| answer.status == 200);
             claims.is_some()
         });
-        claims.map(|answer| answer.body)
+        Some(numbered(graph, &claims?, true).ok()?.body)
     }
 }

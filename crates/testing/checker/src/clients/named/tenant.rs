@@ -12,7 +12,7 @@ pub fn come_and_go(mut caller: Caller, tenant: usize) {
     let (mut names, mut last_id) = (0, None);
     for generation in 0.. {
         let kind = [Kind::Weighted, Kind::Undirected, Kind::Unweighted, Kind::Directed][caller.rng.usize(..4)];
-        let graph = Named { name: format!("tenant_{tenant}-{names}"), generation, kind };
+        let graph = Named { name: format!("tenant_{tenant}-{names}"), generation, kind, ids: caller.session.ids };
         // A creation or drop that is still on its way could strike the next graph of that name, and rightly so.
         names += u32::from(live_once(&mut caller, &graph, &mut last_id) != Some(false));
         if !caller.session.rest(Duration::from_millis(caller.rng.u64(..300))) {

@@ -5,27 +5,30 @@ use serde_json::{Value, json};
 
 use crate::clients::http::{CSV, JSON, Method, Wire, fields, with_query};
 use crate::record::{Call, Named, View};
-use crate::reference::{Claim, Kind, Line, Side, UNMATCHED_CENTS, text_id};
+use crate::reference::{Claim, Ids, Kind, Line, Side, UNMATCHED_CENTS, text_id};
 
 pub fn wire(graph: &Named, call: &Call) -> Wire {
     let root = format!("/v1/graphs/{}", graph.name);
     match call {
         Call::Create => {
-            let definition = match graph.kind {
+            let mut definition = match graph.kind {
                 Kind::Unweighted => json!({"measure": "matching"}),
                 Kind::Weighted => json!({"measure": "matching", "weighted": true}),
                 Kind::Undirected => json!({"measure": "betweenness"}),
                 Kind::Directed => json!({"measure": "betweenness", "directed": true, "refresh_ms": "60000"}),
-                Kind::Rides => json!({"measure": "matching", "ids": "text", "decimals": 2, "objective": "min_cost",
+                Kind::Rides => json!({"measure": "matching", "decimals": 2, "objective": "min_cost",
                                       "unmatched_cost": UNMATCHED_CENTS / 100}),
             };
+            if graph.ids == Ids::Texts {
+                definition["ids"] = "text".into();
+            }
             Wire { method: Some(Method::Put), ..Wire::post(root, JSON, definition.to_string()) }
         }
         Call::Drop => Wire { method: Some(Method::Delete), ..Wire::get(root) },
         Call::List => Wire::get("/v1/graphs"),
         Call::Write { sender: (producer, seq), is_json, lines } => {
             let path = format!("{root}/updates?producer={producer}&seq={seq}");
-            let lines = lines.iter().map(|&line| line_fields(graph.kind, line));
+            let lines = lines.iter().map(|&line| line_fields(graph, line));
             if *is_json {
                 let updates = Vec::from_iter(lines.map(|fields| object(fields, *seq)));
                 Wire::post(path, JSON, json!({"updates": updates}).to_string())
@@ -35,32 +38,32 @@ pub fn wire(graph: &Named, call: &Call) -> Wire {
         }
         Call::Claim((producer, seq), Claim { left, right, owner }) => {
             let fields =
-                vec![("left", id(graph.kind, *left)), ("right", id(graph.kind, *right)), ("owner", json!(owner))];
+                vec![("left", id(graph.ids, *left)), ("right", id(graph.ids, *right)), ("owner", json!(owner))];
             let path = format!("{root}/matching/claims?producer={producer}&seq={seq}");
             Wire::post(path, JSON, object(fields, *seq).to_string())
         }
         Call::Read(view, at) => {
-            let (route, parameter) = route(graph.kind, *view);
+            let (route, parameter) = route(graph, *view);
             Wire::get(with_query(&format!("{root}/{route}"), parameter, *at))
         }
     }
 }
 
-fn route(kind: Kind, view: View) -> (String, Option<String>) {
+fn route(&Named { kind, ids, .. }: &Named, view: View) -> (String, Option<String>) {
     let name = |side| match (kind, side) {
         (Kind::Directed, Side::Right) => "incoming=true&vertex",
         (Kind::Undirected | Kind::Directed, _) => "vertex",
         (_, Side::Left) => "left",
         (_, Side::Right) => "right",
     };
-    let spell = |id| match kind {
-        Kind::Rides => utf8_percent_encode(&text_id(id), NON_ALPHANUMERIC).to_string(),
-        _ => id.to_string(),
+    let spell = |id| match ids {
+        Ids::Texts => utf8_percent_encode(&text_id(id), NON_ALPHANUMERIC).to_string(),
+        Ids::Numbers => id.to_string(),
     };
     match view {
         View::Summary if !kind.is_matching() => ("betweenness".to_owned(), Some("k=3".to_owned())),
         View::Summary => ("matching".to_owned(), None),
-        View::Score(id) => (format!("betweenness/vertex/{id}"), None),
+        View::Score(id) => (format!("betweenness/vertex/{}", spell(id)), None),
         View::TopEdges(k) => ("betweenness/edges".to_owned(), Some(format!("k={k}"))),
         View::Pairs => ("matching/pairs".to_owned(), None),
         View::Claims => ("matching/claims".to_owned(), None),
@@ -74,12 +77,17 @@ fn route(kind: Kind, view: View) -> (String, Option<String>) {
     }
 }
 
-fn id(kind: Kind, id: u64) -> Value {
-    if kind == Kind::Rides { text_id(id).into() } else { id.into() }
+/// A line of an import.
+pub fn claim_line(graph: &Named, Claim { left, right, owner }: Claim) -> String {
+    csv(vec![("left", id(graph.ids, left)), ("right", id(graph.ids, right)), ("owner", owner.into())])
+}
+
+fn id(ids: Ids, id: u64) -> Value {
+    if ids == Ids::Texts { text_id(id).into() } else { id.into() }
 }
 
 /// A line's fields with their names in JSON, in their order in CSV.
-fn line_fields(kind: Kind, line: Line) -> Vec<(&'static str, Value)> {
+fn line_fields(&Named { kind, ids, .. }: &Named, line: Line) -> Vec<(&'static str, Value)> {
     let (op, src, dst, last) = match line {
         Line::Edges(update) => {
             let (op, src, dst, weight) = fields(update);
@@ -91,8 +99,8 @@ fn line_fields(kind: Kind, line: Line) -> Vec<(&'static str, Value)> {
         Line::Clear(Side::Left, left) => ("clear_left", left, None, None),
         Line::Clear(Side::Right, right) => ("clear_right", right, None, None),
     };
-    let dst = dst.map(|dst| ("dst", id(kind, dst)));
-    [("op", op.into()), ("src", id(kind, src))].into_iter().chain(dst).chain(last).collect()
+    let dst = dst.map(|dst| ("dst", id(ids, dst)));
+    [("op", op.into()), ("src", id(ids, src))].into_iter().chain(dst).chain(last).collect()
 }
 
 fn csv(fields: Vec<(&str, Value)>) -> String {

@@ -45,7 +45,7 @@ impl<'a> Life<'a> {
         let (mut entries, mut places, mut reads) = (Vec::new(), HashMap::new(), BTreeMap::<_, Vec<_>>::new());
         for &(exchange, call) in &calls {
             let parsed = match (call, exchange.success()) {
-                (&Call::Read(view, at), Some(answer)) => Shown::parse(graph.kind, view, answer)
+                (&Call::Read(view, at), Some(answer)) => Shown::parse(graph, view, answer)
                     .map(|(batch, shown)| reads.entry(batch).or_default().push(Read { exchange, view, at, shown })),
                 (Call::Write { .. } | Call::Claim(..), _) => {
                     let place = *places.entry(call).or_insert_with(|| {

@@ -79,7 +79,8 @@ fn replay(life: &Life, epsilon_thousandths: u64, verdict: &mut Verdict) {
     let mut writes = life.log().into_iter().peekable();
     let (bids, repeats) = (claims::bids(life), repeats(life));
     let batches = BTreeSet::from_iter(life.reads.keys().chain(repeats.keys()).copied());
-    let (mut graph, mut bids, mut open) = (NamedGraph::new(life.graph.kind), bids.iter().peekable(), Vec::new());
+    let (mut graph, mut bids, mut open) =
+        (NamedGraph::new(life.graph.kind, life.graph.ids), bids.iter().peekable(), Vec::new());
     // Each right vertex's earlier capacities, with the batches that replaced them.
     let mut replaced = BTreeMap::<u64, Vec<(u64, usize)>>::new();
     let (mut unchanged, mut since_optimum) = (None, 0);

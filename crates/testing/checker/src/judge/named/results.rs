@@ -166,7 +166,7 @@ impl Batch<'_> {
         require(lost.is_none(), Rule::P9Exclusive, || format!("{lost:?} is not among the pairs"))?;
         lefts.iter().try_for_each(|(&right, lefts)| self.check_room(right, lefts))?;
         let Some((_, stated)) = self.life.summary_at(self.number) else { return Ok(()) };
-        let digest = pairs.iter().map(|&pair| self.life.graph.kind.pair_digest(pair)).fold(0, u64::wrapping_add);
+        let digest = pairs.iter().map(|&pair| self.life.graph.ids.pair_digest(pair)).fold(0, u64::wrapping_add);
         let found = (pairs.len() as u64, weight, digest);
         let is_true = found == (stated.summary.size, stated.weight, stated.summary.matching_digest);
         require(is_true, Rule::P2Labelled, || format!("size, weight and digest are {found:?}, unlike {stated:?}"))

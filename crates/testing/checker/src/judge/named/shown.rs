@@ -5,8 +5,8 @@ use serde::Deserialize;
 
 use crate::answers::{Changes, Summary, changes, digest, pair};
 use crate::numbered::numbered;
-use crate::record::{Answer, View};
-use crate::reference::{Claim, Kind, Pair, Side};
+use crate::record::{Answer, Named, View};
+use crate::reference::{Claim, Pair, Side};
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Weighed {
@@ -78,9 +78,9 @@ pub enum Shown {
 }
 
 impl Shown {
-    pub fn parse(kind: Kind, view: View, answer: &Answer) -> Result<(u64, Shown)> {
+    pub fn parse(graph: &Named, view: View, answer: &Answer) -> Result<(u64, Shown)> {
         let is_csv = matches!(view, View::Pairs | View::Claims | View::Changes(_));
-        let answer = if kind == Kind::Rides { &numbered(answer, is_csv)? } else { answer };
+        let answer = &numbered(graph, answer, is_csv)?;
         let (batch, lines) = (answer.batch.context("no Roundhouse-Batch header")?, answer.body.lines());
         if !is_csv {
             let stated = answer.json::<serde_json::Value>()?["batch"].as_u64();
@@ -89,7 +89,7 @@ impl Shown {
         let shown = match view {
             View::Score(_) => Shown::Score(answer.json()?),
             View::TopEdges(_) => Shown::Ranked(answer.json()?),
-            View::Summary if !kind.is_matching() => Shown::Ranked(answer.json()?),
+            View::Summary if !graph.kind.is_matching() => Shown::Ranked(answer.json()?),
             View::Summary => Shown::Summary(answer.json()?),
             View::Pairs => Shown::Pairs(sorted(lines.map(pair).collect::<Result<_>>()?)),
             View::Claims => Shown::Claims(sorted(lines.map(claim).collect::<Result<_>>()?)),

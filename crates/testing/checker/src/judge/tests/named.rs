@@ -10,7 +10,14 @@ const BOOKED: Claim = Claim { left: 2, right: 7, owner: 5 };
 const PAIRS: [Pair; 3] = [(2, 7), (3, 8), (4, 8)];
 
 fn call(second: u64, call: Call, outcome: Result<Answer, String>) -> Event {
-    at(second, Request::Named(Named { name: "bids".to_owned(), generation: 0, kind: Kind::Weighted }, call), outcome)
+    at(
+        second,
+        Request::Named(
+            Named { name: "bids".to_owned(), generation: 0, kind: Kind::Weighted, ids: Default::default() },
+            call,
+        ),
+        outcome,
+    )
 }
 
 fn save(second: u64, batch: u64, lines: &[Line]) -> Event {

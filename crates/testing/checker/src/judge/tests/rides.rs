@@ -1,13 +1,17 @@
 //! Text ids, costs, decimals, and clearing a vertex.
 
 use super::*;
-use crate::reference::{Claim, Kind, Line, Side, fnv, text_id};
+use crate::reference::{Claim, Ids, Kind, Line, Side, fnv, text_id};
 
 /// Load 1 has two trucks, and load 2 only the cheaper of those.
 const EDGES: [(u64, u64, u32); 3] = [(1, 7, 0), (1, 8, 950), (2, 7, 125)];
 
 fn call(second: u64, call: Call, outcome: Result<Answer, String>) -> Event {
-    at(second, Request::Named(Named { name: "rides".to_owned(), generation: 0, kind: Kind::Rides }, call), outcome)
+    at(
+        second,
+        Request::Named(Named { name: "rides".to_owned(), generation: 0, kind: Kind::Rides, ids: Ids::Texts }, call),
+        outcome,
+    )
 }
 
 fn save(batch: u64, lines: &[Line]) -> Event {
