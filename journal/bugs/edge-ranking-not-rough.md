@@ -6,7 +6,7 @@
 
 **Cause.** A result had one flag, by its best vertex.
 
-**Fix.** The gateway reads the first page of the ranking before it writes the head of its answer, and judges by the first score. The warning in the status is still about the vertices.
+**Fix.** The gateway reads the first page of the ranking before it writes the head of its answer, and judges by the first score. [The status warns too](rough-edges-bring-no-warning.md).
 
 **Cost.** None.
 

@@ -277,6 +277,9 @@ pub struct Watch {
     pub wait_ms: u32,
     /// The batches that its readers are waiting for, of the graphs that may put a result off.
     pub awaited: Vec<(LayoutId, Batch)>,
+    /// The ids of the graphs whose ranking of edges it has lately shown as rough.
+    #[serde(with = "Since::<16>")]
+    pub rough_edges: Vec<u64>,
 }
 call!(32, Watch => FromLeader<Watched>);
 
@@ -302,4 +305,7 @@ pub struct Watched {
     pub bookmark: crate::Bookmark,
     /// The mark of the leader that answers, if one does.
     pub leaders_mark: Option<u32>,
+    /// The [`Watch::rough_edges`] of the other gateways.
+    #[serde(with = "Since::<16>")]
+    pub rough_edges: Vec<u64>,
 }

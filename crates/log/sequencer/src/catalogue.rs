@@ -174,6 +174,8 @@ async fn wake_relays(log_node: Arc<LogNode>) {
 async fn watch(log_node: Arc<LogNode>, call: Watch) -> FromLeader<Watched> {
     log_node.lead(|cluster_state, tenure| {
         tenure.watchers.insert(call.gateway, (call.version, Instant::now()));
+        tenure.rough_edges.insert(call.gateway, call.rough_edges.clone());
+        tenure.rough_edges.retain(|node, ids| !ids.is_empty() && tenure.watchers[node].1.elapsed() < WATCH_WAIT_MAX);
         if tenure.roll.hear_readers(cluster_state, &call.awaited) {
             log_node.close_asked.notify_one();
         }
@@ -184,6 +186,13 @@ async fn watch(log_node: Arc<LogNode>, call: Watch) -> FromLeader<Watched> {
     // Not a plain read: a node whose disk has just failed steps down, and its cluster state goes back to the cut.
     log_node.lead(|cluster_state, tenure| Watched {
         leaders_mark: Some(log_node.mark(tenure)),
+        rough_edges: tenure
+            .rough_edges
+            .iter()
+            .filter(|it| *it.0 != call.gateway)
+            .flat_map(|it| it.1)
+            .copied()
+            .collect(),
         ..cluster_state.news(&call)
     })
 }

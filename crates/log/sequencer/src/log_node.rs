@@ -101,6 +101,8 @@ pub(crate) struct Tenure {
     pub freeing_waits: FreeingWaits,
     /// The version of the catalogue that each gateway last had, and when it said so.
     pub watchers: BTreeMap<NodeId, (u64, Instant)>,
+    /// The graphs whose edges each of those has lately shown as rough.
+    pub rough_edges: BTreeMap<NodeId, Vec<u64>>,
     /// When an insert last found room that only a checkpoint can free.
     pub wanted_room_ms: Option<u64>,
     /// When a write last met an obstacle.
@@ -130,6 +132,7 @@ impl Tenure {
             waiters: Waiters::default(),
             freeing_waits: FreeingWaits::default(),
             watchers: BTreeMap::new(),
+            rough_edges: BTreeMap::new(),
             wanted_room_ms: None,
             held_write_ms: None,
             asked_batch: None,

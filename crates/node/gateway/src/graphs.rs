@@ -22,6 +22,7 @@ use crate::error::Error;
 use crate::lender::Lender;
 use crate::places::Places;
 use crate::read::{Cells, Confirmer, ManualStatus, Pager, Results};
+use crate::rough_edges::RoughEdges;
 use crate::routes::Followers;
 use crate::write::Packer;
 
@@ -82,12 +83,6 @@ impl Graph {
         self.entry.definition.has_text_ids
     }
 
-    /// What is poor about the newest result that this gateway has heard of, if anything is.
-    pub fn warning(&self) -> Option<String> {
-        let warning = self.kind.warning(&self.results.at_hand()?.summary)?;
-        Some(format!("the graph {}: {warning}", self.entry.name))
-    }
-
     /// The answer to a client who asks for a measure that it does not have.
     pub fn has_other_measure(&self) -> Error {
         let (name, measure) = (&self.entry.name, self.kind.name());
@@ -119,6 +114,7 @@ struct Heard {
     version: u64,
     by_id: BTreeMap<LayoutId, Arc<Graph>>,
     quotas: BTreeMap<String, u64>,
+    rough_edges: RoughEdges,
 }
 
 impl Graphs {
@@ -172,6 +168,20 @@ impl Graphs {
     /// Whether the log has ever answered.
     pub fn is_known(&self) -> bool {
         self.heard.lock().through.is_some()
+    }
+
+    /// What is poor about the newest result of `graph` that this gateway has heard of, if anything is.
+    pub fn warning(&self, graph: &Graph) -> Option<String> {
+        let of_edges = "its betweenness is rough for edges: the error bound is over half of the best edge's score. More memory or \
+                        more nodes may allow more samples. Neither helps if no edge is central at all";
+        let warning = graph.kind.warning(&graph.results.at_hand()?.summary);
+        let warning = warning.or_else(|| self.heard.lock().rough_edges.has(graph.entry.id).then(|| of_edges.into()))?;
+        Some(format!("the graph {}: {warning}", graph.entry.name))
+    }
+
+    /// Notes that a client is shown a ranking of the edges of `graph`.
+    pub fn note_edge_ranking(&self, graph: &Graph, is_rough: bool) {
+        self.heard.lock().rough_edges.note_answer(graph.entry.id, is_rough);
     }
 
     /// Those that it knows of, oldest first.
@@ -255,10 +265,12 @@ impl Graphs {
     }
 
     fn watch(&self, wait: Duration) -> Watch {
-        let heard = self.heard.lock();
+        let mut heard = self.heard.lock();
+        let rough_edges = heard.rough_edges.own();
         let resting = heard.by_id.iter().filter(|(_, graph)| !graph.kind.is_urgent());
         Watch {
             awaited: resting.filter_map(|(&id, graph)| Some((id, graph.results.awaited()?))).collect(),
+            rough_edges,
             gateway: self.gateway,
             after: heard.through,
             version: heard.version,
@@ -277,12 +289,24 @@ impl Graphs {
 
     /// Answers may overlap and come in any order, but each begins no later than where those before it ended.
     fn learn(&self, news: Watched) {
-        let Watched { through, version, ticket, graphs, quotas, results, lost_batches, bookmark, leaders_mark } = news;
+        let Watched {
+            through,
+            version,
+            ticket,
+            graphs,
+            quotas,
+            results,
+            lost_batches,
+            bookmark,
+            leaders_mark,
+            rough_edges,
+        } = news;
         let mut heard = self.heard.lock();
         if Some(through) < heard.through {
             return;
         }
         (heard.through, heard.version) = (Some(through), version);
+        heard.rough_edges.others = rough_edges;
         self.lender.learn(ticket);
         self.bookmarks.learn(bookmark, leaders_mark);
         self.bookmarks.learn_lost(&lost_batches);

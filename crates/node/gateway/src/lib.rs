@@ -35,6 +35,7 @@ mod origin;
 mod places;
 mod pool;
 mod read;
+mod rough_edges;
 mod routes;
 #[cfg_attr(not(test), expect(clippy::disallowed_types, reason = "it has the real sockets, and is not simulated"))]
 mod server;

@@ -88,6 +88,7 @@ fn play_leader(host: &roundhouse_environment::Host, graph: Arc<GraphEntry>, scri
             lost_batches: Vec::new(),
             bookmark: Default::default(),
             leaders_mark: Some(1),
+            rough_edges: Vec::new(),
         };
         // The answer is fixed now and comes later, so it can be out of date on arrival.
         async move {

@@ -105,7 +105,14 @@ impl Source {
     async fn ensure_is_not_lost(&self, named: Option<Batch>) -> Result<()> {
         let Some(batch) = named else { return Ok(()) };
         // With an older version, changes of the catalogue would wait for this command as for a gateway.
-        let call = Watch { gateway: self.host.id(), after: None, version: u64::MAX, wait_ms: 0, awaited: Vec::new() };
+        let call = Watch {
+            gateway: self.host.id(),
+            after: None,
+            version: u64::MAX,
+            wait_ms: 0,
+            awaited: Vec::new(),
+            rough_edges: Vec::new(),
+        };
         let is_lost = self.log.ask(&call, self.patience).await?.lost_batches.iter().any(|lost| lost.contains(&batch));
         ensure!(!is_lost, "batch {batch} was lost in a forced recovery");
         Ok(())

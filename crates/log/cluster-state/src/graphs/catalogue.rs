@@ -225,6 +225,7 @@ impl ClusterState {
             lost_batches: self.lost_batches.clone(),
             bookmark: self.bookmark(),
             leaders_mark: None,
+            rough_edges: Vec::new(),
         }
     }
 }

@@ -139,6 +139,7 @@ impl Story {
             version: 0,
             wait_ms: 0,
             awaited: Vec::new(),
+            rough_edges: Vec::new(),
         });
         let (lost, generation) = (news.lost_batches.last().unwrap(), self.cluster_state().generation());
         let unproved = self.applied.values_mut().flatten().filter(|(batch, _)| lost.contains(batch));
@@ -327,6 +328,7 @@ impl Story {
                 version: 0,
                 wait_ms: 0,
                 awaited: Vec::new(),
+                rough_edges: Vec::new(),
             });
         }
     }

@@ -178,6 +178,7 @@ pub(super) async fn top_edges(
     let (result, summary) = choose(&graph, wanted).await?;
     let answer = |best_score| {
         let rough = summary.is_rough_beside(best_score);
+        gateway.graphs.note_edge_ranking(&graph, rough);
         EdgeBetweenness { estimate: Estimate { rough, ..Estimate::of(&result, &summary) }, top: Vec::new() }
     };
     with_ranking::<RankedEdge, _>(&gateway, &graph, result.batch, answer, if summary.edges > 0 { ranks } else { 0 })

@@ -117,7 +117,8 @@ impl Page {
         self.gauges("published_batch", "The newest result that this gateway has heard of", batches);
         let rounds = newest().map(|(graph, result)| (graph, result.rounds.into()));
         self.gauges("rounds", "The exchanges between nodes that it waited for", rounds);
-        let rough = graphs.iter().map(|graph| (label(&graph.entry.name), graph.warning().is_some().into()));
+        let rough =
+            graphs.iter().map(|graph| (label(&graph.entry.name), gateway.graphs.warning(graph).is_some().into()));
         self.gauges("rough_result", "1 if its error bound is over half of its best score, and otherwise 0", rough);
         let matchings = graphs.iter().filter(|graph| graph.matching().is_ok());
         let summaries =

@@ -107,7 +107,7 @@ pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
     if !gateway.has_caught_up() {
         problems.push("this node is catching up".to_owned());
     }
-    warnings.extend(gateway.graphs.at_hand().iter().filter_map(|graph| graph.warning()));
+    warnings.extend(gateway.graphs.at_hand().iter().filter_map(|graph| gateway.graphs.warning(graph)));
     let by_graph = |figure: fn(&MeasureStatus) -> u64| {
         measures.values().map(|measure| (measure.name.clone(), figure(measure))).collect()
     };

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use super::cluster::Cluster;
 use super::http::{Gateway, eventually};
+use super::ids::in_digests;
 use super::model::Model;
 
 const BETWEENNESS: &str = "/v1/graphs/routes/betweenness";
@@ -36,7 +37,9 @@ fn top(result: &Value) -> Vec<(u64, f64)> {
 }
 
 fn check_graph(result: &Value, network: &Network) {
-    let expected = json!([network.vertices().len(), network.edge_count(), format!("{:016x}", network.digest())]);
+    let mut hashed = Network::default();
+    hashed.extend(network.inserts().map(|it| Update { src: in_digests(it.src), dst: in_digests(it.dst), ..it }));
+    let expected = json!([network.vertices().len(), network.edge_count(), format!("{:016x}", hashed.digest())]);
     assert_eq!(json!([result["vertices"], result["edges"], result["graph_digest"]]), expected);
 }
 
@@ -146,6 +149,25 @@ fn the_edges_of_a_star_are_rough_although_its_hub_stands_out() {
     let edges = gateway.get("/v1/graphs/routes/betweenness/edges?k=1").json();
     let [bound, best_score] = [&edges["error_bound"], &edges["top"][0]["score"]].map(|it| it.as_f64().unwrap());
     assert!(bound > best_score / 2.0 && edges["rough"] == true, "{edges}");
+}
+
+#[test]
+fn every_gateway_warns_of_a_rough_ranking_of_edges_until_it_is_mended() {
+    let (cluster, mut network) = (Cluster::new(3, ""), Network::default());
+    let star = (1..=20_000).map(|spoke| Update::insert(0, spoke));
+    for (updates, is_rough) in
+        [(star.collect(), true), ((9..=20_000).map(|spoke| Update::delete(0, spoke)).collect(), false)]
+    {
+        let batch = send(cluster.gateway(0), &mut network, updates);
+        assert_eq!(read(cluster.gateway(0), &format!("min_batch={batch}"))["rough"], false);
+        assert_eq!(cluster.gateway(0).get(&format!("{BETWEENNESS}/edges?k=1")).json()["rough"], is_rough);
+        let metric = format!("roundhouse_rough_result{{graph=\"routes\"}} {}", u8::from(is_rough));
+        let agrees = |gateway: &Gateway| {
+            gateway.get("/v1/status").json()["warnings"].to_string().contains("rough for edges") == is_rough
+                && gateway.get("/metrics").text().contains(&metric)
+        };
+        eventually("the warnings", || cluster.gateways.iter().all(agrees).then_some(()));
+    }
 }
 
 /// Expected to fail: see docs/known-issues.md.
