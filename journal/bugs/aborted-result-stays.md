@@ -15,3 +15,13 @@ every aborted record, so what it reads afterwards is just what a consumer with `
 aborted would be gone, and it would keep the false pair for good. So they must be committed, and then both consumers get them.
 
 **Test.** `test_nothing_stays_of_a_result_that_was_broken_off` in `python/tests/packaged/test_kafka_model.py`.
+
+**What is left.** Once the aborted records are compacted away, their keys are nowhere. `test_an_aborted_pair_is_withdrawn_although_it_has_been_compacted_away`
+is expected to fail. None of these was built:
+
+| option | why not |
+|---|---|
+| Save the keys in the cluster first | The connector has only the read token. |
+| Commit them to the topic first, under a key of their own | Every consumer would meet a kind of record that it does not know. |
+| The same in a header of the last summary | It doubles the transactions. A large result does not fit, and the first has no summary before it. |
+| Withdraw every unpaired vertex at each start | The vertex may have left the graph. |
