@@ -26,6 +26,8 @@ pub(crate) const DELETED_SOURCES_BYTES_MAX: usize = 4 << 10;
 pub(crate) const JOBS_IN_FLIGHT_MAX: usize = 4;
 /// The same when clients close batches, and may close many in a row. They are told to wait.
 pub(crate) const MANUAL_JOBS_IN_FLIGHT_MAX: usize = 256;
+/// A client's close is held while those are more work than this. A write that needs their room or a checkpoint waits for all.
+pub(crate) const QUEUED_WORK_MS_MAX: u64 = 10_000;
 /// The most readable results of a measure. No batch closes until some expire.
 pub(crate) const RESULTS_MAX: usize = 4_096;
 /// The most jobs that a new copy of a cell may have to replay. Requests are told to wait for a checkpoint.

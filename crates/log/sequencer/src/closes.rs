@@ -2,7 +2,7 @@
 //!
 //! Every close takes a place among the results, which stay readable for a minute and are capped. So where the leader
 //! closes batches, a client only asks it to, and all who ask meanwhile share that close. Where clients do, they are
-//! spaced out before the cap is reached.
+//! spaced out before the cap is reached, and held while the cells are far behind.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +19,8 @@ use crate::volatile::Order;
 
 /// How long a close may wait for the jobs before it.
 const HOLD: Duration = Duration::from_secs(8);
+/// About the fewest rounds in a manual batch's job. It stands in for the times of jobs, until there are some.
+const MANUAL_ROUNDS_MIN: u64 = 5;
 /// The time between two closes while results are short. A minute of them fits the quarter of the cap that is left.
 const SPARING_PAUSE: Duration = Duration::from_millis(100);
 
@@ -144,11 +146,19 @@ pub(crate) async fn await_close(log_node: &LogNode, deadline: Instant) -> Closed
 
 /// Closes a manual batch.
 async fn close(log_node: &LogNode, queue: &Mutex<()>, deadline: Instant) -> Closed {
-    log_node.lead_until(deadline, |cluster_state, _| cluster_state.closing_obstacle().is_none()).await?;
+    // Closes take turns, so that each counts the jobs of the last.
+    let Ok(_turn) = timeout_at(deadline, queue.lock()).await else {
+        return log_node
+            .lead(|cluster_state, _| Err(cluster_state.closing_obstacle().unwrap_or(Obstacle::Jobs).into()));
+    };
+    let job_ms_min = MANUAL_ROUNDS_MIN * log_node.plan.cluster().round_delay_ms;
+    let may_close = |cluster_state: &ClusterState, _: &mut _| {
+        cluster_state.closing_obstacle().is_none() && !cluster_state.has_long_queue(job_ms_min)
+    };
+    log_node.lead_until(deadline, may_close).await?;
     if let Some(scarcity) = log_node
         .lead(|cluster_state, _| cluster_state.is_short_of_results().then(|| cluster_state.results_scarcity()))?
     {
-        let Ok(_turn) = timeout_at(deadline, queue.lock()).await else { return Ok(Err(Obstacle::Results.into())) };
         sleep(SPARING_PAUSE * scarcity).await;
     }
     if let Some(obstacle) = log_node.lead(|cluster_state, _| cluster_state.closing_obstacle())? {

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::catalogue::{LONG_ROOM_WAIT, ROOM_PAUSE, announce, await_gateways, may_get_room};
 use crate::log_node::{LogNode, ask_again};
+use crate::repacking;
 use crate::sources::read_confirmed;
 
 const NO_ROOM: UndropError = UndropError::Refused(CreateError::Room);
@@ -70,13 +71,14 @@ async fn undrop(log_node: Arc<LogNode>, call: Undrop) -> FromLeader<Result<Batch
 async fn try_undrop(log_node: &LogNode, call: &Undrop) -> FromLeader<Result<Batch, UndropError>> {
     let planned = log_node.lead(|cluster_state, tenure| {
         let measure = cluster_state.to_undrop(call)?;
-        Ok((
-            measure,
-            Survey::new(cluster_state, &tenure.roll, tenure.now_ms()).place_dropped(measure).ok_or(Err(NO_ROOM))?,
-        ))
+        Ok((measure, Survey::new(cluster_state, &tenure.roll, tenure.now_ms()).place_dropped(measure)))
     })?;
     let (measure, placement) = match planned {
-        Ok(planned) => planned,
+        Ok((measure, Some(placement))) => (measure, placement),
+        Ok((measure, None)) => {
+            let is_busy = repacking::makes_room_for_undrop(log_node, measure).await?;
+            return Ok(Err(if is_busy { UndropError::Busy } else { NO_ROOM }));
+        }
         Err(answer) => return Ok(answer),
     };
     let workers = Vec::from_iter(placement.iter().map(|&(node, ..)| node));

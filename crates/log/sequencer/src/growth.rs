@@ -57,7 +57,8 @@ pub(crate) async fn makes_room(log_node: &LogNode, refused: Refused) -> FromLead
         other => other.is_none(),
     };
     let outlook = |cluster_state: &ClusterState, tenure: &mut Tenure| {
-        let may_get_room = !refused.is_by_quota && (tenure.age_ms() < NEW_LEADER_MS || cluster_state.is_moving());
+        let is_moving = cluster_state.is_moving() || tenure.roll.is_repacking(tenure.now_ms());
+        let may_get_room = !refused.is_by_quota && (tenure.age_ms() < NEW_LEADER_MS || is_moving);
         if may_get_room || !cluster_state.is_graph(measure) {
             return Some(true);
         }
@@ -245,7 +246,7 @@ async fn plan_to_fit(log_node: &LogNode, nodes: &[NodeEntry]) -> FromLeader<Resu
 }
 
 /// Plans by a copy of the cluster state, as placing the cells of a thousand nodes takes longer than a leader may be silent.
-async fn aside<T: Send + 'static>(
+pub(crate) async fn aside<T: Send + 'static>(
     log_node: &LogNode,
     plan: impl FnOnce(&Survey) -> T + Send + 'static,
 ) -> FromLeader<T> {

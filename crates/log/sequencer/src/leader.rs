@@ -216,5 +216,6 @@ fn next_chore(
     *upkept_ms = now_ms;
     tenure.roll.review_stragglers(cluster_state, now_ms);
     tenure.roll.review_demands(cluster_state, now_ms);
+    tenure.roll.review_repacking(cluster_state, now_ms);
     place(Survey::new(cluster_state, &tenure.roll, now_ms).upkeep())
 }

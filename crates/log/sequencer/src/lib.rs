@@ -36,6 +36,7 @@ mod pipes;
 pub mod planted;
 mod reach;
 mod reclaim;
+mod repacking;
 mod results;
 mod sources;
 mod stale;

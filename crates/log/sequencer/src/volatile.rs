@@ -9,6 +9,7 @@ use roundhouse_protocol::NodeEntry;
 use tokio::time::Instant;
 
 use crate::drift::Drift;
+use crate::repacking::Searches;
 
 /// What the other voters' clocks have shown.
 #[derive(Default)]
@@ -48,6 +49,7 @@ pub(crate) struct Growth {
     pub resizing: Option<Resizing>,
     /// A graph that is being counted for a split.
     pub splitting: Option<LayoutId>,
+    pub searches: Searches,
 }
 
 impl Growth {

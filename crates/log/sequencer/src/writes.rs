@@ -18,8 +18,8 @@ use tokio::time::Instant;
 
 use crate::bundler::{Bundler, Saved};
 use crate::calm::Calm;
-use crate::growth;
 use crate::log_node::{LogNode, Tenure, ask_again};
+use crate::{growth, repacking};
 
 /// How long a request may wait for a job to end. A refusal would cost its writer a whole second.
 const HOLD: Duration = Duration::from_millis(700);
@@ -80,12 +80,13 @@ impl Writes {
         self.clone().submit(request, memory)
     }
 
-    async fn submit(self: Arc<Self>, request: Request, memory: Option<OwnedSemaphorePermit>) -> Fate {
+    async fn submit(self: Arc<Self>, mut request: Request, memory: Option<OwnedSemaphorePermit>) -> Fate {
         let (ticket, key, mut refused) = (request.ticket, retry_key(&request), Refused::from(&request));
         if ticket == Some(Ticket::Renewal) {
             self.calm.await_turn().await;
         }
-        let fate = self.save(request, memory).await?;
+        let fate = self.save(&mut request, memory).await?;
+        request.records = Records::default();
         match (ticket, &fate) {
             (Some(Ticket::Held(ticket @ 1..)), Err(Refusal::Void { .. })) => self.calm.note_void(key, ticket),
             // Its gateway sends it again.
@@ -100,6 +101,9 @@ impl Writes {
             {
                 Ok(Err(Obstacle::Moving.into()))
             }
+            Err(Refusal::Full) if Box::pin(repacking::makes_room(&self.log_node, &request)).await == Ok(true) => {
+                Ok(Err(Obstacle::Moving.into()))
+            }
             Err(Refusal::Full) => {
                 // If that fails, the next refusal does it.
                 if let Some(note) = self.log_node.read(ClusterState::note_of_refusal) {
@@ -111,9 +115,9 @@ impl Writes {
         }
     }
 
-    async fn save(&self, mut request: Request, memory: Option<OwnedSemaphorePermit>) -> Saved {
+    async fn save(&self, request: &mut Request, memory: Option<OwnedSemaphorePermit>) -> Saved {
         let deadline = Instant::now() + HOLD;
-        while memory.is_some() && is_for_the_log(&self.log_node, &request, deadline).await? {
+        while memory.is_some() && is_for_the_log(&self.log_node, request, deadline).await? {
             let fate = self.bundler.save(request.clone()).await?;
             // Requests that were let in together may be too many for the open batch. The rest are held for the next.
             if fate != Err(Obstacle::OpenBatch.into()) || Instant::now() >= deadline {
@@ -123,10 +127,10 @@ impl Writes {
         request.records = Records::default();
         drop(memory);
         // Even a request that has found no memory starts its producer's hour again.
-        if self.log_node.lead(|cluster_state, tenure| cluster_state.needs_refresh(&request, tenure.now_ms()))? {
+        if self.log_node.lead(|cluster_state, tenure| cluster_state.needs_refresh(request, tenure.now_ms()))? {
             let _judged_below = self.bundler.save(Request::of_producer(request.producer.clone())).await?;
         }
-        Box::pin(answer_without_the_log(&self.log_node, &request)).await
+        Box::pin(answer_without_the_log(&self.log_node, request)).await
     }
 }
 

@@ -38,12 +38,14 @@ fn a_flood_of_closes_starves_neither_graph() {
 /// The simulated cells are quick, so it takes a slow network and a queue of empty batches to make an update wait.
 #[test]
 fn the_cluster_is_not_healthy_while_an_update_has_waited_half_a_minute() {
-    let mut sim = Simulation::start(&Cluster { manual_batches: true, round_delay_ms: 150, ..Cluster::of_size(4) }, 1);
+    let mut sim = Simulation::start(&Cluster { manual_batches: true, round_delay_ms: 6, ..Cluster::of_size(4) }, 1);
     sim.await_health();
     sim.hold_batch_open();
     (0..200).for_each(|_| drop(sim.ask(NodeId(0), Ask::CloseBatch)));
     let receipt = sim.save(vec![Update::insert(1, 1)]);
     sim.ask(NodeId(0), Ask::CloseBatch);
+    // The leader lets so much work queue only if the network becomes slow afterwards.
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.set_distance(node, 60));
     let mut is_healthy_after = |seconds| {
         sim.run_for(Duration::from_secs(seconds));
         matches!(sim.ask(NodeId(0), Ask::Status), Answer::Health(health) if health.healthy)

@@ -240,18 +240,19 @@ fn a_node_that_has_missed_a_drop_applies_no_update_that_was_given_the_room() {
 
 #[test]
 fn a_move_goes_on_when_a_worker_is_lost_in_the_middle() {
-    for keeps_spare_room in [false, true] {
-        lose_a_worker_in_a_move(keeps_spare_room);
-    }
+    assert!(lose_a_worker_in_a_move(false, 170_000, NodeId(1)));
+    assert!(!lose_a_worker_in_a_move(true, 170_000, NodeId(1)));
+    assert!(lose_a_worker_in_a_move(true, 400_000, NodeId(3)));
 }
 
-fn lose_a_worker_in_a_move(keeps_spare_room: bool) {
+/// Says whether the move had to go on by way of the disks.
+fn lose_a_worker_in_a_move(keeps_spare_room: bool, edges_max: u64, lost: NodeId) -> bool {
     let mut sim = Simulation::start(
         &Cluster { spare_room: Some(keeps_spare_room), memory_bytes: 32 << 20, ..Cluster::of_size(3) },
         1,
     );
     create(&mut sim, "g");
-    let count = fill(&mut sim, "g", 0..170_000);
+    let count = fill(&mut sim, "g", 0..edges_max);
     sim.run_for(5 * SECOND);
     let earlier_count = sim.machines.layouts.migrations.len();
     let migration = |sim: &Simulation| sim.machines.layouts.migrations.values().nth(earlier_count).copied();
@@ -261,9 +262,9 @@ fn lose_a_worker_in_a_move(keeps_spare_room: bool) {
         sim.step();
     }
     assert_eq!(migration(&sim).unwrap().saved_as, None, "six nodes have room for both layouts");
-    sim.machines.destroy(NodeId(1));
+    sim.machines.destroy(lost);
     assert_eq!(published_edges(&mut sim, "g"), count);
-    assert!(keeps_spare_room || migration(&sim).unwrap().saved_as.is_some(), "five have not");
+    migration(&sim).unwrap().saved_as.is_some()
 }
 
 #[test]

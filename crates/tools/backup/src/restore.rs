@@ -51,14 +51,14 @@ impl Restore {
         for graph in &self.only {
             ensure!(manifest.graphs.iter().any(|contents| contents.graph == *graph), "the backup has no graph {graph}");
         }
+        let all_graphs = Vec::from_iter(manifest.graphs.iter().map(|contents| contents.graph));
         manifest.graphs.retain(|contents| self.only.is_empty() || self.only.contains(&contents.graph));
         self.make_way(archive, &manifest, client).await?;
         client.skip_batches_past(manifest.batch).await.context("cannot go on above the backup's batch")?;
         if self.closes_batches {
             close_batch(client).await?;
         }
-        let is_laid_out =
-            manifest.has_layouts && self.only.is_empty() && self.lay_out(archive, &manifest, client).await?;
+        let is_laid_out = manifest.has_layouts && self.lay_out(archive, &all_graphs, &manifest, client).await?;
         // Otherwise one by one, so that each is placed knowing how large the earlier ones are.
         for contents in &manifest.graphs {
             self.create(contents, &manifest, client).await?;
@@ -70,8 +70,9 @@ impl Restore {
             }
             let mut producer = Stage::Filling.producer(contents, &manifest, client)?;
             let mut at = self.fill(archive, contents, &manifest, client, &mut producer).await?;
-            if is_laid_out {
-                // This hands back what the graph has not used of the room that was kept for it.
+            // This hands back what the graph has not used of the room that was kept for it. While any is kept, no graph
+            // spreads. So it stays kept if the backup's other graphs may follow, until another client writes.
+            if is_laid_out && manifest.graphs.len() == all_graphs.len() {
                 at = self.send_nothing(contents, client, &mut producer).await?;
             }
             let (found, expected) = (shown(contents, client, at).await?, expected(contents));
@@ -122,18 +123,32 @@ impl Restore {
     }
 
     /// In an equal cluster, creates the graphs where they were, with their room kept for them. Says whether it is one.
-    async fn lay_out(&self, archive: &Archive, manifest: &Manifest, client: &Client) -> Result<bool> {
+    async fn lay_out(
+        &self,
+        archive: &Archive,
+        all_graphs: &[Graph],
+        manifest: &Manifest,
+        client: &Client,
+    ) -> Result<bool> {
         let Some(placings) = Layouts::placings_in(archive, client).await? else { return Ok(false) };
+        let is_chosen = |graph: &Graph| manifest.graphs.iter().any(|contents| contents.graph == *graph);
+        let placings =
+            Vec::from_iter(all_graphs.iter().zip(placings).filter_map(|(graph, it)| is_chosen(graph).then_some(it)));
         let mut is_any_missing = false;
         for contents in &manifest.graphs {
-            is_any_missing |= client.definition(contents.graph).await?.is_none();
+            let is_missing = client.definition(contents.graph).await?.is_none();
+            // A graph that was made for this restore may have a quota, and clients that know it.
+            if !is_missing && !self.only.is_empty() {
+                return Ok(true);
+            }
+            is_any_missing |= is_missing;
         }
         // No graph is worth giving up for a place that a silent worker would have to fill.
         if (self.is_repeat && !is_any_missing) || does_worker_stay_silent(client).await? {
             return Ok(true);
         }
         // A new cluster's first graphs may lie otherwise, and so may those of a run that found a node down.
-        let firsts = Graph::FIRST.into_iter().filter(|_| !self.is_repeat);
+        let firsts = Graph::FIRST.into_iter().filter(|_| !self.is_repeat && self.only.is_empty());
         for graph in firsts.chain(manifest.graphs.iter().map(|it| it.graph)) {
             let dropped = drop_if_empty(client, graph).await;
             // If no graph has to be created, the token need not allow a drop.

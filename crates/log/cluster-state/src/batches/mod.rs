@@ -15,7 +15,7 @@ use crate::graphs::graph_state::Tally;
 use crate::graphs::layout_state::{LayoutState, OrderedCheckpoint, Wear};
 use crate::limits::{
     ALL_JOBS_SINCE_STABLE_MAX, CHECKPOINT_EVERY_ENTRIES, CHECKPOINT_EVERY_JOBS, ENTRIES_MAX, JOBS_IN_FLIGHT_MAX,
-    JOBS_SINCE_STABLE_MAX, MANUAL_JOBS_IN_FLIGHT_MAX, RESULTS_MAX, checkpoint_every_work_ms,
+    JOBS_SINCE_STABLE_MAX, MANUAL_JOBS_IN_FLIGHT_MAX, QUEUED_WORK_MS_MAX, RESULTS_MAX, checkpoint_every_work_ms,
 };
 use crate::{Closing, ClusterState, Obstacle};
 
@@ -24,6 +24,15 @@ impl ClusterState {
     pub fn closing_obstacle(&self) -> Option<Obstacle> {
         let of_all = (self.result_counts().sum::<usize>() >= self.all_results_max()).then_some(Obstacle::Results);
         self.bound().into_iter().filter_map(|measure| self.job_obstacle(measure)).chain(of_all).max()
+    }
+
+    /// Whether some graph has too much work queued for another manual batch, if no job takes under `job_ms_min`.
+    pub fn has_long_queue(&self, job_ms_min: u64) -> bool {
+        self.bound().into_iter().any(|measure| {
+            let count = self.layout_state(measure).in_flight.len();
+            let job_ms = self.graph(measure).typical(|timing| timing.ran_ms).max(job_ms_min);
+            count >= JOBS_IN_FLIGHT_MAX && count as u64 * job_ms >= QUEUED_WORK_MS_MAX
+        })
     }
 
     /// The measures that get a job for every batch, and that a close therefore waits for.

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use roundhouse_model::{Grid, LayoutId, NodeId, mix};
 use roundhouse_plan::budget::{Budget, MIB};
 use roundhouse_plan::{Plan, Policy};
-use roundhouse_protocol::{NodeEntry, Request};
+use roundhouse_protocol::{NodeEntry, Placing, Request};
 use roundhouse_rounds::{Definition, Kind, Kinds, Layout, Measure};
 
 use self::trials::Trial;
@@ -93,6 +93,8 @@ pub enum Reason {
     MakesWayFor(LayoutId, u64),
     /// Another graph has had an insert refused, and this one is so small that most of its cells only take room.
     ShrinksFor(LayoutId),
+    /// The same for a graph that would be large on fewer cells, but takes less room there.
+    HuddlesFor(LayoutId),
 }
 
 impl Reason {
@@ -107,13 +109,22 @@ impl Reason {
             | Self::Busy
             | Self::Light
             | Self::MakesWayFor(..)
-            | Self::ShrinksFor(_) => 0,
+            | Self::ShrinksFor(_)
+            | Self::HuddlesFor(_) => 0,
         }
     }
 
     /// Whether the graph needs the move so much that it is worth a long wait for its cells, and holding up its writers.
     pub fn is_pressing(self) -> bool {
-        !matches!(self, Self::Large | Self::LacksReplicas | Self::Light | Self::MakesWayFor(..) | Self::ShrinksFor(_))
+        !matches!(
+            self,
+            Self::Large
+                | Self::LacksReplicas
+                | Self::Light
+                | Self::MakesWayFor(..)
+                | Self::ShrinksFor(_)
+                | Self::HuddlesFor(_)
+        )
     }
 
     /// How many hundredths of its quota a graph may take after the move, unless it must move whatever it then takes.
@@ -126,6 +137,7 @@ impl Reason {
             | Self::Light
             | Self::MakesWayFor(..)
             | Self::ShrinksFor(_)
+            | Self::HuddlesFor(_)
             | Self::AtQuota => Some(100),
         }
     }
@@ -341,12 +353,12 @@ impl<'a> Layouts<'a> {
         others.filter_map(|id| self.subject(id)).flat_map(|graph| self.worthwhile(&graph, Reason::Full)).collect()
     }
 
-    /// Fewer cells for the small graphs beside `full`, if that is short of room. Each cell has its overheads, and needs them spare too.
+    /// Fewer cells for the graphs beside `full`, if that is short of room. Each cell has its overheads, and needs them spare too.
     ///
-    /// Several may have to shrink before `full` gains anything, so it is enough that it loses nothing.
+    /// Several small ones may have to shrink before `full` gains anything, so for those it is enough that it loses nothing.
     fn shrinking_for(&self, full: LayoutId) -> Vec<Prospect> {
         let cluster_state = self.survey.cluster_state;
-        let is_due = self.keeps_spare_room && cluster_state.is_graph(full) && !cluster_state.has_promises();
+        let is_due = cluster_state.is_graph(full) && !cluster_state.has_promises();
         // A restore makes small graphs anew beside the first ones as they began, so a cluster that was full of those might not fit its equal.
         let is_large = || {
             let cell_bytes_max = cluster_state.placement().measures[&full].graph.layout.setup.cell_bytes_max;
@@ -359,15 +371,26 @@ impl<'a> Layouts<'a> {
             let (cell_count, mut grids) =
                 (graph.layout.setup.grid.cell_count(), self.plan.grids(graph.kind.is_urgent()));
             let cells_min = self.stored_bytes(&graph) * cell_count as u64 / self.large_bytes(&graph).max(1) + 1;
-            grids.retain(|grid| (cells_min..cell_count as u64).contains(&(grid.cell_count() as u64)));
-            grids.sort_by_key(|grid| grid.cell_count());
+            grids.retain(|grid| grid.cell_count() < cell_count);
+            // First the fewest on which it is not large, and then ever fewer.
+            grids.sort_by_key(|grid| (grid.cell_count() as u64).abs_diff(cells_min));
             let all_bytes = cluster_state.layout_state(graph.id).state_bytes();
-            Vec::from_iter(grids.into_iter().take(2).map(|grid| {
+            Vec::from_iter(grids.into_iter().take(3).map(|grid| {
                 let allowance_bytes = all_bytes / grid.cell_count() as u64;
-                self.prospect(&graph, Reason::ShrinksFor(full), self.shape(&graph, grid), allowance_bytes)
+                let reason =
+                    if (grid.cell_count() as u64) < cells_min { Reason::HuddlesFor } else { Reason::ShrinksFor };
+                self.prospect(&graph, reason(full), self.shape(&graph, grid), allowance_bytes)
             }))
         };
-        cluster_state.graphs().filter(|&id| id != full).filter_map(|id| self.subject(id)).flat_map(smaller).collect()
+        // Without spare room, a graph gives back only what it has gained by moving.
+        let may_shrink =
+            |id| self.keeps_spare_room || !cluster_state.placement().measures[&id].graph.former_ids.is_empty();
+        cluster_state
+            .graphs()
+            .filter(|&id| id != full && may_shrink(id))
+            .filter_map(|id| self.subject(id))
+            .flat_map(smaller)
+            .collect()
     }
 
     /// A graph's own grid again: on roomier nodes if there are any, and otherwise only for a better hash.
@@ -618,13 +641,13 @@ impl Survey<'_> {
         );
         let need_bytes = cluster_state.need_by_now(&candidate.migration_plan).reservation_bytes(0);
         let wanted_bytes = need_bytes.max(candidate.allowance_bytes / 5 * 4);
-        let place = |members: &BTreeMap<NodeId, Member>, old_bytes, new_bytes| {
+        let place = |members: &BTreeMap<NodeId, Member>, old_bytes, new_bytes, placing: Option<&Placing>| {
             let reservations = candidate
                 .reason
                 .reservations_with_headroom(cluster_state, candidate.is_for_restore)
                 .with(from, old_bytes)
                 .with(to, new_bytes);
-            self.place_among(members.clone(), reservations, candidate.migration_plan.policy, None)
+            self.place_among(members.clone(), reservations, candidate.migration_plan.policy, placing)
                 .filter(|placement| self.passes_trial(&candidate, placement, need_bytes))
         };
         let without_old = cluster_state.members_without(from);
@@ -635,10 +658,11 @@ impl Survey<'_> {
             resized.entry(node).and_modify(|member| member.budget = budget);
         }
         let placement = (Some(&resized).filter(|_| !candidate.budgets.is_empty()))
-            .and_then(|resized| place(resized, 0, need_bytes))
-            .or_else(|| place(&cluster_state.placement_state.members, beside_bytes, wanted_bytes))
-            .or_else(|| place(&without_old, 0, wanted_bytes))
-            .or_else(|| place(&without_old, 0, need_bytes))?;
+            .and_then(|resized| place(resized, 0, need_bytes, None))
+            .or_else(|| place(&cluster_state.placement_state.members, beside_bytes, wanted_bytes, None))
+            .or_else(|| place(&without_old, 0, wanted_bytes, None))
+            .or_else(|| place(&without_old, 0, need_bytes, None))
+            .or_else(|| place(&without_old, 0, need_bytes, Some(&self.roomy_placing(&candidate, need_bytes)?)))?;
         Some(MigrationPlan { placement, ..candidate.migration_plan })
     }
 
@@ -705,7 +729,7 @@ impl Survey<'_> {
         replica_nodes.is_some_and(|cells| cells.iter().all(|nodes| nodes.iter().any(|&node| self.is_live(node))))
     }
 
-    /// Whether no graph is moving, and every worker has long been either up or down.
+    /// Whether no graph is moving or being repacked, and every worker has long been either up or down.
     pub fn is_settled(&self) -> bool {
         let is_settled = |(&node, member): (&NodeId, &Member)| match self.roll.heard(node) {
             Some(heard) if self.is_live(node) => {
@@ -720,6 +744,6 @@ impl Survey<'_> {
             .members
             .iter()
             .filter(|&(&node, _)| self.cluster_state.placement_state.is_worker(node));
-        !self.cluster_state.is_moving() && workers.all(is_settled)
+        !self.cluster_state.is_moving() && self.roll.repacking.next().is_none() && workers.all(is_settled)
     }
 }

@@ -23,6 +23,7 @@ mod waits;
 pub use freeing::FreeingWaits;
 pub use growth::{Candidate, Layouts, Reason, Refused};
 pub use pace::{Pace, Turn};
+pub use placement::repacking::Shift;
 pub use prospects::{Finding, Hindrance, Prospect, Question, Setbacks};
 pub use roll::Roll;
 pub use survey::Survey;

@@ -5,6 +5,7 @@
 //! slow node costs a needless copy for a while, and never the last copy of anything.
 
 mod planner;
+pub(super) mod repacking;
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
@@ -33,7 +34,7 @@ impl Survey<'_> {
         if orphans.peek().is_none() {
             return Vec::new();
         }
-        Planner::new(self).plan(orphans, |planner, assignment| planner.add_copy(assignment, Need::Rescue))
+        Planner::new(self).plan(orphans, Planner::rescue)
     }
 
     /// The entry that restarts a migration's stopped work, if that has room only once the two layouts take turns.
@@ -256,6 +257,11 @@ impl Survey<'_> {
         holders.iter().any(|&node| self.roll.is_stopping(node))
             && !holders.iter().any(|&node| self.is_reliable(node, assignment.task))
             && self.is_urgent(assignment)
+    }
+
+    /// Whether nothing speaks against leaving `assignment` to `node` for good.
+    fn is_sound(&self, node: NodeId, assignment: Assignment) -> bool {
+        self.is_reliable(node, assignment.task) && !self.keeps_restarting(node, assignment) && !self.may_relapse(node)
     }
 
     /// The holders of `assignment` on whose strength another may be dropped.

@@ -7,6 +7,7 @@ use roundhouse_protocol::{Beacon, Bulletin, DatedHeartbeat, Heartbeat, Heartbeat
 
 use super::Survey;
 use super::demand::Demands;
+use super::placement::repacking::Repacking;
 use super::rosters::Rosters;
 use super::stragglers::Stragglers;
 use crate::ClusterState;
@@ -45,6 +46,7 @@ pub struct Roll {
     rosters: Rosters,
     pub(super) stragglers: Stragglers,
     pub(super) demands: Demands,
+    pub(super) repacking: Repacking,
     /// The nodes that are about to stop, each with its incarnation and until when that is believed.
     stopping: BTreeMap<NodeId, (u64, u64)>,
     /// When each measure was last seen to do a job again whose checkpoint is pending.
@@ -143,6 +145,7 @@ impl Roll {
             rosters,
             stragglers,
             demands: Demands::default(),
+            repacking: Repacking::default(),
             stopping: BTreeMap::new(),
             redone_ms: BTreeMap::new(),
             log_holds: BTreeMap::new(),

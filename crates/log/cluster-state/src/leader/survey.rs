@@ -18,7 +18,7 @@ const CHECKPOINT_REPLICA_PATIENCE_MS: u64 = 5_000;
 /// The same for a copy whose peer replica carries on. It is costly to replace, and its node is probably restarting.
 const PEER_REPLICA_PATIENCE_MS: u64 = 15_000;
 /// The same for the only copy of something that a job is waiting for.
-const WAITING_PATIENCE_MS: u64 = 700;
+pub(super) const WAITING_PATIENCE_MS: u64 = 700;
 /// The same when only readers can be waiting.
 const IDLE_PATIENCE_MS: u64 = 2_000;
 /// Added to those, as heartbeats take longer and come less evenly in a large cluster.
@@ -216,7 +216,7 @@ impl<'a> Survey<'a> {
         self.roll.heard(node).is_some_and(|heard| heard.is_live(self.now_ms))
     }
 
-    fn is_live_within(&self, node: NodeId, silence_ms: u64) -> bool {
+    pub(super) fn is_live_within(&self, node: NodeId, silence_ms: u64) -> bool {
         self.roll.heard(node).is_some() && self.roll.silence_ms(node, self.now_ms) < silence_ms
     }
 

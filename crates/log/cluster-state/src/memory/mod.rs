@@ -7,4 +7,5 @@ pub(crate) mod reservations;
 pub(crate) mod resize;
 pub(crate) mod room;
 pub(crate) mod short_list;
+pub(crate) mod shortage;
 pub(crate) mod spare;

@@ -57,6 +57,11 @@ impl Reservations {
         Self { has_margin: true, ..self }
     }
 
+    /// By how much those on `member` exceed its room.
+    pub fn excess_bytes(&self, member: &Member) -> u64 {
+        self.on(member).saturating_sub(member.quota_bytes())
+    }
+
     /// The sum of the reservations on `member`.
     pub fn on(&self, member: &Member) -> u64 {
         let cells = || member.tenants(Task::Run).map(|assignment| assignment.measure);

@@ -28,16 +28,17 @@ const CROWDING_EXCUSE_MS: u64 = 60_000;
 /// After a move for the sake of balance, the excuse ends with the moves. This is time enough for the next to begin.
 const BALANCE_EXCUSE_MS: u64 = 5_000;
 
-/// Whether `request` must be refused, however small it is, once `member` has given out `taken_bytes`.
+/// Once `member` has given out more than this, `request` is refused however small it is.
 ///
 /// A graph's need depends a little on the seed and on the order of its updates. So the last 3% is kept for restores, or
 /// a full cluster's backup might not fit its equal. None is kept of the first mebibytes, which empty cells need,
 /// but the smallest nodes have little more than those, so they count for half of the room at most.
-fn is_kept_from(request: &Request, member: &Member, taken_bytes: u64) -> bool {
+fn taken_bytes_max(request: &Request, member: &Member) -> u64 {
     let quota_bytes = member.quota_bytes();
-    !request.is_restore()
-        && !may_use_reserve(request)
-        && taken_bytes > quota_bytes - (quota_bytes - (quota_bytes / 2).min(4 << 20)) / MARGIN_PARTS
+    match request.is_restore() || may_use_reserve(request) {
+        true => u64::MAX,
+        false => quota_bytes - (quota_bytes - (quota_bytes / 2).min(4 << 20)) / MARGIN_PARTS,
+    }
 }
 
 /// Whether a full cluster should take `request`, although it needs room.
@@ -49,7 +50,7 @@ impl ClusterState {
     /// How much of `bytes` a `request` must leave as the *reserve*, out of which a full cluster takes offers and retires
     /// vertices. Retirements leave a quarter of it to the offers. It lies within the 3% that small inserts never get.
     /// Nothing can run out in a cluster that keeps no time yet, and an older log must replay with its old verdicts.
-    fn reserve_of(&self, bytes: u64, request: &Request) -> u64 {
+    pub(crate) fn reserve_of(&self, bytes: u64, request: &Request) -> u64 {
         match request.durations {
             _ if request.is_restore() || !self.knows_time() => 0,
             Durations::Claims => 0,
@@ -75,23 +76,12 @@ impl ClusterState {
         }
         // A request that fits is judged at one depth only.
         let known: [OnceCell<_>; 3] = Default::default();
-        let reservations = |depth: Depth| {
-            let with = |added| self.reservations_bytes(depth, added, request.is_restore());
-            known[depth as usize].get_or_init(|| [Some(request), None].map(with))
-        };
-        // A node may have been given more memory than the graph's layout was made for.
-        let cell_bytes_max = self.placement().measures[&request.measure].graph.layout.setup.cell_bytes_max;
-        let outgrows_layout = |depth: Depth| {
-            let [after_bytes, before_bytes] = reservations(depth).each_ref().map(|it| it.of(request.measure));
-            after_bytes > (cell_bytes_max - self.reserve_of(cell_bytes_max, request)).max(before_bytes)
-        };
+        let reservations =
+            |depth: Depth| known[depth as usize].get_or_init(|| self.reservations_around(request, depth));
         let overflows = |member: &Member, depth: Depth| {
-            let [after_bytes, before_bytes] =
-                reservations(depth).each_ref().map(|reservations| reservations.on(member));
-            (after_bytes > member.quota_bytes() - self.reserve_of(member.quota_bytes(), request)
-                || is_kept_from(request, member, before_bytes)
-                || outgrows_layout(depth))
-                && after_bytes > before_bytes
+            let around @ [after, before] = reservations(depth);
+            self.shortage_on(member, request, around) > 0
+                || (self.outgrows_layout(request, around) && after.on(member) > before.on(member))
         };
         // An insert waits for the room of dropped graphs only if that would help. If any drop made it wait, a client
         // that keeps creating and dropping small graphs would turn another's 507 into 429 for ever.
@@ -112,14 +102,9 @@ impl ClusterState {
             _ if overflows(member, Depth::Reserved) => Obstacle::Reservations,
             _ => Obstacle::Past,
         };
-        let takes_spare_room = |depth: Depth| {
-            let [after, before] = reservations(depth);
-            let cell_bytes = after.of(request.measure);
-            let has_reserve = |id| id == request.measure || self.has_format_16();
-            let reserve_bytes = |id, bytes| if has_reserve(id) { self.reserve_of(bytes, request) } else { 0 };
-            cell_bytes > before.of(request.measure) && self.takes_spare_room(&after.clone().grown_by(reserve_bytes))
-        };
-        let spare_room_obstacle = (!request.is_restore() && takes_spare_room(Depth::Past)).then(|| match () {
+        let takes_spare_room =
+            |depth: Depth| self.spare_shortage_for(request, &self.placement_state.members, reservations(depth)) > 0;
+        let spare_room_obstacle = takes_spare_room(Depth::Past).then(|| match () {
             () if !takes_spare_room(Depth::Reserved) => Obstacle::Past,
             () if !takes_spare_room(Depth::Settled) => Obstacle::Reservations,
             () if self.is_moving() || self.is_cell_in_transit() => Obstacle::Moving,
@@ -128,6 +113,44 @@ impl ClusterState {
         });
         let crowded = self.placement_state.members.values().filter(|member| overflows(member, Depth::Past));
         crowded.map(obstacle).chain(spare_room_obstacle).max()
+    }
+
+    /// The reservations after `request`, and before it.
+    pub(crate) fn reservations_around(&self, request: &Request, depth: Depth) -> [Reservations; 2] {
+        [Some(request), None].map(|added| self.reservations_bytes(depth, added, request.is_restore()))
+    }
+
+    /// Whether `request` fits no node. One may have been given more memory than the graph's layout was made for.
+    pub(crate) fn outgrows_layout(&self, request: &Request, [after, before]: &[Reservations; 2]) -> bool {
+        let cell_bytes_max = self.placement().measures[&request.measure].graph.layout.setup.cell_bytes_max;
+        let allowed_bytes = cell_bytes_max - self.reserve_of(cell_bytes_max, request);
+        after.of(request.measure) > allowed_bytes.max(before.of(request.measure))
+    }
+
+    /// What `member` lacks for `request` in its own room.
+    pub(super) fn shortage_on(&self, member: &Member, request: &Request, around: &[Reservations; 2]) -> u64 {
+        let ([after_bytes, before_bytes], quota_bytes) =
+            (around.each_ref().map(|it| it.on(member)), member.quota_bytes());
+        if after_bytes <= before_bytes {
+            return 0;
+        }
+        let excess_bytes = after_bytes.saturating_sub(quota_bytes - self.reserve_of(quota_bytes, request));
+        excess_bytes.max(before_bytes.saturating_sub(taken_bytes_max(request, member)))
+    }
+
+    /// What `members` lack for it in spare room.
+    pub(super) fn spare_shortage_for(
+        &self,
+        request: &Request,
+        members: &BTreeMap<NodeId, Member>,
+        [after, before]: &[Reservations; 2],
+    ) -> u64 {
+        if request.is_restore() || after.of(request.measure) <= before.of(request.measure) {
+            return 0;
+        }
+        let has_reserve = |id| id == request.measure || self.has_format_16();
+        let reserve_bytes = |id, bytes| if has_reserve(id) { self.reserve_of(bytes, request) } else { 0 };
+        self.spare_shortage(members, &after.clone().grown_by(reserve_bytes))
     }
 
     /// Has inserts get 429 and not 507 for a while, on the nodes that a move has just left with more than their share
@@ -229,9 +252,14 @@ impl ClusterState {
 
     /// Whether a new graph, with which there are `reservations` on `members`, leaves the spare room and the reserves.
     pub(crate) fn leaves_spare_room(&self, members: &BTreeMap<NodeId, Member>, reservations: &Reservations) -> bool {
+        self.spare_shortage(members, &self.with_reserves(reservations)) == 0
+    }
+
+    /// `reservations`, each with the reserve that an insert must leave.
+    pub(super) fn with_reserves(&self, reservations: &Reservations) -> Reservations {
         let insert = Request::empty(self.placement().next_measure);
         let reserve_bytes = |_, bytes| if self.has_format_16() { self.reserve_of(bytes, &insert) } else { 0 };
-        !self.keeps_spare_room || self.indispensable(members, &reservations.clone().grown_by(reserve_bytes)).is_none()
+        reservations.clone().grown_by(reserve_bytes)
     }
 
     /// The share of its room that the fullest node has given out.

@@ -59,14 +59,32 @@ impl ClusterState {
         members: &BTreeMap<NodeId, Member>,
         reservations: &Reservations,
     ) -> Option<NodeId> {
+        self.takeover_shortages(members, reservations).find_map(|(node, bytes)| (bytes > 0).then_some(node))
+    }
+
+    /// What `members` lack of the room that the rule asks for, if it is in force.
+    pub(super) fn spare_shortage(&self, members: &BTreeMap<NodeId, Member>, reservations: &Reservations) -> u64 {
+        match self.keeps_spare_room {
+            true => self.takeover_shortages(members, reservations).map(|it| it.1).fold(0, u64::saturating_add),
+            false => 0,
+        }
+    }
+
+    /// Each of `members`, with what the others lack to take over from it.
+    fn takeover_shortages<'a>(
+        &'a self,
+        members: &'a BTreeMap<NodeId, Member>,
+        reservations: &'a Reservations,
+    ) -> impl Iterator<Item = (NodeId, u64)> {
         let hosts = Hosts::new(self, members, reservations, |_| true);
         // A graph that is being created has no layout state yet.
         let is_alone = |assignment: &Assignment| match self.states.layouts.get(&assignment.measure) {
             Some(layout_state) => layout_state.policy.copies == 1,
             None => members.values().filter(|member| member.assignments.contains(assignment)).count() == 1,
         };
-        members.iter().find_map(|(&node, member)| {
-            hosts.homeless(node, member.assignments.iter().copied().filter(is_alone)).map(|_| node)
+        members.iter().map(move |(&node, member)| {
+            let homes = hosts.rehome(node, member.assignments.iter().copied().filter(is_alone));
+            (node, homes.filter_map(|(_, home)| home.err()).fold(0, u64::saturating_add))
         })
     }
 }

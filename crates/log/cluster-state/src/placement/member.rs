@@ -69,7 +69,7 @@ impl Assignment {
 }
 
 impl Member {
-    pub(super) fn new(budget: Budget) -> Self {
+    pub fn new(budget: Budget) -> Self {
         let (assignments, vacated, given_versions, first_cells) = Default::default();
         Self {
             budget,

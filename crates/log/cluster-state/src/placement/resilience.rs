@@ -38,7 +38,11 @@ impl Host<'_> {
 
     /// Nothing if it is over its room.
     fn free_bytes(self) -> Option<u64> {
-        self.member.budget.quota_bytes(self.cells, self.relays).checked_sub(self.taken_bytes)
+        self.quota_bytes().checked_sub(self.taken_bytes)
+    }
+
+    fn quota_bytes(self) -> u64 {
+        self.member.budget.quota_bytes(self.cells, self.relays)
     }
 }
 
@@ -72,24 +76,24 @@ impl<'a> Hosts<'a> {
 
     /// One of the `assignments` of the node `lost` that finds no room.
     pub fn homeless(&self, lost: NodeId, assignments: impl Iterator<Item = Assignment>) -> Option<Assignment> {
-        self.rehome(lost, assignments).find_map(|(assignment, host)| host.is_none().then_some(assignment))
+        self.rehome(lost, assignments).find_map(|(assignment, host)| host.is_err().then_some(assignment))
     }
 
-    /// Each of those with its new node, if that has the room. The largest goes first, each to the host with the most.
-    fn rehome(
+    /// Each of those with its new node, or the bytes that this lacks. The largest goes first, each to the host with the most room.
+    pub fn rehome(
         &self,
         lost: NodeId,
         assignments: impl Iterator<Item = Assignment>,
-    ) -> impl Iterator<Item = (Assignment, Option<NodeId>)> {
+    ) -> impl Iterator<Item = (Assignment, Result<NodeId, u64>)> {
         let mut assignments =
             Vec::from_iter(assignments.filter(|assignment| self.cluster_state.goes_on_taking_room(assignment)));
         assignments.sort_by_key(|assignment| (assignment.task, Reverse(self.reservations.of(assignment.measure))));
         let mut others =
             Vec::from_iter(self.emptiest.iter().copied().filter(|host| host.node != lost).take(assignments.len()));
         assignments.into_iter().map(move |assignment| {
-            let host = others.iter_mut().max_by_key(|host| host.free_bytes()).and_then(|host| {
+            let host = others.iter_mut().max_by_key(|host| host.free_bytes()).ok_or(1).and_then(|host| {
                 *host = host.with(assignment, self.reservations);
-                host.free_bytes().map(|_| host.node)
+                host.free_bytes().map(|_| host.node).ok_or_else(|| host.taken_bytes - host.quota_bytes())
             });
             (assignment, host)
         })

@@ -245,6 +245,26 @@ fn a_full_graph_takes_a_file_of_more_claims_than_it_judges_at_once() {
     cluster.down();
 }
 
+#[test]
+fn the_graphs_of_a_full_cluster_fit_an_equal_one_if_they_are_restored_one_by_one() {
+    let flags = "--memory 32MiB --spare-room off";
+    let (mut source, folder) = (Cluster::new(3, flags), tempfile::tempdir().unwrap());
+    let mut growing = Vec::from_iter((1..=8).map(|graph| (graph, 0)));
+    (1..=8).for_each(|graph| operate(&mut source, &format!("create g{graph}")));
+    while !growing.is_empty() {
+        growing.retain_mut(|(graph, count)| {
+            let body = String::from_iter((*count..*count + 200 * *graph).map(|id| format!("insert,{id},{id}\n")));
+            *count += 200 * *graph;
+            write(source.gateway(0), &format!("g{graph}"), "", &body).status == 200
+        });
+    }
+    operate(&mut source, &format!("backup {}", folder.path().display()));
+    source.down();
+    let mut target = Cluster::new(3, flags);
+    (1..=8).for_each(|graph| operate(&mut target, &format!("restore {} --graph g{graph}", folder.path().display())));
+    target.down();
+}
+
 /// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic = "claims at once"]
@@ -255,4 +275,26 @@ fn a_full_graph_on_the_smallest_nodes_takes_an_import_of_256_claims() {
     let answer = cluster.gateway(0).post("/v1/graphs/compat/matching/claims/import", "text/csv", body);
     cluster.down();
     assert_eq!(answer.status, 200, "{}", answer.text());
+}
+
+#[test]
+fn two_graphs_that_keep_spare_room_make_way_until_both_are_full_and_then_stay() {
+    let (mut cluster, mut model) = (Cluster::new(5, ""), Model::default());
+    let gateway = cluster.gateway(0).clone();
+    let cell_counts = || ["compat", "routes"].map(|graph| cell_count(&gateway, graph));
+    (0..10).for_each(|request| model.save(&gateway, &lone_edges(request)));
+    assert_eq!(cell_counts(), [4, 4]);
+    let offer = |edges: Vec<Update>| write(&gateway, "routes", "", &lines(&edges)).status;
+    let refused = (0..).find(|&request| offer(lone_edges(request)) != 200).unwrap();
+    assert!(cell_counts()[0] < 4, "`routes` is full at {refused} requests");
+
+    let also_refused = (10..).find(|&request| model.offer(&gateway, &lone_edges(request)).status != 200).unwrap();
+    let (more, last_counts) = (|first: u64| Vec::from_iter((first..first + 2).flat_map(lone_edges)), cell_counts());
+    for _ in 0..3 {
+        assert_eq!([offer(more(refused)), model.offer(&gateway, &more(also_refused)).status], [507; 2]);
+    }
+    assert_eq!(cell_counts(), last_counts);
+    model.check(&gateway);
+    cluster.check_memory();
+    cluster.down();
 }

@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 
 use roundhouse_model::{LayoutId, NodeId};
+use roundhouse_protocol::Placing;
 
 use super::{Candidate, HEADROOM_PARTS, Reason};
 use crate::leader::Survey;
 use crate::memory::reservations::Reservations;
 use crate::placement::member::Member;
-use crate::{Assignment, ClusterState, FirstPlacement, Task};
+use crate::{Assignment, ClusterState, FirstPlacement, MigrationPlan};
 
 /// Moves that are not needed leave room for so many of the latest dropped graphs, each by itself.
 const DROPPED_MAX: usize = 8;
@@ -48,9 +49,8 @@ impl<'a> Trial<'a> {
 
     /// Whether inserts could make the cells of `id` so much larger.
     fn admits(&self, id: LayoutId, more_bytes: u64) -> bool {
-        let grown = self.reservations.clone().with(id, self.reservations.of(id) + more_bytes).with_margin();
-        let mut hosts = self.members.values().filter(|member| member.tenants(Task::Run).any(|it| it.measure == id));
-        hosts.all(|member| grown.on(member) <= member.quota_bytes()) && self.has_spare_room(&grown)
+        let grown = self.reservations.clone().with(id, self.reservations.of(id) + more_bytes);
+        self.cluster_state.shortage(&self.members, &grown, |measure| measure == id) == 0
     }
 
     /// How much each cell of `id` could grow, if its layout allows it `cell_bytes_max`.
@@ -67,13 +67,39 @@ impl<'a> Trial<'a> {
     pub fn is_hemmed_in(&self, id: LayoutId) -> bool {
         !self.admits(id, self.reservations.of(id) / HEADROOM_PARTS)
     }
-
-    fn could_undrop(&self, survey: &Survey, id: LayoutId) -> bool {
-        survey.place_dropped_among(self.members.clone(), self.reservations.clone(), id).is_some()
-    }
 }
 
 impl Survey<'_> {
+    /// Whether the dropped graphs that could come back beside the cells `before` a move still could `after` it.
+    pub(crate) fn spares_the_dropped(&self, [before, after]: [(&BTreeMap<NodeId, Member>, &Reservations); 2]) -> bool {
+        let fits = |(members, reservations): (&BTreeMap<_, _>, &Reservations), id| {
+            self.place_dropped_among(members.clone(), reservations.clone(), id).is_some()
+        };
+        self.cluster_state.dropped().into_iter().take(DROPPED_MAX).all(|id| fits(after, id) || !fits(before, id))
+    }
+
+    /// Nodes for `candidate` that give the refused graph more room, if those of the best rank do not.
+    pub(super) fn roomy_placing(&self, candidate: &Candidate, need_bytes: u64) -> Option<Placing> {
+        let (cluster_state, &MigrationPlan { from, policy, .. }) = (self.cluster_state, &candidate.migration_plan);
+        let before = Trial::of(cluster_state);
+        let (full, more_bytes) = match candidate.reason {
+            Reason::Full => (from, 0),
+            Reason::ShrinksFor(full) | Reason::HuddlesFor(full) | Reason::MakesWayFor(full, _)
+                if cluster_state.is_graph(full) =>
+            {
+                let cell_bytes_max = cluster_state.placement().measures[&full].graph.layout.setup.cell_bytes_max;
+                (full, before.headroom_bytes(full, cell_bytes_max))
+            }
+            _ => return None,
+        };
+        let moved = before.reservations.with(from, need_bytes);
+        [more_bytes + moved.of(full) / HEADROOM_PARTS, more_bytes].into_iter().find_map(|more_bytes| {
+            let grown = moved.clone().with(full, moved.of(full) + more_bytes);
+            let shortage = |members: &_| cluster_state.shortage(members, &grown, |id| id == from || id == full);
+            self.placing_for(from, policy, &grown, shortage)
+        })
+    }
+
     /// Whether `candidate` does what it is for on the nodes of `placement`, and no harm.
     pub(super) fn passes_trial(&self, candidate: &Candidate, placement: &FirstPlacement, need_bytes: u64) -> bool {
         let (cluster_state, from) = (self.cluster_state, candidate.migration_plan.from);
@@ -81,12 +107,16 @@ impl Survey<'_> {
             return true;
         }
         let (before, after) = (Trial::of(cluster_state), Trial::of(cluster_state).moved(from, placement, need_bytes));
-        let spares_the_dropped = || {
-            let mut dropped = cluster_state.dropped().into_iter().take(DROPPED_MAX);
-            dropped.all(|id| after.could_undrop(self, id) || !before.could_undrop(self, id))
-        };
+        let spares_the_dropped =
+            || self.spares_the_dropped([&before, &after].map(|it| (&it.members, &it.reservations)));
         let headroom_bytes = |trial: &Trial, id| {
             trial.headroom_bytes(id, cluster_state.placement().measures[&id].graph.layout.setup.cell_bytes_max)
+        };
+        // What all cells of the graph itself could add, after the move and before it.
+        let own_headrooms = || {
+            let (old, new) = (cluster_state.placement().measures[&from].graph.layout, candidate.migration_plan.layout);
+            [(&after, new.setup), (&before, old.setup)]
+                .map(|(trial, setup)| trial.headroom_bytes(from, setup.cell_bytes_max) * setup.grid.cell_count() as u64)
         };
         (after.has_spare_room(&after.reservations) || !before.has_spare_room(&before.reservations))
             && match candidate.reason {
@@ -95,9 +125,17 @@ impl Survey<'_> {
                         && spares_the_dropped()
                 }
                 Reason::Light => spares_the_dropped(),
-                Reason::Full if candidate.is_refused => after.admits(from, 0),
-                Reason::ShrinksFor(full) => {
-                    cluster_state.is_graph(full) && headroom_bytes(&after, full) >= headroom_bytes(&before, full)
+                Reason::Full if candidate.is_refused => {
+                    let [new_bytes, old_bytes] = own_headrooms();
+                    new_bytes > old_bytes
+                }
+                Reason::ShrinksFor(full) | Reason::HuddlesFor(full) => {
+                    let gain_bytes = u64::from(candidate.reason == Reason::HuddlesFor(full));
+                    let [new_bytes, old_bytes] = own_headrooms();
+                    let ample_bytes = cluster_state.layout_state(from).state_bytes() / HEADROOM_PARTS;
+                    cluster_state.is_graph(full)
+                        && new_bytes >= old_bytes.min(ample_bytes)
+                        && headroom_bytes(&after, full) >= headroom_bytes(&before, full) + gain_bytes
                 }
                 _ => true,
             }

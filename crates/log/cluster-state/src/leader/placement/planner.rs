@@ -1,6 +1,7 @@
 //! Choosing the node that gains a copy, and the one that loses it.
 //!
-//! A copy is moved only to a place of strictly better [`Rank`], so a cluster at rest stops moving.
+//! A copy is moved only to a place of strictly better [`Rank`], so a cluster at rest stops moving. Room comes before rank:
+//! no such move adds to the [shortage](crate::memory::shortage) of a cluster that is nearly full.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,15 +9,23 @@ use roundhouse_model::NodeId;
 use roundhouse_protocol::NodeEntry;
 
 use super::MOVES_MAX;
+use super::repacking::Shift;
 use crate::leader::Survey;
+use crate::leader::survey::WAITING_PATIENCE_MS;
+use crate::memory::needs::Depth;
 use crate::memory::reservations::Reservations;
 use crate::placement::member::Member;
+use crate::placement::resilience::Hosts;
 use crate::{Assignment, Move, Task};
 
 /// How many copies beyond its number a cell or a relay may have before silent ones are dropped unreplaced.
 const SPARE_COPIES_MAX: usize = 2;
 /// How many nodes, from the emptiest, are tried for whether their cells could make way. Each try ranks all nodes.
 const SHIFT_TRIES_MAX: usize = 16;
+/// So many moves for the sake of balance may be found to cost room in one plan. Each try weighs all nodes.
+const COSTLY_TRIES_MAX: usize = 32;
+/// Such a move must add to the shortage neither now, nor once all graphs have grown by so many sixty-fourths.
+const GROWTHS: [u64; 3] = [0, 1, 8];
 /// Work is moved for the sake of balance only to a node that has been up for this long.
 const STEADY_MS: u64 = 3_000;
 
@@ -66,8 +75,8 @@ pub(super) struct Planner<'a> {
     /// The nodes of cells and relays that are on the move. Their ranks count copies that are about to go, so moves for
     /// the sake of balance leave them alone: two such moves could each undo the reason for the other, again and again.
     pub unsettled: BTreeSet<NodeId>,
-    /// Whether a restore is putting its graphs where they were, which balance must not undo.
-    is_restoring: bool,
+    /// How many more moves for the sake of balance may be tried in vain. None may undo a restore's placings, or a repacking.
+    balance_tries: usize,
 }
 
 impl<'a> Planner<'a> {
@@ -84,14 +93,14 @@ impl<'a> Planner<'a> {
             .flat_map(|assignment| placement_state.holders(assignment))
             .copied()
             .collect();
-        let (reservations, is_restoring) = (cluster_state.reservations(), cluster_state.has_promises());
+        let is_packed = cluster_state.has_promises() || survey.roll.repacking.holds_up_balance(survey.now_ms);
         Self {
             survey,
             members: placement_state.members.clone(),
-            reservations,
+            reservations: cluster_state.reservations(),
             moves: Vec::new(),
             unsettled,
-            is_restoring,
+            balance_tries: if is_packed { 0 } else { COSTLY_TRIES_MAX },
         }
     }
 
@@ -189,6 +198,7 @@ impl<'a> Planner<'a> {
         // A cell of an adopted checkpoint may have no node. That is left to the rescues.
         let Some(worst) = self.worst(assignment, holders) else { return };
         let is_trusted = |node| survey.is_trusted(node, assignment.task) && !survey.keeps_restarting(node, assignment);
+        let is_due = |it: &Shift| it.assignment == assignment && (holders.len() == copies || holders.contains(&it.to));
         if survey.needs_successor(assignment) {
             self.add_copy(assignment, Need::Pressing);
         } else if survey.holders_where(assignment, is_trusted).len() < copies {
@@ -196,24 +206,34 @@ impl<'a> Planner<'a> {
                 .iter()
                 .any(|&node| self.members[&node].is_draining || survey.keeps_restarting(node, assignment));
             self.add_copy(assignment, if is_pressing { Need::Pressing } else { Need::PeerReplica });
+        } else if let Some(Shift { from, to, .. }) = survey.roll.repacking.next().filter(is_due) {
+            if !holders.contains(&to) && self.has_room(&self.members[&to], assignment, Need::Balance) {
+                self.give_for_balance(to, assignment);
+            } else if holders.contains(&from) && without(&doing, from).len() >= copies {
+                self.take(from, assignment);
+            }
         } else if without(&doing, worst).len() >= copies {
             self.take(worst, assignment);
         } else if holders.len() == copies
             && doing.len() == copies
-            && !self.is_restoring
+            && self.balance_tries > 0
             && let Some(node) = holders.iter().find_map(|&holder| self.better_place(holder, assignment))
         {
-            self.give(node, assignment);
-            let mut workers =
-                self.members.keys().filter(|&&worker| survey.cluster_state.placement_state.is_worker(worker));
-            if assignment.task == Task::Run && workers.all(|&worker| survey.is_reliable(worker, Task::Run)) {
-                self.moves.push(Move::NoteBalance(node));
-            }
+            self.give_for_balance(node, assignment);
+        }
+    }
+
+    fn give_for_balance(&mut self, node: NodeId, assignment: Assignment) {
+        let survey = self.survey;
+        self.give(node, assignment);
+        let mut workers = self.members.keys().filter(|&&worker| survey.cluster_state.placement_state.is_worker(worker));
+        if assignment.task == Task::Run && workers.all(|&worker| survey.is_reliable(worker, Task::Run)) {
+            self.moves.push(Move::NoteBalance(node));
         }
     }
 
     /// A node that suits the copy on `holder` better.
-    fn better_place(&self, holder: NodeId, assignment: Assignment) -> Option<NodeId> {
+    fn better_place(&mut self, holder: NodeId, assignment: Assignment) -> Option<NodeId> {
         let member = &self.members[&holder];
         let is_guest = |&held: &Assignment| {
             (held.measure, held.task) == (assignment.measure, Task::Run) && member.is_home_of_another(held)
@@ -225,8 +245,27 @@ impl<'a> Planner<'a> {
         let others = without(self.survey.cluster_state.placement_state.holders(assignment), holder);
         let rank = Some(self.rank(holder, assignment, &others))
             .filter(|&rank| rank > BEST_RANK && !self.unsettled.contains(&holder))?;
-        self.best(assignment, &others, Need::Balance)
-            .filter(|&node| self.rank(node, assignment, &others) < rank && !self.is_tighter(node, holder, assignment))
+        let node = self.best(assignment, &others, Need::Balance)?;
+        let new = Some(self.rank(node, assignment, &others))
+            .filter(|&new| new < rank && !self.is_tighter(node, holder, assignment))?;
+        let is_safer = (new.shares_zone, new.shares_machine) < (rank.shares_zone, rank.shares_machine);
+        if !is_safer && self.costs_room(Shift { assignment, from: holder, to: node }) {
+            self.balance_tries = self.balance_tries.saturating_sub(1);
+            return None;
+        }
+        Some(node)
+    }
+
+    /// Whether less would fit after `shift`: fewer inserts, or a dropped graph no more.
+    fn costs_room(&self, shift: Shift) -> bool {
+        let cluster_state = self.survey.cluster_state;
+        let before = cluster_state.members_at_rest();
+        let mut after = before.clone();
+        shift.apply(&mut after);
+        let settled = cluster_state.reservations_bytes(Depth::Settled, None, true);
+        let mut sizes = GROWTHS.into_iter().map(|parts| settled.clone().grown_by(|_, bytes| bytes / 64 * parts));
+        sizes.any(|it| cluster_state.shortage(&after, &it, |_| true) > cluster_state.shortage(&before, &it, |_| true))
+            || !self.survey.spares_the_dropped([(&before, &self.reservations), (&after, &self.reservations)])
     }
 
     /// Whether `node` has less memory than `holder`, and would leave the cell of `assignment` less room to grow.
@@ -240,6 +279,41 @@ impl<'a> Planner<'a> {
         assignment.task == Task::Run
             && memory_bytes(node) < memory_bytes(holder)
             && free_bytes(node) < free_bytes(holder)
+    }
+
+    /// Finds a node for the stopped `assignment`.
+    ///
+    /// Spare room is kept for one way of sharing a node's work out. If the best node would leave no room for the rest of
+    /// that work, all of it is given out in that way.
+    pub fn rescue(&mut self, assignment: Assignment) {
+        let (survey, placement_state) = (self.survey, &self.survey.cluster_state.placement_state);
+        let is_given = |held| self.moves.iter().any(|step| matches!(*step, Move::Give(_, given) if given == held));
+        if is_given(assignment) {
+            return;
+        }
+        if let &[lost] = placement_state.holders(assignment)
+            && !survey.is_live_within(lost, WAITING_PATIENCE_MS)
+            && let Some(best) = self.best(assignment, &[], Need::Rescue)
+        {
+            let homes = |members: &BTreeMap<NodeId, Member>, placed: Option<Assignment>| {
+                let is_left =
+                    |&it: &Assignment| placement_state.holders(it) == [lost] && Some(it) != placed && !is_given(it);
+                let hosts =
+                    Hosts::new(survey.cluster_state, members, &self.reservations, |node| survey.is_at_hand(node));
+                let homes = hosts.rehome(lost, members[&lost].assignments.iter().copied().filter(is_left));
+                homes.map(|(held, home)| Some((home.ok()?, held))).collect::<Option<Vec<_>>>()
+            };
+            let mut after = self.members.clone();
+            after.entry(best).and_modify(|member| member.give(assignment));
+            if homes(&after, Some(assignment)).is_none()
+                && let Some(homes) = homes(&self.members, None)
+                && homes.iter().any(|&(_, held)| held == assignment)
+                && homes.iter().all(|&(node, held)| self.has_room(&self.members[&node], held, Need::Rescue))
+            {
+                return homes.into_iter().for_each(|(node, held)| self.give(node, held));
+            }
+        }
+        self.add_copy(assignment, Need::Rescue);
     }
 
     pub fn add_copy(&mut self, assignment: Assignment, need: Need) {
@@ -292,20 +366,13 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn is_doubtful(&self, node: NodeId, assignment: Assignment) -> bool {
-        let survey = self.survey;
-        !survey.is_reliable(node, assignment.task)
-            || survey.keeps_restarting(node, assignment)
-            || survey.may_relapse(node)
-    }
-
     /// The one of `nodes` that would be missed least.
     fn worst(&self, assignment: Assignment, nodes: &[NodeId]) -> Option<NodeId> {
         let survey = self.survey;
         let holders = survey.cluster_state.placement_state.holders(assignment);
         nodes.iter().copied().max_by_key(|&node| {
             let rank = self.rank(node, assignment, &without(holders, node));
-            let is_doubtful = self.is_doubtful(node, assignment);
+            let is_doubtful = !survey.is_sound(node, assignment);
             (!survey.is_live(node), is_doubtful, rank, !survey.is_doing(node, assignment))
         })
     }
@@ -321,7 +388,7 @@ impl<'a> Planner<'a> {
                 Need::Rescue => survey.is_at_hand(node),
                 Need::Pressing | Need::PeerReplica => survey.is_reliable(node, assignment.task),
                 Need::Balance => {
-                    !self.is_doubtful(node, assignment) && is_steady(node) && !self.unsettled.contains(&node)
+                    survey.is_sound(node, assignment) && is_steady(node) && !self.unsettled.contains(&node)
                 }
             };
             is_suited
@@ -332,7 +399,7 @@ impl<'a> Planner<'a> {
         let mut ranked: Vec<_> = candidates
             .map(|(&node, member)| {
                 let lacks_checkpoint = !member.assignments.contains(&assignment.with(Task::Keep));
-                let is_doubtful = self.is_doubtful(node, assignment);
+                let is_doubtful = !survey.is_sound(node, assignment);
                 let rank = self.rank(node, assignment, others);
                 (is_doubtful, rank, assignment.task == Task::Run && lacks_checkpoint, member.assignments.len(), node)
             })

@@ -59,9 +59,7 @@ fn a_full_cluster_stays_full_and_at_rest_through_restarts_and_takes_deleted_edge
     fill_restart_and_refill([(3, ONE), (4, ONE), (3, THREE)]);
 }
 
-/// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic = "on 5 nodes: "]
 fn what_fits_five_nodes_depends_on_neither_restarts_nor_deletes() {
     fill_restart_and_refill([(5, ONE), (5, THREE)]);
 }
@@ -114,9 +112,7 @@ fn no_neighbour_spreads_into_the_room_that_an_undrop_needs() {
     }
 }
 
-/// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic = "a write has waited for half a minute"]
 fn a_write_does_not_wait_long_for_the_manual_batches_that_were_queued_before_it() {
     let cluster = Cluster { manual_batches: true, round_delay_ms: 150, ..Cluster::of_size(3) };
     let mut story = Story::new(&Cluster { quota_bytes_max: Some(4 * MIB), ..cluster }, 1, "matching");

@@ -59,7 +59,7 @@ fn a_full_cluster_publishes_with_any_one_node_away() {
 }
 
 #[test]
-fn a_graph_on_every_worker_leaves_one_so_that_its_neighbour_has_spare_room() {
+fn a_graph_on_every_worker_leaves_some_so_that_its_neighbour_has_spare_room() {
     let mut story = Story::new(&Cluster { spread_from_bytes: Some(4096), ..small(3) }, 1, "matching");
     let (body, other) = (json!({ "measure": "betweenness" }).to_string(), ("other", "betweenness"));
     assert_eq!(story.insist(Method::PUT, "graphs/other", &body).0, 201);
@@ -73,7 +73,7 @@ fn a_graph_on_every_worker_leaves_one_so_that_its_neighbour_has_spare_room() {
     }
     story.await_that("the other graph spreads", |story| cell_count(story) == 3 && story.migration().is_none());
     story.fill_up();
-    assert_eq!(cell_count(&story), 2);
+    assert_eq!(cell_count(&story), 1);
     for node in story.sim.machines.nodes() {
         assert!(story.goes_on_without(node, ("g", "matching")) && story.goes_on_without(node, other), "node {node}");
     }

@@ -227,7 +227,11 @@ fn enlarge(sim: &mut Simulation, graph: (&str, &str), src: u64) {
 }
 
 fn add_workers(sim: &mut Simulation) {
-    for _ in 0..3 {
+    add_so_many_workers(sim, 3);
+}
+
+fn add_so_many_workers(sim: &mut Simulation, count: u32) {
+    for _ in 0..count {
         sim.begin(Change::AddWorker);
         let deadline = sim.machines.world.now() + 60 * SECOND;
         while sim.is_operating() && sim.machines.world.now() < deadline {
@@ -394,11 +398,15 @@ fn drain_beside_a_stuck_stand_in(keeps_spare_room: bool) {
     sim.hold_batch_open();
     enlarge(&mut sim, compat, HOMESICK);
     while press(&mut sim, &mut count) {}
-    add_workers(&mut sim);
+    // With spare room the graph is smaller, and six nodes would have room for both layouts.
+    add_so_many_workers(&mut sim, if keeps_spare_room { 2 } else { 3 });
     press(&mut sim, &mut count);
+    if keeps_spare_room {
+        add_so_many_workers(&mut sim, 1);
+    }
     assert_status_names(&mut sim, "compat");
     assert!(
-        keeps_spare_room || sim.machines.layouts.placement().unwrap().migrations[0].saved_as.is_some(),
+        sim.machines.layouts.placement().unwrap().migrations[0].saved_as.is_some(),
         "there is room for both layouts"
     );
 

@@ -1,0 +1,66 @@
+//! Searching for a placement that has room for a refused request, and setting the leader to it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use roundhouse_cluster_state::Obstacle;
+use roundhouse_cluster_state::leader::{Shift, Survey};
+use roundhouse_model::LayoutId;
+use roundhouse_protocol::{FromLeader, Request};
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+use crate::growth::aside;
+use crate::log_node::LogNode;
+
+/// A search in vain answers for requests that are no smaller for this long.
+const VAIN_FOR: Duration = Duration::from_secs(1);
+
+/// For each graph, when the last search in vain ended and how many bytes it was for. Searches take turns by the lock.
+#[derive(Clone, Default)]
+pub(crate) struct Searches(Arc<Mutex<BTreeMap<LayoutId, (Instant, u64)>>>);
+
+/// Whether cells or relays are about to move, after which `request` may fit.
+pub(crate) async fn makes_room(log_node: &LogNode, request: &Request) -> FromLeader<bool> {
+    let (bytes, request) = (request.reserve_bytes.iter().map(|it| it.1).max().unwrap_or(0), request.clone());
+    repack(log_node, request.measure, bytes, move |survey| survey.shifts_for(&request)).await
+}
+
+/// The same for the dropped graph `measure`.
+pub(crate) async fn makes_room_for_undrop(log_node: &LogNode, measure: LayoutId) -> FromLeader<bool> {
+    repack(log_node, measure, u64::MAX, move |survey| survey.shifts_for_undrop(measure)).await
+}
+
+async fn repack(
+    log_node: &LogNode,
+    measure: LayoutId,
+    bytes: u64,
+    search: impl FnOnce(&Survey) -> Option<Vec<Shift>> + Send + 'static,
+) -> FromLeader<bool> {
+    let searches = log_node.lead(|_, tenure| tenure.growth.searches.clone())?;
+    let mut vain = searches.0.lock().await;
+    vain.retain(|_, (at, _)| at.elapsed() < VAIN_FOR);
+    let (is_repacking, has_turn) = log_node.lead(|cluster_state, tenure| {
+        (tenure.roll.is_repacking(tenure.now_ms()), tenure.roll.may_repack_for(cluster_state, measure, tenure.now_ms()))
+    })?;
+    if is_repacking || !has_turn || vain.get(&measure).is_some_and(|&(_, least)| least <= bytes) {
+        return Ok(is_repacking);
+    }
+    let Some(shifts) = aside(log_node, search).await? else {
+        vain.insert(measure, (Instant::now(), bytes));
+        return Ok(false);
+    };
+    if shifts.is_empty() {
+        return Ok(true);
+    }
+    tracing::info!(%measure, ?shifts, "making room by moving work");
+    // A cell takes the room for its replay along, until a checkpoint frees that.
+    log_node.unmet.send_replace(Some(Obstacle::Past));
+    log_node.lead(|cluster_state, tenure| {
+        let now_ms = tenure.now_ms();
+        tenure.wanted_room_ms = Some(now_ms);
+        tenure.roll.repack(cluster_state, measure, shifts, now_ms);
+        true
+    })
+}
