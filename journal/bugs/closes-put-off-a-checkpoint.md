@@ -7,10 +7,13 @@ in 500 to 700 simulated seconds.
 **Cause.** The write waits for a checkpoint, to cut the log, or for the result of inserts that have reserved the room. Either comes after all batches that were closed before it. In all three runs
 256 are waiting, which is the cap. Each must be published, which takes 0.9 s there.
 
-**Fix.** None, as no promise is broken. The write is not acknowledged, 429 says truly that the cluster is behind, results keep coming, and the status is unhealthy once a saved
-update has waited 30 s. A shorter queue would refuse the closes in place of the writes. Holding the simulation's closer back was tried, and undone, as it eased the workload.
-Holding closes while a write is being refused was undone too, as no test showed a gain. Those seeds now pass with no fix for this. [The limits](../../docs/limits.md) say what to do.
+**Fix.** The queue is bounded in time too. A close waits, for 8 s at most, while some graph has over 10 s of jobs queued, and at least four. A job's time is the median of the latest,
+or five rounds if that is more. Closes take turns, so that each counts the last.
 
-**Cost.** None.
+Holding closes only while a write is being refused was tried first, and gained nothing: the queue is long by then.
 
-**Test.** `a_write_does_not_wait_long_for_the_manual_batches_that_were_queued_before_it` is expected to fail. `the_cluster_is_not_healthy_while_an_update_has_waited_half_a_minute` in `crates/testing/sim/tests/closes.rs` shows that such a queue drains at that pace, and that the status tells of it.
+**Cost.** A client that closes batches faster than they are published is slowed to that pace. Closes that come together take one commit each, and get 429 if their turn has not come in 8 s.
+A queue can still be long if jobs become slow after it has formed, or if each takes over 8 s.
+
+**Test.** `a_write_does_not_wait_long_for_the_manual_batches_that_were_queued_before_it`. `the_cluster_is_not_healthy_while_an_update_has_waited_half_a_minute` needed such a queue,
+and now makes the network slow after its 200 closes.

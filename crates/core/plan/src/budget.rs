@@ -44,7 +44,8 @@ const SERVER_PROCESS_BYTES: u64 = 12 * MIB;
 const SPARE_CODE_BYTES: u64 = 7 * MIB;
 /// How many cells, and how many relays, are charged in full. The large buffers of the others are not all in use at once.
 const LARGE_COPIES_MAX: u64 = 3;
-const USUAL_MEMORY_BYTES: u64 = 64 * MIB;
+/// What a node has unless it is configured otherwise.
+pub const USUAL_MEMORY_BYTES: u64 = 64 * MIB;
 /// From here on a node has larger buffers, by at most the second figure.
 const AMPLE_FROM_BYTES: u64 = 256 * MIB;
 const AMPLE_BYTES_MAX: u64 = 128 * MIB;
@@ -130,6 +131,11 @@ impl Budget {
             relay_bytes: share(1),
             quota_bytes_max: quota_bytes_max.unwrap_or(u64::MAX),
         }
+    }
+
+    /// Whether the configuration leaves the node less room than its memory would.
+    pub fn is_capped(&self) -> bool {
+        self.quota_bytes_max < self.work_bytes
     }
 
     /// What the heaps of a node's cells may add up to, when it runs `cells` of them and `relays` relays.

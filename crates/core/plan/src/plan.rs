@@ -229,6 +229,7 @@ impl Plan {
             shared_quota_bytes,
             urgent_grid: self.policy(MATCHING).grid,
             is_lean: false,
+            claims_min: 0,
         }
     }
 

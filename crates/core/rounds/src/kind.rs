@@ -65,6 +65,9 @@ pub struct ClaimsTable {
     pub count: u64,
 }
 
+/// The most claims in one request.
+pub const IMPORTED_CLAIMS_MAX: u32 = 256;
+
 /// What the cluster chooses for a graph. Results depend on it, so it is in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
@@ -79,13 +82,16 @@ pub struct Layout {
     /// Whether its cells keep only the working memory that they cannot do without. It is for a graph that would otherwise be full.
     #[serde(with = "Since::<15>")]
     pub is_lean: bool,
+    /// Being lean does not take a job below this many claims. Unless it is 0, text ids do not take it below [`IMPORTED_CLAIMS_MAX`].
+    #[serde(with = "Since::<16>")]
+    pub claims_min: u32,
 }
 
 impl Layout {
     /// That of cells which have their nodes to themselves, as in a test.
     pub fn alone(setup: Setup) -> Self {
         let (working_quota_bytes, urgent_grid) = (setup.cell_bytes_max, setup.grid);
-        Self { setup, working_quota_bytes, shared_quota_bytes: None, urgent_grid, is_lean: false }
+        Self { setup, working_quota_bytes, shared_quota_bytes: None, urgent_grid, is_lean: false, claims_min: 0 }
     }
 }
 

@@ -16,6 +16,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::log_node::{LogNode, Tenure, ask_again};
+use crate::repacking;
 use crate::sources::read_confirmed;
 
 const WATCH_WAIT_MAX: Duration = Duration::from_secs(30);
@@ -67,8 +68,14 @@ async fn create(
     log_node.confirm().await?;
     loop {
         match try_create(&log_node, &turn, &new, max_bytes).await? {
-            Err(CreateError::Room) if Instant::now() < deadline => sleep(ROOM_PAUSE).await,
+            Err(CreateError::Room) if Instant::now() < deadline => {
+                Box::pin(repacking::makes_room_for_placing(&log_node, &new)).await?;
+                sleep(ROOM_PAUSE).await;
+            }
             Err(CreateError::Room) if log_node.lead(may_get_room)? => return Err(NotServed::Unsure),
+            Err(CreateError::Room) if Box::pin(repacking::makes_room_for_placing(&log_node, &new)).await? => {
+                return Err(NotServed::Unsure);
+            }
             Err(error) => return Ok(Err(error)),
             Ok(created) => {
                 await_gateways(&log_node).await;

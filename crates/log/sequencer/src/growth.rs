@@ -11,9 +11,9 @@ use roundhouse_model::mix;
 use roundhouse_protocol::{AdminError, FromLeader, NodeEntry, PlacementNews, Progress};
 use tokio::time::{Instant, timeout};
 
-use crate::counts;
 use crate::log_node::{LogNode, Tenure};
 use crate::volatile::Resizing;
+use crate::{counts, repacking};
 
 const LOOK_PAUSE: Duration = Duration::from_millis(500);
 /// How long a refused insert waits to learn whether its graph will move.
@@ -59,7 +59,7 @@ pub(crate) async fn makes_room(log_node: &LogNode, refused: Refused) -> FromLead
     let outlook = |cluster_state: &ClusterState, tenure: &mut Tenure| {
         let is_moving = cluster_state.is_moving() || tenure.roll.is_repacking(tenure.now_ms());
         let may_get_room = !refused.is_by_quota && (tenure.age_ms() < NEW_LEADER_MS || is_moving);
-        if may_get_room || !cluster_state.is_graph(measure) {
+        if may_get_room || !(cluster_state.is_graph(measure) || measure == cluster_state.placement().next_measure) {
             return Some(true);
         }
         let prospects = prospects(log_node, cluster_state, tenure, Some(refused));
@@ -132,10 +132,10 @@ async fn look(log_node: &LogNode) -> FromLeader<()> {
         });
         due.sort_by_key(|(it, _)| Some(it.from) != refused);
         if try_each(log_node, due.into_iter().map(|(prospect, _)| prospect)).await? {
-            break;
+            return Ok(());
         }
     }
-    Ok(())
+    repacking::wins_spare_room_back(log_node).await.map(drop)
 }
 
 /// Moves a graph to the first of `prospects` that it fits and that can be placed. Says whether there was one.

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_cluster_state::Obstacle;
-use roundhouse_cluster_state::leader::{Shift, Survey};
+use roundhouse_cluster_state::leader::{Refused, Shift, Survey};
+use roundhouse_cluster_state::{NewGraph, Obstacle};
 use roundhouse_model::LayoutId;
 use roundhouse_protocol::{FromLeader, Request};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-use crate::growth::aside;
+use crate::growth::{self, aside};
 use crate::log_node::LogNode;
 
 /// A search in vain answers for requests that are no smaller for this long.
@@ -30,6 +30,20 @@ pub(crate) async fn makes_room(log_node: &LogNode, request: &Request) -> FromLea
 /// The same for the dropped graph `measure`.
 pub(crate) async fn makes_room_for_undrop(log_node: &LogNode, measure: LayoutId) -> FromLeader<bool> {
     repack(log_node, measure, u64::MAX, move |survey| survey.shifts_for_undrop(measure)).await
+}
+
+/// The same for a graph that a restore wants on certain nodes. Unused graphs give up their cells first.
+pub(crate) async fn makes_room_for_placing(log_node: &LogNode, new: &NewGraph) -> FromLeader<bool> {
+    let (measure, new) = (log_node.read(|cluster_state| cluster_state.placement().next_measure), new.clone());
+    Ok(new.placing.is_some()
+        && (growth::makes_room(log_node, Refused::of_placing(measure)).await?
+            || repack(log_node, measure, u64::MAX, move |survey| survey.shifts_for_placing(&new)).await?))
+}
+
+/// The same for the spare room, if that has been lost. It takes its turns under a number that no graph has.
+pub(crate) async fn wins_spare_room_back(log_node: &LogNode) -> FromLeader<bool> {
+    let (is_lost, measure) = log_node.lead(|it, _| (it.has_lost_spare_room(), it.placement().next_measure))?;
+    Ok(is_lost && repack(log_node, measure, u64::MAX, |survey| survey.shifts_for_spare_room()).await?)
 }
 
 async fn repack(

@@ -33,6 +33,8 @@ pub struct Budget {
     working_bytes_max: u64,
     cell_count: u64,
     pub claims_max: u64,
+    /// The lists have room for so many claims, even if fewer can be judged.
+    pub listed_claims_min: u64,
 }
 
 impl Budget {
@@ -50,7 +52,13 @@ impl Budget {
             working_bytes_max,
             cell_count: setup.grid.cell_count() as u64,
             claims_max: (working_bytes_max / (4 * VIABLE_RESERVATION_BYTES)).min(1024 * u64::from(line_len)),
+            listed_claims_min: 0,
         }
+    }
+
+    /// The least `quota_bytes` whose working memory is enough for so many claims.
+    pub fn quota_bytes_for(claims_max: u64) -> u64 {
+        claims_max * 4 * VIABLE_RESERVATION_BYTES * 6
     }
 
     /// A load's record and a carrier's.
@@ -93,7 +101,8 @@ impl Budget {
     /// What a cell needs for `contents`, links aside.
     pub fn vertices_bytes(&self, Contents { records, fleets, deadlines, .. }: Contents) -> u64 {
         // Partly filled pages, and the buffers of a checkpoint.
-        let fixed_bytes = (64 << 10) * self.link_words + self.claims_max * RESERVATION_BYTES;
+        let fixed_bytes =
+            (64 << 10) * self.link_words + self.claims_max.max(self.listed_claims_min) * RESERVATION_BYTES;
         let [load_bytes, carrier_bytes] = self.record_bytes();
         fixed_bytes
             + records[0] * load_bytes

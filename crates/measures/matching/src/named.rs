@@ -9,10 +9,16 @@ use crate::{Matching, Summary, Table};
 
 impl Matching {
     /// The same for a graph with text ids.
-    pub fn named(mut self) -> Named {
+    pub fn named(self) -> Named {
+        self.named_with_room_for(0)
+    }
+
+    /// The same, with room for the names of at least `claims_min` claims.
+    pub fn named_with_room_for(mut self, claims_min: u32) -> Named {
         self.layout.placing_bits = PLACING_BITS;
         // A claim of unknown vertices waits with their names, in the room of several claims.
         self.claim_shares = 4;
+        self.budget.listed_claims_min = (claims_min * self.claim_shares).into();
         let setup = self.setup;
         Named::new(self, setup)
     }

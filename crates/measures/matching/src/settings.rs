@@ -80,9 +80,18 @@ impl Matching {
 
     /// The most claims that the log may let into one job.
     pub fn claims_per_job_max(&self) -> u32 {
-        // Every cell of a row may have to copy the evidence about all of them for each cell of its column.
-        let count = (self.budget.claims_max * 3 / (u64::from(self.setup.grid.rows) + 2)) as u32;
-        count.div_ceil(self.claim_shares)
+        let count = (self.budget.claims_max * 3 / self.thirds_per_claim()) as u32;
+        count.min(count.max(self.budget.listed_claims_min as u32).div_ceil(self.claim_shares))
+    }
+
+    /// The least memory to be [working within](Self::working_within), if a job is to take `count` claims.
+    pub fn quota_bytes_for_claims(&self, count: u32) -> u64 {
+        Budget::quota_bytes_for((u64::from(count) * self.thirds_per_claim()).div_ceil(3))
+    }
+
+    /// Every cell of a row may have to copy the evidence about all claims for each cell of its column.
+    fn thirds_per_claim(&self) -> u64 {
+        u64::from(self.setup.grid.rows) + 2
     }
 
     /// The cell whose view has the entries of `vertex`.

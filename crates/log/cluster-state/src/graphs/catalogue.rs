@@ -7,12 +7,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use roundhouse_model::{Batch, Grid, LayoutId, NodeId};
+use roundhouse_plan::budget::USUAL_MEMORY_BYTES;
 use roundhouse_plan::{Plan, Policy};
 use roundhouse_protocol::{
     Checkpoint, CreateError, Created, DropError, DropGraph, GraphEntry, GraphInfo, LayoutPlacement, LogIndex, Placing,
     Watch, Watched,
 };
-use roundhouse_rounds::{Definition, Layout, Outcome};
+use roundhouse_rounds::{Definition, IMPORTED_CLAIMS_MAX, Layout, Outcome};
 use serde::{Deserialize, Serialize};
 
 use crate::graphs::graph_state::GraphState;
@@ -22,6 +23,8 @@ use crate::memory::reservations::Reservations;
 use crate::placement::member::Member;
 use crate::{Assignment, Closing, ClusterState, Task};
 
+/// A batch takes so many claims on nodes of the usual size.
+const USUAL_CLAIMS_MIN: u32 = 1_024;
 /// Under manual batches, graphs start on the widest grid until there are this many.
 const WIDE_GRAPHS_MAX: usize = 4;
 
@@ -116,8 +119,19 @@ impl ClusterState {
             true => plan.widest_shape(is_urgent),
             false => plan.shape(is_urgent, Grid::new(1, 1)),
         };
-        layout.setup.seed = self.seed();
+        (layout.setup.seed, layout.claims_min) = (self.seed(), self.claims_min());
         (layout, policy)
+    }
+
+    /// The [`Layout::claims_min`] of a new layout. It goes by the size of the nodes, so there is none if their room is capped.
+    pub(crate) fn claims_min(&self) -> u32 {
+        let mut workers = self.placement().nodes.iter().filter(|node| node.roles.worker);
+        let is_capped = self.placement_state.members.values().any(|member| member.budget.is_capped());
+        match workers.all(|node| node.memory_bytes >= USUAL_MEMORY_BYTES) {
+            _ if is_capped || !self.has_format_16() => 0,
+            true => USUAL_CLAIMS_MIN,
+            false => IMPORTED_CLAIMS_MAX,
+        }
     }
 
     /// The layout and the policy of a graph that a restore wants on the grid of `placing`, if this cluster has such a
@@ -129,7 +143,7 @@ impl ClusterState {
         // A graph that was full when it spread has kept the working memory of a smaller grid.
         let least_bytes = placing.working_quota_bytes.max(plan.working_quota_bytes(Grid::new(1, 1)));
         (layout.setup.seed, layout.working_quota_bytes) = (self.seed(), layout.working_quota_bytes.min(least_bytes));
-        Some((Layout { is_lean: placing.is_lean, ..layout }, policy))
+        Some((Layout { is_lean: placing.is_lean, claims_min: self.claims_min(), ..layout }, policy))
     }
 
     /// Creates a graph in the entry that is being applied, if its placement still fits.

@@ -43,7 +43,7 @@ const PROSPECTS_MAX: usize = 6;
 /// Only a restore asks for that, and it has no more than 3% to spare.
 const REHASHED_PERCENT_MAX: u64 = 99;
 /// A lean layout is worth a move if the fullest cell then needs at most this share of what it does.
-const LEAN_PERCENT_MAX: u64 = 90;
+const LEAN_PERCENT_MAX: u64 = 95;
 /// A graph is *nearly full* if it could not grow by one part in so many.
 const HEADROOM_PARTS: u64 = 8;
 /// Every worker must have been up for this long. Workers are added in groups, and each may change the best grid.
@@ -62,6 +62,13 @@ pub struct Refused {
     is_restore: bool,
     /// Whether it was the graph's quota that refused it.
     pub is_by_quota: bool,
+}
+
+impl Refused {
+    /// The graph that a restore could not create, and that would have got the layout `measure`.
+    pub fn of_placing(measure: LayoutId) -> Self {
+        Self { measure, is_restore: true, is_by_quota: false }
+    }
 }
 
 impl From<&Request> for Refused {
@@ -127,6 +134,14 @@ impl Reason {
         )
     }
 
+    /// The other graph that the move is for, if any.
+    pub(super) fn beneficiary(self) -> Option<LayoutId> {
+        match self {
+            Self::MakesWayFor(id, _) | Self::ShrinksFor(id) | Self::HuddlesFor(id) => Some(id),
+            _ => None,
+        }
+    }
+
     /// How many hundredths of its quota a graph may take after the move, unless it must move whatever it then takes.
     fn quota_percent_max(self) -> Option<u64> {
         match self {
@@ -160,7 +175,7 @@ impl Reason {
             // It leaves no neighbour nearly full. So it does not come back to the nodes that it has left to one.
             Self::Large => reservations.grown_by_one_in(HEADROOM_PARTS).with_margin(),
             Self::Oversized | Self::Unlucky => reservations,
-            Self::Full if is_for_restore => reservations,
+            Self::Full | Self::ShrinksFor(_) if is_for_restore => reservations,
             _ => reservations.with_margin(),
         }
     }
@@ -234,12 +249,12 @@ impl<'a> Layouts<'a> {
         }
         self.is_for_restore = refused.is_some_and(|it| it.is_restore);
         self.keeps_spare_room &= !self.is_for_restore;
-        let full = refused.map(|it| it.measure);
+        let full = refused.map(|it| it.measure).filter(|&id| self.survey.cluster_state.has(id));
         self.full = full;
         let subjects = self.survey.cluster_state.graphs().filter_map(|id| self.subject(id));
         let due = subjects.filter_map(|graph| Some(self.worthwhile(&graph, self.reason(&graph, full)?)));
         let last_resorts = refused.into_iter().flat_map(|it| match it.is_restore {
-            true => Vec::from_iter(self.afresh(it.measure)),
+            true => self.shrinking_the_unused_for(it.measure).into_iter().chain(self.afresh(it.measure)).collect(),
             false => {
                 [self.making_way_for(it.measure), self.freeing_a_worker_for(it.measure), self.shrinking_for(it.measure)]
                     .concat()
@@ -391,6 +406,26 @@ impl<'a> Layouts<'a> {
             .filter_map(|id| self.subject(id))
             .flat_map(smaller)
             .collect()
+    }
+
+    /// One cell for each graph that has never been written to. A new cluster's first graphs are wide, and may have shrunk in
+    /// the one that `restored` comes from.
+    fn shrinking_the_unused_for(&self, restored: LayoutId) -> Vec<Prospect> {
+        let cluster_state = self.survey.cluster_state;
+        let unused = cluster_state.graphs().filter(|&id| cluster_state.graph(id).saved.updates == 0);
+        let wide = unused.filter(|&id| {
+            let layout_state = cluster_state.layout_state(id);
+            id != restored && layout_state.policy.grid.cell_count() > 1 && layout_state.needs.promised_bytes == 0
+        });
+        let on_one_cell = |graph: Subject| {
+            self.prospect(
+                &graph,
+                Reason::ShrinksFor(restored),
+                self.shape(&graph, Grid::new(1, 1)),
+                cluster_state.layout_state(graph.id).state_bytes(),
+            )
+        };
+        wide.filter_map(|id| self.subject(id)).map(on_one_cell).collect()
     }
 
     /// A graph's own grid again: on roomier nodes if there are any, and otherwise only for a better hash.
@@ -594,6 +629,7 @@ impl<'a> Layouts<'a> {
     ///
     /// But manual batches are for runs that must agree. With those, its seed follows from the last, which is as secret.
     fn rehashed(&self, graph: &Subject, (mut layout, policy): (Layout, Policy)) -> (Layout, Policy) {
+        layout.claims_min = self.survey.cluster_state.claims_min();
         layout.setup.seed =
             if self.survey.cluster_state.is_manual { mix(graph.layout.setup.seed) } else { self.fresh_seed };
         (layout, policy)

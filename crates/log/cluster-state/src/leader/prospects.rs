@@ -227,6 +227,14 @@ struct Setback {
     until_ms: u64,
 }
 
+impl Setback {
+    /// Nodes that do not help one graph may help another.
+    fn bears_on(&self, prospect: &Prospect) -> bool {
+        self.outline == prospect.outline()
+            && (self.hindrance != Hindrance::NoNodes || self.reason.beneficiary() == prospect.reason.beneficiary())
+    }
+}
+
 impl Setbacks {
     /// Counting holds up the cells, so they rest for this many times as long as it took.
     const REST_PER_MS: u64 = 20;
@@ -240,7 +248,8 @@ impl Setbacks {
         cluster_state: &ClusterState,
         [took_ms, now_ms]: [u64; 2],
     ) {
-        self.0.retain(|it| it.outline != prospect.outline() && cluster_state.has(it.outline.0));
+        let is_of_use = |it: &Setback| it.hindrance != Hindrance::NoNodes || now_ms < it.until_ms;
+        self.0.retain(|it| !it.bears_on(prospect) && is_of_use(it) && cluster_state.has(it.outline.0));
         let rest_ms = match hindrance {
             Hindrance::NotYet => (Self::REST_PER_MS * took_ms).min(Self::REST_MS_MIN),
             _ => (Self::REST_PER_MS * took_ms).max(Self::REST_MS_MIN),
@@ -251,7 +260,7 @@ impl Setbacks {
 
     /// What has hindered `prospect`, if it is too soon to try again.
     pub fn of(&self, prospect: &Prospect, now_ms: u64) -> Option<Hindrance> {
-        let setback = self.0.iter().find(|it| it.outline == prospect.outline())?;
+        let setback = self.0.iter().find(|it| it.bears_on(prospect))?;
         // A graph that is full may have nodes that it was denied while it was not.
         let asks_less = setback.hindrance == Hindrance::NoNodes
             && matches!(setback.reason, Reason::Large | Reason::Busy | Reason::Light)

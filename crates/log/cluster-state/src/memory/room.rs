@@ -148,6 +148,10 @@ impl ClusterState {
         if request.is_restore() || after.of(request.measure) <= before.of(request.measure) {
             return 0;
         }
+        // Refusing an offer would not bring back spare room that is gone already.
+        if may_use_reserve(request) && self.has_format_16() && self.spare_shortage(members, before) > 0 {
+            return 0;
+        }
         let has_reserve = |id| id == request.measure || self.has_format_16();
         let reserve_bytes = |id, bytes| if has_reserve(id) { self.reserve_of(bytes, request) } else { 0 };
         self.spare_shortage(members, &after.clone().grown_by(reserve_bytes))

@@ -44,6 +44,11 @@ impl ClusterState {
         self.keeps_spare_room && !self.has_spare_room(reservations)
     }
 
+    /// Whether the rule is in force, and broken by where the cells and relays have come to be.
+    pub fn has_lost_spare_room(&self) -> bool {
+        self.takes_spare_room(&self.reservations_bytes(Depth::Settled, None, true))
+    }
+
     /// Ends the rule if an operator has just taken the room.
     pub(crate) fn yield_spare_room(&mut self) {
         self.keeps_spare_room = self.keeps_spare_room && self.has_spare_room(&self.reservations());
@@ -63,7 +68,7 @@ impl ClusterState {
     }
 
     /// What `members` lack of the room that the rule asks for, if it is in force.
-    pub(super) fn spare_shortage(&self, members: &BTreeMap<NodeId, Member>, reservations: &Reservations) -> u64 {
+    pub(crate) fn spare_shortage(&self, members: &BTreeMap<NodeId, Member>, reservations: &Reservations) -> u64 {
         match self.keeps_spare_room {
             true => self.takeover_shortages(members, reservations).map(|it| it.1).fold(0, u64::saturating_add),
             false => 0,

@@ -2,6 +2,7 @@
 
 use roundhouse_cluster_state::Command;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
+use roundhouse_protocol::{Durations, Request};
 
 use crate::bench::{Bench, delete, insert};
 
@@ -20,6 +21,17 @@ fn cells_on_all_workers_get_half_of_a_node_and_what_is_only_reserved_is_waited_f
     bench.run(false, [400, 0]);
     assert_eq!([201, 200].map(|bytes| bench.status(insert(BETWEENNESS, bytes))), [507, 200]);
     assert_eq!((bench.status(delete(MATCHING)), bench.cluster_state.spare_room_warning()), (200, None));
+}
+
+#[test]
+fn offers_are_taken_while_the_spare_room_is_gone() {
+    let mut bench = Bench::upgraded(Cluster { quota_bytes_max: Some(1000), ..Cluster::of_size(3) });
+    bench.commit(Command::KeepSpareRoom(true));
+    let offer = |bytes| Request { durations: Durations::Claims, ..insert(MATCHING, bytes) };
+    bench.run(false, [495, 0]);
+    assert_eq!(bench.status(offer(10)), 507);
+    bench.run(false, [600, 0]);
+    assert_eq!([insert(MATCHING, 10), offer(401), offer(10)].map(|request| bench.status(request)), [507, 507, 200]);
 }
 
 #[test]

@@ -42,7 +42,7 @@ const OUTCOME_TIMEOUT: Duration = Duration::from_secs(30);
 const CHECKPOINT_PAUSE: Duration = Duration::from_millis(250);
 const RESERVATION_BYTES_MAX: usize = 4 << 10;
 /// The most claims in one request of [`import`], and the most that its body can then take.
-const IMPORTED_MAX: usize = 256;
+const IMPORTED_MAX: usize = roundhouse_rounds::IMPORTED_CLAIMS_MAX as usize;
 const IMPORT_BYTES_MAX: usize = IMPORTED_MAX * 128;
 /// With text ids, a body becomes unpacked updates with their names, the records, and a frame of those.
 const MADE_BYTES_PER_BYTE: usize = 6;

@@ -49,12 +49,19 @@ impl Kind for MatchingKind {
     }
 
     fn build(&self, definition: &Definition, layout: &Layout) -> Arc<dyn Measure> {
+        let least_bytes = Matching::new(layout.setup).quota_bytes_for_claims(layout.claims_min);
+        let lean_bytes = least_bytes.clamp(layout.working_quota_bytes / LEAN_DIVISOR, layout.working_quota_bytes);
+        let named_claims_min = layout.claims_min.min(roundhouse_rounds::IMPORTED_CLAIMS_MAX);
         let matching = Matching::new(layout.setup)
             .with_batching(self.batching)
             .with_costs(definition.unmatched_cost, definition.switch_cost.unwrap_or(0))
             .weighted(definition.is_weighted)
-            .working_within(layout.working_quota_bytes / if layout.is_lean { LEAN_DIVISOR } else { 1 });
-        if definition.has_text_ids { Arc::new(matching.named()) } else { Arc::new(matching) }
+            .working_within(if layout.is_lean { lean_bytes } else { layout.working_quota_bytes });
+        if definition.has_text_ids {
+            Arc::new(matching.named_with_room_for(named_claims_min))
+        } else {
+            Arc::new(matching)
+        }
     }
 
     fn figures(&self, summary: &[u8]) -> Option<Figures> {

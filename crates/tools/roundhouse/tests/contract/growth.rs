@@ -265,9 +265,7 @@ fn the_graphs_of_a_full_cluster_fit_an_equal_one_if_they_are_restored_one_by_one
     target.down();
 }
 
-/// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic = "claims at once"]
 fn a_full_graph_on_the_smallest_nodes_takes_an_import_of_256_claims() {
     let mut cluster = Cluster::new(3, "--memory 24MiB");
     fill(&cluster, &mut Model::default());

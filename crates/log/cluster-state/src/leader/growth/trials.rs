@@ -92,10 +92,17 @@ impl Survey<'_> {
             }
             _ => return None,
         };
+        // The last insert may have left some already.
+        let present_bytes =
+            cluster_state.shortage(&before.members, &before.reservations, |id| id == full && id != from);
         let moved = before.reservations.with(from, need_bytes);
+        let is_large = matches!(candidate.reason, Reason::HuddlesFor(_));
+        let own_bytes = need_bytes + if is_large { need_bytes / HEADROOM_PARTS } else { 0 };
         [more_bytes + moved.of(full) / HEADROOM_PARTS, more_bytes].into_iter().find_map(|more_bytes| {
-            let grown = moved.clone().with(full, moved.of(full) + more_bytes);
-            let shortage = |members: &_| cluster_state.shortage(members, &grown, |id| id == from || id == full);
+            let grown = moved.clone().with(from, own_bytes).with(full, moved.of(full) + more_bytes);
+            let shortage = |members: &_| {
+                cluster_state.shortage(members, &grown, |id| id == from || id == full).saturating_sub(present_bytes)
+            };
             self.placing_for(from, policy, &grown, shortage)
         })
     }
@@ -130,12 +137,12 @@ impl Survey<'_> {
                     new_bytes > old_bytes
                 }
                 Reason::ShrinksFor(full) | Reason::HuddlesFor(full) => {
-                    let gain_bytes = u64::from(candidate.reason == Reason::HuddlesFor(full));
+                    let is_large = candidate.reason == Reason::HuddlesFor(full);
                     let [new_bytes, old_bytes] = own_headrooms();
                     let ample_bytes = cluster_state.layout_state(from).state_bytes() / HEADROOM_PARTS;
                     cluster_state.is_graph(full)
-                        && new_bytes >= old_bytes.min(ample_bytes)
-                        && headroom_bytes(&after, full) >= headroom_bytes(&before, full) + gain_bytes
+                        && (!is_large || new_bytes >= old_bytes.min(ample_bytes))
+                        && headroom_bytes(&after, full) >= headroom_bytes(&before, full) + u64::from(is_large)
                 }
                 _ => true,
             }

@@ -15,7 +15,7 @@ use crate::leader::{Roll, Survey};
 use crate::memory::needs::Depth;
 use crate::memory::reservations::Reservations;
 use crate::placement::member::Member;
-use crate::{Assignment, ClusterState, Task};
+use crate::{Assignment, ClusterState, NewGraph, Task};
 
 /// A search weighs placements until their cells, relays and nodes add up to this many. That takes some tens of milliseconds.
 const WORK_MAX: usize = 200_000;
@@ -159,12 +159,48 @@ impl Survey<'_> {
         Some(search(&ample).filter(|_| !least.is_empty()).unwrap_or(least))
     }
 
+    /// The same for spare room that has been lost. They wait until all workers are back, as the cells may then go home.
+    pub fn shifts_for_spare_room(&self) -> Option<Vec<Shift>> {
+        let (cluster_state, members) = (self.cluster_state, self.cluster_state.members_at_rest());
+        let mut workers = members.keys().filter(|&&node| cluster_state.placement_state.is_worker(node));
+        workers.all(|&node| self.is_reliable(node, Task::Run)).then_some(())?;
+        let settled = cluster_state.reservations_bytes(Depth::Settled, None, true);
+        let with_margin = settled.clone().with_margin();
+        self.search(members, |it| cluster_state.spare_shortage(it, &settled), |it, _| with_margin.excess_bytes(it) == 0)
+    }
+
     /// The same for the cells and relays of a dropped graph.
     pub fn shifts_for_undrop(&self, measure: LayoutId) -> Option<Vec<Shift>> {
         let cluster_state = self.cluster_state;
         (cluster_state.has(measure) && !cluster_state.runs(measure)).then_some(())?;
         let (reservations, policy) = (cluster_state.reservations(), cluster_state.layout_state(measure).policy);
         let members = self.seated(cluster_state.members_at_rest(), &reservations, measure, policy)?;
+        self.shifts_to_fit(measure, members, &reservations)
+    }
+
+    /// The same for a graph that a restore wants on certain nodes.
+    pub fn shifts_for_placing(&self, new: &NewGraph) -> Option<Vec<Shift>> {
+        let (cluster_state, placing) = (self.cluster_state, new.placing.as_ref()?);
+        let (measure, mut members) = (cluster_state.placement().next_measure, cluster_state.members_at_rest());
+        let grid = new.policy.grid;
+        let cells = (0..grid.cell_count() as u16).zip(&placing.replica_nodes).map(|it| (Task::Run, it));
+        for (task, (number, nodes)) in
+            cells.chain((0..grid.diagonal_count()).zip(&placing.relays).map(|it| (Task::Relay, it)))
+        {
+            for node in nodes.iter().take(new.policy.copies) {
+                members.get_mut(node)?.assignments.push(Assignment { measure, task, number });
+            }
+        }
+        self.shifts_to_fit(measure, members, &cluster_state.reservations_with(new))
+    }
+
+    /// The shifts after which `members` have room for their parts of `measure`, which does not run yet.
+    fn shifts_to_fit(
+        &self,
+        measure: LayoutId,
+        members: BTreeMap<NodeId, Member>,
+        reservations: &Reservations,
+    ) -> Option<Vec<Shift>> {
         // Its own take no room yet, and cost nothing to shift.
         let has_room = |member: &Member, shifted: Assignment| {
             let mut member = member.clone();
@@ -271,7 +307,7 @@ impl Survey<'_> {
             Vec::from_iter(members.iter().flat_map(|(&node, it)| it.assignments.iter().map(move |&it| (it, node))));
         held.retain(|(it, _)| match cluster_state.is_graph(it.measure) {
             true => !cluster_state.layout_state(it.measure).is_halted,
-            false => !cluster_state.runs(it.measure),
+            false => cluster_state.has(it.measure) && !cluster_state.runs(it.measure),
         });
         held.sort_unstable();
         let nodes = Vec::from_iter(members.keys().copied());

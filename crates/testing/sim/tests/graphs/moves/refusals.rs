@@ -1,11 +1,15 @@
 //! A refusal at rest stays one, and room that is freed comes back.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use axum::http::Method;
+use roundhouse_matching::Matching;
+use roundhouse_model::Grid;
 use roundhouse_plan::Cluster;
 use roundhouse_plan::budget::MIB;
+use roundhouse_rounds::{Named, Setup};
 use roundhouse_sim::Simulation;
 use serde_json::json;
 
@@ -16,7 +20,8 @@ use crate::graphs::{SECOND, ask};
 impl Story {
     /// A cluster that has the two first graphs, and one with each of `measures`, named by its place among them.
     fn of_graphs(cluster: Cluster, measures: &[&str]) -> Self {
-        let mut sim = Simulation::start(&Cluster { quota_bytes_max: Some(8 * MIB), ..cluster }, 1);
+        let mut sim =
+            Simulation::start(&Cluster { quota_bytes_max: cluster.quota_bytes_max.or(Some(8 * MIB)), ..cluster }, 1);
         sim.await_health();
         let mut story = Self { sim, measure: "matching", edges: BTreeMap::new(), producer: "story", seq: 1, batch: 0 };
         for (graph, measure) in measures.iter().enumerate() {
@@ -129,4 +134,32 @@ fn a_write_does_not_wait_long_for_the_manual_batches_that_were_queued_before_it(
         }
     }
     assert!(refusals > 0);
+}
+
+#[test]
+fn a_full_graph_takes_a_thousand_claims_a_batch_on_usual_nodes_and_a_whole_import_on_any() {
+    let cases = [(64, "number", 1_000), (64, "text", 256), (24, "number", 256), (24, "text", 256)];
+    side_by_side(cases, |(memory_mib, ids, claims_min)| {
+        let cluster = Cluster { memory_bytes: memory_mib * MIB, ..Cluster::of_size(3) };
+        let mut story = Story::of_graphs(Cluster { quota_bytes_max: Some(u64::MAX), ..cluster.clone() }, &[]);
+        let body = json!({ "measure": "matching", "ids": ids }).to_string();
+        assert_eq!(story.insist(Method::PUT, "graphs/g0", &body).0, 201);
+        let step = if memory_mib < 64 { 2_000 } else { 20_000 };
+        (0..).find(|at| !story.takes(0, "insert", at * step..(at + 1) * step));
+        let placement = story.sim.machines.layouts.placement().unwrap();
+        let graph = &placement.measures.values().rfind(|part| part.graph.name == "g0").unwrap().graph;
+        assert!(graph.layout.is_lean);
+        let measure = graph.measure(&roundhouse_node::kinds(&cluster)).unwrap();
+        let count = (Named::unwrapped(&*measure) as &dyn Any).downcast_ref::<Matching>().unwrap().claims_per_job_max();
+        assert!(count >= claims_min, "{count} with {ids} on {memory_mib} MiB");
+    });
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "it takes only"]
+fn a_batch_of_a_wide_grid_takes_a_thousand_claims() {
+    let setup = Setup { seed: 1, grid: Grid::new(15, 15), cell_bytes_max: 48 * MIB, epsilon_thousandths: 100 };
+    let count = Matching::new(setup).claims_per_job_max();
+    assert!(count >= 1_000, "it takes only {count}");
 }

@@ -58,6 +58,20 @@ fn a_full_cluster_publishes_with_any_one_node_away() {
     });
 }
 
+/// With no other cap on the room, each relay and each small cell takes some.
+#[test]
+fn a_full_cluster_of_small_nodes_publishes_without_any_node_and_keeps_its_spare_room() {
+    side_by_side([3, 4, 5], |node_count| {
+        let mut story = Story::new(&Cluster { memory_bytes: 28 * MIB, ..Cluster::of_size(node_count) }, 1, "matching");
+        story.fill_up();
+        for node in story.sim.machines.nodes().into_iter().rev() {
+            assert!(story.goes_on_without(node, ("g", "matching")), "{node_count} nodes wait for {node}");
+            story.sim.run_for(10 * SECOND);
+            assert!(!story.is_warned(), "{node_count} nodes have lost the spare room with {node}");
+        }
+    });
+}
+
 #[test]
 fn a_graph_on_every_worker_leaves_some_so_that_its_neighbour_has_spare_room() {
     let mut story = Story::new(&Cluster { spread_from_bytes: Some(4096), ..small(3) }, 1, "matching");

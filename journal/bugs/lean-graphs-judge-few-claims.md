@@ -1,0 +1,14 @@
+# A full graph took under 1,000 claims a batch, and refused an import of 256
+
+**How it showed.** A tester of full clusters got 413 for an import of 256 claims on three nodes of 24 MiB. Release 0.1.0 took it, and promised 1,000 a batch on nodes of 64 MiB.
+
+**Cause.** The number follows from a cell's working memory, of which a lean layout keeps a quarter. With text ids it was quartered again, although names take room only in the list of waiting claims.
+
+**Fix.** A layout has a `claims_min` from format 16: 1,024 if all workers have 64 MiB, and otherwise 256. A lean one keeps the working memory for that. With text ids the list has room for 256.
+
+**What is left.** Wide grids take fewer even if they are not lean, as in 0.1.0. Each claim's evidence is copied for every row, so 1,000 claims on 31 rows would need a third of a node's room.
+A layout of 0.2.0 keeps its number until its graph moves.
+
+**Cost.** A lean cell keeps up to 0.7 MiB more on one or two rows of 64 MiB nodes. A small cell with text ids takes up to 96 KiB more. A lean layout gains less, so it is now chosen for a twentieth in place of a tenth.
+
+**Test.** `a_full_graph_takes_a_thousand_claims_a_batch_on_usual_nodes_and_a_whole_import_on_any`, and `a_full_graph_on_the_smallest_nodes_takes_an_import_of_256_claims`.
