@@ -26,14 +26,14 @@ impl Directions {
         self.arcs.push(mix(mix(src.min(dst)).wrapping_add(src.max(dst))) << 1 | u64::from(src < dst));
     }
 
-    /// Fails unless every arc has had its reverse.
+    /// Fails if only some arcs have had their reverse. If none has, the file lists each edge of an undirected graph once.
     pub fn ensure_both_ways(mut self) -> Result<()> {
         self.arcs.sort_unstable();
         self.arcs.dedup();
         let count = self.arcs.chunk_by(|one, other| one >> 1 == other >> 1).filter(|arcs| arcs.len() == 1).count();
         let advice = "load it into a graph with --directed, or add --repeats min to take them both ways";
         ensure!(
-            count == 0,
+            count == 0 || count == self.arcs.len(),
             StartOver(format!("the graph is not directed, and edges go only one way ({count}): {advice}"))
         );
         Ok(())

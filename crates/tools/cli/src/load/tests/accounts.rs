@@ -214,6 +214,7 @@ fn one_way_edges_go_into_an_undirected_graph_only_if_that_is_asked_for() {
     let arcs = "p sp 3 3\na 1 2 5\na 2 1 5\na 2 3 7\n";
     check_starts(&[
         ("--graph routes", arcs, refusal),
+        ("--graph routes", "p sp 3 2\na 1 2 4\na 2 3 6\n", "insert,1,2,4 insert,2,3,6"),
         ("--graph routes --repeats min", arcs, "insert,1,2,5"),
         ("--graph roads --create betweenness --directed", arcs, "insert,1,2,5"),
         ("--graph routes", "p sp 2 3\na 1 2 5\na 2 1 5\na 2 1 5\n", "insert,1,2,5"),
