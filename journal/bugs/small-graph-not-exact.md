@@ -15,3 +15,6 @@
 **Afterwards.** A tester of this fix found that the batch which takes a graph under 8,192 edges did not keep to the switch cost.
 Its job begins as an auction, and cells note that cut as published before the totals tell them the new size. The solver then favoured those pairs.
 A small cell now remembers the mates that a job has replaced. The test is `the_batch_that_makes_a_graph_small_keeps_to_the_switch_cost`.
+
+A later tester found such a batch not solved at all, after 150,000 deletes on one node. The totals still counted the deleted vertices, which seemed too many to gather.
+A small graph is now always gathered, and the solver counts for itself. The test is `the_batch_that_makes_a_graph_small_is_solved_exactly_although_…`.

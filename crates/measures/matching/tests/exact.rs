@@ -87,3 +87,15 @@ fn the_batch_that_makes_a_graph_small_keeps_to_the_switch_cost() {
         assert_best(&grid, &before, 200, (seed, 0));
     }
 }
+
+#[test]
+fn the_batch_that_makes_a_graph_small_is_solved_exactly_although_its_deleted_vertices_are_still_counted() {
+    let (coin, mut grid) = (Coin::new(1), Checked::with_weights(setup(1, (1, 1), 20 << 20), true));
+    let edge = |coin: Coin| Update::weighted(coin.below(0, 1500), coin.below(1, 1500), 1 + coin.below(2, 1000) as u32);
+    let lone = || (10_000..160_000).map(|id| Update::weighted(id, id, 1));
+    grid.run(&Vec::from_iter(lone()));
+    grid.run(&Vec::from_iter(
+        lone().map(|it| Update::delete(it.src, it.dst)).chain((0..8000).map(|at| edge(coin.with(at)))),
+    ));
+    assert_best(&grid, &BTreeSet::new(), 0, (1, 0));
+}

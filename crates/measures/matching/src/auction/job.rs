@@ -528,7 +528,8 @@ impl Job {
         let has_time = cut < BULK_CUT_MAX || totals.items() > 2 * carried.items;
         if self.needs_fill(measure, totals) {
             // The auction chooses better, and its quotas are larger.
-            let has_many = has_chances && counts.first_chances > (count + 1024) / BULK_SHARE;
+            let few = 64 + if is_bulk_load(totals, carried) { 0 } else { count / BULK_SHARE };
+            let has_many = has_chances && counts.first_chances > few;
             let is_early = step < FILL_FROM_STEP[usize::from(counts.updates == 0)];
             return Some(match (is_early || has_many) && !self.has_swapped {
                 true => self.enter(Phase::Trading, step, Order::None),
@@ -598,9 +599,11 @@ impl Job {
         };
         let may_select = selection::<W>(measure, totals, carried, is_resting).is_some();
         let working_bytes = measure.budget.working_bytes(carried.items, self.inserted);
-        // A grid rests only once it has tried.
+        // A grid rests only once it has tried. The totals of a graph that has just become small still count its deleted vertices.
         let is_solvable = fits::<W>(measure, totals.gathered_items(), is_small(totals), working_bytes)
-            && (is_resting || !whole::has_too_many_vertices::<W>(totals, &measure.layout, working_bytes));
+            && (is_resting
+                || is_exact(totals)
+                || !whole::has_too_many_vertices::<W>(totals, &measure.layout, working_bytes));
         is_worth_it
             && (may_select || is_solvable)
             && totals.counts.imported == 0
