@@ -31,6 +31,11 @@ pub trait Disk: Send + Sync {
     /// Makes the creations, renames and removals so far survive a loss of power.
     fn sync_names(&self) -> io::Result<()>;
 
+    /// When the folder was made, since 1970, if the system tells. A copy has another time, unless it is of a whole disk.
+    fn birth(&self) -> Option<std::time::Duration> {
+        None
+    }
+
     /// Keeps programs that lack `format` from opening it.
     fn require_format(&self, _format: FormatVersion) -> io::Result<()> {
         Ok(())

@@ -5,6 +5,7 @@
 
 use std::fmt;
 
+use roundhouse_model::{FormatVersion, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::FromLeader;
@@ -18,6 +19,32 @@ pub struct Bookmark {
     pub position: u64,
     /// That of the leader which saved it, or 0 if that is not known.
     pub mark: u32,
+}
+
+/// What a witness keeps on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptBookmark {
+    /// The history that it is of.
+    pub history: u64,
+    /// The bookmark.
+    pub bookmark: Bookmark,
+    /// Whether the log had only one voter.
+    pub is_alone: bool,
+}
+
+/// Asks the leader for its newest bookmark. It gives none if its history has lost the one that is kept.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RenewBookmark {
+    /// The node that asks.
+    pub witness: NodeId,
+    /// What it has.
+    pub kept: Option<KeptBookmark>,
+}
+call!(96, RenewBookmark => FromLeader<Option<KeptBookmark>>);
+
+impl RenewBookmark {
+    /// The first format that has this call.
+    pub const FORMAT: FormatVersion = FormatVersion(16);
 }
 
 /// Asks the leader whether the history has lost requests that the bookmark stands for, other than by a forced recovery.

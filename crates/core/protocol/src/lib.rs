@@ -59,7 +59,7 @@ mod zones;
 
 pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
-pub use bookmarks::{Bookmark, HasLost};
+pub use bookmarks::{Bookmark, HasLost, KeptBookmark, RenewBookmark};
 pub use catalogue::{
     CreateError, CreateGraph, Created, DropError, DropGraph, GetGraph, GraphEntry, GraphInfo, Life, Placing, SetQuota,
     SetQuotaWithTicket, VoidTicket, Watch, Watched,

@@ -64,6 +64,8 @@ pub struct ClusterState {
     pub(crate) lineage: Lineage,
     #[serde(with = "Since::<15>")]
     pub(crate) carriers: Carriers,
+    #[serde(with = "Since::<16>")]
+    pub(crate) rollback_witness: Option<NodeId>,
     #[cfg(feature = "planted-bugs")]
     pub(crate) applies_retries_twice: bool,
 }
@@ -114,6 +116,7 @@ impl ClusterState {
             clock: Clock::default(),
             lineage: Lineage::default(),
             carriers: Carriers::default(),
+            rollback_witness: None,
             #[cfg(feature = "planted-bugs")]
             applies_retries_twice: false,
         }
@@ -255,6 +258,7 @@ impl ClusterState {
                 self.replay_recovery_step(step)
             }
             Command::Upgrade(format) => self.apply_upgrade(*format),
+            Command::NoteRollback(witness) => self.rollback_witness = Some(*witness),
             Command::Begin(generation) => self.begin(*generation),
             Command::Precede(contender) if self.may_precede(*contender, self.now_ms) => {
                 self.precedence = Some(*contender)

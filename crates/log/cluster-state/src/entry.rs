@@ -1,6 +1,6 @@
 //! What the log holds.
 
-use roundhouse_model::{Batch, FormatVersion, LayoutId, Since};
+use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId, Since};
 use roundhouse_protocol::{
     AdminError, CreateError, Created, DropError, DropGraph, Finished, LayoutPlacement, LogIndex, Provenance, Receipt,
     Refusal, Request, Undrop, UndropError, VoidTicket,
@@ -120,6 +120,8 @@ pub enum Command {
     Carry(Carrier),
     /// As [`Command::SetQuota`], unless this ticket is void. It then makes that void.
     SetQuotaWithTicket(String, Option<u64>, u64),
+    /// Notes that this node has seen requests saved which the log lacks. Nothing is served from then until a forced recovery.
+    NoteRollback(NodeId),
 }
 
 /// What goes with the end of a batch.

@@ -49,6 +49,7 @@ mod log;
 mod messages;
 mod node;
 mod observe;
+mod outgrown;
 mod pieces;
 #[cfg(feature = "planted-bugs")]
 pub mod planted;
@@ -75,4 +76,4 @@ pub use settings::{Listing, Settings};
 pub use state_machine::StateMachine;
 pub use status::{Failure, Obstacle, Status, Unreadable};
 pub use types::COMMAND_BYTES_MAX;
-pub use witness::keep_sightings;
+pub use witness::{keep_sightings, read_note, write_note};

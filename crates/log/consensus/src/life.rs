@@ -20,7 +20,7 @@ use crate::recovery::{Recovery, forced};
 use crate::replace::Replacer;
 use crate::store::Unread;
 use crate::types::{EntryId, ORIGIN};
-use crate::{Status, election, observe, transfer};
+use crate::{Status, election, observe, outgrown, transfer};
 
 /// A node whose disk keeps failing waits longer each time, up to the second of these, before it joins in again.
 const FIRST_REST: Duration = Duration::from_millis(200);
@@ -55,6 +55,7 @@ async fn run(node: Arc<Node>) {
         if matches!(ending, Ending::GivenUp) {
             saved = ORIGIN;
         }
+        let is_outgrown = matches!(ending, Ending::Outgrown);
         let mut disk_error = None;
         if let Ending::Failed(error) = ending {
             tracing::error!(%error, "the log's disk has failed; this node takes no part until it works again");
@@ -71,6 +72,10 @@ async fn run(node: Arc<Node>) {
             None => sleep(rest).await,
         }
         *node.contacts.lock() = Contacts::new(node.host.id());
+        if is_outgrown {
+            node.is_outgrown.send_replace(true);
+            return;
+        }
     }
 }
 
@@ -147,6 +152,7 @@ async fn take_part(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> Result<Infallible
     let replacer = Replacer { node, copy, raft: &raft };
     tokio::select! {
         biased;
+        ending = outgrown::give_up_when_outgrown(node, copy) => ending,
         error = stopped(&raft) => Err(error.into()),
         ending = recover_and_campaign => ending,
         ending = follow_cut(node, copy, &raft) => ending,

@@ -128,6 +128,11 @@ impl<M: StateMachine> Log<M> {
         self.0.node.obstacle.lock().clone()
     }
 
+    /// Returns if this node has led a second log, and has given that up. Its process must then start again.
+    pub async fn until_outgrown(&self) {
+        let _ = self.0.node.is_outgrown.subscribe().wait_for(|&is_outgrown| is_outgrown).await;
+    }
+
     /// What to tell the witnesses, if this node leads.
     pub fn sighting(&self) -> Option<Sighting> {
         let node = &self.0.node;

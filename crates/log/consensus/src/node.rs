@@ -49,6 +49,10 @@ pub(crate) struct Node {
     pub appending: tokio::sync::RwLock<()>,
     /// Whether it is about to stop.
     pub is_retiring: AtomicBool,
+    /// Tells a node that leads alone that the group has gone on without it.
+    pub rival_heard: Notify,
+    /// Whether it has stopped for that reason.
+    pub is_outgrown: watch::Sender<bool>,
     pub status: watch::Sender<Status>,
     /// Has the status worked out again without delay.
     pub news: Arc<Notify>,
@@ -76,6 +80,8 @@ pub(crate) enum Ending {
     Reopen,
     /// The log was of another history, and is gone.
     GivenUp,
+    /// The log was a [second one](crate::outgrown), and is gone. No life follows in this process, which has acted on it.
+    Outgrown,
     Failed(io::Error),
 }
 
@@ -105,6 +111,8 @@ impl Node {
             incoming_cut: Mutex::default(),
             status: watch::Sender::new(Status { voters: settings.first_voters.clone(), ..Status::default() }),
             news,
+            rival_heard: Notify::new(),
+            is_outgrown: watch::Sender::new(false),
             changing_members: tokio::sync::Mutex::default(),
             is_retiring: AtomicBool::new(false),
             appending: tokio::sync::RwLock::default(),

@@ -15,9 +15,9 @@ use crate::messages::{
 };
 use crate::node::{Life, Node};
 use crate::pieces::{Added, Assembly};
-use crate::recovery;
 use crate::timing::PROPOSAL_TIMEOUT;
 use crate::types::{EntryId, ORIGIN, Types};
+use crate::{outgrown, recovery};
 
 /// Takes all calls of this crate. Each caller has only a few under way, and none is kept waiting for ever.
 pub(crate) fn serve(node: &Arc<Node>) {
@@ -69,6 +69,10 @@ where
 }
 
 async fn append(node: Arc<Node>, Append(request): Append) -> Option<AppendReply> {
+    if outgrown::leads_alone(&node) {
+        outgrown::hear_rival(&node, &request);
+        return None;
+    }
     let life = node.life();
     let (raft, vote) = (life.raft?, life.copy?.vote());
     // Noted on arrival: a follower that waits for its own disk has no reason to doubt the leader.
@@ -114,7 +118,7 @@ async fn take_lead(node: Arc<Node>, TakeLead(request): TakeLead) -> Option<()> {
 }
 
 async fn install(node: Arc<Node>, Install { vote, piece }: Install) -> Option<Installed> {
-    let life = node.life();
+    let life = Some(node.life()).filter(|_| !outgrown::leads_alone(&node))?;
     let (raft, copy) = (life.raft?, life.copy?);
     let added = node.incoming_cut.lock().add(&**node.host.disk(), piece);
     match added.map_err(|error| copy.spoil(error)).ok()? {

@@ -31,6 +31,12 @@ pub enum Obstacle {
     /// There is no leader, and these members have not answered, or are not ready.
     #[error("it cannot recover without a leader or nodes {0:?}: start them, even with empty folders")]
     Missing(Vec<u32>),
+    /// The node's folder is a copy, and these witnesses have not said whether it is an old one.
+    #[error(
+        "its folder is a copy, so it waits up to 5 min for nodes {0:?}, which may know of later writes: start them, even \
+         with empty folders"
+    )]
+    Unwitnessed(Vec<u32>),
     /// A forced recovery would lose this part of the node's own log.
     #[error(
         "the forced recovery is waiting, as {0}. Mend the disk. To give that part up instead, name this node as lost, or \
@@ -59,7 +65,7 @@ pub enum Obstacle {
 impl Obstacle {
     /// Whether it will stay even when all nodes run.
     pub fn needs_operator(&self) -> bool {
-        !matches!(self, Self::Missing(_) | Self::Foreign(_))
+        !matches!(self, Self::Missing(_) | Self::Unwitnessed(_) | Self::Foreign(_))
     }
 }
 

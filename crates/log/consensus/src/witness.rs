@@ -8,19 +8,23 @@
 //! the witnesses, they never stop a log that has lost nothing.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use roundhouse_environment::{Crew, Host, is_damage};
 use roundhouse_model::NodeId;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::Obstacle;
 use crate::copy::files;
 use crate::messages::{AskSightings, Sighting};
 use crate::node::Node;
-use crate::recovery::rule::generation_of;
+use crate::recovery::rule::{Sweep, first_term, generation_of};
 use crate::timing::CALL_TIMEOUT;
 use crate::types::{EntryId, encode};
 
@@ -31,6 +35,10 @@ const NOTE_PAUSE: Duration = Duration::from_secs(1);
 /// How long all witnesses are waited for, and how long a majority of them. The log must be able to start without any.
 const PATIENCE_FOR_ALL: Duration = Duration::from_secs(1);
 const PATIENCE_FOR_MOST: Duration = Duration::from_secs(10);
+/// How long a node waits for all of them if its folder is a copy. That may be an old one, or just have been moved.
+const PATIENCE_OF_A_COPY: Duration = Duration::from_secs(300);
+/// The file that says when the folder was made in which this node last recovered.
+const BIRTH_NOTE: &str = "born";
 const ASK_PAUSE: Duration = Duration::from_millis(100);
 
 impl Sighting {
@@ -54,10 +62,10 @@ pub fn keep_sightings(host: &Host) -> watch::Receiver<Option<Sighting>> {
     });
     let (asked, known) = (host.clone(), latest.clone());
     host.serve(move |_, AskSightings| {
-        let (host, disk, known) = (asked.clone(), asked.disk().clone(), *known.borrow());
+        let (host, known) = (asked.clone(), *known.borrow());
         async move {
-            match host.blocking(move || files::read(&*disk, NOTE)).await {
-                Ok((noted, _)) => Some(known.into_iter().chain([noted]).collect()),
+            match read_note(&host, NOTE).await {
+                Ok(noted) => Some(known.into_iter().chain([noted]).collect()),
                 Err(error) => (known.is_some() || is_damage(&error)).then(|| Vec::from_iter(known)),
             }
         }
@@ -65,17 +73,31 @@ pub fn keep_sightings(host: &Host) -> watch::Receiver<Option<Sighting>> {
     let (host, mut news) = (host.clone(), latest.clone());
     tokio::spawn(async move {
         while news.changed().await.is_ok() {
-            let (disk, Some(sighting)) = (host.disk().clone(), *news.borrow_and_update()) else { continue };
+            let Some(sighting) = *news.borrow_and_update() else { continue };
             // If it fails the older note stays, which is still true.
-            let _ = host.blocking_on(Crew::Syncs, move || files::replace(&*disk, NOTE, &sighting, &[])).await;
+            let _ = write_note(&host, NOTE, sighting).await;
             sleep(NOTE_PAUSE).await;
         }
     });
     latest
 }
 
+/// What [`write_note`] last wrote under `name`.
+pub async fn read_note<T: DeserializeOwned + Send + 'static>(host: &Host, name: &'static str) -> io::Result<T> {
+    let disk = host.disk().clone();
+    host.blocking(move || files::read(&*disk, name).map(|(note, _)| note)).await
+}
+
+/// Replaces a witness's small file, so that a crash leaves the old one or the new one.
+pub async fn write_note(host: &Host, name: &'static str, note: impl Serialize + Send + 'static) -> io::Result<()> {
+    let disk = host.disk().clone();
+    host.blocking_on(Crew::Syncs, move || files::replace(&*disk, name, &note, &[])).await
+}
+
 /// The latest entry of `history` that any witness has seen committed since the last forced recovery, and that witness.
-pub(crate) async fn furthest(node: &Node, history: u64) -> Option<(EntryId, NodeId)> {
+///
+/// `found` is what the logs hold.
+pub(crate) async fn furthest(node: &Node, history: u64, found: Sweep) -> Option<(EntryId, NodeId)> {
     let (witnesses, began_at, mut heard) = (&node.settings.listing.witnesses, Instant::now(), BTreeMap::new());
     let ask = |&witness| async move {
         loop {
@@ -86,12 +108,43 @@ pub(crate) async fn furthest(node: &Node, history: u64) -> Option<(EntryId, Node
         }
     };
     let mut answers = FuturesUnordered::from_iter(witnesses.iter().map(ask));
-    let patience = |heard_count| if 2 * heard_count > witnesses.len() { PATIENCE_FOR_ALL } else { PATIENCE_FOR_MOST };
-    while let Ok(Some((witness, sightings))) = timeout_at(began_at + patience(heard.len()), answers.next()).await {
+    let best = |heard: &BTreeMap<NodeId, Vec<Sighting>>| {
+        let all = heard.iter().flat_map(|(&witness, sightings)| sightings.iter().map(move |it| (it, witness)));
+        all.filter(|(it, _)| it.history == history && it.generation() >= node.settings.generation.number)
+            .map(|(it, witness)| (it.entry, witness))
+            .max()
+    };
+    // A forced recovery that has yet to begin makes all sightings void.
+    let has_begun = found.covers(EntryId::new(first_term(&node.settings.generation), 0));
+    let is_wary = has_begun && is_on_a_copy(&node.host).await;
+    let patience = |heard: &BTreeMap<NodeId, _>| {
+        let is_awaited = |it: &&NodeId| !heard.contains_key(it) && !node.settings.listing.joining.contains(it);
+        let awaited = Vec::from_iter(witnesses.iter().filter(is_awaited).map(|it| it.0));
+        if is_wary && !awaited.is_empty() && best(heard).is_none_or(|(entry, _)| found.covers(entry)) {
+            *node.obstacle.lock() = Some(Obstacle::Unwitnessed(awaited));
+            PATIENCE_OF_A_COPY
+        } else if 2 * heard.len() > witnesses.len() {
+            PATIENCE_FOR_ALL
+        } else {
+            PATIENCE_FOR_MOST
+        }
+    };
+    while let Ok(Some((witness, sightings))) = timeout_at(began_at + patience(&heard), answers.next()).await {
         heard.insert(witness, sightings);
     }
-    let all = heard.iter().flat_map(|(&witness, sightings)| sightings.iter().map(move |it| (it, witness)));
-    all.filter(|(it, _)| it.history == history && it.generation() >= node.settings.generation.number)
-        .map(|(it, witness)| (it.entry, witness))
-        .max()
+    best(&heard)
+}
+
+async fn is_on_a_copy(host: &Host) -> bool {
+    let Some(birth) = host.disk().birth() else { return false };
+    read_note::<Duration>(host, BIRTH_NOTE).await.is_ok_and(|noted| noted != birth)
+}
+
+/// Notes that this node's folder, copy or not, has been found current.
+pub(crate) async fn note_birth(host: Host) {
+    if let Some(birth) = host.disk().birth()
+        && read_note(&host, BIRTH_NOTE).await.ok() != Some(birth)
+    {
+        let _ = write_note(&host, BIRTH_NOTE, birth).await;
+    }
 }

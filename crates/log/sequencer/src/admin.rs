@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::log_node::{LogNode, ask_again, not_served};
 use crate::standby::{self, is_log_node};
-use crate::{growth, reach};
+use crate::{growth, reach, rollback};
 
 /// How long a replacement waits for another change of votes, before its caller is told to ask again.
 const TURN_PATIENCE: Duration = Duration::from_secs(3);
@@ -34,8 +34,9 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let server = log_node.clone();
     log_node.host.serve(move |_, GetLogObstacle| {
         let (obstacle, disk_error) = (server.log.obstacle(), server.status.borrow().disk_error.clone());
-        let needs_operator = obstacle.as_ref().is_some_and(|it| it.needs_operator());
-        let reasons = Vec::from_iter(obstacle.map(|it| it.to_string()).into_iter().chain(disk_error));
+        let rollback = server.rollback_problem();
+        let needs_operator = rollback.is_some() || obstacle.as_ref().is_some_and(|it| it.needs_operator());
+        let reasons = Vec::from_iter(obstacle.map(|it| it.to_string()).into_iter().chain(disk_error).chain(rollback));
         let words = format!("log node {}: {}", server.host.id(), reasons.join("; "));
         std::future::ready((!reasons.is_empty()).then_some(LogObstacle { needs_operator, words }))
     });
@@ -82,7 +83,13 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
         let no_spare_room = cluster_state.spare_room_warning().filter(|_| log_node.plan.cluster().keeps_spare_room());
         Status {
             problems: tenure.contradiction.clone().into_iter().chain(log_problems).chain(survey.problems()).collect(),
-            warnings: survey.warnings(&log_node.kinds).into_iter().chain(no_spare_room).chain(of_votes).collect(),
+            warnings: survey
+                .warnings(&log_node.kinds)
+                .into_iter()
+                .chain(no_spare_room)
+                .chain(of_votes)
+                .chain(rollback::warning(tenure))
+                .collect(),
             leader: log_node.host.id(),
             open_batch: cluster_state.open_batch(),
             measures,

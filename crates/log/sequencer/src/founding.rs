@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::log_node::LogNode;
+use crate::rollback;
 
 /// Followed by a generation: the name of an empty file, which says that this node has served in it.
 const SERVED: &str = "served-in-generation-";
@@ -104,6 +105,7 @@ impl LogNode {
                 founding.map_or(Vec::new(), |founding| vec![founding, Command::Tick])
             }
             false => Vec::new(),
+            true if self.rollback_problem().is_some() => Vec::new(),
             // Nodes of an older format cannot connect to this one, so there is nobody to wait for.
             true if self.read(|cluster_state| self.has_begun(cluster_state)) => {
                 // The entry after it is the first whose format has a place for the time.
@@ -123,6 +125,11 @@ impl LogNode {
     pub async fn commit(&self, command: Command) -> bool {
         let stamp = Timestamp { wall_ms: self.await_wall_ms().await, ..self.read(ClusterState::stamp) };
         self.log.propose(Entry { stamp, command }).await.is_ok()
+    }
+
+    /// Why only a forced recovery can help, if none has been ordered yet.
+    pub fn rollback_problem(&self) -> Option<String> {
+        self.read(|cluster_state| rollback::problem(cluster_state).filter(|_| self.has_begun(cluster_state)))
     }
 
     /// The status of a cluster that cannot be founded or cannot begin its generation, if this is one.

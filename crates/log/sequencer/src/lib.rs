@@ -38,6 +38,7 @@ mod reach;
 mod reclaim;
 mod repacking;
 mod results;
+mod rollback;
 mod sources;
 mod stale;
 mod standby;
@@ -57,6 +58,7 @@ use roundhouse_rounds::Kinds;
 pub use founding::serve_as_witness;
 use log_node::{LogNode, Replicated};
 pub use reach::serve_probes;
+pub use rollback::keep_bookmark;
 pub use roundhouse_consensus::{Sighting, keep_sightings, until_called};
 
 /// All that a log node is made from.
@@ -101,6 +103,7 @@ impl Sequencer {
         catalogue::serve(&log_node);
         drops::serve(&log_node);
         stale::serve(&log_node);
+        rollback::serve(&log_node);
         admin::serve(&log_node);
         leader::start(&log_node);
         tokio::spawn(carry::carry_old_updates(log_node.clone()));
@@ -136,6 +139,11 @@ impl Sequencer {
             return std::future::pending().await;
         };
         now.is_leading.then_some(now.voters)
+    }
+
+    /// Returns if it has led a second log beside its cluster's, and has given that up.
+    pub async fn until_outgrown(self) {
+        self.0.log.until_outgrown().await;
     }
 
     /// Whether it is the log's only voter, and so needs no other node to commit.

@@ -117,6 +117,8 @@ pub(crate) struct Tenure {
     pub cut_links: BTreeSet<[NodeId; 2]>,
     /// A report that contradicted a published result, in words.
     pub contradiction: Option<String>,
+    /// A node that has saved writes in a log of its own, and when it last said so.
+    pub second_log: Option<(NodeId, u64)>,
 }
 
 impl Tenure {
@@ -140,6 +142,7 @@ impl Tenure {
             growth: Growth::default(),
             cut_links: BTreeSet::new(),
             contradiction: None,
+            second_log: None,
         }
     }
 
@@ -242,9 +245,11 @@ impl LogNode {
         cluster_state.is_founded() && cluster_state.recovery_number() >= self.plan.cluster().generation.number
     }
 
-    /// Whether it also has a format that this program runs. Until then nothing is served from it.
+    /// Whether it also has a format that this program runs, and is not known to have gone back. Otherwise nothing is served from it.
     pub fn is_current(&self, cluster_state: &ClusterState) -> bool {
-        self.has_begun(cluster_state) && cluster_state.format() >= FormatVersion::OLDEST
+        self.has_begun(cluster_state)
+            && cluster_state.format() >= FormatVersion::OLDEST
+            && cluster_state.rollback_witness().is_none()
     }
 
     /// A random number for [bookmarks](roundhouse_protocol::Bookmark). A leader of the same term on a copy of this disk has another.

@@ -64,6 +64,8 @@ pub struct Started {
     pub sequencer: watch::Receiver<Option<Sequencer>>,
     /// What to do before a planned stop.
     pub departure: Departure,
+    /// Ends if all that the node has in memory is of a log that it has given up, so that it must be started again.
+    pub outgrown: JoinHandle<()>,
 }
 
 impl Node {
@@ -83,6 +85,8 @@ impl Node {
         roundhouse_sequencer::serve_probes(&host);
         roundhouse_sequencer::serve_as_witness(&host, cluster.generation.number, placement.clone());
         let sighting = roundhouse_sequencer::keep_sightings(&host);
+        tokio::spawn(roundhouse_sequencer::keep_bookmark(host.clone(), log.clone(), sighting.clone()));
+        let outgrown = tokio::spawn(until_outgrown(host.clone(), sequencer.borrow().clone()));
         roundhouse_worker::serve_as_go_between(&host);
         let entry = plan.entry(host.id()).expect("a node is in its configuration");
         let (fallback, in_force) = stale_placement::Fallback::new(placement.clone());
@@ -146,6 +150,7 @@ impl Node {
             sighting,
             sequencer,
             departure,
+            outgrown,
         }
     }
 }
@@ -165,6 +170,19 @@ fn start_log(parts: roundhouse_sequencer::Parts) -> watch::Receiver<Option<Seque
         });
     }
     sequencer
+}
+
+/// Returns if the node has given up a second log, and has put its checkpoints aside too. Their names may be those of the cluster's.
+async fn until_outgrown(host: Host, sequencer: Option<Sequencer>) {
+    let Some(sequencer) = sequencer else { return std::future::pending().await };
+    sequencer.until_outgrown().await;
+    loop {
+        let disk = host.disk().clone();
+        match host.blocking(move || roundhouse_worker::set_checkpoints_aside(&*disk)).await {
+            Ok(()) => return,
+            Err(_) => tokio::time::sleep(Duration::from_secs(1)).await,
+        }
+    }
 }
 
 /// Closes the disk to older programs, each time that the cluster's format rises.

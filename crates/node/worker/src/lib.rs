@@ -64,6 +64,7 @@ use roundhouse_rounds::Kinds;
 use tokio::sync::watch;
 
 pub use detour::serve_as_go_between;
+pub use roundhouse_store::inventory::set_checkpoints_aside;
 use shared::Shared;
 
 /// What a worker is made from.

@@ -23,6 +23,8 @@ struct State {
     trouble: Option<Trouble>,
     /// Counts mounts. A dead process must not reach the disk, not even from its destructors.
     mount: u64,
+    /// When its folder was made. Not every file system records that.
+    birth: Option<Duration>,
     /// Counts changes down. The one that takes it to zero fails, and the power is then gone.
     changes_left: Option<u64>,
     read_fault: Option<ReadFault>,
@@ -60,6 +62,7 @@ impl SimDisk {
             rng,
             trouble: None,
             mount: 0,
+            birth: None,
             changes_left: None,
             read_fault: None,
             has_hung: false,
@@ -141,6 +144,11 @@ impl SimDisk {
     pub fn restore(&self, copy: &DiskCopy) {
         self.0.lock().folder = Folder::holding(&copy.0);
         self.unmount();
+    }
+
+    /// Says when its folder was made, which `cp -a` changes and a snapshot does not.
+    pub fn set_birth(&self, birth: Duration) {
+        self.0.lock().birth = Some(birth);
     }
 
     /// Writes `copy` over the files in place, under whoever has them open, and adds those that are missing. So does `cp`.
@@ -233,6 +241,10 @@ impl State {
 }
 
 impl Disk for Mount {
+    fn birth(&self) -> Option<Duration> {
+        self.disk.0.lock().birth
+    }
+
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let mut state = self.changing()?;
         let inode = state.new_inode()?;

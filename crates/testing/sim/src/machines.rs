@@ -37,6 +37,8 @@ pub struct Machines {
     departures: BTreeMap<NodeId, Departure>,
     /// The nodes that have been told to stop, and are handing over.
     stopping: BTreeMap<NodeId, Task<()>>,
+    /// Each ends if its node wants to be started again.
+    outgrown: BTreeMap<NodeId, Task<()>>,
 }
 
 impl Machines {
@@ -58,6 +60,7 @@ impl Machines {
             sequencers: BTreeMap::new(),
             departures: BTreeMap::new(),
             stopping: BTreeMap::new(),
+            outgrown: BTreeMap::new(),
         };
         machines.start_all();
         machines
@@ -112,6 +115,9 @@ impl Machines {
         self.sequencers.extend(started.sequencer.borrow().clone().map(|sequencer| (node, sequencer)));
         self.departures.insert(node, started.departure);
         self.stopping.remove(&node);
+        if self.plan.log_nodes() == [node] {
+            self.outgrown.insert(node, self.world.spawn(node, |_| async { drop(started.outgrown.await) }));
+        }
         self.layouts.follow(node, started.placement);
         self.world.set_slowness(node, self.slowness_ms);
     }
@@ -128,6 +134,10 @@ impl Machines {
         self.world.step();
         self.layouts.poll();
         self.stopping.extract_if(.., |_, task| task.poll().is_some()).for_each(|(node, _)| self.world.kill(node));
+        for (node, _) in Vec::from_iter(self.outgrown.extract_if(.., |_, task| task.poll().is_some())) {
+            self.world.kill(node);
+            self.start(node);
+        }
     }
 
     /// Notes in the configuration that the nodes which were destroyed have left, for those that start from now on.

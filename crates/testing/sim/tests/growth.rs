@@ -408,8 +408,8 @@ fn a_first_node_that_has_lost_its_disk_waits_for_the_others_even_if_its_file_cal
 
 /// Grows a cluster of one to three, cuts the first node off, and restarts it on its disk from when it was alone. Its file lists
 /// `listed_count` nodes.
-fn put_the_first_node_back_behind_a_partition(listed_count: usize) {
-    let (mut sim, first) = (Simulation::start(&Cluster::of_size(1), 1), NodeId(0));
+fn put_the_first_node_back(cluster: &Cluster, listed_count: usize) -> Simulation {
+    let (mut sim, first) = (Simulation::start(cluster, 1), NodeId(0));
     sim.save(lone_edges(0..10));
     sim.run_for(2 * SECOND);
     let (old_disk, mut files) = (sim.machines.world.disk(first).copy(), Vec::new());
@@ -427,6 +427,11 @@ fn put_the_first_node_back_behind_a_partition(listed_count: usize) {
     sim.machines.start(first);
     sim.machines.plan = newest;
     sim.run_for(30 * SECOND);
+    sim
+}
+
+fn put_the_first_node_back_behind_a_partition(listed_count: usize) {
+    let mut sim = put_the_first_node_back(&Cluster::of_size(1), listed_count);
     let (status, _) = ask(&mut sim, Method::POST, "graphs/compat/updates", "insert,99,99");
     assert_ne!(status, 200, "a second log takes writes");
     sim.machines.world.heal();
@@ -440,7 +445,41 @@ fn a_first_node_that_is_cut_off_on_its_old_disk_starts_no_second_log() {
     put_the_first_node_back_behind_a_partition(2);
 }
 
-/// Expected to fail: see docs/limits.md.
+#[test]
+fn a_second_log_ends_when_the_cluster_is_heard_and_the_status_tells_of_its_writes() {
+    let cases = [(0, 0, true), (0, 4, false), (9, 0, true), (9, 0, false), (9, 4, true), (9, 4, false)];
+    crate::cases::side_by_side(cases, |(write_count, restart_count, keeps_file)| {
+        let (cluster, first) = (crate::disks::histories::cutting(1), NodeId(0));
+        let mut sim = put_the_first_node_back(&cluster, 1);
+        let newest = std::mem::replace(&mut sim.machines.plan, Simulation::start(&cluster, 1).machines.plan);
+        for _ in 0..restart_count {
+            sim.machines.world.cut_power(first);
+            sim.machines.start(first);
+            sim.run_for(3 * SECOND);
+        }
+        for id in 100..100 + write_count {
+            assert_eq!(ask(&mut sim, Method::POST, "graphs/compat/updates", &format!("insert,{id},{id}")).0, 200);
+            sim.run_for(2 * SECOND);
+        }
+        if !keeps_file {
+            sim.machines.plan = newest.clone();
+        }
+        sim.machines.world.heal();
+        for edge_count in [30, 40] {
+            sim.run_for(20 * SECOND);
+            sim.await_health();
+            let saved = sim.save(lone_edges(edge_count - 10..edge_count));
+            assert_eq!(sim.summary_through(saved.batch).edges, edge_count);
+            let status = ask(&mut sim, Method::GET, "status", "").1;
+            assert_eq!(status["warnings"].to_string().contains("as a cluster of one"), write_count > 0, "{status}");
+            crate::disks::histories::stop_all(&mut sim);
+            sim.machines.plan = newest.clone();
+            sim.machines.start_all();
+        }
+    });
+}
+
+/// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic = "a second log takes writes"]
 fn a_first_node_with_its_file_from_before_the_cluster_grew_starts_no_second_log() {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use roundhouse_model::NodeId;
 use roundhouse_protocol::Bookmark;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +38,11 @@ impl ClusterState {
     pub fn bookmark(&self) -> Bookmark {
         let mark = self.lineage.mark_at(self.position).unwrap_or_default();
         Bookmark { recoveries: self.recovery_number(), position: self.position, mark }
+    }
+
+    /// The node that has shown a bookmark which this history [has lost](Self::has_lost), if one has since the last forced recovery.
+    pub fn rollback_witness(&self) -> Option<NodeId> {
+        self.rollback_witness
     }
 
     /// Whether this history lacks requests that `seen` stands for. What an operator has given up does not count.

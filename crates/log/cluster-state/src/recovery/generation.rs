@@ -114,6 +114,7 @@ impl ClusterState {
         self.clock.batches_mut().for_each(renumber);
         self.tickets.begin(recovery_number);
         self.begin_era(Batch(0).in_generation(generation));
+        self.rollback_witness = None;
         // A position is also the version of a source, which a client may have kept from the lost history.
         self.position = Batch(0).in_generation(recovery_number).0;
         for measure in self.measures() {

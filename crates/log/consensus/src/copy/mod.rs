@@ -327,6 +327,12 @@ impl LocalCopy {
         self.on_disk(|disk, _| files::set_aside(disk)).await
     }
 
+    /// Writes the term again, after the log has been set aside.
+    pub async fn keep_term(self: &Arc<Self>) -> io::Result<()> {
+        let promise = self.promise(self.vote().leader_id);
+        self.on_disk(move |disk, _| files::replace(disk, files::TERM, &promise, &[])).await
+    }
+
     /// What the file of the term holds. Another history's term could name this one's leader, in a term that it never had.
     fn promise(&self, term: Term) -> (Term, Owner) {
         (term, self.history().number().map(|history| (self.cluster, history)))

@@ -79,7 +79,7 @@ pub(crate) fn report(node: &Node, copy: &LocalCopy) -> Report {
 }
 
 /// Whether this node is the only voter in its log.
-fn is_alone(node: &Node, copy: &LocalCopy) -> bool {
+pub(crate) fn is_alone(node: &Node, copy: &LocalCopy) -> bool {
     copy.outline(|outline| outline.members().voter_ids().eq([node.host.id().0]))
 }
 
@@ -159,6 +159,7 @@ impl<'a> Recovery<'a> {
         self.node.life.lock().floor = None;
         *self.node.obstacle.lock() = None;
         self.node.news.notify_one();
+        tokio::spawn(witness::note_birth(self.node.host.clone()));
         tracing::info!(floor = %floor.entry, "this log node has recovered");
         Ok(())
     }
@@ -186,7 +187,7 @@ impl<'a> Recovery<'a> {
         let (first, history) = self.sweep(None, false).await?;
         // What the witnesses know was committed before the second sweep begins, so that must find it.
         let witnessed = match history.number() {
-            Some(history) => witness::furthest(self.node, history).await,
+            Some(history) => witness::furthest(self.node, history, first).await,
             None => None,
         };
         Ok(Floor::of_sweeps(first, self.sweep(witnessed, true).await?.0))

@@ -15,6 +15,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use roundhouse_environment::{Disk, File};
@@ -37,6 +38,7 @@ pub struct Folder {
     root: PathBuf,
     files: PathBuf,
     files_handle: fs::File,
+    birth: Option<Duration>,
     janitor: Arc<Janitor>,
     /// The lock is on the folder itself, so that emptying the folder cannot shed it.
     root_handle: fs::File,
@@ -97,8 +99,19 @@ impl Folder {
         private_folder().recursive(true).create(&files)?;
         let janitor = Janitor::new(Share { node_count: 1 });
         let (files_handle, (in_use, restored_count)) = (fs::File::open(&files)?, Default::default());
-        let folder =
-            Self { files_handle, files, root, janitor, root_handle: lock, identity, format, in_use, restored_count };
+        let birth = files_handle.metadata()?.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        let folder = Self {
+            files_handle,
+            birth,
+            files,
+            root,
+            janitor,
+            root_handle: lock,
+            identity,
+            format,
+            in_use,
+            restored_count,
+        };
         // A synced file is still lost with the power if the name of a folder above it is not.
         folder
             .root
@@ -256,6 +269,10 @@ impl Disk for Folder {
             Err(error) if error.kind() == ErrorKind::NotFound && open.is_ok() => Ok(()),
             outcome => outcome,
         }
+    }
+
+    fn birth(&self) -> Option<Duration> {
+        self.birth
     }
 
     fn sync_names(&self) -> io::Result<()> {

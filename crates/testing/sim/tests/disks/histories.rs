@@ -228,7 +228,7 @@ fn the_log_starts_again_although_no_other_node_does() {
     sim.finish().unwrap();
 }
 
-/// Expected to fail: see docs/limits.md. Node 2 has stopped as the copies were made, so all disks are of that moment.
+/// Expected to fail: see docs/known-issues.md. Node 2 has stopped as the copies were made, so all disks are of that moment.
 #[test]
 #[should_panic = "the cluster has gone back"]
 fn with_every_disk_as_old_as_the_copies_the_log_waits_for_a_forced_recovery() {
@@ -238,9 +238,7 @@ fn with_every_disk_as_old_as_the_copies_the_log_waits_for_a_forced_recovery() {
     assert_not_behind(&mut sim, last);
 }
 
-/// Expected to fail: see docs/limits.md.
 #[test]
-#[should_panic = "the cluster has gone back"]
 fn a_log_on_old_disks_waits_for_a_forced_recovery_if_all_that_know_better_start_late() {
     let mut sim = Simulation::start(&Cluster::of_size(4), 1);
     let (last, _) = put_back_most(&mut sim, true);
@@ -248,6 +246,79 @@ fn a_log_on_old_disks_waits_for_a_forced_recovery_if_all_that_know_better_start_
     sim.run_for(15 * SECOND);
     sim.machines.start_all();
     assert_not_behind(&mut sim, last);
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "the cluster has gone back"]
+fn a_log_on_old_disks_shows_nothing_while_all_that_know_better_are_down() {
+    let mut sim = Simulation::start(&Cluster::of_size(4), 1);
+    let (last, _) = put_back_most(&mut sim, true);
+    (0..3).for_each(|node| sim.machines.start(NodeId(node)));
+    assert_not_behind(&mut sim, last);
+}
+
+#[test]
+fn a_node_that_knows_better_stops_a_cluster_that_has_long_run_on_old_disks() {
+    side_by_side([false, true], |keeps_earlier| {
+        let mut sim = Simulation::start(&cutting(4), 1);
+        let (_, newest_disks) = put_back_most(&mut sim, true);
+        let log_nodes = [0, 1, 2].map(NodeId);
+        // More requests, batches and terms than the lost history had.
+        for turn in 0..4 {
+            log_nodes.into_iter().for_each(|node| sim.machines.world.cut_power(node));
+            log_nodes.into_iter().for_each(|node| sim.machines.start(node));
+            sim.run_for(30 * SECOND);
+            sim.change_producer();
+            publish(&mut sim, 10 + 2 * turn..12 + 2 * turn);
+        }
+        sim.machines.start_all();
+        sim.run_for(10 * SECOND);
+        assert_waits(&mut sim);
+        stop_all(&mut sim);
+        log_nodes.into_iter().for_each(|node| sim.machines.start(node));
+        assert_waits(&mut sim);
+        let status = sim.ask(NodeId(0), Ask::Status);
+        assert!(format!("{status:?}").contains("without writes that node 3 has seen saved"), "{status:?}");
+
+        if keeps_earlier {
+            stop_all(&mut sim);
+            sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.disk(node).wipe());
+            newest_disks.iter().for_each(|(node, disk)| sim.machines.world.disk(*node).restore(disk));
+        }
+        sim.machines.force_recovery(&[]);
+        sim.change_producer();
+        let last = publish(&mut sim, 20..21);
+        assert_eq!(sim.summary_through(last).edges, if keeps_earlier { 7 * 50 } else { 11 * 50 });
+        sim.await_health();
+    });
+}
+
+#[test]
+fn a_log_in_copied_folders_waits_minutes_for_the_nodes_that_may_know_better() {
+    side_by_side([true, false], |is_old| {
+        let mut sim = Simulation::start(&Cluster::of_size(4), 1);
+        (0..4).for_each(|node| sim.machines.world.disk(NodeId(node)).set_birth(SECOND));
+        let (_, newest_disks) = put_back_most(&mut sim, true);
+        for (node, newest) in newest_disks {
+            let disk = sim.machines.world.disk(node);
+            disk.restore(&if is_old { disk.copy() } else { newest });
+            disk.set_birth(2 * SECOND);
+        }
+        (0..3).for_each(|node| sim.machines.start(NodeId(node)));
+        (0..3).for_each(|_| assert_waits(&mut sim));
+        if is_old {
+            sim.machines.start_all();
+            return (0..3).for_each(|_| assert_waits(&mut sim));
+        }
+        sim.run_for(120 * SECOND);
+        publish(&mut sim, 6..7);
+        // Only the first start waits.
+        stop_all(&mut sim);
+        (0..3).for_each(|node| sim.machines.start(NodeId(node)));
+        sim.run_for(10 * SECOND);
+        assert!(matches!(sim.ask(NodeId(0), Ask::Read(What::Summary, When::Newest)), Answer::Result(..)));
+    });
 }
 
 fn assert_not_behind(sim: &mut Simulation, last: u64) {

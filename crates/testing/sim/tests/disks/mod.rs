@@ -1,6 +1,6 @@
 //! Disks that are damaged, foreign, emptied, unreadable or hung.
 
-mod histories;
+pub mod histories;
 pub(crate) mod increments;
 mod scrub;
 mod troubles;

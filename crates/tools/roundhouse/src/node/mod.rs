@@ -12,7 +12,9 @@ pub mod output;
 pub mod owners;
 mod priority;
 
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
@@ -155,7 +157,7 @@ impl Run {
         let (memory_bytes, cores) = (plan.cluster().memory_bytes_of(id), plan.cluster().cores_of(config));
         let plan = Arc::new(plan);
         tokio::spawn(priority::lower_if_local_worker(plan.clone(), id));
-        let Started { routes, is_at_rest, sighting, departure, sequencer, .. } =
+        let Started { routes, is_at_rest, sighting, departure, sequencer, outgrown, .. } =
             Node { host: host.clone(), plan: plan.clone(), kinds }.start();
         started.get_or_init(|| departure);
         tokio::spawn(local::manifest::follow_votes(host.clone(), sequencer, self.dir.clone()));
@@ -170,11 +172,23 @@ impl Run {
         let server = routes.zip(http).map(|(routes, http)| tokio::spawn(http.serve(routes, disk)));
         system::release_code();
         // Without its server a gateway would still look sound to the others, and nothing would start it again.
-        if let Some(server) = server {
-            server.await?.context("cannot serve clients")?;
+        let serving = async {
+            if let Some(server) = server {
+                server.await?.context("cannot serve clients")?;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            outcome = serving => outcome,
+            _ = outgrown => start_again(),
         }
-        std::future::pending().await
     }
+}
+
+/// Puts a new process with the same id and arguments in this one's place.
+fn start_again() -> Result<()> {
+    let error = Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
+    Err(error).context("cannot start this node again")
 }
 
 async fn bind(address: &str) -> Result<Port> {

@@ -451,7 +451,7 @@ async fn three_nodes_whose_folders_are_all_put_back_wait_for_a_forced_recovery()
     assert_eq!(write(3).await, (1, 2));
 }
 
-/// Expected to fail: see docs/limits.md.
+/// Expected to fail: see docs/known-issues.md.
 #[tokio::test]
 #[should_panic = "the snapshot has gone unnoticed"]
 async fn a_lone_node_uses_no_batch_again_on_a_snapshot_of_its_whole_disk() {

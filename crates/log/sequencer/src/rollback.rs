@@ -1,0 +1,107 @@
+//! Noticing, however late, that a log has gone on without requests that were saved.
+//!
+//! A log that starts on old copies cannot wait for ever for the witnesses that would stop it. So each witness also keeps a
+//! [`Bookmark`], as a client does, and gives it up only for a newer one from a leader whose history has it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roundhouse_cluster_state::{ClusterState, Command};
+use roundhouse_consensus::{Sighting, read_note, write_note};
+use roundhouse_environment::{Host, is_damage};
+use roundhouse_model::NodeId;
+use roundhouse_protocol::{Bookmark, FromLeader, KeptBookmark, LogClient, RenewBookmark};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::log_node::{LogNode, Tenure, ask_again};
+
+/// The file with a witness's bookmark.
+const NOTE: &str = "bookmark";
+const ASK_TIMEOUT: Duration = Duration::from_secs(3);
+const RENEWAL_PAUSE: Duration = Duration::from_secs(1);
+/// For how long after a witness has last shown the bookmark of a second log the status warns of that.
+const WARNING_MS: u64 = 10_000;
+
+/// Has this node renew its bookmark when it starts with one, and whenever it is told that the log has come further.
+pub async fn keep_bookmark(host: Host, log: LogClient, mut sighting: watch::Receiver<Option<Sighting>>) {
+    let _ = host.formats().wait_for(|&format| format >= RenewBookmark::FORMAT).await.is_ok();
+    loop {
+        let is_witness = sighting.borrow_and_update().is_some();
+        let is_renewed = renew(&host, &log, is_witness).await;
+        sleep(RENEWAL_PAUSE).await;
+        if is_renewed && sighting.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+/// Says whether there is nothing left to do.
+async fn renew(host: &Host, log: &LogClient, is_witness: bool) -> bool {
+    let kept = match read_note(host, NOTE).await {
+        Ok(kept) => Some(kept),
+        Err(error) if is_damage(&error) => None,
+        Err(_) => return false,
+    };
+    if kept.is_none() && !is_witness {
+        return true;
+    }
+    match log.ask(&RenewBookmark { witness: host.id(), kept }, ASK_TIMEOUT).await {
+        Ok(Some(new)) => kept == Some(new) || write_note(host, NOTE, new).await.is_ok(),
+        Ok(None) | Err(_) => false,
+    }
+}
+
+pub(crate) fn serve(log_node: &Arc<LogNode>) {
+    let server = log_node.clone();
+    log_node.serve_rare(ask_again, move |call| judge(server.clone(), call));
+}
+
+async fn judge(log_node: Arc<LogNode>, call: RenewBookmark) -> FromLeader<Option<KeptBookmark>> {
+    let is_alone = log_node.status.borrow().voters.len() == 1;
+    let renewed = || {
+        log_node.lead(|cluster_state, _| {
+            let history = cluster_state.placement().history;
+            let seen: Option<Bookmark> = call.kept.filter(|it| it.history == history).map(|it| it.bookmark);
+            let new = KeptBookmark { history, bookmark: cluster_state.bookmark(), is_alone };
+            (!seen.is_some_and(|seen| cluster_state.has_lost(seen))).then_some(new)
+        })
+    };
+    // A leader that has been deposed lacks the newest requests too.
+    if renewed()?.is_none() {
+        log_node.confirm().await?;
+    }
+    let new = renewed()?;
+    if new.is_none() {
+        if call.kept.is_some_and(|it| it.is_alone) && !is_alone {
+            // Only that node has gone back. This history has all that it ever saved.
+            log_node.lead(|_, tenure| tenure.second_log = Some((call.witness, tenure.now_ms())))?;
+        } else {
+            tracing::error!("{}", gone_back(call.witness));
+            log_node.propose(Command::NoteRollback(call.witness)).await?;
+        }
+    }
+    Ok(new)
+}
+
+/// Why the cluster serves nothing, if it has gone back.
+pub(crate) fn problem(cluster_state: &ClusterState) -> Option<String> {
+    cluster_state.rollback_witness().map(gone_back)
+}
+
+fn gone_back(witness: NodeId) -> String {
+    format!(
+        "most of the log's disks are old copies, and the cluster has run on them without writes that node {witness} has seen \
+         saved: stop all nodes, and run `roundhouse force-recovery`. To keep those writes, and not the ones since, first put \
+         the newer disks back and empty all other folders"
+    )
+}
+
+/// The warning that a node has saved writes in a log of its own, if one has.
+pub(crate) fn warning(tenure: &Tenure) -> Option<String> {
+    let (node, _) = tenure.second_log.filter(|&(_, shown_ms)| tenure.now_ms() < shown_ms + WARNING_MS)?;
+    Some(format!(
+        "node {node} has run as a cluster of one, on an old disk and an old configuration, and the writes that it took then are \
+         lost: send them again, give it the new configuration, and remove its file `{NOTE}` to end this warning"
+    ))
+}
