@@ -92,8 +92,8 @@ pub use sources::{
 };
 pub use stale::{GetStalePlacement, StaleAnswer, StalePlacement, WatchStale};
 pub use status::{
-    AskWitness, CheckpointWeight, GetLogObstacle, GetStatus, GetVitals, Inventory, ListCheckpoints, LogObstacle,
-    MeasureStatus, NotedLayout, Status, Testimony, WeighCheckpoint,
+    AskWitness, CheckpointWeight, GetHttpAddress, GetLogObstacle, GetStatus, GetVitals, Inventory, ListCheckpoints,
+    LogObstacle, MeasureStatus, NotedLayout, Status, Testimony, WeighCheckpoint,
 };
 pub use time::{BatchTime, GetBatchTime, ReadClock};
 pub use write::{

@@ -9,7 +9,9 @@ use futures::future::join_all;
 use roundhouse_environment::{Call, Host};
 use roundhouse_model::{FormatVersion, NodeId};
 use roundhouse_plan::Plan;
-use roundhouse_protocol::{FromLeader, GetLogObstacle, GetStatus, GetVitals, LogClient, LogObstacle, Status, Vitals};
+use roundhouse_protocol::{
+    FromLeader, GetHttpAddress, GetLogObstacle, GetStatus, GetVitals, LogClient, LogObstacle, Placement, Status, Vitals,
+};
 
 use crate::coalesce::Coalesced;
 use crate::error::Error;
@@ -50,6 +52,9 @@ pub(crate) struct Gateway {
 impl Gateway {
     pub fn start(Parts { host, plan, log, placement, caught_up, is_leaderless, kinds }: Parts) -> Self {
         let limits = Limits::of(&plan, host.id());
+        if let Some(address) = plan.cluster().node(host.id()).map(|own| own.http_address()) {
+            host.serve(move |_, GetHttpAddress| std::future::ready(address.clone()));
+        }
         let cells = Arc::new(Cells::new(host.clone(), placement));
         let status = ask_leader(&log, GetStatus);
         let manual = plan.cluster().manual_batches.then(|| status.clone());
@@ -91,6 +96,14 @@ impl Gateway {
             self.graphs.confirm().await?;
         }
         Ok(self.host.format() >= format)
+    }
+
+    /// Whether it has been replaced. One that has yet to join has a higher id than all members.
+    pub fn has_left(&self) -> bool {
+        let next = |placement: &Placement| {
+            placement.nodes.iter().find(|it| it.roles.gateway && it.id >= self.host.id()).map(|it| it.id)
+        };
+        self.cells.placement().and_then(|it| next(&it)).is_some_and(|id| id != self.host.id())
     }
 
     /// Whether it has ever caught up, or knows all that it can while the log has no leader.

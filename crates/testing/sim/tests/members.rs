@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::Method;
 use roundhouse_model::NodeId;
 use roundhouse_plan::{Cluster, NodeConfig, Plan};
 use roundhouse_protocol::{Admin, AdminError, GetPlacement, GetStatus, LogClient, Progress, Status};
@@ -148,4 +149,25 @@ fn a_standby_that_cannot_write_is_given_up_once_the_log_node_is_back() {
     sim.run_for(15 * SECOND);
     let problems = status(&mut sim).problems.concat();
     assert!(!problems.contains("in place of"), "{problems}");
+}
+
+fn get(sim: &mut Simulation, node: u32, path: &str) -> (u16, String) {
+    let mut task = sim.machines.send_plain(NodeId(node), Method::GET, path, String::new()).unwrap();
+    let reply = std::iter::repeat_with(|| sim.step()).find_map(|()| task.poll());
+    reply.flatten().flatten().map(|(status, _, body)| (status, body)).unwrap()
+}
+
+#[test]
+fn a_replaced_node_that_runs_on_is_not_ready_and_the_others_list_its_successors_address() {
+    let mut sim = started(&Cluster::of_size(3));
+    assert_eq!(get(&mut sim, 0, "/readyz").0, 200);
+    let call = replacement(&mut sim, 0, "new");
+    sim.machines.start(NodeId(3));
+    while ask(&mut sim, &call) != Some(Ok(Progress::Done)) {
+        sim.run_for(SECOND);
+    }
+    sim.run_for(5 * SECOND);
+    assert_eq!([0, 1, 3].map(|node| get(&mut sim, node, "/readyz").0), [503, 200, 200]);
+    let address = sim.machines.plan.cluster().nodes[3].http_address();
+    assert!(get(&mut sim, 1, "/v1/nodes").1.contains(&address));
 }

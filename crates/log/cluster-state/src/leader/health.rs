@@ -98,7 +98,21 @@ impl Survey<'_> {
             .chain(self.slow_nodes())
             .chain(restored)
             .chain(self.zone_warnings())
+            .chain(self.held_format())
             .collect()
+    }
+
+    /// That only silent members keep the format from rising, if so.
+    fn held_format(&self) -> Option<String> {
+        let format = self.cluster_state.format();
+        let known = self.vitals().values().map(|it| it.newest_format).min().filter(|&known| known > format)?;
+        let nodes = Vec::from_iter(self.silent().iter().map(|node| node.0).take(PROBLEMS_MAX));
+        (!nodes.is_empty()).then(|| {
+            format!(
+                "the cluster stays on format {format}, without the fixes of {known}, while nodes {nodes:?} are silent: start \
+                 them with the new program, or remove them with `roundhouse drain` or `replace`"
+            )
+        })
     }
 
     /// A large request is refused well before the cluster is full, so that counts too, for as long as the cluster is

@@ -1,8 +1,10 @@
 //! When the cluster's format rises.
 
-use roundhouse_cluster_state::{Command, Remains};
+use roundhouse_cluster_state::leader::Survey;
+use roundhouse_cluster_state::{Command, Membership, Remains};
 use roundhouse_model::{FormatVersion, NodeId};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
+use roundhouse_rounds::Kinds;
 
 use crate::bench::{Bench, delete};
 use crate::crew::Crew;
@@ -33,6 +35,22 @@ fn the_format_waits_for_an_upgraded_member_that_is_down_as_it_may_be_going_back(
     crew.kill(NodeId(3));
     crew.run_ms(5_000);
     assert_eq!([restart(crew, 0, NEXT), restart(crew, 3, NEXT)], [OLD, NEXT]);
+}
+
+#[test]
+fn the_status_names_a_lost_member_that_holds_the_format_back_and_a_drain_ends_that() {
+    let crew = &mut Crew::new(Cluster::of_size(4), 0);
+    let is_named = |crew: &Crew| {
+        let warnings =
+            Survey::new(&crew.bench.cluster_state, &crew.roll, crew.bench.now_ms).warnings(&Kinds::default());
+        warnings.iter().any(|it| it.contains("stays on format") && it.contains("nodes [3]"))
+    };
+    crew.kill(NodeId(3));
+    let steps = [0, 1, 2].map(|node| (restart(crew, node, NEXT), is_named(crew)));
+    assert_eq!(steps, [(OLD, false), (OLD, false), (OLD, true)]);
+    crew.bench.commit(Command::Enrol(Membership::Drain(NodeId(3))));
+    crew.run_ms(30_000);
+    assert_eq!((crew.bench.cluster_state.format(), is_named(crew)), (NEXT, false));
 }
 
 #[test]

@@ -1,15 +1,21 @@
 //! The members of the cluster, and where the cells run.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use roundhouse_protocol::NodeEntry;
+use futures::future::join_all;
+use roundhouse_model::NodeId;
+use roundhouse_protocol::{GetHttpAddress, NodeEntry};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::Shared;
 use crate::error::{Error, ErrorBody};
+use crate::gateway::Gateway;
+
+const ADDRESS_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The members, and which of them run which cells.
 #[derive(Serialize, ToSchema)]
@@ -30,7 +36,7 @@ struct Member {
     zone: Option<String>,
     /// Any of `gateway`, `log` and `worker`.
     roles: Vec<&'static str>,
-    /// Where it serves clients; `null` if it does not, or if this node's configuration lacks it.
+    /// Where it serves clients; `null` if it does not, or if it is down and this node's configuration lacks it.
     http: Option<String>,
     /// The cap on its memory.
     memory_bytes_max: u64,
@@ -52,6 +58,15 @@ struct Member {
     received_bytes: Option<u64>,
 }
 
+async fn http_address(gateway: &Gateway, node: NodeId) -> Option<(NodeId, String)> {
+    let address = match gateway.plan.cluster().node(node) {
+        Some(listed) => listed.http_address(),
+        None if gateway.host.format() < GetHttpAddress::FORMAT => return None,
+        None => gateway.host.call(node, &GetHttpAddress, ADDRESS_TIMEOUT).await.ok()?,
+    };
+    Some((node, address))
+}
+
 /// The nodes and the grids.
 #[utoipa::path(
     get, path = "/v1/nodes", tag = "operate",
@@ -63,6 +78,9 @@ struct Member {
 pub(super) async fn nodes(State(gateway): Shared) -> Result<Json<Layout>, Error> {
     let heard = gateway.vitals.ask().await;
     let placement = gateway.cells.placement().ok_or_else(|| Error::unavailable("this node is catching up"))?;
+    let gateways = placement.nodes.iter().filter(|node| node.roles.gateway);
+    let addresses = join_all(gateways.map(|node| http_address(&gateway, node.id))).await;
+    let addresses = BTreeMap::from_iter(addresses.into_iter().flatten());
     let member = |NodeEntry { id, machine, zone, roles, memory_bytes, .. }: &NodeEntry| {
         let vitals = heard.as_ref().and_then(|heard| heard.get(id));
         Member {
@@ -70,7 +88,7 @@ pub(super) async fn nodes(State(gateway): Shared) -> Result<Json<Layout>, Error>
             machine: machine.clone(),
             zone: zone.clone(),
             roles: roles.names(),
-            http: gateway.plan.cluster().node(*id).filter(|_| roles.gateway).map(|node| node.http_address()),
+            http: addresses.get(id).cloned(),
             memory_bytes_max: *memory_bytes,
             live: heard.is_some().then_some(vitals.is_some()),
             version: vitals.map(|vitals| vitals.version.to_string()),

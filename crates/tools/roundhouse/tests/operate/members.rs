@@ -236,6 +236,17 @@ async fn a_new_log_node_inherits_the_memory_and_may_be_corrected_in_the_file() {
 
 #[tokio::test]
 async fn the_folder_of_a_copy_that_has_run_is_refused_by_the_original_and_by_its_salvage() {
+    give_the_original_a_folder_of_its_copy(false).await;
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[tokio::test]
+#[should_panic = "the copy's folder is not refused"]
+async fn the_folder_of_a_copy_is_refused_although_it_lists_no_owners() {
+    give_the_original_a_folder_of_its_copy(true).await;
+}
+
+async fn give_the_original_a_folder_of_its_copy(is_of_0_2_0: bool) {
     let (dir, copy) = (Dir::new(), Dir::new());
     let copy_into = |from: std::path::PathBuf, to: &Dir| {
         assert!(Command::new("cp").arg("-a").arg(from).arg(to.0.path()).status().unwrap().success());
@@ -246,9 +257,15 @@ async fn the_folder_of_a_copy_that_has_run_is_refused_by_the_original_and_by_its
     assert_eq!(insert(&up(&copy), 2).await, 2);
     succeeds(&copy, "down");
     copy_into(copy.0.path().join("node-1"), &dir);
+    if is_of_0_2_0 {
+        fs::remove_file(dir.0.path().join("node-1/files/owners")).unwrap();
+    }
     for words in ["up".to_owned(), format!("salvage {}", copy.0.path().join("backup").display())] {
         let output = dir.run(&words);
-        assert!(String::from_utf8_lossy(&output.stderr).contains("a copy of this cluster"), "{output:?}");
+        assert!(
+            String::from_utf8_lossy(&output.stderr).contains("a copy of this cluster"),
+            "the copy's folder is not refused: {output:?}"
+        );
     }
     fs::remove_dir_all(dir.0.path().join("node-1")).unwrap();
     assert_eq!(insert(&up(&dir), 3).await, 2);
