@@ -134,7 +134,9 @@ impl Machines {
         self.world.step();
         self.layouts.poll();
         self.stopping.extract_if(.., |_, task| task.poll().is_some()).for_each(|(node, _)| self.world.kill(node));
-        for (node, _) in Vec::from_iter(self.outgrown.extract_if(.., |_, task| task.poll().is_some())) {
+        for (node, _) in
+            Vec::from_iter(self.outgrown.extract_if(.., |&node, task| self.world.is_up(node) && task.poll().is_some()))
+        {
             self.world.kill(node);
             self.start(node);
         }

@@ -54,7 +54,7 @@ pub struct Session {
     gateways: Mutex<Vec<Gateway>>,
     pub(super) link: Link,
     epoch: Instant,
-    epoch_unix_us: u64,
+    pub(crate) epoch_unix_us: u64,
     /// The record, or the first error in writing it.
     record: Mutex<io::Result<BufWriter<File>>>,
     load_stopped: Mutex<Option<Instant>>,

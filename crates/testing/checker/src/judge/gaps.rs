@@ -24,6 +24,7 @@ fn check_span(history: &History, since_us: u64, until_us: u64, gap_ms_max: u64, 
         let gap_ms = (at_us - last_us) / 1000;
         verdict.raise("longest limited gap ms", gap_ms);
         if gap_ms > gap_ms_max {
+            verdict.long_gaps_us.push(last_us..at_us);
             verdict.breach(Rule::Gaps, format!("no new matching for {gap_ms} ms from {:.3} s", seconds(last_us)));
         }
         last_us = at_us;

@@ -60,6 +60,8 @@ pub struct Verdict {
     pub breaches: BTreeMap<Rule, Vec<String>>,
     /// Counts and extremes. A verdict without breaches means only as much as these say.
     pub figures: BTreeMap<&'static str, u64>,
+    /// The gaps between results that were too long.
+    pub long_gaps_us: Vec<std::ops::Range<u64>>,
 }
 
 impl Verdict {
@@ -76,6 +78,7 @@ impl Verdict {
     pub(super) fn absorb(&mut self, other: Verdict) {
         other.breaches.into_iter().for_each(|(rule, more)| self.breaches.entry(rule).or_default().extend(more));
         self.figures.extend(other.figures);
+        self.long_gaps_us.extend(other.long_gaps_us);
     }
 
     /// Adds what the check of another graph found.

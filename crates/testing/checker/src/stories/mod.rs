@@ -7,6 +7,7 @@ mod booked;
 mod bulk;
 mod campaign;
 mod catalogue;
+mod diary;
 mod disks;
 mod faults;
 mod forced;
@@ -27,6 +28,7 @@ mod upgrade;
 use std::fmt;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -139,7 +141,14 @@ impl Run {
         let began = Instant::now();
         let name = format!("{:?}-{}-nodes-seed-{}-pid-{}", self.story, self.nodes, self.load.seed, std::process::id());
         let folder = parent.join(name.to_lowercase());
-        let mut report = Report { run: self.clone(), folder, seconds: 0, verdicts: Vec::new(), errors: Vec::new() };
+        let mut report = Report {
+            run: self.clone(),
+            folder,
+            seconds: 0,
+            verdicts: Vec::new(),
+            errors: Vec::new(),
+            diary: Vec::new(),
+        };
         if let Err(error) = self.tell(binary, &mut report) {
             report.errors.push(error);
         }
@@ -228,11 +237,23 @@ impl Run {
             next_binary: self.next_binary.as_deref(),
             rng: Rng::with_seed(self.load.seed),
         };
-        let outcome = story(&mut stage).and(stage.cluster.down(&session));
+        let limits_gaps = matches!(self.story, Story::Stalls | Story::Upgrade);
+        let (outcome, notes) = thread::scope(|scope| {
+            let (running, end) = mpsc::channel();
+            let watch = limits_gaps.then(|| scope.spawn(|| diary::watch_machine(&folder, &session, end)));
+            let outcome = story(&mut stage).and(stage.cluster.down(&session));
+            drop(running);
+            (outcome, watch.and_then(|watch| watch.join().ok()?.ok()))
+        });
         drop(stage);
+        let epoch_us = session.epoch_unix_us;
         session.finish()?;
         let record = record::load(&folder.join(RECORD_FILE))?;
-        report.verdicts.push(judge(&record));
+        let verdict = judge(&record);
+        if let Some(notes) = notes {
+            report.diary = diary::around(&verdict.long_gaps_us, notes, &record, &folder, epoch_us);
+        }
+        report.verdicts.push(verdict);
         outcome.map(|()| record)
     }
 }
@@ -307,6 +328,8 @@ pub struct Report {
     seconds: u64,
     verdicts: Vec<Verdict>,
     errors: Vec<anyhow::Error>,
+    /// What happened around the gaps that were too long.
+    diary: Vec<String>,
 }
 
 impl Report {
@@ -321,6 +344,7 @@ impl fmt::Display for Report {
         writeln!(out, "{} in {} s: {}", if self.passed() { "ok" } else { "FAILED" }, self.seconds, self.run)?;
         self.errors.iter().try_for_each(|error| writeln!(out, "  broke off: {error:#}"))?;
         self.verdicts.iter().try_for_each(|verdict| write!(out, "{verdict}"))?;
+        self.diary.iter().try_for_each(|line| writeln!(out, "    {line}"))?;
         if !self.passed() {
             writeln!(out, "  the record, the logs and the disks are kept in {}", self.folder.display())?;
         }
