@@ -52,6 +52,10 @@ pub struct Cluster {
     /// For each node, its process unless the nemesis has killed it.
     running: Vec<Option<Process>>,
     restarted: Vec<Child>,
+    /// Whether a node that starts again gets a session of its own, as it does from `up`.
+    ///
+    /// Linux shares busy cores between sessions first. In the checker's, a node would get a small part of what its peers do.
+    pub gives_sessions: bool,
     revivals: usize,
     tracers: Vec<Tracer>,
     small_disks: Option<SmallDisks>,
@@ -243,7 +247,15 @@ impl Cluster {
 
     pub(super) fn start(&mut self, node: NodeId) -> Result<()> {
         let (program, arguments) = self.nodes[node].command.split_first().context("a node has no command")?;
-        let mut command = self.small_disks.as_ref().map_or_else(|| Command::new(program), |disks| disks.enter(program));
+        let mut command = match &self.small_disks {
+            Some(disks) => disks.enter(program),
+            None if self.gives_sessions => {
+                let mut setsid = Command::new("setsid");
+                setsid.arg(program);
+                setsid
+            }
+            None => Command::new(program),
+        };
         self.running[node] = Some(self.spawn(node, command.args(arguments))?);
         Ok(())
     }

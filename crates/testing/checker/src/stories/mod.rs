@@ -238,6 +238,7 @@ impl Run {
             rng: Rng::with_seed(self.load.seed),
         };
         let limits_gaps = matches!(self.story, Story::Stalls | Story::Upgrade);
+        stage.cluster.gives_sessions = limits_gaps;
         let (outcome, notes) = thread::scope(|scope| {
             let (running, end) = mpsc::channel();
             let watch = limits_gaps.then(|| scope.spawn(|| diary::watch_machine(&folder, &session, end)));
