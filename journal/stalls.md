@@ -141,3 +141,22 @@ The checker's `stalls` allows 500 ms there, and failed so once in a campaign wit
 
 So both failures that we have records of were a lack of CPU. A slow disk would do it too: handing over the lead takes five syncs in a row, as each of two nodes replaces its file of terms.
 Writing that file in place would save two of them. It was not built, since a torn write there could cost a vote's safety.
+
+## Gaps of 2.8 s in the upgrade story
+
+CI's `test_upgrade` allows 2 s. It failed twice with 2.8 s, the second time at a load average of 100. Neither folder was kept, so we tried each cause that we could think of.
+
+| trial, on three nodes | longest gap |
+|---|---|
+| simulated rolling restarts in which every sync takes 0 to 300 ms, 24 stops for each time | about five syncs without a stop, and seven when the lead changes |
+| the same with slow steps | up to 2.5 times that without a stop |
+| a simulated pause of one node, or a stall of all disks, for 0.6 or 1.1 s at six moments of a stop | under 0.3 s more than the pause in 95 of 96 runs, and 0.75 s more in one |
+| the real story, three or four at a time on four busy cores, seven runs | 0.4 to 1.0 s |
+| the story with six spinning processes in the checker's session, and more outside it | 1.4 s. Then the restarted nodes fell behind and lost their work, and the cluster was **not healthy within 90 s** |
+| the same at the same time, with a session for each restarted node | 1.1 s, and it passed |
+
+We had expected a timeout that turns a short stall into a long one, and found none. What we found is in the harness. Linux shares busy cores between sessions first. `up` gives each node a session,
+but the checker started them again in its own, which in CI is also that of all test programs. So the restarted nodes, their clients and those programs together had the share of one node of any other test.
+
+In the stories that limit gaps, restarted nodes now get sessions, and in CI so does the checker. No limit has changed. We did not see 2.8 s again, so this is the likeliest cause and not a proven one.
+After a long gap the checker now prints the faults, the nodes' messages, and any stall of its own sleeps and syncs.

@@ -40,9 +40,12 @@ impl ClusterState {
         }
     }
 
-    /// Notes what a leader in `generation` has `found`, and takes cells from the nodes that they overfill, the largest first.
+    /// Notes what a leader in `generation` has `found`, and takes cells from the nodes that they overfill.
+    ///
+    /// Those go first that have grown the most in the lost history, as it is they that have taken the room of others.
     pub(crate) fn fit_adopted(&mut self, generation: u16, found: &[AdoptedNeed]) {
         let (due, mut measured) = (self.unmeasured_adoptions(generation), Vec::new());
+        let (before, goes_by_growth) = (self.reservations(), self.has_format_16());
         for &(id, batch, need) in found {
             if due.contains(&id) && self.stable(id) == batch {
                 self.layout_state_mut(id).needs.start_from(need);
@@ -50,11 +53,12 @@ impl ClusterState {
             }
         }
         let reservations = self.reservations();
+        let growth = |id| goes_by_growth.then(|| reservations.of(id).saturating_sub(before.of(id)));
         for (node, mut member) in self.placement_state.members.clone() {
             // It has started anew, and runs nothing that was taken from it.
             (member.vacated, member.dropped) = Default::default();
             let mut cells = Vec::from_iter(member.tenants(Task::Run).filter(|it| measured.contains(&it.measure)));
-            cells.sort_by_key(|cell| Reverse(reservations.of(cell.measure)));
+            cells.sort_by_key(|cell| Reverse((growth(cell.measure), reservations.of(cell.measure))));
             for cell in cells {
                 if reservations.on(&member) > member.quota_bytes() {
                     member.assignments.retain(|&held| held != cell);

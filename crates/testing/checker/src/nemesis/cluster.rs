@@ -83,6 +83,7 @@ impl Cluster {
             revivals: 0,
             tracers: Vec::new(),
             small_disks: None,
+            gives_sessions: false,
         };
         cluster.up()?;
         ensure!(cluster.nodes.iter().map(|node| node.id).eq(0..nodes), "cluster.json lists other nodes");
