@@ -59,3 +59,12 @@ tests:
       - {series: 'roundhouse_survives_node_loss{job="roundhouse", instance="a"}', values: "0x60"}
     promql_expr_test:
       - {expr: *firing, eval_time: 11m, exp_samples: [{labels: '{alertname="RoundhouseSinglePointOfFailure"}', value: 1}]}
+  - name: it pages when no gateway answers
+    interval: 1m
+    input_series:
+      - {series: 'up{job="roundhouse", instance="a"}', values: 0x5}
+      - {series: 'up{job="roundhouse", instance="b"}', values: 0x5}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="RoundhouseNoQuorum", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{value: 1}]

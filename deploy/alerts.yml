@@ -22,7 +22,7 @@ groups:
           summary: The error bound of a ranking is over half of its best score. /v1/status says what would help.
       # Without a leader no update is saved, so none is seen to wait, and the two rules above are silent.
       - alert: RoundhouseNoQuorum
-        expr: max by (job) (roundhouse_leader_reachable) == 0
+        expr: max by (job) (roundhouse_leader_reachable) == 0 or max by (job) (up{job="roundhouse"}) == 0 unless on (job) roundhouse_healthy
         for: 30s
         labels: {severity: page}
         annotations:
