@@ -180,6 +180,11 @@ impl Draft {
         self.link.filter(|link| !link.has_whole_view).map(|link| Batch(link.previous))
     }
 
+    /// The format that it is written in.
+    pub fn format(&self) -> FormatVersion {
+        self.format
+    }
+
     /// About how long the finished file will be, if it is whole.
     pub fn whole_bytes(&self) -> Option<u64> {
         self.link.is_none_or(|link| link.stripes == Stripes::ALL).then(|| self.out.len_bytes + self.results.len_bytes())

@@ -99,7 +99,10 @@ impl Source {
         let copies = cells.map(|(cell, checkpoint_replicas)| {
             self.copy_from_any(Holding { measure, cell, batch }, checkpoint_replicas)
         });
-        stream::iter(copies).buffered(CELLS_AT_ONCE).try_collect().await
+        let name = &placement.graph.name;
+        stream::iter(copies).buffered(CELLS_AT_ONCE).try_collect().await.with_context(|| {
+            format!("cannot copy graph {name}: see the status, and meanwhile name the other graphs with --graph")
+        })
     }
 
     async fn copy_from_any(&self, which: Holding, checkpoint_replicas: &[NodeId]) -> Result<Copied> {

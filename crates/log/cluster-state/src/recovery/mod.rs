@@ -48,6 +48,8 @@ pub struct Draft {
     displaced: Vec<LayoutId>,
     /// The batches that have left any trace.
     used: BTreeSet<Batch>,
+    /// A lost recovery may have skipped generations for a restore of which no other trace is left.
+    least_generation: u16,
     /// Whether some graph has found no checkpoint to go on from.
     pub strands_a_graph: bool,
     /// A checkpoint that a graph goes on from, although it is unknown which of its sources' records that has.
@@ -75,6 +77,7 @@ impl Draft {
             before,
             displaced: Vec::new(),
             used: BTreeSet::new(),
+            least_generation: 0,
             strands_a_graph: false,
             unread: None,
         }
@@ -91,6 +94,7 @@ impl Draft {
     /// without a checkpoint is *stranded*: it takes no updates, as it could never publish them.
     pub fn merge(&mut self, remains: &Remains, cut: u64, blank: impl Fn(&GraphEntry) -> Option<(Policy, Outcome)>) {
         self.used.extend(remains.batches());
+        self.least_generation = remains.generation_to_count_from(self.before.recovery_number());
         let remains = &remains.beside(&self.before);
         let returned = self.after.take_later_lives(remains);
         self.after.vacate_contested(remains);
@@ -143,6 +147,8 @@ impl Draft {
     pub fn finish(self, number: u16) -> Command {
         let (before, mut cluster_state) = (self.before.states, self.after);
         cluster_state.catch_up_with_restores(&self.used);
+        let open_batch = cluster_state.open_batch;
+        cluster_state.open_batch = open_batch.max(open_batch.in_generation(self.least_generation));
         // A graph's state goes only together with its layout's, as the format of release 0.1.0 has the two in one record.
         let bytes = |states: &States, id: &LayoutId| {
             FormatVersion::NEWEST.encode(&(states.graphs.get(id), states.layouts.get(id)))

@@ -115,6 +115,12 @@ impl Remains {
         self.files.keys().map(|it| it.batch).chain(self.eras.iter().map(|era| era.first))
     }
 
+    /// The least generation that a log after the recovery `number` must count from, for any further one to pass all noted eras.
+    pub(crate) fn generation_to_count_from(&self, number: u16) -> u16 {
+        let without_later = |era: &Era| era.first.generation().saturating_sub(era.recovery.saturating_sub(number));
+        self.eras.iter().map(without_later).max().unwrap_or(0)
+    }
+
     /// The number after those of all layouts that have left a trace.
     pub(crate) fn first_unused(&self) -> LayoutId {
         let used = self.files.keys().map(|it| it.measure).chain(self.layouts.keys().copied());

@@ -1,8 +1,9 @@
 //! The numbers of a restored cluster's batches.
 
-use roundhouse_cluster_state::{Answer, Command};
+use roundhouse_cluster_state::{Answer, Command, Remains};
 use roundhouse_model::Batch;
 use roundhouse_plan::{Cluster, MATCHING};
+use roundhouse_protocol::Inventory;
 
 use crate::bench::{Bench, delete};
 
@@ -50,4 +51,17 @@ fn a_forced_recovery_whose_log_lacks_the_restore_goes_on_above_the_adopted_check
     let mut bench = Bench::new(Cluster::of_size(3));
     bench.adopt(restored, Some(Default::default()), 1);
     assert_eq!(bench.cluster_state.generation(), restored.generation() + 1);
+}
+
+#[test]
+fn recoveries_from_one_log_share_no_number_although_only_the_first_has_seen_a_lost_restore() {
+    let mut last = Bench::upgraded(Cluster::of_size(3));
+    skip(&mut last, Batch(40).in_generation(2), 1);
+    for number in 1..4 {
+        let (mut bench, mut remains) = (Bench::upgraded(Cluster::of_size(3)), Remains::default());
+        remains.add(Inventory { eras: last.cluster_state.placement().eras.clone(), ..Inventory::default() });
+        bench.recover(&remains, number);
+        assert_eq!(bench.cluster_state.generation(), last.cluster_state.generation() + 1);
+        last = bench;
+    }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_environment::File;
+use roundhouse_model::FormatVersion;
 use roundhouse_protocol::{CheckpointPositions, Era, Holding, Provenance};
 use roundhouse_store::checkpoint::Draft;
 use tokio::time::{Instant, sleep};
@@ -38,6 +39,10 @@ pub(crate) async fn finish_in_turn(
     let provenance = if known.is_some() { known } else { ask_for_positions(&shared, write_lock.which).await };
     // As after a fault of the disk, the checkpoint replica fetches the file, or has a replay make it.
     let Some(mut provenance) = provenance else { return };
+    // An upgrade may begin an era, and its first job can arrive before its placement.
+    while shared.with_whole_placement(|it| it.format().max(FormatVersion::OLDEST)) < draft.format() {
+        sleep(RETRY_PAUSE).await;
+    }
     provenance.recovery = shared.with_whole_placement(|it| Era::recovery_before(&it.eras, write_lock.which.batch));
     match shared.host.blocking(move || draft.finish(&provenance)).await {
         Ok(file) => commit_gently(shared, write_lock, file).await,
