@@ -11,6 +11,6 @@ also lacked the memory of the old.
 16). A join ignores memory, and a new node inherits it. `drain` removes a node that only the log still lists, and the status warns of a log node
 without a vote.
 
-**Cost.** While a node is pending the file has the field `enlisted_as`, which release 0.2.0 does not read.
+**Cost.** While a node is pending the file has the field `enlisted_as`, which release 0.2.0 does not read. So it is [written only from format 16](pending-node-stops-an-old-one.md).
 
 **Test.** `a_new_log_node_inherits_the_memory_and_may_be_corrected_in_the_file` in `crates/tools/roundhouse/tests/operate/members.rs`.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use roundhouse_model::{NodeId, mix};
+use roundhouse_model::{FormatVersion, NodeId, mix};
 use roundhouse_plan::{Cluster, NodeConfig, Pending, Plan};
 use roundhouse_protocol::{Admin, AdminError, GetPlacement, GetStatus, NodeEntry, Progress, Roles, WhoLeads};
 
@@ -75,7 +75,6 @@ impl Membership {
                     let neighbour = cluster.present().find(|other| other.machine() == node.machine());
                     node.zone = zone.or_else(|| neighbour?.zone.clone());
                     ensure!(node.zone.is_some() || cluster.zones().is_empty(), "the cluster has zones: give --zone");
-                    node.enlisted_as = Some(hash_of_place(&node.address, node.machine(), node.zone.as_deref()));
                     cluster.nodes.push(node.clone());
                     Ok(node)
                 }
@@ -165,26 +164,34 @@ impl Membership {
 
     /// The node `id` as the log lists it.
     pub fn member(&self, id: NodeId) -> Result<Option<NodeEntry>> {
+        Ok(self.listing(id)?.1)
+    }
+
+    /// The same, after the cluster's format.
+    fn listing(&self, id: NodeId) -> Result<(FormatVersion, Option<NodeEntry>)> {
         connect::as_guest(&self.plan, &self.path, async |_, log| {
-            Ok(log.ask(&GetPlacement, self.patience).await?.nodes.iter().find(|node| node.id == id).cloned())
+            let placement = log.ask(&GetPlacement, self.patience).await?;
+            Ok((placement.format(), placement.nodes.iter().find(|node| node.id == id).cloned()))
         })
     }
 
-    /// Tells the log if the place of the pending `node` has been corrected in the file since it was listed.
+    /// Tells the log if the place of the pending `node` has been corrected in the file since the log was told of it, and notes that place.
     fn relocate(&mut self, node: &NodeEntry) -> Result<()> {
-        let hash = |it: &NodeEntry| hash_of_place(&it.address, &it.machine, it.zone.as_deref());
         let earlier = self.plan.cluster().node(node.id).and_then(|it| it.enlisted_as);
-        let Some(earlier) = earlier.filter(|&earlier| earlier != hash(node)) else { return Ok(()) };
-        if let Some(listed) = self.member(node.id)?.filter(|listed| hash(listed) == earlier) {
-            self.change(&Admin::Relocate(node.clone())).with_context(|| {
-                format!(
-                    "the log has node {} at {}, and can change that only once all nodes are upgraded",
-                    node.id, listed.address
-                )
-            })?;
+        if earlier == Some(hash_of_place(node)) {
+            return Ok(());
+        }
+        let (format, listed) =
+            self.listing(node.id).context("no progress (waiting for a leader of the log); it is safe to ask again")?;
+        if listed.is_some_and(|listed| Some(hash_of_place(&listed)) == earlier) {
+            self.change(&Admin::Relocate(node.clone()))?;
         }
         self.edit(|cluster| {
-            cluster.nodes.iter_mut().filter(|it| it.id == node.id).for_each(|it| it.enlisted_as = Some(hash(node)));
+            cluster
+                .nodes
+                .iter_mut()
+                .filter(|it| it.id == node.id)
+                .for_each(|it| it.enlisted_as = noted_place(node, format));
             Ok(())
         })
     }
@@ -267,7 +274,18 @@ impl Membership {
     }
 }
 
-fn hash_of_place(address: &str, machine: &str, zone: Option<&str>) -> u32 {
-    let words = [address, machine, zone.unwrap_or_default()].join(" ");
+/// What the file may keep of a pending node's place. A node of release 0.2.0 could not start on a file with the hash.
+fn noted_place(node: &NodeEntry, format: FormatVersion) -> Option<u32> {
+    (format >= FormatVersion(16)).then(|| hash_of_place(node))
+}
+
+fn hash_of_place(node: &NodeEntry) -> u32 {
+    let words = [&*node.address, &*node.machine, node.zone.as_deref().unwrap_or_default()].join(" ");
     words.bytes().fold(0, |hash, byte| mix(hash ^ u64::from(byte))) as u32
+}
+
+#[test]
+fn only_a_cluster_without_old_nodes_gets_the_hash_in_its_file() {
+    let node = Plan::new(&Cluster::of_size(3)).unwrap().entry(NodeId(0)).unwrap();
+    assert_eq!([15, 16].map(|format| noted_place(&node, FormatVersion(format)).is_some()), [false, true]);
 }
