@@ -28,7 +28,7 @@ enum Command {
         /// The seed from which each run's own is made.
         #[arg(long, default_value_t = 1)]
         seed: u64,
-        /// How many clusters run at a time.
+        /// The most clusters that run at a time. Fewer do if the cores are not enough for them.
         #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u8).range(1..))]
         jobs: u8,
         /// A later program. With it, the campaign has the story `upgrade` too.

@@ -1,13 +1,10 @@
-//! Many runs, a few at a time.
+//! The runs that make up a campaign.
 
 use std::cmp::Reverse;
-use std::path::Path;
-use std::thread;
 
 use anyhow::Result;
-use parking_lot::Mutex;
 
-use super::{Report, Run, Story};
+use super::{Run, Story};
 
 /// Every story, on clusters of 1 to 36 nodes, with and without twins and a slow network. A run's seed comes from its
 /// place, so new ones go at the end. Runs of over 60 s are there so that batches expire and the log is cut.
@@ -157,24 +154,6 @@ pub fn campaign(seed: u64, next_binary: Option<String>) -> Result<Vec<Run>> {
     // A long run that started last would keep the campaign going by itself.
     runs.sort_by_key(|run| Reverse(run.load.seconds));
     Ok(runs)
-}
-
-/// Does `jobs` runs at a time, prints each report as it comes, and gives those that failed.
-pub fn run_all(runs: &[Run], jobs: usize, binary: &Path, folder: &Path) -> Vec<Report> {
-    let (waiting, failed) = (Mutex::new(runs.iter()), Mutex::new(Vec::new()));
-    let next = || waiting.lock().next();
-    thread::scope(|scope| {
-        for _ in 0..jobs {
-            scope.spawn(|| {
-                while let Some(run) = next() {
-                    let report = run.check(binary, folder);
-                    print!("{report}");
-                    failed.lock().extend((!report.passed()).then_some(report));
-                }
-            });
-        }
-    });
-    failed.into_inner()
 }
 
 #[cfg(test)]

@@ -20,6 +20,7 @@ mod queue;
 mod remote;
 mod repeat;
 mod room;
+mod schedule;
 mod stalls;
 mod stragglers;
 mod throng;
@@ -40,9 +41,10 @@ use humantime::parse_duration;
 
 pub use ballast::Ballast;
 pub use beside::{Beside, record_beside};
-pub use campaign::{campaign, run_all};
+pub use campaign::campaign;
 pub use catalogue::Story;
 pub use remote::{Elsewhere, Remote, record_remote};
+pub use schedule::run_all;
 
 use crate::clients::{FOLLOWERS_HERE, Session, Shape, closing_batches, settle, under_load};
 use crate::judge::{Verdict, compare, judge};
