@@ -68,7 +68,7 @@ fn every_promise_is_kept_while_the_cluster_grows_and_shrinks() {
 
 #[test]
 fn every_promise_is_kept_while_busy_graphs_are_split_among_cores_and_batches_follow_their_jobs() {
-    let outcomes = sweep(0..6, thread_count(), |seed| Scenario::with_dispatchers(seed).with_cores().run());
+    let outcomes = sweep(0..12, thread_count(), |seed| Scenario::with_dispatchers(seed).with_cores().run());
     assert!(outcomes.into_iter().map(|outcome| outcome.unwrap().migrations[0]).sum::<u64>() > 0);
 }
 
