@@ -8,6 +8,6 @@
 
 **Fix.** After 512 rounds, a matching's job waits until the cluster has format 16, and is then replayed. Up to that round both programs send the same.
 
-**Cost.** A sound job of that length also waits for the end of the upgrade. None has been seen.
+**Cost.** A sound job of that length also waits for the end of the upgrade. One was then found, and [the rule was changed](sound-job-held-in-an-upgrade.md).
 
 **Test.** None in the project, as it takes the released program. The tester's script was run for both kinds of stuck job.

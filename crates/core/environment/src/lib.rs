@@ -153,7 +153,7 @@ impl Host {
 
     /// This node's memory and traffic.
     pub fn vitals(&self) -> Vitals {
-        self.0.meter.read((self.0.machine.resident_bytes)(), self.disk().restored_count())
+        self.0.meter.read((self.0.machine.resident_bytes)(), self.disk().restored_count(), self.net().newest_format())
     }
 
     /// This node's folder.

@@ -31,9 +31,14 @@ pub trait Net: Send + Sync {
     /// The same, unless an address of `node` is known. The log has only the one that it joined with, which may be old.
     fn assume(&self, _node: NodeId, _address: &str) {}
 
+    /// The newest format that this node knows. A simulated one may pass for an older release.
+    fn newest_format(&self) -> FormatVersion {
+        FormatVersion::NEWEST
+    }
+
     /// The newest format that this node knows, and all that have connected to it since it started.
     fn shared_format(&self) -> FormatVersion {
-        FormatVersion::NEWEST
+        self.newest_format()
     }
 
     /// Says that frames from `nodes`, and from no others now, are not worth waking up for until all that is awaited has come.

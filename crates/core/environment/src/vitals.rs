@@ -68,7 +68,7 @@ impl Meter {
         }
     }
 
-    pub(crate) fn read(&self, resident_bytes: u64, restored_files: u64) -> Vitals {
+    pub(crate) fn read(&self, resident_bytes: u64, restored_files: u64, newest_format: FormatVersion) -> Vitals {
         let (mut counts, now) = (self.0.lock(), Instant::now());
         counts.last_exchanged_at.retain(|_, &mut at| now - at < PEER_MEMORY);
         let Counts { ref last_exchanged_at, messages, sent_bytes, received_bytes } = *counts;
@@ -80,7 +80,7 @@ impl Meter {
             received_bytes,
             restored_files,
             version: Version::current(),
-            newest_format: FormatVersion::NEWEST,
+            newest_format,
         }
     }
 }

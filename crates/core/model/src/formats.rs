@@ -42,8 +42,6 @@ impl FormatVersion {
     pub const OLDEST: Self = Self(15);
     /// The newest.
     pub const NEWEST: Self = Self(16);
-    /// For so many rounds, a job of the matching in format 15 does just what release 0.2.0 does. Later it may find an end that 0.2.0 lacks.
-    pub const ROUNDS_ALIKE_IN_15: u32 = 512;
     /// The length of a tag.
     pub const TAG_BYTES: usize = TAG_START.len() + 1;
 

@@ -2,6 +2,7 @@
 
 use roundhouse_matching::Batching;
 use roundhouse_model::{Coin, FormatVersion, Op, Update};
+use roundhouse_rounds::JobReport;
 
 use super::common::{Checked, ROOMY, TINY, setup};
 
@@ -19,14 +20,14 @@ fn premium_fleets(fleets: u64, loads: u64, each: u64, top: u64) -> Vec<Update> {
     (0..fleets).map(|fleet| Update::capacity(fleet, 2)).chain((0..loads * each).map(bid)).collect()
 }
 
-/// Deletes those fleets' pairs, and returns how many exchanges that took.
-fn delete_premium_pairs(grid: &mut Checked) -> u32 {
+/// Deletes those fleets' pairs.
+fn delete_premium_pairs(grid: &mut Checked) -> JobReport {
     let deletes = Vec::from_iter(grid.pairs.range(..(OTHERS, 0)).map(|&(left, right)| Update::delete(left, right)));
-    grid.run(&deletes).exchanges
+    grid.run(&deletes)
 }
 
-/// The most exchanges that it takes to delete the premium pairs beside a carrier that has a million places.
-fn exchanges_beside_a_spot_market() -> u32 {
+/// The longest job that it takes to delete the premium pairs beside a carrier that has a million places.
+fn job_beside_a_spot_market() -> JobReport {
     let mut grid = Checked::with_weights(setup(1, (2, 2), 200 << 20), true);
     let spot = (0..130_000).map(|load| Update::weighted(OTHERS + load, OTHERS, 600));
     grid.run(&Vec::from_iter(spot.chain([Update::capacity(OTHERS, 1_000_000)])));
@@ -35,19 +36,32 @@ fn exchanges_beside_a_spot_market() -> u32 {
         (0..12).for_each(|_| _ = grid.run(&[]));
         delete_premium_pairs(&mut grid)
     };
-    (0..8).map(turn).max().unwrap()
+    (0..8).map(turn).max_by_key(|job| job.exchanges).unwrap()
 }
 
 #[test]
 fn a_fleet_with_more_spare_places_than_a_bid_can_say_holds_no_job_up() {
-    let exchanges = exchanges_beside_a_spot_market();
+    let exchanges = job_beside_a_spot_market().exchanges;
     assert!(exchanges <= EXCHANGES_MAX, "{exchanges}");
 }
 
 #[test]
 fn an_auction_of_format_15_that_stands_still_without_a_proof_is_ended() {
-    let exchanges = FormatVersion(15).applying_to(exchanges_beside_a_spot_market);
+    let JobReport { exchanges, was_stuck, .. } = FormatVersion(15).applying_to(job_beside_a_spot_market);
     assert!(exchanges > 512, "it did not come to a standstill: {exchanges}");
+    assert!(was_stuck);
+}
+
+#[test]
+fn a_long_job_that_moves_is_not_stuck() {
+    FormatVersion(15).applying_to(|| {
+        let mut grid = Checked::with_weights(setup(1, (1, 3), TINY), true);
+        let loads = (0..13_000).map(|load| Update::weighted(load, 0, 1 + Coin::new(1).below(load, 1000) as u32));
+        grid.run(&Vec::from_iter([Update::capacity(0, 1_000_000)].into_iter().chain(loads)));
+        grid.rest();
+        let job = grid.run(&[Update::capacity(0, 1)]);
+        assert!(job.exchanges > 512 && !job.was_stuck, "{job:?}");
+    });
 }
 
 #[test]
@@ -60,7 +74,7 @@ fn deleting_a_crowded_fleets_pairs_takes_few_exchanges_and_undoes_no_other_pair(
         let others = |grid: &Checked| Vec::from_iter(grid.pairs.range((OTHERS, 0)..).copied());
         let before = others(&grid);
         for turn in 0..6 {
-            let exchanges = delete_premium_pairs(&mut grid);
+            let exchanges = delete_premium_pairs(&mut grid).exchanges;
             assert!(others(&grid) == before, "{shape:?}, turn {turn}");
             assert!(exchanges <= EXCHANGES_MAX, "{shape:?}, turn {turn}: {exchanges}");
             (0..8).for_each(|_| _ = grid.run(&[]));

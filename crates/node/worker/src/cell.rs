@@ -18,7 +18,7 @@ use roundhouse_conversion::Replay;
 use roundhouse_environment::{Crew, contain_panic};
 use roundhouse_model::{Batch, CellId, FormatVersion, Round, Update, payload};
 use roundhouse_protocol::{
-    CheckpointOrder, Conversion, Finished, Holding, Job, Message, Page, Provenance, Sender, Stage, Stamp,
+    CellFailure, CheckpointOrder, Conversion, Finished, Holding, Job, Message, Page, Provenance, Sender, Stage, Stamp,
 };
 use roundhouse_rounds::{Cell, EdgeSource, Moment, NameTables, Outcome, Step};
 use roundhouse_store::checkpoint::{Lineage, SavedCell};
@@ -58,6 +58,8 @@ pub(crate) struct RunningCell<'a> {
     pub(crate) id: CellId,
     /// Whether it has applied any page since its last job.
     has_pages: bool,
+    /// Whether a node of release 0.2.0 may have run since this copy began.
+    may_have_old_peers: bool,
     /// That of its latest job. All copies must compute and write the same, whichever program runs them.
     format: FormatVersion,
     /// As of its latest job. See [`Finished::cell_per_change`].
@@ -76,9 +78,13 @@ impl Drop for AbandonOnDrop {
     }
 }
 
+fn rules_out_old_peers(format: &FormatVersion) -> bool {
+    *format > FormatVersion(15)
+}
+
 enum Stepped {
     /// A message for each peer, and what the cell says to itself.
-    Sent(Vec<Message>, Bytes),
+    Sent { messages: Vec<Message>, own: Bytes, is_stuck: bool },
     /// With [`Finished::cell_per_change`].
     Done(Outcome, u32),
 }
@@ -92,6 +98,7 @@ pub(crate) async fn run(
     conversion: Option<Conversion>,
     lease: Lease,
 ) -> io::Result<Infallible> {
+    let may_have_old_peers = !rules_out_old_peers(&shared.host.format());
     let (loaded, first) = match &conversion {
         Some(conversion) => (handle.graph.created, conversion.through),
         None => (after, after.max(handle.graph.since)),
@@ -110,6 +117,7 @@ pub(crate) async fn run(
         handle,
         id,
         has_pages: false,
+        may_have_old_peers,
         format,
         cell_per_change: 0,
         state: Arc::new(Mutex::new(state)),
@@ -304,7 +312,8 @@ impl RunningCell<'_> {
                     Step::Send(mut bodies) => {
                         // A replay makes this one again, so it is neither kept nor posted.
                         let own = std::mem::take(&mut bodies[own_place]);
-                        handle.outbox.append(stamp, bodies).map(|messages| Stepped::Sent(messages, own))
+                        let is_stuck = state.cell.is_stuck();
+                        handle.outbox.append(stamp, bodies).map(|messages| Stepped::Sent { messages, own, is_stuck })
                     }
                     Step::Done(outcome) => state
                         .finish(&handle, job)
@@ -316,24 +325,24 @@ impl RunningCell<'_> {
                     self.cell_per_change = ratio;
                     return Ok((outcome, round));
                 }
-                Stepped::Sent(messages, own) => self.exchange(stamp, messages, own).await,
+                Stepped::Sent { messages, own, is_stuck } => {
+                    let inbox = self.exchange(stamp, messages, own).await;
+                    if is_stuck && self.may_have_old_peers { self.outwait_old_peers().await } else { inbox }
+                }
             };
             round = round.next();
-            if round.0 == FormatVersion::ROUNDS_ALIKE_IN_15 && self.handle.definition.is_urgent() {
-                self.outwait_old_peers().await;
-            }
         }
     }
 
     /// Holds a stuck job while a peer may run release 0.2.0, and then replays it, to forget what such peers have sent.
-    async fn outwait_old_peers(&self) {
-        let is_later = |format: &FormatVersion| *format > FormatVersion(15);
-        if !is_later(&self.shared.host.format()) {
+    async fn outwait_old_peers<T>(&self) -> T {
+        if !rules_out_old_peers(&self.shared.host.format()) {
             tracing::warn!(graph = self.handle.graph.name, "a stuck job waits until all nodes are upgraded");
-            drop(self.shared.host.formats().wait_for(is_later).await);
-            self.handle.ask_for_restart("all nodes can end its job now");
-            std::future::pending().await
+            self.handle.failure.get_or_init(|| CellFailure::AWAITS_UPGRADE.into());
+            drop(self.shared.host.formats().wait_for(rules_out_old_peers).await);
         }
+        self.handle.ask_for_restart("all nodes can end its job now");
+        std::future::pending().await
     }
 
     /// Posts `messages`, and returns what all peers have sent at `stamp`, with the cell's `own` message in its place.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roundhouse_environment::{FRAME_BYTES_MAX, Host, Machine, Net, Threads};
-use roundhouse_model::NodeId;
+use roundhouse_model::{FormatVersion, NodeId};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
@@ -37,6 +37,7 @@ pub(crate) struct Process {
 pub(crate) struct Outbox {
     pub(crate) frames: Mutex<Vec<(NodeId, Bytes)>>,
     disk: SimDisk,
+    newest_format: FormatVersion,
 }
 
 impl Net for Outbox {
@@ -47,16 +48,26 @@ impl Net for Outbox {
     }
 
     fn learn(&self, _: NodeId, _: &str) {}
+
+    fn newest_format(&self) -> FormatVersion {
+        self.newest_format
+    }
 }
 
 impl Process {
-    pub(crate) fn new(id: NodeId, disk: &SimDisk, incarnation: u64, wall_clock_ms: u64) -> Self {
+    pub(crate) fn new(
+        id: NodeId,
+        disk: &SimDisk,
+        incarnation: u64,
+        wall_clock_ms: u64,
+        newest_format: FormatVersion,
+    ) -> Self {
         let mut builder = Builder::new_current_thread();
         builder.enable_time().start_paused(true);
         #[cfg(tokio_unstable)]
         builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&incarnation.to_le_bytes()));
         let runtime = builder.build().expect("a runtime without I/O needs nothing from the system");
-        let outbox = Arc::new(Outbox { frames: Mutex::default(), disk: disk.clone() });
+        let outbox = Arc::new(Outbox { frames: Mutex::default(), disk: disk.clone(), newest_format });
         let (work_ms_max, rng) = (Arc::new(AtomicU64::new(1)), Mutex::new(fastrand::Rng::with_seed(incarnation)));
         let slowness = work_ms_max.clone();
         let draw_waits = Box::new(move || {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use roundhouse_environment::Host;
-use roundhouse_model::NodeId;
+use roundhouse_model::{FormatVersion, NodeId};
 
 use crate::network::{Network, Packet};
 use crate::process::Process;
@@ -19,6 +19,8 @@ const RUN_MAX: Duration = Duration::from_secs(600);
 
 /// Any number of nodes, which run only inside [`World::step`]. A panic in any of their tasks is a panic of the step.
 pub struct World {
+    /// The newest format that nodes which start from now on say they know.
+    pub newest_format: FormatVersion,
     rng: Rng,
     now_ms: u64,
     network: Network,
@@ -33,13 +35,21 @@ impl World {
     /// A world with no nodes yet. The same seed and the same calls give the same history.
     pub fn new(seed: u64) -> Self {
         let mut rng = Rng::with_seed(roundhouse_model::mix(seed));
-        Self { network: Network::new(rng.fork()), rng, now_ms: 0, processes: BTreeMap::new(), disks: BTreeMap::new() }
+        Self {
+            newest_format: FormatVersion::NEWEST,
+            network: Network::new(rng.fork()),
+            rng,
+            now_ms: 0,
+            processes: BTreeMap::new(),
+            disks: BTreeMap::new(),
+        }
     }
 
     /// Starts a node that is down, on whatever its disk holds. `boot` runs inside the node, and may spawn tasks.
     pub fn start<T>(&mut self, node: NodeId, boot: impl FnOnce(Host) -> T) -> T {
         assert!(!self.is_up(node), "node {node} is already up");
-        let process = Process::new(node, &self.disk(node), self.rng.u64(..), Self::EPOCH_MS + self.now_ms);
+        let process =
+            Process::new(node, &self.disk(node), self.rng.u64(..), Self::EPOCH_MS + self.now_ms, self.newest_format);
         self.processes.insert(node, process);
         self.enter(node, boot)
     }

@@ -367,6 +367,10 @@ impl Cell for NamedCell {
     /// It has its own.
     fn use_names(&mut self, _: NameTables) {}
 
+    fn is_stuck(&self) -> bool {
+        self.inner.is_stuck()
+    }
+
     fn use_scratch(&mut self, scratch: Arc<dyn Scratch>) {
         self.inner.use_scratch(scratch);
     }

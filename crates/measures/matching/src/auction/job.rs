@@ -16,7 +16,7 @@
 //! | places to come back in a retreat | that begins with no bid under way, and each exchange gives a quota back |
 //! | idle records to go | they have no bids, and every phase gives their places back. The job does not wait once nothing moves |
 
-use roundhouse_model::{FormatVersion, Since};
+use roundhouse_model::Since;
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
@@ -65,7 +65,7 @@ const BULK_CUT_MAX: u32 = 7;
 const STALL_TO_CALL_ALL: u32 = 5;
 const STALL_MAX: u32 = 24;
 /// A job has come to a standstill after so many cuts in which nothing has moved. Release 0.2.0 would never end it.
-const STANDSTILL_CUTS: u32 = FormatVersion::ROUNDS_ALIKE_IN_15;
+const STANDSTILL_CUTS: u32 = 512;
 
 /// What every cell keeps from one job to the next.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -333,6 +333,11 @@ impl Job {
     /// Whether `weight` is within 2 + ε of the bound. Pairs from another grid stay as they are, and the next job proves them.
     fn proves(&self, measure: &Matching, totals: &Totals, weight: u64) -> bool {
         totals.counts.imported > 0 || measure.is_near_enough(weight, self.bound)
+    }
+
+    /// Whether the next cut may bring a standstill.
+    pub fn is_near_standstill(&self) -> bool {
+        self.standstill.cuts + 1 >= STANDSTILL_CUTS
     }
 
     /// Decides what the cells do in `step`, or that the job is over.

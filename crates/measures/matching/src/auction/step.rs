@@ -29,7 +29,7 @@ use crate::word::Word;
 
 /// What a cell keeps from one step of a job to the next.
 pub struct Progress<W> {
-    job: Job,
+    pub job: Job,
     joins: [Pending; 2],
     verdicts: Verdicts,
     early: Early<W>,

@@ -2,6 +2,7 @@
 
 mod long_jobs;
 mod planted;
+mod upgrade;
 
 use std::collections::BTreeSet;
 
