@@ -23,4 +23,4 @@ exchanges on three cells of 31 MiB. Ids that were chosen, with the cluster's see
 
 **Test.** `twelve_thousand_such_bids_take_under_thirty_rounds_in_small_cells` in `measures/matching/tests/rounds.rs`, and
 `audits_that_fill_two_columns_of_solvers_stay_within_their_room` in `room.rs`. `deleting_one_pair_that_has_outweighed_a_flood_of_bids_takes_under_thirty_rounds`
-is expected to fail. `every_result_is_right_when_a_flood_of_bids_takes_two_solvers_and_several_audits` in `planted.rs` compares such jobs with the exact solver.
+was expected to fail then, and passes now. `every_result_is_right_when_a_flood_of_bids_takes_two_solvers_and_several_audits` in `planted.rs` compares such jobs with the exact solver.

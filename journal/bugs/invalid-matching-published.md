@@ -12,7 +12,7 @@ it never commits that result, nor takes part in another job.
 
 **One gap was left**, until [the auction closed it](../one-method.md). The news of a job's last pass is checked in the job's last step, in which another cell reports the summary. So that one
 batch may still be published. Its list of pairs, and the vertices of the cell that panicked, cannot be read, but its summary and other
-cells' vertices can. `no_cell_reports_a_job_that_another_finds_invalid` shows the gap with a planted bug, and is expected to fail. No real bug is known to reach it.
+cells' vertices can. `no_cell_reports_a_job_that_another_finds_invalid` shows the gap with a planted bug. It was expected to fail then, and passes now. No real bug is known to reach it.
 
 Only a vertex's home knows whether news is valid, and every cell is a home. So either the result waits for more exchanges, or one node hears from
 all cells. Both were tried, and both were undone, as each breaks a promise on every day to guard one batch against an unknown bug.
