@@ -1,7 +1,7 @@
 //! Every job ends, and a repair leaves the rest of the graph alone.
 
 use roundhouse_matching::Batching;
-use roundhouse_model::{Coin, FormatVersion, Op, Update};
+use roundhouse_model::{Batch, CellId, Coin, FormatVersion, Op, Update};
 use roundhouse_rounds::JobReport;
 
 use super::common::{Checked, ROOMY, TINY, setup};
@@ -146,4 +146,30 @@ fn a_new_load_does_not_wait_for_the_free_loads_that_a_move_has_brought() {
         grid.run(&[Update::weighted(id, id, 500)]);
         assert!(id < 2 * OTHERS + 2 || grid.pairs.contains(&(id - 2, id - 2)), "{id}");
     }
+}
+
+/// What a conversion from 0.1.0 gives a cell, if each of so many `loads` has an edge to one or two of three fleets.
+fn converted_fleets(loads: u64) -> Vec<Update> {
+    let edge =
+        |at: u64| Update::weighted(at % loads, (at % loads + at / loads) % 3, 1 + Coin::new(1).below(at, 1000) as u32);
+    let pairs = (0..loads).map(|load| Update::pair(load, load % 3));
+    (0..loads * 3 / 2).map(edge).chain(pairs).chain((0..3).map(|fleet| Update::capacity(fleet, 1_000_000))).collect()
+}
+
+/// If each pair went over its fleet's edges, this would take most of an hour.
+#[test]
+fn large_fleets_are_imported_although_their_capacities_come_last() {
+    let mut cells = Checked::with_weights(setup(1, (1, 1), 1 << 30), true).grid;
+    cells.run(Batch(1), &converted_fleets(1_500_000));
+    assert_eq!(cells.contents().iter().filter(|it| it.op == Op::Pair).count(), 1_500_000);
+}
+
+#[test]
+fn pairs_that_are_imported_together_leave_the_same_cell_as_one_by_one() {
+    let [together, apart] = [usize::MAX, 1].map(|piece_len| {
+        let mut cells = Checked::with_weights(setup(1, (1, 1), ROOMY), true).grid;
+        converted_fleets(9_000).chunks(piece_len).for_each(|piece| _ = cells.weigh(piece));
+        (cells.run(Batch(1), &[]).outcome, cells.reload(CellId(0)))
+    });
+    assert!(together == apart);
 }

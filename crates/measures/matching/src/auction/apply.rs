@@ -3,6 +3,8 @@
 //! Nearly all of an update's time would be three cache misses in a row at each end: the index, the record, and the
 //! links. So updates go in bunches, and each of the three is fetched for the whole bunch before any is waited for.
 
+use std::collections::BTreeSet;
+
 use roundhouse_model::{Op, Update};
 use roundhouse_rounds::EdgeChange;
 
@@ -15,6 +17,15 @@ use crate::weight::Weight;
 impl<W: Weight> Market<W> {
     /// Applies updates in order, claims aside, and reports each edge that changes.
     pub fn apply(&mut self, updates: &[Update], report: &mut impl FnMut(EdgeChange)) {
+        for run in updates.chunk_by(|one, next| (one.op == Op::Pair) == (next.op == Op::Pair)) {
+            match run[0].op {
+                Op::Pair => self.import_pairs(run),
+                _ => self.apply_in_bunches(run, report),
+            }
+        }
+    }
+
+    fn apply_in_bunches(&mut self, updates: &[Update], report: &mut impl FnMut(EdgeChange)) {
         for bunch in updates.chunks(BUNCH) {
             let [lefts, rights] = self.warm(bunch);
             for (update, guesses) in bunch.iter().zip(lefts.into_iter().zip(rights)) {
@@ -67,7 +78,7 @@ impl<W: Weight> Market<W> {
             {
                 self.release([load, carrier], ids, report);
             }
-            (Op::Pair | Op::ClaimedPair, _) => self.import(update, found),
+            (Op::ClaimedPair, _) => self.import(update, found, &mut BTreeSet::new()),
             _ => self.apply_timed(update, found, report),
         }
     }
@@ -166,11 +177,21 @@ impl<W: Weight> Market<W> {
         self.capacity_set(slot, old);
     }
 
+    fn import_pairs(&mut self, pairs: &[Update]) {
+        let mut tight = BTreeSet::new();
+        for bunch in pairs.chunks(BUNCH) {
+            self.warm(bunch);
+            for pair in bunch {
+                self.import(pair, Side::BOTH.map(|side| self.sides[side].ids.find(ends(pair)[side])), &mut tight);
+            }
+        }
+    }
+
     /// Takes over a pair of another grid. Its edge may come later in the job.
-    fn import(&mut self, update: &Update, found: [Option<Slot>; 2]) {
+    fn import(&mut self, update: &Update, found: [Option<Slot>; 2], tight: &mut BTreeSet<Slot>) {
         let slots = self.admit_both([update.src, update.dst], found);
         Side::BOTH.into_iter().for_each(|side| self.sides[side].queues.idle.set(slots[side]));
-        self.imported(slots, update);
+        self.imported(slots, update, tight);
     }
 }
 

@@ -1,5 +1,7 @@
 //! The store as the auction uses it: what a record means, which queues there are, and what updates put in them.
 
+use std::collections::BTreeSet;
+
 use roundhouse_model::{Op, Update};
 use serde::{Deserialize, Serialize};
 
@@ -92,7 +94,10 @@ impl<W: Weight> Market<W> {
     }
 
     /// A pair of another grid has come. Its edge may come later in the job.
-    pub fn imported(&mut self, slots: [Slot; 2], update: &Update) {
+    ///
+    /// A conversion from 0.1.0 brings a fleet's capacity last, so each of its pairs would go over all its edges to find the same raise.
+    /// The `tight` carriers are known to have their least raise already. That holds until a load's value rises or its price changes.
+    pub fn imported(&mut self, slots: [Slot; 2], update: &Update, tight: &mut BTreeSet<Slot>) {
         let [load, carrier] = slots;
         self.mates[load] = Mate::default();
         self.mates[load].set_slot(Some(carrier));
@@ -102,8 +107,16 @@ impl<W: Weight> Market<W> {
         } else {
             // See `Market::exported`.
             let [left, right] = [update.owner >> 32, update.owner].map(|half| u64::from(half as u32));
+            let old = self.sides[Side::Left].record(load);
             self.set_price(Side::Left, load, left * Self::EXPORTED_UNIT);
-            self.set_price(Side::Right, carrier, right * Self::EXPORTED_UNIT);
+            let ([new, of_carrier], price) = (self.records(slots), right * Self::EXPORTED_UNIT);
+            // A fleet may raise its loads.
+            if new.ask() != old.ask() || new.raise() > old.raise() || of_carrier.is(Flag::Fleet) {
+                tight.clear();
+            }
+            if price != of_carrier.ask() || (of_carrier.raise() > 0 && tight.insert(carrier)) {
+                self.set_price(Side::Right, carrier, price);
+            }
         }
     }
 }
