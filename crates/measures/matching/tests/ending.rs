@@ -156,7 +156,7 @@ fn converted_fleets(loads: u64) -> Vec<Update> {
     (0..loads * 3 / 2).map(edge).chain(pairs).chain((0..3).map(|fleet| Update::capacity(fleet, 1_000_000))).collect()
 }
 
-/// If each pair went over its fleet's edges, this would take most of an hour.
+/// If each pair went over its fleet's edges, this would take many minutes.
 #[test]
 fn large_fleets_are_imported_although_their_capacities_come_last() {
     let mut cells = Checked::with_weights(setup(1, (1, 1), 1 << 30), true).grid;
