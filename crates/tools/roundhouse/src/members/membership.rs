@@ -170,7 +170,13 @@ impl Membership {
     /// The same, after the cluster's format.
     fn listing(&self, id: NodeId) -> Result<(FormatVersion, Option<NodeEntry>)> {
         connect::as_guest(&self.plan, &self.path, async |_, log| {
-            let placement = log.ask(&GetPlacement, self.patience).await?;
+            let placement = match log.ask(&GetPlacement, ASK_TIMEOUT.min(self.patience)).await {
+                Ok(placement) => placement,
+                Err(_) => {
+                    remark!("waiting for a leader of the log");
+                    log.ask(&GetPlacement, self.patience.saturating_sub(ASK_TIMEOUT)).await?
+                }
+            };
             Ok((placement.format(), placement.nodes.iter().find(|node| node.id == id).cloned()))
         })
     }
