@@ -4,16 +4,14 @@ import json
 import shutil
 import socket
 import subprocess
-import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from http.client import HTTPConnection
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
 import urllib3
-from conftest import PATIENCE_S, Cluster, eventually
+from conftest import Cluster, eventually
+from proxy import proxied
 
 PLACE = "s3://bucket/monday"
 
@@ -53,28 +51,11 @@ def minio(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[str]:
 def denying(address: str, statuses: set[int]) -> Iterator[str]:
     """A proxy that answers reads with 403 in place of `statuses`. Amazon does so for 404, unless the keys may list."""
 
-    class Proxy(BaseHTTPRequestHandler):
-        def forward(self) -> None:
-            connection = HTTPConnection(address, timeout=PATIENCE_S)
-            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            connection.request(self.command, self.path, body, dict(self.headers))
-            answer = connection.getresponse()
-            if self.command in ("GET", "HEAD") and answer.status in statuses:
-                self.send_error(403)
-            else:
-                self.send_response_only(answer.status)
-                for name, value in [*answer.getheaders(), ("Connection", "close")]:
-                    self.send_header(name, value)
-                self.end_headers()
-                self.wfile.write(answer.read())
-            connection.close()
+    def refuse(method: str, _path: str, _body: bytes, status: int | None) -> tuple[int, bytes] | None:
+        return (403, b"") if method in ("GET", "HEAD") and status in statuses else None
 
-        do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward
-
-    with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
-        threading.Thread(target=proxy.serve_forever, daemon=True).start()
-        yield f"http://127.0.0.1:{proxy.server_port}"
-        proxy.shutdown()
+    with proxied(address, refuse) as url:
+        yield url
 
 
 def assert_a_backup_comes_back(cluster: Cluster) -> None:

@@ -155,7 +155,6 @@ def restore_behind_a_nodes_back(start: Start, folder: Path, is_second: bool = Fa
         return len(list(cluster.folder.glob(f"node-*/files/*{'[0-9]' * 13}*.checkpoint"))) > 1
 
     eventually("a checkpoint", has_checkpoint)
-    eventually("a note of the restore", lambda: any(cluster.folder.glob("node-*/files/eras")))
     batch = write(cluster, range(1))["batch"]
     cluster.run("down")
     return cluster, batch
@@ -188,6 +187,12 @@ def recover_without(cluster: Cluster, *patterns: str) -> dict[Path, bytes]:
     cluster.run("force-recovery", "--lost", "0,1", "--accept-data-loss")
     cluster.run("up")
     return hidden
+
+
+def test_a_recovery_goes_on_above_a_restore_that_has_left_only_checkpoints(start: Start, tmp_path: Path) -> None:
+    cluster, batch = restore_behind_a_nodes_back(start, tmp_path)
+    recover_without(cluster, "eras")
+    assert write(cluster, range(1))["batch"] > batch
 
 
 def test_a_recovery_goes_on_above_a_restore_that_has_left_no_checkpoint(start: Start, tmp_path: Path) -> None:

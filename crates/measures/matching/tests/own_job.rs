@@ -46,6 +46,8 @@ fn a_calm_batch_takes_seven_exchanges_at_most_and_matches_its_new_and_its_freed_
 }
 
 /// A batch that deletes many pairs must not set off a long chain of repairs.
+///
+/// Seven exchanges are those of a calm batch. The higher limits are measured: the auction goes on while many loads lack a first chance.
 #[test]
 fn a_storms_own_job_restores_nine_tenths_of_the_best_matching() {
     let mut workload = Workload::dense(200_000, 5);

@@ -40,10 +40,7 @@ fn a_flood_of_closes_starves_neither_graph() {
 fn the_cluster_is_not_healthy_while_an_update_has_waited_half_a_minute() {
     let mut sim = Simulation::start(&Cluster { manual_batches: true, round_delay_ms: 6, ..Cluster::of_size(4) }, 1);
     sim.await_health();
-    sim.hold_batch_open();
-    (0..200).for_each(|_| drop(sim.ask(NodeId(0), Ask::CloseBatch)));
-    let receipt = sim.save(vec![Update::insert(1, 1)]);
-    sim.ask(NodeId(0), Ask::CloseBatch);
+    let last = queue_an_update(&mut sim);
     // The leader lets so much work queue only if the network becomes slow afterwards.
     sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.set_distance(node, 60));
     let mut is_healthy_after = |seconds| {
@@ -51,9 +48,31 @@ fn the_cluster_is_not_healthy_while_an_update_has_waited_half_a_minute() {
         matches!(sim.ask(NodeId(0), Ask::Status), Answer::Health(health) if health.healthy)
     };
     assert_eq!([20, 10].map(&mut is_healthy_after), [true, false]);
-    // The queue is longer than one wait allows for, so each batch is waited for. Six rounds of 150 ms are under a second.
+    publishes_each_second(sim, last);
+}
+
+/// Six rounds of 150 ms are under a second.
+#[test]
+fn queued_batches_take_under_a_second_each_on_a_slow_network() {
+    let mut sim = Simulation::start(&Cluster { manual_batches: true, round_delay_ms: 150, ..Cluster::of_size(4) }, 1);
+    sim.await_health();
+    let last = queue_an_update(&mut sim);
+    publishes_each_second(sim, last);
+}
+
+/// Closes 200 empty batches and one with an update, and returns the last.
+fn queue_an_update(sim: &mut Simulation) -> u64 {
+    sim.hold_batch_open();
+    (0..200).for_each(|_| drop(sim.ask(NodeId(0), Ask::CloseBatch)));
+    let batch = sim.save(vec![Update::insert(1, 1)]).batch;
+    sim.ask(NodeId(0), Ask::CloseBatch);
+    batch
+}
+
+/// The queue is longer than one wait allows for, so each batch up to the `last` is waited for.
+fn publishes_each_second(mut sim: Simulation, last: u64) {
     let mut batch = sim.summary_through(0).batch;
-    while batch < receipt.batch {
+    while batch < last {
         let began = sim.machines.world.now();
         batch = sim.summary_through(batch + 1).batch;
         let waited = sim.machines.world.now() - began;

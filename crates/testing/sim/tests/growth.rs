@@ -304,6 +304,7 @@ fn a_drop_gives_back_all_the_room_of_a_full_cluster() {
             count
         });
         assert!(counts[0] > 80_000 && counts.iter().all(|count| count + STEP >= counts[0]), "{counts:?}");
+        assert!(counts[2] + STEP >= counts[1], "{counts:?}");
     }
 }
 

@@ -82,6 +82,6 @@ impl Undrop {
         let (client, name) = (self.dropped.connect.client()?, self.new_name.unwrap_or(self.dropped.graph));
         let dropped = &self.dropped.find(&client).await?[0];
         let batch = client.undrop_graph(dropped, name).await?;
-        Ok(writeln!(out, "The graph with the id {} is back as {name}, from batch {batch}.", dropped.id)?)
+        Ok(writeln!(out, "The graph that had the id {} is back as {name}, from batch {batch}.", dropped.id)?)
     }
 }

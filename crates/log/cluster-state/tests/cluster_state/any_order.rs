@@ -212,6 +212,7 @@ impl Story {
             }
             // Updates with durations are held until their batch has a time.
             if std::mem::replace(&mut after, stretch.through) == stretch.through {
+                assert!(self.wall_ms.is_some(), "a feed without durations stands still");
                 break;
             }
         }

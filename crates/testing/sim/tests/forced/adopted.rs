@@ -432,18 +432,14 @@ fn an_adopted_checkpoint_waits_for_room_and_says_so_and_goes_on_whole_once_there
         sim.run_for(20 * SECOND);
         let status = insist(&mut sim, Method::GET, "status", "");
         assert!(status["fullness"].as_f64().unwrap() <= 1.0, "it does not fit: {status}");
-        // Both are adopted, and the one with the larger cells waits. They are within a request of each other.
-        let mut graphs = [("old", old_count), ("compat", count)];
-        graphs.sort_by_key(|(name, _)| status["memory_bytes"][name].as_u64());
-        let [(small, small_count), (large, large_count)] = graphs;
-        assert!(status["problems"].to_string().contains(&format!("graph {large} waits for room")), "{status}");
-        assert_eq!(send(&mut sim, Method::GET, &format!("/v1/graphs/{large}/matching/left/1"), "").0, 503);
-        let batch = &insist(&mut sim, Method::POST, &format!("graphs/{small}/updates"), "delete,0,0")["batch"];
-        let result = insist(&mut sim, Method::GET, &format!("graphs/{small}/matching?min_batch={batch}"), "");
-        assert_eq!(result["edges"], small_count - 1);
+        assert!(status["problems"].to_string().contains("graph compat waits for room"), "{status}");
+        assert_eq!(send(&mut sim, Method::GET, "/v1/graphs/compat/matching/left/1", "").0, 503);
+        let batch = &insist(&mut sim, Method::POST, "graphs/old/updates", "delete,0,0")["batch"];
+        let old = insist(&mut sim, Method::GET, &format!("graphs/old/matching?min_batch={batch}"), "");
+        assert_eq!(old["edges"], old_count - 1);
 
-        assert_eq!(send(&mut sim, Method::DELETE, &format!("/v1/graphs/{small}"), "").0, 200);
-        assert_eq!(insist(&mut sim, Method::GET, &format!("graphs/{large}/matching"), "")["edges"], large_count);
+        assert_eq!(send(&mut sim, Method::DELETE, "/v1/graphs/old", "").0, 200);
+        assert_eq!(insist(&mut sim, Method::GET, "graphs/compat/matching", "")["edges"], count);
         sim.await_health();
     }
 }

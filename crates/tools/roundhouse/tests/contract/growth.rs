@@ -234,7 +234,7 @@ fn a_graph_is_not_full_while_its_neighbour_can_make_way() {
 }
 
 #[test]
-fn a_full_graph_takes_a_file_of_more_claims_than_it_judges_at_once() {
+fn a_full_graph_takes_a_file_of_a_thousand_claims() {
     let (mut cluster, mut model) = (Cluster::new(3, "--memory 24MiB"), Model::default());
     fill(&cluster, &mut model);
     let rows = Vec::from_iter(lone_edges(0).iter().take(1000).map(|edge| format!("{},{},7\n", edge.src, edge.dst)));

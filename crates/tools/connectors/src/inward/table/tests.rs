@@ -185,7 +185,7 @@ fn the_delete_that_an_insert_waited_for_in_one_millisecond_is_not_applied_twice(
 fn an_unwrapped_insert_outlasts_the_repeat_of_a_delete_that_was_compacted_away() {
     let (mut fed, row) = (Fed::new(UNWRAPPED), Some([1, 12, 40, 5]));
     let (key, value) = keyed_by_ends(UNWRAPPED, "c", None, row, 300, 3).remove(0);
-    fed.take(&(key, value.replacen('{', r#"{"__op":"c","#, 1)));
+    assert_eq!(fed.take(&(key, value.replacen('{', r#"{"__op":"c","#, 1))), None);
     keyed_by_ends(UNWRAPPED, "d", row, None, 200, 2).iter().for_each(|each| assert_eq!(fed.take(each), None));
     assert_eq!((fed.edges.len(), fed.ended_claims.len()), (1, 0));
 }
@@ -246,7 +246,7 @@ fn records_that_belie_the_operator_or_hide_deletes_stop_the_feed() {
 #[test]
 fn a_gap_may_have_had_the_delete_between_two_inserts() {
     let mut fed = Fed::new(TRUSTED);
-    fed.take(&record("c", None, Some([1, 12, 40, 5]), 100, 1));
+    assert_eq!(fed.take(&record("c", None, Some([1, 12, 40, 5]), 100, 1)), None);
     fed.table.note_gap(0);
     assert_eq!(fed.take(&record("c", None, Some([2, 12, 40, 5]), 300, 3)), None);
 }
