@@ -25,7 +25,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [alteration-streamed-before-it-shows](alteration-streamed-before-it-shows.md) | From-postgres saved edges that the table never had, if one transaction altered it and wrote to it |
 | [altered-table-starves-the-feed](altered-table-starves-the-feed.md) | From-postgres applied nothing for as long as its table was altered more often than it could be audited. **Fixed in part** |
 | [audit-waits-for-strangers](audit-waits-for-strangers.md) | From-postgres stood still, and said nothing, while a transaction on another table was open |
-| [bad-text-holds-up-the-stream](bad-text-holds-up-the-stream.md) | From-postgres stood still for ever at a byte that is no UTF-8, in a column that it does not use. **Fixed in part** |
+| [bad-text-holds-up-the-stream](bad-text-holds-up-the-stream.md) | From-postgres stood still for ever at a byte that is no UTF-8, in a column that it does not use |
 | [change-older-than-publication](change-older-than-publication.md) | From-postgres never began if it made its publication during a transaction, and the slot was there already |
 | [changes-published-as-a-parents](changes-published-as-a-parents.md) | From-postgres lost the changes of a partition while its parent was in the publication |
 | [changes-that-keep-the-checksum](changes-that-keep-the-checksum.md) | From-postgres had wrong edges or weights after changes that leave the checksum as it was |
@@ -46,7 +46,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [generated-weight-ignored](generated-weight-ignored.md) | From-postgres gave every edge the weight 1 if the column `weight` was generated |
 | [ids-written-in-two-ways](ids-written-in-two-ways.md) | With ids in char(n), deletes were dropped, and the texts 7 and 007 were one edge |
 | [keys-move-to-new-partitions](keys-move-to-new-partitions.md) | After partitions were added to its topic, to-kafka left old pairs in it |
-| [keys-that-passed-for-sound](keys-that-passed-for-sound.md) | From-kafka ended with a wrong graph on topics that its check of keys let through. **Fixed in part** |
+| [keys-that-passed-for-sound](keys-that-passed-for-sound.md) | From-kafka ended with a wrong graph on topics that its check of keys let through |
 | [lost-slot-remedy](lost-slot-remedy.md) | The remedy that from-postgres named for a lost slot never worked |
 | [marker-taken-for-a-delete](marker-taken-for-a-delete.md) | From-kafka stopped for good at a transaction's marker, after a long absence |
 | [migration-waits-for-the-connector](migration-waits-for-the-connector.md) | A migration hung for good, with the table locked, if the server had made from-postgres its synchronous standby. **Fixed in part** |
@@ -115,7 +115,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [given-up-restore-keeps-the-room](given-up-restore-keeps-the-room.md) | After a restore that was given up, an empty cluster said that it was full |
 | [history-in-another-language](history-in-another-language.md) | `load` and Python saved the deletes of a column such as `Zustand` as inserts. **Fixed in part** |
 | [hubs-do-not-restore](hubs-do-not-restore.md) | A backup with large hubs did not restore into an equal cluster |
-| [interrupt-leaves-the-pool-locked](interrupt-leaves-the-pool-locked.md) | After a Ctrl-C at a rare moment, Python's `resume()` hangs. **Open** |
+| [interrupt-leaves-the-pool-locked](interrupt-leaves-the-pool-locked.md) | After a Ctrl-C at a rare moment, Python's `resume()` hangs |
 | [last-attempt-hides-the-reason](last-attempt-hides-the-reason.md) | Python's `Unavailable` could name a timeout of milliseconds in place of an unknown issuer |
 | [load-changes-updates](load-changes-updates.md) | `load` dropped the weights of lines of updates, and made claims of releases |
 | [load-of-text-claims-is-too-large](load-of-text-claims-is-too-large.md) | `load --owner` with text ids got 413 on small nodes |
@@ -174,7 +174,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [error-bound-uneven-strata](error-bound-uneven-strata.md) | A contraction's score was outside `error_bound` in three results of ten, where some strata held many more vertices than others |
 | [grid-bound-says-nothing](grid-bound-says-nothing.md) | On a large grid of equal weights, `error_bound` is far above the best score. **Open** |
 | [halted-graph-and-moves](halted-graph-and-moves.md) | A graph whose job kept failing kept all others from spreading |
-| [halted-graph-has-no-backup](halted-graph-has-no-backup.md) | No backup can be taken that includes a graph whose job keeps failing. **Open** |
+| [halted-graph-has-no-backup](halted-graph-has-no-backup.md) | No backup can be taken that includes a graph whose job keeps failing. **Fixed in part** |
 | [halted-move-holds-up-a-drain](halted-move-holds-up-a-drain.md) | A drain never ended while a graph on that node had a move that kept failing |
 | [large-worker-refuses-large-inserts](large-worker-refuses-large-inserts.md) | Beside a far larger worker, a graph of betweenness answered large requests with 507 though it was empty |
 | [log-node-that-never-started-stops-restart](log-node-that-never-started-stops-restart.md) | After a `replace` whose new node could not start, the next restart never came up |
@@ -302,7 +302,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [uncommitted-move-adopts-another-graph](uncommitted-move-adopts-another-graph.md) | After a forced recovery, a graph could get another graph's edges, or none |
 | [unreadable-first-file-starts-anew](unreadable-first-file-starts-anew.md) | A forced recovery started anew, empty, when only the log's first file could not be read |
 | [unreadable-log-gets-new-voters](unreadable-log-gets-new-voters.md) | After a recovery and its replacements, a log that could not be read for 30 s was written over |
-| [unreadable-log-is-written-over](unreadable-log-is-written-over.md) | A log that could not be read for half a minute was written over, once a recovery had ever been forced. **Fixed in part** |
+| [unreadable-log-is-written-over](unreadable-log-is-written-over.md) | A log that could not be read for half a minute was written over, once a recovery had ever been forced |
 | [waiting-replace-undoes-its-call-off](waiting-replace-undoes-its-call-off.md) | A `replace` that was still waiting undid its own call-off, and one that was repeated took a rival's success for its own |
 
 | moves, growth and room | |
@@ -435,9 +435,12 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [booking-stays-after-a-lost-write](booking-stays-after-a-lost-write.md) | A pair stayed booked if its release was the first to find a lost write |
 | [busy-topic-never-starts](busy-topic-never-starts.md) | from-kafka stood still, and its metrics hid that |
 | [chains-use-up-open-files](chains-use-up-open-files.md) | Checkpoint chains used up the open files |
+| [changes-saved-after-a-partition-went](changes-saved-after-a-partition-went.md) | from-postgres saved changes that came after the loss of a partition |
+| [chosen-names-fill-one-row](chosen-names-fill-one-row.md) | Chosen names fill one row (open) |
 | [clients-pass-their-rights](clients-pass-their-rights.md) | A writer passed its quota by its producer's name, and four lesser holes in the guards |
 | [colliding-names-pass-the-cap](colliding-names-pass-the-cap.md) | Colliding names take a node past its cap |
 | [commands-fail-on-a-full-cluster](commands-fail-on-a-full-cluster.md) | `load --owner` and `restore --graph` failed on full clusters |
+| [commands-send-a-tokens-comment](commands-send-a-tokens-comment.md) | The commands sent a token file's comment as part of the token |
 | [confirmed-claim-expires](confirmed-claim-expires.md) | A confirmed claim ran out, and a backup invented its deadline |
 | [console-shows-false-things](console-shows-false-things.md) | The console showed false things as current |
 | [corrected-node-taken-for-another](corrected-node-taken-for-another.md) | A pending node whose address or memory was corrected was taken for another |
@@ -446,47 +449,69 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [debezium-checksum-of-0.2.0](debezium-checksum-of-0.2.0.md) | --row-key refused a feed of 0.2.0 whose topic had discarded only dead rows |
 | [debezium-repeats-unnoticed](debezium-repeats-unnoticed.md) | Three kinds of repeated delete still ended a claim |
 | [debezium-table-guessed](debezium-table-guessed.md) | from-kafka guessed what Debezium's table is like |
+| [debezium-twins-in-one-transaction](debezium-twins-in-one-transaction.md) | from-kafka missed a second row that Debezium's records did show, and saw one that was none |
 | [destination-is-no-published-result](destination-is-no-published-result.md) | A table or a topic held what was never published |
 | [dots-vanish-from-a-path](dots-vanish-from-a-path.md) | The commands could not look up the text ids `.` and `..` |
 | [drained-log-node-listed-as-a-worker](drained-log-node-listed-as-a-worker.md) | `cluster.json` still called a drained log node a worker |
 | [edge-lists-misread](edge-lists-misread.md) | `load` misread NetworkX's edge lists |
 | [edge-ranking-not-rough](edge-ranking-not-rough.md) | A ranking of edges that was only noise had `rough: false` |
 | [edges-outside-the-error-bound](edges-outside-the-error-bound.md) | Scores of edges were outside `error_bound` |
+| [escaped-keys](escaped-keys.md) | from-kafka misjudged how keys are escaped |
+| [expiries-in-a-full-cluster](expiries-in-a-full-cluster.md) | In a full cluster, an expiry from Kafka took later offers along, and made no room |
 | [fast-leader-expires-results](fast-leader-expires-results.md) | A leader with a fast clock cut a result's minute short |
 | [feed-stuck-at-a-quota](feed-stuck-at-a-quota.md) | A feed stayed stuck at a quota, although its source fitted |
 | [feeds-stop-without-reason](feeds-stop-without-reason.md) | Feeds stopped without a reason, or too early |
 | [few-deletes-restart-the-graph](few-deletes-restart-the-graph.md) | Six deleted pairs started the whole graph anew |
+| [first-graphs-share-an-id](first-graphs-share-an-id.md) | The graphs that a cluster begins with share an id. **Open** |
+| [fleet-stalls-the-conversion](fleet-stalls-the-conversion.md) | Upgrading from 0.1.0 took minutes with one large fleet |
 | [folder-of-a-copy-overrules-the-original](folder-of-a-copy-overrules-the-original.md) | A folder from a copy of the cluster overruled the original's logs |
 | [followers-of-fleets-stop-results](followers-of-fleets-stop-results.md) | Followers of large fleets stop a graph's results |
 | [full-disk-gets-its-work-back](full-disk-gets-its-work-back.md) | A worker with a full disk stopped results every 15 s |
 | [fullness-without-a-warning](fullness-without-a-warning.md) | The status gave a fullness of 1.00 without a warning |
 | [fuzzer-reads-half-a-status](fuzzer-reads-half-a-status.md) | The fuzzer of HTTP failed now and then on a sound answer |
+| [gateways-miss-a-replacement](gateways-miss-a-replacement.md) | After a `replace`, the old gateway stayed ready and the new one had no address |
+| [graphs-restored-one-by-one-do-not-fit](graphs-restored-one-by-one-do-not-fit.md) | A full cluster's graphs did not fit an equal one if each was restored with `--graph` |
 | [grown-node-forgets-replicas](grown-node-forgets-replicas.md) | One node with `--replicas 2` kept one replica after it had grown |
 | [halted-graph-fills-the-log](halted-graph-fills-the-log.md) | A halted matching stopped all graphs' writes |
+| [huge-quota-ends-the-nodes](huge-quota-ends-the-nodes.md) | A quota of 2^64 − 1 and one offer ended the log's nodes |
 | [identity-put-back-in-old-format](identity-put-back-in-old-format.md) | A removed `identity` file came back with an older format |
+| [idle-tls-clients-cut-downloads-off](idle-tls-clients-cut-downloads-off.md) | Beyond the cap on TLS clients, idle ones cut off downloads and followers |
 | [imports-of-claims-pass-the-cap](imports-of-claims-pass-the-cap.md) | Imports of claims take a gateway over its cap |
+| [innocent-graph-waits-for-room](innocent-graph-waits-for-room.md) | After a forced recovery, a graph that had not grown waited for room |
 | [job-never-ends](job-never-ends.md) | A job beside a huge fleet never ended |
 | [kafka-fields-misread](kafka-fields-misread.md) | from-kafka took one field for another |
 | [keys-spelt-in-two-ways](keys-spelt-in-two-ways.md) | The check of keys looked at their numbers, and not at their bytes |
+| [label-lost-in-a-quiet-graph](label-lost-in-a-quiet-graph.md) | to-postgres did not write a lost label again |
 | [late-drop-undoes-an-undrop](late-drop-undoes-an-undrop.md) | The late copy of a drop undid an undrop |
+| [late-witness-is-ignored](late-witness-is-ignored.md) | A node that knew of lost writes was ignored if it started late |
+| [lean-graphs-judge-few-claims](lean-graphs-judge-few-claims.md) | A full graph took under 1,000 claims a batch, and refused an import of 256 |
 | [load-guesses-at-numbers](load-guesses-at-numbers.md) | `load` guessed at numbers and columns with two meanings |
 | [load-loses-rows-of-names](load-loses-rows-of-names.md) | `load` lost or invented rows of names, and succeeded |
 | [load-reports-untruly](load-reports-untruly.md) | `load` succeeded although its graph did not show its rows |
 | [load-takes-comments-for-headers-and-names](load-takes-comments-for-headers-and-names.md) | `load` took comments for headers, and for rows of names |
 | [load-takes-one-column-for-another](load-takes-one-column-for-another.md) | `load` took a carrier or a weight for a duration |
+| [lost-member-holds-the-format](lost-member-holds-the-format.md) | A lost member kept a cluster on the old format, and nothing said so |
+| [lost-receipt-passes-for-saved](lost-receipt-passes-for-saved.md) | A read after a lost receipt succeeded, and an idle client was not told of its lost write |
+| [manual-batch-leaves-a-load-waiting](manual-batch-leaves-a-load-waiting.md) | A manual batch left a free load beside a free carrier |
 | [manual-job-waits-for-cancelled-bidders](manual-job-waits-for-cancelled-bidders.md) | A manual batch that cancelled bidders was never published |
 | [many-files-are-not-put-back](many-files-are-not-put-back.md) | Beyond 2,048 files, removed log files went unnoticed |
 | [moves-that-only-seem-to-gain](moves-that-only-seem-to-gain.md) | A 507 came while much still fitted, and an undrop found its room taken |
 | [names-lose-their-age-when-batches-jump](names-lose-their-age-when-batches-jump.md) | Names lose their age when batch numbers jump |
+| [nested-domain-stalls-the-feed](nested-domain-stalls-the-feed.md) | from-postgres stood still at a delete if an end was a domain over a domain |
 | [nested-market-rests-poor](nested-market-rests-poor.md) | A nested market came to rest at 0.68 of the best |
 | [new-cluster-in-the-old-format](new-cluster-in-the-old-format.md) | A new cluster began in the released format |
 | [new-load-waits-after-a-move](new-load-waits-after-a-move.md) | After a move, a load with a free truck of its own waited 14 results |
+| [no-page-without-gateways](no-page-without-gateways.md) | With all gateways down, the alerts raised only a ticket |
 | [offers-lose-their-reserve](offers-lose-their-reserve.md) | A graph over its quota, or beside a small one, refused offers and retirements |
 | [old-delete-follows-the-copy](old-delete-follows-the-copy.md) | A delete from before the copy ended a claim on the newer row |
-| [old-log-ignores-deadlines](old-log-ignores-deadlines.md) | After a recovery from a log of 0.1.0, the first result has what has run out. **Open** |
+| [old-log-ignores-deadlines](old-log-ignores-deadlines.md) | After a recovery from a log of 0.1.0, the first result had what had run out |
 | [old-scores-outgrow-temporary-files](old-scores-outgrow-temporary-files.md) | A minute of results takes more temporary files than are promised (open) |
+| [one-way-arcs-go-both-ways](one-way-arcs-go-both-ways.md) | `load` made one-way streets two-way |
 | [open-batch-makes-a-hub-unreadable](open-batch-makes-a-hub-unreadable.md) | With text ids, many changes make a vertex's edges unreadable |
+| [passing-names-are-kept](passing-names-are-kept.md) | Betweenness kept the names that one request inserted and deleted |
 | [past-deadline-eats-inserts](past-deadline-eats-inserts.md) | A deadline that had passed swallowed the inserts after it |
+| [pending-node-stops-an-old-one](pending-node-stops-an-old-one.md) | A node of 0.2.0 could not start while a new command's `add` was pending |
+| [position-outgrows-its-room](position-outgrows-its-room.md) | The position of a topic with 250 long partitions did not fit |
 | [position-says-too-little](position-says-too-little.md) | A position in a topic said too little |
 | [postgres-bad-reverse-row-in-the-copy](postgres-bad-reverse-row-in-the-copy.md) | A copied row with a bad weight deleted the edge of its reverse row |
 | [postgres-in-plain-text](postgres-in-plain-text.md) | The connectors spoke to Postgres in plain text, where psql would not |
@@ -496,38 +521,53 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [python-sparse-array-takes-memory-by-shape](python-sparse-array-takes-memory-by-shape.md) | A square sparse array took memory by its shape |
 | [python-writes-untruly](python-writes-untruly.md) | Python's writes dropped input or reported untruly |
 | [read-loses-its-headers-in-a-drop](read-loses-its-headers-in-a-drop.md) | A read that raced a drop lacked `Roundhouse-Ids`, and Python turned `007` into 7 |
+| [records-saved-before-their-topic-is-checked](records-saved-before-their-topic-is-checked.md) | from-kafka saved records of a topic that was new, or had grown |
 | [recovery-after-a-lost-restore](recovery-after-a-lost-restore.md) | A forced recovery from a log that lacked a restore sent batch numbers back |
 | [recovery-loses-an-undropped-graph](recovery-loses-an-undropped-graph.md) | A forced recovery deleted or stranded an undropped graph, and a salvage gave a name the wrong data |
 | [recovery-purges-while-a-worker-is-silent](recovery-purges-while-a-worker-is-silent.md) | A forced recovery purged a dropped graph whose files a silent worker had |
 | [refused-claim-comes-back](refused-claim-comes-back.md) | A claim was answered `not_held`, and was held after an undrop |
 | [reject-follows-half-a-line](reject-follows-half-a-line.md) | A reject's line followed half of itself |
+| [repeat-after-a-recovery](repeat-after-a-recovery.md) | After a forced recovery, a repeated write was applied twice |
 | [repeated-claim-gives-an-old-grant](repeated-claim-gives-an-old-grant.md) | A claim that was made again returned a grant that had ended |
 | [repeated-import-is-refused](repeated-import-is-refused.md) | The repeat of an applied claim or import got 409 once its name had passed to a graph with other ids |
 | [replace-ends-while-the-old-node-is-needed](replace-ends-while-the-old-node-is-needed.md) | `replace` succeeded while the old node was still needed |
 | [replace-misses-a-new-leader](replace-misses-a-new-leader.md) | Of several `replace` commands at once, all but one failed |
+| [rescue-takes-the-spare-room](rescue-takes-the-spare-room.md) | A full cluster that kept spare room stopped while a node was away, and then refused offers |
 | [restore-and-deadlines](restore-and-deadlines.md) | Restores went wrong beside deadlines, other writers and manual batches |
+| [restore-blames-another-client](restore-blames-another-client.md) | During an upgrade, `restore --again` blamed another client for its own writes |
 | [resumed-copy-skips-rows](resumed-copy-skips-rows.md) | A copy that went on after a crash skipped rows |
 | [reverse-row-loses-its-edge](reverse-row-loses-its-edge.md) | In an undirected graph, deleting one direction's row took the other's edge |
 | [revision-takes-minutes](revision-takes-minutes.md) | Two inserts took minutes, where ranking the graph anew took two seconds |
 | [rewritten-file-loses-its-permissions](rewritten-file-loses-its-permissions.md) | `replace` made a private configuration readable by all |
+| [room-depends-on-the-placement](room-depends-on-the-placement.md) | A 507 passed after a restart, and an undrop did not fit where it had been |
+| [rough-edges-bring-no-warning](rough-edges-bring-no-warning.md) | An answer had `rough: true`, and the status had no warning |
 | [rounded-squares-erase-the-variance](rounded-squares-erase-the-variance.md) | The best vertices missed `error_bound` by ten times where paths tied three ways |
 | [salvage-misses-losses](salvage-misses-losses.md) | A salvage lacked acknowledged updates, and did not say so |
+| [second-log-ends-in-silence](second-log-ends-in-silence.md) | Nothing told of a second log's lost writes |
 | [second-readings-saved](second-readings-saved.md) | Input with a second reading was saved |
+| [second-recovery-reuses-a-skipped-generation](second-recovery-reuses-a-skipped-generation.md) | Two forced recoveries after a lost restore used the same batch numbers |
+| [second-restore-puts-a-position-back](second-restore-puts-a-position-back.md) | `restore --again` put a connector's position back |
 | [shares-of-edges-fill-the-disk](shares-of-edges-fill-the-disk.md) | A job on 30,000 edges took 200 MiB of temporary files |
 | [slow-clock-puts-time-ahead](slow-clock-puts-time-ahead.md) | One slow clock put batch time hours ahead |
 | [small-graph-not-exact](small-graph-not-exact.md) | Small graphs were not solved exactly |
+| [sound-job-held-in-an-upgrade](sound-job-held-in-an-upgrade.md) | A long but sound job published nothing until the last node was upgraded |
 | [stale-reads-need-all-restarted](stale-reads-need-all-restarted.md) | Stale reads failed unless every node had restarted |
 | [standbys-came-from-each-nodes-file](standbys-came-from-each-nodes-file.md) | Each node worked the standbys out from its own file |
 | [status-hides-full-disks](status-hides-full-disks.md) | With all disks full, the status did not say so |
 | [sticky-follower-stays](sticky-follower-stays.md) | A Rust follower with `sticky` never left a gateway that was cut off |
+| [stopped-cell-loses-its-readers](stopped-cell-loses-its-readers.md) | Pairs could not be read during a move by way of the disks |
+| [storms-on-a-sparse-graph](storms-on-a-sparse-graph.md) | Storms on a sparse graph once held results up for 4.7 s. **Cause not found** |
 | [stray-copy-deletes-the-log](stray-copy-deletes-the-log.md) | An operator's copy of a log file made a node delete the original |
 | [stuck-job-aborts-an-upgrade](stuck-job-aborts-an-upgrade.md) | Upgrading a cluster with a stuck job aborted two of its nodes |
 | [subscriber-misses-another-history](subscriber-misses-another-history.md) | A subscriber kept a claim that the cluster had lost |
 | [sums-of-rounded-weights](sums-of-rounded-weights.md) | `sum` added up rounded weights |
 | [survives-node-loss-gives-false-comfort](survives-node-loss-gives-false-comfort.md) | `survives_node_loss` was true although one loss stopped everything |
 | [tansu-crashes-the-kafka-library](tansu-crashes-the-kafka-library.md) | An answer of Tansu's crashes the Kafka library (open) |
+| [tenants-share-producers](tenants-share-producers.md) | A token for some graphs can use up another tenant's producer (open). **Open** |
 | [text-ties-cut-by-hash](text-ties-cut-by-hash.md) | With text ids, ties at rank 10,000 were cut by hash |
 | [tls-clients-cut-each-other-off](tls-clients-cut-each-other-off.md) | With TLS, steady clients cut each other off |
 | [twin-delete-ends-a-claim](twin-delete-ends-a-claim.md) | A twin's delete ended a claim, if an update followed |
+| [unkeyed-records-dropped-unnoticed](unkeyed-records-dropped-unnoticed.md) | from-kafka missed records without a key that the cleaner had dropped |
+| [unopened-message-released-twice](unopened-message-released-twice.md) | A message that no cell opened gave its room back twice |
 | [up-skips-a-stopping-node](up-skips-a-stopping-node.md) | `kill PID; roundhouse up` left the node down |
 | [write-lands-in-a-renamed-graph](write-lands-in-a-renamed-graph.md) | A write for one name landed in a graph that had been brought back under another |

@@ -13,4 +13,4 @@ A gateway could save an import in parts, but it has only one `seq` for them.
 
 **Cost.** None.
 
-**Test.** `a_full_graph_takes_a_file_of_more_claims_than_it_judges_at_once`.
+**Test.** `test_load_sends_fewer_claims_at_once_if_a_batch_takes_fewer`, `a_full_graph_takes_a_file_of_a_thousand_claims`.
