@@ -12,7 +12,7 @@ use futures::stream::{self, BoxStream, FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
-use openraft::raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
+use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use roundhouse_environment::NoAnswer;
 use roundhouse_model::NodeId;
@@ -81,7 +81,21 @@ impl Link {
         let reply = self.peers.node.host.call(self.to, append, timeout).await;
         let reply = reply.ok().flatten().ok_or_else(|| self.silent())?;
         self.peers.node.heard(self.to, Some(reply.is_recovered));
-        Ok(reply.outcome.into())
+        Ok(match reply.outcome.into() {
+            Err(AppendError::HigherVote(vote)) => Err(AppendError::HigherVote(self.deposing(vote))),
+            result => result,
+        })
+    }
+
+    /// A follower's `vote`, in a form that ends this node's lead if it is higher than its own.
+    ///
+    /// One that was kept from another history may name this node. openraft would take it for its own campaign, and go on leading.
+    fn deposing(&self, vote: Vote) -> Vote {
+        let is_own = vote.leader_id.node_id == self.peers.node.host.id().0;
+        match is_own && vote.leader_id.term > self.peers.copy.vote().leader_id.term {
+            true => Vote::new(vote.leader_id.term, self.to.0),
+            false => vote,
+        }
     }
 
     /// Sends a heartbeat again and again until one is answered, so that losing a few does not start an election.
