@@ -484,6 +484,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [label-lost-in-a-quiet-graph](label-lost-in-a-quiet-graph.md) | to-postgres did not write a lost label again |
 | [late-drop-undoes-an-undrop](late-drop-undoes-an-undrop.md) | The late copy of a drop undid an undrop |
 | [late-witness-is-ignored](late-witness-is-ignored.md) | A node that knew of lost writes was ignored if it started late |
+| [leader-ignores-a-vote-for-itself](leader-ignores-a-vote-for-itself.md) | A leader went on after a higher vote that named itself |
 | [lean-graphs-judge-few-claims](lean-graphs-judge-few-claims.md) | A full graph took under 1,000 claims a batch, and refused an import of 256 |
 | [load-guesses-at-numbers](load-guesses-at-numbers.md) | `load` guessed at numbers and columns with two meanings |
 | [load-loses-rows-of-names](load-loses-rows-of-names.md) | `load` lost or invented rows of names, and succeeded |

@@ -12,3 +12,6 @@ A layout of 0.2.0 keeps its number until its graph moves.
 **Cost.** A lean cell keeps up to 0.7 MiB more on one or two rows of 64 MiB nodes. A small cell with text ids takes up to 96 KiB more. A lean layout gains less, so it is now chosen for a twentieth in place of a tenth.
 
 **Test.** `a_full_graph_takes_a_thousand_claims_a_batch_on_usual_nodes_and_a_whole_import_on_any`, and `a_full_graph_on_the_smallest_nodes_takes_an_import_of_256_claims`.
+
+**Afterwards.** A tester found that a full backup of 0.2.0 with text ids no longer fitted nodes of 24 MiB. So a graph that is restored on its old grid has no room for further claims until its next move.
+Only that tester's script shows this, as it needs a cluster that 0.2.0 has filled.

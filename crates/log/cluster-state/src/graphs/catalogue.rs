@@ -143,7 +143,8 @@ impl ClusterState {
         // A graph that was full when it spread has kept the working memory of a smaller grid.
         let least_bytes = placing.working_quota_bytes.max(plan.working_quota_bytes(Grid::new(1, 1)));
         (layout.setup.seed, layout.working_quota_bytes) = (self.seed(), layout.working_quota_bytes.min(least_bytes));
-        Some((Layout { is_lean: placing.is_lean, claims_min: self.claims_min(), ..layout }, policy))
+        // It has no `claims_min`, as a graph that release 0.2.0 has filled would not fit beside that.
+        Some((Layout { is_lean: placing.is_lean, ..layout }, policy))
     }
 
     /// Creates a graph in the entry that is being applied, if its placement still fits.
