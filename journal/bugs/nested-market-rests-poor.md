@@ -17,3 +17,7 @@ Lowering the mover's price by two steps failed, as the spare places then rose by
 **Cost.** Such a graph runs more jobs before it rests.
 
 **Test.** `a_nested_market_comes_to_rest_near_the_best`, where it reaches 0.988 or more.
+
+**What is left.** The tester's case later came to rest at 0.76 again. In `Lockstep`, 20 of 160 random ways to cut the load into batches left under 440 of 500 loads matched.
+The one that was traced rested after 20 jobs without an update. Letting the solver look without a limit before such a rest changed nothing.
+`a_nested_market_comes_to_rest_near_the_best_wherever_its_batches_end` is expected to fail.

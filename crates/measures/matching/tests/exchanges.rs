@@ -277,3 +277,17 @@ fn stream_with_quality(families: &[(&str, f64)]) {
 fn quality_holds_while_clients_book_the_published_pairs() {
     stream_with_quality(&[("dense", 0.985), ("fleets", 0.98), ("greedy-trap", 0.97), ("weighted-dense", 0.98)]);
 }
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "it rests far from the best"]
+fn a_nested_market_comes_to_rest_near_the_best_wherever_its_batches_end() {
+    let mut grid = Checked::with_weights(setup(18, (1, 3), 30 << 20), true);
+    let fits = |load| (load..500).map(move |truck| Update::weighted(load, truck, 1000 + truck as u32));
+    let mut edges = (0..500).flat_map(fits);
+    for count in [20_000, 5_000, 0, 0, 40_000, 20_000, 20_000, 20_000, 250] {
+        grid.run(&Vec::from_iter(edges.by_ref().take(count)));
+    }
+    grid.rest();
+    assert!(grid.quality() >= 0.9, "it rests far from the best: {}", grid.quality());
+}
