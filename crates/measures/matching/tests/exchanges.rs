@@ -278,16 +278,32 @@ fn quality_holds_while_clients_book_the_published_pairs() {
     stream_with_quality(&[("dense", 0.985), ("fleets", 0.98), ("greedy-trap", 0.97), ("weighted-dense", 0.98)]);
 }
 
-/// Expected to fail: see docs/known-issues.md.
-#[test]
-#[should_panic = "it rests far from the best"]
-fn a_nested_market_comes_to_rest_near_the_best_wherever_its_batches_end() {
-    let mut grid = Checked::with_weights(setup(18, (1, 3), 30 << 20), true);
-    let fits = |load| (load..500).map(move |truck| Update::weighted(load, truck, 1000 + truck as u32));
-    let mut edges = (0..500).flat_map(fits);
-    for count in [20_000, 5_000, 0, 0, 40_000, 20_000, 20_000, 20_000, 250] {
+/// Each of `size` loads fits the trucks from its own number up. The edges come in `batches` of these sizes.
+fn rest_nested(seed: u64, shape: (u16, u16), size: u64, pay: fn(u64, u64) -> u64, batches: &[usize]) {
+    let mut grid = Checked::with_weights(setup(seed, shape, 30 << 20), true);
+    let fits = |load| (load..size).map(move |truck| Update::weighted(load, truck, pay(load, truck) as u32));
+    let mut edges = (0..size).flat_map(fits);
+    for &count in batches {
         grid.run(&Vec::from_iter(edges.by_ref().take(count)));
     }
     grid.rest();
-    assert!(grid.quality() >= 0.9, "it rests far from the best: {}", grid.quality());
+    assert!(grid.quality() >= 0.94, "it rests far from the best: {}", grid.quality());
+}
+
+#[test]
+fn a_nested_market_comes_to_rest_near_the_best_wherever_its_batches_end() {
+    rest_nested(18, (1, 3), 500, |_, truck| 1000 + truck, &[20_000, 5_000, 0, 0, 40_000, 20_000, 20_000, 20_000, 250]);
+}
+
+#[test]
+fn a_nested_market_whose_search_goes_round_in_circles_is_called_again() {
+    let batches = [40_000, 250, 250, 40_000, 20_000, 80_000, 250, 40_000, 20_000, 40_000, 0, 0, 80_000];
+    rest_nested(363, (3, 1), 800, |load, truck| 2000 + truck - load, &batches);
+}
+
+#[test]
+fn a_nested_market_searches_for_as_long_as_its_gap_is_wide() {
+    let first = [250, 40_000, 250, 20_000, 20_000, 5_000, 0, 20_000, 250, 0];
+    let then = [20_000, 20_000, 20_000, 5_000, 80_000, 250, 40_000, 250, 80_000];
+    rest_nested(1162, (1, 1), 800, |_, truck| 1 + truck, &[&first[..], &then].concat());
 }

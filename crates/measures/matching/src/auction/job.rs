@@ -47,8 +47,9 @@ const IDLE_JOBS_MAX: u32 = 24;
 const HOT_JOBS_MAX: u32 = 500;
 /// A gap between the bound and the weight is wide if it is over a sixteenth of the weight.
 const WIDE_GAP_SHARE: u64 = 16;
-/// In this job of a rest, a wide gap has every vertex called.
+/// In this job of a rest, a wide gap has every vertex called; and again every so many.
 const SECOND_LOOK_JOB: u32 = 7;
+const LATER_LOOK_JOBS: u32 = 32;
 /// A job that is not proved by this cut doubles the auction's step, and again at each further one, up to a quarter of the weight.
 const HASTE_FROM_CUT: u32 = 4;
 const HASTE_MAX: u32 = 3;
@@ -106,10 +107,9 @@ impl Carried {
         self.gap > self.pairs.weight / WIDE_GAP_SHARE
     }
 
-    /// Whether the weight is under nine tenths of the bound, after some jobs without an update.
+    /// Whether the gap is still wide after some jobs without an update.
     pub fn is_searching(&self) -> bool {
-        let is_far = self.bound - self.pairs.weight > self.pairs.weight / 9;
-        self.quiet_jobs >= SECOND_LOOK_JOB && is_far && !is_format_15()
+        self.quiet_jobs >= SECOND_LOOK_JOB && self.has_wide_gap() && !is_format_15()
     }
 
     /// Whether the graph should be solved whole before the grid rests.
@@ -284,7 +284,8 @@ impl Job {
 
     pub fn first_order(&self, carried: &Carried) -> Order {
         // Prices that nothing has touched for long may hide a gain, and a grid that rests far from its bound has time to look.
-        let is_stuck = carried.quiet_jobs == SECOND_LOOK_JOB && carried.has_wide_gap();
+        let is_stuck = (carried.quiet_jobs == SECOND_LOOK_JOB && carried.has_wide_gap())
+            || (carried.is_searching() && carried.quiet_jobs.is_multiple_of(LATER_LOOK_JOBS));
         match self.phase {
             Phase::Gathering => Order::Gather,
             _ if is_stuck && self.mode == Mode::Open => Order::CallAll,
@@ -657,8 +658,9 @@ impl Job {
         let quiet_jobs = if counts.updates > 0 { 0 } else { carried.quiet_jobs.saturating_add(1) };
         // Where a pair outweighs all costs, readers see none of the auction's savings until its last loads have found their carriers.
         let is_behind = totals.scale.is_shrunk() && totals.sums.pairs.count < pairs.count && counts.work > 0;
+        let is_wide = gap > pairs.weight / WIDE_GAP_SHARE && !is_format_15();
         // Nor do they see anything of a long chain of evictions before its end.
-        let is_searching = counts.work > 0 && gap > pairs.weight / WIDE_GAP_SHARE && !is_format_15();
+        let is_searching = counts.work > 0 && is_wide;
         let idle_jobs = match has_progress {
             _ if (gap == 0 && counts.updates == 0) || self.purpose == Purpose::Pass => IDLE_JOBS_MAX,
             _ if self.has_solution => IDLE_JOBS_MAX,
@@ -684,6 +686,9 @@ impl Job {
             Purpose::Pass => 0,
             _ => carried.passes_left,
         };
+        // Passes stall where many loads select the same few carriers. They have cut the auction's search short, so that begins again.
+        let has_stalled = self.purpose == Purpose::Pass && passes_left == 0 && is_wide;
+        let (idle_jobs, quiet_jobs) = if has_stalled { (0, SECOND_LOOK_JOB) } else { (idle_jobs, quiet_jobs) };
         let is_rough = (self.selection.is_some() && passes_left > 0) || matches!(self.purpose, Purpose::Trading(_));
         let cells = measure.setup.grid.cell_count();
         let is_thrifty =
