@@ -8,9 +8,6 @@
 
 **Cost.** A remembered row takes 96 bytes, where it took 64.
 
-**What is left.** An insert that waited, and committed in the delete's millisecond, looks like a repeat of an earlier insert. It is told from one only if the row's change before the delete is remembered with a lesser place. Otherwise the repeated delete is applied, so that the edges end right.
+Two more kinds were [mended later](debezium-repeat-outlasts-the-memory.md).
 
 **Test.** `edges_and_claims_are_the_tables_whatever_is_repeated` in `inward/table/tests.rs` now has keys of the ends, inserts that wait, and unwrapped rows. `the_delete_that_an_insert_waited_for_…` is beside it.
-
-`a_repeat_that_reaches_back_beyond_the_remembered_rows_ends_no_claim` is expected to fail. To keep every row would take a file that grows for ever, and a start could not rebuild it from a topic that discards records.
-To drop whatever is older than the forgotten rows would lose a long transaction's delete if its commit has an earlier time than a large one before it. To stop for good would cost all claims.

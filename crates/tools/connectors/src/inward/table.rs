@@ -4,6 +4,7 @@
 //! updates follow from that record. With `--row-key` they follow from [`Rows`]. Either way, repeats are left out.
 //! All else here is checks, which can only stop the feed.
 
+mod marks;
 mod recent;
 mod rows;
 
@@ -18,9 +19,10 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 use super::records::changes::{Change, Kind, Moment};
 use super::records::{Decoder, Routed};
 use crate::sessions::fatal;
-#[cfg(feature = "kafka")]
+pub use marks::Lack;
+use marks::{Horizons, Marks};
 pub use recent::RECENT_MAX;
-use recent::Recent;
+use recent::{Recent, Run};
 use rows::Rows;
 
 /// Why the records do not say which edges the table has.
@@ -39,6 +41,8 @@ pub struct Shown {
     snapshot: Option<u32>,
     /// A bit for each partition that has got past the snapshot.
     past: [u64; 4],
+    #[serde(default, skip_serializing_if = "Marks::is_empty")]
+    pub marks: Marks,
 }
 
 impl Shown {
@@ -46,7 +50,12 @@ impl Shown {
     #[cfg(feature = "kafka")]
     pub fn and(self, other: Self) -> Self {
         let past = std::array::from_fn(|word| self.past[word] & other.past[word]);
-        Self { name: self.name.or(other.name), snapshot: self.snapshot.or(other.snapshot), past }
+        Self {
+            name: self.name.or(other.name),
+            snapshot: self.snapshot.or(other.snapshot),
+            past,
+            marks: self.marks.and(other.marks),
+        }
     }
 
     pub fn note(&mut self, change: &Change, partition: usize) -> Option<Doubt> {
@@ -59,6 +68,7 @@ impl Shown {
             }
         } else {
             *past |= bit;
+            self.marks.note(partition, change.moment);
         }
         is_other.then_some(OTHER_TABLE)
     }
@@ -66,13 +76,16 @@ impl Shown {
 
 pub struct Table {
     pub shown: Shown,
+    pub horizons: Horizons,
+    /// Why the last record cannot be told from a repeat, if that matters.
+    pub lack: Option<Lack>,
     recent: Recent,
     /// With `--row-key`.
     rows: Option<Rows>,
     /// For each graph, a checksum of those.
     sums: Vec<u32>,
-    /// For each partition, the number of its current run of records without a gap.
-    runs: BTreeMap<usize, u32>,
+    /// For each partition, the number of its current run of records without a gap, and the time of the first commit in that.
+    runs: BTreeMap<usize, (u32, u64)>,
     run_count: u32,
     /// For each partition whose last record is a delete, the hash of that edge.
     just_deleted: BTreeMap<usize, u128>,
@@ -89,10 +102,13 @@ pub struct Spot {
 }
 
 impl Table {
-    pub fn new(decoder: &Decoder) -> Self {
+    /// It remembers the last change of at least `row_count` rows.
+    pub fn new(decoder: &Decoder, row_count: usize) -> Self {
         Self {
             shown: Shown::default(),
-            recent: Recent::default(),
+            horizons: Horizons::default(),
+            lack: None,
+            recent: Recent::new(row_count),
             rows: decoder.has_row_key().then(Rows::default),
             sums: vec![0; decoder.graphs().len()],
             runs: BTreeMap::new(),
@@ -125,6 +141,10 @@ impl Table {
         is_due: impl Fn(usize) -> bool,
         updates: &mut Vec<Routed>,
     ) -> Result<Option<Doubt>> {
+        self.lack = None;
+        if self.recent.turn() {
+            self.horizons.turn(&self.shown.marks);
+        }
         let just_deleted = self.just_deleted.remove(&spot.partition);
         let Some(change) = change else {
             // The tombstone after a delete says nothing new, and is a repeat if that is.
@@ -141,16 +161,42 @@ impl Table {
         if change.kind == Kind::Listed {
             self.snapshot = Some(change.moment);
         }
-        let run = *self.runs.entry(spot.partition).or_insert_with(|| {
+        let (number, first_ms) = *self.runs.entry(spot.partition).or_insert_with(|| {
             self.run_count = self.run_count.wrapping_add(1);
-            self.run_count
+            (self.run_count, change.moment.time_ms)
         });
-        if self.rows.is_some() {
-            return Ok(doubt.or(self.take_by_key(decoder, spot, run, &change, is_due, updates)?));
-        }
+        let lack = self.horizons.lack(spot.partition, change.moment).filter(|_| change.kind != Kind::Listed);
+        let run =
+            Run { number, has_millisecond: lack.is_none() && (self.is_whole || first_ms < change.moment.time_ms) };
+        let own_doubt = match self.rows {
+            Some(_) => self.take_by_key(decoder, spot, run, &change, is_due, updates)?,
+            None => self.take_by_edge(decoder, spot, run, change, is_due, updates),
+        };
+        let deletes = updates.iter().any(|(_, it)| it.update.op == Op::Delete);
+        self.lack = lack.or(self.lack).filter(|&lack| lack != Lack::Discarded || deletes);
+        Ok(doubt.or(own_doubt))
+    }
+
+    /// Does [`Recent::admit`], and notes if that is a delete which may be a repeat.
+    fn admit(&mut self, row: u128, change: &Change, run: Run, is_alive: bool) -> bool {
+        let was_unsure = !is_alive
+            && self.recent.get(row).is_some_and(|last| last.is_alive && last.is_unsure && last.moment == change.moment);
+        self.lack = self.lack.or(was_unsure.then_some(Lack::Discarded));
+        self.recent.admit(row, change, run, is_alive)
+    }
+
+    fn take_by_edge(
+        &mut self,
+        decoder: &Decoder,
+        spot: Spot,
+        run: Run,
+        change: Change,
+        is_due: impl Fn(usize) -> bool,
+        updates: &mut Vec<Routed>,
+    ) -> Option<Doubt> {
         // Its new row is set aside.
         self.is_whole &= change.kind == Kind::Deleted || updates.iter().any(|(_, it)| it.update.op == Op::Insert);
-        let (mut doubt, mut has_old) = (doubt, matches!(change.kind, Kind::Updated | Kind::Deleted));
+        let (mut doubt, mut has_old) = (None, matches!(change.kind, Kind::Updated | Kind::Deleted));
         updates.retain(|routed| {
             // An update that keeps its edge has only the insert.
             let (is_old, is_insert) = (std::mem::take(&mut has_old), routed.1.update.op == Op::Insert);
@@ -162,17 +208,17 @@ impl Table {
                 let is_stranger = is_old && self.recent.get(edge).is_none() && self.must_be_known(&change);
                 doubt = doubt.or(is_stranger.then_some(NO_ROW)).or(self.second_row(edge, run, &change));
                 self.just_deleted.extend((change.kind == Kind::Deleted).then_some((spot.partition, edge)));
-                self.recent.admit(edge, &change, run, is_insert)
+                self.admit(edge, &change, run, is_insert)
             }
         });
-        Ok(doubt)
+        doubt
     }
 
     fn take_by_key(
         &mut self,
         decoder: &Decoder,
         spot: Spot,
-        run: u32,
+        run: Run,
         change: &Change,
         is_due: impl Fn(usize) -> bool,
         updates: &mut Vec<Routed>,
@@ -193,12 +239,13 @@ impl Table {
             let home = xxh3_128_with_seed(graph.name().as_bytes(), spot.partition as u64);
             let [old, new] = [old, new].map(|key| Some(key?? ^ home));
             doubt = doubt.or(new.and_then(|key| self.second_row(key, run, change)));
+            is_known |= old.is_some_and(|key| self.recent.get(key).is_some());
+            let gone = old.filter(|&key| old != new && self.admit(key, change, run, false));
+            let new = new.filter(|&key| self.admit(key, change, run, true));
             let (rows, sum) = (self.rows.as_mut().expect("it has a key"), &mut self.sums[index]);
             if let Some(key) = old {
-                is_known |= self.recent.get(key).is_some() || rows.has(key)?;
+                is_known = is_known || rows.has(key)?;
             }
-            let gone = old.filter(|&key| old != new && self.recent.admit(key, change, run, false));
-            let new = new.filter(|&key| self.recent.admit(key, change, run, true));
             let own = insert.as_ref().filter(|(_, routed)| new.is_some() && routed.0 == index);
             for key in gone.into_iter().chain(new) {
                 // An edge that stays is not deleted, as that ends a claim.
@@ -221,8 +268,8 @@ impl Table {
         self.is_whole && !self.recent.may_have_forgotten() && (follows_snapshot || change.is_old_blank)
     }
 
-    fn second_row(&self, row: u128, run: u32, change: &Change) -> Option<Doubt> {
-        let last = self.recent.get(row).filter(|last| last.is_alive && last.run == run)?;
+    fn second_row(&self, row: u128, run: Run, change: &Change) -> Option<Doubt> {
+        let last = self.recent.get(row).filter(|last| last.is_alive && last.run == run.number)?;
         // Within a snapshot or a transaction, only another key tells a second row from a repeat.
         let is_other = last.key != change.record_key;
         let is_second = match change.kind {

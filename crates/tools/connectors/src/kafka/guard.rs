@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use rdkafka::message::BorrowedMessage;
 use rdkafka::{Message, Offset};
 use roundhouse_client::Op;
@@ -16,7 +16,7 @@ use super::witness::Probe;
 use crate::inward::keys::Keying;
 use crate::inward::records::old_sums::{OldRows, OldSums};
 use crate::inward::records::{Decoder, Flaw, Routed};
-use crate::inward::table::{Doubt, RECENT_MAX, Shown, Spot, Table};
+use crate::inward::table::{Doubt, Lack, RECENT_MAX, Shown, Spot, Table};
 use crate::sessions::{fatal, lost};
 
 /// How each verdict begins that `--trust-keys` lifts.
@@ -174,6 +174,37 @@ impl Guard {
     }
 }
 
+/// How far back a repeat of Debezium's is known for one.
+#[derive(Clone, Copy)]
+pub struct Reach {
+    /// How many records are read again.
+    record_count: usize,
+    row_count: usize,
+    /// Whether to apply a delete that may be a repeat, if the topic cannot tell.
+    replays: bool,
+}
+
+impl Reach {
+    pub fn new(replays: bool) -> Self {
+        Self { record_count: RECENT_MAX, row_count: RECENT_MAX, replays }
+    }
+
+    /// Ends the session before the record at `place`, so that the next can make up for the `lack`.
+    pub fn make_up_for(&mut self, lack: Lack, place: &str) -> Result<()> {
+        match lack {
+            Lack::Rows => self.row_count *= 2,
+            Lack::Records => self.record_count *= 2,
+            Lack::Discarded if self.replays => return Ok(()),
+            // This stays true while the record is there, and the operator may overrule it. So it is not saved.
+            Lack::Discarded => fatal!(
+                "{place} may repeat a delete, and the records that would tell are gone. It may end a claim that was made since. \
+                 To apply it all the same, give --replay, and check the claims afterwards"
+            ),
+        }
+        bail!("{place} may repeat a change that is not remembered, so the records before it must be read again")
+    }
+}
+
 /// Finds out again what is known of Debezium's table, for graphs with these offsets and checksums of rows.
 /// The topic's records begin at `lows`, and have `shown` this by the least of those offsets.
 pub fn recall_table(
@@ -182,12 +213,17 @@ pub fn recall_table(
     lows: &[i64],
     saved: &[(Vec<i64>, Option<u32>, Option<OldRows>)],
     mut shown: Shown,
+    Reach { record_count, row_count, .. }: Reach,
 ) -> Result<Table> {
     let offsets = |partition: usize| saved.iter().map(move |saved| saved.0[partition]);
-    let reach = if decoder.has_row_key() { i64::MAX } else { (RECENT_MAX / lows.len()) as i64 };
+    let reach = if decoder.has_row_key() { i64::MAX } else { (record_count / lows.len()) as i64 };
     let starts = Vec::from_iter((0..lows.len()).map(|at| lows[at].max(offsets(at).min().unwrap_or(0) - reach)));
     let ends = Vec::from_iter((0..lows.len()).map(|at| offsets(at).max().unwrap_or(0)));
-    let (mut table, mut gaps, mut next) = (Table::new(decoder), Gaps::default(), vec![0; lows.len()]);
+    let (mut table, mut gaps, mut next) = (Table::new(decoder, row_count), Gaps::default(), vec![0; lows.len()]);
+    // With a row's key, only a row whose record is still there has an edge to lose.
+    for at in (0..lows.len()).filter(|&at| starts[at] > 0 && !decoder.has_row_key()) {
+        table.horizons.leave_out(at, if starts[at] > lows[at] { Lack::Records } else { Lack::Discarded });
+    }
     // Without a checksum, only a topic that is whole will do.
     let must_be_whole = decoder.has_row_key() && saved.iter().any(|(_, sum, _)| sum.is_none());
     let mut old_sums = OldSums::new(decoder);
@@ -210,6 +246,10 @@ pub fn recall_table(
         if let Some(change) = change.as_ref().filter(|_| offsets(partition).all(|end| offset < end)) {
             shown.note(change, partition);
         }
+        if let Some(change) = &change {
+            let (start, end) = (starts[partition], ends[partition]);
+            table.horizons.recall(partition, change, start > lows[partition] && offset < start + (end - start) / 8);
+        }
         let is_due = |graph: usize| offset < saved[graph].0[partition];
         if let Some((change, value)) = change.as_ref().zip(record.payload()).filter(|_| must_be_whole) {
             old_sums.take(decoder, partition, change, value, &updates, is_due)?;
@@ -218,6 +258,7 @@ pub fn recall_table(
         table.take(decoder, spot, change, is_due, &mut updates).map(drop)
     })?;
     (0..lows.len()).filter(|&at| next[at] < ends[at]).for_each(|at| table.note_gap(at));
+    table.horizons.end_recall(&table.shown.marks, &shown.marks);
     table.shown = shown;
     if saved.iter().enumerate().all(|(graph, (_, sum, old))| sum.is_some() || *old == Some(old_sums.of(graph))) {
         doubt = None;

@@ -27,7 +27,7 @@ use super::brokers::{
     BrokerFlags, COMMITTED, Consumer, first_contact, partition_count, partitions_at, positions, watermarks,
 };
 use super::expiries::Expiries;
-use super::guard::{Guard, UNSOUND_KEYS, recall_table};
+use super::guard::{Guard, Reach, UNSOUND_KEYS, recall_table};
 use super::moves::Placing;
 use super::tails::{SavedTails, Tails};
 use super::tombstones::{SAVED_STEP_S, now_s};
@@ -45,6 +45,8 @@ use crate::{Context, Metrics};
 const LINGER: Duration = Duration::from_millis(2);
 /// See [`Position::version`].
 const VERSION: u32 = 1;
+/// A position has room for the [`Shown::marks`] of so many partitions.
+const MARKED_PARTITIONS_MAX: usize = 64;
 /// What to do once a graph can no longer be brought up to date.
 const START_AFRESH: &str =
     "Drop the graph and create it again or, to go on from the oldest records, choose another --source";
@@ -59,6 +61,7 @@ pub struct FromKafka {
     #[arg(long, value_name = "NAME")]
     source: Option<String>,
     /// Begins at the oldest records even if a graph has claims already. A delete or a release among them may end one.
+    /// It also applies a delete of Debezium's that can no longer be told from a repeat.
     // It lets a topic feed a graph that has claims but no position in it, as after some restores. It is off because that can
     // undo bookings. Turn it on if you will check the claims afterwards. There is no gain to measure. See
     // journal/bugs/replay-ends-restored-claims.md.
@@ -237,6 +240,7 @@ struct Reader {
     trusts_keys: bool,
     /// The table as the last session left it, and the offsets that it had come to.
     kept_table: Option<(Table, Vec<i64>)>,
+    reach: Reach,
     expiries: Expiries,
 }
 
@@ -253,6 +257,7 @@ impl FromKafka {
         let source = self.source.unwrap_or_else(|| topic.clone());
         let mut reader = Reader {
             kept_table: None,
+            reach: Reach::new(self.replay),
             expiries: Expiries::default(),
             mapping,
             brokers: self.brokers,
@@ -516,7 +521,7 @@ impl Reader {
         let shown = saved.iter().map(|saved| saved.table.clone().unwrap_or_default()).reduce(Shown::and);
         let offsets = |saved: &Position| (0..lows.len()).map(|partition| saved.offset(partition)).collect();
         let saved = Vec::from_iter(saved.iter().map(|saved| (offsets(saved), saved.row_sum, saved.rows)));
-        recall_table(&self.brokers, &mut self.decoder, lows, &saved, shown.unwrap_or_default()).map(Some)
+        recall_table(&self.brokers, &mut self.decoder, lows, &saved, shown.unwrap_or_default(), self.reach).map(Some)
     }
 
     /// Fails for good if the topic has other records in the place of those that were read last.
@@ -626,6 +631,9 @@ impl Reader {
         {
             return Gap { partition, end: offset + 1 }.lost(&doubt);
         }
+        if let Some(lack) = chunk.guard.table.as_ref().and_then(|table| table.lack) {
+            self.reach.make_up_for(lack, &place())?;
+        }
         let size = NamedUpdate::size_of(routed.iter().map(|(_, update)| update));
         let begins_batch = self.expiries.note(routed, record.timestamp().to_millis().map_or(u64::MAX, |ms| ms as u64));
         if begins_batch || chunk.updates.iter().any(|updates| updates.size() + size > Body::UPDATES_MAX) {
@@ -690,6 +698,10 @@ impl Reader {
         let (topic, offsets) = (self.brokers.topic.clone(), chunk.offsets.clone());
         let caught_up_s = chunk.caught_up_s - chunk.caught_up_s % SAVED_STEP_S;
         let is_overtaken = offsets.iter().zip(&chunk.overtakers_ends).any(|(offset, end)| offset < end);
+        let mut table = chunk.guard.table.as_ref().map(|table| table.shown.clone());
+        if let Some(shown) = table.as_mut().filter(|_| offsets.len() > MARKED_PARTITIONS_MAX) {
+            shown.marks = Default::default();
+        }
         Position {
             version: VERSION,
             topic,
@@ -702,7 +714,7 @@ impl Reader {
             is_overtaken,
             keys: chunk.guard.keying,
             placing: (!self.trusts_keys).then_some(chunk.guard.moves.placing),
-            table: chunk.guard.table.as_ref().map(|table| table.shown.clone()),
+            table,
             row_sum: None,
             rows: None,
         }

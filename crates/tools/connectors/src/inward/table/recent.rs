@@ -4,14 +4,25 @@
 //! mark parts old records from new. But a row is locked until its change commits, so the changes of *one* row are in order.
 //! The exception is an insert, which is logged before it waits for a unique index. So that must also have the earlier commit, or find its row alive.
 //!
-//! A row's last change is never taken for a repeat. So forgetting a row can cost a claim, but never leaves a wrong edge.
+//! A row's last change is never taken for a repeat. So forgetting a row never leaves a wrong edge. It could cost a claim, which
+//! [`super::marks`] prevents.
 
 use std::collections::HashMap;
 
+use roundhouse_model::mix;
+
 use crate::inward::records::changes::{Change, Kind, Moment};
 
-/// At least so many rows are remembered, and at most twice as many.
+/// At least so many rows are remembered, and at most twice as many, until a repeat reaches back further.
 pub const RECENT_MAX: usize = 400_000;
+
+/// A partition's records since its last gap.
+#[derive(Clone, Copy)]
+pub struct Run {
+    pub number: u32,
+    /// Whether all earlier changes of the present one's millisecond are remembered.
+    pub has_millisecond: bool,
+}
 
 #[derive(Clone, Copy)]
 pub struct Last {
@@ -23,13 +34,22 @@ pub struct Last {
     pub is_alive: bool,
     /// Whether it may be a snapshot's row. A transaction that was open at the snapshot is not in it, yet has a lesser place.
     may_be_listed: bool,
+    /// Whether nothing tells if its insert was new, or a repeat from before its delete.
+    pub is_unsure: bool,
+    /// The [`token`] of the last change that left it alive, if that was in the millisecond of `moment`. Otherwise 0.
+    written: u32,
     /// For a live row, the delete that its insert has waited for. For a dead one, the change just before its delete.
     follows: Option<Moment>,
 }
 
+/// Tells a row's changes apart. With it in the row's hash, [`Recent`] remembers a change that another of its millisecond has followed.
+fn token(moment: Moment) -> u32 {
+    moment.place.iter().fold(moment.time_ms, |hash, part| mix(hash ^ part)) as u32 | 1
+}
+
 impl Last {
-    /// What is known after `next`, unless that is a repeat.
-    fn then(self, next: Self) -> Option<Self> {
+    /// What is known after `next`, unless that is a repeat. It is none if it `is_unseen`, and in the millisecond of a delete.
+    fn then(self, next: Self, is_unseen: bool) -> Option<Self> {
         let (awaited, is_same_run) = (self.follows.filter(|_| self.is_alive), self.run == next.run);
         if self.may_be_listed {
             return Some(Self { follows: Some(self.moment).filter(|_| is_same_run && !next.is_alive), ..next });
@@ -37,16 +57,24 @@ impl Last {
         let (moment, unmoved) = (next.moment, Self { moment: self.moment, key: self.key, ..next });
         if moment == Moment::default() {
             // An incremental snapshot may list a row whose insert is yet to come, so that is in no run.
-            return Some(Self { run: if self.is_alive && is_same_run { next.run } else { 0 }, ..unmoved });
+            return Some(Self {
+                run: if self.is_alive && is_same_run { next.run } else { 0 },
+                written: self.written,
+                ..unmoved
+            });
         }
         let marks = || awaited.into_iter().chain([self.moment]);
         if marks().any(|mark| moment.is_before(mark)) {
+            if self.is_alive && is_same_run && next.is_alive && next.written == self.written {
+                return Some(self);
+            }
             if !next.is_alive || (self.is_alive && is_same_run) || marks().any(|mark| moment.is_well_before(mark)) {
                 return None;
             }
             // Otherwise it may be a repeat, which the repeat of the delete must undo.
-            let is_new = !self.is_alive && is_same_run && self.follows.is_some_and(|it| it.is_before(moment));
-            return Some(Self { follows: is_new.then_some(self.moment), ..unmoved });
+            let is_first = self.follows.is_some_and(|it| it.is_well_before(moment));
+            let is_new = is_unseen || !self.is_alive && is_same_run && is_first;
+            return Some(Self { follows: is_new.then_some(self.moment), is_unsure: !is_new, ..unmoved });
         }
         // An update of the record's key is a delete and an insert at one moment.
         let has_moved = self.is_alive && moment.is_known() && moment == self.moment && next.key != self.key;
@@ -59,17 +87,31 @@ impl Last {
             (true, false) => Some(self.moment).filter(|_| is_same_run),
             (false, false) => self.follows.filter(|_| is_same_run && moment == self.moment),
         };
-        Some(Self { follows, ..next })
+        Some(Self { follows, is_unsure: self.is_unsure && moment == self.moment, ..next })
     }
 }
 
-#[derive(Default)]
 pub struct Recent {
+    /// How many rows make a generation.
+    capacity: usize,
     newer: HashMap<u128, Last>,
     older: HashMap<u128, Last>,
 }
 
 impl Recent {
+    pub fn new(capacity: usize) -> Self {
+        Self { capacity, newer: HashMap::new(), older: HashMap::new() }
+    }
+
+    /// Forgets the older generation and says so, if the newer is full.
+    pub fn turn(&mut self) -> bool {
+        let is_full = self.newer.len() >= self.capacity;
+        if is_full {
+            self.older = std::mem::take(&mut self.newer);
+        }
+        is_full
+    }
+
     pub fn get(&self, row: u128) -> Option<Last> {
         self.newer.get(&row).or_else(|| self.older.get(&row)).copied()
     }
@@ -79,21 +121,31 @@ impl Recent {
     }
 
     /// Notes a change and says so, unless a later one has been noted. It is in that `run`, and may leave the row alive.
-    pub fn admit(&mut self, row: u128, change: &Change, run: u32, is_alive: bool) -> bool {
+    pub fn admit(&mut self, row: u128, change: &Change, run: Run, is_alive: bool) -> bool {
         let last = self.get(row);
         let is_unchanged = change.kind == Kind::Stated
             && !change.is_streamed
             && is_alive
             && last.is_none_or(|last| last.may_be_listed);
         let may_be_listed = change.kind == Kind::Listed || is_unchanged;
-        let next = Last { moment: change.moment, key: change.record_key, run, is_alive, may_be_listed, follows: None };
-        let Some(change) = last.map_or(Some(next), |last| last.then(next)) else {
+        let (moment, key) = (change.moment, change.record_key);
+        let written = if is_alive && moment.is_known() && change.kind != Kind::Listed { token(moment) } else { 0 };
+        let next =
+            Last { moment, key, run: run.number, is_alive, may_be_listed, is_unsure: false, written, follows: None };
+        let Some(last) = last else {
+            self.newer.insert(row, next);
+            return true;
+        };
+        let is_seen = || written != 0 && self.get(row ^ u128::from(written)).is_some();
+        // After a delete that may have been a repeat itself, the row's last insert must come again.
+        let is_sure = !last.is_alive && !last.is_unsure && last.run == run.number && moment.is_before(last.moment);
+        let Some(next) = last.then(next, is_sure && run.has_millisecond).filter(|_| !(is_sure && is_seen())) else {
             return false;
         };
-        if self.newer.len() == RECENT_MAX {
-            self.older = std::mem::take(&mut self.newer);
+        if last.written != 0 && last.written != next.written && last.moment.time_ms == moment.time_ms {
+            self.newer.insert(row ^ u128::from(last.written), last);
         }
-        self.newer.insert(row, change);
+        self.newer.insert(row, next);
         true
     }
 }

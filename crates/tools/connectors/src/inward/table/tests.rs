@@ -13,6 +13,8 @@ pub const TRUSTED: &str = "--format debezium --trust-table";
 pub const BY_ID: &str = "--format debezium --row-key id";
 const UNWRAPPED: &str = "--format json --trust-table";
 
+const LACKS: Doubt = "it may be a repeat";
+
 pub type Edges = BTreeMap<(u64, u64), u32>;
 /// An id, the ends and a weight.
 type Row = [u64; 4];
@@ -66,7 +68,7 @@ impl Fed {
 
     pub fn with(decoder: Decoder) -> Self {
         Self {
-            table: Table::new(&decoder),
+            table: Table::new(&decoder, RECENT_MAX),
             decoder,
             edges: Edges::new(),
             ended_claims: Vec::new(),
@@ -83,6 +85,9 @@ impl Fed {
         }
         let (spot, change) = (Spot { partition: 0, is_only_partition: true }, self.decoder.change(key, value));
         let doubt = self.table.take(&self.decoder, spot, change, |_| true, &mut updates).unwrap();
+        if self.table.lack.is_some() {
+            return Some(LACKS);
+        }
         for update in updates.iter().map(|(_, named)| named.update) {
             let edge = self.decoder.graphs()[0].definition.shape().ordered(update.src, update.dst);
             match update.op {
@@ -135,7 +140,7 @@ proptest! {
             rows.retain(|row| row[0] != new[0]);
             rows.extend(after);
             // It is logged before the delete, and waits for that at the unique index.
-            let has_waited = std::mem::replace(&mut last_op, op) == "d" && op == "c" && is_later && waits[step as usize];
+            let has_waited = std::mem::replace(&mut last_op, op) == "d" && op == "c" && waits[step as usize];
             log.push(records(op, before, after, 2 * step - 3 * u64::from(has_waited), time_ms));
             fed.ended_claims.clear();
             for each in log.last().unwrap() {
@@ -190,31 +195,62 @@ fn an_unwrapped_insert_outlasts_the_repeat_of_a_delete_that_was_compacted_away()
     assert_eq!((fed.edges.len(), fed.ended_claims.len()), (1, 0));
 }
 
-/// It is open: see `journal/bugs/debezium-repeats-unnoticed.md`.
 #[test]
-#[should_panic(expected = "the repeat has ended a claim")]
 fn two_inserts_that_wait_in_one_millisecond_keep_their_claims() {
-    let (mut fed, row) = (Fed::new(TRUSTED), Some([1, 12, 40, 5]));
+    let row = Some([1, 12, 40, 5]);
     let (insert, delete) = (|lsn| record("c", None, row, lsn, 9), |lsn| record("d", row, None, lsn, 9));
-    for each in [insert(100), delete(300), insert(200), delete(400), insert(250), delete(400), insert(250)] {
-        assert_eq!(fed.take(&each), None);
+    for (flags, first, second) in [(TRUSTED, 200, 250), (TRUSTED, 250, 200), (BY_ID, 200, 250), (BY_ID, 250, 50)] {
+        let log = [insert(100), delete(300), insert(first), delete(400), insert(second)];
+        for start in 0..log.len() {
+            let mut fed = Fed::new(flags);
+            log.iter().chain(&log[start..]).for_each(|each| assert_eq!(fed.take(each), None));
+            assert_eq!(fed.edges.len(), 1);
+            assert_eq!(fed.ended_claims.len(), 2, "the repeat has ended a claim");
+        }
     }
-    assert_eq!(fed.edges.len(), 1);
-    assert_eq!(fed.ended_claims.len(), 2, "the repeat has ended a claim");
 }
 
-/// It is open: see `journal/bugs/debezium-repeats-unnoticed.md`.
+/// The insert may have waited for the delete, or have come before it and been sent again.
 #[test]
-#[should_panic(expected = "the repeat has ended a claim")]
-fn a_repeat_that_reaches_back_beyond_the_remembered_rows_ends_no_claim() {
+fn a_delete_stops_the_feed_if_only_a_missing_record_would_tell_that_it_is_a_repeat() {
     let (mut fed, row) = (Fed::new(TRUSTED), Some([1, 12, 40, 5]));
-    let (delete, insert) = (record("d", row, None, 100, 1), record("c", None, row, 200, 2));
-    assert_eq!([fed.take(&delete), fed.take(&insert)], [None; 2]);
-    let change = fed.decoder.change(None, Some(insert.1.as_bytes())).unwrap();
-    assert!((0..2 * recent::RECENT_MAX as u128).all(|other| fed.table.recent.admit(other, &change, 1, true)));
-    assert_eq!([fed.take(&delete), fed.take(&insert)], [None; 2]);
-    assert_eq!(fed.edges.len(), 1);
-    assert!(fed.ended_claims.is_empty(), "the repeat has ended a claim");
+    let (delete, insert) = (record("d", row, None, 300, 9), record("c", None, row, 200, 9));
+    fed.table.note_gap(0);
+    assert_eq!([fed.take(&delete), fed.take(&insert), fed.take(&delete)], [None, None, Some(LACKS)]);
+    assert_eq!(fed.table.lack, Some(Lack::Discarded));
+}
+
+#[test]
+fn a_repeat_that_reaches_back_beyond_the_remembered_rows_ends_no_claim() {
+    let row = Some([1, 12, 40, 5]);
+    let others = (3..40).map(|id| record("c", None, Some([id, id, 0, 1]), 100 * id, id));
+    let log =
+        Vec::from_iter([record("d", row, None, 100, 1), record("c", None, row, 200, 2)].into_iter().chain(others));
+    for (flags, row_count) in [(TRUSTED, 10), (BY_ID, 10), (TRUSTED, 40), (BY_ID, 40)] {
+        let mut fed = Fed::new(flags);
+        fed.table = Table::new(&fed.decoder, row_count);
+        log.iter().for_each(|each| assert_eq!(fed.take(each), None));
+        // Neither a long transaction nor a clock that has gone back looks like a repeat.
+        assert_eq!(fed.take(&record("c", None, Some([50, 50, 0, 1]), 150, 40)), None);
+        assert_eq!(fed.take(&record("c", None, Some([51, 51, 0, 1]), 9000, 1)), None);
+        assert_eq!(log.iter().find_map(|each| fed.take(each)), (row_count == 10).then_some(LACKS));
+        assert_eq!(fed.table.lack, (row_count == 10).then_some(Lack::Rows));
+        assert!(fed.ended_claims.is_empty(), "the repeat has ended a claim");
+    }
+}
+
+#[test]
+fn a_start_within_a_repeat_goes_by_the_saved_marks() {
+    let (mut fed, mut saved) = (Fed::new(TRUSTED), Marks::default());
+    saved.note(0, Moment { place: [0, 0, 900], time_ms: 9 });
+    let repeat = record("c", None, Some([1, 12, 40, 5]), 100, 1);
+    fed.table.horizons.leave_out(0, Lack::Records);
+    fed.table.horizons.recall(0, &fed.decoder.change(None, Some(repeat.1.as_bytes())).unwrap(), true);
+    assert_eq!(fed.take(&repeat), None);
+    fed.table.horizons.end_recall(&fed.table.shown.marks, &String::from(saved).try_into().unwrap());
+    for (lsn, doubt) in [(900, Some(LACKS)), (901, None)] {
+        assert_eq!(fed.take(&record("d", Some([2, 13, 41, 5]), None, lsn, 9)), doubt);
+    }
 }
 
 #[test]
