@@ -29,7 +29,7 @@ Labels such as K3 in the last column are [promises](../docs/promises.md), unless
 | B19 | `weight` holds 4.29 billion pairs of the greatest weight | open | Remote, and not tried: it takes more pairs than that in one graph. It has no failing test and no known issue. bugs/matching-bound-wraps.md |
 | B19 (first part) | 32-bit hash of requests | not real in practice | It takes a forced recovery from an uncommitted close with a checkpoint of that very batch, and then a chance of 1 in 4 billion. The hash is in `Job`, which cannot change while 0.2.0 may be a peer |
 | B20 | the chart's zones change under `helm template` | open | not tried again. A tool that only renders cannot see what is installed: bugs/chart-zones-change.md, docs/installing.md. No XF test |
-| B21 | Debezium's five wrong graphs | fixed | debezium.md. A change without a record and a false declaration are in limits.md |
+| B21 | Debezium's five wrong graphs | fixed | debezium.md. A change without a record and a false declaration can have no fix, and are known issues: bugs/debezium-says-too-little.md, XF `test_the_graph_is_the_table_although_…` |
 | B22 | client not told of a lost write | fixed | For idle clients, `load --wait` and subscribers: lost-receipt-passes-for-saved.md. A load that has ended, and the bound of 256 leaders, stay in docs/clients.md |
 | B23 | `--keep-edges` and `--replay` after a restore | impossible | Without a position, old deletes cannot be told from new ones. The default refuses: `test_old_deletes_end_no_claim_of_a_restored_graph`. That a `--batch` backup may lack positions was not looked at |
 | B24 | plain release in its claim's batch | not real | The contract judges claims after all other updates of their batch, and says to release only after the claim's 200 |
@@ -43,7 +43,7 @@ Labels such as K3 in the last column are [promises](../docs/promises.md), unless
 | B32 | Healing misses 90 s with large `routes` | speed | Seed 1643 missed it again, in a debug build with 16 nodes on three cores. `a_large_betweenness_catches_up_in_time_after_chaos` |
 | B33 | a lone cell or a follower slower than the writes | speed | nothing is lost, and both catch up when the writes slow down |
 | B34 | slow uplink | speed | A request must upload in about a quarter of the patience, which `--patience` raises. Its rows are truly reported as in doubt. `a_write_gets_through_an_uplink_of_a_tenth_of_a_megabit` |
-| B35 | stuck on a full cluster | open | Expiries now make room too. Deletes beyond two million updates, or in transactions with inserts, still wait for room. Nothing is lost or wrong |
+| B35 | stuck on a full cluster | open | Expiries now make room too. Deletes beyond two million updates, or in transactions with inserts, still wait for room: XF `test_a_delete_makes_room_although_…`. Nothing is lost or wrong |
 | B36 | `load --owner` gets 413 | fixed | `load` halves its requests, and a full graph now takes 256: `a_full_graph_on_the_smallest_nodes_takes_an_import_of_256_claims` |
 | B37, D18 | a halted graph stops all writes | fixed | bugs/halted-graph-fills-the-log.md. A slow graph can still fill a small log in its first 30 s, which is speed |
 | B38 | a majority restarts while a log node is dead | impossible | the dead node may have the only sound copy of an entry: `five_nodes_that_recover_without_one_member_can_lose_a_committed_entry` |

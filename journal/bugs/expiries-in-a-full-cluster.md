@@ -12,10 +12,4 @@
 
 **Cost.** Eight bytes for each waiting update. Whether an expiry has run out is judged by the connector's clock.
 
-**What is left.** Under manual batches the offer is still lost, as it is over HTTP. `test_an_offer_from_after_an_expiry_outlasts_it_in_a_manual_batch` is expected to fail. None of these was built:
-
-| option | why not |
-|---|---|
-| Close the batch | Only the operator may. |
-| Wait for the close | One such record would pass in each batch, so the feed could fall behind for ever. An operator who closes at a lag of 0 would never close. |
-| Send a clear before the offer | No op lifts the expiry, which would still act. One with a distant time would spare the claimed edges, and be charged for good. |
+Manual batches were [mended later](manual-batch-clears-a-later-offer.md).

@@ -14,3 +14,6 @@
 
 **What is left.** One transaction that sets more weights than there is room for edges. The log's leader does not know which edges exist, so it must count each as new, and to part the transaction would show half of it.
 `test_one_transaction_may_set_more_weights_than_a_quota_has_room_for_edges` is expected to fail.
+
+A transaction that deletes and inserts does not overtake either. Its inserts would be refused, and its deletes alone would be half of it. Reading further ahead than two million updates would take memory without bound.
+`test_a_delete_makes_room_although_its_transaction_also_inserts` is expected to fail.

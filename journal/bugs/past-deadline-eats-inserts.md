@@ -13,6 +13,6 @@ An expiry still acts at the start of the next batch. Acting at once was consider
 edges would then keep them for good if it is a moment late. Only a record's timestamp tells the two cases apart. So `from-kafka` waits for the batch
 to end before a record that names the vertex and was written after its expiry.
 
-**Cost.** One wait for a batch at each such record. The connector [cannot end a manual batch](expiries-in-a-full-cluster.md).
+**Cost.** One wait for a batch at each such record. Under manual batches, that is [a wait for the operator](manual-batch-clears-a-later-offer.md).
 
 **Test.** `a_bar_whose_fixed_time_has_passed_…` and `only_a_record_for_the_same_vertex_from_after_its_expiry_begins_a_batch`.

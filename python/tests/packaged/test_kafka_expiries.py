@@ -54,16 +54,67 @@ def test_an_expiry_makes_room_in_a_full_cluster(
     eventually("room", lambda: cluster.client().matching().edges == 0)
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/expiries-in-a-full-cluster.md")
+@pytest.mark.parametrize("restarts", [False, True])
 def test_an_offer_from_after_an_expiry_outlasts_it_in_a_manual_batch(
-    start: Start, broker: ModelBroker, connect: Connect
+    start: Start, broker: ModelBroker, connect: Connect, restarts: bool
 ) -> None:
     cluster = start(1, "--manual-batches")
     write_an_offer_after_an_expiry(broker)
-    connect(cluster, "from-kafka", *on(broker, "offers"))
-    eventually("every record", lambda: cluster.saved_updates() >= 3)
+    connector = connect(cluster, "from-kafka", *on(broker, "offers"))
+    if restarts:
+        eventually("the expiry", lambda: cluster.saved_updates() >= 2)
+        old, connector = connector, connect(cluster, "from-kafka", *on(broker, "offers"))
+        assert "taken over" in old.failure()
+    eventually("every record", lambda: cluster.saved_updates() >= 3 or "waits for the close" in connector.output)
     client = cluster.client()
+    client.close_batch()
+    eventually("the offer", lambda: cluster.saved_updates() >= 3)
     for _ in range(2):
         result = client.matching(min_batch=client.close_batch())
-    if result.graph_digest != digest([(3, 3)]):
-        raise LookupError(result)
+    assert result.graph_digest == digest([(3, 3)])
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_no_record_waits_for_an_expiry_whose_manual_batch_is_closed(
+    start: Start, broker: ModelBroker, connect: Connect, restarts: bool
+) -> None:
+    cluster = start(1, "--manual-batches")
+    broker.create("offers")
+    write(broker, {"op": "expire_left", "src": 3, "until_ms": 1})
+    connector, client = connect(cluster, "from-kafka", *on(broker, "offers")), cluster.client()
+    eventually("the expiry", lambda: cluster.saved_updates() >= 1)
+    client.matching(min_batch=client.close_batch())
+    if restarts:
+        connector.kill()
+        connect(cluster, "from-kafka", *on(broker, "offers"))
+    write(broker, {"op": "expire_left", "src": 4, "until_ms": 1}, {"src": 3, "dst": 3})
+    eventually("the offer", lambda: cluster.saved_updates() >= 3)
+
+
+def test_an_expiry_holds_up_no_offer_of_another_graph(start: Start, broker: ModelBroker, connect: Connect) -> None:
+    cluster = start(1, "--manual-batches")
+    broker.create("offers")
+    write(broker, {"in": "compat", "op": "expire_left", "src": 3, "until_ms": 1}, {"in": "routes", "src": 3, "dst": 4})
+    connector = connect(cluster, "from-kafka", *on(broker, "offers"), "--graph", "compat,routes", "--graph-field", "in")
+    eventually("the offer", lambda: connector.metric("updates_total") == 2)
+
+
+def test_a_start_after_an_expiry_does_not_wait_for_a_batch_without_updates(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("offers")
+    for count in (1, 2):
+        write(broker, {"op": "expire_left", "src": 3, "until_ms": 1})
+        connector = connect(cluster, "from-kafka", *on(broker, "offers"))
+        eventually("the expiry", lambda: cluster.saved_updates() >= count)  # noqa: B023
+        connector.kill()
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/manual-batch-clears-a-later-offer.md")
+def test_it_catches_up_within_one_manual_batch(start: Start, broker: ModelBroker, connect: Connect) -> None:
+    cluster = start(1, "--manual-batches")
+    write_an_offer_after_an_expiry(broker)
+    connector = connect(cluster, "from-kafka", *on(broker, "offers"))
+    eventually("every record", lambda: cluster.saved_updates() >= 3 or "waits for the close" in connector.output)
+    if cluster.saved_updates() < 3:
+        raise LookupError(connector.output)

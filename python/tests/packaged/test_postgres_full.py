@@ -162,3 +162,15 @@ def test_one_transaction_may_set_more_weights_than_a_quota_has_room_for_edges(
     )
     if client.matching(graph="g").weight <= 1_000:
         raise LookupError(connector.output)
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/feed-stuck-at-a-quota.md")
+def test_a_delete_makes_room_although_its_transaction_also_inserts(
+    gate: Gate, postgres: Postgres, connect: Connect
+) -> None:
+    block(gate, postgres, connect)
+    postgres.sql(f"DELETE FROM edges WHERE src < 3; {rows(5, 1)}")
+    postgres.sql("DELETE FROM edges WHERE src = 3")
+    eventually("the later delete", lambda: "delete,3,3" in gate.lines())
+    if "delete,1,1" not in gate.lines():
+        raise LookupError("it waits for room")

@@ -11,6 +11,7 @@ use roundhouse_client::{Body, Error, NamedUpdate};
 use roundhouse_model::Batch;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use super::backlog::Backlog;
 use super::{Groups, IDLE_TICK};
@@ -63,8 +64,10 @@ pub struct Feed<P> {
     overtakers_end: Option<P>,
     /// When the cluster was last found full.
     refused: Instant,
-    /// The batch of its last request, unless that is known to have ended.
-    open_batch: Option<Batch>,
+    /// The batch of its last request.
+    last_batch: Option<Batch>,
+    /// All updates up to it are in batches that have ended.
+    closed: Option<P>,
 }
 
 impl<P: Place> Feed<P> {
@@ -95,7 +98,8 @@ impl<P: Place> Feed<P> {
                     backlog,
                     overtakers_end: None,
                     refused,
-                    open_batch: None,
+                    last_batch: None,
+                    closed: None,
                 });
             }
             for feed in &mut feeds {
@@ -132,22 +136,50 @@ impl<P: Place> Feed<P> {
         !self.backlog.is_empty()
     }
 
-    /// Has the next updates go into a later batch than all before them, unless batches are manual.
+    /// A position up to which all updates are in batches that have ended.
+    #[cfg(feature = "kafka")]
+    pub fn closed(&self) -> Option<&P> {
+        self.closed.as_ref()
+    }
+
+    /// Has the next updates go into a later batch than all before them. If batches are manual, they wait for a close.
     #[cfg(feature = "kafka")]
     pub async fn end_batch(&mut self) -> Result<()> {
         self.backlog.end_batch();
-        self.await_close().await
+        if self.has_backlog() { Ok(()) } else { self.await_close().await }
     }
 
     async fn await_close(&mut self) -> Result<()> {
-        let mut retries = Retries::new(&self.context.metrics);
-        while let Some(batch) = self.open_batch {
-            match self.context.client.batch_time_ms(batch).await {
-                Ok(_) | Err(Error::Refused { status: 404 | 410, .. }) => self.open_batch = None,
+        let (mut retries, mut look_count) = (Retries::new(&self.context.metrics), 0);
+        while let Some(batch) = self.last_batch {
+            match self.has_ended(batch).await {
+                Ok(true) => break,
+                Ok(false) => {
+                    look_count += 1;
+                    if look_count == 10 {
+                        tracing::warn!(
+                            "the next record is from after an expiry, and waits for the close of batch {batch}"
+                        );
+                    }
+                    sleep(IDLE_TICK / 10).await;
+                    self.confirm().await?;
+                }
                 Err(error) => retries.outlast(Err(error.into())).await?,
             }
         }
+        self.closed = Some(self.position.clone());
         Ok(())
+    }
+
+    /// Whether none of the graph's updates up to `batch` is in the open batch. A batch without updates may stay open for good.
+    async fn has_ended(&self, batch: Batch) -> Result<bool, Error> {
+        match self.context.client.batch_time_ms(batch).await {
+            Ok(_) | Err(Error::Refused { status: 410, .. }) => Ok(true),
+            Err(Error::Refused { status: 404, .. }) => {
+                Ok(self.context.client.graph_state(self.graph.id).await?.is_some_and(|it| it.unpublished_updates == 0))
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// Saves up to [`Body::UPDATES_MAX`] updates, which were read on the way to `position`. It outlasts any outage of the
@@ -259,6 +291,7 @@ impl<P: Place> Feed<P> {
                         }
                         if position != Some(&found.position) {
                             self.position = serde_json::from_str::<Saved<P>>(&found.position)?.position;
+                            self.closed = None;
                             bail!(Rewound);
                         }
                         Ok(true)
@@ -303,7 +336,9 @@ impl<P: Place> Feed<P> {
         match self.context.client.advance_source(self.graph.id, &self.source, self.version, position, body).await {
             Ok(receipt) => {
                 self.version = receipt.position;
-                self.open_batch = Some(receipt.batch);
+                if self.last_batch.replace(receipt.batch).is_some_and(|last| last < receipt.batch) {
+                    self.closed = Some(self.position.clone());
+                }
                 if has_updates {
                     self.context.metrics.batch.set(receipt.batch.0 as i64);
                 }

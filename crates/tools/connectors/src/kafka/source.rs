@@ -26,7 +26,7 @@ use tokio::time::timeout;
 use super::brokers::{
     BrokerFlags, COMMITTED, Consumer, first_contact, partition_count, partitions_at, positions, watermarks,
 };
-use super::expiries::Expiries;
+use super::expiries::{Due, Expiries};
 use super::guard::{Guard, Reach, UNSOUND_KEYS, recall_table};
 use super::moves::Placing;
 use super::tails::{SavedTails, Tails};
@@ -109,6 +109,9 @@ struct Position {
     placing: Option<Placing>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     table: Option<Shown>,
+    /// The graph's expiries that may still be in the open batch.
+    #[serde(default, skip_serializing_if = "Due::is_none")]
+    due: Due,
     /// With `--row-key`, the checksum of the graph's rows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     row_sum: Option<u32>,
@@ -190,8 +193,9 @@ impl Gap {
 struct Chunk {
     /// For each graph.
     updates: Vec<Groups<Position>>,
-    /// Whether they must not share a batch with the chunks before.
-    begins_batch: bool,
+    /// For each graph, its [`Share::awaited`].
+    awaited: Vec<Option<u64>>,
+    expiries: Vec<Expiries>,
     /// For each graph, the checksum of its rows after those.
     row_sums: Vec<Option<u32>>,
     offsets: Vec<i64>,
@@ -210,8 +214,23 @@ struct Chunk {
     watched: Arc<Mutex<Watched>>,
 }
 
-/// Updates and a [`Position::row_sum`] for each graph, the position after them, and [`Chunk::begins_batch`].
-type Request = (Vec<(Groups<Position>, Option<u32>)>, Position, bool);
+impl Chunk {
+    /// The reader's place, with what is a graph's own.
+    fn position_of(&self, graph: usize, read: Position) -> Position {
+        Position { row_sum: self.row_sums[graph], due: self.expiries[graph].all, ..read }
+    }
+}
+
+/// One graph's part of a chunk.
+struct Share {
+    updates: Groups<Position>,
+    position: Position,
+    /// The [`Due::count`] of the last expiry whose batch they must not share.
+    awaited: Option<u64>,
+}
+
+/// A share for each graph.
+type Request = Vec<Share>;
 
 #[derive(Default)]
 struct Watched {
@@ -241,7 +260,6 @@ struct Reader {
     /// The table as the last session left it, and the offsets that it had come to.
     kept_table: Option<(Table, Vec<i64>)>,
     reach: Reach,
-    expiries: Expiries,
 }
 
 impl FromKafka {
@@ -258,7 +276,6 @@ impl FromKafka {
         let mut reader = Reader {
             kept_table: None,
             reach: Reach::new(self.replay),
-            expiries: Expiries::default(),
             mapping,
             brokers: self.brokers,
             decoder,
@@ -320,20 +337,22 @@ async fn save(
     progress: watch::Sender<Option<i64>>,
 ) -> Result<()> {
     let (mut all_saved, mut is_first) = (Instant::now(), true);
-    while let Some((updates, read, begins_batch)) = next_request(feeds, &mut queue, is_first).await? {
-        // An earlier session's last records may have been expiries.
-        if begins_batch || is_first {
-            try_join_all(feeds.iter_mut().map(Feed::end_batch)).await?;
-        }
+    while let Some(shares) = next_request(feeds, &mut queue, is_first).await? {
+        let offset_sum = shares[0].position.offsets.iter().sum();
         is_first = false;
         // A quiet graph's offsets move too, now and then, or the topic would discard the records that they point at.
         let is_for_all = all_saved.elapsed() >= IDLE_TICK;
         if is_for_all {
             all_saved = Instant::now();
         }
-        let due = feeds.iter_mut().zip(updates).filter(|(_, (updates, _))| is_for_all || !updates.is_empty());
-        try_join_all(due.map(async |(feed, (mut updates, row_sum))| {
-            let (saved, mut position) = (feed.position(), Position { row_sum, ..read.clone() });
+        let due = feeds.iter_mut().zip(shares).filter(|(_, share)| is_for_all || !share.updates.is_empty());
+        try_join_all(due.map(async |(feed, Share { mut updates, mut position, awaited })| {
+            let is_closed = |count| feed.closed().is_some_and(|closed| closed.due.count >= count);
+            position.due.first_ms.take_if(|_| is_closed(position.due.count));
+            if !awaited.is_none_or(is_closed) {
+                feed.end_batch().await?;
+            }
+            let saved = feed.position();
             let stops = updates.stops.iter_mut().map(|(_, stop)| stop);
             stops.chain([&mut position]).for_each(|position| position.keep_up_with(saved));
             // Flags that have made no update yet may still be put right.
@@ -344,7 +363,7 @@ async fn save(
         }))
         .await?;
         if !feeds.iter().any(Feed::has_backlog) {
-            progress.send_replace(Some(read.offsets.iter().sum()));
+            progress.send_replace(Some(offset_sum));
         }
     }
     Ok(())
@@ -389,6 +408,7 @@ impl Reader {
                 keys: Keying::default(),
                 placing,
                 table: None,
+                due: Due::default(),
                 row_sum: None,
                 rows: None,
             },
@@ -485,7 +505,8 @@ impl Reader {
         self.check_tails(&tails_before(&vec![i64::MAX; offsets.len()]), watermarks)?;
         let table = self.table_at(saved, &lows(watermarks))?;
         Ok(Chunk {
-            begins_batch: false,
+            awaited: vec![None; saved.len()],
+            expiries: saved.iter().map(|saved| Expiries::after(saved.due)).collect(),
             row_sums: (0..saved.len()).map(|graph| table.as_ref()?.sum(graph)).collect(),
             tails: tails_before(&offsets),
             updates: vec![Groups::default(); saved.len()],
@@ -635,14 +656,19 @@ impl Reader {
             self.reach.make_up_for(lack, &place())?;
         }
         let size = NamedUpdate::size_of(routed.iter().map(|(_, update)| update));
-        let begins_batch = self.expiries.note(routed, record.timestamp().to_millis().map_or(u64::MAX, |ms| ms as u64));
-        if begins_batch || chunk.updates.iter().any(|updates| updates.size() + size > Body::UPDATES_MAX) {
-            self.send(chunk, chunks)?;
-            chunk.begins_batch = begins_batch;
-        }
+        let written_ms = record.timestamp().to_millis().map_or(u64::MAX, |ms| ms as u64);
         routed.retain(|&(graph, _)| is_due(graph));
         routed.sort_by_key(|&(graph, _)| graph);
-        for group in routed.chunk_by(|one, next| one.0 == next.0) {
+        let groups = routed.chunk_by(|one, next| one.0 == next.0);
+        let awaited = Vec::from_iter(groups.clone().filter_map(|group| {
+            Some((group[0].0, chunk.expiries[group[0].0].awaited(group.iter().map(|it| it.1.update), written_ms)?))
+        }));
+        if !awaited.is_empty() || chunk.updates.iter().any(|updates| updates.size() + size > Body::UPDATES_MAX) {
+            self.send(chunk, chunks)?;
+            awaited.into_iter().for_each(|(graph, count)| chunk.awaited[graph] = Some(count));
+        }
+        for group in groups {
+            group.iter().for_each(|(graph, named)| chunk.expiries[*graph].note(named.update));
             chunk.updates[group[0].0].push(group.iter().map(|(_, update)| update.clone()));
             chunk.row_sums[group[0].0] = chunk.guard.table.as_ref().and_then(|table| table.sum(group[0].0));
         }
@@ -654,7 +680,8 @@ impl Reader {
         chunk.newest_ms = chunk.latest.insert(Witness::of(record, chunk.newest_ms)).newest_ms;
         for (graph, _) in routed.drain(..) {
             if chunk.updates[graph].wants_stop() {
-                let position = Position { row_sum: chunk.row_sums[graph], ..self.position(chunk) };
+                let read = self.position(chunk);
+                let position = chunk.position_of(graph, read);
                 chunk.updates[graph].stop_at(position);
             }
         }
@@ -679,11 +706,13 @@ impl Reader {
         self.check_topic(chunk)?;
         chunk.check_time = began.elapsed();
         self.rejects.sync()?;
-        let updates = chunk.updates.iter_mut().map(std::mem::take).zip(chunk.row_sums.iter().copied()).collect();
-        chunks
-            .blocking_send((updates, self.position(chunk), std::mem::take(&mut chunk.begins_batch)))
-            .ok()
-            .context("nothing is saved any more")
+        let read = self.position(chunk);
+        let shares = (0..chunk.updates.len()).map(|graph| Share {
+            updates: std::mem::take(&mut chunk.updates[graph]),
+            position: chunk.position_of(graph, read.clone()),
+            awaited: chunk.awaited[graph].take(),
+        });
+        chunks.blocking_send(shares.collect()).ok().context("nothing is saved any more")
     }
 
     /// Where the reading has got to.
@@ -715,6 +744,7 @@ impl Reader {
             keys: chunk.guard.keying,
             placing: (!self.trusts_keys).then_some(chunk.guard.moves.placing),
             table,
+            due: Due::default(),
             row_sum: None,
             rows: None,
         }
