@@ -3,6 +3,9 @@
 import re
 import signal
 from concurrent.futures import ThreadPoolExecutor, wait
+from copy import copy
+from functools import partial
+from typing import Any
 
 import networkx
 import numpy
@@ -14,7 +17,7 @@ from conftest import Cluster, Start
 
 from roundhouse import Client, Unavailable
 from roundhouse._results import Definition
-from roundhouse._tables import edge_updates, read_edges
+from roundhouse._tables import edge_updates, fitting_definition, read_edges
 
 
 def test_an_insert_that_creates_is_resumed(cluster: Cluster) -> None:
@@ -39,6 +42,46 @@ def test_merged_rows_are_not_counted_as_the_callers() -> None:
     rows = read_edges("insert", scipy.sparse.coo_array(([8, 3], ([0, 0], [1, 1]))), None, None, None, "min")
     updates, are_callers_rows = edge_updates(rows, lambda: Definition("matching", True))
     assert (updates["weight"].to_pylist(), are_callers_rows) == ([3], False)
+
+
+@pytest.mark.parametrize("rule", ["min", "max", "sum", "first", "last"])
+def test_rows_that_are_counted_as_the_callers_are_in_their_order(rule: Any) -> None:
+    chance, count = numpy.random.default_rng(1), 40_000
+    table = {"src": numpy.arange(count), "dst": chance.integers(0, 5000, count), "weight": chance.integers(1, 9, count)}
+    rows = read_edges("insert", table, None, None, None, rule)
+    updates, are_callers_rows = edge_updates(rows, lambda: Definition("matching", True))
+    assert are_callers_rows and updates["src"].to_pylist() == list(range(count))
+
+
+@pytest.mark.parametrize("kind", [networkx.Graph, networkx.DiGraph, networkx.MultiGraph, networkx.MultiDiGraph])
+@pytest.mark.parametrize(
+    "view",
+    [
+        lambda it: it.edges,
+        lambda it: it.edges(data=True),
+        lambda it: it.edges.data("weight"),
+        lambda it: it.edges(9, data=True),
+    ],
+)
+def test_a_view_of_edges_is_read_as_its_network_is(kind: Any, view: Any) -> None:
+    network = kind([(9, 2, {"weight": 5}), (9, 3, {"weight": 6})])
+    networkx.set_node_attributes(network, {9: 1, 2: 0, 3: 0}, "bipartite")
+    whole, seen = (read_edges("insert", edges, None, None, None) for edges in (network, view(network)))
+    for definition in Definition("matching", True), Definition("betweenness", True, directed=True):
+        ask = partial(copy, definition)
+        assert edge_updates(seen, ask) == edge_updates(whole, ask)
+        assert fitting_definition(seen, definition.measure) == fitting_definition(whole, definition.measure)
+
+
+def test_the_edges_of_one_carrier_are_deleted(client: Client) -> None:
+    network = networkx.complete_bipartite_graph(2, 2)
+    client.insert("compat", network)
+    assert client.matching(after=client.delete("compat", network.edges(3))).edges == 2
+
+
+def test_one_way_edges_create_a_directed_graph(client: Client) -> None:
+    receipt = client.insert("streets", networkx.DiGraph([(1, 2), (3, 2)]), create="betweenness")
+    assert client.graphs()["streets"].directed and client.score(2, graph="streets", after=receipt).score == 0
 
 
 def test_a_new_graph_loses_no_costs_directions_or_decimals(client: Client) -> None:

@@ -154,12 +154,6 @@ def read_edges(
     if may_have_states and repeats is None:
         ensure_no_history(ends, unused)
     table = partial(with_graphs_ids, ends, {"src": src, "dst": dst})
-    if is_a(edges, "networkx.classes.reportviews", "OutEdgeView"):
-        network = cast("Any", edges)._graph
-        sides = dict(network.nodes(data="bipartite"))
-        # The ends of such edges come in any order.
-        if not network.is_directed() and any(side is not None for side in sides.values()):
-            table = partial(graph_ends, list(network.edges()), sides, False, True)
     weights = read_weights(columns if weight else spare, weight)
     weights = replace(weights, is_beside_costs=not weight and has_weight_and_cost(spare))
     weights = replace(weights, is_third_field=isinstance(columns, Triples))
@@ -167,7 +161,18 @@ def read_edges(
         return Rows(op, table, weights, repeats, has_directions=True, doubt="directed")
     if weight is None and list(map(role_of, unused)) == ["owner"]:
         doubt = "claims"
-    return Rows(op, table, weights, repeats, doubt=doubt)
+    return _as_in_their_network(Rows(op, table, weights, repeats, doubt=doubt), edges)
+
+
+def _as_in_their_network(rows: Rows, edges: Any) -> Rows:
+    """Gives `rows` the sides and the directions of the NetworkX graph that their `edges` are a view of, if any."""
+    if not any(is_a(edges, "networkx.classes.reportviews", kind) for kind in ("OutEdgeView", "OutEdgeDataView")):
+        return rows
+    network = getattr(edges, "_viewer", edges)._graph
+    sides, is_directed = dict(network.nodes(data="bipartite")), network.is_directed()
+    if any(side in (0, 1) for side in sides.values()):
+        rows = replace(rows, table=partial(graph_ends, [edge[:2] for edge in edges], sides, is_directed, True))
+    return replace(rows, is_two_way=not is_directed, has_directions=is_directed)
 
 
 def read_mixed(updates: Updates) -> Rows:
@@ -244,7 +249,7 @@ def fitting_definition(rows: Rows, measure: str) -> dict[str, Any]:
             f"{costs[0]!r} may hold costs. If so, first call create_graph with objective='min_cost'. "
             "If it does not matter, add weight=False"
         )
-    table = rows.table(lambda: Definition(measure, is_weighted, ids="text"))
+    table = rows.table(lambda: Definition(measure, is_weighted, ids="text", directed=rows.has_directions))
     chosen: dict[str, Any] = {"ids": "text"} if table["src"].type == pa.string() else {}
     chosen |= {"weighted": True} if is_weighted and measure == "matching" else {}
     if measure == "betweenness" and rows.has_directions:

@@ -103,6 +103,9 @@ def one_weight_each(edges: pa.Table, rule: Repeats | None, definition: Definitio
     groups = pa.table([*ends, weights], ["src", "dst", "weight"]).group_by(["src", "dst"], use_threads=False)
     if rule is not None:
         src, dst, merged = groups.aggregate([("weight", rule)]).columns
+        # Grouping may reorder rows, and an error counts the saved ones in the caller's order.
+        if len(merged) == len(edges):
+            return edges
         merged = merged.cast(pa.string()).cast(pa.float64()) if pa.types.is_decimal(merged.type) else merged
         return pa.table({"src": src, "dst": dst, "weight": merged})
     spans = groups.aggregate([("weight", "min"), ("weight", "max")])

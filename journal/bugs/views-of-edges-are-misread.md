@@ -1,0 +1,14 @@
+# Python misread NetworkX's views of edges
+
+**Found by** a tester of the clients.
+
+**How it showed.** `G.edges(data=True)` and `G.edges(node)` ignored `bipartite`, so carriers became loads, and a delete of one carrier's edges deleted nothing. No view kept its graph's directions.
+And `create="betweenness"` refused a `DiGraph` with a one-way edge.
+
+**Cause.** Only the sides of `G.edges` itself were looked up. A new graph's definition was tried without directions.
+
+**Fix.** Every view takes its sides and directions from its graph, in one place. The definition is tried with the rows' directions.
+
+**Cost.** A program that wants a view's tuples as they come must give `list(view)`.
+
+**Test.** `test_a_view_of_edges_is_read_as_its_network_is`, `test_the_edges_of_one_carrier_are_deleted` and `test_one_way_edges_create_a_directed_graph`.
