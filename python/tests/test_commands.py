@@ -101,6 +101,21 @@ def test_bad_rows_that_are_left_out_still_count_as_rows(cluster: Cluster) -> Non
     assert cluster.saved_updates() == 30_000
 
 
+def test_an_index_of_pandas_in_parquet_is_not_taken_for_the_second_end(cluster: Cluster, tmp_path: Path) -> None:
+    frame, file = pl.DataFrame({"shipment": [1], "truck": [40]}).to_pandas(), tmp_path / "edges"
+    frame.set_index("shipment").to_parquet(file, index=True)
+    assert "`shipment` is the index of pandas" in cluster.run("load", file, fails=True).stderr.decode()
+    frame.set_index(["shipment", "truck"]).to_parquet(file)
+    cluster.run("load", file, "--wait")
+    assert list(cluster.client().pairs()) == [(1, 40)]
+
+
+@pytest.mark.parametrize("marked", ["40;", "40*", "*40", "40\u200b", "40_"])
+def test_a_stray_mark_gives_no_graph_text_ids(cluster: Cluster, tmp_path: Path, marked: str) -> None:
+    (file := tmp_path / "edges").write_text(f"load,carrier\n1,40\n2,{marked}\n")
+    assert "line 3: dst is" in cluster.json("load", file, "--graph", "new", "--create", "matching", fails=True)["error"]
+
+
 def test_bad_parquet_is_named(cluster: Cluster, tmp_path: Path) -> None:
     file = tmp_path / "edges.parquet"
     for sources, saved_rows, error in [

@@ -219,6 +219,12 @@ impl Choice {
                     src = src + 1,
                     dst = dst + 1
                 );
+                let goes_by_order = [src, dst].map(|end| heading.role(end)) == [Other; 2] && !layout.is_undirected();
+                ensure!(
+                    !goes_by_order || spare.table.is_index(src) || !spare.table.is_index(dst),
+                    "{} is the index of pandas, which is stored last, so either end may be the first: choose with --src and --dst",
+                    names[1]
+                );
                 Some((src, dst))
             }
             // Either the order or the names of `carrier,load` may be meant.

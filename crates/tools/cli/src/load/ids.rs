@@ -82,8 +82,11 @@ pub fn csv_ends(src: &Id, dst: &Id) -> String {
 }
 
 /// Whether `text` is a number in some country's spelling, as `-1 250,5` and `$5` are, and `2024-001` and `1.2.3` are not.
+///
+/// So is one with a stray mark, such as `40*`. But `#40` and `@40` are names.
 fn is_amount(text: &str) -> bool {
-    let digits = text.trim_matches(|c: char| "+-$€£¥%() ".contains(c));
+    let is_mark = |c: char| !c.is_alphanumeric();
+    let digits = text.trim_end_matches(is_mark).trim_start_matches(|c| is_mark(c) && !"#@".contains(c));
     let groups = Vec::from_iter(digits.split(['.', ',', '\'', ' ', '\u{a0}', '\u{202f}']));
     let is_grouped = groups.iter().all(|group| group.bytes().all(|byte| byte.is_ascii_digit()))
         && groups.iter().skip(1).rev().skip(1).all(|group| group.len() == 3);

@@ -36,6 +36,10 @@ pub trait Table {
     fn may_lack_header(&self) -> bool {
         false
     }
+    /// Whether a column was the index of a table of pandas, and so came before those that it is stored after.
+    fn is_index(&self, _column: usize) -> bool {
+        false
+    }
     /// Says which columns will be asked for. It is called once, before the first row.
     fn select(&mut self, layout: &Layout) -> Result<()>;
     /// Moves to the next row, if there is one.

@@ -190,6 +190,15 @@ impl Table for ParquetTable {
         })
     }
 
+    fn is_index(&self, position: usize) -> bool {
+        let metadata = self.file.metadata().file_metadata();
+        let name = metadata.schema_descr().column(position).path().string().into();
+        let of_pandas = metadata.key_value_metadata().into_iter().flatten().filter(|it| it.key == "pandas");
+        of_pandas
+            .filter_map(|it| serde_json::from_str::<serde_json::Value>(it.value.as_ref()?).ok())
+            .any(|it| it["index_columns"].as_array().is_some_and(|names| names.contains(&name)))
+    }
+
     fn select(&mut self, layout: &Layout) -> Result<()> {
         for position in layout.columns() {
             let descriptor = self.file.metadata().file_metadata().schema_descr().column(position);
