@@ -10,7 +10,7 @@ Labels such as K3 in the last column are [promises](../docs/promises.md), unless
 | B1 | first node with its old disk and file | impossible | while it hears nobody: bugs/first-node-with-an-old-file.md, XF test. No longer silent afterwards: bugs/second-log-ends-in-silence.md |
 | B2 | old copies of most disks | impossible | while no newer node runs: bugs/old-majority-goes-back.md, three XF tests. Fixed for a witness that returns late: bugs/late-witness-is-ignored.md. Only the log nodes and eight others are witnesses |
 | B3 | late plain request | impossible | A held request and a new one are the same bytes at the same time, and the contract demands that the new one be done. late-plain-request.md weighs five ways around. XF `a_plain_drop_that_a_proxy_has_held_back_spares_a_newer_graph` |
-| B4 | write applied twice after a recovery | fixed for a graph's last 128 producers; open beyond | bugs/repeat-after-a-recovery.md |
+| B4 | write applied twice after a recovery | fixed for a graph's last 128 producers, and for running clients; open beyond | bugs/repeat-after-a-recovery.md |
 | B5 | states in other languages | impossible | A cancelled row that is listed once has the form of a sound one. XF `test_a_row_that_nothing_tells_from_an_edge_is_refused` |
 | B6 | counts or a tall matrix as edges | impossible | The same bytes are a sound list of edges. The same XF test |
 | B7 | Debezium loses a live edge | fixed | The guess is gone: bugs/debezium-table-guessed.md; `an_incremental_snapshot_adds_no_second_row_and_takes_none_away` |
@@ -34,7 +34,7 @@ Labels such as K3 in the last column are [promises](../docs/promises.md), unless
 | B23 | `--keep-edges` and `--replay` after a restore | impossible | Without a position, old deletes cannot be told from new ones. The default refuses: `test_old_deletes_end_no_claim_of_a_restored_graph`. That a `--batch` backup may lack positions was not looked at |
 | B24 | plain release in its claim's batch | not real | The contract judges claims after all other updates of their batch, and says to release only after the claim's 200 |
 | B25 | salvage's limits and others | fixed in part; the rest impossible | The comparison with the last result is back (bugs/salvage-misses-losses.md). Nothing on disks that all went back, or on an emptied lone node, shows it. The early purge and `to-kafka` were not looked at |
-| B26 | two estimates of room after a recovery | open, by reading only | Not reproduced, and it has no test. It is in docs/known-issues.md. It loses no data and changes no answer. bugs/adopted-checkpoint-passes-the-cap.md |
+| B26 | two estimates of room after a recovery | open | Two tests show it in the log's accounts. No process was seen to pass its cap. It is in docs/known-issues.md. It loses no data and changes no answer. bugs/adopted-checkpoint-passes-the-cap.md |
 | B27 | memory that no budget has | open | not charged and not measured; no test |
 | B28 | the log's state takes 5.4 MiB of 5 | open | no new attempt; bugs/ledger-has-no-share.md, expected to fail: `a_cluster_state_at_every_cap_fits_the_logs_share_beside_a_whole_replica` |
 | B29 | 429 behind queued manual batches | fixed | `a_write_does_not_wait_long_for_the_manual_batches_that_were_queued_before_it` |

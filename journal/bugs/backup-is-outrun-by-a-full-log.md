@@ -17,4 +17,4 @@ once a newer checkpoint is stable it is out of reach, as the documents say.
 `a_backup_gets_checkpoints_at_its_batch_although_some_graph_always_has_one_pending` in `crates/sim/tests/graphs.rs`. The one after it has checkpoints that take over 8 s.
 
 **Left.** If manual batches are closed twelve times as fast as they are published, a pending checkpoint lies minutes back in the queue, and the patience runs out. So it would
-for the batch's result. `a_backup_gets_checkpoints_at_its_batch_although_manual_batches_pile_up` is expected to fail.
+for the batch's result. No checkpoint of a batch can be made before the batches ahead of it, and the only other way is to hold a full log, which refuses writes. `a_backup_gets_checkpoints_at_its_batch_although_manual_batches_pile_up` is expected to fail.

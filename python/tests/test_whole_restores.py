@@ -9,12 +9,13 @@ import sys
 import time
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 from urllib.request import Request, urlopen
 
 import pytest
 from conftest import PATIENCE_S, ROOT, Cluster, Start, eventually
 
-from roundhouse import Client
+from roundhouse import Client, Forgotten
 
 
 def ask(cluster: Cluster, path: str, body: bytes | None = None) -> Any:
@@ -227,13 +228,16 @@ def test_a_checkpoint_from_after_a_lost_restore_does_not_pass_for_the_newest(
     assert write(cluster, range(1))["graph_digest"] == digest
 
 
-def test_a_write_that_only_a_checkpoint_has_kept_is_not_applied_twice(start: Start) -> None:
-    cluster, repeated = start(3, "--checkpoint-every", "4KiB"), "compat/updates?producer=p&seq=1"
+def with_a_log_left_behind(start: Start) -> Cluster:
+    cluster = start(3, "--checkpoint-every", "4KiB")
     write(cluster, range(1))
     eventually("health", lambda: cluster.client().status().healthy)
     cluster.signal(signal.SIGKILL, 2)
     write(cluster, range(1))
-    receipt = ask(cluster, repeated, b"insert,7,7")
+    return cluster
+
+
+def delete_and_recover_from_checkpoints(cluster: Cluster) -> None:
     deleted: int = ask(cluster, "compat/updates", b"delete,7,7")["batch"]
 
     def is_in_all_checkpoints() -> bool:
@@ -247,5 +251,25 @@ def test_a_write_that_only_a_checkpoint_has_kept_is_not_applied_twice(start: Sta
         path.unlink()
     cluster.run("force-recovery", "--accept-data-loss")
     cluster.run("up")
+
+
+def test_a_write_that_only_a_checkpoint_has_kept_is_not_applied_twice(start: Start) -> None:
+    cluster, repeated = with_a_log_left_behind(start), "compat/updates?producer=p&seq=1"
+    receipt = ask(cluster, repeated, b"insert,7,7")
+    delete_and_recover_from_checkpoints(cluster)
     assert ask(cluster, repeated, b"insert,7,7") == receipt
     assert write(cluster, range(1))["edges"] == 2001
+
+
+def test_a_client_repeats_no_write_that_a_recovery_may_have_kept_and_forgotten(start: Start) -> None:
+    cluster = with_a_log_left_behind(start)
+    client = cluster.client()
+    with patch("roundhouse._producer._receipt_in", side_effect=KeyboardInterrupt), pytest.raises(KeyboardInterrupt):
+        client.insert("compat", [(7, 7)])
+    for number in range(200):
+        ask(cluster, f"compat/updates?producer=p{number}&seq=1", b"delete,8,8")
+    delete_and_recover_from_checkpoints(cluster)
+    with pytest.raises(Forgotten):
+        client.resume()
+    client.insert("compat", [(8, 8)])
+    assert write(cluster, range(1))["edges"] == 2002

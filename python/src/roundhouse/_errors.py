@@ -33,7 +33,7 @@ class Unreachable(Unavailable):
 
 
 class Forgotten(RoundhouseError):
-    """A write was in doubt for over an hour, and the cluster cannot say if it was applied. It will not be from now."""
+    """The cluster cannot say if a write was applied, after an hour or a forced recovery. It will not be from now."""
 
 
 class HistoryChanged(RoundhouseError):

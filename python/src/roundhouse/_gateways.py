@@ -59,6 +59,8 @@ _PAGES_MAX = 3
 """After so many of a proxy's 404s, and no other answer, a write asks whether its graph exists."""
 _REMEMBERED_S = 3600
 """A cluster remembers a producer for at least this long."""
+_TICKETS_PER_RECOVERY = 10**12
+"""A forced recovery hands out the upper half of its tickets if it cannot recognise every request that it has kept."""
 _BACKOFF_STEP_S = 0.01
 _BACKOFF_MAX_S = 0.2
 
@@ -88,6 +90,7 @@ class Gateways:
         self.seen = Seen()
         self.clock = Clock()
         self._ticket = "0"
+        self._forgetting_at = -1.0
         self._taken_over: set[str | None] = {None}
 
     @property
@@ -134,6 +137,15 @@ class Gateways:
             return all(each["name"] != graph for each in listed)
         return False
 
+    def _take_ticket(self, ticket: str) -> None:
+        if _shows_forgetting(self._ticket, ticket):
+            self._forgetting_at = self.clock.now()
+        self._ticket = ticket
+
+    def _precedes_forgetting(self, numbered: tuple[int, float] | None) -> bool:
+        """Whether a forced recovery may have kept a request, and would take its repeat for a new one."""
+        return numbered is not None and numbered[1] <= self._forgetting_at
+
     def _bookmark(self) -> dict[str, str]:
         return {"Roundhouse-Bookmark": self.seen.bookmark} if self.seen.bookmark else {}
 
@@ -163,7 +175,11 @@ class Gateways:
         early_deadline = time.monotonic() + _FIRST_CONTACT_PATIENCE_S
         ticket = {_TICKET: self._ticket} if (body is not None or method is not None) and is_repeatable else {}
         # The client's ticket may be from after an overdue request was forgotten, and have it applied again.
-        if writes_to not in self._taken_over or _is_overdue(numbered, self.clock):
+        if (
+            writes_to not in self._taken_over
+            or _is_overdue(numbered, self.clock)
+            or self._precedes_forgetting(numbered)
+        ):
             ticket[_TICKET] = "renew"
         bookmark = self._bookmark() if shows_bookmark else {}
         crowd_factors = _crowd_factors(len(self._urls))
@@ -205,8 +221,11 @@ class Gateways:
                 if in_doubt and _may_be_forgotten(numbered, self.clock, refusal.status):
                     raise Forgotten("after over an hour the cluster cannot say whether the request was applied")
                 if refusal.status == 412 and _TICKET in response.headers:
+                    self._take_ticket(response.headers[_TICKET])
+                    if in_doubt and self._precedes_forgetting(numbered):
+                        raise Forgotten("after a forced recovery the cluster cannot say if the request was applied")
                     in_doubt &= ticket.get(_TICKET) != "renew"
-                    self._ticket = ticket[_TICKET] = response.headers[_TICKET]
+                    ticket[_TICKET] = response.headers[_TICKET]
                     self._taken_over.add(writes_to)
                     pause_s = 0
                 elif refusal.status == 429:
@@ -268,6 +287,14 @@ def _may_be_forgotten(numbered: tuple[int, float] | None, clock: Clock, status: 
     return (
         numbered is not None and _is_overdue(numbered, clock) and (status == 409 or (status, numbered[0]) == (412, 1))
     )
+
+
+def _shows_forgetting(old: str, new: str) -> bool:
+    """Whether a forced recovery that has forgotten requests lies between two tickets."""
+    if not (old.isdecimal() and new.isdecimal()):
+        return False
+    within = int(new) % _TICKETS_PER_RECOVERY
+    return 0 < int(old) < int(new) - within and within >= _TICKETS_PER_RECOVERY // 2
 
 
 def _is_final(refusal: Refused, is_write_in_doubt: bool) -> bool:

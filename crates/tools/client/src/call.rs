@@ -37,6 +37,8 @@ const TURN: Duration = Duration::from_secs(10);
 /// A cluster remembers a producer for at least this long.
 const REMEMBERED: Duration = Duration::from_secs(3600);
 const TICKET: &str = "roundhouse-ticket";
+/// Each forced recovery has so many tickets. It hands out the upper half if it cannot recognise every request that it has kept.
+const TICKETS_PER_RECOVERY: u64 = 1_000_000_000_000;
 /// The codes that a gateway refuses with. Some proxies' errors have the same form, and other codes.
 const CODES: &[&str] = &[
     "bad_request",
@@ -121,12 +123,18 @@ impl Call {
         self.numbered.is_some_and(|(_, sent_at)| sent_at.elapsed().is_ok_and(|age| age > REMEMBERED))
     }
 
-    /// Whether `setback` is what a log that has forgotten it would say. Only a first request can pass for a new one.
-    fn may_be_forgotten(&self, setback: &Setback) -> bool {
-        let is_first = matches!(self.numbered, Some((1, _)));
-        self.is_overdue()
+    fn was_sent_before(&self, forgetting: Option<SystemTime>) -> bool {
+        self.numbered.is_some_and(|(_, sent_at)| Some(sent_at) <= forgetting)
+    }
+
+    /// Whether `setback` is what a log that has forgotten it would say.
+    ///
+    /// Only a first request can pass for a new one, unless it is from before a recovery's `forgetting`.
+    fn may_be_forgotten(&self, setback: &Setback, forgetting: Option<SystemTime>) -> bool {
+        let (is_first, is_from_before) = (matches!(self.numbered, Some((1, _))), self.was_sent_before(forgetting));
+        (self.is_overdue() || is_from_before)
             && match setback {
-                Setback::Void(_) => is_first,
+                Setback::Void(_) => is_first || is_from_before,
                 _ => matches!(setback, Setback::Refused(Error::Refused { status: 409, .. })),
             }
     }
@@ -144,11 +152,12 @@ struct Standing {
 }
 
 impl Standing {
-    fn at_first(call: &Call, ticket: u64) -> Self {
+    fn at_first(call: &Call, ticket: u64, forgetting: Option<SystemTime>) -> Self {
         let ticket = (call.method != Method::GET && call.repeat != Repeat::Unsafe).then_some(ticket);
         // The client's ticket may be from after an overdue request was forgotten, and have it applied again.
-        let is_owed = call.repeat == Repeat::Owed || call.is_overdue();
-        Self { ticket, is_renewing: call.repeat == Repeat::TakingOver || call.is_overdue(), in_doubt: is_owed, is_owed }
+        let is_overdue = call.is_overdue() || call.was_sent_before(forgetting);
+        let is_owed = call.repeat == Repeat::Owed || is_overdue;
+        Self { ticket, is_renewing: call.repeat == Repeat::TakingOver || is_overdue, in_doubt: is_owed, is_owed }
     }
 
     fn header(&self) -> Option<String> {
@@ -205,7 +214,8 @@ impl<I: VertexId> Client<I> {
     {
         let (began, deadline) = (Instant::now(), Instant::now() + self.options.patience);
         let (mut attempts, mut next_start) = (VecDeque::<Attempt<T>>::new(), Instant::now());
-        let mut standing = Standing::at_first(call, self.shared.ticket.load(Relaxed));
+        let forgetting = || *self.shared.forgetting.lock();
+        let mut standing = Standing::at_first(call, self.shared.ticket.load(Relaxed), forgetting());
         let (mut hedge_after, mut failures, mut last_word) = (self.options.hedge_after, 0, "silence".to_owned());
         let mut crowded_count = 0;
         loop {
@@ -240,7 +250,9 @@ impl<I: VertexId> Client<I> {
             standing.in_doubt |= matches!(outcome, Err(Setback::Unknown(_)));
             last_word = match outcome {
                 Ok(answer) => return Ok(answer),
-                Err(why) if (standing.in_doubt || !attempts.is_empty()) && call.may_be_forgotten(&why) => {
+                Err(why)
+                    if (standing.in_doubt || !attempts.is_empty()) && call.may_be_forgotten(&why, forgetting()) =>
+                {
                     return Err(Error::Forgotten);
                 }
                 Err(Setback::Void(ticket)) => {
@@ -306,7 +318,12 @@ impl<I: VertexId> Client<I> {
             self.shared.has_made_contact.store(true, Relaxed);
         }
         if let Some(&Setback::Void(ticket)) = setback {
-            self.shared.ticket.store(ticket, Relaxed);
+            let mut forgetting = self.shared.forgetting.lock();
+            let old = self.shared.ticket.swap(ticket, Relaxed);
+            let has_recovered = old > 0 && old / TICKETS_PER_RECOVERY < ticket / TICKETS_PER_RECOVERY;
+            if has_recovered && ticket % TICKETS_PER_RECOVERY >= TICKETS_PER_RECOVERY / 2 {
+                *forgetting = Some(SystemTime::now());
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use roundhouse_model::{Batch, NodeId};
@@ -64,6 +64,8 @@ pub(crate) struct Shared {
     pub has_made_contact: AtomicBool,
     /// The ticket that the log has last handed out to it, or 0.
     pub ticket: AtomicU64,
+    /// When it learnt that a forced recovery has forgotten requests which it may have kept.
+    pub forgetting: Mutex<Option<SystemTime>>,
     pub seen: Mutex<Seen>,
 }
 
@@ -96,6 +98,7 @@ impl Client {
             rotation,
             has_made_contact: false.into(),
             ticket: 0.into(),
+            forgetting: Mutex::default(),
             seen: Default::default(),
         };
         Ok(Self { shared: Arc::new(shared), options: Options::default(), graph: None, ids: PhantomData })

@@ -19,8 +19,10 @@ pub enum Error {
     /// No gateway has ever taken a connection from this client, so nothing was sent.
     #[error("the cluster is not running, or not at these addresses, and nothing was sent: {0}")]
     Unreachable(String),
-    /// A write has been in doubt for longer than the cluster remembers. It will not be applied from now on.
-    #[error("after over an hour the cluster cannot say whether the request was applied; it is not sent again")]
+    /// A write has been in doubt for longer than the cluster remembers, or a forced recovery has forgotten it. It will not be applied from now on.
+    #[error(
+        "after over an hour or a forced recovery the cluster cannot say whether the request was applied; it is not sent again"
+    )]
     Forgotten,
     /// The cluster contradicts what it has shown this client and its clones, whose reads and writes all fail from now on.
     /// A write that first meets this may have been applied.

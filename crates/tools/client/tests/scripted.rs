@@ -21,6 +21,8 @@ enum Reply {
     Status(u16),
     /// A 409 that names the producer's latest `seq`.
     Latest(u64),
+    /// A 412 with a new ticket.
+    Void(u64),
     /// The status, from a proxy and in its words.
     Foreign(u16),
     /// The same in the form of a gateway's error, with a code that no gateway has.
@@ -73,6 +75,10 @@ impl Script {
             Reply::Latest(seq) => {
                 let body = format!(r#"{{"error": {{"code": "conflict", "message": "its latest seq is {seq}: m"}}}}"#);
                 response.status(409).body(body.into())
+            }
+            Reply::Void(ticket) => {
+                let body = r#"{"error": {"code": "void_ticket", "message": "m"}}"#;
+                response.status(412).header("Roundhouse-Ticket", ticket).body(body.into())
             }
             Reply::Foreign(status) => response.status(status).body("no route".into()),
             Reply::Lookalike(status) => {
@@ -128,6 +134,25 @@ async fn a_write_keeps_its_number_and_body_until_it_is_saved() {
     for (_, target, body) in &script.requests.lock()[..3] {
         assert_eq!(target, "/v1/graphs/routes/updates?producer=p&seq=1");
         assert_eq!(body, "insert,3,9,250\ndelete,1,2\ndelete_vertex,4\n");
+    }
+}
+
+#[tokio::test]
+async fn a_write_in_doubt_is_not_repeated_after_a_recovery_that_has_forgotten_requests() {
+    let (whole, forgetful) = (1_000_000_000_001, 1_500_000_000_001);
+    for (old, status, new, is_forgotten) in [
+        (1, 503, forgetful, true),
+        (1, 503, whole, false),
+        (1, 429, forgetful, false),
+        (forgetful, 503, forgetful + 1, false),
+    ] {
+        let replies = [Reply::Void(old), Reply::Status(status), Reply::Void(new), SAVED, SAVED];
+        let mut producer = Script::serve(&replies, unhurried()).await.1.producer();
+        match producer.send(Graph::Compat, ONE_EDGE).await {
+            Err(Error::Forgotten) => assert!(is_forgotten),
+            outcome => assert!(outcome.is_ok() && !is_forgotten, "{outcome:?}"),
+        }
+        producer.send(Graph::Compat, ONE_EDGE).await.unwrap();
     }
 }
 

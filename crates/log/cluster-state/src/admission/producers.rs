@@ -4,7 +4,7 @@
 //! that are small enough to read through.
 
 use bytes::Bytes;
-use roundhouse_model::mix;
+use roundhouse_model::{Batch, mix};
 use roundhouse_protocol::{Producer, Receipt};
 use serde::{Deserialize, Serialize};
 
@@ -118,6 +118,15 @@ impl Latest {
     pub fn new(producer: &Producer, receipt: Receipt, now_ms: u64) -> Self {
         let (key, fingerprint) = (place(producer).1, fingerprint(producer));
         Self { key, seq: producer.seq, fingerprint, receipt, seen_minute: minute(now_ms) }
+    }
+
+    /// A record that says only when some request was made. It is before every checkpoint.
+    pub fn of_nobody(self) -> Self {
+        Self { key: [0; 8], seq: 0, receipt: Receipt { batch: Batch(0), position: 0 }, ..self }
+    }
+
+    pub fn is_of_nobody(&self) -> bool {
+        self.seq == 0
     }
 
     pub fn encode<'a>(records: impl Iterator<Item = &'a Self>) -> Vec<u8> {

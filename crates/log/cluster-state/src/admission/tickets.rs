@@ -14,6 +14,7 @@
 //!
 //! The refusal names a ticket that is honoured, so a client that is still there loses one round trip, and one that has gone
 //! is heard no more. The producer's history is asked first, so the refusal also proves that no earlier copy was applied.
+//! Only a forced recovery can take that proof away, and the new tickets then say so.
 
 use std::collections::BTreeMap;
 
@@ -22,6 +23,9 @@ use roundhouse_protocol::{Request, Ticket, VoidTicket};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterState, Obstacle};
+
+/// The tickets of a generation begin here, and not at 0, if it may have kept requests whose repeats it cannot recognise.
+const FIRST_AFTER_FORGETTING: u64 = 500_000_000_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Tickets {
@@ -51,8 +55,8 @@ impl Tickets {
     }
 
     /// Leaves out every number that a lost history may have handed out.
-    pub fn begin(&mut self, generation: u16) {
-        self.newest = Batch(0).in_generation(generation).0;
+    pub fn begin(&mut self, generation: u16, has_forgotten: bool) {
+        self.newest = Batch(if has_forgotten { FIRST_AFTER_FORGETTING } else { 0 }).in_generation(generation).0;
         self.void_all();
     }
 

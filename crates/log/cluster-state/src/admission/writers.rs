@@ -1,6 +1,7 @@
 //! The last requests that are in a graph, so that a repeat is known even after a forced recovery has lost the log that saved it.
 //!
 //! All producers are too many for every checkpoint. But a writer that is in doubt when the log is lost is among the last.
+//! If some were pushed out, the [tickets](super::tickets) after a recovery say so, and clients repeat nothing that is in doubt.
 //! These records never enter the table of producers, as a gap in that tells a writer that other requests have been lost.
 
 use roundhouse_model::{Batch, LayoutId};
@@ -15,6 +16,8 @@ const PER_GRAPH_MAX: usize = 128;
 const ALL_MAX: usize = 1_024;
 
 /// The latest request to one graph of each of its last producers, the oldest first.
+///
+/// Before those is [nobody's](Latest::of_nobody) record, for as long as any that was pushed out would be remembered.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Writers(Vec<Latest>);
 
@@ -38,23 +41,36 @@ impl Writers {
         self.0.retain(|it| it.is_remembered(now_ms));
     }
 
+    fn note(&mut self, latest: Latest, count_max: usize) {
+        self.0.retain(|it| it.key != latest.key);
+        let pushed_out = self.0.drain(..self.0.len().saturating_sub(count_max - 1)).next_back();
+        self.0.shrink_to(count_max + 1);
+        if let Some(last) = pushed_out {
+            self.0.reserve_exact(2);
+            self.0.insert(0, last.of_nobody());
+        }
+        self.0.push(latest);
+    }
+
     fn find(&self, producer: &Producer, now_ms: u64) -> Option<Latest> {
         Latest::find(self.0.iter().copied(), producer).filter(|it| it.is_remembered(now_ms))
     }
 }
 
 impl ClusterState {
-    /// Notes a request that has been applied. Claims are left out: their outcomes would be lost, so they must be judged again.
+    /// Notes a request that has been applied.
     pub(super) fn note_writer(&mut self, request: &Request, producer: &Producer, receipt: Receipt) {
-        if self.has_format_16() && request.job_share == 0 {
+        if self.has_format_16() {
             let latest = Latest::new(producer, receipt, self.now_ms);
             let count_max = (ALL_MAX / self.states.graphs.len()).clamp(1, PER_GRAPH_MAX);
-            let Writers(writers) = &mut self.graph_mut(request.measure).writers;
-            writers.retain(|it| it.key != latest.key);
-            writers.drain(..writers.len().saturating_sub(count_max - 1));
-            writers.shrink_to(count_max);
-            writers.push(latest);
+            self.graph_mut(request.measure).writers.note(latest, count_max);
         }
+    }
+
+    /// Whether an adopted checkpoint may have a request whose repeat would pass for a new one.
+    pub(crate) fn has_forgotten_writers(&self) -> bool {
+        let mut adopters = self.states.graphs.values().filter(|graph| graph.dropped_through > Batch(0));
+        adopters.any(|graph| graph.writers.0.first().is_some_and(Latest::is_of_nobody))
     }
 
     /// What the history of `producer` says of its request to the graph under `measure`.

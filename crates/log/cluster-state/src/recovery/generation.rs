@@ -112,7 +112,7 @@ impl ClusterState {
         self.lost_batches.push(proved.next()..Batch(0).in_generation(generation));
         renumber(&mut self.open_batch);
         self.clock.batches_mut().for_each(renumber);
-        self.tickets.begin(recovery_number);
+        self.tickets.begin(recovery_number, self.has_forgotten_writers());
         self.begin_era(Batch(0).in_generation(generation));
         self.rollback_witness = None;
         // A position is also the version of a source, which a client may have kept from the lost history.

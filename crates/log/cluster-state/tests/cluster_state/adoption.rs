@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use roundhouse_cluster_state::{
-    AdoptedNeed, Answer, Assignment, Closing, Command, Mark, Move, Obstacle, Remains, Task,
+    AdoptedNeed, Answer, Assignment, Closing, Command, Mark, MigrationPlan, Move, Obstacle, Remains, Task,
 };
-use roundhouse_model::{Batch, CellId, LayoutId, NodeId};
+use roundhouse_model::{Batch, CellId, Grid, LayoutId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
-use roundhouse_protocol::{Holding, Inventory, LayoutPlacement, NotedLayout, Receipt, Request};
+use roundhouse_protocol::{Holding, Inventory, LayoutPlacement, NotedLayout, Receipt, Refusal, Request, Ticket};
 use roundhouse_rounds::Need;
 
 use crate::bench::{Bench, delete, from, insert, report};
@@ -291,6 +291,43 @@ fn an_adopted_checkpoint_that_could_not_be_measured_is_not_run_until_it_has_been
     assert!(is_run_once_offered(&mut bench), "a late entry has taken a running cell away");
 }
 
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "the room is given out twice"]
+fn the_room_in_which_a_late_checkpoint_is_measured_is_kept_for_it() {
+    let mut bench = adopt_beside_a_large_graph(None);
+    let lent_bytes = bench.cluster_state.room_to_measure(NodeId(0), 1);
+    bench.status(insert(BETWEENNESS, MIB / 4));
+    assert!(bench.cluster_state.room_to_measure(NodeId(0), 1) >= lent_bytes, "the room is given out twice");
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "too little is reserved"]
+fn inserts_for_two_cells_keep_their_room_if_they_are_replayed_on_one() {
+    let fullness_after = |cells: [CellId; 2]| {
+        let mut bench = checkpointed(false);
+        (0..2).for_each(|_| _ = bench.run(false, [MIB, 0]));
+        assert_eq!(crate::sources::close_with_checkpoint(&mut bench), LOST_BATCH);
+        let part = bench.cluster_state.placement().measures[&MATCHING].clone();
+        let (layout, policy) = bench.plan.shape(true, Grid::new(1, 2));
+        let tasks = |cell| [Task::Run, Task::Relay, Task::Keep].map(|task| (NodeId(1), task, cell));
+        let (placement, need) = ([tasks(0), tasks(1)].concat(), Need { cell_bytes: MIB, ..Need::default() });
+        let plan = MigrationPlan { from: MATCHING, layout, policy, placement, need, saved_updates: 1, update_bytes: 0 };
+        assert_eq!(bench.commit(Command::MigrationPlan(Box::new(plan))), Answer::Noted);
+        for cell in cells {
+            bench.save(Request { reserve_bytes: vec![(cell, MIB)], ..insert(NEW, 0) }).unwrap();
+        }
+        // The move was never committed, and the lost history has made another, to one cell.
+        let mut moved = part;
+        Arc::make_mut(&mut moved.graph).former_ids = vec![MATCHING];
+        assert_eq!(recover(&mut bench, NEW, moved), (NEW, LOST_BATCH));
+        bench.cluster_state.fullness()
+    };
+    let (apart, together) = (fullness_after([0, 1].map(CellId)), fullness_after([0, 0].map(CellId)));
+    assert!(apart >= together, "too little is reserved");
+}
+
 #[test]
 fn a_graph_that_had_halted_gets_manual_batches_again_once_it_has_adopted_a_checkpoint() {
     let mut bench = checkpointed(true);
@@ -406,6 +443,17 @@ fn a_request_that_only_the_adopted_checkpoint_has_is_not_applied_again() {
     assert_eq!(bench.save(write("late", 1)).unwrap().batch.generation(), 1);
     bench.pass_ms(80 * 60_000);
     assert_eq!(bench.save(write("old", 1)).unwrap().batch.generation(), 1, "a name is free after its hour");
+}
+
+#[test]
+fn the_new_tickets_say_whether_a_repeat_could_pass_for_a_new_request() {
+    for (count, has_forgotten) in [(128, false), (129, true), (1000, true)] {
+        let write = |number| from(&format!("p{number}"), 1, 0, delete(MATCHING));
+        let (mut bench, _) = adopting_requests((0..count).map(write));
+        let refusal = bench.save(Request { ticket: Some(Ticket::Held(1)), ..write(count) });
+        let Err(Refusal::Void { ticket }) = refusal else { panic!("{refusal:?}") };
+        assert_eq!((ticket >= 1_500_000_000_000, bench.cluster_state.recovery_number()), (has_forgotten, 1));
+    }
 }
 
 /// Expected to fail: see docs/known-issues.md.

@@ -200,6 +200,11 @@ impl Results {
         self.catalog.borrow().standing(batch) == Standing::Expired
     }
 
+    /// Whether a forced recovery has given up the number `batch`.
+    pub fn is_lost(&self, batch: Batch) -> bool {
+        self.lost_batches.lock().iter().any(|lost| lost.contains(&batch))
+    }
+
     /// Waits for `event` until the `deadline`, or until newer waiting readers need the place.
     pub async fn long_poll(&self, deadline: Instant, event: impl Future) {
         self.long_polls.take().during(timeout_at(deadline, event)).await;
@@ -230,9 +235,7 @@ impl Results {
         }
         match standing() {
             Standing::Readable(result) => Ok(result),
-            _ if self.lost_batches.lock().iter().any(|lost| lost.contains(&batch)) => {
-                Err(Error::not_found(format!("batch {batch} was lost in a forced recovery")))
-            }
+            _ if self.is_lost(batch) => Err(Error::not_found(format!("batch {batch} was lost in a forced recovery"))),
             Standing::Skipped => Err(Error::not_found(format!("this measure skipped batch {batch}"))),
             Standing::Unheard => Err(Error::not_found(format!("batch {batch} has not been published"))),
             Standing::Expired => Err(expired(batch)),

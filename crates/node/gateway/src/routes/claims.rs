@@ -15,7 +15,7 @@ use axum::{Extension, Json};
 use futures::future::try_join;
 use roundhouse_matching::{Side, Table};
 use roundhouse_model::{Batch, NAME_BYTES_MAX, Op, Term, Update, leading_csv_field};
-use roundhouse_protocol::{FindFormer, Life, Published, Request, Ticket};
+use roundhouse_protocol::{FindFormer, GetGraph, Life, Published, Request, Ticket};
 use roundhouse_rounds::{Key, Namer};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -177,7 +177,12 @@ pub(super) async fn claim(
         (!is_published).then(|| gateway.claims.places.clone().try_acquire_owned()).transpose().map_err(crowded)?;
     let answer = async move {
         let outcome = async {
-            let judging = graph.results.first_from(receipt.batch).await;
+            let mut judging = graph.results.first_from(receipt.batch).await;
+            if graph.results.is_lost(receipt.batch) {
+                // A checkpoint has it, or it is judged in a batch with a new number, which may be yet to come.
+                Box::pin(all_judged(&gateway, &graph)).await?;
+                judging = None;
+            }
             let _lookup = gateway.claims.lookups.acquire().await;
             // Boxed, so that it takes no memory while the claim waits.
             Box::pin(outcome(&gateway, &graph, claim, &ends, judging)).await
@@ -194,6 +199,14 @@ pub(super) async fn claim(
     };
     // A claim without a place keeps its turn, which is what caps those.
     Ok(if may_answer_later.is_some() && !is_published { Later(Box::pin(answer)).into_response() } else { answer.await })
+}
+
+/// Waits until every claim that has been saved for `graph` is in its newest result.
+async fn all_judged(gateway: &Gateway, graph: &Graph) -> Result<(), Error> {
+    let name = &graph.entry.name;
+    let state = gateway.log.ask(&GetGraph(name.clone()), LOG_TIMEOUT).await?.ok_or_else(|| Error::no_graph(name))?;
+    graph.results.first_from(state.claims_through).await;
+    Ok(())
 }
 
 fn respond(receipt: roundhouse_protocol::Receipt, outcome: Outcome) -> Response {

@@ -443,3 +443,38 @@ fn an_adopted_checkpoint_waits_for_room_and_says_so_and_goes_on_whole_once_there
         sim.await_health();
     }
 }
+
+const CLAIMS: &str = "graphs/compat/matching/claims?producer=p&seq=1";
+const CLAIM: &str = r#"{"left": 1, "right": 1, "owner": 7}"#;
+
+#[test]
+fn a_claim_that_only_a_checkpoint_has_kept_is_not_judged_again() {
+    for (update, reason) in [("release,1,1,7", Some("not_held")), ("delete,2,2", None)] {
+        let mut sim = start(Cluster::of_size(3));
+        load(&mut sim, "compat", 0);
+        let old_log = log_of(&mut sim, KEPT);
+        assert_eq!(insist(&mut sim, Method::POST, CLAIMS, CLAIM)["granted"], true);
+        insist(&mut sim, Method::POST, "graphs/compat/updates", update);
+        load(&mut sim, "compat", 100);
+        recover_from(&mut sim, KEPT, old_log);
+        let again = insist(&mut sim, Method::POST, CLAIMS, CLAIM);
+        assert_eq!((again["granted"].as_bool(), again["reason"].as_str()), (Some(reason.is_none()), reason));
+    }
+}
+
+#[test]
+fn a_claim_whose_batch_has_a_new_number_is_not_answered_from_an_earlier_one() {
+    let mut sim = start(Cluster { manual_batches: true, round_delay_ms: 1000, ..Cluster::of_size(3) });
+    sim.hold_batch_open();
+    insist(&mut sim, Method::POST, "graphs/compat/updates", "insert,1,1");
+    insist(&mut sim, Method::POST, "batches", "");
+    let _unanswered = sim.machines.send_plain(KEPT, Method::POST, &format!("/v1/{CLAIMS}"), CLAIM.into());
+    sim.run_for(SECOND / 2);
+    sim.machines.force_recovery(&[]);
+    sim.machines.start_all();
+    insist(&mut sim, Method::GET, "graphs/compat/matching", "");
+    let (status, early) = send(&mut sim, Method::POST, &format!("/v1/{CLAIMS}"), CLAIM);
+    assert_eq!(status, 503, "it has not been judged: {early}");
+    insist(&mut sim, Method::POST, "batches", "");
+    assert_eq!(insist(&mut sim, Method::POST, CLAIMS, CLAIM)["granted"], true);
+}
