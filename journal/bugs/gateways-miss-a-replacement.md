@@ -1,4 +1,4 @@
-# After a `replace`, the old gateway stayed ready and the new one had no address
+# After a `replace`, the new gateway had no address
 
 **Found by.** A tester of the members.
 
@@ -6,8 +6,11 @@
 
 **Cause.** Both went by the configuration that the process had read at its start.
 
-**Fix.** `/readyz` is 503 once the placement no longer has the node as a gateway. A gateway asks any other that its file lacks for that one's address.
+**Fix.** A gateway asks any other that its file lacks for that one's address.
+
+`/readyz` was also made 503 on a replaced node, and that was undone. An outside recorder showed that it broke the promise that `/readyz` stays 200 (H13).
+Such a node still answers rightly, so its 200 was no bug.
 
 **Cost.** One new call, from format 16. `/v1/nodes` waits up to half a second for such a gateway if it is down, and then has `null` for it.
 
-**Test.** `a_replaced_node_that_runs_on_is_not_ready_and_the_others_list_its_successors_address` in `sim`.
+**Test.** `a_replaced_node_that_runs_on_stays_ready_and_the_others_list_its_successors_address` in `sim`.

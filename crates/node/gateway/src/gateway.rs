@@ -10,7 +10,7 @@ use roundhouse_environment::{Call, Host};
 use roundhouse_model::{FormatVersion, NodeId};
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{
-    FromLeader, GetHttpAddress, GetLogObstacle, GetStatus, GetVitals, LogClient, LogObstacle, Placement, Status, Vitals,
+    FromLeader, GetHttpAddress, GetLogObstacle, GetStatus, GetVitals, LogClient, LogObstacle, Status, Vitals,
 };
 
 use crate::coalesce::Coalesced;
@@ -96,14 +96,6 @@ impl Gateway {
             self.graphs.confirm().await?;
         }
         Ok(self.host.format() >= format)
-    }
-
-    /// Whether it has been replaced. One that has yet to join has a higher id than all members.
-    pub fn has_left(&self) -> bool {
-        let next = |placement: &Placement| {
-            placement.nodes.iter().find(|it| it.roles.gateway && it.id >= self.host.id()).map(|it| it.id)
-        };
-        self.cells.placement().and_then(|it| next(&it)).is_some_and(|id| id != self.host.id())
     }
 
     /// Whether it has ever caught up, or knows all that it can while the log has no leader.

@@ -158,7 +158,7 @@ fn get(sim: &mut Simulation, node: u32, path: &str) -> (u16, String) {
 }
 
 #[test]
-fn a_replaced_node_that_runs_on_is_not_ready_and_the_others_list_its_successors_address() {
+fn a_replaced_node_that_runs_on_stays_ready_and_the_others_list_its_successors_address() {
     let mut sim = started(&Cluster::of_size(3));
     assert_eq!(get(&mut sim, 0, "/readyz").0, 200);
     let call = replacement(&mut sim, 0, "new");
@@ -167,7 +167,8 @@ fn a_replaced_node_that_runs_on_is_not_ready_and_the_others_list_its_successors_
         sim.run_for(SECOND);
     }
     sim.run_for(5 * SECOND);
-    assert_eq!([0, 1, 3].map(|node| get(&mut sim, node, "/readyz").0), [503, 200, 200]);
+    assert_eq!([0, 1, 3].map(|node| get(&mut sim, node, "/readyz").0), [200; 3]);
+    assert_eq!(get(&mut sim, 0, "/v1/graphs/compat/matching").0, 200, "it is ready, but does not serve");
     let address = sim.machines.plan.cluster().nodes[3].http_address();
     assert!(get(&mut sim, 1, "/v1/nodes").1.contains(&address));
 }

@@ -34,9 +34,6 @@ pub(super) async fn healthz(State(gateway): Shared) -> Result<&'static str, Erro
     ),
 )]
 pub(super) async fn readyz(State(gateway): Shared) -> Result<&'static str, Error> {
-    if gateway.has_left() {
-        return Err(Error::unavailable("this node has been replaced"));
-    }
     if gateway.serves_stale_reads() { Ok("ok\n") } else { healthz(State(gateway)).await }
 }
 
