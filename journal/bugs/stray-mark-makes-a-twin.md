@@ -3,11 +3,12 @@
 **Found by** a tester of the clients.
 
 **How it showed.** One `40*` among numbers had `load --create` choose text ids, so truck 40 got two loads. 0.2.0 named the bad row.
+Likewise a last row `Total,2,16` became an edge, and `1 -> 40` one to the vertex `->`.
 
-**Cause.** Since codes such as `2024-001` count as names, all did but amounts.
+**Cause.** All but amounts and missing values counted as names.
 
-**Fix.** A number with marks around it is a bad number, unless it begins with `#` or `@`.
+**Fix.** A number with marks around it is a bad number, unless it begins with `#` or `@`. So is `Total` among numbers. An arrow is a name only in quotes.
 
 **Cost.** None.
 
-**Test.** `test_a_stray_mark_gives_no_graph_text_ids`.
+**Test.** `test_a_stray_mark_gives_no_graph_text_ids` and `test_totals_and_arrows_become_no_vertices`.

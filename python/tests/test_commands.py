@@ -116,6 +116,16 @@ def test_a_stray_mark_gives_no_graph_text_ids(cluster: Cluster, tmp_path: Path, 
     assert "line 3: dst is" in cluster.json("load", file, "--graph", "new", "--create", "matching", fails=True)["error"]
 
 
+@pytest.mark.parametrize(
+    ("text", "error"),
+    [("load,carrier,price\n1,40,9\n2,41,7\nTotal,2,16\n", "src is `Total`"), ("1 -> 40\n2 -> 41\n", "dst is `->`")],
+)
+def test_totals_and_arrows_become_no_vertices(cluster: Cluster, tmp_path: Path, text: str, error: str) -> None:
+    (file := tmp_path / "edges").write_text(text)
+    flags = ["--graph", "new", "--create", "matching", "--weighted"]
+    assert error in cluster.json("load", file, *flags, fails=True)["error"]
+
+
 def test_bad_parquet_is_named(cluster: Cluster, tmp_path: Path) -> None:
     file = tmp_path / "edges.parquet"
     for sources, saved_rows, error in [

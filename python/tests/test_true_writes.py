@@ -84,6 +84,11 @@ def test_one_way_edges_create_a_directed_graph(client: Client) -> None:
     assert client.graphs()["streets"].directed and client.score(2, graph="streets", after=receipt).score == 0
 
 
+def test_dicts_are_no_updates(client: Client) -> None:
+    with pytest.raises(ValueError, match="an update is a tuple"):
+        client.apply("compat", [{"op": "insert", "src": 1, "dst": 2}])  # type: ignore[list-item]
+
+
 def test_a_new_graph_loses_no_costs_directions_or_decimals(client: Client) -> None:
     with pytest.raises(ValueError, match="may hold costs"):
         client.insert("a", {"src": [1], "dst": [2], "cost": [3]}, create="matching")

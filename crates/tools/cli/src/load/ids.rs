@@ -2,13 +2,13 @@
 
 use std::borrow::Cow;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use roundhouse_client::{Id, VertexId};
 use roundhouse_model::checked_name;
 
 use super::input::{Field, Table};
 use super::layout::Layout;
-use super::names::{Role, is_placeholder};
+use super::names::{Role, is_no_id_among_numbers};
 use super::numbers::{Padding, whole};
 use super::preamble::is_numeric;
 use super::second_header::{ensure_no_header, is_underline};
@@ -38,13 +38,23 @@ pub fn name_in<'a>(
     let quoted = column.and_then(|at| table.quoted(at));
     let field = quoted.or_else(|| table.field(column?)).unwrap_or(Field::Missing);
     let name = name(role, field)?;
-    if quoted.is_none() && (is_doubtful(&name) || *has_only_numbers == Some(true) && is_placeholder(name.as_bytes())) {
+    ensure!(
+        quoted.is_some() || !is_arrow(&name),
+        "{role} is {field}, which may stand between an edge's ends. Leave it out. If it is a name, put it in quotes, or add --verbatim-ids"
+    );
+    if quoted.is_none()
+        && (is_doubtful(&name) || *has_only_numbers == Some(true) && is_no_id_among_numbers(name.as_bytes()))
+    {
         bail!(
             "{role} is {field}, which may be a missing value or a number that has lost its spelling. If it is a name, put it in quotes, or add --verbatim-ids"
         );
     }
     *has_only_numbers = Some(*has_only_numbers != Some(false) && name.bytes().all(|byte| byte.is_ascii_digit()));
     Ok(name)
+}
+
+fn is_arrow(name: &str) -> bool {
+    ["->", "<-", "<->", "--", "-->", "=>", "→"].contains(&name)
 }
 
 /// Whether it is like `#N/A`, `\N`, `17.0` or `1.23457E+11`.
@@ -66,8 +76,9 @@ pub fn csv_ends(src: &Id, dst: &Id) -> String {
         name.starts_with(['#', '%', '`', ' ', '\u{feff}'])
             || name.ends_with(' ')
             || is_doubtful(name)
+            || is_arrow(name)
             || is_underline(name.as_bytes())
-            || is_placeholder(name.as_bytes())
+            || is_no_id_among_numbers(name.as_bytes())
             || name.parse::<f64>().is_ok() && !name.bytes().all(|byte| byte.is_ascii_digit())
     };
     let field = |id: &Id, is_first: bool| match id {
@@ -95,7 +106,7 @@ fn is_amount(text: &str) -> bool {
 
 /// Whether `field` is more like a name than like a bad number.
 pub fn is_word(field: Option<Field>) -> bool {
-    matches!(field, Some(Field::Text(text)) if checked_name(text).is_ok_and(|it| !is_amount(it)) && !is_placeholder(text))
+    matches!(field, Some(Field::Text(text)) if checked_name(text).is_ok_and(|it| !is_amount(it)) && !is_no_id_among_numbers(text))
 }
 
 /// One of the file's ids that a graph of numbers would not take, or would not keep apart from another.

@@ -213,6 +213,11 @@ pub fn is_placeholder(text: &[u8]) -> bool {
         || is_among(text, &["inf", "tbd", "tba", "tbc", "?", "??", "???", "unknown", "pending", "missing"])
 }
 
+/// Whether `text` is such a one, or begins a row of totals.
+pub fn is_no_id_among_numbers(text: &[u8]) -> bool {
+    is_placeholder(text) || is_among(text, &["total", "totals", "subtotal", "grand total", "sum"])
+}
+
 /// Whether a column that has `sample` may hold numbers: it has a digit and is no date, or it stands for a missing value.
 pub fn may_be_number(sample: &str) -> bool {
     is_missing(sample.as_bytes())
