@@ -26,3 +26,16 @@ The host was busy and grew quieter, which favours the new code, so its lower p99
 | pair wait p99 of new loads, ms | 1725, 1827, 1676 | 1808, 1858, 1852 |
 
 CPU, pair wait and the share after a storm were a little worse in all three pairs. Three runs of one seed are weak evidence for such small differences.
+
+    python3 peers/rows.py dense --edges 50M --nodes 128 --rate 500k --fault kill,pause --victim worker,leader --duration 45s --seed 1141 --quality-samples 0
+
+| | 3e8a577a | 8172985f |
+|---|---|---|
+| freshness p99, ms | 591, 696, 676 | 694, 542, 693 |
+| longest gap, ms | 797, 1017, 970 | 975, 777, 800 |
+| proved share, median | 0.998, 0.998, 0.997 | 0.997, 0.997, 0.997 |
+| churn, % a second | 1.49, 1.49, 1.49 | 1.50, 1.51, 1.48 |
+| CPU-s a million updates | 17.4, 18.2, 16.5 | 18.4, 19.3, 20.4 |
+| waiting for the host's processors, s | 3, 42, 7 | 36, 82, 630 |
+
+CPU was higher in all three pairs, but so was the wait for the host, so these runs cannot tell the code's cost from the noise.

@@ -26,7 +26,7 @@ Labels such as K3 in the last column are [promises](../docs/promises.md), unless
 | B17 | console says "Released" | not real | It says so only after its release was saved and a result from then on lacks the claim. Who ended the claim first changes no booking |
 | B18 | two backups both succeed | fixed | bugs/two-backups-in-one-folder.md |
 | B19 | `error_bound` leans on near-normal errors | not real | It is no proof, but no excess of misses is known: `misses.rs` and `coverage.rs` count them for every method |
-| B19 | `weight` holds 4.29 billion pairs of the greatest weight | open | Remote, and not tried: it takes more pairs than that in one graph. It has no failing test and no known issue. bugs/matching-bound-wraps.md |
+| B19 | `weight` holds 4.29 billion pairs of the greatest weight | open | Remote, and not tried: it takes more pairs than that in one graph. It is a known issue, too large for a test. bugs/matching-bound-wraps.md |
 | B19 (first part) | 32-bit hash of requests | not real in practice | It takes a forced recovery from an uncommitted close with a checkpoint of that very batch, and then a chance of 1 in 4 billion. The hash is in `Job`, which cannot change while 0.2.0 may be a peer |
 | B20 | the chart's zones change under `helm template` | open | not tried again. A tool that only renders cannot see what is installed: bugs/chart-zones-change.md, docs/installing.md. No XF test |
 | B21 | Debezium's five wrong graphs | fixed | debezium.md. A change without a record and a false declaration can have no fix, and are known issues: bugs/debezium-says-too-little.md, XF `test_the_graph_is_the_table_although_…` |
@@ -75,7 +75,7 @@ Labels such as K3 in the last column are [promises](../docs/promises.md), unless
 | B63 | rare results of many busy graphs; 429 for a minute after a fault | speed | both are bounded delays by design: bugs/busy-graphs-use-up-results.md, false-507-that-passes-by-itself.md |
 | B64 | `.` and `..`, and other caveats | fixed | dots-vanish-from-a-path.md; for quotas, clients-pass-their-rights.md. The contract allows 507 for durations and 410 after an upgrade. A manual batch's time and `to-kafka`'s repeats were not examined |
 | B65, D39 | one large change takes many rounds | open | Three tests in the matching's rounds.rs are expected to fail. Whole restarts are gone |
-| B66, D13 | an exact solve holds results up; costs rest above the least | open | Both are known issues without a test. That `prices_come_down_…` passes is no luck: eight seeds in two sizes of cell had a mean cost within 1.01 of the least, with up to three pairs too few |
+| B66, D13 | an exact solve holds results up; costs rest above the least | open | Both are known issues. The first is a missed time on shared cores. The second has XF `a_city_of_which_no_selection_fits_one_cell_…`. That `prices_come_down_…` passes is no luck: eight seeds in two sizes of cell had a mean cost within 1.01 of the least, with up to three pairs too few |
 | B67 | The bound on a lattice says nothing | speed | It is true and marked `rough`. `the_bound_on_a_grid_of_equal_weights_is_below_the_best_score` is expected to fail |
 | B68 | a full backup does not fit its equal | open | fixed for `--graph`; without layouts `the_graphs_of_a_full_cluster_fit_an_equal_one_if_they_cannot_be_put_where_they_were` still fails, with the search for shifts too |
 | B69, D19 | no backup of a halted graph, or over a slow link | fixed; open in a move and under piled-up manual batches | bugs/halted-graph-has-no-backup.md, bugs/backup-is-outrun-by-a-full-log.md |
@@ -150,3 +150,27 @@ Labels such as K3 in the last column are [promises](../docs/promises.md), unless
 | D75 | promises without a rule | open | A gap in the campaign, listed in promises.md. No rule was added |
 | D76 | a layout chosen after an early count; the cost of lean layouts | open | no test added, nothing measured |
 | D77 | no long soak with faults; an old campaign | open | The last check owes a campaign on the final commit |
+
+## Documents that disagreed
+
+In each case the stronger wording stays the promise. "Listed" means that docs/promises.md names the weaker one under "Where a page promises less".
+
+| promises | the disagreement | now |
+|---|---|---|
+| U3 | the changelog has breaks | listed |
+| D10, D11 | claims a batch | a known issue, and marked as missed |
+| G3, G4, J3 | 507 although all would fit | partly fixed; a known issue; listed |
+| G1, G6 | exceptions to the cap and to spare room | known issues, to which the README points |
+| A2, B2 | old copies lose writes | first among the README's known issues; listed |
+| K2 | a full backup may not fit | partly fixed; a known issue; listed |
+| O1, O2 | silent wrong graphs with Debezium | redesigned; what is left is listed |
+| C8 | the size that is solved exactly, and `switch_cost` | limits.md has the figure and the setting; listed |
+| D2 | `expire_claim` | it sets a duration, as D2 now says |
+| H5 | `/healthz` needs a majority | both pages say so |
+| I6 | `undrop` and `batches/skip` close a batch | listed |
+| H14 | a failing graph stopped others | fixed |
+| J4 | how far one move goes | growing.md has the bound |
+| M2, L4 | caps with keys, and the size of heads | listed; M2 has both sizes |
+| L5 | names without a dot | both pages have them |
+| N4, O5, T6, B14 | lower figures | T6 has its share; the others are listed |
+| none | the last check on separate machines | promises.md names both commits |

@@ -43,6 +43,14 @@ fn a_larger_city_is_near_the_least_cost_and_beats_greedy_while_its_cars_move() {
     });
 }
 
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "it rests above the least cost"]
+fn a_city_of_which_no_selection_fits_one_cell_rests_near_the_least_cost() {
+    let (ratio, _) = shortfall(&at_rest((2, 2), 2 << 20, &mut Workload::named("city-short", 60_000, 3).unwrap()));
+    assert!(ratio <= 1.04, "it rests above the least cost: {ratio}");
+}
+
 #[test]
 fn p4_and_p9_hold_while_weights_go_from_nearly_equal_to_far_apart_and_back() {
     side_by_side(0..24, |seed| {
