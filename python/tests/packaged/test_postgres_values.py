@@ -188,3 +188,27 @@ def test_an_end_need_not_pass_the_checks_of_the_other_ends_domain(
     eventually("the rows", lambda: client.betweenness().edges == 2)
     postgres.sql("DELETE FROM edges WHERE src = 1")
     eventually("the delete", lambda: client.betweenness().edges == 1)
+
+
+@pytest.mark.parametrize("identity", ["DEFAULT", "FULL"])
+@pytest.mark.parametrize("is_partitioned", [False, True])
+def test_on_version_18_a_generated_column_is_not_published_with_the_full_identity(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, identity: str, is_partitioned: bool
+) -> None:
+    """That server would refuse the table's updates and deletes. This one only says that it is of that version."""
+    postgres.sql("""CREATE FUNCTION public.current_setting(text) RETURNS text LANGUAGE sql
+            AS $$SELECT CASE $1 WHEN 'server_version_num' THEN '180000' ELSE pg_catalog.current_setting($1) END$$;
+        ALTER ROLE feed SET search_path = public, pg_catalog""")
+    parts = "PARTITION BY RANGE (src); CREATE TABLE rest PARTITION OF edges DEFAULT" if is_partitioned else ""
+    columns = "src bigint, dst bigint, twice bigint GENERATED ALWAYS AS (2 * src) STORED, UNIQUE (src, dst)"
+    postgres.sql(f"CREATE TABLE edges ({columns}) {parts}")
+    postgres.sql(f"ALTER TABLE edges REPLICA IDENTITY {identity}; INSERT INTO edges VALUES (1, 1), (2, 2)")
+    if is_partitioned:
+        postgres.sql(f"ALTER TABLE rest REPLICA IDENTITY {identity}")
+    advice = connect(cluster, *feeding(postgres)).failure().partition("Run: ")[2]
+    assert "USING INDEX" in advice and not postgres.sql("SELECT 1 FROM pg_publication")
+    postgres.sql(advice)
+    connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+    postgres.sql("DELETE FROM edges WHERE src = 1")
+    await_table(client, postgres)

@@ -48,10 +48,18 @@ const ANCESTORS: &str = "
 /// The statements without which the log would not name the columns `$2` of a row that is deleted; null if none is needed.
 ///
 /// Each partition logs by a replica identity of its own, and numbers its columns in its own way.
+///
+/// From version 18, a published table with the full identity and a generated column refuses every `UPDATE` and `DELETE`. So it is
+/// given an index instead. With `$3`, that also goes for one that has the full identity already.
 const TO_LOG_OLD_ENDS: &str = "
-    SELECT string_agg(format('ALTER TABLE %s REPLICA IDENTITY FULL', oid::regclass), '; ' ORDER BY oid)
-    FROM pg_class c JOIN tree USING (oid)
-    WHERE (relkind = 'r' OR oid = $1) AND relreplident <> 'f' AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid
+    SELECT string_agg(format(CASE WHEN needs_index
+            THEN 'CREATE UNIQUE INDEX %2$I ON %1$s (%3$I, %4$I); ALTER TABLE %1$s ALTER %3$I SET NOT NULL, ALTER %4$I SET NOT NULL; '
+                'ALTER TABLE %1$s REPLICA IDENTITY USING INDEX %2$I'
+            ELSE 'ALTER TABLE %s REPLICA IDENTITY FULL' END,
+        oid::regclass, 'roundhouse_ends_' || oid, ($2::text[])[1], $2[2]), '; ' ORDER BY needs_index AND oid = $1, oid)
+    FROM pg_class c JOIN tree USING (oid), LATERAL (SELECT current_setting('server_version_num')::int >= 180000
+        AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped)) g (needs_index)
+    WHERE (relkind = 'r' OR oid = $1) AND (relreplident <> 'f' OR needs_index AND $3) AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid
         AND (relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident)
         AND (indkey::int2[])[0:indnkeyatts - 1] @>
             ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attname::text = ANY ($2)))";
@@ -256,11 +264,15 @@ impl Table {
 
     /// Fails unless old rows are logged with their ends. The stream will show whether any harm has been done by then.
     pub async fn check_identity(&self, sql: &Client) -> Result<()> {
-        let needed = sql.query_one(&format!("{TREE} {TO_LOG_OLD_ENDS}"), &[&self.oid, &&self.columns[..2]]).await?;
-        match needed.get::<_, Option<&str>>(0) {
+        match self.to_log_old_ends(sql, false).await? {
             Some(statements) => fatal!("a delete from {} would not say which edge it is. Run: {statements}", self.name),
             None => Ok(()),
         }
+    }
+
+    async fn to_log_old_ends(&self, sql: &Client, is_unpublished: bool) -> Result<Option<String>> {
+        let query = format!("{TREE} {TO_LOG_OLD_ENDS}");
+        Ok(sql.query_one(&query, &[&self.oid, &&self.columns[..2], &is_unpublished]).await?.get(0))
     }
 
     /// Makes sure that `publication` has this table, and creates it if there is none.
@@ -270,6 +282,11 @@ impl Table {
             Some(row) if row.get(0) => Ok(()),
             Some(_) => bail!("the publication {publication} does not have every change to every row of {name}"),
             None => {
+                if let Some(statements) = self.to_log_old_ends(sql, true).await? {
+                    bail!(
+                        "once published, {name} would refuse updates and deletes, as it has a generated column. Run: {statements}"
+                    );
+                }
                 let create = format!("CREATE PUBLICATION {quoted} FOR TABLE {name} WITH (publish_via_partition_root)");
                 sql.batch_execute(&create).await.with_context(|| format!("have the table's owner run: {create}"))
             }

@@ -1,0 +1,13 @@
+# On Postgres 18, from-postgres made the table's own updates and deletes fail
+
+**Found by** a tester of the connectors.
+
+**How it showed.** A table had a serial key and a generated column. The connector asked for `REPLICA IDENTITY FULL`, and created its publication. The server then refused each `UPDATE` and `DELETE`.
+
+**Cause.** From version 18, a replica identity must have no generated column that is not published. A virtual one cannot be published at all.
+
+**Fix.** For such a table the connector asks for an index on the ends as its identity, and creates no publication until it has that.
+
+**Test.** `test_on_version_18_a_generated_column_is_not_published_with_the_full_identity`. It has also passed on a real server of that version.
+
+**Cost.** One more index, and the ends must be `NOT NULL`. A publication that exists already is not judged.
