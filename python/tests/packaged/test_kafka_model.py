@@ -859,7 +859,6 @@ def test_a_connector_whose_commit_is_slow_does_not_take_the_topic_back(
     assert new.is_running and "taken over" in old.failure()
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/slow-commit-takes-the-topic-back.md")
 def test_a_connector_that_connects_anew_leaves_the_topic_to_one_that_has_yet_to_write(
     cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
 ) -> None:
@@ -874,8 +873,7 @@ def test_a_connector_that_connects_anew_leaves_the_topic_to_one_that_has_yet_to_
     eventually("the old one's next session", lambda: old.output.count("changes away") > 1 or not old.is_running)
     broker.holds_records = False
     eventually("one to end", lambda: not (old.is_running and new.is_running))
-    if not new.is_running:
-        raise LookupError(new.failure())
+    assert new.is_running and "taken over" in old.failure()
 
 
 def test_a_timeout_that_is_no_plain_number_is_named(cluster: Cluster, broker: ModelBroker, connect: Connect) -> None:

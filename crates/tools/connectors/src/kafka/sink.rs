@@ -58,9 +58,38 @@ struct Run {
     id: String,
     /// For each partition, the offset of its last record when this process last committed.
     written: Mutex<BTreeMap<i32, i64>>,
+    /// The last session's, unless a transaction of it has failed.
+    producer: Mutex<Option<ThreadedProducer<Listener>>>,
 }
 
 impl Run {
+    /// The last session's producer, if the topic still reaches as far as that knows. A new one would fence another connector
+    /// that has taken over and has yet to write, whereas this one learns of it.
+    fn sound_producer(&self, topic: &str, watermarks: &[(i64, i64)]) -> Result<Option<ThreadedProducer<Listener>>> {
+        let is_there = |(at, last): (i32, i64)| watermarks.get(at as usize).is_some_and(|&(_, high)| high > last);
+        let producer = self.producer.lock().expect("nobody panics with it").clone();
+        let producer = producer.filter(|producer| producer.client().context().taken().into_iter().all(is_there));
+        if let Some(producer) = &producer {
+            // It has to learn of new partitions.
+            insist(|| producer.client().fetch_metadata(Some(topic), TIMEOUT))?;
+        }
+        Ok(producer)
+    }
+
+    /// It fences all earlier ones, and ends their transactions.
+    fn new_producer(&self, brokers: &BrokerFlags) -> Result<ThreadedProducer<Listener>> {
+        self.drop_producer();
+        let id = format!("roundhouse-{}", brokers.topic);
+        let usual = [USUAL_FOR_WRITING, &[("transactional.id", &id)]].concat();
+        let producer: ThreadedProducer<Listener> = brokers.client(&usual, &[])?;
+        producer.init_transactions(3 * TIMEOUT).context("cannot begin to write transactions")?;
+        Ok(self.producer.lock().expect("nobody panics with it").insert(producer).clone())
+    }
+
+    fn drop_producer(&self) {
+        *self.producer.lock().expect("nobody panics with it") = None;
+    }
+
     /// Fails if another connector has written since this one did. A new session would take the topic back from it.
     fn ensure_no_successor(&self, brokers: &BrokerFlags, consumer: &Consumer, partition_count: usize) -> Result<()> {
         let (topic, written) = (&brokers.topic, self.written.lock().expect("nobody panics with it").clone());
@@ -95,6 +124,8 @@ struct TopicSink {
     /// The left vertices that some consumers have wrongly paired. The next result sets or withdraws each.
     strays: Vec<Id>,
     has_written: bool,
+    /// Whether the producer is an earlier session's.
+    is_resumed: bool,
     /// It asks about the topic, and has seen the partitions begin and end here.
     consumer: Arc<Consumer>,
     watermarks: Vec<(i64, i64)>,
@@ -104,7 +135,11 @@ struct TopicSink {
 
 impl ToKafka {
     pub(crate) async fn run(self, context: Context) -> Result<()> {
-        let run = Arc::new(Run { id: format!("{:x}", fastrand::u64(..)), written: Mutex::default() });
+        let run = Arc::new(Run {
+            id: format!("{:x}", fastrand::u64(..)),
+            written: Mutex::default(),
+            producer: Mutex::default(),
+        });
         self.results.follow(&context, async |_| self.open(run.clone()).await).await
     }
 
@@ -112,14 +147,15 @@ impl ToKafka {
         let brokers = self.brokers.clone();
         spawn_blocking(move || {
             let (consumer, topic) = (brokers.consumer(&[UNCOMMITTED])?, &brokers.topic);
-            match first_contact(&consumer, topic)? {
-                Some(count) => run.ensure_no_successor(&brokers, &consumer, count)?,
-                None => create_topic(&brokers)?,
-            }
-            let id = format!("roundhouse-{topic}");
-            let usual = [USUAL_FOR_WRITING, &[("transactional.id", &id)]].concat();
-            let producer: ThreadedProducer<Listener> = brokers.client(&usual, &[])?;
-            producer.init_transactions(3 * TIMEOUT).context("cannot begin to write transactions")?;
+            let earlier = match first_contact(&consumer, topic)? {
+                Some(count) => {
+                    run.ensure_no_successor(&brokers, &consumer, count)?;
+                    run.sound_producer(topic, &any_watermarks(&consumer, topic, count)?)?
+                }
+                None => create_topic(&brokers).map(|()| None)?,
+            };
+            let is_resumed = earlier.is_some();
+            let producer = earlier.map_or_else(|| run.new_producer(&brokers), Ok)?;
             let partition_count =
                 first_contact(&consumer, topic)?.with_context(|| format!("there is no topic {topic}"))?;
             let watermarks = any_watermarks(&consumer, topic, partition_count)?;
@@ -134,6 +170,7 @@ impl ToKafka {
                 keyed_count: partition_count,
                 strays: Vec::new(),
                 has_written: false,
+                is_resumed,
                 watermarks,
                 consumer: Arc::new(consumer),
                 reached: BTreeMap::new(),
@@ -272,8 +309,8 @@ impl TopicSink {
 
     /// The pairs that all of the topic's consumers have. Those that do not ask for committed records also have what was aborted.
     fn read_back(&mut self) -> Result<HashSet<Pair>> {
-        // Opening the session has ended every earlier transaction.
-        if self.has_written {
+        // A new producer has ended every earlier transaction.
+        if self.has_written || self.is_resumed {
             self.await_markers()?;
         }
         // Maps with one hasher have one order, so comparing them seldom misses the cache.
@@ -359,7 +396,7 @@ impl TopicSink {
                 .and_then(|()| until_answered(expiry, || producer.commit_transaction(TIMEOUT)))
                 .inspect_err(|_| drop(until_answered(expiry, || producer.abort_transaction(TIMEOUT))))
         });
-        match (outcome.await?, self.producer.client().fatal_error()) {
+        match (outcome.await?.inspect_err(|_| self.run.drop_producer()), self.producer.client().fatal_error()) {
             (Ok(()), _) => {
                 *self.run.written.lock().expect("nobody panics with it") = self.listener().taken();
                 Ok(())
