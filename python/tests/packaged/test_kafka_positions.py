@@ -15,6 +15,8 @@ from test_kafka import on
 from test_kafka_model import broker as broker
 from test_kafka_model import inserts, write_to
 
+from roundhouse import Client
+
 WRITTEN_MS = 1_790_000_000_000
 FEEDS = {
     "csv": (["--format", "csv"], []),
@@ -175,3 +177,33 @@ def test_a_partition_without_a_leader_shows_in_the_metrics(
     eventually("a standstill", lambda: silence_s() > 10)
     broker.topics["offers"][1].has_leader = True
     eventually("progress", lambda: silence_s() < 10)
+
+
+def test_a_feed_of_0_2_0_goes_on_without_the_spaces_around_its_text_ids(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
+) -> None:
+    def feed(*lines: str) -> None:
+        broker.write("offers", [(None, line) for line in lines])
+        connector = connect(cluster, "from-kafka", *on(broker, "offers"), "--format", "csv", "--graph", "named")
+        eventually("the lines", lambda: connector.metric("updates_total") == len(lines))
+        connector.kill()
+
+    broker.create("offers")
+    client.create_graph("named", ids="text")
+    feed("insert,L1,Acme", "insert,L2,Acme", "insert,L3,Acme")
+    eventually("an old position", lambda: edit_position(cluster, "named", "offers", version=0, mapping=None))
+    feed("delete, L1, Acme")
+    feed('delete,"L2 ", Acme')
+    assert client.matching(graph="named", after=client.delete("named", [("no", "edge")])).edges == 1
+
+
+def test_columns_may_gain_one_that_the_graph_has_no_use_for(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("offers")
+    for count, columns in enumerate(["op,src,dst", "op,src,dst,weight", "op,src,dst,weight,cost"], 1):
+        broker.write("offers", inserts(count, 1))
+        connector = connect(cluster, "from-kafka", *on(broker, "offers"), "--format", "csv", "--columns", columns)
+        eventually("the record", lambda: cluster.saved_updates() >= count or not connector.is_running)  # noqa: B023
+        assert connector.is_running
+        connector.kill()

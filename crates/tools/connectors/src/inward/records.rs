@@ -88,11 +88,12 @@ impl Mapping {
         [&self.src, &self.dst].into_iter().chain(&self.graph_field).map(String::as_str)
     }
 
-    /// A hash of all that could give a record other updates.
+    /// A hash of all that could give a record other updates for `graph`.
     #[cfg(feature = "kafka")]
-    pub fn hash(&self) -> u32 {
+    pub fn hash(&self, graph: &Graph) -> u32 {
         let (op, weight) = (self.op.as_deref().unwrap_or("op"), self.weight.as_deref());
-        let weights = weight.map_or(vec!["cost", "weight"], |weight| vec![weight]);
+        let cost = (weight.is_none() && graph.has_costs()).then_some("cost");
+        let weights = cost.into_iter().chain(graph.is_weighted().then_some(weight.unwrap_or("weight")));
         let describe = |name: &str| {
             let column = self.column(name).filter(|_| self.format == Format::Csv);
             format!("{} {}\n", name.to_ascii_lowercase(), column.map_or(0, |place| place + 1))
@@ -130,6 +131,8 @@ pub struct Decoder {
     mapping: Mapping,
     graphs: Vec<Graph>,
     csv: csv_core::Reader,
+    /// For each graph, whether its ids lack the spaces around CSV's fields.
+    trims_ids: Vec<bool>,
 }
 
 impl Decoder {
@@ -143,11 +146,23 @@ impl Decoder {
         for name in [src, dst].into_iter().chain(weight).chain(op).chain(graph_field) {
             ensure!(*format != Format::Csv || mapping.column(name).is_some(), "--columns has no {name}");
         }
-        Ok(Self { mapping, graphs, csv: csv_core::Reader::new() })
+        Ok(Self { trims_ids: vec![false; graphs.len()], mapping, graphs, csv: csv_core::Reader::new() })
     }
 
     pub fn graphs(&self) -> &[Graph] {
         &self.graphs
+    }
+
+    /// Goes on dropping the spaces around a graph's ids, as release 0.2.0 did. Otherwise each such vertex would get a twin.
+    #[cfg(feature = "kafka")]
+    pub fn trim_ids(&mut self, graph: usize) {
+        self.trims_ids[graph] = self.mapping.format == Format::Csv && self.graphs[graph].has_text_ids();
+    }
+
+    /// A graph's [`Mapping::hash`], and whether its ids are [trimmed](Self::trim_ids).
+    #[cfg(feature = "kafka")]
+    pub fn reading(&self, graph: usize) -> (u32, bool) {
+        (self.mapping.hash(&self.graphs[graph]), self.trims_ids[graph])
     }
 
     pub fn has_row_key(&self) -> bool {
@@ -416,8 +431,6 @@ impl Decoder {
             text if mapping.format == Format::Csv => Some(text.trim_ascii()).filter(|text| !text.is_empty()),
             text => Some(text),
         };
-        // Spaces are part of a text id.
-        let text_id = |name: &str| entry(name).flatten().ok_or_else(|| format!("{name} is missing"));
         let required = |name: &str| field(name).ok_or_else(|| format!("{name} is missing"));
         let chosen =
             |name: &Option<String>, usual| name.as_deref().map_or(Ok(field(usual)), |name| required(name).map(Some));
@@ -427,6 +440,9 @@ impl Decoder {
                 .ok_or_else(|| format!("its graph, {:.64}, is none of --graph", String::from_utf8_lossy(name)))?,
         };
         let graph = &self.graphs[index];
+        // Spaces are part of a text id.
+        let text_id =
+            |name: &str| entry(name).flatten().filter(|_| !self.trims_ids[index]).map_or_else(|| required(name), Ok);
         let op = match op {
             Some(op) => op,
             None => chosen(&mapping.op, "op")?.map_or(Ok(Op::Insert), op_named)?,

@@ -90,6 +90,9 @@ struct Position {
     topic: String,
     /// The [`Mapping::hash`] by which the records were read. A position without one takes the next connector's.
     mapping: Option<u32>,
+    /// See [`Decoder::trim_ids`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    trims_ids: bool,
     /// For each partition, the offset of the next record. A partition that is not listed is new, and begins at 0.
     #[serde(with = "super::offsets")]
     offsets: Vec<i64>,
@@ -196,6 +199,8 @@ struct Chunk {
     /// For each graph, its [`Share::awaited`].
     awaited: Vec<Option<u64>>,
     expiries: Vec<Expiries>,
+    /// For each graph, its [`Decoder::reading`].
+    readings: Vec<(u32, bool)>,
     /// For each graph, the checksum of its rows after those.
     row_sums: Vec<Option<u32>>,
     offsets: Vec<i64>,
@@ -217,7 +222,14 @@ struct Chunk {
 impl Chunk {
     /// The reader's place, with what is a graph's own.
     fn position_of(&self, graph: usize, read: Position) -> Position {
-        Position { row_sum: self.row_sums[graph], due: self.expiries[graph].all, ..read }
+        let (mapping, trims_ids) = self.readings[graph];
+        Position {
+            mapping: Some(mapping),
+            trims_ids,
+            row_sum: self.row_sums[graph],
+            due: self.expiries[graph].all,
+            ..read
+        }
     }
 }
 
@@ -253,7 +265,6 @@ fn lock(watched: &Mutex<Watched>) -> MutexGuard<'_, Watched> {
 struct Reader {
     brokers: BrokerFlags,
     decoder: Decoder,
-    mapping: u32,
     rejects: Rejects,
     metrics: Metrics,
     trusts_keys: bool,
@@ -268,7 +279,6 @@ impl FromKafka {
         self.graph.sort_unstable();
         self.graph.dedup();
         let graphs = try_join_all(self.graph.iter().map(|name| Graph::find(&context.client, name))).await?;
-        let mapping = self.mapping.hash();
         let (decoder, rejects) = (Decoder::new(self.mapping, graphs.clone())?, self.rejects.open(&context.metrics)?);
         decoder.follows_table()?;
         let topic = self.brokers.topic.clone();
@@ -276,7 +286,6 @@ impl FromKafka {
         let mut reader = Reader {
             kept_table: None,
             reach: Reach::new(self.replay),
-            mapping,
             brokers: self.brokers,
             decoder,
             rejects,
@@ -286,13 +295,13 @@ impl FromKafka {
 
         let (first, ends) = block_in_place(|| reader.beginning())?;
         let (has_records, mut is_new) = (first.offsets != ends, true);
-        for graph in &graphs {
+        for (index, graph) in graphs.iter().enumerate() {
             // The claims are counted first, so that none is on an edge from a second connector that has begun meanwhile.
             let is_at_risk = has_records && !self.replay && graph.has_claims(&context.client).await?;
             let saved = Feed::<Position>::peek(&context, graph, &source).await?;
             is_new &= saved.is_none();
             match saved {
-                Some(saved) => saved.must_suit(&topic, mapping, &source)?,
+                Some(saved) => saved.must_suit(&topic, reader.decoder.reading(index).0, &source)?,
                 None => ensure!(
                     !is_at_risk,
                     "{} has claims, and no offsets under the name {source}. If it has had the records of {topic} before, \
@@ -309,6 +318,11 @@ impl FromKafka {
             })?;
         }
         let mut feeds = Feed::take_over(&context, &graphs, &source, Some(first)).await?;
+        for (graph, saved) in feeds.iter().map(Feed::position).enumerate() {
+            if saved.version == 0 || saved.trims_ids {
+                reader.decoder.trim_ids(graph);
+            }
+        }
         let mut retries = Retries::new(&context.metrics);
         loop {
             let saved: Vec<Position> = feeds.iter().map(|feed| feed.position().clone()).collect();
@@ -399,6 +413,7 @@ impl Reader {
                 version: VERSION,
                 topic,
                 mapping: None,
+                trims_ids: false,
                 witness: Witness::before(&offsets),
                 offsets,
                 tails: SavedTails::default(),
@@ -506,6 +521,7 @@ impl Reader {
         let table = self.table_at(saved, &lows(watermarks))?;
         Ok(Chunk {
             awaited: vec![None; saved.len()],
+            readings: (0..saved.len()).map(|graph| self.decoder.reading(graph)).collect(),
             expiries: saved.iter().map(|saved| Expiries::after(saved.due)).collect(),
             row_sums: (0..saved.len()).map(|graph| table.as_ref()?.sum(graph)).collect(),
             tails: tails_before(&offsets),
@@ -734,7 +750,8 @@ impl Reader {
         Position {
             version: VERSION,
             topic,
-            mapping: Some(self.mapping),
+            mapping: None,
+            trims_ids: false,
             tails: chunk.tails.saved(&offsets),
             offsets,
             newest_ms: chunk.newest_ms,
