@@ -158,5 +158,29 @@ CI's `test_upgrade` allows 2 s. It failed twice with 2.8 s, the second time at a
 We had expected a timeout that turns a short stall into a long one, and found none. What we found is in the harness. Linux shares busy cores between sessions first. `up` gives each node a session,
 but the checker started them again in its own, which in CI is also that of all test programs. So the restarted nodes, their clients and those programs together had the share of one node of any other test.
 
-In the stories that limit gaps, restarted nodes now get sessions, and in CI so does the checker. No limit has changed. We did not see 2.8 s again, so this is the likeliest cause and not a proven one.
+In the stories that limit gaps, restarted nodes now get sessions, and in CI so does the checker. No limit has changed.
 After a long gap the checker now prints the faults, the nodes' messages, and any stall of its own sleeps and syncs.
+
+Starved nodes did not explain why all such gaps were 2.6 to 2.9 s, while passing runs had 1.3 s at most. So we went through the timers of 2 or 3 s on the way of a planned stop.
+
+| timer | why it makes no such gap, by reading |
+|---|---|
+| the leader's 2 s of patience with a silent node | It is only for a graph without a job, and the story restarts the node at once |
+| 3 s for a resent message | The cell asks again after 0.32 s at most, without waiting for that answer |
+| 3 s for a relay's call to the log | The next log node is asked after 0.25 s |
+| 2 s for a piece of a checkpoint | All sources are asked at once |
+| 2 s for a clock's reading | A majority's are enough |
+| 2 s for unacknowledged data, and for crossing connections | A node that ends closes its connections, which fails all calls to it |
+| 3 s for which an aggregator is shunned | Under 13 nodes, each talks to the leader itself |
+| the checker's 3 s for an answer | Its writers avoid the node from 4 s before the stop |
+
+| trial, on three nodes | longest gap |
+|---|---|
+| the real story, eight at a time on six cores, 16 runs | 0.4 to 0.8 s |
+| the same, six at a time beside 60 spinning sessions | **2.0 to 2.7 s.** Writes took up to 1 s, and such gaps also came half a minute after a stop |
+| 100 real stops, each with a pause of one node or all for 0.4 to 1.05 s | under 1.4 s in 99. **1.9 s** in one, where the paused node's copy was dropped for one that had only just loaded |
+| simulated, where the other two nodes are slow or throttled | up to twice that without a stop |
+| simulated, where only the restarted node is slow | **2.7, 2.7 and 3.2 s**, where its jobs take 0.4 s. With the fix, 0.13 s |
+
+It was no timeout: the leader [left the cell to a copy that lacked 1.5 s of jobs](bugs/cell-left-to-a-lagging-copy.md). Earlier trials had slowed all nodes alike, and the harness had starved just the restarted ones.
+That fits the length of CI's gaps, and the two failed runs had the slowest healing of eight. Their records are lost, so it is not proven. If all nodes are starved, the story still fails.

@@ -191,6 +191,28 @@ fn a_rolling_restart_delays_no_result_by_half_a_second() {
     });
 }
 
+/// Each checkpoint brings its copy near the other, although it cannot keep up.
+#[test]
+fn a_node_that_comes_back_slow_gets_its_cell_only_once_results_need_not_wait_for_it() {
+    side_by_side([0, 1, 2].map(NodeId), |node| {
+        let mut sim = Simulation::start(&Cluster::of_size(3), 1);
+        work(&mut sim, 6 * SECOND);
+        let homes = replica_nodes(&sim);
+        sim.machines.terminate(node);
+        while sim.machines.world.is_up(node) {
+            publish(&mut sim);
+        }
+        sim.machines.start(node);
+        sim.machines.world.set_slowness(node, 40);
+        let longest = work(&mut sim, 15 * SECOND);
+        assert!(longest < SECOND, "an update waited for {longest:?} after node {node} came back");
+        sim.machines.mend();
+        work(&mut sim, 5 * SECOND);
+        assert_eq!(replica_nodes(&sim), homes);
+        sim.finish().unwrap();
+    });
+}
+
 #[test]
 fn nodes_that_are_all_told_to_stop_do_not_wait_for_each_other() {
     side_by_side([1, 3, 9], |node_count| {

@@ -272,6 +272,19 @@ impl Survey<'_> {
         })
     }
 
+    /// Whether `node` may stay, and its copy of a cell is well ahead of all the others.
+    ///
+    /// A copy counts as caught up while it lacks over a second of jobs, and a slow node takes several seconds for those.
+    fn is_needed_for_pace(&self, node: NodeId, assignment: Assignment) -> bool {
+        assignment.task == Task::Run
+            && self.is_urgent(assignment)
+            && self.is_trusted(node, Task::Run)
+            && self
+                .dependable(assignment)
+                .into_iter()
+                .all(|other| other == node || self.trails(other, node, assignment))
+    }
+
     /// Whether `assignment` belongs to a graph that has halted, while some node is being drained.
     pub(super) fn is_halted_beside_a_drain(&self, assignment: Assignment) -> bool {
         let cluster_state = self.cluster_state;

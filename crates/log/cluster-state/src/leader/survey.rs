@@ -11,7 +11,7 @@ use crate::{Assignment, ClusterState, Command, Limits, Task};
 /// A copy has caught up if it has finished what was published this long before its heartbeat arrived, and all that was
 /// published before its node came back.
 const LAG_MS_MAX: u64 = 1_500;
-/// The same while another copy is about to stop, as results will then wait for all that this one lacks.
+/// The same while another copy is about to stop or be dropped, as results will then wait for all that this one lacks.
 const TAKEOVER_LAG_MS_MAX: u64 = 300;
 /// A checkpoint replica that has been silent for this long is replaced. It holds up checkpoints, and is cheap to replace.
 const CHECKPOINT_REPLICA_PATIENCE_MS: u64 = 5_000;
@@ -324,6 +324,13 @@ impl<'a> Survey<'a> {
                 self.reached(node, assignment) >= Some(self.cluster_state.newest_at(assignment.measure, due_ms))
             }
         }
+    }
+
+    /// Whether results would wait for the copy on `node` to catch up, if that on `leaver` were dropped.
+    pub(super) fn trails(&self, node: NodeId, leaver: NodeId, assignment: Assignment) -> bool {
+        let Some(heard) = self.current(node, assignment) else { return true };
+        let due = self.cluster_state.newest_at(assignment.measure, heard.at_ms.saturating_sub(TAKEOVER_LAG_MS_MAX));
+        self.reached(node, assignment) < self.reached(leaver, assignment).min(Some(due))
     }
 
     /// The holders of `assignment` that are doing it in full, and the others.

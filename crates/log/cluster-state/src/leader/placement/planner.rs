@@ -212,7 +212,7 @@ impl<'a> Planner<'a> {
             } else if holders.contains(&from) && without(&doing, from).len() >= copies {
                 self.take(from, assignment);
             }
-        } else if without(&doing, worst).len() >= copies {
+        } else if without(&doing, worst).len() >= copies && !survey.is_needed_for_pace(worst, assignment) {
             self.take(worst, assignment);
         } else if holders.len() == copies
             && doing.len() == copies
