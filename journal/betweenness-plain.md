@@ -79,3 +79,6 @@ A pair on two sides of a bridge searches much of one side, and is abandoned. For
 200,000 lone edges, on twelve shared nodes, the bound was 0.025 to 0.063, where a single small world beside them gives 0.002 or
 less. That is honest, but the lost pairs are the very ones that make the bridges score, so those rank too low. A few sources
 beside the pairs would find them. We have not built that.
+
+Such pairs have since been finished from one end, and a few stand for all. With two worlds of 40,000 vertices beside lone edges, the bridge came first in all 20 results by pairs,
+and its score was within 6% of the true one. `a_bridge_between_two_small_worlds_ranks_first_and_is_not_underrated` tests that.

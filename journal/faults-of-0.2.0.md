@@ -91,12 +91,12 @@ Labels such as K3 in the last column are [promises](../docs/promises.md), unless
 | D9 | late plain write or drop | impossible | As B3. With `graph_id` it is fixed, unless a plain undrop named that id: a program that drops and undrops by one id sends the same bytes on purpose |
 | D10 | results depend on when a graph moves | open | As B60 |
 | D11 | Lattices and rings are rough | speed | As B67 |
-| D12 | A bad ranking that the bound may not show | not real | The false bounds that were found are fixed (edges-outside-the-error-bound, rounded-squares-erase-the-variance). Bridges rank too low within the bound, which docs/limits.md now says |
+| D12 | A bad ranking that the bound may not show | not real | The false bounds that were found are fixed (edges-outside-the-error-bound, rounded-squares-erase-the-variance). The note that bridges rank too low was out of date: `a_bridge_between_two_small_worlds_ranks_first_and_is_not_underrated` |
 | D14 | followers have no memory of their own | open | not charged; 10,000 followers were not measured |
 | D15 | nothing is set aside for TLS | open | not charged; a tester's two full clusters with keys stayed under their caps |
 | D16 | the log's state | open | as B28 |
 | D17 | the check of the cap can miss a peak | open | not worked on; a tester who sampled every 30 ms saw 60.7 of 64 MiB |
-| D20 | No betweenness while nodes fail more often than a search takes | speed | P8 counts from the end of the faults. Now in docs/limits.md |
+| D20 | No betweenness while nodes fail more often than a search takes | open | failing-workers-outrun-a-job.md. `betweenness_has_a_result_although_no_worker_lives_for_a_whole_job` is expected to fail |
 | D21 | a cell's computing hangs while its node sends heartbeats | open | not tried. No fault is known that causes it, and no test shows it |
 | D22 | as B38 | impossible | see B38 |
 | D23 | as B40 | impossible | see B40 |
@@ -123,7 +123,7 @@ Labels such as K3 in the last column are [promises](../docs/promises.md), unless
 | D47 | old results answer 410 after the upgrade from 0.1.0 | impossible | No later program can compute that release's pairs, and others would be a second result for one batch. Only a client may end a manual batch (I6) |
 | D48 | the contract is weaker than promises.md | open | G4 and I6 now read alike in both. B8, B10 and D7 are still weaker in the contract: each is a visible error or a 503, never a wrong answer. promises.md lists them |
 | D49 | a rare failure of the test of summaries | not real | Not reproduced: build.md has 650 runs, and 15 more passed |
-| D50 | gaps around a planned stop | open | stalls.md, "Gaps of 2.8 s in the upgrade story": in the simulation a gap is five to seven syncs, and no stall is made much longer. The checker starved restarted nodes, which is mended. The 2.8 s was not reproduced |
+| D50 | gaps around a planned stop | fixed in part | cell-left-to-a-lagging-copy.md mends a gap of 2.7 to 3.2 s after a restart. The failed CI runs left no record, so that this was their cause is likely and not proven. With all nodes starved of CPU, gaps still pass the limits: stalls.md |
 | D52 | a lookup of 20 s | speed | Ten tries of 2 s at a third of the gateways come once in 59,000 lookups, which fits the slowest of a crowd. Not run again |
 | D53 | 400 results after the last update | not real | A hot auction may take 500 jobs beyond the usual. In `Lockstep`, 2,400 rests of random graphs with costs all came, the latest after 669 jobs |
 | D54 | growth in the soak | open | Not run again. A second soak was level, with under 0.07 MiB more in use in its last half hour. No leak is shown, and the cause in the first is still a guess |

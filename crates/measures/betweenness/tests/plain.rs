@@ -144,6 +144,28 @@ fn the_port_of_a_remote_island_has_its_true_score() {
     });
 }
 
+/// A pair that crosses it searches much of one side. The lone edges make pairs seem cheap all the same.
+#[test]
+fn a_bridge_between_two_small_worlds_ranks_first_and_is_not_underrated() {
+    const WORLD: u64 = 40_000;
+    const LONE: u64 = 100_000;
+    let world = |seed| routes::small_world(WORLD as usize, 2, 1, seed).into_iter();
+    let worlds = world(1).chain(world(2).map(|(a, b, weight)| (WORLD + a, WORLD + b, weight)));
+    let apart = (WORLD..WORLD + LONE).map(|at| (2 * at, 2 * at + 1, 1));
+    let (updates, vertices) =
+        (inserts(worlds.chain(apart).chain([(100, WORLD + 100, 1)]).collect()), 2 * (WORLD + LONE));
+    let truth = (2 * WORLD * WORLD) as f64 / (vertices * (vertices - 1)) as f64;
+    let effort = Effort { visits_per_cell: 50_000_000, ..USUAL };
+    let methods = side_by_side(0..3, |seed| {
+        let result = Rig::new(cramped(2, 2, seed).with_effort(effort)).run(&updates);
+        let best = result.top_edges[0];
+        assert!(best.ends == [100, WORLD + 100] && (best.score - truth).abs() < truth / 10.0, "{best:?}, not {truth}");
+        assert!(result.top[..2].iter().all(|it| best.ends.contains(&it.vertex)), "{:?}", &result.top[..2]);
+        result.summary.method()
+    });
+    assert!(methods.contains(&Method::Pairs));
+}
+
 /// Lone edges once hid a small world from the choice of method.
 #[test]
 fn a_small_world_beside_lone_edges_is_searched_by_pairs() {

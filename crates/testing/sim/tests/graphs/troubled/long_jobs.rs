@@ -1,6 +1,8 @@
 //! While a job of betweenness does not end, the log is cut all the same, and none of its graph's updates is lost.
 
 use roundhouse_model::{Grid, mix};
+use roundhouse_plan::BETWEENNESS;
+use roundhouse_workload::routes::roads;
 
 use super::*;
 
@@ -81,4 +83,37 @@ fn a_long_job_holds_back_no_other_graphs_writes_under_manual_batches() {
     let mut sim = stuck_within(Cluster { manual_batches: true, betweenness_grid, ..Cluster::of_size(3) }, ENDLESS);
     write_to_both(&mut sim, 0..30);
     assert_eq!(edges_once_mended(&mut sim), 32);
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "no result while its worker kept failing"]
+fn betweenness_has_a_result_although_no_worker_lives_for_a_whole_job() {
+    let mut sim = Simulation::start(&Cluster { betweenness_grid: Some(Grid::new(1, 1)), ..Cluster::of_size(3) }, 1);
+    sim.await_health();
+    let slow_down = |sim: &mut Simulation, node| sim.machines.world.set_slowness(node, 300);
+    sim.machines.nodes().into_iter().for_each(|node| slow_down(&mut sim, node));
+    let weigh_roads = |sim: &mut Simulation, factor| {
+        let lines = roads(5_000, 1).into_iter().map(|(a, b, weight)| format!("insert,{a},{b},{}\n", weight * factor));
+        let (status, receipt) = write(sim, "routes", &String::from_iter(lines));
+        assert_eq!(status, 200, "{receipt}");
+        format!("graphs/routes/betweenness?min_batch={}", receipt["batch"])
+    };
+    let is_published = |sim: &mut Simulation, path: &str| ask(sim, 0, Method::GET, path, "").0 == 200;
+    let (first, began) = (weigh_roads(&mut sim, 1), sim.machines.world.now());
+    while !is_published(&mut sim, &first) {
+        sim.run_for(SECOND);
+    }
+    let (job, second) = (sim.machines.world.now() - began, weigh_roads(&mut sim, 2));
+    for _ in 0..12 {
+        let worker = sim.machines.layouts.placement().unwrap().measures[&BETWEENNESS].replica_nodes[0][0];
+        sim.machines.world.kill(worker);
+        sim.machines.start(worker);
+        slow_down(&mut sim, worker);
+        sim.run_for(job / 2);
+    }
+    let was_published = is_published(&mut sim, &second);
+    sim.run_for(4 * job);
+    assert!(is_published(&mut sim, &second));
+    assert!(was_published, "no result while its worker kept failing");
 }
