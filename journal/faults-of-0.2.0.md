@@ -18,7 +18,7 @@ Labels such as K3 in the last column are [promises](../docs/promises.md), unless
 | B9 | wrong graph until the audit | fixed | bugs/changes-saved-after-a-partition-went.md. That a graph lags, and that a copy mixes weights, is in limits.md |
 | B10 | a remade topic's records are applied | fixed | bugs/records-saved-before-their-topic-is-checked.md |
 | B11 | deletes expire, settings unreadable | fixed | `test_it_stops_at_a_gap_if_deletes_may_have_expired[unknown-25]` |
-| B12 | an aborted pair is compacted away | open | XF `test_an_aborted_pair_is_withdrawn_although_…`. The key is then nowhere, and the connector has no other place to write it first. Not tried again |
+| B12 | an aborted pair is compacted away | open | XF `test_an_aborted_pair_is_withdrawn_although_…`. Writing the keys first was tried, and breaks sound consumers: bugs/aborted-result-stays.md |
 | B13 | deletes overtake | impossible | In order, a full cluster never reaches the deletes that make room; O4 promises this. limits.md |
 | B14 | a dropped graph comes back | impossible | Only the lost log had the drop: the keeper's disk equals one whose graph was never dropped, and a keeper that knew notes nothing. To guess would delete a live graph. docs/recovery.md says that such drops are undone |
 | B15 | write resumed after an hour | open | Fixed for a `--settle` without its time and for Python's clock (resumed-too-late.md). Rust and the commands still trust the wall clock, as their time passes between processes. Known issue, with no test |
@@ -56,7 +56,7 @@ Labels such as K3 in the last column are [promises](../docs/promises.md), unless
 | B45 | EUC_JP | fixed | `test_characters_of_several_bytes_are_still_converted_after_bad_text` |
 | B46 | a former parent | open | XF `test_a_former_parent_may_join_in_the_transaction_…`. No wrong answer; not tried again |
 | B47 | stops on sound tables | fixed | `edges_and_claims_are_the_tables_whatever_is_repeated` allows no stop; inward/table/cases.rs |
-| B48 | the wrong to-kafka ends | open | XF `test_a_connector_that_connects_anew_leaves_the_topic_…`; bugs/slow-commit-takes-the-topic-back.md |
+| B48 | the wrong to-kafka ends | open | Only after a failed write, lost records or a late request now: XF `test_a_connector_that_connects_anew_…[True]`; bugs/slow-commit-takes-the-topic-back.md |
 | B49 | tenants share producers' names | open | The victim gets 409, and nothing is lost. Names by token would apply repeats twice (tenants-share-producers.md). XF `test_a_token_for_other_graphs_cannot_use_up_a_producers_number` |
 | B50 | floods of the nodes' ports, mutual trust, no encryption at rest | open | limits of the design that need new features: docs/security.md. Not tried |
 | B51 | Postgres's server is not checked by default | not real | It is psql's default and what O10 promises. Falling back after a failed handshake was a bug: bugs/postgres-in-plain-text.md |

@@ -859,8 +859,15 @@ def test_a_connector_whose_commit_is_slow_does_not_take_the_topic_back(
     assert new.is_running and "taken over" in old.failure()
 
 
+@pytest.mark.parametrize(
+    "is_remade",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=LookupError, reason="docs/known-issues.md")),
+    ],
+)
 def test_a_connector_that_connects_anew_leaves_the_topic_to_one_that_has_yet_to_write(
-    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, is_remade: bool
 ) -> None:
     broker.create("pairs")
     client.matching(after=client.insert("compat", [(1, 40)]))
@@ -869,11 +876,13 @@ def test_a_connector_that_connects_anew_leaves_the_topic_to_one_that_has_yet_to_
     broker.holds_records = True
     new = connect(cluster, "to-kafka", *on(broker, "pairs"))
     eventually("the new one's records", lambda: broker.held_count)
-    broker.topics["pairs"].append(Partition())
+    broker.topics["pairs"] = [Partition()] if is_remade else [*broker.topics["pairs"], Partition()]
     eventually("the old one's next session", lambda: old.output.count("changes away") > 1 or not old.is_running)
     broker.holds_records = False
     eventually("one to end", lambda: not (old.is_running and new.is_running))
-    assert new.is_running and "taken over" in old.failure()
+    if not new.is_running:
+        raise LookupError(new.failure())
+    assert "taken over" in old.failure()
 
 
 def test_a_timeout_that_is_no_plain_number_is_named(cluster: Cluster, broker: ModelBroker, connect: Connect) -> None:
