@@ -118,3 +118,25 @@ def test_it_catches_up_within_one_manual_batch(start: Start, broker: ModelBroker
     eventually("every record", lambda: cluster.saved_updates() >= 3 or "waits for the close" in connector.output)
     if cluster.saved_updates() < 3:
         raise LookupError(connector.output)
+
+
+STAYS = pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/late-offer-outlives-its-deadline.md")
+
+
+@pytest.mark.parametrize(
+    ("op", "is_repeated"),
+    [("expire_left", True), *(pytest.param(op, False, marks=STAYS) for op in ("expire_left", "retire_left"))],
+)
+def test_an_offer_from_before_a_deadline_goes_although_it_is_saved_after(
+    cluster: Cluster, broker: ModelBroker, connect: Connect, op: str, is_repeated: bool
+) -> None:
+    broker.create("offers")
+    connect(cluster, "from-kafka", *on(broker, "offers"))
+    deadline, client = json.dumps({"op": op, "src": 3, "until_ms": 2_000}), cluster.client()
+    for count, record in [(1, deadline), (4, '{"src": 3, "dst": 3}' + deadline * is_repeated)]:
+        broker.write("offers", [(None, record)], time_ms=1_000)
+        eventually("the record", lambda: cluster.saved_updates() >= count)  # noqa: B023
+        for _ in range(2):
+            result = client.matching(after=client.delete("compat", [(0, 0)]))
+    if result.edges:
+        raise LookupError(result)
