@@ -27,7 +27,6 @@ def test_load_sends_fewer_claims_at_once_if_a_batch_takes_fewer(cluster: Cluster
     eventually("all claims", lambda: client.matching().claimed == 1000)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="See docs/known-issues.md.")
 def test_a_late_drop_of_one_first_graph_spares_the_other(cluster: Cluster) -> None:
     cluster.client().insert("compat", [(1, 2)])
     for graph in ("routes", "compat"):
@@ -36,3 +35,46 @@ def test_a_late_drop_of_one_first_graph_spares_the_other(cluster: Cluster) -> No
     late = Request(f"http://{cluster.nodes[0]['http']}/v1/graphs/routes?graph_id=0", method="DELETE")
     with pytest.raises(HTTPError, match="404"):
         urlopen(late, timeout=PATIENCE_S).close()
+
+
+def status_of(cluster: Cluster, method: str, target: str, body: bytes | None = None) -> int:
+    url = f"http://{cluster.nodes[0]['http']}/v1/graphs/{target}"
+    try:
+        with urlopen(Request(url, body, {"Content-Type": "text/csv"}, method=method), timeout=PATIENCE_S) as answer:
+            return int(answer.status)
+    except HTTPError as error:
+        with error:
+            return error.code
+
+
+@pytest.mark.parametrize("name", ["compat", "routes", "other"])
+@pytest.mark.parametrize("order", [("compat", "routes"), ("routes", "compat")], ids="-".join)
+def test_the_first_graphs_have_different_ids_under_any_name(
+    cluster: Cluster, order: tuple[str, str], name: str
+) -> None:
+    client = cluster.client()
+    for graph in order:
+        client.insert(graph, [(1, 2)])
+        client.drop_graph(graph)
+    ids = []
+    for graph in order:
+        client.drop_graph(name)
+        cluster.run("undrop", graph, "--id", "0", "--as", name)
+        assert status_of(cluster, "POST", f"{graph}/undrop?graph_id=0&as={name}") == 200, "a repeat"
+        ids.append(client._state(name)["id"])
+    for graph_id, status in zip(ids, (404, 200), strict=True):
+        assert status_of(cluster, "POST", f"{name}/updates?graph_id={graph_id}", b"insert,7,8\n") == status
+        assert status_of(cluster, "DELETE", f"{name}?graph_id={graph_id}&purge=true") == status
+
+
+def test_one_first_graph_does_not_pass_for_the_other_brought_back(cluster: Cluster) -> None:
+    assert status_of(cluster, "POST", "compat/undrop?graph_id=0&as=routes") == 404
+
+
+def test_undrop_takes_an_id_that_a_graph_has_had_and_no_other(cluster: Cluster) -> None:
+    cluster.client().insert("compat", [(1, 2)])
+    assert status_of(cluster, "DELETE", "compat?graph_id=0") == 200
+    cluster.run("undrop", "compat")
+    cluster.client().drop_graph("compat")
+    cluster.run("undrop", "compat", "--id", "7", fails=True)
+    cluster.run("undrop", "compat", "--id", "0")

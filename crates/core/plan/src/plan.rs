@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use roundhouse_model::{Batch, FormatVersion, Grid, LayoutId, NodeId, mix};
-use roundhouse_protocol::{GraphEntry, NodeEntry, Placement, Roles};
+use roundhouse_protocol::{FIRST_GRAPHS, GraphEntry, NodeEntry, Placement, Roles};
 use roundhouse_rounds::{Definition, Kinds, Layout, Measure, Setup};
 
 use crate::budget::{Budget, MEMORY_BYTES_MIN};
@@ -15,8 +15,6 @@ use crate::{Cluster, NodeConfig, Pending, PlanError, Policy, shape};
 pub const MATCHING: LayoutId = LayoutId(0);
 /// The `routes` graph that it has.
 pub const BETWEENNESS: LayoutId = LayoutId(1);
-/// The name of each of those, its measure, and whether it has weights.
-const FIRST_GRAPHS: [(&str, &str, bool); 2] = [("compat", "matching", false), ("routes", "betweenness", true)];
 
 const ONLY_WORKER: Roles = Roles { log: false, gateway: false, worker: true };
 /// The fewest copies of all saved data, in a cluster that has as many nodes.

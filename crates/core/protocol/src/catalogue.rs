@@ -12,6 +12,9 @@ use crate::{FromLeader, LayoutPlacement, LogIndex, Publishing};
 /// Ends the name of a graph that has been dropped and is still kept. No client can give such a name.
 const DROPPED: &str = " (dropped)";
 
+/// The graphs that a new cluster has, whose `id` is 0: the name of each, its measure, and whether it has weights.
+pub const FIRST_GRAPHS: [(&str, &str, bool); 2] = [("compat", "matching", false), ("routes", "betweenness", true)];
+
 /// Tells the lives of one graph apart, and orders them. It is the batch of the undrop that began it, or 0 for the first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Life(pub Batch);
@@ -29,7 +32,7 @@ impl Life {
 pub struct GraphEntry {
     /// What clients call it.
     pub name: String,
-    /// Tells it from every other graph that ever has that name. Unlike its measure's number, it stays when the graph moves.
+    /// Tells it from every other graph, except that the [`FIRST_GRAPHS`] share 0. Unlike its measure's number, it stays when the graph moves.
     pub id: u64,
     /// What its creator asked for.
     pub definition: Definition,
@@ -61,12 +64,33 @@ impl GraphEntry {
 
     /// The id that clients see. An undrop replaces one that is spent, so that the late copy of a drop finds no graph.
     pub fn public_id(&self) -> u64 {
-        self.id | u64::from(self.renumberings) << u32::BITS
+        self.first_public_id() | u64::from(self.renumberings) << u32::BITS
     }
 
     /// Whether that is or was `public_id`.
     pub fn has_had_id(&self, public_id: u64) -> bool {
-        self.id == u64::from(public_id as u32) && public_id <= self.public_id()
+        self.has_reached(self.first_public_id(), public_id)
+    }
+
+    /// Whether it may have had `public_id` while it was called `name`.
+    pub fn has_had_id_as(&self, name: &str, public_id: u64) -> bool {
+        self.has_reached(self.id_as(name), public_id) || name == self.name && self.has_had_id(public_id)
+    }
+
+    /// Whether its renumberings have led from `first` to `public_id`.
+    fn has_reached(&self, first: u64, public_id: u64) -> bool {
+        first == u64::from(public_id as u32) && public_id >> u32::BITS <= self.renumberings.into()
+    }
+
+    /// An undrop from before [`Life::FORMAT`] has changed no id.
+    fn first_public_id(&self) -> u64 {
+        if self.life == Life::default() { self.id } else { self.id_as(self.former_name()) }
+    }
+
+    /// Under each name, one of the [`FIRST_GRAPHS`] has 1 in place of 0. No later graph has either.
+    fn id_as(&self, name: &str) -> u64 {
+        let [_, (routes, its_measure, _)] = FIRST_GRAPHS;
+        if self.id == 0 { u64::from((self.definition.measure == its_measure) != (name == routes)) } else { self.id }
     }
 
     /// Whether a request of `batch` to its name may have gone to another graph, or to another life of this one.

@@ -61,8 +61,8 @@ pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
 pub use bookmarks::{Bookmark, HasLost, KeptBookmark, RenewBookmark};
 pub use catalogue::{
-    CreateError, CreateGraph, Created, DropError, DropGraph, GetGraph, GraphEntry, GraphInfo, Life, Placing, SetQuota,
-    SetQuotaWithTicket, VoidTicket, Watch, Watched,
+    CreateError, CreateGraph, Created, DropError, DropGraph, FIRST_GRAPHS, GetGraph, GraphEntry, GraphInfo, Life,
+    Placing, SetQuota, SetQuotaWithTicket, VoidTicket, Watch, Watched,
 };
 pub use changes::PackedChanges;
 pub use dropped::{

@@ -159,7 +159,7 @@ impl ClusterState {
     }
 
     /// Edits a graph's entry, and that of any layout that it is leaving.
-    fn edit_entries(&mut self, measure: LayoutId, edit: impl Fn(&mut GraphEntry)) {
+    pub(crate) fn edit_entries(&mut self, measure: LayoutId, edit: impl Fn(&mut GraphEntry)) {
         let old_layout = self.placement().migration_to(measure).map(|migration| migration.from);
         for (_, part) in
             self.placement_state.edit_catalogue().iter_mut().filter(|it| *it.0 == measure || Some(*it.0) == old_layout)
@@ -263,8 +263,12 @@ impl ClusterState {
         let is_void = |name| call.ticket.is_some_and(|ticket| self.check_ticket(ticket, name).is_err());
         let is_meant =
             |measure: &&LayoutId| call.id.is_none_or(|id| self.placement().measures[measure].graph.has_had_id(id));
+        let was_meant = |graph: &GraphEntry, id| match self.format() >= Life::FORMAT {
+            true => graph.has_had_id_as(&call.name, id),
+            false => graph.has_had_id(id),
+        };
         match (self.find_dropped(&call.name, None).iter().find(is_meant), namesake) {
-            (None, Some((measure, graph))) if call.id.is_some_and(|id| graph.has_had_id(id)) => {
+            (None, Some((measure, graph))) if call.id.is_some_and(|id| was_meant(graph, id)) => {
                 Err(Ok(self.newest_job(measure)))
             }
             (None, _) => Err(Err(UndropError::Missing)),

@@ -80,6 +80,9 @@ impl ClusterState {
                 layout_state.needs.is_guess = true;
             }
             self.rename(measure, &noted.graph.name, noted.graph.life);
+            self.edit_entries(measure, |graph| {
+                (graph.renumberings, graph.is_id_spent) = (noted.graph.renumberings, false);
+            });
         }
         to_revive
     }

@@ -38,6 +38,9 @@ fn take_step(sim: &mut Simulation, step: &str) {
             edges_after(sim, name, &String::from_iter(lines));
             take_step(sim, "rest");
         }
+        ["spared", target] => {
+            assert_eq!(send(sim, Method::DELETE, &format!("/v1/graphs/{target}"), "").0, 404, "{target}");
+        }
         ["rest"] => sim.run_for(Duration::from_secs(5)),
         ["has", name, count] => assert_eq!(edges_after(sim, name, "delete,0,1").to_string(), count, "{name}"),
         _ => panic!("there is no step {step}"),
@@ -79,6 +82,18 @@ fn a_graph_that_has_been_idle_since_its_undrop_stays_undropped() {
     for lost in ["copy, drop a, rest", "drop a, copy, rest", "drop a, rest, copy"] {
         tell(&format!("create a, fill a 100, {lost}, undrop a b, rest, recover, has b 100"));
     }
+}
+
+#[test]
+fn a_late_drop_spares_a_graph_that_the_lost_history_gave_a_new_id() {
+    let drop = "compat?graph_id=0";
+    tell(&format!(
+        "fill compat 9, copy, drop {drop}, undrop compat compat, fill compat 20, recover, has compat 20, spared {drop}"
+    ));
+    tell(
+        "fill compat 9, copy, drop routes, drop compat, undrop compat routes, fill routes 20, recover, has routes 20, \
+          spared routes?graph_id=0",
+    );
 }
 
 #[test]
