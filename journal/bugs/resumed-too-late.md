@@ -10,8 +10,21 @@ is still remembered, all goes on as before. Otherwise they fail with `Forgotten`
 
 **Cost.** A first request that was never applied also ends in `Forgotten` after an hour.
 
-**Later.** A `--settle` that was put together without the time had no such protection. A random name in Rust now ends in the time that it was made, which stands in for that.
-Python goes by the steady clock while the wall clock is set back. Rust and the commands still trust the wall clock to within ten minutes, as their time passes from one process to another.
+**Later.** A `--settle` that was put together without the time had no such protection. A random name in Rust now has the time that it was made, which stands in for that.
+Python goes by the steady clock while the wall clock is set back.
+
+**Clocks that go back, in Rust and the commands.** Their time passes from one process to another, so they trusted the wall clock. A request is now as old as the most that any of these says:
+
+| clock | what it covers |
+|---|---|
+| The steady one | Everything within one process. |
+| The gateway's, from the `Date` that it now gives with each ticket | A client's clock that is wrong in either run. The time that is handed on is the earlier of the two. |
+| The machine's uptime, by a mark in each random name | A client and a cluster on one Linux machine, until it restarts. |
+
+A time in the future counts as overdue. The cost: if a gateway's clock and the client's differ by an hour, a first request that was never applied ends in `Forgotten` when another run resumes it. The tests are in `crates/tools/client/tests/clocks.rs`.
+
+**What is left.** If both wall clocks go back between two runs, and there is no mark to go by, the second run sees exactly what a prompt one would.
+A ticket cannot decide, as every `load` voids it within seconds. The log's own clock could, but every answer and the value of `--settle` would have to carry it, and a program of 0.2.0 saves only a `SystemTime`.
 
 **Test.** `a_request_in_doubt_without_its_time_is_as_old_as_its_producer`, `test_a_clock_that_is_set_back_makes_no_write_younger`,
 `late::a_request_that_is_settled_after_the_cluster_may_have_forgotten_it_is_not_applied_again` among the contract's tests, and

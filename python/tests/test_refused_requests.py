@@ -1,6 +1,8 @@
 """Requests that a cluster must refuse, and what the commands do then."""
 
 import subprocess
+import time
+from email.utils import parsedate_to_datetime
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
@@ -25,6 +27,14 @@ def test_load_sends_fewer_claims_at_once_if_a_batch_takes_fewer(cluster: Cluster
         subprocess.run([PROGRAM, *words], input=rows.encode(), check=True, timeout=PATIENCE_S)
     assert refused
     eventually("all claims", lambda: client.matching().claimed == 1000)
+
+
+def test_a_ticket_comes_with_the_gateways_time(cluster: Cluster) -> None:
+    url = f"http://{cluster.nodes[0]['http']}/v1/graphs/compat/updates?producer=p&seq=1"
+    began, headers = int(time.time()), {"Content-Type": "text/csv", "Roundhouse-Ticket": "0"}
+    with pytest.raises(HTTPError, match="412") as refusal:
+        urlopen(Request(url, b"insert,1,2\n", headers), timeout=PATIENCE_S).close()
+    assert began <= parsedate_to_datetime(refusal.value.headers["Date"]).timestamp() <= time.time()
 
 
 def test_a_late_drop_of_one_first_graph_spares_the_other(cluster: Cluster) -> None:

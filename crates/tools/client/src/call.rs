@@ -9,17 +9,18 @@
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use reqwest::header::CONTENT_TYPE;
+use reqwest::header::{CONTENT_TYPE, DATE};
 use reqwest::{Method, Response, StatusCode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 
+use crate::age::Moment;
 use crate::error::with_causes;
 use crate::seen::BOOKMARK;
 use crate::{Batch, Client, Error, VertexId};
@@ -82,7 +83,7 @@ pub struct Call {
     pub body: Option<Bytes>,
     pub repeat: Repeat,
     /// If it is a producer's request: its `seq`, and when it was first sent.
-    pub numbered: Option<(u64, SystemTime)>,
+    pub numbered: Option<(u64, Moment)>,
     /// Whether it is to fail if the cluster has lost what this client has seen.
     pub shows_bookmark: bool,
     /// The batch of a receipt. The call fails if a forced recovery has given that up.
@@ -118,24 +119,28 @@ impl Call {
         Duration::from_secs_f64(self.body.as_ref().map_or(0, Bytes::len) as f64 / SLOW_UPLINK_BYTES_PER_S)
     }
 
-    /// Whether the log may have applied it, and forgotten that. This is by the wall clock, which goes on while a machine sleeps.
-    fn is_overdue(&self) -> bool {
-        self.numbered.is_some_and(|(_, sent_at)| sent_at.elapsed().is_ok_and(|age| age > REMEMBERED))
+    /// Whether the log may have applied it, and forgotten that.
+    fn is_overdue(&self, gateway_time: Option<Moment>) -> bool {
+        self.numbered.is_some_and(|(_, sent_at)| sent_at.age(gateway_time) > REMEMBERED)
     }
 
-    fn was_sent_before(&self, forgetting: Option<SystemTime>) -> bool {
-        self.numbered.is_some_and(|(_, sent_at)| Some(sent_at) <= forgetting)
+    fn was_sent_before(&self, forgetting: Option<Moment>) -> bool {
+        self.numbered.is_some_and(|(_, sent_at)| forgetting.is_some_and(|then| sent_at.is_before(then)))
     }
 
     /// Whether `setback` is what a log that has forgotten it would say.
     ///
     /// Only a first request can pass for a new one, unless it is from before a recovery's `forgetting`.
-    fn may_be_forgotten(&self, setback: &Setback, forgetting: Option<SystemTime>) -> bool {
-        let (is_first, is_from_before) = (matches!(self.numbered, Some((1, _))), self.was_sent_before(forgetting));
-        (self.is_overdue() || is_from_before)
+    fn may_be_forgotten(&self, setback: &Setback, forgetting: Option<Moment>, gateway_time: Option<Moment>) -> bool {
+        let Some((seq, _)) = self.numbered else { return false };
+        let is_from_before = self.was_sent_before(forgetting);
+        (self.is_overdue(gateway_time) || is_from_before)
             && match setback {
-                Setback::Void(_) => is_first || is_from_before,
-                _ => matches!(setback, Setback::Refused(Error::Refused { status: 409, .. })),
+                Setback::Void(_) => seq == 1 || is_from_before,
+                Setback::Refused(error @ Error::Refused { status: 409, .. }) => {
+                    is_from_before || error.latest_seq() != seq.checked_add(1)
+                }
+                _ => false,
             }
     }
 }
@@ -152,10 +157,9 @@ struct Standing {
 }
 
 impl Standing {
-    fn at_first(call: &Call, ticket: u64, forgetting: Option<SystemTime>) -> Self {
+    fn at_first(call: &Call, ticket: u64, is_overdue: bool) -> Self {
         let ticket = (call.method != Method::GET && call.repeat != Repeat::Unsafe).then_some(ticket);
         // The client's ticket may be from after an overdue request was forgotten, and have it applied again.
-        let is_overdue = call.is_overdue() || call.was_sent_before(forgetting);
         let is_owed = call.repeat == Repeat::Owed || is_overdue;
         Self { ticket, is_renewing: call.repeat == Repeat::TakingOver || is_overdue, in_doubt: is_owed, is_owed }
     }
@@ -214,8 +218,9 @@ impl<I: VertexId> Client<I> {
     {
         let (began, deadline) = (Instant::now(), Instant::now() + self.options.patience);
         let (mut attempts, mut next_start) = (VecDeque::<Attempt<T>>::new(), Instant::now());
-        let forgetting = || *self.shared.forgetting.lock();
-        let mut standing = Standing::at_first(call, self.shared.ticket.load(Relaxed), forgetting());
+        let (forgetting, gateway_time) = (|| *self.shared.forgetting.lock(), || *self.shared.gateway_time.lock());
+        let (ticket, mut was_overdue) = (self.shared.ticket.load(Relaxed), call.is_overdue(gateway_time()));
+        let mut standing = Standing::at_first(call, ticket, was_overdue || call.was_sent_before(forgetting()));
         let (mut hedge_after, mut failures, mut last_word) = (self.options.hedge_after, 0, "silence".to_owned());
         let mut crowded_count = 0;
         loop {
@@ -248,10 +253,17 @@ impl<I: VertexId> Client<I> {
             next_start = started + BACKOFF_MAX.min(BACKOFF_STEP * failures);
             failures += 1;
             standing.in_doubt |= matches!(outcome, Err(Setback::Unknown(_)));
+            // A new client learns the gateways' time only with its first ticket, which it then must not show.
+            if !was_overdue && matches!(outcome, Err(Setback::Void(_))) && call.is_overdue(gateway_time()) {
+                (standing, was_overdue) = (Standing::at_first(call, 0, true), true);
+                attempts.clear();
+                continue;
+            }
             last_word = match outcome {
                 Ok(answer) => return Ok(answer),
                 Err(why)
-                    if (standing.in_doubt || !attempts.is_empty()) && call.may_be_forgotten(&why, forgetting()) =>
+                    if (standing.in_doubt || !attempts.is_empty())
+                        && call.may_be_forgotten(&why, forgetting(), gateway_time()) =>
                 {
                     return Err(Error::Forgotten);
                 }
@@ -322,7 +334,7 @@ impl<I: VertexId> Client<I> {
             let old = self.shared.ticket.swap(ticket, Relaxed);
             let has_recovered = old > 0 && old / TICKETS_PER_RECOVERY < ticket / TICKETS_PER_RECOVERY;
             if has_recovered && ticket % TICKETS_PER_RECOVERY >= TICKETS_PER_RECOVERY / 2 {
-                *forgetting = Some(SystemTime::now());
+                *forgetting = Some(Moment::now());
             }
         }
     }
@@ -361,6 +373,10 @@ impl<I: VertexId> Client<I> {
             request = request.header(BOOKMARK, bookmark);
         }
         let response = request.send().await?;
+        let date = response.headers().get(DATE).filter(|_| call.method != Method::GET);
+        if let Some(time) = date.and_then(|date| httpdate::parse_http_date(date.to_str().ok()?).ok()) {
+            *self.shared.gateway_time.lock() = Some(Moment::now_by(time));
+        }
         let status = response.status();
         if status.is_success() {
             return Ok(finish(response).await?);

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roundhouse_model::{Batch, NodeId};
 use serde::Deserialize;
 
+use crate::age::Moment;
 use crate::call::{Call, Repeat};
 use crate::rotation::Rotation;
 use crate::seen::Seen;
@@ -65,8 +66,10 @@ pub(crate) struct Shared {
     /// The ticket that the log has last handed out to it, or 0.
     pub ticket: AtomicU64,
     /// When it learnt that a forced recovery has forgotten requests which it may have kept.
-    pub forgetting: Mutex<Option<SystemTime>>,
+    pub forgetting: Mutex<Option<Moment>>,
     pub seen: Mutex<Seen>,
+    /// The last `Date` of an answer to a write. A gateway gives one with each ticket.
+    pub gateway_time: Mutex<Option<Moment>>,
 }
 
 #[derive(Deserialize)]
@@ -100,6 +103,7 @@ impl Client {
             ticket: 0.into(),
             forgetting: Mutex::default(),
             seen: Default::default(),
+            gateway_time: Default::default(),
         };
         Ok(Self { shared: Arc::new(shared), options: Options::default(), graph: None, ids: PhantomData })
     }

@@ -24,6 +24,7 @@
 //! ```
 
 mod access;
+mod age;
 mod answers;
 mod call;
 mod claims;

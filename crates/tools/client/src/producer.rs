@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use roundhouse_model::{Batch, Rules, Shape, Update, push_csv_field};
@@ -11,6 +11,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
 
+use crate::age::{Moment, name_ending, named_at};
 use crate::call::{Call, Repeat};
 use crate::seen::Asked;
 use crate::{Client, Error, Graph, NamedUpdate, Op, Receipt, VertexId};
@@ -124,12 +125,11 @@ pub struct Producer {
     /// The request that has `next_seq`, from when it is first sent until its outcome is known.
     unsettled: Option<Post>,
     /// When that was first sent.
-    sent_at: Option<SystemTime>,
+    sent_at: Option<Moment>,
     /// The oldest batch that may answer it.
     floor: Batch,
-    /// When it was made or last began a request that was saved, unless its name is the user's. This is the wall clock,
-    /// which goes on while a machine sleeps.
-    last_used: Option<SystemTime>,
+    /// When it was made or last began a request that was saved, unless its name is the user's.
+    last_used: Option<Moment>,
     /// The batch of its last answer, also if that was to an earlier name.
     last_batch: Option<Batch>,
     /// The graphs that it has written to, if it [takes over](Self::taking_over).
@@ -146,9 +146,8 @@ impl<I: VertexId> Client<I> {
     /// A new producer with a random name.
     pub fn producer(&self) -> Producer {
         // The standard hasher's keys come from the operating system, so two processes never pick the same name.
-        let seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        let name = format!("rust-{:016x}.{seconds:x}", RandomState::new().hash_one(()));
-        Producer { last_used: Some(SystemTime::now()), ..Producer::new(self.with_ids(), name, 1) }
+        let name = format!("rust-{:016x}.{}", RandomState::new().hash_one(()), name_ending());
+        Producer { last_used: Some(Moment::now()), ..Producer::new(self.with_ids(), name, 1) }
     }
 
     /// The producer called `name`, whose next request is number `next_seq`: for a program that saves its place.
@@ -195,20 +194,16 @@ impl Producer {
 
     /// The same producer, whose next request repeats one that an earlier run has left in doubt, with that run's [`Self::sent_at`].
     ///
-    /// Without that, the request counts as no newer than a random name, which ends in the time that it was made.
+    /// Without that, the request counts as no newer than a random name, which has the time that it was made.
     #[must_use]
     pub fn in_doubt_since(self, sent_at: Option<SystemTime>) -> Self {
-        let sent_at = sent_at.or_else(|| {
-            let seconds =
-                u64::from_str_radix(self.name.strip_prefix("rust-")?.get(16..)?.strip_prefix('.')?, 16).ok()?;
-            UNIX_EPOCH.checked_add(Duration::from_secs(seconds))
-        });
+        let sent_at = sent_at.or_else(|| named_at(&self.name)).map(|time| Moment::inherited(time, &self.name));
         Self { sent_at, ..self }
     }
 
-    /// When the request whose outcome is unknown was first sent, if there is one.
+    /// When the request whose outcome is unknown was first sent, if there is one. If the gateways' clocks are far behind, it is by those.
     pub fn sent_at(&self) -> Option<SystemTime> {
-        self.sent_at
+        self.sent_at.map(|moment| moment.handed_on(*self.client.shared.gateway_time.lock()))
     }
 
     /// Its name.
@@ -243,7 +238,7 @@ impl Producer {
         let post = Post::new(graph, "updates", body.0);
         let is_new = !self.is_owing(&post);
         // An earlier run that has left this one in doubt may have sent the next with it.
-        let next_sent_at = self.sent_at.filter(|_| is_new || self.early.is_some()).or(Some(SystemTime::now()));
+        let next_sent_at = self.sent_at.filter(|_| is_new || self.early.is_some()).or(Some(Moment::now()));
         let repeat = if is_new { self.open(&post)? } else { Repeat::Owed };
         if let Some(next) = next.filter(|_| self.early.is_none()) {
             let (next, mut sending, mut successor) =
@@ -287,7 +282,7 @@ impl Producer {
 
     /// A copy that sends one request, whose number is `next_seq`.
     fn at_seq(&mut self, next_seq: u64) -> Self {
-        let sent_at = Some(*self.sent_at.get_or_insert_with(SystemTime::now));
+        let sent_at = Some(*self.sent_at.get_or_insert_with(Moment::now));
         Self {
             sent_at,
             floor: self.floor,
@@ -323,7 +318,7 @@ impl Producer {
 
     /// Sends a new request.
     pub(crate) async fn begin<T: DeserializeOwned>(&mut self, post: Post) -> Result<T, Error> {
-        let (graph, repeat, now) = (post.graph, self.open(&post)?, SystemTime::now());
+        let (graph, repeat, now) = (post.graph, self.open(&post)?, Moment::now());
         self.post(post, repeat).await.inspect(|_| self.note_saved(graph, Some(now)))
     }
 
@@ -335,7 +330,7 @@ impl Producer {
                 "the outcome of this producer's last request is unknown; settle it first".into(),
             ));
         }
-        if self.last_used.is_some_and(|then| then + IDLE_MAX < SystemTime::now()) {
+        if self.last_used.is_some_and(|then| then.age(None) > IDLE_MAX) {
             self.start_afresh();
         }
         self.client.shared.seen.lock().ensure_same()?;
@@ -348,7 +343,7 @@ impl Producer {
         Ok(if takes_over { Repeat::TakingOver } else { Repeat::Safe })
     }
 
-    fn note_saved(&mut self, graph: Graph, sent_at: Option<SystemTime>) {
+    fn note_saved(&mut self, graph: Graph, sent_at: Option<Moment>) {
         self.taken_over.iter_mut().for_each(|done| done.extend([graph]));
         self.last_used = self.last_used.and(sent_at);
     }
@@ -386,7 +381,7 @@ impl Producer {
         let target = format!("{path}?producer={}&seq={}{graph_id}", self.name, self.next_seq);
         let mut client = self.client.clone();
         client.options.hedge_after *= if is_slow { 2 } else { 1 };
-        let numbered = Some((self.next_seq, *self.sent_at.get_or_insert_with(SystemTime::now)));
+        let numbered = Some((self.next_seq, *self.sent_at.get_or_insert_with(Moment::now)));
         // Under a new name, no gap in `seq` can show that the last request was lost.
         let after = self.last_batch.filter(|_| self.next_seq == 1);
         let call = Call { numbered, after, shows_bookmark: true, ..Call::post(target, body, repeat) };
@@ -427,7 +422,7 @@ mod tests {
     fn a_request_in_doubt_without_its_time_is_as_old_as_its_producer() {
         let client = Client::new(["127.0.0.1:1"]).unwrap();
         let since = |name| client.resume_producer(name, 1).unwrap().in_doubt_since(None).sent_at().unwrap();
-        assert_eq!(since("rust-0123456789abcdef.10"), UNIX_EPOCH + Duration::from_secs(16));
+        assert_eq!(since("rust-0123456789abcdef.10"), SystemTime::UNIX_EPOCH + Duration::from_secs(16));
         let fresh = client.producer();
         assert!(since(fresh.name()).elapsed().unwrap() < IDLE_MAX);
     }
@@ -435,7 +430,7 @@ mod tests {
     #[tokio::test]
     async fn a_new_name_keeps_the_batch_whose_loss_it_must_be_told_of() {
         let client = Client::new(["127.0.0.1:1"]).unwrap();
-        let (last_used, last_batch) = (Some(SystemTime::now() - IDLE_MAX * 2), Some(Batch(41)));
+        let (last_used, last_batch) = (Some(Moment::now_by(SystemTime::now() - IDLE_MAX * 2)), Some(Batch(41)));
         let mut producer = Producer { next_seq: 7, last_used, last_batch, ..client.producer() };
         producer.send(Graph::Compat, &[Update::insert(1, 2)]).now_or_never();
         assert_eq!((producer.next_seq, producer.last_batch), (1, last_batch));
@@ -448,7 +443,11 @@ mod tests {
     async fn a_producer_that_may_have_been_forgotten_starts_afresh() {
         let client = Client::new(["127.0.0.1:1"]).unwrap();
         for (idle, next_seq) in [(IDLE_MAX / 2, 7), (IDLE_MAX * 2, 1)] {
-            let mut producer = Producer { next_seq: 7, last_used: Some(SystemTime::now() - idle), ..client.producer() };
+            let mut producer = Producer {
+                next_seq: 7,
+                last_used: Some(Moment::now_by(SystemTime::now() - idle)),
+                ..client.producer()
+            };
             let name = producer.name.clone();
             producer.send(Graph::Compat, &[Update::insert(1, 2)]).now_or_never();
             assert_eq!((producer.next_seq, producer.name == name), (next_seq, next_seq == 7));

@@ -29,11 +29,12 @@ mod updates;
 mod weight;
 
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::Router;
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::header::CONTENT_TYPE;
-use axum::http::{HeaderName, Method, StatusCode, Uri};
+use axum::http::header::{CONTENT_TYPE, DATE};
+use axum::http::{HeaderName, HeaderValue, Method, StatusCode, Uri};
 use axum::middleware::{Next, from_fn_with_state, map_request_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -117,11 +118,22 @@ async fn around(
     next: Next,
 ) -> Response {
     let began = Instant::now();
-    let response = match refuse_unknown(State(known), path.clone(), request).await {
+    let mut response = match refuse_unknown(State(known), path.clone(), request).await {
         Ok(request) => fingerprints::identify(&gateway, request, next).await.into_response(),
         Err(error) => error.into_response(),
     };
+    // Before it takes a new ticket, a client must know how old its request is, and its own clock may have gone back.
+    if response.status() == StatusCode::PRECONDITION_FAILED {
+        response.headers_mut().insert(DATE, date(gateway.host.wall_clock_ms()));
+    }
     metrics::observe(gateway, path, began, response)
+}
+
+fn date(time_ms: u64) -> HeaderValue {
+    /// The end of the year 9999, after which HTTP has no dates.
+    const LAST_MS: u64 = 253_402_300_799_999;
+    let text = httpdate::fmt_http_date(UNIX_EPOCH + Duration::from_millis(time_ms.min(LAST_MS)));
+    text.try_into().expect("a date is ASCII")
 }
 
 /// An answer with the label of the batch that it reflects.
