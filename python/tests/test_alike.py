@@ -117,7 +117,11 @@ UNKNOWN_WORDS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Se
     [
         ("# source OSM\n1 2\n", False),
         ("# Lkw, Sitze\n5,2\n", True),
-        pytest.param("# Berlin,Germany\n1,2\n", False, marks=UNKNOWN_WORDS),
+        ("# Berlin,Germany\n1,2\n", False),
+        ("# node count\n1 2\n", False),
+        ("# source,tons\n5,2\n", True),
+        pytest.param("# berlin,germany\n1,2\n", False, marks=UNKNOWN_WORDS),
+        pytest.param("# Kuorma,Paikat\n5,2\n", True, marks=UNKNOWN_WORDS),
         pytest.param("# kuorma paikat\n5 2\n", True, marks=UNKNOWN_WORDS),
     ],
 )

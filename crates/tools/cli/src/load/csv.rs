@@ -45,6 +45,9 @@ pub struct Dialect {
     /// Whether the graph has costs.
     #[arg(skip)]
     pub has_costs: bool,
+    /// Whether the graph may have capacities.
+    #[arg(skip)]
+    pub has_sides: bool,
 }
 
 impl Dialect {

@@ -1,6 +1,7 @@
 //! First lines that have two readings: the labels that pandas gives to columns, the counts of vertices and edges, a row
-//! without numbers, and a small matrix.
+//! without numbers, a small matrix, and capacities under a comment.
 
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
@@ -14,6 +15,43 @@ use super::record::Delimiter;
 const SAMPLE_LINES: usize = 1_000;
 /// How many lines are held in memory to see if the first one counts them.
 const COUNTED_LINES_MAX: usize = 1_000_000;
+/// Fewer rows look like capacities by chance.
+const CAPACITY_ROWS_MIN: usize = 6;
+/// Larger numbers are more likely ids.
+const USUAL_CAPACITY_MAX: u64 = 100;
+
+/// Whether rows of two numbers are vertices with their capacities.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Capacities {
+    Impossible,
+    Possible,
+    Likely,
+}
+
+impl Capacities {
+    /// Judges the next rows. No vertex has two capacities, and those are mostly the same few small numbers.
+    /// As edges, such rows would leave no load any choice.
+    pub fn in_rows(lines: &mut Lines, delimiter: Delimiter) -> Self {
+        let mut capacities = HashMap::new();
+        for row in rows_in(lines, delimiter, 0..SAMPLE_LINES) {
+            let [vertex, capacity] = row[..] else { return Self::Possible };
+            // Doubles do not tell names or larger ids apart.
+            if !(0. ..1e15).contains(&vertex) || capacity.is_nan() {
+                return Self::Possible;
+            }
+            if capacities.insert(vertex as u64, capacity as u64).is_some_and(|other| other != capacity as u64) {
+                return Self::Impossible;
+            }
+        }
+        let values = HashSet::<&u64>::from_iter(capacities.values());
+        let are_usual = values.iter().all(|&value| (1..=USUAL_CAPACITY_MAX).contains(value));
+        if are_usual && capacities.len() >= CAPACITY_ROWS_MIN.max(2 * values.len()) {
+            Self::Likely
+        } else {
+            Self::Possible
+        }
+    }
+}
 
 /// Fails if `fields`, those of the line `number`, may be the labels of columns as well as an edge. Later rows cannot tell.
 pub fn ensure_no_labels(number: usize, fields: &[String]) -> Result<()> {

@@ -21,6 +21,7 @@ const WHOLE_DETAILS: &str = "id time timestamp date datetime day year created_at
 const AMOUNTS: &str = "seats slots spots places spaces space room rooms beds bays berths pallets loads units trucks vehicles \
                        passengers riders orders jobs tasks shifts positions openings vacancies count number num size limit \
                        max maximum quota qty quantity amount volume supply demand stock free available availability \
+                       tons tonnes kg teu \
                        sitze plätze plaetze kapazität anzahl menge sièges capacité plazas asientos capacidad posti";
 
 /// Words with which a note on a whole file begins, as in `author,Ann`.
@@ -127,6 +128,17 @@ pub fn is_vertex(name: &str) -> bool {
 /// Whether a word begins a note on the whole file, as in `source OSM` or `region: north`.
 pub fn is_a_label(word: &str) -> bool {
     word.ends_with(':') || LABELS.split(' ').any(|label| word.eq_ignore_ascii_case(label))
+}
+
+/// Whether two words speak of a graph's size, as `node count` does.
+pub fn is_a_tally(first: &str, second: &str) -> bool {
+    is_among(first.as_bytes(), &["node", "vertex", "row", "column"])
+        && is_among(second.as_bytes(), &["count", "number"])
+}
+
+/// Whether a word is spelt like `Berlin` or `OSM`, and is not known as a column's name.
+pub fn is_a_proper_name(word: &str) -> bool {
+    word.starts_with(char::is_uppercase) && !is_an_amount(word) && !is_vertex(word) && Role::of(word) == Role::Other
 }
 
 /// Whether a name may be that of a column of capacities.

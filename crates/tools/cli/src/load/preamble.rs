@@ -4,10 +4,13 @@ use anyhow::{Result, bail, ensure};
 use roundhouse_client::Op;
 
 use super::csv::Dialect;
-use super::first_line;
+use super::first_line::{self, Capacities};
 use super::input::{Field, Heading};
 use super::lines::{Lines, is_empty_cells};
-use super::names::{Role, are_vertices, is_a_label, is_an_amount, is_detail, is_vertex, looks_like_a_state, op_spelt};
+use super::names::{
+    Role, are_vertices, is_a_label, is_a_proper_name, is_a_tally, is_an_amount, is_detail, is_vertex,
+    looks_like_a_state, op_spelt,
+};
 use super::numbers::decimal;
 use super::record::Delimiter;
 
@@ -89,7 +92,12 @@ pub fn read(lines: &mut Lines, dialect: &Dialect) -> Result<(Heading, Delimiter)
     } else if is_update(&fields) {
         Heading::Updates
     } else {
-        let names = header_in(&comment, &line, delimiter)
+        let capacities = match dialect.has_sides {
+            true if !comment.is_empty() && may_look_ahead(lines, dialect) => Capacities::in_rows(lines, delimiter),
+            true => Capacities::Possible,
+            false => Capacities::Impossible,
+        };
+        let names = header_in(&comment, &line, delimiter, capacities)
             .filter(|names| names.len() == fields.len() && dialect.header.is_none());
         names.map_or(Heading::Bare(fields.len()), Heading::Names)
     };
@@ -216,12 +224,22 @@ fn names_the_columns(names: &[String]) -> bool {
 }
 
 /// The header that NumPy and SNAP write as a comment, or one whose first column is called `#`.
-fn header_in(comment: &str, first_row: &str, delimiter: Delimiter) -> Option<Vec<String>> {
+fn header_in(comment: &str, first_row: &str, delimiter: Delimiter, capacities: Capacities) -> Option<Vec<String>> {
     let names = delimiter.split(comment.trim_start().trim_start_matches(['#', '%']));
     // Between spaces, a word such as `price` is more likely prose.
     let tells = |role| role == Role::Capacity || role != Role::Other && delimiter != Delimiter::Spaces;
     let are_words = names.len() > 1 && names.iter().all(|name| !name.contains(' ') && !is_numeric(name));
+    // A header is spaced like its rows, and `Berlin, Germany` over `1,2` is not.
+    let is_prose = comment.contains(", ") && !first_row.contains(", ");
     let may_be_header = match (delimiter, &names[..]) {
+        (_, [first, _]) if are_words && capacities == Capacities::Likely && !is_a_label(first) => true,
+        (Delimiter::Spaces, [first, second]) if is_a_tally(first, second) => false,
+        // A note names its source, as `source,OSM` does.
+        (Delimiter::Byte(_), [first, second])
+            if are_words && !is_prose && Role::of(first) == Role::Src && !is_a_proper_name(second) =>
+        {
+            true
+        }
         (_, [first, second])
             if is_a_label(first) && !is_an_amount(second) && !is_vertex(second) && Role::of(second) == Role::Other =>
         {
@@ -240,11 +258,11 @@ fn header_in(comment: &str, first_row: &str, delimiter: Delimiter) -> Option<Vec
         }
         (Delimiter::Spaces, _) => false,
         _ => {
-            // A header is spaced like its rows, and `Berlin, Germany` over `1,2` is not.
-            let is_prose = comment.contains(", ") && !first_row.contains(", ");
             let is_known = |name: &String| !name.contains(' ') && (is_vertex(name) || is_detail(name));
             are_words
                 && names.len() == 2
+                && (capacities != Capacities::Impossible || is_an_amount(&names[1]) || is_an_amount(&names[0]))
+                && !names.iter().all(|name| is_a_proper_name(name))
                 && (!is_prose && !begins_with_a_tag(comment.as_bytes()) || is_prose && is_an_amount(&names[1]))
                 || names.iter().any(is_known) && (are_words || !is_prose)
         }

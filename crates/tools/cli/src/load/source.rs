@@ -235,6 +235,7 @@ impl Source {
         let mut dialect = self.dialect.clone();
         dialect.has_text_ids = definition.ids == Ids::Text;
         dialect.has_costs = definition.rules().unmatched_cost.is_some();
+        dialect.has_sides = definition.rules().shape.has_sides();
         let mut table = input::open(&self.file, &dialect, progress)?;
         if table.heading().is_empty() && self.skip == 0 {
             table.passed_over().into_iter().for_each(say);

@@ -191,6 +191,32 @@ fn a_comment_of_two_words_is_no_header() {
 }
 
 #[test]
+fn proper_names_and_tallies_are_comments_and_other_words_between_commas_are_headers() {
+    check(&[("", "# Berlin,Germany\n1,2\n", "insert,1,2"), ("", "# node count\n1 2\n", "insert,1,2")]);
+    for header in ["source,tons", "Source,Tons", "source,paikat", "kuorma,paikat", "Lkw,Plätze"] {
+        check_starts(&[("", &format!("# {header}\n5,2\n"), "! the names ")]);
+    }
+}
+
+#[test]
+fn the_rows_tell_whether_unknown_words_head_capacities() {
+    let (capacities, edges) = ("5,2\n6,3\n7,2\n8,2\n9,1\n10,3\n", "5,7\n5,3\n");
+    for (words, delimiter) in [("kuorma,paikat", " "), ("Kuorma,Paikat", ","), ("node,count", " ")] {
+        let text = format!("# {words}\n{capacities}").replace(',', delimiter);
+        check_starts(&[
+            ("", &text, "! the names "),
+            ("--src 1 --capacity 2", &text, "capacity,5,2"),
+            ("--src 1 --dst 2", &text, "insert,5,2"),
+            ("--graph routes", &text, "insert,5,2"),
+        ]);
+    }
+    check(&[
+        ("", &format!("# tarjoukset,maanantai\n{edges}"), "insert,5,7 insert,5,3"),
+        ("--graph routes", "# berlin,germany\n1,2\n", "insert,1,2"),
+    ]);
+}
+
+#[test]
 fn a_comment_among_numbers_gives_no_text_ids() {
     for flags in ["", NEW] {
         check(&[(flags, "src,dst\n#int,int\n#id,id\n3,4\n#a,b\n5,6\n", "insert,3,4 insert,5,6")]);
