@@ -15,8 +15,9 @@ now counts as a gateway's only if its code is one that a gateway gives. A proxy 
 
 **Cost.** A client that is given the address of some other web server now reports its 404 only when its patience ends, after a minute.
 And a proxy must pass error bodies on, as a tester found. Behind one that puts its own page in place of a gateway's 404, a write to a missing
-graph stayed in doubt, and a Python client took no other write until that graph existed. After three such pages and no other answer, Python now asks for the list of graphs,
-which is a 200, and refuses the write if that lacks the graph (`test_a_write_to_a_missing_graph_ends_…`). Other calls on a missing graph, and all of Rust's, still fail as unavailable. No data is wrong.
+graph stayed in doubt, and a Python client took no other write until that graph existed. After three such pages, both clients now ask for the list of graphs,
+which is a 200, and refuse a call that is not in doubt if that lacks its graph (`test_a_write_to_a_missing_graph_ends_…` and the one after it, `a_call_on_a_missing_graph_ends_…`).
+A call for a missing batch or source still fails as unavailable (`test_a_read_of_a_batch_that_is_gone_ends_…` is expected to fail). No data is wrong.
 
 **Test.** `test_a_proxys_own_refusal_ends_no_doubt` and the two after it in `python/tests/test_retries.py`.
 `a_proxys_own_refusal_ends_a_write_only_if_no_attempt_is_in_doubt` and `only_a_gateway_can_say_that_there_is_no_such_graph` in

@@ -10,7 +10,8 @@ timeout only if that ran out while it read, not while it sent.
 timeout.
 
 **What is left.** A call still gives up after a minute, and three copies still share the link. So a request in Rust
-fails if it alone takes over about 15 s.
+fails if it alone takes over about 15 s. `a_write_gets_through_whose_upload_takes_half_the_patience` is expected to fail.
+One copy alone would get through, but would wait as long on a paused gateway, which is the commoner fault.
 
 **Cost.** After three silent attempts, a write of over 8 kB tries further gateways more slowly. Smaller ones are as before.
 

@@ -555,6 +555,23 @@ def test_a_write_to_a_missing_graph_ends_although_a_proxy_has_a_page_of_its_own_
         assert client.insert("compat", [(1, 2)]).batch == 7
 
 
+def test_other_calls_on_a_missing_graph_end_behind_such_a_proxy_too() -> None:
+    asking = [*[answer(404, b"<h1>Not here</h1>")] * 3, answer(200, b'{"graphs": [{"name": "compat"}]}')]
+    with scripted(answer(502, b""), *asking * 3) as (client, _):
+        with pytest.raises(Refused, match="no graph compta"):
+            client.matching(graph="compta")
+        with pytest.raises(Refused, match="no graph compta"):
+            client.set_quota("compta", 5)
+        client.drop_graph("compta")
+
+
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="See docs/known-issues.md.")
+def test_a_read_of_a_batch_that_is_gone_ends_although_a_proxy_has_a_page_of_its_own_for_that() -> None:
+    with scripted(*[answer(410, b"<h1>Gone</h1>")] * 3) as (client, _), pytest.raises(Refused):
+        client._gateways.patience_s = 1
+        client.matching(batch=1)
+
+
 def test_a_clock_that_is_set_back_makes_no_write_younger(monkeypatch: pytest.MonkeyPatch) -> None:
     with scripted(void(5)) as (client, _):
         client._gateways.patience_s = 0

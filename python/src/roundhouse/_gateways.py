@@ -56,7 +56,7 @@ _CODES = {
 _FOREIGN = "unknown"
 """The code of a refusal that is not in a gateway's form, and so is that of a proxy in between."""
 _PAGES_MAX = 3
-"""After so many of a proxy's 404s, and no other answer, a write asks whether its graph exists."""
+"""After so many of a proxy's 404s, a call asks whether its graph exists, unless it may have changed something."""
 _REMEMBERED_S = 3600
 """A cluster remembers a producer for at least this long."""
 _TICKETS_PER_RECOVERY = 10**12
@@ -183,8 +183,8 @@ class Gateways:
             ticket[_TICKET] = "renew"
         bookmark = self._bookmark() if shows_bookmark else {}
         crowd_factors = _crowd_factors(len(self._urls))
-        # How many attempts of a new write have got a proxy's own 404.
-        pages, is_new = 0, not in_doubt
+        # How many attempts have got a proxy's own 404, and how many never left.
+        pages, unsent, is_new = 0, 0, not in_doubt
         while (left_s := deadline - time.monotonic()) > 0:
             pause_s = min(_BACKOFF_STEP_S * failures, _BACKOFF_MAX_S)
             failures += 1
@@ -206,6 +206,7 @@ class Gateways:
                 is_cut_short = failures > 1 and left_s < timeout_s and time.monotonic() >= deadline
                 last_word = last_word if is_cut_short else str(error)
                 in_doubt |= not isinstance(error, ConnectTimeoutError)  # A refused connection is one too.
+                unsent += isinstance(error, ConnectTimeoutError)
                 self._gives_up_early &= not in_doubt
                 if self._gives_up_early and failures > len(self._urls) and time.monotonic() > early_deadline:
                     message = f"the cluster is not running, or not at these addresses, and nothing was sent: {error}"
@@ -215,9 +216,11 @@ class Gateways:
             else:
                 self.seen.check_refusal(refusal)
                 last_word = str(refusal)
-                pages += is_new and (refusal.status, refusal.code) == (404, _FOREIGN)
-                if writes_to and pages == failures == _PAGES_MAX and self._lacks(writes_to):
-                    raise Refused(404, "not_found", f"there is no graph {writes_to}")
+                if (refusal.status, refusal.code) == (404, _FOREIGN) and (graph := _needed_graph(target, method)):
+                    pages += 1
+                    is_clear = (body is None and method is None) or (is_new and pages + unsent == failures)
+                    if pages % _PAGES_MAX == 0 and is_clear and self._lacks(graph):
+                        raise Refused(404, "not_found", f"there is no graph {graph}")
                 if in_doubt and _may_be_forgotten(numbered, self.clock, refusal.status):
                     raise Forgotten("after over an hour the cluster cannot say whether the request was applied")
                 if refusal.status == 412 and _TICKET in response.headers:
@@ -255,6 +258,14 @@ def graph_path(graph: str) -> str:
         raise ValueError(f"a graph's name is 1 to 64 of a-z0-9_-, not {graph!r}")
     # Not by formatting, which gives the member's name for an enumeration of texts.
     return "/v1/graphs/" + graph
+
+
+def _needed_graph(target: str, method: str | None) -> str | None:
+    """The graph without which a gateway answers a request with 404."""
+    found = re.match("/v1/graphs/([^/?]+)([^?]*)", target)
+    if not found or found[2] in ("/undrop", "/purge") or (method, found[2]) == ("PUT", ""):
+        return None
+    return found[1]
 
 
 def after_header(batch: int | None) -> dict[str, str]:

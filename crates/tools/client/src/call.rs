@@ -61,6 +61,8 @@ const CODES: &[&str] = &[
 ];
 /// The code of a refusal that is not in a gateway's form, and so is that of a proxy in between.
 const FOREIGN: &str = "unknown";
+/// After so many of a proxy's 404s, a call asks whether its graph exists, unless another attempt may have changed something.
+const PAGES_MAX: u32 = 3;
 
 /// Whether a request may be sent again after an attempt whose outcome is unknown.
 #[derive(Clone, Copy, PartialEq)]
@@ -113,6 +115,16 @@ impl Call {
 
     pub fn post(target: String, body: Bytes, repeat: Repeat) -> Self {
         Self { method: Method::POST, body: Some(body), repeat, ..Self::get(target) }
+    }
+
+    /// The graph without which a gateway answers it with 404.
+    fn needed_graph(&self) -> Option<&str> {
+        let path = self.target.strip_prefix("/v1/graphs/")?.split('?').next()?;
+        match path.split_once('/') {
+            Some((_, "undrop" | "purge")) => None,
+            Some((graph, _)) => Some(graph),
+            None => (self.method != Method::PUT).then_some(path),
+        }
     }
 
     fn slow_upload_time(&self) -> Duration {
@@ -181,6 +193,8 @@ enum Setback {
     Unreachable(String),
     /// It may or may not have taken effect.
     Unknown(String),
+    /// A proxy's own 404. It has lost its route, or hides a gateway's answer.
+    Page(String),
     Behind {
         wait: Duration,
         error: Error,
@@ -222,7 +236,7 @@ impl<I: VertexId> Client<I> {
         let (ticket, mut was_overdue) = (self.shared.ticket.load(Relaxed), call.is_overdue(gateway_time()));
         let mut standing = Standing::at_first(call, ticket, was_overdue || call.was_sent_before(forgetting()));
         let (mut hedge_after, mut failures, mut last_word) = (self.options.hedge_after, 0, "silence".to_owned());
-        let mut crowded_count = 0;
+        let (mut crowded_count, mut sent_count, mut page_count) = (0, 0, 0);
         loop {
             let now = Instant::now();
             if now >= deadline {
@@ -238,6 +252,7 @@ impl<I: VertexId> Client<I> {
                 let gateway = rotation.pick(now, self.options.sticky);
                 attempts.truncate(ATTEMPTS_IN_FLIGHT_MAX - 1);
                 let outcome = self.attempt(gateway, call, standing.header(), finish).boxed();
+                sent_count += 1;
                 attempts.push_front(Attempt { gateway, started: now, outcome });
                 next_start = match call.repeat {
                     Repeat::Safe | Repeat::Owed | Repeat::TakingOver => now + hedge_after * attempts.len() as u32,
@@ -252,7 +267,8 @@ impl<I: VertexId> Client<I> {
             self.note(gateway, outcome.as_ref().err());
             next_start = started + BACKOFF_MAX.min(BACKOFF_STEP * failures);
             failures += 1;
-            standing.in_doubt |= matches!(outcome, Err(Setback::Unknown(_)));
+            sent_count -= u32::from(matches!(outcome, Err(Setback::Unreachable(_))));
+            standing.in_doubt |= matches!(outcome, Err(Setback::Unknown(_) | Setback::Page(_)));
             // A new client learns the gateways' time only with its first ticket, which it then must not show.
             if !was_overdue && matches!(outcome, Err(Setback::Void(_))) && call.is_overdue(gateway_time()) {
                 (standing, was_overdue) = (Standing::at_first(call, 0, true), true);
@@ -285,7 +301,18 @@ impl<I: VertexId> Client<I> {
                     error.to_string()
                 }
                 Err(Setback::TurnedAway(error) | Setback::Refused(error)) => return Err(error),
-                Err(Setback::Unknown(why)) if call.repeat == Repeat::Unsafe => return Err(Error::Unavailable(why)),
+                Err(Setback::Unknown(why) | Setback::Page(why)) if call.repeat == Repeat::Unsafe => {
+                    return Err(Error::Unavailable(why));
+                }
+                Err(Setback::Page(why)) => {
+                    page_count += 1;
+                    let is_clear = call.method == Method::GET || page_count == sent_count && !standing.is_owed;
+                    if page_count % PAGES_MAX == 0 && is_clear {
+                        let asking = self.ensure_listed(gateway, call);
+                        timeout_at(deadline.min(Instant::now() + TURN), asking).await.unwrap_or(Ok(()))?;
+                    }
+                    why
+                }
                 Err(Setback::Unreachable(why))
                     if !standing.in_doubt && attempts.is_empty() && self.is_hopeless_after(began.elapsed()) =>
                 {
@@ -302,6 +329,18 @@ impl<I: VertexId> Client<I> {
                 }
             };
         }
+    }
+
+    /// Fails as a gateway would if the cluster's list, which no proxy hides, lacks the graph that `call` needs.
+    async fn ensure_listed(&self, gateway: usize, call: &Call) -> Result<(), Error> {
+        let Some(graph) = call.needed_graph() else { return Ok(()) };
+        let body = self.attempt(gateway, &Call::get("/v1/graphs".into()), None, Response::bytes).await;
+        let list: serde_json::Value = serde_json::from_slice(&body.unwrap_or_default()).unwrap_or_default();
+        if list["graphs"].as_array().is_some_and(|graphs| graphs.iter().all(|each| each["name"] != graph)) {
+            let message = format!("there is no graph {graph}");
+            return Err(Error::Refused { status: 404, code: "not_found".into(), message });
+        }
+        Ok(())
     }
 
     /// Moves on from a `gateway` that is out of streams, and says how long to wait after a read's `count`th such refusal.
@@ -321,7 +360,7 @@ impl<I: VertexId> Client<I> {
     /// Keeps what an attempt has taught for the next calls.
     fn note(&self, gateway: usize, setback: Option<&Setback>) {
         match setback {
-            Some(Setback::Unreachable(_) | Setback::Unknown(_)) => {
+            Some(Setback::Unreachable(_) | Setback::Unknown(_) | Setback::Page(_)) => {
                 self.shared.rotation.lock().failed(gateway, Instant::now())
             }
             _ => self.shared.rotation.lock().answered(gateway),
@@ -404,7 +443,8 @@ impl<I: VertexId> Client<I> {
                 Setback::Unknown(error.to_string())
             }
             // A proxy has lost its route. Callers would take that to mean that a graph or a batch is gone.
-            StatusCode::NOT_FOUND | StatusCode::GONE if is_foreign => Setback::Unknown(error.to_string()),
+            StatusCode::GONE if is_foreign => Setback::Unknown(error.to_string()),
+            StatusCode::NOT_FOUND if is_foreign => Setback::Page(error.to_string()),
             _ if is_foreign && is_write => Setback::TurnedAway(error),
             _ => Setback::Refused(error),
         })

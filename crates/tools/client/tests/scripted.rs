@@ -393,3 +393,37 @@ async fn a_sticky_follower_leaves_a_gateway_that_has_no_news() {
     let requests = script.requests.lock();
     assert_ne!(requests[0].0, requests[1].0);
 }
+
+#[tokio::test]
+async fn a_call_on_a_missing_graph_ends_although_a_proxy_has_a_page_of_its_own_for_that() {
+    let (page, list) = (Reply::Foreign(404), Reply::Chunks(&[r#"{"graphs": [{"name": "routes"}]}"#]));
+    let replies =
+        [&[page, page, page, list].repeat(3)[..], &[SAVED, Reply::Status(503), page, page, page, SAVED]].concat();
+    let (_, client) = Script::serve(&replies, unhurried()).await;
+    assert!(client.definition(Graph::Compat).await.unwrap().is_none());
+    let mut producer = client.producer();
+    assert!(matches!(producer.send(Graph::Compat, ONE_EDGE).await, Err(Error::Refused { status: 404, .. })));
+    assert_eq!(producer.send(Graph::Routes, ONE_EDGE).await.unwrap(), RECEIPT, "the list has it");
+    assert_eq!(producer.send(Graph::Compat, ONE_EDGE).await.unwrap(), RECEIPT, "it was in doubt");
+}
+
+/// See docs/known-issues.md.
+#[tokio::test]
+#[should_panic = "its copies have shared the link"]
+async fn a_write_gets_through_whose_upload_takes_half_the_patience() {
+    let link = Arc::new(tokio::sync::Mutex::new(()));
+    let upload = async move |_: String| {
+        for _ in 0..100 {
+            let _turn = link.lock().await;
+            tokio::time::sleep(Duration::from_millis(15)).await;
+        }
+        r#"{"batch": 41, "position": 7}"#
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let options =
+        Options { hedge_after: Duration::from_millis(25), patience: Duration::from_secs(3), ..Options::default() };
+    let client = Client::new([listener.local_addr().unwrap().to_string()]).unwrap().with_options(options);
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(upload)).into_future());
+    let updates = vec![Update::insert(u64::MAX, u64::MAX); Body::UPDATES_MAX];
+    client.producer().send(Graph::Compat, &updates).await.expect("its copies have shared the link");
+}
