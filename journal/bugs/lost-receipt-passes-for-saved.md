@@ -6,3 +6,8 @@
 - **Fix:** The header `Roundhouse-After` names a receipt's batch, and a gateway answers 409 if a recovery has given that up. Both clients send it with such reads, and with the first request under a new name. Rust has `At::After` for it.
 - **Cost:** That first request waits for one more call to the leader. A write that survived in a batch which got a new number is also reported, so the message says "may have lost".
 - **Test:** `test_a_receipt_or_a_batch_that_a_forced_recovery_has_lost_is_not_taken_for_saved`, `a_new_name_keeps_the_batch_whose_loss_it_must_be_told_of`
+
+A tester who read this fix found two loose ends:
+
+- Python's write of no rows returns the graph's last receipt, so reads after it got 409 until the next real write. It now returns a lost one only until a call has reported the loss (`test_a_write_of_no_rows_gives_a_lost_receipt_…`).
+- `load --wait` prints its report before it waits, and a 409 left that standing. The error now takes it back (`test_load_takes_its_report_back_…`).

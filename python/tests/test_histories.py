@@ -281,6 +281,18 @@ def test_a_subscriber_notices_that_another_claim_has_the_batch_of_a_lost_one(clu
         any(news.is_snapshot or list(news.claims_ended) for news in feed)
 
 
+def test_a_write_of_no_rows_gives_a_lost_receipt_only_until_the_loss_is_reported(start: Start, tmp_path: Path) -> None:
+    cluster = start(3)
+    writer = cluster.client()
+    writer.matching(after=writer.insert("compat", [(1, 1)]))
+    cluster.snapshot(tmp_path / "snapshot")
+    writer.insert("compat", [(2, 2)])
+    recover_from(cluster, tmp_path / "snapshot")
+    with pytest.raises(Refused, match="forced recovery may have lost"):
+        writer.matching(after=writer.insert("compat", []))
+    assert writer.matching(after=writer.insert("compat", [])).edges == 1
+
+
 def test_a_receipt_or_a_batch_that_a_forced_recovery_has_lost_is_not_taken_for_saved(
     start: Start, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

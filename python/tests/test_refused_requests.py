@@ -88,3 +88,14 @@ def test_undrop_takes_an_id_that_a_graph_has_had_and_no_other(cluster: Cluster) 
     cluster.client().drop_graph("compat")
     cluster.run("undrop", "compat", "--id", "7", fails=True)
     cluster.run("undrop", "compat", "--id", "0")
+
+
+def test_load_takes_its_report_back_if_the_rows_are_lost_while_it_waits(cluster: Cluster) -> None:
+    def refuse(_method: str, path: str, _body: bytes, _status: int | None) -> tuple[int, bytes] | None:
+        lost = b'{"error": {"code": "conflict", "message": "a forced recovery may have lost the writes of batch 1"}}'
+        return (409, lost) if "min_batch" in path else None
+
+    with proxied(cluster.nodes[0]["http"], refuse) as url:
+        words = [str(PROGRAM), "load", "-", "--wait", "--gateways", url]
+        done = subprocess.run(words, input=b"1,2\n", capture_output=True, check=False, timeout=PATIENCE_S)
+    assert done.returncode and b"reported as saved may be lost" in done.stderr

@@ -34,6 +34,7 @@ _PATIENCE_S = 60.0
 _FIRST_CONTACT_PATIENCE_S = 2.0
 """If no gateway has taken a connection by then, the cluster is probably not running."""
 _TICKET = "Roundhouse-Ticket"
+_AFTER = "Roundhouse-After"
 _CODES = {
     "bad_request",
     "unauthorized",
@@ -215,6 +216,8 @@ class Gateways:
                 self.move_on()
             else:
                 self.seen.check_refusal(refusal)
+                if headers and _AFTER in headers and refusal.status == 409 and "forced recovery" in refusal.message:
+                    self.seen.lost_batches.add(int(headers[_AFTER]))
                 last_word = str(refusal)
                 if (refusal.status, refusal.code) == (404, _FOREIGN) and (graph := _needed_graph(target, method)):
                     pages += 1
@@ -270,7 +273,7 @@ def _needed_graph(target: str, method: str | None) -> str | None:
 
 def after_header(batch: int | None) -> dict[str, str]:
     """Has a request refused if a forced recovery has given up the batch of an earlier receipt."""
-    return {"Roundhouse-After": str(batch)} if batch else {}
+    return {_AFTER: str(batch)} if batch else {}
 
 
 def _crowd_factors(gateway_count: int) -> Iterator[float]:

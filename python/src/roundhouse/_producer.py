@@ -132,7 +132,8 @@ class Producer:
         with self.turn, self._alone():
             self._begin(graph)
             if not bodies:
-                return self._last_receipts.get(graph, Receipt(0, 0))
+                last = self._last_receipts.get(graph)
+                return Receipt(0, 0) if last is None or last.batch in self._seen.lost_batches else last
             if takes_over:
                 self._gateways.take_over(graph)
             self.place = replace(

@@ -17,6 +17,8 @@ class Seen:
     def __init__(self) -> None:
         self.bookmark = ""
         """The latest that an answer has had. It goes back with requests, and the cluster says if it has lost that."""
+        self.lost_batches: set[int] = set()
+        """Those of receipts whose loss in a forced recovery a call has reported."""
         self._history: str | None = None
         self._newest: defaultdict[str, int] = defaultdict(int)
         self._results: defaultdict[str, dict[int, int]] = defaultdict(dict)

@@ -116,7 +116,12 @@ impl Load {
         if let (true, Some(batch)) = (self.wait, report.last_batch) {
             let client = client.on(graph);
             let shown = client.headline(&definition.measure, At::After(batch));
-            sender.stop.unless(shown).await.context("the rows are saved, but no result shows them yet")??;
+            match sender.stop.unless(shown).await.context("the rows are saved, but no result shows them yet")? {
+                Err(error) if error.shows_loss_before(1) => {
+                    return Err(error).context("rows that were reported as saved may be lost: load them all again");
+                }
+                shown => shown?,
+            };
         } else if self.wait {
             sender.stop.unless(all_shown(&client, graph)).await.context("no result shows the skipped rows yet")??;
         }
