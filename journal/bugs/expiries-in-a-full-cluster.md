@@ -13,3 +13,6 @@
 **Cost.** Eight bytes for each waiting update. Whether an expiry has run out is judged by the connector's clock.
 
 Manual batches were [mended later](manual-batch-clears-a-later-offer.md).
+
+A tester saw that a waiting expiry's duration counts from its reading, where the manual said only from its saving. That is kept. It is never before the time that the source meant,
+and is about when a cluster with room would have cleared the vertex. Counted from its saving, it could never make the room that it waits for.
