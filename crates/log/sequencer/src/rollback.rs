@@ -92,8 +92,8 @@ pub(crate) fn problem(cluster_state: &ClusterState) -> Option<String> {
 fn gone_back(witness: NodeId) -> String {
     format!(
         "most of the log's disks are old copies, and the cluster has run on them without writes that node {witness} has seen \
-         saved: stop all nodes, and run `roundhouse force-recovery`. To keep those writes, and not the ones since, first put \
-         the newer disks back and empty all other folders"
+         saved: stop all nodes, copy their folders, and run `roundhouse force-recovery`. To keep those writes, and not the ones \
+         since, first put the newer disks back. Read \"Old and foreign disks\" in docs/recovery.md before you do either"
     )
 }
 

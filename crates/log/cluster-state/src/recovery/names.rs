@@ -48,6 +48,10 @@ impl ClusterState {
 
     /// The note which shows that the lost history has brought back the graph under `measure`, if there is one.
     pub(crate) fn later_life<'a>(&self, measure: LayoutId, remains: &'a Remains) -> Option<&'a LayoutPlacement> {
+        // The operator has chosen this log over the history of such a note.
+        if self.rollback_witness().is_some() {
+            return None;
+        }
         let own = &self.placement().measures[&measure].graph;
         remains.layouts.values().filter(|part| self.is_noted_as(measure, &part.graph)).rfind(|part| {
             let saved = remains.newest_of(own).filter(|_| own.is_dropped()).map(|base| base.batch);

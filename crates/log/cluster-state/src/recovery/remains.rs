@@ -87,7 +87,21 @@ impl Remains {
     pub(crate) fn beside(&self, log: &ClusterState) -> Self {
         let is_later = |era: &&Era| era.first.generation() > log.generation() && era.recovery >= log.recovery_number();
         let eras = log.placement().eras.iter().chain(self.eras.iter().filter(is_later)).copied().collect();
-        Self { eras, ..self.clone() }
+        let mut remains = Self { eras, ..self.clone() };
+        if log.rollback_witness().is_some() {
+            remains.give_up_all_but_stable(log);
+        }
+        remains
+    }
+
+    /// A log that has stopped at a rollback has missed nothing of its own history. What seems to be later is the other one's.
+    fn give_up_all_but_stable(&mut self, log: &ClusterState) {
+        let parts = &log.placement().measures;
+        for (file, grade) in &mut self.files {
+            if parts.get(&file.measure).is_none_or(|part| part.stable.batch != file.batch) {
+                *grade = Grade::GivenUp.min(*grade);
+            }
+        }
     }
 
     /// Whether a checkpoint was made before a forced recovery that has gone on with lower numbers, and so without it.

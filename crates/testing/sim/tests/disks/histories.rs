@@ -295,6 +295,33 @@ fn a_node_that_knows_better_stops_a_cluster_that_has_long_run_on_old_disks() {
 }
 
 #[test]
+fn a_recovery_after_that_stop_keeps_the_later_writes_although_the_earlier_checkpoints_go_further() {
+    let (mut sim, log_nodes) = (Simulation::start(&cutting(5), 1), [0, 1, 2].map(NodeId));
+    publish(&mut sim, 0..2);
+    let old_disks = log_nodes.map(|node| (node, sim.machines.world.disk(node).copy()));
+    publish(&mut sim, 2..12);
+    stop_all(&mut sim);
+    // Whichever cells it keeps, the late node is to have a whole checkpoint.
+    let mut files = sim.machines.world.disk(NodeId(3)).copy();
+    for (node, disk) in old_disks {
+        files.0.extend(sim.machines.world.disk(node).copy().0.into_iter().filter(|it| it.0.ends_with(".checkpoint")));
+        sim.machines.world.disk(node).restore(&disk);
+        sim.machines.start(node);
+    }
+    sim.machines.world.disk(NodeId(3)).restore(&files);
+    sim.run_for(30 * SECOND);
+    sim.change_producer();
+    publish(&mut sim, 20..21);
+    sim.machines.start_all();
+    sim.run_for(10 * SECOND);
+    assert_waits(&mut sim);
+    sim.machines.force_recovery(&[]);
+    sim.change_producer();
+    let last = publish(&mut sim, 30..31);
+    assert_eq!(sim.summary_through(last).edges, 4 * 50);
+}
+
+#[test]
 fn a_log_in_copied_folders_waits_minutes_for_the_nodes_that_may_know_better() {
     side_by_side([true, false], |is_old| {
         let mut sim = Simulation::start(&Cluster::of_size(4), 1);

@@ -1,0 +1,19 @@
+# Both ways out of a stop on old copies lost the side that was to be kept
+
+**Found by** a tester of the core and one of the operator's tools, who followed the advice of [an earlier fix](late-witness-is-ignored.md).
+
+**How it showed.** The operator forced a recovery to keep the writes since the copies were put back. The cluster was then healthy without them, and without their claims.
+The other advice was to empty all folders but the newer disks. On six nodes that destroyed a graph.
+
+**Cause.** The node that returned had checkpoints of the earlier side, with higher batches than the log. A recovery takes those for later than the log.
+The second advice assumed that the log's disks have every checkpoint.
+
+**Fix.** A log that has noted the rollback has missed nothing of its own. So beside it, every file but those of its stable checkpoints is a last resort, and no worker's note renames
+or brings back a graph. A salvage goes by the same rule. The advice now keeps the folders of the nodes that were away, and begins with a copy of all.
+
+**Left.** A node that was away may have a file for the very batch of the later side's stable checkpoint, which is then taken for a copy of that. And if only such nodes kept a checkpoint,
+the later side's is gone, and the graph goes on from the earlier side's. Both are from reading.
+
+**Cost.** None in other recoveries.
+
+**Test.** `a_recovery_after_that_stop_keeps_the_later_writes_although_the_earlier_checkpoints_go_further` in `sim`.
