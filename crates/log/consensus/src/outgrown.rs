@@ -3,16 +3,42 @@
 //! The first node of a group that has grown may return with its disk and its configuration from when it was alone. It then
 //! leads a log of its own, as it must if it really is alone. Raft would take that log for a branch of the group's, with the
 //! same terms for other entries. So the node stops as soon as it hears the group's leader, and puts its log aside.
+//!
+//! It may be restarted before that, with any configuration. Its log can then have the highest term of all, and nothing tells it
+//! from a mere old copy. So a log with one voter is also put aside as soon as another shows the group to have grown.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use openraft::raft::AppendEntriesRequest;
+use roundhouse_model::NodeId;
 
 use crate::copy::LocalCopy;
+use crate::messages::AskReport;
 use crate::node::{Ending, Node};
 use crate::recovery::is_alone;
+use crate::recovery::rule::{Report, generation_of};
+use crate::timing::CALL_TIMEOUT;
 use crate::types::Types;
+
+/// Whether a sound log has three voters or more. Only a forced recovery leads from there back to one.
+pub(crate) fn shows_growth(report: &Report) -> bool {
+    matches!(&report.voters[..], [voters] if voters.len() >= 3)
+        && report.has_beginning
+        && report.held_before_damage.is_none()
+}
+
+/// Whether `node` is the only voter in its log, although another of the `reports` shows that the group has grown.
+pub(crate) fn is_outgrown(node: NodeId, reports: &BTreeMap<NodeId, Report>) -> bool {
+    let own = &reports[&node];
+    let has_grown = |other: &Report| {
+        shows_growth(other)
+            && other.history == own.history
+            && generation_of(other.holds.entry) >= generation_of(own.holds.entry)
+    };
+    own.has_beginning && own.voters == [[node].into()] && reports.values().any(has_grown)
+}
 
 /// Whether this node founded the group alone, and as far as it knows still leads it alone. It then follows nobody.
 pub(crate) fn leads_alone(node: &Node) -> bool {
@@ -32,12 +58,36 @@ pub(crate) fn hear_rival(node: &Node, request: &AppendEntriesRequest<Types>) {
     }
 }
 
+/// Holds the `own` report of a node that [leads alone](leads_alone) against those of all that have called it.
+///
+/// A group that is starting has no leader to be heard from, and may get none while this log has the highest term.
+pub(crate) fn ask_back(node: &Arc<Node>, own: &Report) {
+    let (own_id, peers) = (node.host.id(), node.acquaintances.lock().clone());
+    for peer in peers.into_iter().filter(|it| *it != own_id && !node.settings.listing.left.contains(it)) {
+        let (node, own) = (node.clone(), own.clone());
+        tokio::spawn(async move {
+            // The group may just have grown by this node's own doing.
+            if let Ok(Some(other)) = node.host.call(peer, &AskReport, CALL_TIMEOUT).await
+                && is_outgrown(own_id, &[(own_id, own), (peer, other)].into())
+                && leads_alone(&node)
+            {
+                node.rival_heard.notify_waiters();
+            }
+        });
+    }
+}
+
 /// Returns once the group has been heard to go on without this node, and its log has been put aside.
 pub(crate) async fn give_up_when_outgrown(node: &Node, copy: &Arc<LocalCopy>) -> Result<Infallible, Ending> {
     node.rival_heard.notified().await;
+    give_up(node, copy).await
+}
+
+/// Puts the log aside, and ends the last life of this process.
+pub(crate) async fn give_up(node: &Node, copy: &Arc<LocalCopy>) -> Result<Infallible, Ending> {
     let _no_more_proposals = node.appending.write().await;
     tracing::error!(
-        "this node has run as a cluster of one, although its cluster has grown; that log is kept as foreign-log-*"
+        "this node has the log of a cluster of one, although its cluster has grown; it is kept as foreign-log-*"
     );
     copy.set_aside().await?;
     // The group's terms must pass those of this log, which this node has seen as a witness.

@@ -15,6 +15,7 @@ use crate::messages::{
 };
 use crate::node::{Life, Node};
 use crate::pieces::{Added, Assembly};
+use crate::recovery::rule::Report;
 use crate::timing::PROPOSAL_TIMEOUT;
 use crate::types::{EntryId, ORIGIN, Types};
 use crate::{outgrown, recovery};
@@ -28,7 +29,7 @@ pub(crate) fn serve(node: &Arc<Node>) {
     handle(node, fetch);
     handle(node, take_lead);
     handle(node, |node, AskSlowestWrite| async move { Some(as_candidate(&node)?.copy?.write_times().slowest()) });
-    handle(node, |node, AskReport| async move { node.life().copy.map(|copy| recovery::report(&node, &copy)) });
+    handle(node, report);
     let asked = node.clone();
     node.host.serve(move |_, AskRecovered| std::future::ready(asked.life.lock().is_recovered()));
     let pinged = node.clone();
@@ -66,6 +67,14 @@ where
         let reply = shared.meet(from).then(|| timeout(PROPOSAL_TIMEOUT, handler(shared.clone(), call)));
         async move { reply?.await.ok().flatten() }
     });
+}
+
+async fn report(node: Arc<Node>, AskReport: AskReport) -> Option<Report> {
+    let own = recovery::report(&node, &*node.life().copy?);
+    if outgrown::leads_alone(&node) {
+        outgrown::ask_back(&node, &own);
+    }
+    Some(own)
 }
 
 async fn append(node: Arc<Node>, Append(request): Append) -> Option<AppendReply> {

@@ -96,8 +96,13 @@ pub async fn write_note(host: &Host, name: &'static str, note: impl Serialize + 
 
 /// The latest entry of `history` that any witness has seen committed since the last forced recovery, and that witness.
 ///
-/// `found` is what the logs hold.
-pub(crate) async fn furthest(node: &Node, history: u64, found: Sweep) -> Option<(EntryId, NodeId)> {
+/// `found` is what the logs hold. What the witness `unheeded` has seen does not count.
+pub(crate) async fn furthest(
+    node: &Node,
+    history: u64,
+    found: Sweep,
+    unheeded: Option<NodeId>,
+) -> Option<(EntryId, NodeId)> {
     let (witnesses, began_at, mut heard) = (&node.settings.listing.witnesses, Instant::now(), BTreeMap::new());
     let ask = |&witness| async move {
         loop {
@@ -130,7 +135,7 @@ pub(crate) async fn furthest(node: &Node, history: u64, found: Sweep) -> Option<
         }
     };
     while let Ok(Some((witness, sightings))) = timeout_at(began_at + patience(&heard), answers.next()).await {
-        heard.insert(witness, sightings);
+        heard.insert(witness, if Some(witness) == unheeded { Vec::new() } else { sightings });
     }
     best(&heard)
 }

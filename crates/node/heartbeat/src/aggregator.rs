@@ -104,6 +104,10 @@ impl Aggregator {
     pub(crate) fn adopt(&self, news: PlacementNews) {
         let known = self.placement.borrow().clone();
         let Some(placement) = news.update(known.as_deref()) else { return };
+        // A cluster of one has no work for a later node. If it is a second log, that node would delete the real one's checkpoints.
+        if matches!(&placement.nodes[..], [only] if only.id < self.host.id()) {
+            return;
+        }
         if known.is_none_or(|known| known.members_version != placement.members_version) {
             placement.nodes.iter().for_each(|node| self.host.net().assume(node.id, &node.address));
             self.log.set_log_nodes(placement.nodes.iter().filter(|node| node.roles.log).map(|node| node.id).collect());

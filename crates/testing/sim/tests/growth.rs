@@ -447,6 +447,38 @@ fn a_first_node_that_is_cut_off_on_its_old_disk_starts_no_second_log() {
 }
 
 #[test]
+fn a_second_log_that_is_restarted_before_it_hears_the_cluster_overrules_nothing() {
+    let cases = [0, 6].into_iter().flat_map(|count| ["first", "all", "others", "forced"].map(|it| (count, it)));
+    crate::cases::side_by_side(cases, |(restart_count, restarted)| {
+        let (cluster, first) = (crate::disks::histories::cutting(1), NodeId(0));
+        let mut sim = put_the_first_node_back(&cluster, 1);
+        let newest = std::mem::replace(&mut sim.machines.plan, Simulation::start(&cluster, 1).machines.plan);
+        for turn in 0..9 {
+            assert_eq!(ask(&mut sim, Method::POST, "graphs/compat/updates", &format!("insert,99,{turn}")).0, 200);
+            if turn < restart_count {
+                sim.machines.world.cut_power(first);
+                sim.machines.start(first);
+            }
+            sim.run_for(3 * SECOND);
+        }
+        sim.machines.plan = newest;
+        match restarted {
+            "first" => sim.machines.world.cut_power(first),
+            "others" => [1, 2].into_iter().for_each(|node| sim.machines.world.cut_power(NodeId(node))),
+            "all" => crate::disks::histories::stop_all(&mut sim),
+            _ => sim.machines.force_recovery(&[]),
+        }
+        sim.machines.world.heal();
+        sim.machines.start_all();
+        sim.run_for(20 * SECOND);
+        sim.await_health();
+        let saved = sim.save(lone_edges(20..30));
+        assert_eq!(sim.summary_through(saved.batch).edges, 30, "{restarted}");
+        assert!(sim.machines.world.disk(first).copy().0.keys().any(|name| name.starts_with("foreign-log")));
+    });
+}
+
+#[test]
 fn a_second_log_ends_when_the_cluster_is_heard_and_the_status_tells_of_its_writes() {
     let cases = [(0, 0, true), (0, 4, false), (9, 0, true), (9, 0, false), (9, 4, true), (9, 4, false)];
     crate::cases::side_by_side(cases, |(write_count, restart_count, keeps_file)| {

@@ -20,13 +20,13 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use self::appointment::Appointment;
-use self::rule::{EntryId, Floor, History, Report, Sweep, Term, generation_of};
+use self::rule::{EntryId, Floor, ORIGIN, Report, Sweep, Term, generation_of};
 use crate::copy::LocalCopy;
 use crate::messages::{AskBarrier, AskReport};
 use crate::node::{Ending, Node};
 use crate::store::Unread;
 use crate::timing::{CALL_TIMEOUT, PROPOSAL_TIMEOUT};
-use crate::{Obstacle, witness};
+use crate::{Obstacle, outgrown, witness};
 
 /// The pause between two rounds of questions.
 const PAUSE: Duration = Duration::from_millis(100);
@@ -128,8 +128,20 @@ impl<'a> Recovery<'a> {
         }
         tokio::select! {
             biased;
-            floor = self.sweep_twice() => floor,
-            floor = self.barrier() => Ok(floor),
+            floor = self.sweep_twice() => {
+                // Not within the sweep, which a barrier could cancel halfway.
+                if matches!(floor, Err(Ending::Outgrown)) {
+                    outgrown::give_up(self.node, self.copy).await?;
+                }
+                floor
+            }
+            floor = self.barrier() => {
+                // The group has committed without this node.
+                if is_alone(self.node, self.copy) && self.copy.outline(|outline| outline.has_beginning()) {
+                    outgrown::give_up(self.node, self.copy).await?;
+                }
+                Ok(floor)
+            }
             Err(error) = self.show_stale() => Err(error.into()),
         }
     }
@@ -184,25 +196,42 @@ impl<'a> Recovery<'a> {
     }
 
     async fn sweep_twice(&self) -> Result<Floor, Ending> {
-        let (first, history) = self.sweep(None, false).await?;
+        let (first, reports) = self.sweep(None, false).await?;
         // What the witnesses know was committed before the second sweep begins, so that must find it.
-        let witnessed = match history.number() {
-            Some(history) => witness::furthest(self.node, history, first).await,
+        let witnessed = match history::of_group(&reports).unwrap_or_default().number() {
+            Some(history) => witness::furthest(self.node, history, first, self.outgrown_founder(&reports)).await,
             None => None,
         };
         Ok(Floor::of_sweeps(first, self.sweep(witnessed, true).await?.0))
     }
 
+    /// The node that began alone, if its log is outgrown or only the term of that is left. What it has witnessed may be a second log.
+    fn outgrown_founder(&self, reports: &BTreeMap<NodeId, Report>) -> Option<NodeId> {
+        let [founder] = self.node.settings.first_voters[..] else { return None };
+        let holds = reports.get(&founder)?.holds;
+        let is_emptied = holds.entry == ORIGIN && holds != Floor::default();
+        (outgrown::is_outgrown(founder, reports) || (is_emptied && reports.values().any(outgrown::shows_growth)))
+            .then_some(founder)
+    }
+
     /// Asks until all members answer in one round, and one of them has the entry that some node has `witnessed`.
     ///
     /// A forced recovery writes nothing until the witnesses have been heard, so only the sweep that `is_last` appoints its voters.
-    async fn sweep(&self, witnessed: Option<(EntryId, NodeId)>, is_last: bool) -> Result<(Sweep, History), Ending> {
+    async fn sweep(
+        &self,
+        witnessed: Option<(EntryId, NodeId)>,
+        is_last: bool,
+    ) -> Result<(Sweep, BTreeMap<NodeId, Report>), Ending> {
         let [began_at, mut warned_at] = [Instant::now(); 2];
         let objection = |sweep: Sweep| witnessed.filter(|&(entry, _)| !sweep.covers(entry));
         loop {
             let reports = self.gather(|sweep| objection(sweep).is_none()).await;
             self.excuse_unstarted(&reports, began_at.elapsed());
             self.set_aside_if_foreign(&reports).await?;
+            // One that has a floor may just be catching up from the first entry.
+            if self.node.life().raft.is_none() && outgrown::is_outgrown(self.node.host.id(), &reports) {
+                return Err(Ending::Outgrown);
+            }
             let vetted = history::vetted(&reports);
             if let Ok(vetted) = &vetted {
                 self.mend(vetted).await?;
@@ -221,7 +250,7 @@ impl<'a> Recovery<'a> {
             let (missing, objection) = match (swept, appointment.filter(|_| is_last)) {
                 (Ok(sweep), _) if objection(sweep).is_some() => (Vec::new(), witnessed),
                 (Ok(_), Some(due)) => due.make(self.node, self.copy).await.map(|()| (vec![due.keeper], None))?,
-                (Ok(sweep), None) => return Ok((sweep, history::of_group(&reports).unwrap_or_default())),
+                (Ok(sweep), None) => return Ok((sweep, reports)),
                 (Err(missing), _) => (missing, None),
             };
             self.explain(self.obstacle(&reports, &missing, objection), &mut warned_at);
