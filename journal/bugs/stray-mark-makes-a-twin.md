@@ -7,7 +7,8 @@ Likewise a last row `Total,2,16` became an edge, and `1 -> 40` one to the vertex
 
 **Cause.** All but amounts and missing values counted as names.
 
-**Fix.** A number with marks around it is a bad number, unless it begins with `#` or `@`. So is `Total` among numbers. An arrow is a name only in quotes.
+**Fix.** In a column with numbers, one with marks around it is a bad number, unless it begins with `#` or `@`. So is `Total`. An arrow is a name only in quotes.
+At first that held in any column. A tester of the fixes found that files whose ids were all like `_40` were then refused.
 
 **Cost.** None.
 

@@ -8,6 +8,7 @@ And `create="betweenness"` refused a `DiGraph` with a one-way edge.
 **Cause.** Only the sides of `G.edges` itself were looked up. A new graph's definition was tried without directions.
 
 **Fix.** Every view takes its sides and directions from its graph, in one place. The definition is tried with the rows' directions.
+At first a view was read as strictly as a whole graph. A tester of the fixes found that this refused graphs with one side labelled, and ignored `src=` and `dst=`. Now a pair is only turned round, where a label says so and no ends are chosen.
 
 **Cost.** A program that wants a view's tuples as they come must give `list(view)`.
 

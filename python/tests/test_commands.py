@@ -126,6 +126,15 @@ def test_totals_and_arrows_become_no_vertices(cluster: Cluster, tmp_path: Path, 
     assert error in cluster.json("load", file, *flags, fails=True)["error"]
 
 
+@pytest.mark.parametrize("name", ["_40", "[40]", "_:1", "Total"])
+def test_marked_names_give_a_graph_text_ids_if_no_number_is_among_them(
+    cluster: Cluster, tmp_path: Path, name: str
+) -> None:
+    (file := tmp_path / "edges").write_text(f"load,carrier\n1,{name}\n")
+    cluster.run("load", file, "--graph", "new", "--create", "matching", "--wait")
+    assert list(cluster.client().pairs(graph="new")) == [("1", name)]
+
+
 def test_bad_parquet_is_named(cluster: Cluster, tmp_path: Path) -> None:
     file = tmp_path / "edges.parquet"
     for sources, saved_rows, error in [

@@ -73,6 +73,14 @@ def test_a_view_of_edges_is_read_as_its_network_is(kind: Any, view: Any) -> None
         assert fitting_definition(seen, definition.measure) == fitting_definition(whole, definition.measure)
 
 
+def test_a_view_needs_only_one_side_labelled_and_yields_to_chosen_ends() -> None:
+    network: Any = networkx.Graph([(9, 2)])
+    network.add_nodes_from([(2, {"bipartite": 0}), (("no", "id"), {})])
+    for ends, left in [((None, None), 2), (("src", "dst"), 9)]:
+        rows = read_edges("insert", network.edges(data=True), ends[0], ends[1])
+        assert edge_updates(rows, lambda: Definition("matching", False))[0]["src"].to_pylist() == [left]
+
+
 def test_the_edges_of_one_carrier_are_deleted(client: Client) -> None:
     network = networkx.complete_bipartite_graph(2, 2)
     client.insert("compat", network)

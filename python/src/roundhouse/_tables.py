@@ -132,6 +132,7 @@ def read_edges(
     if (src is None) != (dst is None):
         raise ValueError("give both src and dst, or neither")
     doubt: Doubt | None = None
+    may_turn = src is None
     if src is None or dst is None:
         doubt = "matrix" if is_a(edges, "numpy", "ndarray") and cast("Any", edges).shape == (2, 2) else None
         ensure_no_matrix(edges)
@@ -161,17 +162,19 @@ def read_edges(
         return Rows(op, table, weights, repeats, has_directions=True, doubt="directed")
     if weight is None and list(map(role_of, unused)) == ["owner"]:
         doubt = "claims"
-    return _as_in_their_network(Rows(op, table, weights, repeats, doubt=doubt), edges)
+    return _as_in_their_network(Rows(op, table, weights, repeats, doubt=doubt), edges, may_turn)
 
 
-def _as_in_their_network(rows: Rows, edges: Any) -> Rows:
+def _as_in_their_network(rows: Rows, edges: Any, may_turn: bool) -> Rows:
     """Gives `rows` the sides and the directions of the NetworkX graph that their `edges` are a view of, if any."""
     if not any(is_a(edges, "networkx.classes.reportviews", kind) for kind in ("OutEdgeView", "OutEdgeDataView")):
         return rows
     network = getattr(edges, "_viewer", edges)._graph
     sides, is_directed = dict(network.nodes(data="bipartite")), network.is_directed()
-    if any(side in (0, 1) for side in sides.values()):
-        rows = replace(rows, table=partial(graph_ends, [edge[:2] for edge in edges], sides, is_directed, True))
+    if may_turn and any(side in (0, 1) for side in sides.values()):
+        pairs = [(other, one) if sides[one] == 1 or sides[other] == 0 else (one, other) for one, other, *_ in edges]
+        given, turned = rows.table, read_edges("delete", pairs, None, None).table
+        rows = replace(rows, table=lambda ask: (turned if ask().measure == "matching" else given)(ask))
     return replace(rows, is_two_way=not is_directed, has_directions=is_directed)
 
 

@@ -8,7 +8,7 @@ use roundhouse_model::checked_name;
 
 use super::input::{Field, Table};
 use super::layout::Layout;
-use super::names::{Role, is_no_id_among_numbers};
+use super::names::{Role, is_no_id_among_numbers, is_placeholder};
 use super::numbers::{Padding, whole};
 use super::preamble::is_numeric;
 use super::second_header::{ensure_no_header, is_underline};
@@ -93,11 +93,8 @@ pub fn csv_ends(src: &Id, dst: &Id) -> String {
 }
 
 /// Whether `text` is a number in some country's spelling, as `-1 250,5` and `$5` are, and `2024-001` and `1.2.3` are not.
-///
-/// So is one with a stray mark, such as `40*`. But `#40` and `@40` are names.
 fn is_amount(text: &str) -> bool {
-    let is_mark = |c: char| !c.is_alphanumeric();
-    let digits = text.trim_end_matches(is_mark).trim_start_matches(|c| is_mark(c) && !"#@".contains(c));
+    let digits = text.trim_matches(|c: char| "+-$€£¥%() ".contains(c));
     let groups = Vec::from_iter(digits.split(['.', ',', '\'', ' ', '\u{a0}', '\u{202f}']));
     let is_grouped = groups.iter().all(|group| group.bytes().all(|byte| byte.is_ascii_digit()))
         && groups.iter().skip(1).rev().skip(1).all(|group| group.len() == 3);
@@ -106,16 +103,24 @@ fn is_amount(text: &str) -> bool {
 
 /// Whether `field` is more like a name than like a bad number.
 pub fn is_word(field: Option<Field>) -> bool {
-    matches!(field, Some(Field::Text(text)) if checked_name(text).is_ok_and(|it| !is_amount(it)) && !is_no_id_among_numbers(text))
+    matches!(field, Some(Field::Text(text)) if checked_name(text).is_ok_and(|it| !is_amount(it)) && !is_placeholder(text))
+}
+
+/// Whether a word is likelier a slip if it stands among numbers, as `40*` and `Total:` are, and `#40` and `@40` are not.
+fn is_stray(word: &str) -> bool {
+    let is_mark = |c: char| !c.is_alphanumeric();
+    let bare = word.trim_end_matches(is_mark).trim_start_matches(|c| is_mark(c) && !"#@".contains(c));
+    is_amount(bare) || !bare.is_empty() && is_no_id_among_numbers(bare.as_bytes())
 }
 
 /// One of the file's ids that a graph of numbers would not take, or would not keep apart from another.
 ///
 /// What is only a bad number, such as `-1` or `TBD`, is left for the load itself to name. So is a header that is repeated.
-/// So is `#1,2` among rows of numbers, which may be a row that was made a comment.
+/// So is `#1,2` among rows of numbers, which may be a row that was made a comment, and a [stray](is_stray) word in a column that has numbers.
 pub fn first_name(table: &mut dyn Table, layout: &Layout) -> Option<String> {
     let (ends, mut sides) = ([Some(layout.src), layout.dst], <[Padding; 2]>::default());
     let (mut in_a_comment, mut has_plain_rows) = (None, false);
+    let (mut strays, mut has_numbers) = ([None, None], [false; 2]);
     for _ in 0..ROWS_MAX {
         if !table.advance().ok()? {
             break;
@@ -144,12 +149,16 @@ pub fn first_name(table: &mut dyn Table, layout: &Layout) -> Option<String> {
                     is_word(Some(field)) && !is_header
                 }
             };
+            has_numbers[side] |= bytes.iter().all(u8::is_ascii_digit);
             if is_name && may_be_comment {
                 in_a_comment.get_or_insert_with(|| text.into());
+            } else if is_name && marked.is_none() && is_word(Some(field)) && is_stray(text) {
+                strays[side].get_or_insert_with(|| text.into());
             } else if is_name {
                 return Some(text.into());
             }
         }
     }
-    in_a_comment.filter(|_| !has_plain_rows)
+    let stray = strays.into_iter().zip(has_numbers).find_map(|(stray, has_numbers)| stray.filter(|_| !has_numbers));
+    stray.or(in_a_comment.filter(|_| !has_plain_rows))
 }
