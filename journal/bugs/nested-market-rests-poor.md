@@ -22,7 +22,8 @@ Lowering the mover's price by two steps failed, as the spare places then rose by
 The first guess was that the solver ran out of looks. Without a limit on those, nothing changed. A trace showed three other causes:
 
 - Where the first batches had made the weights look like costs, the rest was solved on selections of edges. All loads selected the same large trucks, so a pass gained nothing, and the grid rested. The auction had had only 16 jobs.
-  Now it begins again if the passes end with a wide gap.
+  Now it begins again if the passes end with a wide gap that the switch cost does not explain.
+  Without that last condition, a tester of the fixes saw a graph with a large switch cost take 540 batches to rest, and not 22.
 - A search could go round in circles among a few loads, while others that could move were never called. Every vertex is now called every 32 jobs of such a search.
 - The three rules came back at nine tenths of the bound, so markets stopped just above that. They now stay lifted while the gap is wide.
 

@@ -658,9 +658,9 @@ impl Job {
         let quiet_jobs = if counts.updates > 0 { 0 } else { carried.quiet_jobs.saturating_add(1) };
         // Where a pair outweighs all costs, readers see none of the auction's savings until its last loads have found their carriers.
         let is_behind = totals.scale.is_shrunk() && totals.sums.pairs.count < pairs.count && counts.work > 0;
-        let is_wide = gap > pairs.weight / WIDE_GAP_SHARE && !is_format_15();
+        let is_wide = |gap| gap > pairs.weight / WIDE_GAP_SHARE && !is_format_15();
         // Nor do they see anything of a long chain of evictions before its end.
-        let is_searching = counts.work > 0 && is_wide;
+        let is_searching = counts.work > 0 && is_wide(gap);
         let idle_jobs = match has_progress {
             _ if (gap == 0 && counts.updates == 0) || self.purpose == Purpose::Pass => IDLE_JOBS_MAX,
             _ if self.has_solution => IDLE_JOBS_MAX,
@@ -687,7 +687,9 @@ impl Job {
             _ => carried.passes_left,
         };
         // Passes stall where many loads select the same few carriers. They have cut the auction's search short, so that begins again.
-        let has_stalled = self.purpose == Purpose::Pass && passes_left == 0 && is_wide;
+        let unexplained = gap.saturating_sub(pairs.count.saturating_mul(measure.switch_cost.into()));
+        let has_stalled =
+            self.purpose == Purpose::Pass && passes_left == 0 && quiet_jobs < HOT_JOBS_MAX && is_wide(unexplained);
         let (idle_jobs, quiet_jobs) = if has_stalled { (0, SECOND_LOOK_JOB) } else { (idle_jobs, quiet_jobs) };
         let is_rough = (self.selection.is_some() && passes_left > 0) || matches!(self.purpose, Purpose::Trading(_));
         let cells = measure.setup.grid.cell_count();
