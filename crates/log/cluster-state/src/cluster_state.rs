@@ -253,7 +253,7 @@ impl ClusterState {
                 answer = if self.recover(recovery, last_index) { Answer::Noted } else { Answer::Declined }
             }
             Command::Strand(measure) => self.layout_state_mut(*measure).is_stranded = true,
-            Command::FitAdopted(generation, found) => self.fit_adopted(*generation, found),
+            Command::FitAdopted(generation, found) => self.fit_adopted(*generation, found, &[]),
             step @ (Command::Adopt(..) | Command::AdoptMoved(..) | Command::Revive(_) | Command::Vacate(..)) => {
                 self.replay_recovery_step(step)
             }

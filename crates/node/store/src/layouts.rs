@@ -13,12 +13,15 @@ const ERAS: &str = "eras";
 
 /// Replaces the notes of layouts.
 ///
-/// A layout whose cells have been stopped keeps the note that it has, as only that says who ran them.
+/// A layout whose cells have been stopped keeps the note that it has, as only that says who ran them. It takes only the graph's new entry.
 pub fn write(disk: &dyn Disk, format: FormatVersion, history: u64, layouts: &[NotedLayout]) -> io::Result<()> {
     let earlier =
         if layouts.iter().any(|it| it.part.replica_nodes.is_empty()) { read(disk, history)? } else { Vec::new() };
     let layouts = Vec::from_iter(layouts.iter().map(|new| {
-        earlier.iter().find(|old| old.measure == new.measure && new.part.replica_nodes.is_empty()).unwrap_or(new)
+        let old = earlier.iter().find(|old| old.measure == new.measure && new.part.replica_nodes.is_empty());
+        let mut note = old.filter(|old| old.part.graph.layout == new.part.graph.layout).unwrap_or(new).clone();
+        note.part.graph = new.part.graph.clone();
+        note
     }));
     write_note(disk, LAYOUTS, format, history, &layouts)
 }

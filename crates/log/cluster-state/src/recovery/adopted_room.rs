@@ -42,8 +42,9 @@ impl ClusterState {
 
     /// Notes what a leader in `generation` has `found`, and takes cells from the nodes that they overfill.
     ///
-    /// Those go first that have grown the most in the lost history, as it is they that have taken the room of others.
-    pub(crate) fn fit_adopted(&mut self, generation: u16, found: &[AdoptedNeed]) {
+    /// The graphs that are to be `dropped` go first. Then come those that have grown the most in the lost history, as it is they
+    /// that have taken the room of others.
+    pub(crate) fn fit_adopted(&mut self, generation: u16, found: &[AdoptedNeed], dropped: &[LayoutId]) {
         let (due, mut measured) = (self.unmeasured_adoptions(generation), Vec::new());
         let (before, goes_by_growth) = (self.reservations(), self.has_format_16());
         for &(id, batch, need) in found {
@@ -58,7 +59,9 @@ impl ClusterState {
             // It has started anew, and runs nothing that was taken from it.
             (member.vacated, member.dropped) = Default::default();
             let mut cells = Vec::from_iter(member.tenants(Task::Run).filter(|it| measured.contains(&it.measure)));
-            cells.sort_by_key(|cell| Reverse((growth(cell.measure), reservations.of(cell.measure))));
+            cells.sort_by_key(|cell| {
+                Reverse((dropped.contains(&cell.measure), growth(cell.measure), reservations.of(cell.measure)))
+            });
             for cell in cells {
                 if reservations.on(&member) > member.quota_bytes() {
                     member.assignments.retain(|&held| held != cell);

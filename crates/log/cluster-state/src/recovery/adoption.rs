@@ -19,6 +19,7 @@ use crate::{Assignment, Base, ClusterState, Fit, Remains, Task};
 /// `policy` on the grid of `part`, which may have been noted while a cell was waiting for room.
 pub(super) fn policy_on(part: &LayoutPlacement, policy: Policy) -> Policy {
     let copies = if part.replica_nodes[0].is_empty() { part.relays[0].len() } else { part.replica_nodes[0].len() };
+    let copies = if copies == 0 { policy.copies } else { copies };
     Policy { grid: part.graph.layout.setup.grid, copies, ..policy }
 }
 

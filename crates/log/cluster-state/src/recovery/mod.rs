@@ -62,7 +62,7 @@ pub struct Recovery {
     number: u16,
     cluster_state: ClusterState,
     unchanged: Vec<LayoutId>,
-    /// The graphs whose names have passed to others. They are dropped, and kept, once the generation has begun.
+    /// The graphs whose names have passed to others, or that the lost history has dropped. They are dropped, and kept, once the generation has begun.
     #[serde(with = "Since::<16>")]
     displaced: Vec<LayoutId>,
 }
@@ -96,7 +96,7 @@ impl Draft {
         self.used.extend(remains.batches());
         self.least_generation = remains.generation_to_count_from(self.before.recovery_number());
         let remains = &remains.beside(&self.before);
-        let returned = self.after.take_later_lives(remains);
+        let mut to_revive = self.after.take_later_lives(remains);
         self.after.vacate_contested(remains);
         for measure in self.after.graphs() {
             match self.after.best_base(measure, remains, cut) {
@@ -107,9 +107,11 @@ impl Draft {
                 None => (self.after.layout_state_mut(measure).is_stranded, self.strands_a_graph) = (true, true),
             }
         }
-        for Base { noted, batch, .. } in
-            returned.into_iter().chain(remains.unheard_of(Some(&self.before)).into_iter().rev())
-        {
+        let stays_dropped = |graph: &GraphEntry| remains.stays_dropped(graph, Some(&self.before));
+        to_revive.extend(remains.unheard_of(Some(&self.before)).into_iter().rev());
+        // The catalogue may not have places for all.
+        to_revive.sort_by_key(|base| stays_dropped(base.graph()));
+        for Base { noted, batch, .. } in to_revive {
             let (layout, graph, after) = (noted.measure, &noted.part.graph, &mut self.after);
             let is_due = after.has_place_for(&noted) && !after.measures().any(|id| after.is_noted_as(id, graph));
             let Some((policy, empty)) = blank(graph).filter(|_| is_due) else { continue };
@@ -117,7 +119,11 @@ impl Draft {
             after.revive(&revival);
             self.unread = self.unread.or(revival.provenance.is_none().then_some((layout, batch)));
         }
-        for measure in self.after.displaced(remains) {
+        if self.after.format() >= Life::FORMAT {
+            let parts = &self.after.placement().measures;
+            self.displaced.extend(self.after.graphs().filter(|id| stays_dropped(&parts[id].graph)));
+        }
+        for measure in self.after.displaced(remains, &self.displaced) {
             match self.after.is_proved(measure) && self.after.format() >= Life::FORMAT {
                 true => self.displaced.push(measure),
                 false => self.after.remove_graph(measure),
@@ -140,7 +146,7 @@ impl Draft {
 
     /// Notes what the adopted checkpoints were `found` to need in the recovery `number`.
     pub fn fit(&mut self, number: u16, found: &[AdoptedNeed]) {
-        self.after.fit_adopted(number, found);
+        self.after.fit_adopted(number, found, &self.displaced);
     }
 
     /// The entry that puts all changes in force, and begins the generation `number`.

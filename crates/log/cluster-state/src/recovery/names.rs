@@ -1,6 +1,6 @@
 //! Which graph has which name, when the lost history has dropped graphs and brought them back.
 //!
-//! The workers note each graph that is not dropped, with its name and its [`Life`]. Of the log and the notes, whichever has the
+//! The workers note each graph until it is purged, with its name and its [`Life`]. Of the log and the notes, whichever has the
 //! later life names the graph. Two graphs may then have one name, and it stays with the one that got it last. Under format 15
 //! all lives are alike, and only checkpoints tell what came later.
 
@@ -85,22 +85,23 @@ impl ClusterState {
             }
             self.rename(measure, &noted.graph.name, noted.graph.life);
             self.edit_entries(measure, |graph| {
-                (graph.renumberings, graph.is_id_spent) = (noted.graph.renumberings, false);
+                (graph.renumberings, graph.is_id_spent) = (noted.graph.renumberings, noted.graph.is_id_spent);
             });
         }
         to_revive
     }
 
-    /// The graphs whose names have passed to others.
-    pub(super) fn displaced(&self, remains: &Remains) -> Vec<LayoutId> {
+    /// The graphs whose names have passed to others. The `dropped` ones need none.
+    pub(super) fn displaced(&self, remains: &Remains, dropped: &[LayoutId]) -> Vec<LayoutId> {
+        let named = || self.graphs().filter(|id| !dropped.contains(id));
         let entry = |id| &*self.placement().measures[&id].graph;
         let displaces = |one, other| match [one, other].map(|id| self.is_proved(id)) {
             [is_proved, is_other_proved] if is_proved != is_other_proved => is_proved,
             _ => remains.is_named_later(entry(one), entry(other)),
         };
         let is_displaced = |&id: &LayoutId| {
-            self.graphs().any(|other| self.name(other) == self.name(id) && other != id && displaces(other, id))
+            named().any(|other| self.name(other) == self.name(id) && other != id && displaces(other, id))
         };
-        self.graphs().filter(is_displaced).collect()
+        named().filter(is_displaced).collect()
     }
 }

@@ -25,6 +25,8 @@ pub struct Remains {
     /// Each file, as its best copy is.
     files: BTreeMap<Holding, Grade>,
     pub(crate) layouts: BTreeMap<LayoutId, LayoutPlacement>,
+    /// The layouts whose graphs were last noted as dropped. Their notes have the names from before that.
+    dropped: BTreeSet<LayoutId>,
     exports: BTreeSet<(LayoutId, Batch)>,
     pub(crate) provenances: BTreeMap<(LayoutId, Batch), Provenance>,
     /// Those of the latest history that any worker has noted.
@@ -56,7 +58,12 @@ impl Remains {
             self.files.entry(file).and_modify(|best| *best = grade.max(*best)).or_insert(grade);
         }
         self.exports.extend(exports.iter().map(|it| (it.measure, it.batch)));
-        for noted in layouts.into_iter().flatten() {
+        for mut noted in layouts.into_iter().flatten() {
+            // A node that was given a dropped graph's files later has never seen who ran its cells.
+            if noted.part.replica_nodes.is_empty() && noted.part.graph.is_dropped() {
+                let LayoutPlacement { graph, stable, checkpoint_replicas, .. } = noted.part;
+                noted.part = LayoutPlacement { checkpoint_replicas, ..LayoutPlacement::unplaced(graph, stable) };
+            }
             // An old layout that has been stopped has no replica nodes left to go by.
             if !noted.part.replica_nodes.is_empty() {
                 self.note(noted);
@@ -66,21 +73,44 @@ impl Remains {
 
     /// Takes in a note. Workers may have noted a graph at different times, and all its layouts get the latest name.
     fn note(&mut self, NotedLayout { measure, mut part }: NotedLayout) {
-        let age = |part: &LayoutPlacement| (part.graph.life, part.stable.batch);
+        let age = |part: &LayoutPlacement, is_dropped: bool| (part.graph.life, part.stable.batch, is_dropped);
         let rename = |part: &mut LayoutPlacement, like: &GraphEntry| {
-            part.graph =
-                Arc::new(GraphEntry { name: like.name.clone(), life: like.life, ..GraphEntry::clone(&part.graph) });
+            let name = like.former_name().into();
+            part.graph = Arc::new(GraphEntry { name, life: like.life, ..GraphEntry::clone(&part.graph) });
         };
+        let mark = |dropped: &mut BTreeSet<_>, id, is_dropped| {
+            _ = if is_dropped { dropped.insert(id) } else { dropped.remove(&id) }
+        };
+        let (as_noted, mut is_dropped) = (part.graph.clone(), part.graph.is_dropped());
+        rename(&mut part, &as_noted);
         for (&id, other) in &mut self.layouts {
-            let differs = (&other.graph.name, other.graph.life) != (&part.graph.name, part.graph.life);
-            match age(other) > age(&part) {
+            let is_other_dropped = self.dropped.contains(&id);
+            let differs = (&other.graph.name, other.graph.life, is_other_dropped)
+                != (&part.graph.name, part.graph.life, is_dropped);
+            match age(other, is_other_dropped) > age(&part, is_dropped) {
                 _ if !differs || !is_same_graph(&other.graph, &part.graph) => {}
                 true if id == measure => return,
-                true => rename(&mut part, &other.graph),
-                false => rename(other, &part.graph),
+                true => {
+                    rename(&mut part, &other.graph);
+                    is_dropped = is_other_dropped;
+                }
+                false => {
+                    rename(other, &part.graph);
+                    mark(&mut self.dropped, id, is_dropped);
+                }
             }
         }
+        mark(&mut self.dropped, measure, is_dropped);
         self.layouts.insert(measure, part);
+    }
+
+    /// Whether this life of `graph` has ended in a drop that stands. One is undone only if the `log` has that life still going on.
+    pub(super) fn stays_dropped(&self, graph: &GraphEntry, log: Option<&ClusterState>) -> bool {
+        let is_it = |part: &LayoutPlacement| {
+            is_same_graph(&part.graph, graph) && part.graph.life == graph.life && part.graph.name == graph.name
+        };
+        self.dropped.iter().any(|id| is_it(&self.layouts[id]))
+            && !log.is_some_and(|log| log.graphs().any(|id| is_it(&log.placement().measures[&id])))
     }
 
     /// The same, with the eras of `log` as far as that goes. The workers may have noted those of a history that it has displaced.

@@ -33,6 +33,9 @@ impl Remains {
         let cluster_state = log.map(|(cluster_state, _)| cluster_state);
         let mut found = BTreeMap::<String, (Arc<GraphEntry>, bool, Salvageable)>::new();
         let mut offer = |graph: Arc<GraphEntry>, is_proved: bool, mut left: Salvageable| {
+            if self.stays_dropped(&graph, cluster_state) {
+                return;
+            }
             if let Some(base) = &mut left.base {
                 Arc::make_mut(&mut base.noted.part.graph).name.clone_from(&graph.name);
             }

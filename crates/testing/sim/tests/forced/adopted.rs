@@ -444,6 +444,46 @@ fn an_adopted_checkpoint_waits_for_room_and_says_so_and_goes_on_whole_once_there
     }
 }
 
+#[test]
+fn a_graph_that_has_moved_before_its_lost_drop_goes_on_from_its_last_checkpoint() {
+    let mut sim = start(Cluster { spread_from_bytes: Some(1), ..Cluster::of_size(9) });
+    insist(&mut sim, Method::PUT, "graphs/new", r#"{"measure": "matching"}"#);
+    let (old_log, move_count) = (log_of(&mut sim, KEPT), sim.machines.layouts.migrations.len());
+    load(&mut sim, "new", 0);
+    while sim.machines.layouts.migrations.len() == move_count {
+        sim.step();
+    }
+    sim.run_for(10 * SECOND);
+    load(&mut sim, "new", 100);
+    insist(&mut sim, Method::DELETE, "graphs/new", "");
+    sim.run_for(5 * SECOND);
+    recover_from(&mut sim, KEPT, old_log);
+    assert_eq!(load(&mut sim, "new", 200), 300);
+}
+
+#[test]
+fn a_dropped_graph_that_the_log_never_knew_is_kept_without_taking_a_live_ones_room() {
+    let mut sim = start(Cluster { quota_bytes_max: Some(8 << 20), ..Cluster::of_size(3) });
+    let old_log = log_of(&mut sim, KEPT);
+    insist(&mut sim, Method::PUT, "graphs/old", r#"{"measure": "matching"}"#);
+    let old_count = fill(&mut sim, "old");
+    insist(&mut sim, Method::DELETE, "graphs/old", "");
+    sim.run_for(5 * SECOND);
+    let count = fill(&mut sim, "compat");
+    recover_from(&mut sim, KEPT, old_log);
+    sim.run_for(10 * SECOND);
+    for id in 0..20 {
+        let batch = &insist(&mut sim, Method::POST, "graphs/compat/updates", &format!("delete,{id},{id}"))["batch"];
+        let result = insist(&mut sim, Method::GET, &format!("graphs/compat/matching?min_batch={batch}"), "");
+        assert_eq!(result["edges"], count - id - 1);
+    }
+    sim.run_for(100 * SECOND);
+    sim.await_health();
+    insist(&mut sim, Method::DELETE, "graphs/compat?purge=true", "");
+    insist(&mut sim, Method::POST, "graphs/old/undrop", "");
+    assert_eq!(insist(&mut sim, Method::GET, "graphs/old/matching", "")["edges"], old_count);
+}
+
 const CLAIMS: &str = "graphs/compat/matching/claims?producer=p&seq=1";
 const CLAIM: &str = r#"{"left": 1, "right": 1, "owner": 7}"#;
 

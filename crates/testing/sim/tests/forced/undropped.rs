@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use axum::http::Method;
+use roundhouse_model::NodeId;
 use roundhouse_plan::Cluster;
 use roundhouse_sim::Simulation;
 use serde_json::Value;
@@ -40,6 +41,15 @@ fn take_step(sim: &mut Simulation, step: &str) {
         }
         ["spared", target] => {
             assert_eq!(send(sim, Method::DELETE, &format!("/v1/graphs/{target}"), "").0, 404, "{target}");
+        }
+        ["lacks", name] => assert_eq!(send(sim, Method::GET, &format!("/v1/graphs/{name}"), "").0, 404),
+        ["wipe", node] => {
+            let node = NodeId(node.parse().unwrap());
+            sim.machines.world.cut_power(node);
+            sim.machines.world.disk(node).wipe();
+            sim.machines.start(node);
+            sim.run_for(Duration::from_secs(20));
+            sim.await_health();
         }
         ["rest"] => sim.run_for(Duration::from_secs(5)),
         ["has", name, count] => assert_eq!(edges_after(sim, name, "delete,0,1").to_string(), count, "{name}"),
@@ -111,6 +121,29 @@ fn a_graph_whose_name_has_passed_to_another_is_kept_among_the_dropped() {
             "create a, fill a 100, copy, fill a 150, drop a, create a, fill a 50, recover, has a 50, {pause}undrop a b, has b 150"
         ));
     }
+}
+
+#[test]
+fn a_graph_that_the_lost_history_has_created_and_dropped_is_kept_among_the_dropped() {
+    for again in ["", "rest, copy, recover, "] {
+        tell(&format!(
+            "copy, create a, fill a 100, drop a, rest, recover, rest, {again}rest, lacks a, undrop a a, has a 100"
+        ));
+    }
+}
+
+#[test]
+fn a_graph_that_the_lost_history_has_dropped_again_keeps_its_last_edges_and_takes_no_name() {
+    tell(
+        "create a, fill a 50, drop a, create b, fill b 70, copy, drop b, undrop a b, fill b 200, drop b, rest, recover, \
+         has b 70, lacks a, undrop b c, has c 200",
+    );
+}
+
+#[test]
+fn a_dropped_graph_is_kept_by_the_notes_of_nodes_that_never_saw_it_run() {
+    let renewal = "wipe 0, wipe 1, wipe 2";
+    tell(&format!("copy, create a, fill a 100, drop a, rest, {renewal}, recover, rest, rest, undrop a a, has a 100"));
 }
 
 #[test]
