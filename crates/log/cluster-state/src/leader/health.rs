@@ -61,7 +61,9 @@ impl Survey<'_> {
         let stranded = self.cluster_state.graphs().filter(|&id| self.cluster_state.layout_state(id).is_stranded).map(|id| {
             format!(
                 "the forced recovery has found no checkpoint of graph {}, which may have been dropped in the lost history. It \
-                 takes no updates: start the workers that have one, or drop it and restore a backup",
+                 takes no updates: copy all folders, and start the workers that have one. If that does not help, force the \
+                 recovery again without naming them, or run `roundhouse salvage` on the copies. Only then drop it and restore \
+                 a backup",
                 self.cluster_state.name(id)
             )
         });

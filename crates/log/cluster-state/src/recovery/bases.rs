@@ -77,11 +77,14 @@ impl ClusterState {
                 true => (self.newest_job(oldest), Form::Export(part.stable.batch)),
                 false => (part.stable.batch, if part.has_checkpoint() { Form::Checkpoint } else { Form::Empty }),
             };
+        // A graph that an earlier recovery has stranded has done nothing since that a checkpoint of the lost history could undo.
+        let is_given_up =
+            |batch| self.is_lost(batch) && !(self.layout_state(measure).is_stranded && batch > self.newest(measure));
         let base = |(batch, layout, part), grade| {
             let saved = remains.provenances.get(&(layout, batch));
             let has_job = [measure, oldest].into_iter().any(|id| self.has_job_of(id, batch, saved));
             let fit = match batch > stable_batch {
-                true if self.is_lost(batch) || self.follows_lost_restore(batch) => Fit::Behind,
+                true if is_given_up(batch) || self.follows_lost_restore(batch) => Fit::Behind,
                 true if !has_job => Fit::Ahead,
                 _ if batch < stable_batch || self.replays_through(cut, measure, batch) => Fit::Behind,
                 _ => Fit::Joined,
