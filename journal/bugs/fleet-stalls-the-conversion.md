@@ -11,6 +11,8 @@ Each imported pair set it, so the time grew with the square of the fleet. A prof
 
 **Fix.** Within a run of pairs, a carrier's edges are gone over again only if the outcome could differ. The cell ends with the same bytes as before.
 
-**Cost.** A set of carriers for each run of pairs. A fleet is still gone over once for every 16 KiB of pairs.
+At first a run ended with each 16 KiB of pairs. Another tester showed that twelve fleets with 8 million loads still took minutes. A run now goes on across pieces.
 
-**Test.** `large_fleets_are_imported_although_their_capacities_come_last` and `pairs_that_are_imported_together_leave_the_same_cell_as_one_by_one` in `matching`.
+**Cost.** A set of the carriers with 128 edges or more, during an import.
+
+**Test.** `large_fleets_are_imported_…` and `pairs_that_are_imported_…` in `matching`.

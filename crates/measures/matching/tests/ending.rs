@@ -164,6 +164,27 @@ fn large_fleets_are_imported_although_their_capacities_come_last() {
     assert_eq!(cells.contents().iter().filter(|it| it.op == Op::Pair).count(), 1_500_000);
 }
 
+/// If each piece went over its fleet's edges, this would take as long.
+#[test]
+fn large_fleets_are_imported_although_their_pairs_come_in_many_pieces() {
+    let mut cells = Checked::with_weights(setup(1, (1, 1), 1 << 30), true).grid;
+    converted_fleets(1_500_000).chunk_by(|_, next| next.op != Op::Pair).for_each(|piece| _ = cells.weigh(piece));
+    cells.run(Batch(1), &[]);
+    assert_eq!(cells.contents().iter().filter(|it| it.op == Op::Pair).count(), 1_500_000);
+}
+
+/// Any other update has the cell forget which carriers are tight.
+#[test]
+fn pairs_that_are_imported_in_one_run_leave_the_same_cell_as_between_other_updates() {
+    let (updates, idle) = (converted_fleets(9_000), Update::delete(u64::MAX, u64::MAX));
+    let apart = Vec::from_iter(updates.iter().flat_map(|&update| [update, idle]));
+    let [together, apart] = [[&updates[..], &vec![idle; updates.len()]].concat(), apart].map(|updates| {
+        let mut cells = Checked::with_weights(setup(1, (1, 1), ROOMY), true).grid;
+        (cells.run(Batch(1), &updates).outcome, cells.reload(CellId(0)))
+    });
+    assert!(together == apart);
+}
+
 #[test]
 fn pairs_that_are_imported_together_leave_the_same_cell_as_one_by_one() {
     let [together, apart] = [usize::MAX, 1].map(|piece_len| {

@@ -1,14 +1,16 @@
 //! What the updates of the coming job have done to one cell, as far as its room depends on that.
 
+use std::collections::BTreeSet;
+
 use roundhouse_model::{Op, Update};
 use roundhouse_rounds::EdgeChange;
 
 use super::market::Market;
 use crate::budget::Budget;
-use crate::store::Contents;
+use crate::store::{Contents, Slot};
 use crate::weight::Weight;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub struct Applied {
     pub updates: u64,
     /// Pairs from another grid.
@@ -19,6 +21,8 @@ pub struct Applied {
     /// The deadlines that the updates may have set.
     timed: u64,
     before: Contents,
+    /// See [`Market::imported`].
+    tight: BTreeSet<Slot>,
 }
 
 impl From<Contents> for Applied {
@@ -31,7 +35,7 @@ impl From<Contents> for Applied {
 impl Applied {
     /// Applies `updates` to the `store`, and counts them.
     pub fn apply<W: Weight>(&mut self, store: &mut Market<W>, updates: &[Update], report: &mut dyn FnMut(EdgeChange)) {
-        store.apply(updates, &mut |change| {
+        store.apply(updates, &mut self.tight, &mut |change| {
             self.inserted += u64::from(change.old == 0);
             self.deleted += u64::from(change.new == 0);
             report(change);

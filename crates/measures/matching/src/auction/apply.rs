@@ -16,11 +16,16 @@ use crate::weight::Weight;
 
 impl<W: Weight> Market<W> {
     /// Applies updates in order, claims aside, and reports each edge that changes.
-    pub fn apply(&mut self, updates: &[Update], report: &mut impl FnMut(EdgeChange)) {
+    ///
+    /// `tight` is for [`Self::imported`], and must be empty at the first call after a job.
+    pub fn apply(&mut self, updates: &[Update], tight: &mut BTreeSet<Slot>, report: &mut impl FnMut(EdgeChange)) {
         for run in updates.chunk_by(|one, next| (one.op == Op::Pair) == (next.op == Op::Pair)) {
             match run[0].op {
-                Op::Pair => self.import_pairs(run),
-                _ => self.apply_in_bunches(run, report),
+                Op::Pair => self.import_pairs(run, tight),
+                _ => {
+                    tight.clear();
+                    self.apply_in_bunches(run, report);
+                }
             }
         }
     }
@@ -177,12 +182,11 @@ impl<W: Weight> Market<W> {
         self.capacity_set(slot, old);
     }
 
-    fn import_pairs(&mut self, pairs: &[Update]) {
-        let mut tight = BTreeSet::new();
+    fn import_pairs(&mut self, pairs: &[Update], tight: &mut BTreeSet<Slot>) {
         for bunch in pairs.chunks(BUNCH) {
             self.warm(bunch);
             for pair in bunch {
-                self.import(pair, Side::BOTH.map(|side| self.sides[side].ids.find(ends(pair)[side])), &mut tight);
+                self.import(pair, Side::BOTH.map(|side| self.sides[side].ids.find(ends(pair)[side])), tight);
             }
         }
     }

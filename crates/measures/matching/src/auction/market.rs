@@ -26,6 +26,8 @@ pub const PATIENT_AGE: u8 = SWEPT - 1;
 pub const TIRED_AGE: u8 = 5;
 /// See [`Market::is_narrow`].
 const NARROW_DEGREES: usize = 20;
+/// An import remembers no carrier with fewer edges as tight, so that those take next to no memory.
+const TIGHT_DEGREE_MIN: usize = 128;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Auction {
@@ -114,7 +116,8 @@ impl<W: Weight> Market<W> {
             if new.ask() != old.ask() || new.raise() > old.raise() || of_carrier.is(Flag::Fleet) {
                 tight.clear();
             }
-            if price != of_carrier.ask() || (of_carrier.raise() > 0 && tight.insert(carrier)) {
+            let is_small = self.sides[Side::Right].adjacency.degree(carrier) < TIGHT_DEGREE_MIN;
+            if price != of_carrier.ask() || (of_carrier.raise() > 0 && (is_small || tight.insert(carrier))) {
                 self.set_price(Side::Right, carrier, price);
             }
         }
