@@ -157,9 +157,11 @@ fn ensure_steady(
                 format!(". `--graph {name} --batch {published}` gives its last result, without the updates saved since")
             }
         };
+        let is_upgraded = placement.format() >= FormatVersion(16);
+        let held = if is_upgraded { "" } else { " or is held until all nodes are upgraded" };
         ensure!(
-            !is_moving(id) && named.map_or(placement.format() >= FormatVersion(16), |batch| batch <= *published),
-            "the job of graph {name} keeps failing, so it has no result to back up: see the status, and meanwhile \
+            !is_moving(id) && named.map_or(is_upgraded, |batch| batch <= *published),
+            "the job of graph {name} keeps failing{held}, so it has no result to back up: see the status, and meanwhile \
              name the other graphs with --graph{last_result}"
         );
     }
@@ -187,6 +189,7 @@ mod tests {
         let outcome =
             |named| ensure_steady(&[(id, &placement.measures[&id])], &placement, &[(id, status.clone())].into(), named);
         assert!(outcome(None).unwrap_err().to_string().contains("`--graph routes --batch 7`"));
+        assert!(outcome(None).unwrap_err().to_string().contains("is held until all nodes are upgraded"));
         assert!(outcome(Some(Batch(7))).is_ok() && outcome(Some(Batch(8))).is_err());
     }
 
