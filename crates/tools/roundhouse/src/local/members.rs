@@ -16,9 +16,13 @@ pub fn address(cluster: &Cluster, id: NodeId) -> Result<String> {
     Ok(Block::of(cluster)?.address(id.0).to_string())
 }
 
-/// Starts `node` unless it runs, and lists it in `cluster.json`.
+/// Starts `node` unless it runs this program, and lists it in `cluster.json`.
 pub fn start(dir: &Path, plan: &Plan, node: &NodeConfig) -> Result<()> {
     edit_manifest(dir, node.id, |manifest, running| {
+        // An older release's command may have started it, with a program that cannot join.
+        let (others, running): (Vec<_>, Vec<_>) =
+            running.into_iter().partition(processes::Process::runs_another_program);
+        processes::stop(others)?;
         let mut member = manifest::entry(dir, plan, node)?;
         member.pid =
             running.first().map_or_else(|| up::start(dir, &member).map(|child| child.id()), |it| Ok(it.pid))?;

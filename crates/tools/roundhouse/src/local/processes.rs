@@ -87,6 +87,12 @@ impl Process {
         handover::is_stopping(&self.status())
     }
 
+    /// Whether it is known to run another file than this process does.
+    pub fn runs_another_program(&self) -> bool {
+        let programs = [self.pid, std::process::id()].map(|pid| fs::read_link(format!("/proc/{pid}/exe")));
+        matches!(programs, [Ok(its), Ok(own)] if its != own)
+    }
+
     fn status(&self) -> String {
         fs::read_to_string(format!("/proc/{}/status", self.pid)).unwrap_or_default()
     }

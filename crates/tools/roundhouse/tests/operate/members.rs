@@ -123,6 +123,25 @@ async fn an_interrupted_replace_is_finished_by_up_or_by_asking_again() {
     assert_eq!((ids(&nodes), insert(&nodes, 2).await), (vec![0, 3, 4], 2));
 }
 
+/// A paused copy of the program stands for an older release, which cannot join.
+#[test]
+fn a_repeated_replace_restarts_a_new_node_that_runs_another_program() {
+    let dir = Dir::new();
+    let nodes = dir.up("--nodes 3");
+    let other = dir.0.path().join("other-release");
+    // A file that this process has had open for writing could be busy in another test's child.
+    assert!(Command::new("cp").arg(env!("CARGO_BIN_EXE_roundhouse")).arg(&other).status().unwrap().success());
+    nodes.iter().for_each(|node| super::signal(super::pid(node), Signal::STOP));
+    let mut replace = Command::new(other);
+    replace.args(["replace", "--id", "1", "--patience", "1s", "--dir"]).arg(dir.0.path());
+    assert!(!replace.output().unwrap().status.success());
+    let listed = ClusterFile::read(&dir.0.path().join("cluster.json")).unwrap().nodes;
+    super::signal(listed[3].pid, Signal::STOP);
+    nodes.iter().for_each(|node| super::signal(super::pid(node), Signal::CONT));
+    succeeds(&dir, "replace --id 1 --patience 1m");
+    assert_eq!(ids(&up(&dir)), [0, 2, 3]);
+}
+
 #[tokio::test]
 async fn a_log_node_that_cannot_start_is_withdrawn_by_drain_or_by_a_later_replace() {
     let dir = Dir::new();
