@@ -32,6 +32,11 @@ pub struct KeptBookmark {
     pub is_alone: bool,
 }
 
+impl KeptBookmark {
+    /// The name of its file.
+    pub const FILE: &str = "bookmark";
+}
+
 /// Asks the leader for its newest bookmark. It gives none if its history has lost the one that is kept.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct RenewBookmark {

@@ -17,7 +17,7 @@ use tokio::time::sleep;
 use crate::log_node::{LogNode, Tenure, ask_again};
 
 /// The file with a witness's bookmark.
-const NOTE: &str = "bookmark";
+const NOTE: &str = KeptBookmark::FILE;
 const ASK_TIMEOUT: Duration = Duration::from_secs(3);
 const RENEWAL_PAUSE: Duration = Duration::from_secs(1);
 /// For how long after a witness has last shown the bookmark of a second log the status warns of that.

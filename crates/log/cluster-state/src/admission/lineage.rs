@@ -45,6 +45,11 @@ impl ClusterState {
         self.rollback_witness
     }
 
+    /// Makes `witness` the [rollback's witness](Self::rollback_witness).
+    pub fn note_rollback(&mut self, witness: NodeId) {
+        self.rollback_witness = Some(witness);
+    }
+
     /// Whether this history lacks requests that `seen` stands for. What an operator has given up does not count.
     pub fn has_lost(&self, seen: Bookmark) -> bool {
         let newest = self.bookmark();

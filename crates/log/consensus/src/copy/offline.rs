@@ -63,6 +63,11 @@ impl StoredLog {
         Ok(Self { disk, store, cut, links, members, history: owner.map(|(_, history)| history), is_intact })
     }
 
+    /// What [`write_note`](crate::write_note) has left on `disk` under `name`, unless that is missing or damaged.
+    pub fn note_on<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Option<T>> {
+        Ok(unless_damaged(files::read(disk, name))?.map(|(note, _)| note))
+    }
+
     /// The state at its cut, if it has one.
     pub fn cut_state<S: DeserializeOwned>(&self) -> io::Result<Option<S>> {
         self.cut.as_ref().map(|(_, state)| FormatVersion::decode(state).map_err(io::Error::other)).transpose()

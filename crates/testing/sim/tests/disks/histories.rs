@@ -294,8 +294,8 @@ fn a_node_that_knows_better_stops_a_cluster_that_has_long_run_on_old_disks() {
     });
 }
 
-#[test]
-fn a_recovery_after_that_stop_keeps_the_later_writes_although_the_earlier_checkpoints_go_further() {
+/// The log nodes run on old copies. The others are down, and one has a whole checkpoint of what has been lost.
+fn on_old_copies_without_the_workers() -> Simulation {
     let (mut sim, log_nodes) = (Simulation::start(&cutting(5), 1), [0, 1, 2].map(NodeId));
     publish(&mut sim, 0..2);
     let old_disks = log_nodes.map(|node| (node, sim.machines.world.disk(node).copy()));
@@ -311,6 +311,35 @@ fn a_recovery_after_that_stop_keeps_the_later_writes_although_the_earlier_checkp
     sim.machines.world.disk(NodeId(3)).restore(&files);
     sim.run_for(30 * SECOND);
     sim.change_producer();
+    sim
+}
+
+#[test]
+fn a_salvage_of_a_cluster_that_has_run_on_old_copies_says_so_and_has_one_history() {
+    side_by_side([(1, false), (1, true), (15, false), (15, true)], |(count, is_stopped)| {
+        let mut sim = on_old_copies_without_the_workers();
+        // These are too small to call for a checkpoint.
+        for id in 0..count {
+            let receipt = sim.save(vec![Update::insert(9000 + id, 1)]);
+            sim.summary_through(receipt.batch);
+        }
+        if is_stopped {
+            sim.machines.start_all();
+            sim.run_for(10 * SECOND);
+        }
+        let salvaged = crate::salvage::Disks::of(&mut sim.machines).salvage();
+        assert!(salvaged.losses.iter().any(|loss| loss.contains("has seen")), "{salvaged:?}");
+        let is_earlier = salvaged.losses.iter().any(|loss| loss.starts_with("compat ends with its checkpoint"));
+        assert!(
+            salvaged.graphs["compat"].edges == 100 + count || (is_earlier && (count, is_stopped) == (1, false)),
+            "{salvaged:?}"
+        );
+    });
+}
+
+#[test]
+fn a_recovery_after_that_stop_keeps_the_later_writes_although_the_earlier_checkpoints_go_further() {
+    let mut sim = on_old_copies_without_the_workers();
     publish(&mut sim, 20..21);
     sim.machines.start_all();
     sim.run_for(10 * SECOND);

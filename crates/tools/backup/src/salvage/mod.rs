@@ -13,7 +13,7 @@ use roundhouse_cluster_state::{ClusterState, Command, Entry, Fit, Remains, Salva
 use roundhouse_consensus::{JoinedLog, StoredLog};
 use roundhouse_environment::{Disk, is_damage};
 use roundhouse_model::{Batch, NodeId};
-use roundhouse_protocol::{Holding, Status};
+use roundhouse_protocol::{Holding, KeptBookmark, Status};
 use roundhouse_rounds::Kinds;
 use roundhouse_store::inventory;
 
@@ -54,11 +54,11 @@ impl Salvage {
         let logs = Vec::from_iter(disks.iter().zip(logs).filter(|(_, log)| log.history == Some(history)));
         let intact_logs = logs.iter().filter(|(_, log)| log.is_intact).filter_map(|(disk, _)| disk.node).collect();
         let log = JoinedLog::of(logs.into_iter().map(|(_, log)| log).collect());
-        let cluster_state = replay(&log).context("cannot replay the log")?;
+        let mut cluster_state = replay(&log).context("cannot replay the log")?;
 
         let (mut remains, mut holders, mut witnesses) = (Remains::default(), BTreeMap::new(), Vec::new());
         for stopped @ StoppedDisk { disk, .. } in disks {
-            if log.is_behind_witness(&**disk, history).with_context(|| unreadable(stopped))? {
+            if has_seen_more(stopped, &log, cluster_state.as_mut(), history).with_context(|| unreadable(stopped))? {
                 witnesses.push(stopped.name.clone());
             }
             let mut found = inventory::take(&**disk, history).with_context(|| unreadable(stopped))?;
@@ -100,7 +100,10 @@ impl Salvage {
                 Some(format!("{name} ends with its checkpoint of batch {}, as no log goes on from that", base.batch))
             }
         });
-        of_log.into_iter().chain(of_graphs).collect()
+        let of_rollback = self.cluster_state.as_ref().and_then(ClusterState::rollback_witness).map(|witness| {
+            format!("the cluster has run on old copies of its log's disks, and lacks writes that node {witness} has seen saved")
+        });
+        of_rollback.into_iter().chain(of_log).chain(of_graphs).collect()
     }
 
     /// What may be lost, unless most of `voters` have their logs intact.
@@ -149,6 +152,27 @@ impl Salvage {
         let of_bases = self.graphs.values().filter_map(|found| Some(found.base.as_ref()?.batch));
         of_bases.chain(self.cluster_state.as_ref().map(ClusterState::open_batch)).max().unwrap_or_default()
     }
+}
+
+/// Whether a witness has seen requests that `log` lacks. If that has others in their place, its `cluster_state` notes the rollback.
+fn has_seen_more(
+    stopped: &StoppedDisk,
+    log: &JoinedLog,
+    cluster_state: Option<&mut ClusterState>,
+    history: u64,
+) -> Result<bool> {
+    if log.is_behind_witness(&*stopped.disk, history)? {
+        return Ok(true);
+    }
+    let kept =
+        StoredLog::note_on::<KeptBookmark>(&*stopped.disk, KeptBookmark::FILE)?.filter(|it| it.history == history);
+    let Some((cluster_state, kept)) = cluster_state.zip(kept).filter(|(it, kept)| it.has_lost(kept.bookmark)) else {
+        return Ok(false);
+    };
+    if let Some(witness) = stopped.node.filter(|_| kept.bookmark.position <= cluster_state.bookmark().position) {
+        cluster_state.note_rollback(witness);
+    }
+    Ok(cluster_state.rollback_witness().is_none())
 }
 
 fn open_log(stopped: &StoppedDisk) -> Result<StoredLog> {
