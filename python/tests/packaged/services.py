@@ -82,7 +82,8 @@ def _postgres_program(name: str) -> str:
 class Postgres:
     """A server with the database `freight`, whose owner `feed` may replicate and is no superuser."""
 
-    def __init__(self) -> None:
+    def __init__(self, programs: Path | None = None) -> None:
+        self._programs = programs
         self.folder, self.port = Path(tempfile.mkdtemp()), free_port()
         self.url = f"postgres://feed@localhost:{self.port}/freight"
         # Postgres refuses to run as root.
@@ -102,7 +103,7 @@ class Postgres:
             admin.execute("CREATE DATABASE freight OWNER feed")
 
     def _run(self, program: str, *words: str) -> None:
-        command = [_postgres_program(program), *words]
+        command = [str(self._programs / program) if self._programs else _postgres_program(program), *words]
         subprocess.run(command, cwd=self.folder, user=self._user, check=True, stdout=subprocess.DEVNULL)
 
     @contextmanager

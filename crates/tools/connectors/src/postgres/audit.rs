@@ -22,7 +22,9 @@ use tokio_postgres::Client;
 
 use super::changes::{Changes, Position, START_AFRESH, Snapshot};
 use super::history::History;
+use super::policies::{in_one_transaction, with_all_rows};
 use super::quoted;
+use super::seams::Seams;
 use super::server::{leave_mark, wal_end};
 use super::source::Reader;
 use super::stamp::{Doubts, filled_parts};
@@ -80,10 +82,11 @@ impl Suspects {
 
     async fn check(&mut self, sql: &Client, table: &Table) -> Result<()> {
         // The lookup's lock keeps the partitions that it has read until they have been listed.
-        sql.batch_execute("BEGIN ISOLATION LEVEL READ COMMITTED").await?;
-        let found = look_up(sql, table, self.unchecked.keys().cloned(), "NULL", true).await?;
-        let parts = filled_parts(sql, table).await?;
-        sql.batch_execute("COMMIT").await?;
+        let reading = async {
+            let found = look_up(sql, table, self.unchecked.keys().cloned(), "NULL", true).await?;
+            Ok((found, filled_parts(sql, table).await?))
+        };
+        let (found, parts) = in_one_transaction(sql, table, reading).await?;
         // One that has just come or gone would bear out the changes of its last such move. If it then moved back, no later
         // audit would notice.
         ensure!(parts == self.parts, "the partitions or files of {} have changed during its audit", table.name);
@@ -266,8 +269,9 @@ impl Reader {
         }
         // A copy that is yet to come puts any weight right.
         let is_copy_due = doubts.has_new_weights || matches!(position.snapshot, Snapshot::DueAt(_));
-        let has_many_new =
-            doubts.is_restarted && !is_copy_due && suspects.check_versions(&sql, table, position).await?;
+        let has_many_new = doubts.is_restarted
+            && !is_copy_due
+            && with_all_rows(&sql, table, suspects.check_versions(&sql, table, position)).await?;
         let mut census = None;
         while census.is_none() && (doubts.is_restarted || doubts.has_new_ends || doubts.has_new_rows) {
             census = Census::take(&sql, table, &self.slot).await?;
@@ -276,14 +280,21 @@ impl Reader {
             }
         }
         sql.batch_execute("SET lock_timeout = 0").await?;
-        let (mut stream, slot_lsn) = self.replicate(&sql, position).await?;
+        let mut seams = Seams::find(&sql, table).await?;
+        let (mut stream, slot_lsn) = self.replicate(&sql, position, position.history.last.lsn).await?;
         let (tally, mut rejects) = (Tally::noting_commits(), RejectFlags::default().open(&self.metrics)?);
         let mut changes = Changes::new(table, &tally, position.clone(), slot_lsn);
         changes.alphabet = self.alphabet(&sql).await?;
         changes.suspects = Some(suspects);
         let mut end = census.as_ref().map_or(lsn, |census| census.lsn);
         loop {
-            changes.take(stream.recv().await?.context("the stream ended")?, &mut rejects)?;
+            let event = stream.recv().await?.context("the stream ended")?;
+            if let Some(seam) = seams.as_mut().and_then(|seams| seams.before(&event)) {
+                drop(stream);
+                (stream, _) = self.replicate(&sql, position, seam).await?;
+                continue;
+            }
+            changes.take(event, &mut rejects)?;
             let (reached, suspects) = (changes.reached_lsn(), changes.suspects.as_mut().expect("it was set above"));
             if suspects.unchecked.len() >= LOOKUP_MAX || (reached >= lsn && !suspects.unchecked.is_empty()) {
                 suspects.check(&sql, table).await?;

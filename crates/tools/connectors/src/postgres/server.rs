@@ -21,6 +21,7 @@ use tokio_rustls::TlsConnector;
 
 use super::history::{Mark, Sign};
 use super::login::{NotAdmitted, log_in};
+use super::settings::settings;
 use super::tls::{Mode, Tls, end_point};
 use super::tunnel::relay;
 
@@ -66,6 +67,14 @@ impl ServerFlags {
         Ok(client)
     }
 
+    /// The same with the [`settings`] of a feed.
+    pub async fn connect_as_feed(&self) -> Result<Client> {
+        let sql = self.connect().await?;
+        let statements = settings(&sql).await?.into_iter().map(|(name, value)| format!("SET {name} = '{value}'"));
+        sql.batch_execute(&Vec::from_iter(statements).join("; ")).await?;
+        Ok(sql)
+    }
+
     /// A stream of the changes after `start`. It holds the slot until it is dropped.
     ///
     /// It reports no position until it is given one. Servers from before August 2025 would move the slot back to it, and so
@@ -79,7 +88,8 @@ impl ServerFlags {
         is_raw: bool,
     ) -> Result<ReplicationClient> {
         let starting = async {
-            let mut client = self.replication(slot, publication, start, has_messages(sql).await?, is_raw).await?;
+            let (has_messages, settings) = (has_messages(sql).await?, settings(sql).await?);
+            let mut client = self.replication(slot, publication, start, has_messages, is_raw, &settings).await?;
             client.start().await?;
             client.wait_started().await?;
             Ok(client)
@@ -90,7 +100,7 @@ impl ServerFlags {
     /// The file that says where the server left each of the timelines before `timeline`.
     pub async fn history_file(&self, timeline: u32) -> Result<Vec<u8>> {
         let asking = async {
-            let mut client = self.replication("unused", "unused", Lsn::from_u64(0), true, false).await?;
+            let mut client = self.replication("unused", "unused", Lsn::from_u64(0), true, false, &[]).await?;
             Ok(client.timeline_history(timeline).await?.content.to_vec())
         };
         in_time(asking).await.with_context(|| format!("cannot read the history of timeline {timeline}"))
@@ -104,10 +114,12 @@ impl ServerFlags {
         start: Lsn,
         has_messages: bool,
         is_raw: bool,
+        parameters: &[(&str, &str)],
     ) -> Result<ReplicationClient> {
         // With this encoding, the server converts no text.
         let encoding = if is_raw { "SQL_ASCII" } else { "UTF8" };
-        let server = self.session(&[("replication", "database"), ("client_encoding", encoding)]).await?;
+        let server =
+            self.session(&[&[("replication", "database"), ("client_encoding", encoding)], parameters].concat()).await?;
         // The library takes no stream, only an address. So it gets a socket in a folder that nobody else can enter.
         let folder = tempfile::Builder::new().permissions(fs::Permissions::from_mode(0o700)).tempdir()?;
         let path = folder.path().to_string_lossy();

@@ -24,7 +24,9 @@ use tokio_postgres::Client;
 use super::changes::{Changes, Position, Request, START_AFRESH, Snapshot};
 use super::history::{History, ensure_same_past};
 use super::origin::Origin;
+use super::policies::{check_policies, with_all_rows};
 use super::raw::Alphabet;
+use super::seams::Seams;
 use super::server::{ServerFlags, await_commits, await_transactions, leave_mark, wal_end};
 use super::stamp::Stamp;
 use super::survivors::spare_edges;
@@ -87,7 +89,7 @@ impl FromPostgres {
         ensure!(slot.len() < 64 && slot.bytes().all(is_allowed), "--slot is up to 63 of a-z0-9_, which {slot} is not");
         let (rejects, metrics) = (self.rejects.open(&context.metrics)?, context.metrics.clone());
         let graph = Graph::find(&context.client, &self.graph).await?;
-        let sql = self.server.connect().await?;
+        let sql = self.server.connect_as_feed().await?;
         let table = self.table.find(&sql, &graph).await?;
         if graph.is_weighted() && !table.has_weights() {
             tracing::warn!(
@@ -164,6 +166,7 @@ impl Reader {
         if let Some(flaw) = self.table.flaw(sql).await? {
             bail!(flaw);
         }
+        check_policies(sql, &self.table).await?;
         self.table.check_identity(sql).await?;
         self.table.publish(sql, &self.publication).await?;
         let origin = Origin::of(sql, &self.table, &self.publication).await?;
@@ -256,15 +259,15 @@ impl Reader {
         Ok(Some(row.get::<_, i64>(0) as u64))
     }
 
-    /// The changes from the position's last commit on, and where the slot is.
-    pub async fn replicate(&self, sql: &Client, position: &Position) -> Result<(ReplicationClient, u64)> {
+    /// The changes from the commit at `start` on, and where the slot is. That must not be past `position`.
+    pub async fn replicate(&self, sql: &Client, position: &Position, start: u64) -> Result<(ReplicationClient, u64)> {
         // The server takes a moment to notice that a stream has been dropped.
         let (held, deadline) =
             ("SELECT FROM pg_replication_slots WHERE slot_name = $1 AND active", Instant::now() + IDLE_TICK);
         while Instant::now() < deadline && sql.query_opt(held, &[&self.slot]).await?.is_some() {
             sleep(IDLE_TICK / 50).await;
         }
-        let start = Lsn::from_u64(position.history.last.lsn);
+        let start = Lsn::from_u64(start);
         let stream = self.server.replicate(sql, &self.slot, &self.publication, start, self.is_raw).await?;
         // Postgres begins at the slot's own position, if that is later. It stands still only now that it is held.
         Ok((stream, self.check_slot(sql, position).await?))
@@ -277,7 +280,7 @@ impl Reader {
 
     /// Reads until something fails, or a new session must audit or copy the table, or go by other ancestors.
     async fn read(&mut self, requests: mpsc::Sender<Request>, saved: watch::Receiver<Position>) -> Result<()> {
-        let (sql, mut position) = (self.server.connect().await?, saved.borrow().clone());
+        let (sql, mut position) = (self.server.connect_as_feed().await?, saved.borrow().clone());
         let check_table = self.table_check(&sql, &position);
         check_table().await?;
         self.check_wal(&sql, &mut position).await?;
@@ -320,15 +323,17 @@ impl Reader {
             let stamped_lsn = self.audit(&sql, &mut position).await?;
             self.has_lost_part = false;
             requests.send((Groups::default(), position.clone())).await?;
+            // They are found before the census begins, which must see all that the server may have left out.
+            let seams = Seams::find(&sql, &table).await?;
             audited.notify_one();
             if !self.scan(&sql, &mut position, &requests).await? {
                 return Ok(());
             }
-            let (stream, slot_lsn) = self.replicate(&sql, &position).await?;
+            let (stream, slot_lsn) = self.replicate(&sql, &position, position.history.last.lsn).await?;
             let mut changes = Changes::new(&table, &tally, position, slot_lsn);
             changes.alphabet = self.alphabet(&sql).await?;
             changes.stamped_lsn = stamped_lsn;
-            self.stream(&sql, stream, changes, &requests, saved).await
+            self.stream(&sql, stream, seams, changes, &requests, saved).await
         };
         tokio::select! {
             outcome = reading => outcome,
@@ -340,9 +345,7 @@ impl Reader {
 
     /// A connection on which to read the table's rows.
     pub async fn connect_for_rows(&self) -> Result<Client> {
-        let sql = self.server.connect().await?;
-        // Hidden rows would be missing here, and not from the changes. This makes that an error.
-        sql.batch_execute("SET row_security = off; SET statement_timeout = 0").await?;
+        let sql = self.server.connect_as_feed().await?;
         self.table.find_operators(&sql).await?;
         Ok(sql)
     }
@@ -360,7 +363,8 @@ impl Reader {
             self.table.await_writers(control).await?;
         }
         let sql = self.connect_for_rows().await?;
-        let mut rows = pin!(sql.query_raw(&self.table.scan(after.as_ref()), [0; 0]).await?);
+        let scanning = async { Ok(sql.query_raw(&self.table.scan(after.as_ref()), [0; 0]).await?) };
+        let mut rows = pin!(with_all_rows(&sql, &self.table, scanning).await?);
         // No later audit would notice what was done to the table just before the scan, and undone after it. The scan goes by
         // names, which its lock now keeps as they are.
         self.table_check(control, position)().await?;
@@ -430,6 +434,7 @@ impl Reader {
         &mut self,
         sql: &Client,
         mut stream: ReplicationClient,
+        mut seams: Option<Seams>,
         mut changes: Changes<'_>,
         requests: &mpsc::Sender<Request>,
         saved: watch::Receiver<Position>,
@@ -449,6 +454,18 @@ impl Reader {
                 },
                 None => timeout_at(tick, stream.recv()).await.ok(),
             };
+            if let (Some(seams), Some(Ok(Some(event)))) = (&mut seams, &event)
+                && let Some(seam) = seams.before(event)
+            {
+                drop(stream);
+                let position = saved.borrow().clone();
+                (stream, _) = self.replicate(sql, &position, seam).await?;
+                if first_told.is_some() {
+                    stream.update_applied_lsn(Lsn::from_u64(position.lsn));
+                    first_told = Some(Instant::now());
+                }
+                continue;
+            }
             let is_due = event.is_none() || Instant::now() >= tick;
             let is_stamped = changes.stamped_lsn.is_some();
             let taken =
@@ -468,7 +485,10 @@ impl Reader {
                     awaited?;
                     check_table().await?;
                 }
-                let is_harmless = is_stamped || changes.renew_stamp(sql).await?;
+                let mut is_harmless = is_stamped || changes.renew_stamp(sql).await?;
+                if let Some(seams) = seams.as_ref().filter(|_| !is_stamped) {
+                    is_harmless &= seams.are_all(sql, &self.table).await?;
+                }
                 self.has_lost_part = changes.has_lost_part(sql).await?;
                 if self.has_lost_part || !is_harmless {
                     // The library tells the server only now and then. If every session were short, the slot would stand still.

@@ -11,6 +11,7 @@ use tokio_postgres::Client;
 
 use super::audit::look_up;
 use super::changes::Request;
+use super::policies::with_all_rows;
 use super::server::leave_mark;
 use super::table::Table;
 
@@ -30,9 +31,9 @@ pub async fn spare_edges(
         return Ok(());
     }
     let weight = if table.has_weights() { table.as_streamed(2) } else { "NULL".into() };
-    let found =
-        look_up(sql, table, deletes.iter().map(|delete| wanted(delete)), &weight, !is_reverse || table.has_like_ends())
-            .await?;
+    let finding =
+        look_up(sql, table, deletes.iter().map(|delete| wanted(delete)), &weight, !is_reverse || table.has_like_ends());
+    let found = with_all_rows(sql, table, finding).await?;
     for delete in deletes {
         if let Some(([src, dst], weight)) = found.get_key_value(&wanted(delete)) {
             let row = [Some(src), Some(dst), weight.as_ref()].map(|text| text.map(String::as_bytes));

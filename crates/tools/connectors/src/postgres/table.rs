@@ -129,7 +129,12 @@ pub struct Form(i16, String);
 impl Form {
     /// The same without the type's modifier, such as a precision. An audit finds out whether another has changed any value.
     pub fn essence(&self) -> (i16, &str) {
-        (self.0, self.1.split('/').next().unwrap_or_default())
+        // Under `quote_all_identifiers`, release 0.2.0 saved these types by their numbers.
+        match self.1.split('/').next().unwrap_or_default() {
+            "20" | "21" | "23" => (self.0, "integer"),
+            "25" | "1043" => (self.0, "text"),
+            kind => (self.0, kind),
+        }
     }
 }
 

@@ -17,6 +17,7 @@ use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
 use super::changes::START_AFRESH;
+use super::policies::with_all_rows;
 use super::quoted;
 use super::server::{ServerFlags, await_transactions, leave_mark};
 use super::table::{Row, TREE, Table};
@@ -111,7 +112,7 @@ impl Tally {
                 self.lock().commits = Some(Vec::new());
                 // A commit is streamed a moment before others see it. The census must see those that were not noted.
                 await_transactions(control).await?;
-                match Census::take(&server.connect().await?, table, slot).await? {
+                match Census::take(&server.connect_as_feed().await?, table, slot).await? {
                     Some(census) => {
                         (self.lock().census, counted) = (Some(census), layout);
                         // An idle stream may be past the census already, and would not look at it.
@@ -132,7 +133,7 @@ impl Census {
 
     /// It gives way to whoever has locked a partition, and to a census that an earlier session has left running.
     pub async fn take(sql: &Client, table: &Table, slot: &str) -> Result<Option<Self>> {
-        sql.batch_execute("SET row_security = off; SET statement_timeout = 0; SET lock_timeout = '100ms'").await?;
+        sql.batch_execute("SET lock_timeout = '100ms'").await?;
         // Unlike a cast, `concat` writes a value as the stream does.
         let ends = format!("concat({}, ',', {})", quoted(&table.columns[0]), quoted(&table.columns[1]));
         let term = format!("('x' || left(encode(sha256(convert_to({ends}, 'UTF8')), 'hex'), 8))::bit(32)::int8");
@@ -142,8 +143,13 @@ impl Census {
              FROM txid_current_snapshot() seen WHERE pg_try_advisory_xact_lock(hashtext('roundhouse census'), hashtext($1))",
             table.name
         );
-        let found = match sql.query_opt(&query, &[&slot]).await {
-            Err(error) if error.code() == Some(&SqlState::LOCK_NOT_AVAILABLE) => None,
+        let found = match with_all_rows(sql, table, async { Ok(sql.query_opt(&query, &[&slot]).await?) }).await {
+            Err(error)
+                if error.downcast_ref().and_then(tokio_postgres::Error::code)
+                    == Some(&SqlState::LOCK_NOT_AVAILABLE) =>
+            {
+                None
+            }
             found => found?,
         };
         let Some(row) = found else { return Ok(None) };
