@@ -35,7 +35,7 @@ Labels such as K3 in the last column are [promises](../docs/promises.md), unless
 | B24 | plain release in its claim's batch | not real | The contract judges claims after all other updates of their batch, and says to release only after the claim's 200 |
 | B25 | salvage's limits and others | fixed in part; the rest impossible | The comparison with the last result is back (bugs/salvage-misses-losses.md). Nothing on disks that all went back, or on an emptied lone node, shows it. The early purge and `to-kafka` were not looked at |
 | B26 | two estimates of room after a recovery | open | Two tests show it in the log's accounts. No process was seen to pass its cap. It is in docs/known-issues.md. It loses no data and changes no answer. bugs/adopted-checkpoint-passes-the-cap.md |
-| B27 | memory that no budget has | open | not charged and not measured; no test |
+| B27 | memory that no budget has | open | not charged: bugs/memory-without-a-share.md, expected to fail: `the_views_that_a_move_keeps_for_a_download_take_room` |
 | B28 | the log's state takes 5.4 MiB of 5 | open | no new attempt; bugs/ledger-has-no-share.md, expected to fail: `a_cluster_state_at_every_cap_fits_the_logs_share_beside_a_whole_replica` |
 | B29 | 429 behind queued manual batches | fixed | `a_write_does_not_wait_long_for_the_manual_batches_that_were_queued_before_it` |
 | B30 | 429 without limit beside an adopted checkpoint | not real, by reading | `unweighed` passes over halted and stranded graphs. docs/recovery.md lists the wait for room and its way out |
@@ -92,8 +92,8 @@ Labels such as K3 in the last column are [promises](../docs/promises.md), unless
 | D10 | results depend on when a graph moves | open | As B60 |
 | D11 | Lattices and rings are rough | speed | As B67 |
 | D12 | A bad ranking that the bound may not show | not real | The false bounds that were found are fixed (edges-outside-the-error-bound, rounded-squares-erase-the-variance). The note that bridges rank too low was out of date: `a_bridge_between_two_small_worlds_ranks_first_and_is_not_underrated` |
-| D14 | followers have no memory of their own | open | not charged; 10,000 followers were not measured |
-| D15 | nothing is set aside for TLS | open | not charged; a tester's two full clusters with keys stayed under their caps |
+| D14 | followers have no memory of their own | open | as B27, expected to fail: `the_followers_of_a_gateway_that_is_a_worker_fit_the_gateways_share` |
+| D15 | nothing is set aside for TLS | open | as B27, expected to fail: `a_worker_with_keys_has_more_memory_for_its_connections` |
 | D16 | the log's state | open | as B28 |
 | D17 | the check of the cap can miss a peak | open | not worked on; a tester who sampled every 30 ms saw 60.7 of 64 MiB |
 | D20 | No betweenness while nodes fail more often than a search takes | open | failing-workers-outrun-a-job.md. `betweenness_has_a_result_although_no_worker_lives_for_a_whole_job` is expected to fail |
@@ -113,7 +113,7 @@ Labels such as K3 in the last column are [promises](../docs/promises.md), unless
 | D34 | a revived graph loses its quota | not real | Only the lost log had the quota, which K3 lets a recovery lose. It is in docs/recovery.md |
 | D35 | small graphs move to and fro | fixed | a refused graph moves only for a strict gain: `a_full_cluster_stays_full_and_at_rest_through_restarts_and_takes_deleted_edges_again` |
 | D36 | a 507 passed by itself on 16 nodes | open | the likely cause is mended as B70, but that story was not run again, and the search only samples large clusters |
-| D37 | 507 although other grids would fit | open | neighbours now shrink further and work is shifted; a gain that needs both at once is not found: bugs/room-depends-on-the-placement.md |
+| D37 | 507 although other grids would fit | open | neighbours now shrink further and work is shifted; a gain that needs both at once is not found: bugs/room-depends-on-the-placement.md, expected to fail: `without_spare_room_no_graph_is_full_while_the_empty_first_ones_have_cells_to_give_up` |
 | D38 | claims a batch, imports | open | as B54 |
 | D42 | A move stops results for over 2 s | speed | docs/growing.md; growth.md |
 | D43 | Betweenness recomputes, and can take minutes | speed | As B57 |

@@ -13,5 +13,4 @@ A layout of 0.2.0 keeps its number until its graph moves.
 
 **Test.** `a_full_graph_takes_a_thousand_claims_a_batch_on_usual_nodes_and_a_whole_import_on_any`, and `a_full_graph_on_the_smallest_nodes_takes_an_import_of_256_claims`.
 
-**Afterwards.** A tester found that a full backup of 0.2.0 with text ids no longer fitted nodes of 24 MiB. So a graph that is restored on its old grid has no room for further claims until its next move.
-Only that tester's script shows this, as it needs a cluster that 0.2.0 has filled.
+**Afterwards.** [Restores went wrong twice](restored-graph-takes-few-claims.md) by this.

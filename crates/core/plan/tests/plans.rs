@@ -129,3 +129,12 @@ fn a_standby_takes_no_room_from_the_cells_until_it_holds_the_log() {
     assert_eq!(plan.budget_for(&standby), plan.budget_for(&other));
     assert!(plan.budget_with_log(&standby).work_bytes < plan.budget_for(&other).work_bytes);
 }
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "nothing is set aside for TLS"]
+fn a_worker_with_keys_has_more_memory_for_its_connections() {
+    let network_bytes =
+        |keys| Plan::new(&Cluster { keys, ..Cluster::of_size(120) }).unwrap().budget(NodeId(119)).network_bytes;
+    assert!(network_bytes(Some("keys".into())) > network_bytes(None), "nothing is set aside for TLS");
+}

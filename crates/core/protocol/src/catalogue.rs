@@ -173,13 +173,24 @@ pub struct Placing {
     /// Whether its layout [was lean](Layout::is_lean).
     #[serde(default, with = "Since::<15>")]
     pub is_lean: bool,
+    /// Its layout's [`Layout::claims_min`]. A graph of release 0.2.0 has none, and might not fit with the room for any.
+    #[serde(default, with = "Since::<16>")]
+    pub claims_min: u32,
 }
 
 impl Placing {
-    /// One cell on any node, with no room kept for it.
+    /// One cell on any node, with no room kept for it. It takes as many claims as any new graph.
     pub fn anywhere() -> Self {
         let (grid, replica_nodes, relays) = (Grid::new(1, 1), Vec::new(), Vec::new());
-        Self { grid, working_quota_bytes: 0, memory_bytes: 0, replica_nodes, relays, is_lean: false }
+        Self {
+            grid,
+            working_quota_bytes: 0,
+            memory_bytes: 0,
+            replica_nodes,
+            relays,
+            is_lean: false,
+            claims_min: u32::MAX,
+        }
     }
 
     /// That of a graph whose cells have `memory_bytes`. It tells nothing of the hash, which is secret.
@@ -189,6 +200,7 @@ impl Placing {
             grid: layout.setup.grid,
             working_quota_bytes: layout.working_quota_bytes,
             is_lean: layout.is_lean,
+            claims_min: layout.claims_min,
             memory_bytes,
             replica_nodes,
             relays,

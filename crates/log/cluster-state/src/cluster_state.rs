@@ -20,7 +20,7 @@ use crate::graphs::layout_state::LayoutState;
 use crate::placement::PlacementState;
 use crate::retention::cuts::{Cuts, Point};
 use crate::retention::skips::Skips;
-use crate::{Answer, Carriers, Command, Entry, Fences, Limits, Membership, Precedence, Stretch, Timestamp};
+use crate::{Answer, Assignment, Carriers, Command, Entry, Fences, Limits, Membership, Precedence, Stretch, Timestamp};
 
 /// Everything that the log's nodes agree on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +68,9 @@ pub struct ClusterState {
     pub(crate) rollback_witness: Option<NodeId>,
     #[cfg(feature = "planted-bugs")]
     pub(crate) applies_retries_twice: bool,
+    /// The cells and relays that have moved since the cluster last had spare room, each with the node that it was on then.
+    #[serde(with = "Since::<16>")]
+    pub(crate) strays: BTreeMap<Assignment, NodeId>,
 }
 
 /// How a report of a finished job stands to the cluster state.
@@ -113,6 +116,7 @@ impl ClusterState {
             skips: Skips::default(),
             placement_state: PlacementState::new(plan, empty.len()),
             keeps_spare_room: false,
+            strays: BTreeMap::new(),
             clock: Clock::default(),
             lineage: Lineage::default(),
             carriers: Carriers::default(),
@@ -159,6 +163,7 @@ impl ClusterState {
             fences: self.fences.clone(),
             states: self.states.without_sources(),
             placement_state: self.placement_state.clone(),
+            strays: self.strays.clone(),
             skips: self.skips.clone(),
             producers: Producers::default(),
             tickets: self.tickets.clone(),
@@ -245,7 +250,10 @@ impl ClusterState {
             Command::Weigh(measure) => self.weigh(*measure),
             Command::Weighed(measure, at, need) => self.layout_state_mut(*measure).needs.end_usage_probe(at.0, *need),
             Command::Checkpoint(measure) => self.checkpoint_late(*measure),
-            Command::Place(moves) => moves.iter().for_each(|&step| self.make_move(step)),
+            Command::Place(moves) => {
+                self.forget_strays();
+                moves.iter().for_each(|&step| self.make_move(step));
+            }
             Command::KeepSpareRoom(is_kept) => self.keeps_spare_room = *is_kept,
             Command::Carry(carrier) => answer = if self.carry(carrier) { Answer::Noted } else { Answer::Declined },
             Command::Limit(limits) => self.limits = *limits,

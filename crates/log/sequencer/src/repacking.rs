@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_cluster_state::leader::{Refused, Shift, Survey};
-use roundhouse_cluster_state::{NewGraph, Obstacle};
+use roundhouse_cluster_state::{ClusterState, NewGraph, Obstacle};
 use roundhouse_model::LayoutId;
 use roundhouse_protocol::{FromLeader, Request};
 use tokio::sync::Mutex;
@@ -42,6 +42,9 @@ pub(crate) async fn makes_room_for_placing(log_node: &LogNode, new: &NewGraph) -
 
 /// The same for the spare room, if that has been lost. It takes its turns under a number that no graph has.
 pub(crate) async fn wins_spare_room_back(log_node: &LogNode) -> FromLeader<bool> {
+    if log_node.read(ClusterState::lacks_spare_room_until_a_checkpoint) {
+        ask_for_checkpoints(log_node)?;
+    }
     let (is_lost, measure) = log_node.lead(|it, _| (it.has_lost_spare_room(), it.placement().next_measure))?;
     Ok(is_lost && repack(log_node, measure, u64::MAX, |survey| survey.shifts_for_spare_room()).await?)
 }
@@ -69,12 +72,16 @@ async fn repack(
         return Ok(true);
     }
     tracing::info!(%measure, ?shifts, "making room by moving work");
-    // A cell takes the room for its replay along, until a checkpoint frees that.
-    log_node.unmet.send_replace(Some(Obstacle::Past));
+    ask_for_checkpoints(log_node)?;
     log_node.lead(|cluster_state, tenure| {
         let now_ms = tenure.now_ms();
-        tenure.wanted_room_ms = Some(now_ms);
         tenure.roll.repack(cluster_state, measure, shifts, now_ms);
         true
     })
+}
+
+/// A cell takes the room for its replay along, until a checkpoint frees that.
+fn ask_for_checkpoints(log_node: &LogNode) -> FromLeader<()> {
+    log_node.unmet.send_replace(Some(Obstacle::Past));
+    log_node.lead(|_, tenure| tenure.wanted_room_ms = Some(tenure.now_ms()))
 }

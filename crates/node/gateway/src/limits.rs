@@ -153,6 +153,17 @@ mod tests {
 
     use super::*;
 
+    /// Expected to fail: see docs/known-issues.md.
+    #[test]
+    #[should_panic = "out of the cells' room"]
+    fn the_followers_of_a_gateway_that_is_a_worker_fit_the_gateways_share() {
+        let plan = Plan::new(&Cluster::of_size(3)).unwrap();
+        let within_share = Limits::within(plan.budget(NodeId(0)).gateway_bytes).followers_max;
+        let more_bytes =
+            Limits::of(&plan, NodeId(0)).followers_max.saturating_sub(within_share) as u64 * FOLLOWER_BYTES;
+        assert!(more_bytes == 0, "they may take {more_bytes} bytes out of the cells' room");
+    }
+
     #[test]
     fn any_gateway_of_512_mib_or_more_holds_ten_thousand_followers_within_20_000_files() {
         for (node_count, memory_mib) in [(1, 512), (3, 512), (9, 512), (64, 512), (3, 8192)] {

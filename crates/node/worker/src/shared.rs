@@ -61,22 +61,9 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub(crate) fn new(
-        Parts {
-            host,
-            log,
-            placement,
-            is_at_rest,
-            kinds,
-            round_delay,
-            mail_bytes,
-            neighbour_count,
-            is_crowded,
-            checkpoint_files_max,
-        }: Parts,
-    ) -> Self {
+    pub(crate) fn new(parts: Parts) -> Self {
         Self {
-            checkpoint_files: Arc::new(CheckpointFiles::new(host.disk().clone())),
+            checkpoint_files: Arc::new(CheckpointFiles::new(parts.host.disk().clone())),
             fetch_turns: FetchTurns::default(),
             handles: Mutex::default(),
             retired: Mutex::default(),
@@ -87,19 +74,19 @@ impl Shared {
             restart_wanted: Arc::default(),
             panicked: Mutex::default(),
             detours: Detours::default(),
-            neighbour_count,
-            is_crowded,
-            checkpoint_files_max,
-            early_bytes: EarlyBytes::with_further(mail_bytes),
+            neighbour_count: parts.neighbour_count,
+            is_crowded: parts.is_crowded,
+            checkpoint_files_max: parts.checkpoint_files_max,
+            early_bytes: EarlyBytes::with_further(parts.mail_bytes),
             large_fetch: Default::default(),
             degradation: Degradation::default(),
             starvation: StarvationMeter::default(),
-            host,
-            log,
-            placement,
-            is_at_rest,
-            kinds,
-            round_delay,
+            host: parts.host,
+            log: parts.log,
+            placement: parts.placement,
+            is_at_rest: parts.is_at_rest,
+            kinds: parts.kinds,
+            round_delay: parts.round_delay,
         }
     }
 

@@ -105,13 +105,10 @@ fn zones_of(workers: &[Worker]) -> BTreeMap<NodeId, String> {
 
 #[cfg(test)]
 mod tests {
-    use roundhouse_model::Grid;
-
     use super::*;
 
     fn one_cell_on(nodes: Vec<NodeId>) -> Placing {
-        let (grid, replica_nodes) = (Grid::new(1, 1), vec![nodes]);
-        Placing { grid, working_quota_bytes: 1, memory_bytes: 1, replica_nodes, relays: Vec::new(), is_lean: false }
+        Placing { replica_nodes: vec![nodes], ..Placing::anywhere() }
     }
 
     #[test]

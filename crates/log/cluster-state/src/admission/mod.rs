@@ -44,7 +44,7 @@ pub enum Obstacle {
     Past,
     #[error("the room that the last deletes free has not been given back yet")]
     Freeing,
-    #[error("a graph is moving to other nodes")]
+    #[error("a graph is moving to other nodes, or is waiting up to a minute for a node before it does")]
     Moving,
     #[error("a graph has yet to say how much room it takes since the forced recovery")]
     Unweighed,

@@ -143,7 +143,7 @@ impl ClusterState {
         // A graph that was full when it spread has kept the working memory of a smaller grid.
         let least_bytes = placing.working_quota_bytes.max(plan.working_quota_bytes(Grid::new(1, 1)));
         (layout.setup.seed, layout.working_quota_bytes) = (self.seed(), layout.working_quota_bytes.min(least_bytes));
-        // It has no `claims_min`, as a graph that release 0.2.0 has filled would not fit beside that.
+        layout.claims_min = placing.claims_min.min(self.claims_min());
         Some((Layout { is_lean: placing.is_lean, ..layout }, policy))
     }
 

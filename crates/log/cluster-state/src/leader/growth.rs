@@ -110,28 +110,13 @@ impl Reason {
         match self {
             Self::Large => 150,
             Self::Full | Self::Unlucky => 105,
-            Self::Oversized
-            | Self::LacksReplicas
-            | Self::AtQuota
-            | Self::Busy
-            | Self::Light
-            | Self::MakesWayFor(..)
-            | Self::ShrinksFor(_)
-            | Self::HuddlesFor(_) => 0,
+            _ => 0,
         }
     }
 
     /// Whether the graph needs the move so much that it is worth a long wait for its cells, and holding up its writers.
     pub fn is_pressing(self) -> bool {
-        !matches!(
-            self,
-            Self::Large
-                | Self::LacksReplicas
-                | Self::Light
-                | Self::MakesWayFor(..)
-                | Self::ShrinksFor(_)
-                | Self::HuddlesFor(_)
-        )
+        matches!(self, Self::Full | Self::AtQuota | Self::Oversized | Self::Unlucky | Self::Busy)
     }
 
     /// The other graph that the move is for, if any.
@@ -147,13 +132,7 @@ impl Reason {
         match self {
             Self::Full | Self::Oversized | Self::Unlucky => None,
             Self::Busy => Some(splits::BUSY_PERCENT_MAX),
-            Self::Large
-            | Self::LacksReplicas
-            | Self::Light
-            | Self::MakesWayFor(..)
-            | Self::ShrinksFor(_)
-            | Self::HuddlesFor(_)
-            | Self::AtQuota => Some(100),
+            _ => Some(100),
         }
     }
 

@@ -59,6 +59,11 @@ impl ClusterState {
         }
     }
 
+    /// Whether `member` has as much of its reserve left at `reservations` as `request` must leave.
+    pub(crate) fn leaves_reserve(&self, member: &Member, reservations: &Reservations, request: &Request) -> bool {
+        reservations.on(member) + self.reserve_of(member.quota_bytes(), request) <= member.quota_bytes()
+    }
+
     /// Whether the cells of `measure` may give back room in their next jobs. Under manual batches there may be none.
     pub(crate) fn is_freeing(&self, measure: LayoutId) -> bool {
         !self.is_manual && self.graph(measure).is_freeing()

@@ -15,7 +15,7 @@ use crate::memory::needs::Depth;
 use crate::memory::reservations::Reservations;
 use crate::placement::member::Member;
 use crate::placement::resilience::Hosts;
-use crate::{Assignment, ClusterState, Command};
+use crate::{Assignment, ClusterState, Command, Task};
 
 impl ClusterState {
     /// The entry that begins or ends the rule, if one is due. The configuration says whether it `is_wanted`.
@@ -47,6 +47,30 @@ impl ClusterState {
     /// Whether the rule is in force, and broken by where the cells and relays have come to be.
     pub fn has_lost_spare_room(&self) -> bool {
         self.takes_spare_room(&self.reservations_bytes(Depth::Settled, None, true))
+    }
+
+    /// Whether it is broken only by the room that is kept for replays, which checkpoints would free.
+    pub fn lacks_spare_room_until_a_checkpoint(&self) -> bool {
+        self.takes_spare_room(&self.reservations())
+            && !self.takes_spare_room(&self.reservations_bytes(Depth::Reserved, None, true))
+    }
+
+    /// Notes that `assignment` is about to leave `node`, unless that only stood in for another which still has it.
+    pub(crate) fn note_stray(&mut self, assignment: Assignment, node: NodeId) {
+        if self.keeps_spare_room && self.has_format_16() && assignment.task != Task::Keep {
+            let copies = self.layout_state(assignment.measure).policy.copies;
+            if self.placement_state.holders(assignment).iter().take(copies).any(|&holder| holder == node) {
+                self.strays.entry(assignment).or_insert(node);
+            }
+        }
+    }
+
+    /// Forgets where the cells and relays came from, if there is spare room with them where they are.
+    pub(crate) fn forget_strays(&mut self) {
+        if !self.strays.is_empty() && !self.is_cell_in_transit() && !self.has_lost_spare_room() {
+            self.strays.clear();
+        }
+        self.strays.retain(|assignment, _| self.states.layouts.contains_key(&assignment.measure));
     }
 
     /// Ends the rule if an operator has just taken the room.

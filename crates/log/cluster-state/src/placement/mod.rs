@@ -392,6 +392,7 @@ impl ClusterState {
                     Task::Run | Task::Relay => (self.layout_state(assignment.measure).policy.copies, false),
                 };
                 if self.placement_state.holders(assignment).len() > needed && !is_bound {
+                    self.note_stray(assignment, node);
                     member.take(assignment);
                     self.placement_state.reassign(node, member, assignment);
                 }

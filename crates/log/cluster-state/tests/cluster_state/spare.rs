@@ -1,10 +1,13 @@
 //! Inserts leave room for the cells of any one node, from the entry on that says so.
 
 use roundhouse_cluster_state::Command;
+use roundhouse_cluster_state::leader::Survey;
+use roundhouse_model::FormatVersion;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{Durations, Request};
 
 use crate::bench::{Bench, delete, insert};
+use crate::crew::Crew;
 
 fn sparing(cluster: Cluster) -> Bench {
     let mut bench = Bench::new(Cluster { quota_bytes_max: Some(1000), ..cluster });
@@ -32,6 +35,26 @@ fn offers_are_taken_while_the_spare_room_is_gone() {
     assert_eq!(bench.status(offer(10)), 507);
     bench.run(false, [600, 0]);
     assert_eq!([insert(MATCHING, 10), offer(401), offer(10)].map(|request| bench.status(request)), [507, 507, 200]);
+}
+
+#[test]
+fn no_shift_for_an_offer_costs_the_spare_room() {
+    for (node_count, cell_bytes) in [(3, [350, 250]), (5, [800, 150])] {
+        let mut crew =
+            Crew::new(Cluster { quota_bytes_max: Some(1000), ..Cluster::of_size(node_count) }, cell_bytes[0]);
+        crew.bench.commit(Command::Upgrade(FormatVersion::NEWEST));
+        crew.bench.commit(Command::KeepSpareRoom(true));
+        crew.bench.run(false, cell_bytes);
+        assert!(!crew.bench.cluster_state.has_lost_spare_room());
+        let (offer, now_ms) = (Request { durations: Durations::Claims, ..insert(MATCHING, 80) }, crew.bench.now_ms);
+        let shifts = Survey::new(&crew.bench.cluster_state, &crew.roll, now_ms).shifts_for(&offer);
+        crew.roll.repack(&crew.bench.cluster_state, MATCHING, shifts.unwrap_or_default(), now_ms);
+        for _ in 0..300 {
+            crew.run_ms(100);
+            crew.roll.review_repacking(&crew.bench.cluster_state, crew.bench.now_ms);
+        }
+        assert!(!crew.bench.cluster_state.has_lost_spare_room(), "{node_count} nodes");
+    }
 }
 
 #[test]

@@ -14,6 +14,7 @@ use crate::leader::spread::Spread;
 use crate::leader::{Roll, Survey};
 use crate::memory::needs::Depth;
 use crate::memory::reservations::Reservations;
+use crate::memory::room::may_use_reserve;
 use crate::placement::member::Member;
 use crate::{Assignment, ClusterState, NewGraph, Task};
 
@@ -114,6 +115,8 @@ impl Roll {
             let mut workers = placement_state.members.keys().filter(|&&node| placement_state.is_worker(node));
             if advanced_ms + REST_MS <= now_ms || workers.any(|&node| !survey.is_live(node)) {
                 self.repacking.advanced_ms = None;
+                // The fault may cost the spare room again, whose last turn was then not in vain.
+                self.repacking.served.remove(&cluster_state.placement().next_measure);
             }
             return;
         };
@@ -140,17 +143,21 @@ impl Survey<'_> {
     pub fn shifts_for(&self, request: &Request) -> Option<Vec<Shift>> {
         let (cluster_state, id) = (self.cluster_state, request.measure);
         cluster_state.is_graph(id).then_some(())?;
+        // A restore halves its updates until they fit the room that is kept for their graph.
+        let may_be_halved = request.is_restore() && request.update_count > 1 && request.job_share == 0;
+        (!may_be_halved || !cluster_state.layout_state(id).needs.is_short_of_promise()).then_some(())?;
         let wanted = cluster_state.reservations_around(request, Depth::Settled);
         (!cluster_state.outgrows_layout(request, &wanted)).then_some(())?;
+        // An offer would fit any placement that lacks the spare room, and must not bring one about.
+        let is_sparing = may_use_reserve(request) && !request.is_restore() && !cluster_state.has_lost_spare_room();
         let search = |wanted: &[Reservations; 2]| {
+            let lost_bytes =
+                |members: &_| if is_sparing { cluster_state.spare_shortage(members, &wanted[1]) } else { 0 };
             self.search(
                 cluster_state.members_at_rest(),
-                |members| cluster_state.shortage_for(request, members, wanted),
+                |members| cluster_state.shortage_for(request, members, wanted) + lost_bytes(members),
                 // It must leave the node's other graphs their reserve.
-                |member, _| {
-                    wanted[1].on(member) + cluster_state.reserve_of(member.quota_bytes(), request)
-                        <= member.quota_bytes()
-                },
+                |member, _| cluster_state.leaves_reserve(member, &wanted[1], request),
             )
         };
         let least = search(&wanted)?;
@@ -161,15 +168,40 @@ impl Survey<'_> {
 
     /// The same for spare room that has been lost. They wait until all workers are back, as the cells may then go home.
     pub fn shifts_for_spare_room(&self) -> Option<Vec<Shift>> {
-        let (cluster_state, members) = (self.cluster_state, self.cluster_state.members_at_rest());
+        let (cluster_state, mut members) = (self.cluster_state, self.cluster_state.members_at_rest());
         let mut workers = members.keys().filter(|&&node| cluster_state.placement_state.is_worker(node));
         workers.all(|&node| self.is_reliable(node, Task::Run)).then_some(())?;
         let settled = cluster_state.reservations_bytes(Depth::Settled, None, true);
-        let with_margin = settled.clone().with_margin();
-        self.search(members, |it| cluster_state.spare_shortage(it, &settled), |it, _| with_margin.excess_bytes(it) == 0)
+        let insert = Request::empty(cluster_state.placement().next_measure);
+        let search = |members| {
+            let has_room = |member: &Member, _| cluster_state.leaves_reserve(member, &settled, &insert);
+            self.search(members, |it| cluster_state.spare_shortage(it, &settled), has_room)
+        };
+        // In a full cluster hardly any placement will do but the one that it was filled in, and a search can miss that.
+        search(members.clone()).or_else(|| {
+            let homeward = self.send_strays_back(&mut members, &settled);
+            Some([homeward, search(members)?].concat())
+        })
     }
 
-    /// The same for the cells and relays of a dropped graph.
+    /// Shifts the work of `members` back to where it was while there was spare room, as far as it fits, and says how.
+    fn send_strays_back(&self, members: &mut BTreeMap<NodeId, Member>, settled: &Reservations) -> Vec<Shift> {
+        let mut try_shift = |(&assignment, &to): (&Assignment, &NodeId)| {
+            let holders =
+                Vec::from_iter(members.iter().filter(|it| it.1.assignments.contains(&assignment)).map(|it| *it.0));
+            let mut home = members.get(&to).filter(|_| !holders.contains(&to))?.clone();
+            home.assignments.push(assignment);
+            let mut shifts = holders.iter().map(|&from| Shift { assignment, from, to });
+            let shift =
+                shifts.find(|&it| self.is_shiftable(assignment) && self.may_shift(it, holders.iter().copied()))?;
+            (settled.excess_bytes(&home) == 0).then_some(shift).inspect(|shift| shift.apply(members))
+        };
+        // One shift may make the room for another.
+        let pass = || Vec::from_iter(self.cluster_state.strays.iter().filter_map(&mut try_shift));
+        std::iter::repeat_with(pass).take_while(|shifts| !shifts.is_empty()).flatten().collect()
+    }
+
+    /// The shifts after which the cells and relays of a dropped graph fit, if any are found.
     pub fn shifts_for_undrop(&self, measure: LayoutId) -> Option<Vec<Shift>> {
         let cluster_state = self.cluster_state;
         (cluster_state.has(measure) && !cluster_state.runs(measure)).then_some(())?;
@@ -300,15 +332,11 @@ impl Survey<'_> {
         None
     }
 
-    /// The shifts that keep replicas as far apart as they are. Of more than `count`, it takes a sample by `seed`.
+    /// The shifts that may be made. Of more than `count`, it takes a sample by `seed`.
     fn possible_shifts(&self, members: &BTreeMap<NodeId, Member>, count: usize, seed: u64) -> Vec<Shift> {
-        let cluster_state = self.cluster_state;
         let mut held =
             Vec::from_iter(members.iter().flat_map(|(&node, it)| it.assignments.iter().map(move |&it| (it, node))));
-        held.retain(|(it, _)| match cluster_state.is_graph(it.measure) {
-            true => !cluster_state.layout_state(it.measure).is_halted,
-            false => cluster_state.has(it.measure) && !cluster_state.runs(it.measure),
-        });
+        held.retain(|&(it, _)| self.is_shiftable(it));
         held.sort_unstable();
         let nodes = Vec::from_iter(members.keys().copied());
         let all_count = held.len() * nodes.len();
@@ -317,12 +345,25 @@ impl Survey<'_> {
             let ((assignment, from), to) = (held[at / nodes.len()], nodes[at % nodes.len()]);
             let copies = held[held.partition_point(|it| it.0 < assignment)..].iter();
             let holders = copies.take_while(|it| it.0 == assignment).map(|it| it.1);
-            let spread = |new| {
-                Spread::of(&cluster_state.placement_state, holders.clone().map(|it| if it == from { new } else { it }))
-            };
-            let is_sound = holders.clone().chain([to]).all(|node| self.is_sound(node, assignment));
-            (to != from && is_sound && spread(to).covers(spread(from))).then_some(Shift { assignment, from, to })
+            Some(Shift { assignment, from, to }).filter(|&shift| self.may_shift(shift, holders))
         };
         (0..all_count.min(count)).map(pick).filter_map(possible).collect()
+    }
+
+    fn is_shiftable(&self, Assignment { measure, .. }: Assignment) -> bool {
+        let cluster_state = self.cluster_state;
+        match cluster_state.is_graph(measure) {
+            true => !cluster_state.layout_state(measure).is_halted,
+            false => cluster_state.has(measure) && !cluster_state.runs(measure),
+        }
+    }
+
+    /// Whether all nodes that `shift` concerns are sound, and it keeps the copies on `holders` as far apart as they are.
+    fn may_shift(&self, Shift { assignment, from, to }: Shift, holders: impl Iterator<Item = NodeId> + Clone) -> bool {
+        let spread = |new| {
+            Spread::of(&self.cluster_state.placement_state, holders.clone().map(|it| if it == from { new } else { it }))
+        };
+        let is_sound = holders.clone().chain([to]).all(|node| self.is_sound(node, assignment));
+        to != from && is_sound && spread(to).covers(spread(from))
     }
 }

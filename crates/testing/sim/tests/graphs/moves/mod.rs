@@ -7,6 +7,7 @@ mod quotas;
 mod readers;
 mod recovery;
 mod refusals;
+mod restores;
 mod room;
 mod sources;
 mod spare;

@@ -105,6 +105,16 @@ fn is_a_long_download_whole(added_count: usize, quota_bytes_max: Option<u64>) ->
 }
 
 fn outlasts(mut story: Story, publish: fn(&mut Story), added_count: usize, quota_bytes_max: Option<u64>) -> bool {
+    begin_long_download(&mut story, publish, added_count, quota_bytes_max)(&mut story)
+}
+
+/// Has a download outlast its batch and any move. What it returns lets it end, and says whether it is whole.
+fn begin_long_download(
+    story: &mut Story,
+    publish: fn(&mut Story),
+    added_count: usize,
+    quota_bytes_max: Option<u64>,
+) -> impl FnOnce(&mut Story) -> bool + use<> {
     let (routes, is_slow) = (story.sim.machines.routes(NodeId(0)), Arc::new(AtomicBool::new(true)));
     let (first, path) = (story.layout().0, format!("graphs/g/matching?batch={}", story.batch));
     let is_still_slow = is_slow.clone();
@@ -120,9 +130,9 @@ fn outlasts(mut story: Story, publish: fn(&mut Story), added_count: usize, quota
         true
     });
     story.sim.run_for(SECOND);
-    publish(&mut story);
+    publish(story);
     story.sim.run_for(80 * SECOND);
-    publish(&mut story);
+    publish(story);
     assert_eq!(story.insist(Method::GET, &path, "").0, 410);
     assert!(download.poll().is_none(), "the download is over too soon");
     if added_count > 0 {
@@ -131,8 +141,23 @@ fn outlasts(mut story: Story, publish: fn(&mut Story), added_count: usize, quota
         assert!(quota_bytes_max.is_none() || story.migration().unwrap().saved_as.is_some());
         story.await_move_from(first);
     }
-    is_slow.store(false, Ordering::Relaxed);
-    story.sim.machines.world.run_until(2 * STALL, |_| download.poll()).flatten().expect("the download ends")
+    move |story| {
+        is_slow.store(false, Ordering::Relaxed);
+        story.sim.machines.world.run_until(2 * STALL, |_| download.poll()).flatten().expect("the download ends")
+    }
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "the old cells' views take no room"]
+fn the_views_that_a_move_keeps_for_a_download_take_room() {
+    let mut story = paired(Cluster::of_size(3));
+    let end = begin_long_download(&mut story, Story::publish, 3, None);
+    story.sim.run_for(20 * SECOND);
+    let fullness = story.fullness();
+    assert!(end(&mut story));
+    story.sim.run_for(80 * SECOND);
+    assert!(story.fullness() < fullness, "the old cells' views take no room");
 }
 
 #[test]

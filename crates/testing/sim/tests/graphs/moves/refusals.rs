@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use axum::http::Method;
 use roundhouse_matching::Matching;
-use roundhouse_model::Grid;
+use roundhouse_model::{Grid, NodeId};
 use roundhouse_plan::Cluster;
 use roundhouse_plan::budget::MIB;
 use roundhouse_rounds::{Named, Setup};
@@ -78,6 +78,29 @@ fn no_graph_is_full_while_empty_ones_have_cells_to_give_up() {
     assert_eq!(Vec::from_iter(empty.map(|part| part.replica_nodes.len())), [1, 1]);
 }
 
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "the empty graphs leave room for only"]
+fn without_spare_room_no_graph_is_full_while_the_empty_first_ones_have_cells_to_give_up() {
+    let count = |remade: &[(&str, &str)]| {
+        let cluster = Cluster { spare_room: Some(false), quota_bytes_max: Some(u64::MAX), ..Cluster::of_size(3) };
+        let mut story = Story::of_graphs(Cluster { memory_bytes: 28 * MIB, ..cluster }, ONE);
+        for (name, measure) in remade {
+            let (path, body) = (format!("graphs/{name}"), json!({ "measure": measure }).to_string());
+            assert_eq!(
+                (story.insist(Method::DELETE, &path, "").0, story.insist(Method::PUT, &path, &body).0),
+                (200, 201)
+            );
+        }
+        story.fill_all(1)[0]
+    };
+    let (beside_wide, beside_narrow) = (count(&[]), count(&[("compat", "matching"), ("routes", "betweenness")]));
+    assert!(
+        beside_wide >= beside_narrow * 19 / 20,
+        "the empty graphs leave room for only {beside_wide} of {beside_narrow}"
+    );
+}
+
 fn fill_restart_and_refill<const COUNT: usize>(cases: [(u32, &'static [&'static str]); COUNT]) {
     side_by_side(cases, |(node_count, measures)| {
         let mut story = Story::of_graphs(Cluster::of_size(node_count), measures);
@@ -101,6 +124,29 @@ fn fill_restart_and_refill<const COUNT: usize>(cases: [(u32, &'static [&'static 
             let refused =
                 (0..count * 9 / 20).step_by(500).find(|&first| !story.takes(graph, "insert", first..first + 500));
             assert_eq!(refused, None, "{case}: the deleted edges of g{graph} do not fit again");
+        }
+    });
+}
+
+#[test]
+fn a_full_cluster_of_several_graphs_has_its_spare_room_back_soon_after_each_restart() {
+    side_by_side([(27, false), (28, false), (32, false), (28, true)], |(memory_mib, has_deletes)| {
+        let cluster =
+            Cluster { memory_bytes: memory_mib * MIB, quota_bytes_max: Some(u64::MAX), ..Cluster::of_size(5) };
+        let mut story = Story::of_graphs(cluster, &["matching"; 3]);
+        for (graph, count) in story.fill_all(3).into_iter().enumerate().filter(|_| has_deletes) {
+            assert!(story.takes(graph, "delete", 0..count / 8));
+        }
+        for node in [1, 0, 4, 3, 2, 1].map(NodeId) {
+            story.sim.machines.world.kill(node);
+            story.sim.run_for(4 * SECOND);
+            story.sim.machines.start(node);
+            story.sim.await_health();
+            let is_back = (0..20).any(|_| {
+                story.sim.run_for(SECOND);
+                story.insist(Method::GET, "status", "").1["survives_node_loss"] == true
+            });
+            assert!(is_back, "the restart of {node} has cost nodes of {memory_mib} MiB their spare room");
         }
     });
 }

@@ -41,7 +41,7 @@ impl Story {
         }
     }
 
-    fn fullness(&mut self) -> f64 {
+    pub(super) fn fullness(&mut self) -> f64 {
         self.insist(axum::http::Method::GET, "status", "").1["fullness"].as_f64().expect("the status has it")
     }
 
@@ -64,7 +64,7 @@ impl Story {
     }
 
     /// What a backup would note of each graph.
-    fn placings(&mut self) -> BTreeMap<String, Placing> {
+    pub(super) fn placings(&mut self) -> BTreeMap<String, Placing> {
         self.sim.run_for(5 * SECOND);
         self.await_that("no graph moves", |story| story.migration().is_none());
         let log_nodes = self.sim.machines.log_nodes();
@@ -166,7 +166,7 @@ fn a_restore_gets_another_hash_even_if_its_hubs_are_so_small_that_it_gains_littl
 }
 
 /// Inserts the lone edges `ids` into `graph`, in ever smaller requests as a restore does. Says whether all fitted.
-fn insert_all(story: &mut Story, graph: usize, mut ids: std::ops::Range<u64>, mut count_max: usize) -> bool {
+pub(super) fn insert_all(story: &mut Story, graph: usize, mut ids: std::ops::Range<u64>, mut count_max: usize) -> bool {
     while !ids.is_empty() && count_max > 0 {
         let body = String::from_iter(ids.clone().take(count_max).map(|id| format!("insert,{id},{id}\n")));
         let path = format!("graphs/g{graph}/updates?producer={}&seq={}", story.producer, story.seq);

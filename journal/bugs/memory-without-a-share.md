@@ -1,0 +1,17 @@
+# Some memory has no share of the cap
+
+This bug is open.
+
+**How it showed.** By reading the budget. No node was seen to pass its cap by it: a tester filled clusters with keys and 900 followers.
+
+| what | how much | where it comes from |
+|---|---|---|
+| followers of single vertices, on a gateway that is a worker | up to a thirty-second of the room: 1.1 MiB of 64 | the margin of the room, half of which inserts may fill, and all of which offers and restores may |
+| TLS between nodes | [1.7 MiB](../security.md) at the median of 120 nodes | the slack of the other shares |
+| the views that [a move keeps for downloads](a-move-cuts-a-long-download-off.md) | those of up to four cells on a node | the same |
+
+**Why it stays.** A share for any of them would come out of the room. A cluster that 0.2.0 has filled would then not fit its own nodes after the upgrade, nor its backup an equal cluster.
+Fewer followers would break the promise of 900. No code was tried.
+
+**Test.** These show that nothing is set aside, and not that a cap is passed. Each is expected to fail: `the_followers_of_a_gateway_that_is_a_worker_fit_the_gateways_share`,
+`a_worker_with_keys_has_more_memory_for_its_connections` and `the_views_that_a_move_keeps_for_a_download_take_room`.
