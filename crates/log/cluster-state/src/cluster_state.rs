@@ -17,6 +17,7 @@ use crate::batches::clock::Clock;
 use crate::graphs::States;
 use crate::graphs::graph_state::GraphState;
 use crate::graphs::layout_state::LayoutState;
+use crate::memory::when_full::WhenFull;
 use crate::placement::PlacementState;
 use crate::retention::cuts::{Cuts, Point};
 use crate::retention::skips::Skips;
@@ -71,6 +72,8 @@ pub struct ClusterState {
     /// The cells and relays that have moved since the cluster last had spare room, each with the node that it was on then.
     #[serde(with = "Since::<16>")]
     pub(crate) strays: BTreeMap<Assignment, NodeId>,
+    #[serde(with = "Since::<16>")]
+    pub(crate) when_full: WhenFull,
 }
 
 /// How a report of a finished job stands to the cluster state.
@@ -117,6 +120,7 @@ impl ClusterState {
             placement_state: PlacementState::new(plan, empty.len()),
             keeps_spare_room: false,
             strays: BTreeMap::new(),
+            when_full: WhenFull::default(),
             clock: Clock::default(),
             lineage: Lineage::default(),
             carriers: Carriers::default(),
@@ -164,6 +168,7 @@ impl ClusterState {
             states: self.states.without_sources(),
             placement_state: self.placement_state.clone(),
             strays: self.strays.clone(),
+            when_full: self.when_full.clone(),
             skips: self.skips.clone(),
             producers: Producers::default(),
             tickets: self.tickets.clone(),
@@ -244,7 +249,7 @@ impl ClusterState {
                 *self = Self { is_founded: true, end: self.end, cuts: self.cuts.clone(), ..Self::clone(first) };
                 self.read_clock(stamp);
             }
-            Command::NoteFull => self.refused_percent = Some(self.settled_percent()),
+            Command::NoteFull => self.note_full(),
             Command::Halt(measure) => self.halt(*measure),
             Command::Stabilize(measure, batch) => self.stabilize(*measure, *batch),
             Command::Weigh(measure) => self.weigh(*measure),

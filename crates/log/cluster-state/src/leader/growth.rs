@@ -482,7 +482,10 @@ impl<'a> Layouts<'a> {
         {
             Some(Reason::LacksReplicas)
         } else {
-            let is_large = self.stored_bytes(graph) >= self.large_bytes(graph) || self.is_strained(graph);
+            let full_bytes = self.survey.cluster_state.cell_bytes_when_full(graph.id).unwrap_or(0);
+            let has_grown = layout_state.needs.settled_bytes() >= full_bytes + full_bytes / HEADROOM_PARTS;
+            let is_large =
+                (has_grown && self.stored_bytes(graph) >= self.large_bytes(graph)) || self.is_strained(graph);
             (is_large && !self.survey.cluster_state.has_promises()).then_some(Reason::Large)
         }
     }

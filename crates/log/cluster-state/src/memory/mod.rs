@@ -9,3 +9,4 @@ pub(crate) mod room;
 pub(crate) mod short_list;
 pub(crate) mod shortage;
 pub(crate) mod spare;
+pub(crate) mod when_full;

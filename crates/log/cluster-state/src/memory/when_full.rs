@@ -1,0 +1,44 @@
+//! Remembering how large the graphs were when the cluster was full.
+//!
+//! They fitted their grids then. More cells take more room for the same edges, so if a graph spread into the room that
+//! deletes have freed, the deleted edges would not fit again.
+
+use std::collections::BTreeMap;
+
+use roundhouse_model::LayoutId;
+use serde::{Deserialize, Serialize};
+
+use crate::ClusterState;
+
+/// The cluster as it was when an insert last found no room.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct WhenFull {
+    /// The room of all workers.
+    quota_bytes: u64,
+    /// What a cell of each graph needed.
+    cell_bytes: BTreeMap<LayoutId, u64>,
+}
+
+impl ClusterState {
+    /// Notes that an insert has found no room.
+    pub(crate) fn note_full(&mut self) {
+        self.refused_percent = Some(self.settled_percent());
+        if self.has_format_16() {
+            let cell_bytes = self.graphs().map(|id| (id, self.layout_state(id).needs.settled_bytes())).collect();
+            self.when_full = WhenFull { quota_bytes: self.workers_quota_bytes(), cell_bytes };
+        }
+    }
+
+    /// What a cell of `measure` needed then, unless the cluster now has more room or fewer graphs.
+    pub(crate) fn cell_bytes_when_full(&self, measure: LayoutId) -> Option<u64> {
+        let WhenFull { quota_bytes, cell_bytes } = &self.when_full;
+        let is_as_tight =
+            |_: &_| self.workers_quota_bytes() <= *quota_bytes && self.graphs().count() >= cell_bytes.len();
+        cell_bytes.get(&measure).copied().filter(is_as_tight)
+    }
+
+    fn workers_quota_bytes(&self) -> u64 {
+        let workers = self.placement_state.members.iter().filter(|&(&node, _)| self.placement_state.is_worker(node));
+        workers.map(|(_, member)| member.budget.quota_bytes(0, 0)).fold(0, u64::saturating_add)
+    }
+}
