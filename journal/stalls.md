@@ -181,6 +181,7 @@ Starved nodes did not explain why all such gaps were 2.6 to 2.9 s, while passing
 | 100 real stops, each with a pause of one node or all for 0.4 to 1.05 s | under 1.4 s in 99. **1.9 s** in one, where the paused node's copy was dropped for one that had only just loaded |
 | simulated, where the other two nodes are slow or throttled | up to twice that without a stop |
 | simulated, where only the restarted node is slow | **2.7, 2.7 and 3.2 s**, where its jobs take 0.4 s. With the fix, 0.13 s |
+| the real story on busy cores, where each restarted node has a tenth of a session's share: six runs without the fix for cells, and six with it | **1.2 to 4.8 s, and 0.4 to 4.4 s**: two of each were over 2 s. Single writes took over 1.4 s in the two with the fix. Three of the twelve did not heal in 90 s |
 
 It was no timeout: the leader [left the cell to a copy that lacked 1.5 s of jobs](bugs/cell-left-to-a-lagging-copy.md). Earlier trials had slowed all nodes alike, and the harness had starved just the restarted ones.
 That fits the length of CI's gaps, and the two failed runs had the slowest healing of eight. Their records are lost, so it is not proven. If all nodes are starved, the story still fails.

@@ -214,6 +214,23 @@ fn a_node_that_comes_back_slow_gets_its_cell_only_once_results_need_not_wait_for
 }
 
 #[test]
+fn a_node_that_is_stopping_keeps_its_relays_while_its_cell_is_replayed() {
+    let mut sim = start(3, false);
+    let relays = |sim: &Simulation| sim.machines.layouts.placement().unwrap().measures[&MATCHING].relays[0].clone();
+    let node = relays(&sim)[0];
+    let others = sim.machines.nodes().into_iter().filter(|&other| other != node);
+    others.for_each(|other| sim.machines.world.set_slowness(other, 100));
+    sim.machines.terminate(node);
+    sim.run_for(4 * SECOND);
+    assert!(sim.machines.world.is_up(node), "the replay is over");
+    assert!(relays(&sim).len() == 2 && relays(&sim).contains(&node), "{:?}", relays(&sim));
+    sim.machines.mend();
+    sim.run_for(3 * SECOND);
+    assert!(!relays(&sim).contains(&node));
+    sim.finish().unwrap();
+}
+
+#[test]
 fn nodes_that_are_all_told_to_stop_do_not_wait_for_each_other() {
     side_by_side([1, 3, 9], |node_count| {
         let mut sim = Simulation::start(&Cluster::of_size(node_count), 1);

@@ -275,14 +275,19 @@ impl Survey<'_> {
     /// Whether `node` may stay, and its copy of a cell is well ahead of all the others.
     ///
     /// A copy counts as caught up while it lacks over a second of jobs, and a slow node takes several seconds for those.
+    /// No heartbeat says how far a new relay has got, so the old one stays for as long as such a spare copy beside it.
     fn is_needed_for_pace(&self, node: NodeId, assignment: Assignment) -> bool {
-        assignment.task == Task::Run
-            && self.is_urgent(assignment)
+        let placement_state = &self.cluster_state.placement_state;
+        let is_ahead = |&cell: &Assignment| {
+            (cell.measure, cell.task) == (assignment.measure, Task::Run)
+                && (assignment.task == Task::Relay || cell == assignment)
+                && placement_state.holders(cell).len() > self.cluster_state.layout_state(cell.measure).policy.copies
+                && self.dependable(cell).into_iter().all(|other| other == node || self.trails(other, node, cell))
+        };
+        self.is_urgent(assignment)
             && self.is_trusted(node, Task::Run)
-            && self
-                .dependable(assignment)
-                .into_iter()
-                .all(|other| other == node || self.trails(other, node, assignment))
+            && (assignment.task == Task::Run || self.is_at_hand(node))
+            && placement_state.members[&node].assignments.iter().any(is_ahead)
     }
 
     /// Whether `assignment` belongs to a graph that has halted, while some node is being drained.
