@@ -9,7 +9,7 @@
 **Fix.**
 
 - Each partition has a bound on the changes that are not remembered: their latest commit and their greatest place. A change within it ends the session before anything of it is saved. The next remembers twice as many rows, or reads twice as many records again.
-- A position has that bound for all that was read. So a start within a repeat does not take the repeat for the newest changes.
+- A position has that bound for all that was read. So a start within a repeat does not take the repeat for the newest changes. At first it lacked the latest commit's own place, and a tester showed that this stopped a sound feed after a failover.
 - If the topic has discarded the records that would tell, the feed stops before the delete. `--replay` goes on.
 - A change that another of its row follows within a millisecond stays remembered. An insert that is not among those is new. If a gap may hide it, the feed stops before the repeated delete.
 - The model of a table then found that the repeat of a waiting insert was dropped, so that an edge with two rows took the other's weight. It is now applied.
@@ -22,7 +22,7 @@
 
 **Test.** `python/tests/packaged/test_kafka_repeats.py`, and from `two_inserts_that_wait_in_one_millisecond_keep_their_claims` on in `inward/table/tests.rs`.
 
-**Cost.** Memory and reading in proportion to the longest repeat, until the process ends. About 20 bytes a partition in the position. A new kind of stop.
+**Cost.** Memory and reading in proportion to the longest repeat, until the process ends. 20 to 40 bytes a partition in the position. A new kind of stop.
 
 **What is left.** A position has 4,096 bytes, and so room for the bounds of 64 partitions. With more, a start has only the records that it reads again. Those mislead it if they are all repeats, or if there are none.
 One bound for all partitions does not help. The greatest would stop a sound feed whenever one partition lags behind another at a start, and the least says nothing while one is quiet.

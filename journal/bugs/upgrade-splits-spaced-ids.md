@@ -6,10 +6,10 @@
 
 **Cause.** [An earlier fix](kafka-fields-misread.md) made spaces part of an id, as they are over HTTP. The graph still had the trimmed ids.
 
-**Fix.** A feed that goes on from a position of 0.2.0 keeps trimming, and its position says so. To trim only unquoted fields, as `load` does, would still have split ids that are padded within quotes.
+**Fix.** Unquoted fields are trimmed again, as `load` does. A feed that goes on from a position of 0.2.0 also trims within quotes, and its position says so. At first only such a feed trimmed at all, and a tester got the twins back with another `--source`.
 
 The same tester found that `--columns` could not gain `cost` for a graph without costs. A position's hash of the fields now has only those that its graph uses.
 
-**Test.** The last two of `python/tests/packaged/test_kafka_positions.py`.
+**Test.** The last two of `python/tests/packaged/test_kafka_positions.py`, and `only_spaces_within_quotes_are_part_of_a_text_id`.
 
-**Cost.** In such a graph, `"A-7"` and `"A-7 "` stay one vertex. Only a new graph can part them.
+**Cost.** In such a graph, `"A-7"` and `"A-7 "` stay one vertex. A new source parts them, so ids that are padded within quotes then need a new graph.

@@ -201,6 +201,7 @@ def test_on_version_18_a_generated_column_is_not_published_with_the_full_identit
         ALTER ROLE feed SET search_path = public, pg_catalog""")
     parts = "PARTITION BY RANGE (src); CREATE TABLE rest PARTITION OF edges DEFAULT" if is_partitioned else ""
     columns = "src bigint, dst bigint, twice bigint GENERATED ALWAYS AS (2 * src) STORED, UNIQUE (src, dst)"
+    columns += "" if is_partitioned else ", PRIMARY KEY (src, dst, twice)"
     postgres.sql(f"CREATE TABLE edges ({columns}) {parts}")
     postgres.sql(f"ALTER TABLE edges REPLICA IDENTITY {identity}; INSERT INTO edges VALUES (1, 1), (2, 2)")
     if is_partitioned:

@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use csv_core::ReadRecordResult;
+use csv_core::ReadFieldResult;
 use roundhouse_client::{Body, NamedUpdate, Op};
 use roundhouse_model::{Fields, op_named};
 use serde::Deserialize;
@@ -131,7 +131,7 @@ pub struct Decoder {
     mapping: Mapping,
     graphs: Vec<Graph>,
     csv: csv_core::Reader,
-    /// For each graph, whether its ids lack the spaces around CSV's fields.
+    /// For each graph, whether its ids lack their outer spaces even within CSV's quotes.
     trims_ids: Vec<bool>,
 }
 
@@ -340,18 +340,24 @@ impl Decoder {
     }
 
     fn csv(&mut self, mut bytes: &[u8], op: Option<Op>, updates: &mut Vec<Routed>) -> Result<(), String> {
-        let (mut line, mut ends) = (vec![0; bytes.len() + 1], vec![0; self.mapping.columns.len() + 1]);
-        let (mut line_bytes, mut field_count) = (0, 0);
+        let (mut line, mut fields) = (vec![0; bytes.len() + 1], Vec::with_capacity(self.mapping.columns.len()));
+        let (mut start, mut end, mut first_byte) = (0, 0, None);
         self.csv.reset();
         loop {
-            let (state, read, written, ended) =
-                self.csv.read_record(bytes, &mut line[line_bytes..], &mut ends[field_count..]);
-            (bytes, line_bytes, field_count) = (&bytes[read..], line_bytes + written, field_count + ended);
-            match state {
-                ReadRecordResult::End => return Ok(()),
-                ReadRecordResult::InputEmpty => continue,
-                ReadRecordResult::Record if field_count < ends.len() => {}
-                _ => return Err(format!("a line has more fields than {}", self.mapping.columns.join(","))),
+            let (state, read, written) = self.csv.read_field(bytes, &mut line[end..]);
+            first_byte = first_byte.or(bytes[..read].iter().find(|byte| !b"\r\n".contains(byte)));
+            (bytes, end) = (&bytes[read..], end + written);
+            let ends_line = match state {
+                ReadFieldResult::End => return Ok(()),
+                ReadFieldResult::Field { record_end } => record_end,
+                ReadFieldResult::InputEmpty => continue,
+                ReadFieldResult::OutputFull => unreachable!("no line is longer than its record"),
+            };
+            fields.push((std::mem::replace(&mut start, end)..end, first_byte.take() == Some(&b'"')));
+            if fields.len() > self.mapping.columns.len() {
+                return Err(format!("a line has more fields than {}", self.mapping.columns.join(",")));
+            } else if !ends_line {
+                continue;
             }
             let place = |name: &str| match op {
                 // The line is a key.
@@ -361,12 +367,11 @@ impl Decoder {
                 None => self.mapping.column(name),
             };
             let field = |place: usize| {
-                let end = *ends[..field_count].get(place)?;
-                let start = place.checked_sub(1).map_or(0, |before| ends[before]);
-                Some(&line[start..end]).filter(|field| !field.is_empty())
+                let (range, is_quoted) = fields.get(place).cloned()?;
+                Some(if is_quoted { &line[range] } else { line[range].trim_ascii() }).filter(|field| !field.is_empty())
             };
             updates.push(self.update(op, |name| place(name).map(field))?);
-            (line_bytes, field_count) = (0, 0);
+            fields.clear();
         }
     }
 
@@ -440,7 +445,7 @@ impl Decoder {
                 .ok_or_else(|| format!("its graph, {:.64}, is none of --graph", String::from_utf8_lossy(name)))?,
         };
         let graph = &self.graphs[index];
-        // Spaces are part of a text id.
+        // Spaces within quotes are part of a text id.
         let text_id =
             |name: &str| entry(name).flatten().filter(|_| !self.trims_ids[index]).map_or_else(|| required(name), Ok);
         let op = match op {

@@ -7,6 +7,7 @@ mod guard;
 mod moves;
 mod offsets;
 mod partitioner;
+mod position;
 mod sink;
 mod source;
 mod tails;

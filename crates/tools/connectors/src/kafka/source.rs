@@ -17,7 +17,6 @@ use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::BorrowedMessage;
 use rdkafka::{Message, Offset};
 use roundhouse_client::{Body, NamedUpdate};
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{block_in_place, spawn_blocking};
@@ -29,12 +28,12 @@ use super::brokers::{
 use super::expiries::{Due, Expiries};
 use super::guard::{Guard, Reach, UNSOUND_KEYS, recall_table};
 use super::moves::Placing;
+use super::position::{MARKED_PARTITIONS_MAX, Position, START_AFRESH, VERSION};
 use super::tails::{SavedTails, Tails};
 use super::tombstones::{SAVED_STEP_S, now_s};
 use super::witness::{Probe, Witness};
 use crate::graphs::Graph;
 use crate::inward::keys::Keying;
-use crate::inward::records::old_sums::OldRows;
 use crate::inward::records::{Decoder, Flaw, Mapping, Routed};
 use crate::inward::table::{Shown, Table};
 use crate::inward::{Feed, Groups, IDLE_TICK, Place, RejectFlags, Rejects, Rewound};
@@ -43,13 +42,6 @@ use crate::{Context, Metrics};
 
 /// How long it waits for a further record before it sends those that it has.
 const LINGER: Duration = Duration::from_millis(2);
-/// See [`Position::version`].
-const VERSION: u32 = 1;
-/// A position has room for the [`Shown::marks`] of so many partitions.
-const MARKED_PARTITIONS_MAX: usize = 64;
-/// What to do once a graph can no longer be brought up to date.
-const START_AFRESH: &str =
-    "Drop the graph and create it again or, to go on from the oldest records, choose another --source";
 
 /// The flags of `roundhouse connect from-kafka`.
 #[derive(clap::Args)]
@@ -79,103 +71,6 @@ pub struct FromKafka {
     brokers: BrokerFlags,
     #[command(flatten)]
     mapping: Mapping,
-}
-
-/// How far a topic has been read.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Position {
-    /// It rises when a field changes its meaning. Release 0.2.0 wrote none.
-    #[serde(default)]
-    version: u32,
-    topic: String,
-    /// The [`Mapping::hash`] by which the records were read. A position without one takes the next connector's.
-    mapping: Option<u32>,
-    /// See [`Decoder::trim_ids`].
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    trims_ids: bool,
-    /// For each partition, the offset of the next record. A partition that is not listed is new, and begins at 0.
-    #[serde(with = "super::offsets")]
-    offsets: Vec<i64>,
-    #[serde(default)]
-    tails: SavedTails,
-    /// The latest timestamp of any record that was read.
-    newest_ms: i64,
-    witness: Option<Witness>,
-    /// Every record that was written by this time has been read, unless it was there when the reading began.
-    caught_up_s: u64,
-    /// Whether deletes from further on are saved already.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_overtaken: bool,
-    #[serde(default, skip_serializing_if = "Keying::is_unknown")]
-    keys: Keying,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    placing: Option<Placing>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    table: Option<Shown>,
-    /// The graph's expiries that may still be in the open batch.
-    #[serde(default, skip_serializing_if = "Due::is_none")]
-    due: Due,
-    /// With `--row-key`, the checksum of the graph's rows.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    row_sum: Option<u32>,
-    /// What release 0.2.0 saved in its place.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    rows: Option<OldRows>,
-}
-
-/// It has no room for a second set of offsets. So a new session takes those deletes to reach as far as the topic does.
-impl Place for Position {
-    fn note_overtakers(&mut self, end: &Self) {
-        self.is_overtaken |= end.offsets.iter().enumerate().any(|(partition, &end)| self.offset(partition) < end);
-    }
-
-    fn is_overtaken(&self) -> bool {
-        self.is_overtaken
-    }
-}
-
-impl Position {
-    fn offset(&self, partition: usize) -> i64 {
-        self.offsets.get(partition).copied().unwrap_or(0)
-    }
-
-    fn tails(&self) -> Tails {
-        self.tails.at(&self.offsets)
-    }
-
-    /// Release 0.2.0 took the quotes of CSV for a part of the keys' frame.
-    fn keys(&self) -> Keying {
-        if self.version == 0 { self.keys.without_frame() } else { self.keys }
-    }
-
-    /// Makes this place of the reader's that of a graph which has `saved` its own, and may be ahead.
-    fn keep_up_with(&mut self, saved: &Self) {
-        let offsets = Vec::from_iter(self.offsets.iter().enumerate().map(|(at, &offset)| offset.max(saved.offset(at))));
-        if offsets != self.offsets {
-            self.tails = self.tails().and(&saved.tails(), &offsets).saved(&offsets);
-            // It is no staler for another's being behind.
-            (self.offsets, self.caught_up_s, self.table) = (offsets, saved.caught_up_s, saved.table.clone());
-        }
-    }
-
-    /// Fails unless a connector with this topic and mapping may go on from here.
-    fn must_suit(&self, topic: &str, mapping: u32, source: &str) -> Result<()> {
-        ensure!(self.version <= VERSION, "the source {source} was saved by a later release of the connector");
-        ensure!(self.topic == topic, "the source {source} has the offsets of another topic; choose another --source");
-        ensure!(
-            self.mapping.is_none_or(|saved| saved == mapping),
-            "the source {source} was read with another --format, --src, --dst, --weight, --op, --graph-field or --columns. \
-             Put the flags right, or: {START_AFRESH}"
-        );
-        Ok(())
-    }
-
-    /// What its records say of where keys are, now that the topic has `count` partitions.
-    fn placing(&self, count: usize) -> Placing {
-        let placing = self.placing.unwrap_or_default();
-        let is_checked = self.placing.is_some() && self.offsets.len() == count;
-        if is_checked { placing } else { Placing { unchecked_ms: self.newest_ms, ..placing } }
-    }
 }
 
 /// Where records are missing. A graph that has been further has had them, and lacks nothing.

@@ -61,6 +61,7 @@ const TO_LOG_OLD_ENDS: &str = "
         AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped)) g (needs_index)
     WHERE (relkind = 'r' OR oid = $1) AND (relreplident <> 'f' OR needs_index AND $3) AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid
         AND (relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident)
+        AND NOT (needs_index AND $3 AND indkey::int2[] && ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> ''))
         AND (indkey::int2[])[0:indnkeyatts - 1] @>
             ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attname::text = ANY ($2)))";
 

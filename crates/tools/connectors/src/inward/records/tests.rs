@@ -335,7 +335,7 @@ fn text_ids_come_as_they_are_meant_in_each_format() {
     for (flags, value, expected) in [
         ("", r#"{"src": "Z\u00fcrich \"A\"", "dst": 40, "weight": 7}"#, Some(r#"insert,"Zürich ""A""",40,7"#)),
         ("--format csv", "insert,\"a,b\",c\\d,7\ncapacity,c,3", Some("insert,\"a,b\",c\\d,7 capacity,c,3")),
-        ("--format csv", "insert,A-7 ,b, 7", Some("insert,A-7 ,b,7")),
+        ("--format csv", "insert,\"A-7 \",b, 7", Some("insert,A-7 ,b,7")),
         (
             "--format debezium",
             r#"{"op":"d","before":{"src":{"scale":0,"value":"BQ=="},"dst":"b"}}"#,
@@ -371,4 +371,12 @@ fn keys_must_be_made_of_the_names_of_their_edges() {
     assert!(!is_sound([first, second, r#"{"src": "load-1", "dst": "Acme"}"#]));
     assert!(!is_sound(["offer-a", "offer-b", "offer-c"]));
     assert!(!is_sound(["new:load-1,Acme", "new:load-12,Baltic 2", "gone:load-1,Acme"]));
+}
+
+#[test]
+fn only_spaces_within_quotes_are_part_of_a_text_id() {
+    let (lines, mut updates) = (b"L1 , Acme\r\n\n\" L1\",\"Acme \"", Vec::new());
+    text_decoder("--format csv --columns src,dst").decode(None, Some(lines), &mut updates).unwrap();
+    let names = Vec::from_iter(updates.iter().filter_map(|(_, update)| update.names()));
+    assert_eq!(names, [["L1", "Acme"], [" L1", "Acme "]]);
 }

@@ -64,7 +64,9 @@ impl Marks {
 
 impl From<Marks> for String {
     fn from(marks: Marks) -> Self {
-        let short = Vec::from_iter(marks.0.iter().map(|mark| (mark.newest.0, mark.place)));
+        let short = Vec::from_iter(
+            marks.0.iter().map(|mark| (mark.newest, Some(mark.place).filter(|&it| it != mark.newest.1))),
+        );
         BASE64_STANDARD_NO_PAD.encode(postcard::to_stdvec(&short).expect("a vector takes any numbers"))
     }
 }
@@ -73,8 +75,8 @@ impl TryFrom<String> for Marks {
     type Error = anyhow::Error;
 
     fn try_from(text: String) -> anyhow::Result<Self> {
-        let short: Vec<(u64, [u64; 3])> = postcard::from_bytes(&BASE64_STANDARD_NO_PAD.decode(text)?)?;
-        Ok(Self(short.into_iter().map(|newest| Mark { newest, place: newest.1 }).collect()))
+        let short: Vec<((u64, _), Option<_>)> = postcard::from_bytes(&BASE64_STANDARD_NO_PAD.decode(text)?)?;
+        Ok(Self(short.into_iter().map(|(newest, place)| Mark { newest, place: place.unwrap_or(newest.1) }).collect()))
     }
 }
 
@@ -115,7 +117,7 @@ impl Horizons {
     pub fn end_recall(&mut self, recalled: &Marks, saved: &Marks) {
         for (&partition, (_, bound)) in &mut self.unread {
             let (recalled, saved) = (recalled.of(partition), saved.of(partition));
-            if recalled.newest.0 < saved.newest.0 || recalled.place < saved.place {
+            if recalled.newest < saved.newest {
                 *bound = Some(saved);
             }
         }

@@ -254,6 +254,17 @@ fn a_start_within_a_repeat_goes_by_the_saved_marks() {
 }
 
 #[test]
+fn the_places_of_a_former_server_make_no_repeat_of_the_rest_of_a_transaction() {
+    let (mut fed, mut saved, row) = (Fed::new(TRUSTED), Marks::default(), Some([1, 12, 40, 5]));
+    for (lsn, time_ms) in [(900, 1), (100, 9)] {
+        saved.note(0, Moment { place: [0, 0, lsn], time_ms });
+    }
+    fed.table.horizons.leave_out(0, Lack::Discarded);
+    fed.table.horizons.end_recall(&Marks::default(), &String::from(saved).try_into().unwrap());
+    assert_eq!(fed.take(&record("d", row, None, 101, 9)), None);
+}
+
+#[test]
 fn records_that_belie_the_operator_or_hide_deletes_stop_the_feed() {
     let (row, other) = (Some([1, 12, 40, 5]), Some([2, 13, 41, 5]));
     let edited = |(key, value): Record, name: &str, text: &str| {
