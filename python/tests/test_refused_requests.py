@@ -81,13 +81,14 @@ def test_one_first_graph_does_not_pass_for_the_other_brought_back(cluster: Clust
     assert status_of(cluster, "POST", "compat/undrop?graph_id=0&as=routes") == 404
 
 
-def test_undrop_takes_an_id_that_a_graph_has_had_and_no_other(cluster: Cluster) -> None:
-    cluster.client().insert("compat", [(1, 2)])
-    assert status_of(cluster, "DELETE", "compat?graph_id=0") == 200
-    cluster.run("undrop", "compat")
-    cluster.client().drop_graph("compat")
-    cluster.run("undrop", "compat", "--id", "7", fails=True)
-    cluster.run("undrop", "compat", "--id", "0")
+def test_undrop_takes_the_id_of_a_dropped_graph_and_not_that_of_its_namesake(cluster: Cluster) -> None:
+    client = cluster.client()
+    client.insert("compat", [(1, 2)])
+    client.drop_graph("compat")
+    client.create_graph("compat")
+    for other in 77, client._state("compat")["id"]:
+        cluster.run("undrop", "compat", "--id", other, fails=True)
+    cluster.run("undrop", "compat", "--id", "0", "--as", "old")
 
 
 def test_load_takes_its_report_back_if_the_rows_are_lost_while_it_waits(cluster: Cluster) -> None:

@@ -49,17 +49,17 @@ pub struct Dropped {
 }
 
 impl Dropped {
-    /// At least one, with `id` if that is given, the last dropped first.
-    async fn find(&self, client: &Client, id: Option<u64>) -> Result<Vec<DroppedGraph>> {
+    /// At least one, the last dropped first.
+    async fn find(&self, client: &Client) -> Result<Vec<DroppedGraph>> {
         let mut found = client.dropped_graphs().await?;
-        found.retain(|it| it.name == self.graph && id.is_none_or(|id| id == it.id));
+        found.retain(|it| it.name == self.graph && self.id.is_none_or(|id| id == it.id));
         ensure!(!found.is_empty(), "no such dropped graph {} is kept: see `roundhouse dropped`", self.graph);
         Ok(found)
     }
 
     pub async fn purge(self, out: &mut impl Write) -> Result<()> {
         let client = self.connect.client()?;
-        for dropped in self.find(&client, self.id).await? {
+        for dropped in self.find(&client).await? {
             client.purge_graph(&dropped).await?;
             writeln!(out, "The dropped graph {} with the id {} is purged.", dropped.name, dropped.id)?;
         }
@@ -80,10 +80,8 @@ pub struct Undrop {
 impl Undrop {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
         let (client, name) = (self.dropped.connect.client()?, self.new_name.unwrap_or(self.dropped.graph));
-        let mut dropped = self.dropped.find(&client, None).await?.remove(0);
-        // The list lacks a graph's former ids, which an undrop takes too.
-        dropped.id = self.dropped.id.unwrap_or(dropped.id);
-        let batch = client.undrop_graph(&dropped, name).await?;
+        let dropped = &self.dropped.find(&client).await?[0];
+        let batch = client.undrop_graph(dropped, name).await?;
         Ok(writeln!(out, "The graph that had the id {} is back as {name}, from batch {batch}.", dropped.id)?)
     }
 }
