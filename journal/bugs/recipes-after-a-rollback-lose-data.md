@@ -12,7 +12,7 @@ The second advice assumed that the log's disks have every checkpoint.
 or brings back a graph. A salvage goes by the same rule. The advice now keeps the folders of the nodes that were away, and begins with a copy of all.
 
 **Left.** A node that was away may have a file for the very batch of the later side's stable checkpoint, which is then taken for a copy of that. And if only such nodes kept a checkpoint,
-the later side's is gone, and the graph goes on from the earlier side's. Both are from reading.
+the later side's is gone, and the graph goes on from the earlier side's. Both are from reading. Sides of about equal length did not show the first in the simulation.
 
 **Cost.** None in other recoveries.
 

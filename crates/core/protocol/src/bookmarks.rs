@@ -30,6 +30,8 @@ pub struct KeptBookmark {
     pub bookmark: Bookmark,
     /// Whether the log had only one voter.
     pub is_alone: bool,
+    /// One whose position is the newest ticket. It stands for creations, drops, undrops and quotas, which are no requests.
+    pub of_tickets: Bookmark,
 }
 
 impl KeptBookmark {

@@ -67,6 +67,9 @@ pub struct ClusterState {
     pub(crate) carriers: Carriers,
     #[serde(with = "Since::<16>")]
     pub(crate) rollback_witness: Option<NodeId>,
+    /// Which leader has handed out which tickets.
+    #[serde(with = "Since::<16>")]
+    pub(crate) ticket_lineage: Lineage,
     #[cfg(feature = "planted-bugs")]
     pub(crate) applies_retries_twice: bool,
     /// The cells and relays that have moved since the cluster last had spare room, each with the node that it was on then.
@@ -125,6 +128,7 @@ impl ClusterState {
             lineage: Lineage::default(),
             carriers: Carriers::default(),
             rollback_witness: None,
+            ticket_lineage: Lineage::default(),
             #[cfg(feature = "planted-bugs")]
             applies_retries_twice: false,
         }
@@ -162,6 +166,7 @@ impl ClusterState {
         Self {
             clock: self.clock.clone(),
             lineage: Lineage::default(),
+            ticket_lineage: Lineage::default(),
             carriers: self.carriers.clone(),
             cuts: self.cuts.clone(),
             fences: self.fences.clone(),
@@ -196,6 +201,7 @@ impl ClusterState {
             self.states.graphs.values_mut().for_each(|graph| graph.writers.sweep(entry.stamp.at_ms));
         }
         self.now_ms = self.now_ms.max(entry.stamp.at_ms);
+        let last_ticket = self.tickets.newest;
         if self.producers.sweep(self.now_ms) {
             self.tickets.void_all();
         }
@@ -284,6 +290,9 @@ impl ClusterState {
             Command::Adopt(..) | Command::AdoptMoved(..) | Command::Revive(_) | Command::FitAdopted(..)
         ) {
             self.close_if_owed();
+        }
+        if self.tickets.newest > last_ticket && self.has_format_16() {
+            self.ticket_lineage.note(last_ticket + 1, stamp.mark);
         }
         self.note_idle();
         self.cut_what_is_done();

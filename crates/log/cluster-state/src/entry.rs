@@ -32,7 +32,7 @@ pub struct Timestamp {
     /// The milliseconds since 1970 by a majority of the log's nodes, if the leader knew them. Requests do without.
     #[serde(with = "Since::<15>")]
     pub wall_ms: Option<u64>,
-    /// On requests, the leader's mark for [bookmarks](roundhouse_protocol::Bookmark). Otherwise 0.
+    /// On requests, and from format 16 on nearly all entries, the leader's mark for [bookmarks](roundhouse_protocol::Bookmark). Otherwise 0.
     #[serde(with = "Since::<15>")]
     pub mark: u32,
 }

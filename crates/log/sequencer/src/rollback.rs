@@ -10,7 +10,7 @@ use roundhouse_cluster_state::{ClusterState, Command};
 use roundhouse_consensus::{Sighting, read_note, write_note};
 use roundhouse_environment::{Host, is_damage};
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Bookmark, FromLeader, KeptBookmark, LogClient, RenewBookmark};
+use roundhouse_protocol::{FromLeader, KeptBookmark, LogClient, RenewBookmark};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -62,9 +62,12 @@ async fn judge(log_node: Arc<LogNode>, call: RenewBookmark) -> FromLeader<Option
     let renewed = || {
         log_node.lead(|cluster_state, _| {
             let history = cluster_state.placement().history;
-            let seen: Option<Bookmark> = call.kept.filter(|it| it.history == history).map(|it| it.bookmark);
-            let new = KeptBookmark { history, bookmark: cluster_state.bookmark(), is_alone };
-            (!seen.is_some_and(|seen| cluster_state.has_lost(seen))).then_some(new)
+            let seen = call.kept.filter(|it| it.history == history);
+            let (bookmark, of_tickets) = (cluster_state.bookmark(), cluster_state.ticket_bookmark());
+            let new = KeptBookmark { history, bookmark, is_alone, of_tickets };
+            let is_lost =
+                |it: KeptBookmark| cluster_state.has_lost(it.bookmark) || cluster_state.has_lost_tickets(it.of_tickets);
+            (!seen.is_some_and(is_lost)).then_some(new)
         })
     };
     // A leader that has been deposed lacks the newest requests too.

@@ -31,13 +31,26 @@ impl Lineage {
     fn mark_at(&self, position: u64) -> Option<u32> {
         self.marks.range(..=position).next_back().map(|(_, &mark)| mark)
     }
+
+    fn bookmark(&self, recoveries: u16, position: u64) -> Bookmark {
+        Bookmark { recoveries, position, mark: self.mark_at(position).unwrap_or_default() }
+    }
+
+    fn has_lost(&self, seen: Bookmark, newest: Bookmark) -> bool {
+        let is_of_another_leader = self.mark_at(seen.position).is_some_and(|mark| mark != seen.mark);
+        seen > newest || seen.recoveries == newest.recoveries && is_of_another_leader
+    }
 }
 
 impl ClusterState {
     /// Stands for all requests so far.
     pub fn bookmark(&self) -> Bookmark {
-        let mark = self.lineage.mark_at(self.position).unwrap_or_default();
-        Bookmark { recoveries: self.recovery_number(), position: self.position, mark }
+        self.lineage.bookmark(self.recovery_number(), self.position)
+    }
+
+    /// Stands for all that has raised the tickets so far, such as creations and drops.
+    pub fn ticket_bookmark(&self) -> Bookmark {
+        self.ticket_lineage.bookmark(self.recovery_number(), self.tickets.newest)
     }
 
     /// The node that has shown a bookmark which this history [has lost](Self::has_lost), if one has since the last forced recovery.
@@ -52,8 +65,11 @@ impl ClusterState {
 
     /// Whether this history lacks requests that `seen` stands for. What an operator has given up does not count.
     pub fn has_lost(&self, seen: Bookmark) -> bool {
-        let newest = self.bookmark();
-        let is_of_another_leader = self.lineage.mark_at(seen.position).is_some_and(|mark| mark != seen.mark);
-        seen > newest || seen.recoveries == newest.recoveries && is_of_another_leader
+        self.lineage.has_lost(seen, self.bookmark())
+    }
+
+    /// The same for a [bookmark of tickets](Self::ticket_bookmark).
+    pub fn has_lost_tickets(&self, seen: Bookmark) -> bool {
+        self.ticket_lineage.has_lost(seen, self.ticket_bookmark())
     }
 }

@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use axum::http::Method;
 use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::Cluster;
-use roundhouse_sim::{Answer, Ask, Change, Simulation, What, When};
+use roundhouse_sim::{Answer, Ask, Change, Content, Simulation, What, When};
 use roundhouse_sim_machine::DiskCopy;
 
 use crate::cases::side_by_side;
@@ -295,11 +296,11 @@ fn a_node_that_knows_better_stops_a_cluster_that_has_long_run_on_old_disks() {
 }
 
 /// The log nodes run on old copies. The others are down, and one has a whole checkpoint of what has been lost.
-fn on_old_copies_without_the_workers() -> Simulation {
+fn on_old_copies_without_the_workers(earlier_count: u64) -> Simulation {
     let (mut sim, log_nodes) = (Simulation::start(&cutting(5), 1), [0, 1, 2].map(NodeId));
     publish(&mut sim, 0..2);
     let old_disks = log_nodes.map(|node| (node, sim.machines.world.disk(node).copy()));
-    publish(&mut sim, 2..12);
+    publish(&mut sim, 2..2 + earlier_count);
     stop_all(&mut sim);
     // Whichever cells it keeps, the late node is to have a whole checkpoint.
     let mut files = sim.machines.world.disk(NodeId(3)).copy();
@@ -317,7 +318,7 @@ fn on_old_copies_without_the_workers() -> Simulation {
 #[test]
 fn a_salvage_of_a_cluster_that_has_run_on_old_copies_says_so_and_has_one_history() {
     side_by_side([(1, false), (1, true), (15, false), (15, true)], |(count, is_stopped)| {
-        let mut sim = on_old_copies_without_the_workers();
+        let mut sim = on_old_copies_without_the_workers(10);
         // These are too small to call for a checkpoint.
         for id in 0..count {
             let receipt = sim.save(vec![Update::insert(9000 + id, 1)]);
@@ -339,7 +340,17 @@ fn a_salvage_of_a_cluster_that_has_run_on_old_copies_says_so_and_has_one_history
 
 #[test]
 fn a_recovery_after_that_stop_keeps_the_later_writes_although_the_earlier_checkpoints_go_further() {
-    let mut sim = on_old_copies_without_the_workers();
+    keep_the_later_side(10);
+}
+
+#[test]
+fn a_recovery_after_that_stop_keeps_the_later_writes_although_both_sides_go_about_as_far() {
+    (1..=3).for_each(keep_the_later_side);
+}
+
+/// The earlier side has so many writes of its own, and the later has one.
+fn keep_the_later_side(earlier_count: u64) {
+    let mut sim = on_old_copies_without_the_workers(earlier_count);
     publish(&mut sim, 20..21);
     sim.machines.start_all();
     sim.run_for(10 * SECOND);
@@ -347,7 +358,35 @@ fn a_recovery_after_that_stop_keeps_the_later_writes_although_the_earlier_checkp
     sim.machines.force_recovery(&[]);
     sim.change_producer();
     let last = publish(&mut sim, 30..31);
-    assert_eq!(sim.summary_through(last).edges, 4 * 50);
+    assert_eq!(sim.summary_through(last).edges, 4 * 50, "the sides are mixed");
+    let pairs = sim.ask(NodeId(0), Ask::Read(What::Pairs, When::Newest));
+    let expected = Vec::from_iter((0..100).chain(1000..1050).chain(1500..1550).map(|id| (id, id)));
+    assert!(matches!(pairs, Answer::Result(_, Content::Pairs(pairs)) if pairs == expected), "the sides are mixed");
+}
+
+#[test]
+fn a_node_that_knows_only_of_a_lost_drop_stops_the_cluster() {
+    let (mut sim, log_nodes) = (Simulation::start(&Cluster::of_size(4), 1), [0, 1, 2].map(NodeId));
+    let drop_graph = |sim: &mut Simulation, name: &str| {
+        let mut reply =
+            sim.machines.send_plain(NodeId(0), Method::DELETE, &format!("/v1/graphs/{name}"), "".into()).unwrap();
+        sim.run_for(5 * SECOND);
+        assert_eq!(reply.poll().flatten().flatten().unwrap().0, 200);
+    };
+    publish(&mut sim, 0..2);
+    let old_disks = log_nodes.map(|node| (node, sim.machines.world.disk(node).copy()));
+    drop_graph(&mut sim, "compat");
+    stop_all(&mut sim);
+    for (node, disk) in old_disks {
+        sim.machines.world.disk(node).restore(&disk);
+        sim.machines.start(node);
+    }
+    sim.run_for(30 * SECOND);
+    // Both sides then have as many drops.
+    drop_graph(&mut sim, "routes");
+    sim.machines.start_all();
+    sim.run_for(10 * SECOND);
+    assert_waits(&mut sim);
 }
 
 #[test]
