@@ -7,13 +7,11 @@ forced recovery that the status asked for, it had 10 of 810 edges. Release 0.2.0
 
 **Cause.** Each start raises the second log's term, and a start without a leader takes the log with the highest term for the longest. The earlier fix acted only while that node led and heard a rival.
 
-**Fix.** A node whose log has one voter sets that and its checkpoints aside when it sees a sound log with three or more, of the same history and no earlier generation. It looks when it starts,
+**Fix.** A node whose log has one voter sets that and its checkpoints aside when it sees a sound log with several, of the same history and no earlier generation. It looks when it starts,
 and whenever another node that is starting asks it. It does the same at a start if another leader commits without it. The founder then counts as no witness.
 
 The simulation showed a worse case. If the others restarted while the second log ran, their workers took its placement, and the real checkpoints were gone. A node now ignores the placement of an earlier node that is alone.
 
-**Left.** If the others restart while the cluster has only two voters yet, their logs prove nothing. That is from reading.
-
 **Cost.** A mere old copy from when the node was alone looks the same, so it is set aside too, and the node catches up as on an empty disk.
 
-**Test.** `a_second_log_that_is_restarted_before_it_hears_the_cluster_overrules_nothing` in `sim`.
+**Test.** `a_second_log_that_is_restarted_before_it_hears_the_cluster_overrules_nothing` and `a_second_log_is_set_aside_at_a_restart_of_two_nodes` in `sim`.

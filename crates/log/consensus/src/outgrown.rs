@@ -22,9 +22,9 @@ use crate::recovery::rule::{Report, generation_of};
 use crate::timing::CALL_TIMEOUT;
 use crate::types::Types;
 
-/// Whether a sound log has three voters or more. Only a forced recovery leads from there back to one.
+/// Whether a sound log has several voters. Only a forced recovery leads from there back to one.
 pub(crate) fn shows_growth(report: &Report) -> bool {
-    matches!(&report.voters[..], [voters] if voters.len() >= 3)
+    matches!(&report.voters[..], [voters] if voters.len() > 1)
         && report.has_beginning
         && report.held_before_damage.is_none()
 }
@@ -34,6 +34,7 @@ pub(crate) fn is_outgrown(node: NodeId, reports: &BTreeMap<NodeId, Report>) -> b
     let own = &reports[&node];
     let has_grown = |other: &Report| {
         shows_growth(other)
+            && other.voters[0].last() > Some(&node)
             && other.history == own.history
             && generation_of(other.holds.entry) >= generation_of(own.holds.entry)
     };

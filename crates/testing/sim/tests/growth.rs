@@ -479,6 +479,30 @@ fn a_second_log_that_is_restarted_before_it_hears_the_cluster_overrules_nothing(
 }
 
 #[test]
+fn a_second_log_is_set_aside_at_a_restart_of_two_nodes() {
+    let (mut sim, first) = (Simulation::start(&Cluster::of_size(1), 1), NodeId(0));
+    sim.save(lone_edges(0..10));
+    let (old_disk, old_file) = (sim.machines.world.disk(first).copy(), sim.machines.plan.clone());
+    sim.make(Change::AddWorker);
+    sim.save(lone_edges(10..20));
+    crate::disks::histories::stop_all(&mut sim);
+    sim.machines.world.disk(first).restore(&old_disk);
+    let newest = std::mem::replace(&mut sim.machines.plan, old_file);
+    for _ in 0..4 {
+        sim.machines.start(first);
+        sim.run_for(3 * SECOND);
+        sim.machines.world.cut_power(first);
+    }
+    sim.machines.plan = newest;
+    sim.machines.start_all();
+    sim.run_for(30 * SECOND);
+    let files = sim.machines.world.disk(first).copy().0;
+    assert!(files.keys().any(|name| name.starts_with("foreign-log")), "the second log goes on");
+    let saved = sim.save(lone_edges(20..30));
+    assert_eq!(sim.summary_through(saved.batch).edges, 30);
+}
+
+#[test]
 fn a_second_log_ends_when_the_cluster_is_heard_and_the_status_tells_of_its_writes() {
     let cases = [(0, 0, true), (0, 4, false), (9, 0, true), (9, 0, false), (9, 4, true), (9, 4, false)];
     crate::cases::side_by_side(cases, |(write_count, restart_count, keeps_file)| {
