@@ -190,15 +190,32 @@ def test_an_end_need_not_pass_the_checks_of_the_other_ends_domain(
     eventually("the delete", lambda: client.betweenness().edges == 1)
 
 
+SEEM_18 = """CREATE FUNCTION public.current_setting(text) RETURNS text LANGUAGE sql
+            AS $$SELECT CASE $1 WHEN 'server_version_num' THEN '180000' ELSE pg_catalog.current_setting($1) END$$;
+        ALTER ROLE feed SET search_path = public, pg_catalog"""
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/publication-blocks-the-tables-writes.md")
+def test_on_version_18_a_later_generated_column_is_noticed(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.sql(f"{SEEM_18}; CREATE TABLE edges (src bigint, dst bigint, UNIQUE (src, dst))")
+    for load, change in enumerate(["REPLICA IDENTITY FULL", "ADD twice bigint GENERATED ALWAYS AS (2 * src) STORED"]):
+        postgres.sql(f"ALTER TABLE edges {change}; INSERT INTO edges VALUES ({load}, 1)")
+        connector = connect(cluster, *feeding(postgres))
+        await_table(client, postgres)
+        connector.kill()
+    if "USING INDEX" not in connector.output:
+        raise LookupError(connector.output)
+
+
 @pytest.mark.parametrize("identity", ["DEFAULT", "FULL"])
 @pytest.mark.parametrize("is_partitioned", [False, True])
 def test_on_version_18_a_generated_column_is_not_published_with_the_full_identity(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, identity: str, is_partitioned: bool
 ) -> None:
     """That server would refuse the table's updates and deletes. This one only says that it is of that version."""
-    postgres.sql("""CREATE FUNCTION public.current_setting(text) RETURNS text LANGUAGE sql
-            AS $$SELECT CASE $1 WHEN 'server_version_num' THEN '180000' ELSE pg_catalog.current_setting($1) END$$;
-        ALTER ROLE feed SET search_path = public, pg_catalog""")
+    postgres.sql(SEEM_18)
     parts = "PARTITION BY RANGE (src); CREATE TABLE rest PARTITION OF edges DEFAULT" if is_partitioned else ""
     columns = "src bigint, dst bigint, twice bigint GENERATED ALWAYS AS (2 * src) STORED, UNIQUE (src, dst)"
     columns += "" if is_partitioned else ", PRIMARY KEY (src, dst, twice)"
