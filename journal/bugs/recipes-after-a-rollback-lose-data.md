@@ -14,6 +14,7 @@ or brings back a graph. A salvage goes by the same rule. The advice now keeps th
 **Left.** A node that was away may have a file for the very batch of the later side's stable checkpoint, which is then taken for a copy of that. And if only such nodes kept a checkpoint,
 the later side's is gone, and the graph goes on from the earlier side's. Both are from reading. Sides of about equal length did not show the first in the simulation.
 
-**Cost.** None in other recoveries.
+**Cost.** A second tester showed that the earlier side is then given up even if nothing was written since, and that the advice to keep it needed the newer disks, which are often lost.
+The advice now says to put the old copies back once more in that case.
 
 **Test.** `a_recovery_after_that_stop_keeps_the_later_writes_although_the_earlier_checkpoints_go_further` in `sim`.

@@ -38,7 +38,11 @@ pub(crate) fn is_outgrown(node: NodeId, reports: &BTreeMap<NodeId, Report>) -> b
             && other.history == own.history
             && generation_of(other.holds.entry) >= generation_of(own.holds.entry)
     };
-    own.has_beginning && own.voters == [[node].into()] && reports.values().any(has_grown)
+    // A damaged log shows its voters only up to the damage. The rest may be the group's newest, and can be mended.
+    own.has_beginning
+        && own.held_before_damage.is_none()
+        && own.voters == [[node].into()]
+        && reports.values().any(has_grown)
 }
 
 /// Whether this node founded the group alone, and as far as it knows still leads it alone. It then follows nobody.
@@ -94,4 +98,20 @@ pub(crate) async fn give_up(node: &Node, copy: &Arc<LocalCopy>) -> Result<Infall
     // The group's terms must pass those of this log, which this node has seen as a witness.
     copy.keep_term().await?;
     Err(Ending::Outgrown)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::recovery::rule::{EntryId, Term};
+
+    #[test]
+    fn a_log_that_is_damaged_before_the_growth_is_not_outgrown() {
+        let log =
+            |count| Report { voters: vec![(0..count).map(NodeId).collect()], has_beginning: true, ..Report::default() };
+        let damaged = Report { held_before_damage: Some(EntryId::new(Term { term: 1, node_id: 0 }, 99)), ..log(1) };
+        let verdicts =
+            [log(1), damaged].map(|own| is_outgrown(NodeId(0), &[(NodeId(0), own), (NodeId(1), log(3))].into()));
+        assert_eq!(verdicts, [true, false]);
+    }
 }

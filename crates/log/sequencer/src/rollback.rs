@@ -96,7 +96,8 @@ fn gone_back(witness: NodeId) -> String {
     format!(
         "most of the log's disks are old copies, and the cluster has run on them without writes that node {witness} has seen \
          saved: stop all nodes, copy their folders, and run `roundhouse force-recovery`. To keep those writes, and not the ones \
-         since, first put the newer disks back. Read \"Old and foreign disks\" in docs/recovery.md before you do either"
+         since, first put the newer disks back, or the old copies once more if those are lost. \
+         Read \"Old and foreign disks\" in docs/recovery.md before you do either"
     )
 }
 

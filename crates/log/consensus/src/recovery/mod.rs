@@ -137,7 +137,8 @@ impl<'a> Recovery<'a> {
             }
             floor = self.barrier() => {
                 // The group has committed without this node.
-                if is_alone(self.node, self.copy) && self.copy.outline(|outline| outline.has_beginning()) {
+                let is_whole = self.copy.damage().is_none() && self.copy.outline(|outline| outline.has_beginning());
+                if is_whole && is_alone(self.node, self.copy) {
                     outgrown::give_up(self.node, self.copy).await?;
                 }
                 Ok(floor)
