@@ -20,7 +20,7 @@ Labels such as K3 in the last column are [promises](../docs/promises.md), unless
 | B11 | deletes expire, settings unreadable | fixed | `test_it_stops_at_a_gap_if_deletes_may_have_expired[unknown-25]` |
 | B12 | an aborted pair is compacted away | open | XF `test_an_aborted_pair_is_withdrawn_although_…`. Writing the keys first was tried, and breaks sound consumers: bugs/aborted-result-stays.md |
 | B13 | deletes overtake | impossible | In order, a full cluster never reaches the deletes that make room; O4 promises this. limits.md |
-| B14 | a dropped graph comes back | impossible | Only the lost log had the drop: the keeper's disk equals one whose graph was never dropped, and a keeper that knew notes nothing. To guess would delete a live graph. docs/recovery.md says that such drops are undone |
+| B14 | a dropped graph comes back | impossible | Only the lost log had the drop: the keeper's disk equals one whose graph was never dropped. To guess would delete a live graph. docs/recovery.md says that such drops are undone |
 | B15 | write resumed after an hour | fixed while any clock can tell; open beyond | bugs/resumed-too-late.md. It still takes the client's and the gateway's clocks going back together, between two runs. XF `a_write_ages_between_runs_although_all_clocks_are_set_back` |
 | B16 | proxy with a gateway's codes | open | Only a new mark on errors could tell them apart, and gateways of 0.2.0 lack it; not built. XF `test_a_proxy_that_uses_a_gateways_codes_ends_no_doubt` |
 | B17 | console says "Released" | not real | It says so only after its release was saved and a result from then on lacks the claim. Who ended the claim first changes no booking |

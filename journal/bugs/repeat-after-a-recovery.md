@@ -15,6 +15,7 @@ So the next request still gets 409, unless the kept one closes the gap.
 
 Claims were left out at first, as their outcome is read from a result that is lost. So a repeat booked a pair again that had been released. They are now kept too,
 and the gateway answers from the newest result, as it does when the first answer has expired.
+A tester of the fixes found that 130 claims then pushed every writer out. So they have 128 places of their own (`claims_push_no_write_out_of_a_checkpoint`).
 
 A checkpoint also says whether any producer of the last hour was pushed out. The tickets after such a recovery show that. Both clients then end a request that was in doubt with `Forgotten`,
 even one that was never applied. Only a client knows which of its requests is a repeat.
@@ -28,7 +29,7 @@ even one that was never applied. Only a client knows which of its requests is a 
 and the log ends just before them: only the latest is kept. To tell those from new requests takes a record of each. The whole table takes up to 2.7 MB. Every checkpoint of every graph would hold it, and so would the cluster state for each pending one,
 where the log's share of memory is used up already.
 
-**Cost.** The first cell of a graph with producers asks a log node once for each checkpoint, as it did for sources. Up to 3 kB in a checkpoint, and 8 kB a graph in the cluster state.
+**Cost.** The first cell of a graph with producers asks a log node once for each checkpoint, as it did for sources. Up to 6 kB in a checkpoint, and 16 kB a graph in the cluster state.
 
 **Test.** `test_a_write_that_only_a_checkpoint_has_kept_is_not_applied_twice` in `python/tests/test_whole_restores.py`, and `a_request_that_only_the_adopted_checkpoint_has_is_not_applied_again`
 in `crates/log/cluster-state/tests/cluster_state/adoption.rs`. `a_checkpoint_knows_the_last_request_of_every_producer` is expected to fail.

@@ -19,41 +19,55 @@ const ALL_MAX: usize = 1_024;
 ///
 /// Before those is [nobody's](Latest::of_nobody) record, for as long as any that was pushed out would be remembered.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Writers(Vec<Latest>);
+pub(crate) struct Writers {
+    /// They have a list of their own, so that they push no write out.
+    claims: Vec<Latest>,
+    writes: Vec<Latest>,
+}
 
 impl Writers {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.all().next().is_none()
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Latest> {
+        self.claims.iter().chain(&self.writes)
     }
 
     /// Those that are in a checkpoint at `batch`, as that keeps them.
     pub fn saved_through(&self, batch: Batch, now_ms: u64) -> Vec<u8> {
-        Latest::encode(self.0.iter().filter(|it| it.receipt.batch <= batch && it.is_remembered(now_ms)))
+        Latest::encode(self.all().filter(|it| it.receipt.batch <= batch && it.is_remembered(now_ms)))
     }
 
     /// Those that a checkpoint has `saved`. The lost log had another clock, so their hour begins now.
     pub fn adopted(saved: &[u8], now_ms: u64) -> Self {
-        Self(Latest::decode(saved).map(|it| it.seen_at(now_ms)).collect())
+        Self { claims: Vec::new(), writes: Latest::decode(saved).map(|it| it.seen_at(now_ms)).collect() }
     }
 
     /// Drops those whose time is up, before their ages wrap.
     pub fn sweep(&mut self, now_ms: u64) {
-        self.0.retain(|it| it.is_remembered(now_ms));
+        self.retain(|it| it.is_remembered(now_ms));
     }
 
-    fn note(&mut self, latest: Latest, count_max: usize) {
-        self.0.retain(|it| it.key != latest.key);
-        let pushed_out = self.0.drain(..self.0.len().saturating_sub(count_max - 1)).next_back();
-        self.0.shrink_to(count_max + 1);
+    fn retain(&mut self, keeps: impl Fn(&Latest) -> bool) {
+        self.claims.retain(&keeps);
+        self.writes.retain(&keeps);
+    }
+
+    fn note(&mut self, latest: Latest, is_claim: bool, count_max: usize) {
+        self.retain(|it| it.key != latest.key);
+        let list = if is_claim { &mut self.claims } else { &mut self.writes };
+        let pushed_out = list.drain(..list.len().saturating_sub(count_max - 1)).next_back();
+        list.shrink_to(count_max + 1);
         if let Some(last) = pushed_out {
-            self.0.reserve_exact(2);
-            self.0.insert(0, last.of_nobody());
+            list.reserve_exact(2);
+            list.insert(0, last.of_nobody());
         }
-        self.0.push(latest);
+        list.push(latest);
     }
 
     fn find(&self, producer: &Producer, now_ms: u64) -> Option<Latest> {
-        Latest::find(self.0.iter().copied(), producer).filter(|it| it.is_remembered(now_ms))
+        Latest::find(self.all().copied(), producer).filter(|it| it.is_remembered(now_ms))
     }
 }
 
@@ -63,14 +77,14 @@ impl ClusterState {
         if self.has_format_16() {
             let latest = Latest::new(producer, receipt, self.now_ms);
             let count_max = (ALL_MAX / self.states.graphs.len()).clamp(1, PER_GRAPH_MAX);
-            self.graph_mut(request.measure).writers.note(latest, count_max);
+            self.graph_mut(request.measure).writers.note(latest, request.job_share > 0, count_max);
         }
     }
 
     /// Whether an adopted checkpoint may have a request whose repeat would pass for a new one.
     pub(crate) fn has_forgotten_writers(&self) -> bool {
         let mut adopters = self.states.graphs.values().filter(|graph| graph.dropped_through > Batch(0));
-        adopters.any(|graph| graph.writers.0.first().is_some_and(Latest::is_of_nobody))
+        adopters.any(|graph| graph.writers.all().any(Latest::is_of_nobody))
     }
 
     /// What the history of `producer` says of its request to the graph under `measure`.

@@ -466,6 +466,14 @@ fn the_new_tickets_say_whether_a_repeat_could_pass_for_a_new_request() {
     }
 }
 
+#[test]
+fn claims_push_no_write_out_of_a_checkpoint() {
+    let write = |number| from(&format!("p{number}"), 1, 0, delete(MATCHING));
+    let requests = (0..200).map(|number| Request { job_share: (number > 0).into(), ..write(number) });
+    let (mut bench, receipts) = adopting_requests(requests);
+    assert_eq!(bench.save(write(0)), Ok(receipts[0]));
+}
+
 /// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic = "it is applied twice"]
