@@ -15,5 +15,7 @@ An audit at each move would not have done: the next stream begins at the last sa
 or lay between two writes of one transaction. The catalogue does not name the commit of the first two, and no stream can begin within a transaction.
 
 **Cost.** Only before version 15, and for a partitioned table: one more connection for each stream, up to two more for each attach, and a new session at each move.
+At first a partition that was created as one counted as attached. A tester of the fixes found that 30 of those then stalled a feed for 80 s, as each opening decodes all kept WAL.
+They are now left out (`test_an_old_servers_stream_is_not_opened_anew_…`). Many real attaches still cost that much.
 
 **Test.** `test_an_old_server_is_followed_after_a_partition_has_moved` and `test_an_old_servers_partition_may_be_written_before_its_move_is_noticed`, on version 13.

@@ -99,6 +99,20 @@ def test_an_old_servers_partition_may_be_written_before_its_move_is_noticed(
     await_table(client, oldest)
 
 
+def test_an_old_servers_stream_is_not_opened_anew_for_each_created_partition(
+    cluster: Cluster, client: Client, oldest: Postgres, connect: Connect
+) -> None:
+    oldest.sql(f"{EDGES} {PARTITIONS.format('edges')}; {rows(1, 1)}")
+    first = connect(cluster, *feeding(oldest))
+    await_table(client, oldest)
+    stop(first, oldest)
+    for at in range(100, 130):
+        oldest.sql(f"CREATE TABLE part{at} PARTITION OF edges FOR VALUES FROM ({at}) TO ({at + 1}); {rows(at, 1)}")
+    connect(cluster, *feeding(oldest))
+    await_table(client, oldest)
+    assert 0 < (oldest.folder / "log.txt").read_text().count("starting logical decoding") < 15
+
+
 def test_no_transaction_timeout_ends_a_copy(
     cluster: Cluster, client: Client, newest: Postgres, connect: Connect
 ) -> None:

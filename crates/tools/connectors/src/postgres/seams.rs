@@ -15,9 +15,15 @@ use super::table::{TREE, Table};
 
 /// The partitions of the table `$1`, the transactions that attached them, and a place in the WAL after those.
 /// There is no row unless the table is partitioned, and the server is that old.
+///
+/// One that was created as a partition has never moved. An attach would have rewritten the catalogue's row of each of its columns.
 const MOVES: &str = "
     , links AS (SELECT oid, i.xmin::text::oid AS xid FROM pg_inherits i JOIN tree ON inhrelid = oid)
-    SELECT ARRAY(SELECT oid FROM links ORDER BY oid), ARRAY(SELECT xid FROM links ORDER BY oid),
+    , moved AS (SELECT * FROM links WHERE NOT EXISTS (
+        SELECT FROM pg_attribute own JOIN pg_attribute builtin USING (attrelid)
+        WHERE attrelid = links.oid AND own.attnum > 0 AND builtin.attnum = -1
+            AND own.xmin = builtin.xmin AND own.cmin = builtin.cmin))
+    SELECT ARRAY(SELECT oid FROM links ORDER BY oid), ARRAY(SELECT xid FROM moved ORDER BY oid),
         (pg_current_wal_insert_lsn() - '0/0')::int8
     FROM pg_class WHERE oid = $1 AND relkind = 'p' AND current_setting('server_version_num')::int < 150000";
 
