@@ -12,11 +12,13 @@ def test_a_held_close_is_given_up_when_its_client_hangs_up(start: Start) -> None
     cluster = start(3, "--manual-batches", "--round-delay", "2s")
     host, port = cluster.nodes[0]["http"].rsplit(":", 1)
     with cluster.client() as client:
-        # Their jobs take so long that the next close is held for 8 s.
-        last = max(client.close_batch() for _ in range(5))
-        with socket.create_connection((host, int(port))) as link:
-            link.sendall(b"POST /v1/batches HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n")
-            time.sleep(3)
-        time.sleep(8)
-        if client.close_batch() > last + 1:
-            raise LookupError("a batch was closed for a client that had gone")
+        # A change of leader could lose one close by chance.
+        for _ in range(2):
+            # Their jobs take so long that the next close is held for 8 s.
+            last = max(client.close_batch() for _ in range(5))
+            with socket.create_connection((host, int(port))) as link:
+                link.sendall(b"POST /v1/batches HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n")
+                time.sleep(3)
+            time.sleep(8)
+            if client.close_batch() > last + 1:
+                raise LookupError("a batch was closed for a client that had gone")

@@ -340,29 +340,44 @@ fn a_graph_whose_checkpoint_replicas_are_late_for_the_recovery_goes_on_once_they
     sim.await_health();
 }
 
+/// A cluster whose workers have returned with a checkpoint that a recovery has missed, and the edges in that.
+fn stranded_beside_its_checkpoint(manual_batches: bool) -> (Simulation, u64) {
+    let (mut sim, [.., kept]) =
+        start(Cluster { checkpoint_every_bytes: Some(200), manual_batches, ..Cluster::of_size(9) });
+    publish(&mut sim, edges(1000..1100));
+    sim.run_for(Duration::from_secs(5));
+    let old_log = log_of(&mut sim, kept);
+    let lost = publish(&mut sim, edges(2000..2100));
+    sim.run_for(Duration::from_secs(5));
+    sim.machines.recover_from(kept, old_log);
+    sim.machines.force_recovery(&Vec::from_iter((0..9).map(NodeId).filter(|&node| node != kept)));
+    sim.machines.start_all();
+    (3..9).for_each(|node| sim.machines.world.cut_power(NodeId(node)));
+    sim.run_for(Duration::from_secs(80));
+    sim.machines.start_all();
+    sim.run_for(Duration::from_secs(20));
+    (sim, lost.edges)
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "it stays stranded"]
+fn a_stranded_graph_goes_on_as_soon_as_a_newer_checkpoint_returns() {
+    let (mut sim, _) = stranded_beside_its_checkpoint(false);
+    let status = send(&mut sim, Method::GET, "/v1/status", "").1;
+    assert!(!status.contains("force the recovery again"), "it stays stranded: {status}");
+}
+
 #[test]
 fn a_second_recovery_takes_a_stranded_graph_on_from_a_checkpoint_that_the_first_has_missed() {
     for manual_batches in [false, true] {
-        let (mut sim, [.., kept]) =
-            start(Cluster { checkpoint_every_bytes: Some(200), manual_batches, ..Cluster::of_size(9) });
-        publish(&mut sim, edges(1000..1100));
-        sim.run_for(Duration::from_secs(5));
-        let old_log = log_of(&mut sim, kept);
-        let lost = publish(&mut sim, edges(2000..2100));
-        sim.run_for(Duration::from_secs(5));
-        sim.machines.recover_from(kept, old_log);
-        sim.machines.force_recovery(&Vec::from_iter((0..9).map(NodeId).filter(|&node| node != kept)));
-        sim.machines.start_all();
-        (3..9).for_each(|node| sim.machines.world.cut_power(NodeId(node)));
-        sim.run_for(Duration::from_secs(80));
-        sim.machines.start_all();
-        sim.run_for(Duration::from_secs(20));
+        let (mut sim, lost_edges) = stranded_beside_its_checkpoint(manual_batches);
         let status = send(&mut sim, Method::GET, "/v1/status", "").1;
         assert!(status.contains("force the recovery again"), "{status}");
         sim.machines.force_recovery(&[]);
         sim.change_producer();
         let newest = publish(&mut sim, edges(100..105));
-        assert_eq!((newest.edges, newest.size), (lost.edges + 5, lost.edges + 5));
+        assert_eq!((newest.edges, newest.size), (lost_edges + 5, lost_edges + 5));
         sim.await_health();
     }
 }
