@@ -17,6 +17,8 @@ import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
+from conftest import Cluster
+from proxy import proxied
 from urllib3 import PoolManager
 from urllib3.exceptions import ProtocolError, SSLError
 
@@ -566,10 +568,24 @@ def test_other_calls_on_a_missing_graph_end_behind_such_a_proxy_too() -> None:
 
 
 @pytest.mark.xfail(strict=True, raises=Unavailable, reason="See docs/known-issues.md.")
-def test_a_read_of_a_batch_that_is_gone_ends_although_a_proxy_has_a_page_of_its_own_for_that() -> None:
-    with scripted(*[answer(410, b"<h1>Gone</h1>")] * 3) as (client, _), pytest.raises(Refused):
-        client._gateways.patience_s = 1
-        client.matching(batch=1)
+def test_a_read_of_a_batch_that_is_gone_ends_although_a_proxy_has_a_page_of_its_own_for_that(cluster: Cluster) -> None:
+    def refuse(_method: str, path: str, _body: bytes, status: int | None) -> tuple[int, bytes] | None:
+        if status is None or status not in (404, 410):
+            return None
+        replaced.append(path)
+        return status, b"<h1>Not here</h1>"
+
+    replaced: list[str] = []
+    direct = cluster.client()
+    # A graph has no batch from before it was created.
+    earlier = direct.matching(after=direct.insert("compat", [(1, 2)])).batch
+    direct.create_graph("late")
+    with proxied(cluster.nodes[0]["http"], refuse) as url, Client([url]) as client, pytest.raises(Refused):
+        client._gateways.patience_s = 3
+        try:
+            client.matching(graph="late", batch=earlier)
+        finally:
+            assert replaced, "the gateway has not refused the read"
 
 
 def test_a_clock_that_is_set_back_makes_no_write_younger(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -26,6 +26,8 @@ class Gate(Cluster):
         self.is_full = False
         self.inserts_max = math.inf
         """As under a quota, a request with more inserts is refused."""
+        self.passes_net_deletes = False
+        """Whether a request with more deletes than inserts is let through all the same."""
         self.saved: list[list[str]] = []
         """The lines of each request that was let through."""
         self.asked: list[tuple[str, str]] = []
@@ -35,7 +37,9 @@ class Gate(Cluster):
         class Handler(BaseHTTPRequestHandler):
             def relay(self) -> None:
                 body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-                if body.count(b"insert") > (0 if gate.is_full else gate.inserts_max):
+                insert_count = body.count(b"insert")
+                makes_room = gate.passes_net_deletes and body.count(b"delete") > insert_count
+                if insert_count > (0 if gate.is_full else gate.inserts_max) and not makes_room:
                     status, data = 507, b'{"error": {"code": "full", "message": "it is full"}}'
                     headers = {"content-type": "application/json"}
                 else:
@@ -169,6 +173,7 @@ def test_a_delete_makes_room_although_its_transaction_also_inserts(
     gate: Gate, postgres: Postgres, connect: Connect
 ) -> None:
     block(gate, postgres, connect)
+    gate.passes_net_deletes = True
     postgres.sql(f"DELETE FROM edges WHERE src < 3; {rows(5, 1)}")
     postgres.sql("DELETE FROM edges WHERE src = 3")
     eventually("the later delete", lambda: "delete,3,3" in gate.lines())

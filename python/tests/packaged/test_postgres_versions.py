@@ -67,7 +67,7 @@ def test_an_old_server_is_followed_after_a_partition_has_moved(
     await_table(client, oldest)
 
 
-KNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
+KNOWN = pytest.mark.xfail(strict=True, raises=LookupError, reason="See docs/known-issues.md.")
 
 
 @pytest.mark.parametrize(
@@ -93,9 +93,9 @@ def test_an_old_servers_partition_may_be_written_before_its_move_is_noticed(
         oldest.sql(statement)
     second = connect(cluster, *feeding(oldest))
     eventually("it to stop or go on", lambda: not second.is_running or "accounted for" in second.output)
-    if not second.is_running and "not replicated" not in second.output:
-        pytest.fail(second.output)
-    assert second.is_running, second.output
+    if not second.is_running:
+        assert "not replicated" in second.output, second.output
+        raise LookupError(second.output)
     await_table(client, oldest)
 
 
