@@ -1,6 +1,6 @@
 //! Writes that are resumed while clocks disagree, against a gateway that has forgotten their producer.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::http::{HeaderMap, StatusCode};
 use futures::FutureExt;
@@ -11,9 +11,19 @@ const TWO_HOURS: Duration = Duration::from_secs(7200);
 
 /// A client of a gateway whose clock shows `time`, and that applies whatever has its ticket.
 async fn client_at(time: SystemTime) -> Client {
+    client_with_log_at(time, time).await
+}
+
+/// The same, if the log's clock, which never falls, shows `log_time`.
+async fn client_with_log_at(time: SystemTime, log_time: SystemTime) -> Client {
+    let log_ms = log_time.duration_since(UNIX_EPOCH).unwrap().as_millis();
     let answer = async move |headers: HeaderMap| {
         let status = if headers["roundhouse-ticket"] == "5" { StatusCode::OK } else { StatusCode::PRECONDITION_FAILED };
-        let headers = [("date", httpdate::fmt_http_date(time)), ("roundhouse-ticket", "5".into())];
+        let headers = [
+            ("date", httpdate::fmt_http_date(time)),
+            ("roundhouse-ticket", "5".into()),
+            ("roundhouse-time", log_ms.to_string()),
+        ];
         (status, headers, r#"{"batch": 41, "position": 7}"#)
     };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -24,7 +34,11 @@ async fn client_at(time: SystemTime) -> Client {
 
 /// Whether a new run has the first request of the producer `name` applied.
 async fn is_applied(name: &str, sent_at: SystemTime, gateway_time: SystemTime) -> bool {
-    let mut producer = client_at(gateway_time).await.resume_producer(name, 1).unwrap().in_doubt_since(Some(sent_at));
+    is_applied_by(&client_at(gateway_time).await, name, sent_at).await
+}
+
+async fn is_applied_by(client: &Client, name: &str, sent_at: SystemTime) -> bool {
+    let mut producer = client.resume_producer(name, 1).unwrap().in_doubt_since(Some(sent_at));
     match producer.send(Graph::Compat, ONE_EDGE).await {
         Err(Error::Forgotten) => false,
         outcome => outcome.map(|_| true).unwrap(),
@@ -81,7 +95,7 @@ async fn a_write_ages_within_its_run_although_the_wall_clock_is_set_back() {
     assert!(matches!(producer.settle().await, Err(Error::Forgotten)));
 }
 
-/// See docs/known-issues.md.
+/// Only the log's clock shows that time has passed. See docs/known-issues.md.
 #[tokio::test]
 #[should_panic = "it is applied twice"]
 async fn a_write_ages_between_runs_although_all_clocks_are_set_back() {
@@ -90,5 +104,6 @@ async fn a_write_ages_between_runs_although_all_clocks_are_set_back() {
     tokio::time::pause();
     tokio::time::advance(TWO_HOURS).await;
     tokio::time::resume();
-    assert!(!is_applied("p", time, time).await, "it is applied twice");
+    let client = client_with_log_at(time, time + TWO_HOURS).await;
+    assert!(!is_applied_by(&client, "p", time).await, "it is applied twice");
 }

@@ -425,5 +425,7 @@ async fn a_write_gets_through_whose_upload_takes_half_the_patience() {
     let client = Client::new([listener.local_addr().unwrap().to_string()]).unwrap().with_options(options);
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(upload)).into_future());
     let updates = vec![Update::insert(u64::MAX, u64::MAX); Body::UPDATES_MAX];
-    client.producer().send(Graph::Compat, &updates).await.expect("its copies have shared the link");
+    let outcome = client.producer().send(Graph::Compat, &updates).await;
+    assert!(!matches!(outcome, Err(Error::Unavailable(_))), "its copies have shared the link");
+    assert_eq!(outcome.unwrap(), RECEIPT);
 }

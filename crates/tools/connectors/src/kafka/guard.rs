@@ -274,3 +274,21 @@ pub fn recall_table(
     }
     Ok(table)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sessions::{Fatal, Lost};
+
+    #[test]
+    fn each_session_that_lacks_rows_is_followed_by_one_that_remembers_twice_as_many() {
+        for replays in [false, true] {
+            let mut reach = Reach::new(replays);
+            for factor in [2, 4] {
+                let error = reach.make_up_for(Lack::Rows, "offset 7").unwrap_err();
+                assert!(!error.is::<Fatal>() && !error.is::<Lost>(), "{error}");
+                assert_eq!((reach.row_count, reach.record_count), (factor * RECENT_MAX, RECENT_MAX));
+            }
+        }
+    }
+}

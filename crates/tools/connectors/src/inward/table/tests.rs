@@ -236,6 +236,7 @@ fn a_repeat_that_reaches_back_beyond_the_remembered_rows_ends_no_claim() {
         assert_eq!(log.iter().find_map(|each| fed.take(each)), (row_count == 10).then_some(LACKS));
         assert_eq!(fed.table.lack, (row_count == 10).then_some(Lack::Rows));
         assert!(fed.ended_claims.is_empty(), "the repeat has ended a claim");
+        assert_eq!((fed.edges.len(), fed.edges.contains_key(&(12, 40))), (40, true));
     }
 }
 
