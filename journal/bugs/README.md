@@ -430,10 +430,12 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [a-move-cuts-a-download-of-names-off](a-move-cuts-a-download-of-names-off.md) | A move cuts off a long download of a graph with text ids |
 | [a-split-passes-the-quota](a-split-passes-the-quota.md) | A split over cores took a graph to three times its quota |
 | [a-trickle-of-deletes-gives-429-for-ever](a-trickle-of-deletes-gives-429-for-ever.md) | A trickle of deletes or releases gave inserts 429 without end |
+| [backup-blames-a-held-job](backup-blames-a-held-job.md) | A backup said that a held job keeps failing |
 | [backup-is-misread](backup-is-misread.md) | A backup was read as another graph, or made of a lost batch |
 | [batch-has-two-times](batch-has-two-times.md) | A drop or a usage probe gave a batch a second time |
 | [booking-stays-after-a-lost-write](booking-stays-after-a-lost-write.md) | A pair stayed booked if its release was the first to find a lost write |
 | [busy-topic-never-starts](busy-topic-never-starts.md) | from-kafka stood still, and its metrics hid that |
+| [cell-left-to-a-lagging-copy](cell-left-to-a-lagging-copy.md) | Results stopped for 3 s when a cell went back to a restarted node that was slow |
 | [chains-use-up-open-files](chains-use-up-open-files.md) | Checkpoint chains used up the open files |
 | [changes-saved-after-a-partition-went](changes-saved-after-a-partition-went.md) | from-postgres saved changes that came after the loss of a partition |
 | [chosen-names-fill-one-row](chosen-names-fill-one-row.md) | Chosen names fill one row (open) |
@@ -447,7 +449,9 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [damaged-record-applied](damaged-record-applied.md) | from-kafka applied a damaged record |
 | [debezium-change-behind-the-snapshot](debezium-change-behind-the-snapshot.md) | From-kafka dropped a change whose transaction was open at Debezium's snapshot |
 | [debezium-checksum-of-0.2.0](debezium-checksum-of-0.2.0.md) | --row-key refused a feed of 0.2.0 whose topic had discarded only dead rows |
+| [debezium-repeat-outlasts-the-memory](debezium-repeat-outlasts-the-memory.md) | A repeated delete ended a claim if its row was forgotten, or its next insert had waited |
 | [debezium-repeats-unnoticed](debezium-repeats-unnoticed.md) | Three kinds of repeated delete still ended a claim |
+| [debezium-says-too-little](debezium-says-too-little.md) | Debezium's records can be the same for two different tables. **Open** |
 | [debezium-table-guessed](debezium-table-guessed.md) | from-kafka guessed what Debezium's table is like |
 | [debezium-twins-in-one-transaction](debezium-twins-in-one-transaction.md) | from-kafka missed a second row that Debezium's records did show, and saw one that was none |
 | [destination-is-no-published-result](destination-is-no-published-result.md) | A table or a topic held what was never published |
@@ -458,32 +462,38 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [edges-outside-the-error-bound](edges-outside-the-error-bound.md) | Scores of edges were outside `error_bound` |
 | [escaped-keys](escaped-keys.md) | from-kafka misjudged how keys are escaped |
 | [expiries-in-a-full-cluster](expiries-in-a-full-cluster.md) | In a full cluster, an expiry from Kafka took later offers along, and made no room |
+| [failing-workers-outrun-a-job](failing-workers-outrun-a-job.md) | Betweenness has no result while its workers fail more often than a job takes (open) |
 | [fast-leader-expires-results](fast-leader-expires-results.md) | A leader with a fast clock cut a result's minute short |
 | [feed-stuck-at-a-quota](feed-stuck-at-a-quota.md) | A feed stayed stuck at a quota, although its source fitted |
 | [feeds-stop-without-reason](feeds-stop-without-reason.md) | Feeds stopped without a reason, or too early |
 | [few-deletes-restart-the-graph](few-deletes-restart-the-graph.md) | Six deleted pairs started the whole graph anew |
-| [first-graphs-share-an-id](first-graphs-share-an-id.md) | The graphs that a cluster begins with share an id. **Open** |
+| [first-graphs-share-an-id](first-graphs-share-an-id.md) | The graphs that a cluster begins with share an id |
 | [fleet-stalls-the-conversion](fleet-stalls-the-conversion.md) | Upgrading from 0.1.0 took minutes with one large fleet |
 | [folder-of-a-copy-overrules-the-original](folder-of-a-copy-overrules-the-original.md) | A folder from a copy of the cluster overruled the original's logs |
 | [followers-of-fleets-stop-results](followers-of-fleets-stop-results.md) | Followers of large fleets stop a graph's results |
 | [full-disk-gets-its-work-back](full-disk-gets-its-work-back.md) | A worker with a full disk stopped results every 15 s |
 | [fullness-without-a-warning](fullness-without-a-warning.md) | The status gave a fullness of 1.00 without a warning |
 | [fuzzer-reads-half-a-status](fuzzer-reads-half-a-status.md) | The fuzzer of HTTP failed now and then on a sound answer |
-| [gateways-miss-a-replacement](gateways-miss-a-replacement.md) | After a `replace`, the old gateway stayed ready and the new one had no address |
+| [gateways-miss-a-replacement](gateways-miss-a-replacement.md) | After a `replace`, the new gateway had no address |
+| [graph-spreads-into-deleted-edges](graph-spreads-into-deleted-edges.md) | After deletes in a full cluster, a graph spread, and the deleted edges did not fit again |
 | [graphs-restored-one-by-one-do-not-fit](graphs-restored-one-by-one-do-not-fit.md) | A full cluster's graphs did not fit an equal one if each was restored with `--graph` |
 | [grown-node-forgets-replicas](grown-node-forgets-replicas.md) | One node with `--replicas 2` kept one replica after it had grown |
 | [halted-graph-fills-the-log](halted-graph-fills-the-log.md) | A halted matching stopped all graphs' writes |
+| [held-close-outlives-its-client](held-close-outlives-its-client.md) | A held close takes effect after its client has hung up. **Open** |
 | [huge-quota-ends-the-nodes](huge-quota-ends-the-nodes.md) | A quota of 2^64 − 1 and one offer ended the log's nodes |
 | [identity-put-back-in-old-format](identity-put-back-in-old-format.md) | A removed `identity` file came back with an older format |
 | [idle-tls-clients-cut-downloads-off](idle-tls-clients-cut-downloads-off.md) | Beyond the cap on TLS clients, idle ones cut off downloads and followers |
 | [imports-of-claims-pass-the-cap](imports-of-claims-pass-the-cap.md) | Imports of claims take a gateway over its cap |
+| [index-in-parquet-swaps-the-ends](index-in-parquet-swaps-the-ends.md) | `load` swapped the ends of a Parquet file with an index of pandas |
 | [innocent-graph-waits-for-room](innocent-graph-waits-for-room.md) | After a forced recovery, a graph that had not grown waited for room |
 | [job-never-ends](job-never-ends.md) | A job beside a huge fleet never ended |
 | [kafka-fields-misread](kafka-fields-misread.md) | from-kafka took one field for another |
 | [keys-spelt-in-two-ways](keys-spelt-in-two-ways.md) | The check of keys looked at their numbers, and not at their bytes |
 | [label-lost-in-a-quiet-graph](label-lost-in-a-quiet-graph.md) | to-postgres did not write a lost label again |
 | [late-drop-undoes-an-undrop](late-drop-undoes-an-undrop.md) | The late copy of a drop undid an undrop |
+| [late-offer-outlives-its-deadline](late-offer-outlives-its-deadline.md) | An offer that from-kafka saves after its load's deadline stays for good. **Open** |
 | [late-witness-is-ignored](late-witness-is-ignored.md) | A node that knew of lost writes was ignored if it started late |
+| [late-witness-misses-a-drop](late-witness-misses-a-drop.md) | A late witness did not stop the cluster if only drops and creations were lost |
 | [leader-ignores-a-vote-for-itself](leader-ignores-a-vote-for-itself.md) | A leader went on after a higher vote that named itself |
 | [lean-graphs-judge-few-claims](lean-graphs-judge-few-claims.md) | A full graph took under 1,000 claims a batch, and refused an import of 256 |
 | [load-guesses-at-numbers](load-guesses-at-numbers.md) | `load` guessed at numbers and columns with two meanings |
@@ -491,11 +501,14 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [load-reports-untruly](load-reports-untruly.md) | `load` succeeded although its graph did not show its rows |
 | [load-takes-comments-for-headers-and-names](load-takes-comments-for-headers-and-names.md) | `load` took comments for headers, and for rows of names |
 | [load-takes-one-column-for-another](load-takes-one-column-for-another.md) | `load` took a carrier or a weight for a duration |
+| [lost-drop-deletes-checkpoints](lost-drop-deletes-checkpoints.md) | A forced recovery deleted the checkpoints of graphs whose drop it had lost |
 | [lost-member-holds-the-format](lost-member-holds-the-format.md) | A lost member kept a cluster on the old format, and nothing said so |
 | [lost-receipt-passes-for-saved](lost-receipt-passes-for-saved.md) | A read after a lost receipt succeeded, and an idle client was not told of its lost write |
+| [manual-batch-clears-a-later-offer](manual-batch-clears-a-later-offer.md) | Under manual batches, an expiry from Kafka cleared an offer that was written after it |
 | [manual-batch-leaves-a-load-waiting](manual-batch-leaves-a-load-waiting.md) | A manual batch left a free load beside a free carrier |
 | [manual-job-waits-for-cancelled-bidders](manual-job-waits-for-cancelled-bidders.md) | A manual batch that cancelled bidders was never published |
 | [many-files-are-not-put-back](many-files-are-not-put-back.md) | Beyond 2,048 files, removed log files went unnoticed |
+| [memory-without-a-share](memory-without-a-share.md) | Some memory has no share of the cap. **Open** |
 | [moves-that-only-seem-to-gain](moves-that-only-seem-to-gain.md) | A 507 came while much still fitted, and an undrop found its room taken |
 | [names-lose-their-age-when-batches-jump](names-lose-their-age-when-batches-jump.md) | Names lose their age when batch numbers jump |
 | [nested-domain-stalls-the-feed](nested-domain-stalls-the-feed.md) | from-postgres stood still at a delete if an end was a domain over a domain |
@@ -506,6 +519,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [offers-lose-their-reserve](offers-lose-their-reserve.md) | A graph over its quota, or beside a small one, refused offers and retirements |
 | [old-delete-follows-the-copy](old-delete-follows-the-copy.md) | A delete from before the copy ended a claim on the newer row |
 | [old-log-ignores-deadlines](old-log-ignores-deadlines.md) | After a recovery from a log of 0.1.0, the first result had what had run out |
+| [old-postgres-misses-a-moved-partition](old-postgres-misses-a-moved-partition.md) | On PostgreSQL 13 and 14, the rows of an attached partition never reached the graph |
 | [old-scores-outgrow-temporary-files](old-scores-outgrow-temporary-files.md) | A minute of results takes more temporary files than are promised (open) |
 | [one-way-arcs-go-both-ways](one-way-arcs-go-both-ways.md) | `load` made one-way streets two-way |
 | [open-batch-makes-a-hub-unreadable](open-batch-makes-a-hub-unreadable.md) | With text ids, many changes make a vertex's edges unreadable |
@@ -518,33 +532,45 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [postgres-in-plain-text](postgres-in-plain-text.md) | The connectors spoke to Postgres in plain text, where psql would not |
 | [postgres-spares-another-spelling](postgres-spares-another-spelling.md) | From-postgres kept the edge of a name's old spelling |
 | [postgres-values-spelt-twice](postgres-values-spelt-twice.md) | from-postgres spelt one value in two ways |
+| [publication-blocks-the-tables-writes](publication-blocks-the-tables-writes.md) | On Postgres 18, from-postgres made the table's own updates and deletes fail |
 | [python-large-mix-refuses-delete-on-release](python-large-mix-refuses-delete-on-release.md) | A large `apply` refused `delete_on_release` |
 | [python-sparse-array-takes-memory-by-shape](python-sparse-array-takes-memory-by-shape.md) | A square sparse array took memory by its shape |
 | [python-writes-untruly](python-writes-untruly.md) | Python's writes dropped input or reported untruly |
 | [read-loses-its-headers-in-a-drop](read-loses-its-headers-in-a-drop.md) | A read that raced a drop lacked `Roundhouse-Ids`, and Python turned `007` into 7 |
+| [recipes-after-a-rollback-lose-data](recipes-after-a-rollback-lose-data.md) | Both ways out of a stop on old copies lost the side that was to be kept |
 | [records-saved-before-their-topic-is-checked](records-saved-before-their-topic-is-checked.md) | from-kafka saved records of a topic that was new, or had grown |
 | [recovery-after-a-lost-restore](recovery-after-a-lost-restore.md) | A forced recovery from a log that lacked a restore sent batch numbers back |
 | [recovery-loses-an-undropped-graph](recovery-loses-an-undropped-graph.md) | A forced recovery deleted or stranded an undropped graph, and a salvage gave a name the wrong data |
 | [recovery-purges-while-a-worker-is-silent](recovery-purges-while-a-worker-is-silent.md) | A forced recovery purged a dropped graph whose files a silent worker had |
 | [refused-claim-comes-back](refused-claim-comes-back.md) | A claim was answered `not_held`, and was held after an undrop |
 | [reject-follows-half-a-line](reject-follows-half-a-line.md) | A reject's line followed half of itself |
+| [renumbered-claim-answered-early](renumbered-claim-answered-early.md) | After a forced recovery, a repeated claim was refused and then held |
 | [repeat-after-a-recovery](repeat-after-a-recovery.md) | After a forced recovery, a repeated write was applied twice |
 | [repeated-claim-gives-an-old-grant](repeated-claim-gives-an-old-grant.md) | A claim that was made again returned a grant that had ended |
 | [repeated-import-is-refused](repeated-import-is-refused.md) | The repeat of an applied claim or import got 409 once its name had passed to a graph with other ids |
+| [repeats-reorder-saved-rows](repeats-reorder-saved-rows.md) | Python's `saved_rows` was untrue with `repeats=` |
 | [replace-ends-while-the-old-node-is-needed](replace-ends-while-the-old-node-is-needed.md) | `replace` succeeded while the old node was still needed |
 | [replace-misses-a-new-leader](replace-misses-a-new-leader.md) | Of several `replace` commands at once, all but one failed |
+| [replace-waits-for-an-old-program](replace-waits-for-an-old-program.md) | `replace` waited for a node that an older command had started |
 | [rescue-takes-the-spare-room](rescue-takes-the-spare-room.md) | A full cluster that kept spare room stopped while a node was away, and then refused offers |
 | [restore-and-deadlines](restore-and-deadlines.md) | Restores went wrong beside deadlines, other writers and manual batches |
 | [restore-blames-another-client](restore-blames-another-client.md) | During an upgrade, `restore --again` blamed another client for its own writes |
+| [restore-shifts-cells-in-vain](restore-shifts-cells-in-vain.md) | Restoring a full cluster of many graphs took up to ten times as long |
+| [restored-graph-takes-few-claims](restored-graph-takes-few-claims.md) | A full backup of 0.2.0 no longer fitted, and then restored graphs took few claims |
 | [resumed-copy-skips-rows](resumed-copy-skips-rows.md) | A copy that went on after a crash skipped rows |
+| [returned-checkpoint-is-ignored](returned-checkpoint-is-ignored.md) | A stranded graph stayed dead although its checkpoint had returned |
 | [reverse-row-loses-its-edge](reverse-row-loses-its-edge.md) | In an undirected graph, deleting one direction's row took the other's edge |
 | [revision-takes-minutes](revision-takes-minutes.md) | Two inserts took minutes, where ranking the graph anew took two seconds |
 | [rewritten-file-loses-its-permissions](rewritten-file-loses-its-permissions.md) | `replace` made a private configuration readable by all |
+| [role-settings-change-the-feed](role-settings-change-the-feed.md) | A role's settings stalled, stopped or changed `from-postgres` |
 | [room-depends-on-the-placement](room-depends-on-the-placement.md) | A 507 passed after a restart, and an undrop did not fit where it had been |
 | [rough-edges-bring-no-warning](rough-edges-bring-no-warning.md) | An answer had `rough: true`, and the status had no warning |
 | [rounded-squares-erase-the-variance](rounded-squares-erase-the-variance.md) | The best vertices missed `error_bound` by ten times where paths tied three ways |
+| [row-security-stalls-the-feed](row-security-stalls-the-feed.md) | Row-level security stalled `from-postgres`, even with a policy that hides nothing |
+| [salvage-joins-two-histories](salvage-joins-two-histories.md) | A salvage put one history's log on another's checkpoint |
 | [salvage-misses-losses](salvage-misses-losses.md) | A salvage lacked acknowledged updates, and did not say so |
 | [second-log-ends-in-silence](second-log-ends-in-silence.md) | Nothing told of a second log's lost writes |
+| [second-log-overrules-the-cluster](second-log-overrules-the-cluster.md) | One node's second log overruled two sound disks |
 | [second-readings-saved](second-readings-saved.md) | Input with a second reading was saved |
 | [second-recovery-reuses-a-skipped-generation](second-recovery-reuses-a-skipped-generation.md) | Two forced recoveries after a lost restore used the same batch numbers |
 | [second-restore-puts-a-position-back](second-restore-puts-a-position-back.md) | `restore --again` put a connector's position back |
@@ -552,6 +578,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [slow-clock-puts-time-ahead](slow-clock-puts-time-ahead.md) | One slow clock put batch time hours ahead |
 | [small-graph-not-exact](small-graph-not-exact.md) | Small graphs were not solved exactly |
 | [sound-job-held-in-an-upgrade](sound-job-held-in-an-upgrade.md) | A long but sound job published nothing until the last node was upgraded |
+| [spare-room-stays-lost](spare-room-stays-lost.md) | After restarts in turn, a full cluster did not get its spare room back |
 | [stale-reads-need-all-restarted](stale-reads-need-all-restarted.md) | Stale reads failed unless every node had restarted |
 | [standbys-came-from-each-nodes-file](standbys-came-from-each-nodes-file.md) | Each node worked the standbys out from its own file |
 | [status-hides-full-disks](status-hides-full-disks.md) | With all disks full, the status did not say so |
@@ -559,16 +586,21 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [stopped-cell-loses-its-readers](stopped-cell-loses-its-readers.md) | Pairs could not be read during a move by way of the disks |
 | [storms-on-a-sparse-graph](storms-on-a-sparse-graph.md) | Storms on a sparse graph once held results up for 4.7 s. **Cause not found** |
 | [stray-copy-deletes-the-log](stray-copy-deletes-the-log.md) | An operator's copy of a log file made a node delete the original |
+| [stray-mark-makes-a-twin](stray-mark-makes-a-twin.md) | A stray mark made a twin of a truck |
 | [stuck-job-aborts-an-upgrade](stuck-job-aborts-an-upgrade.md) | Upgrading a cluster with a stuck job aborted two of its nodes |
 | [subscriber-misses-another-history](subscriber-misses-another-history.md) | A subscriber kept a claim that the cluster had lost |
 | [sums-of-rounded-weights](sums-of-rounded-weights.md) | `sum` added up rounded weights |
 | [survives-node-loss-gives-false-comfort](survives-node-loss-gives-false-comfort.md) | `survives_node_loss` was true although one loss stopped everything |
+| [switch-cost-is-undercut](switch-cost-is-undercut.md) | A large graph undoes pairs for far less than its switch cost. **Open** |
 | [tansu-crashes-the-kafka-library](tansu-crashes-the-kafka-library.md) | An answer of Tansu's crashes the Kafka library (open) |
 | [tenants-share-producers](tenants-share-producers.md) | A token for some graphs can use up another tenant's producer (open). **Open** |
 | [text-ties-cut-by-hash](text-ties-cut-by-hash.md) | With text ids, ties at rank 10,000 were cut by hash |
 | [tls-clients-cut-each-other-off](tls-clients-cut-each-other-off.md) | With TLS, steady clients cut each other off |
 | [twin-delete-ends-a-claim](twin-delete-ends-a-claim.md) | A twin's delete ended a claim, if an update followed |
+| [undrop-refuses-a-former-id](undrop-refuses-a-former-id.md) | `roundhouse undrop --id` refused an id that HTTP takes. **The fix was undone** |
 | [unkeyed-records-dropped-unnoticed](unkeyed-records-dropped-unnoticed.md) | from-kafka missed records without a key that the cleaner had dropped |
 | [unopened-message-released-twice](unopened-message-released-twice.md) | A message that no cell opened gave its room back twice |
 | [up-skips-a-stopping-node](up-skips-a-stopping-node.md) | `kill PID; roundhouse up` left the node down |
+| [upgrade-splits-spaced-ids](upgrade-splits-spaced-ids.md) | After an upgrade, from-kafka gave each text id with a space around it a twin |
+| [views-of-edges-are-misread](views-of-edges-are-misread.md) | Python misread NetworkX's views of edges |
 | [write-lands-in-a-renamed-graph](write-lands-in-a-renamed-graph.md) | A write for one name landed in a graph that had been brought back under another |
