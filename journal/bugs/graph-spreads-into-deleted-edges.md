@@ -16,3 +16,5 @@ and one got 507 with 17,500 of its 62,250 back. One of four other seeds failed t
 **Cost.** In a cluster that has been full, a graph that does not grow may keep fewer cells than it could have. Moves for speed, and for a refused insert, are as before. A further field in format 16.
 
 **Test.** That test, unchanged.
+
+**What is left.** A tester of the fixes deleted half of each graph of a full cluster, and inserted the same edges again, several times. In 5 of 8 runs one graph still spread, and a neighbour got 507 at half its former size. By reading, an insert that is refused just below the old size asks for the move. No fix was tried.
