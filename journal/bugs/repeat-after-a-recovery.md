@@ -16,6 +16,7 @@ So the next request still gets 409, unless the kept one closes the gap.
 Claims were left out at first, as their outcome is read from a result that is lost. So a repeat booked a pair again that had been released. They are now kept too,
 and the gateway answers from the newest result, as it does when the first answer has expired.
 A tester of the fixes found that 130 claims then pushed every writer out. So they have 128 places of their own (`claims_push_no_write_out_of_a_checkpoint`).
+The checkpoint at first had both in one list, which the first write after a recovery cut short. It now keeps them apart (`a_write_after_a_recovery_pushes_no_adopted_claim_out`).
 
 A checkpoint also says whether any producer of the last hour was pushed out. The tickets after such a recovery show that. Both clients then end a request that was in doubt with `Forgotten`,
 even one that was never applied. Only a client knows which of its requests is a repeat.

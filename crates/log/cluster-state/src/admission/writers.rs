@@ -36,12 +36,16 @@ impl Writers {
 
     /// Those that are in a checkpoint at `batch`, as that keeps them.
     pub fn saved_through(&self, batch: Batch, now_ms: u64) -> Vec<u8> {
-        Latest::encode(self.all().filter(|it| it.receipt.batch <= batch && it.is_remembered(now_ms)))
+        let mut kept = self.clone();
+        kept.retain(|it| it.receipt.batch <= batch && it.is_remembered(now_ms));
+        if kept.is_empty() { Vec::new() } else { postcard::to_extend(&kept, Vec::new()).expect("it is plain data") }
     }
 
     /// Those that a checkpoint has `saved`. The lost log had another clock, so their hour begins now.
     pub fn adopted(saved: &[u8], now_ms: u64) -> Self {
-        Self { claims: Vec::new(), writes: Latest::decode(saved).map(|it| it.seen_at(now_ms)).collect() }
+        let mut kept: Self = postcard::from_bytes(saved).unwrap_or_default();
+        kept.claims.iter_mut().chain(&mut kept.writes).for_each(|it| *it = it.seen_at(now_ms));
+        kept
     }
 
     /// Drops those whose time is up, before their ages wrap.

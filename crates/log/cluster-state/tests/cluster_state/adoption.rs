@@ -474,6 +474,17 @@ fn claims_push_no_write_out_of_a_checkpoint() {
     assert_eq!(bench.save(write(0)), Ok(receipts[0]));
 }
 
+#[test]
+fn a_write_after_a_recovery_pushes_no_adopted_claim_out() {
+    let request = |number: u64| Request {
+        job_share: (number < 70).into(),
+        ..from(&format!("p{number}"), 1, 0, delete(MATCHING))
+    };
+    let (mut bench, receipts) = adopting_requests((0..140).map(request));
+    bench.save(request(140)).unwrap();
+    assert_eq!(bench.save(request(0)), Ok(receipts[0]));
+}
+
 /// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic = "it is applied twice"]
