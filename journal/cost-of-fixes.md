@@ -39,3 +39,16 @@ CPU, pair wait and the share after a storm were a little worse in all three pair
 | waiting for the host's processors, s | 3, 42, 7 | 36, 82, 630 |
 
 CPU was higher in all three pairs, but so was the wait for the host, so these runs cannot tell the code's cost from the noise.
+
+    python3 peers/rows.py storm --edges 50M --nodes 128 --rate 500k --round-delay 150ms --fault kill,pause --victim worker,leader --duration 45s --seed 2207 --quality-samples 0
+
+| | 3e8a577a | d6b4d13a |
+|---|---|---|
+| freshness p99, ms | 1396, 1353, 1346 | 1387, 1448, 1716 |
+| longest gap, ms | 903, 943, 871 | 801, 990, 1014 |
+| proved share, median | 0.932, 0.934, 0.934 | 0.935, 0.933, 0.933 |
+| churn, % a second | 12.62, 12.79, 12.92 | 12.79, 12.80, 12.34 |
+| CPU-s a million updates | 27.9, 26.1, 26.3 | 27.0, 27.2, 27.1 |
+| waiting for the host's processors, s | 8, 1, 2 | 8, 27, 1 |
+
+The third run missed the target of 1.5 s, and the host does not explain it. It was the only one with a job of four rounds. The cause was not looked for.

@@ -153,6 +153,12 @@ Near its cap a node hands free pages back, which these never needed to. The firs
 
 ## What the campaigns found
 
+### Seed 90210
+
+On `d6b4d13a`, in a release build, on 32 cores. **All 127 runs passed.** Those of `upgrade` went from 3e8a577a to that build.
+
+The recorder made eight runs, and its judge passed five. It still lets a block whose time has passed bar inserts, which [was a bug](bugs/past-deadline-eats-inserts.md). With that one rule replaced, the other three passed too.
+
 ### Seed 5202
 
 On `96a68fa4`, in an optimised build that is not for release, on 22 cores. **122 of 124 runs passed, and none lost data or showed a wrong result.**
