@@ -41,7 +41,7 @@ impl FormatVersion {
     /// The oldest that this program can run a cluster in.
     pub const OLDEST: Self = Self(15);
     /// The newest.
-    pub const NEWEST: Self = Self(16);
+    pub const NEWEST: Self = Self(17);
     /// The length of a tag.
     pub const TAG_BYTES: usize = TAG_START.len() + 1;
 

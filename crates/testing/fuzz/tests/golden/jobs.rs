@@ -1,18 +1,18 @@
-//! In format 15, the measures send, save and publish just what release 0.2.0 did, also where graphs are too large to be solved whole.
+//! In a released format, the measures send, save and publish just what its release did, also where graphs are too large to be solved whole.
 
 use std::hash::Hasher;
 use std::sync::Arc;
 
 use roundhouse_betweenness::Effort;
 use roundhouse_matching::Table;
-use roundhouse_model::{Batch, Grid, Op, Update, mix};
+use roundhouse_model::{Batch, FormatVersion, Grid, Op, Update, mix};
 use roundhouse_node::{BetweennessKind, kinds};
 use roundhouse_plan::Cluster;
 use roundhouse_rounds::{Definition, JobReport, Kind, Layout, Lockstep, Namer, Setup};
 use roundhouse_workload::routes::{self, Tiers, Traffic};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{RELEASED, assert_released};
+use crate::assert_released;
 
 /// They have one FNV-1a, also with any common ending.
 const COLLIDING: [&str; 2] = ["8yn0iYCKYHlIj4-BwPqk", "GReLUrM4wMqfg9yzV3KQ"];
@@ -64,9 +64,9 @@ impl History {
         let (batch, hash) = (self.exchanges.len() as u64 + 1, &mut self.hash);
         let report =
             self.cells.run_watched(Batch(batch), &updates, |_, _, inbox| inbox.iter().for_each(|it| hash.write(it)));
-        hash.write(&RELEASED.encode(&report.outcome));
+        hash.write(&FormatVersion::in_use().encode(&report.outcome));
         for cell in self.grid.cells() {
-            hash.write(&RELEASED.encode(self.cells.view(cell)));
+            hash.write(&FormatVersion::in_use().encode(self.cells.view(cell)));
             if batch % 3 == 0 && batch % 12 != 0 && self.kind.is_bipartite() && !self.definition.has_text_ids {
                 hash.write(&self.cells.save_increment(cell, 4));
                 self.cells.reload_increments(cell);
@@ -101,6 +101,7 @@ impl History {
 fn trade(history: &mut History, edges: u64) {
     const START_MS: u64 = 1_700_000_000_000;
     let (loads, carriers, definition) = (edges / 6, edges / 9, history.definition.clone());
+    let time = if FormatVersion::in_use() == FormatVersion(15) { Update::time_in_format_15 } else { Update::time };
     let offer = |number: u64| {
         let [left, right, amount] = [0, 1, 2].map(|part| mix(3 * number + part));
         let amount = if definition.is_weighted { 1 + (amount % 1000) as u32 } else { 1 };
@@ -111,7 +112,7 @@ fn trade(history: &mut History, edges: u64) {
     history.run((0..edges).map(offer).chain(fleets).collect());
     history.rest();
     for turn in 0..16 {
-        let (pairs, mut updates) = (history.pairs(), vec![Update::time_in_format_15(START_MS + 100 * turn)]);
+        let (pairs, mut updates) = (history.pairs(), vec![time(START_MS + 100 * turn)]);
         let ending = pairs.iter().step_by(if turn % 5 == 2 { 2 } else { 97 });
         updates.extend(ending.map(|&(left, right)| Update::delete(left, right)));
         updates.extend((0..edges / if turn == 13 { 2 } else { 100 }).map(|it| offer((turn + 1) * edges + it)));
@@ -137,7 +138,7 @@ fn trade(history: &mut History, edges: u64) {
             history.move_to(Grid::new(3, 2));
         }
     }
-    history.run(vec![Update::time_in_format_15(START_MS + 10_000)]);
+    history.run(vec![time(START_MS + 10_000)]);
     history.rest();
 }
 
@@ -153,9 +154,9 @@ fn the_matching_trades_as_released() {
     ];
     let (one, four) = (layout(Grid::new(1, 1)), layout(Grid::new(2, 2)));
     let lean = Layout { is_lean: true, working_quota_bytes: 16 << 20, ..layout(Grid::new(1, 3)) };
-    assert_released(include_str!("15/matching.txt"), || {
+    assert_released(&["matching"], || {
         let mut text = String::new();
-        for (name, definition) in definitions {
+        for (name, definition) in &definitions {
             for (edges, layout) in [(900, four), (12_000, one), (20_000, four), (60_000, lean)] {
                 for (batches, is_manual) in [("timed", false), ("manual", true)] {
                     let mut history = History::of_matching(definition.clone(), is_manual, layout);
@@ -184,7 +185,7 @@ fn the_auction_restarts_as_released() {
         let exchanges = Vec::from_iter((0..4).map(storm));
         history.line(&format!("{name}, storms of {exchanges:?} exchanges"))
     };
-    assert_released(include_str!("15/restart.txt"), || [("timed", false), ("manual", true)].map(line).concat());
+    assert_released(&["restart"], || [("timed", false), ("manual", true)].map(line).concat());
 }
 
 #[test]
@@ -197,9 +198,9 @@ fn betweenness_samples_and_revises_as_released() {
         ("grid", routes::grid(5_000, 1, 1), Effort { pairs_max: 0, ..plain }),
         ("tiers", routes::tiered(30_000, Tiers::USUAL, 1), plain),
     ];
-    assert_released(include_str!("15/betweenness.txt"), || {
+    assert_released(&["betweenness"], || {
         let mut text = String::new();
-        for (name, routes, effort) in graphs {
+        for (name, routes, effort) in graphs.clone() {
             for variant in ["plain", "directed", "text ids"] {
                 let (is_directed, has_text_ids) = (variant == "directed", variant == "text ids");
                 let definition = Definition { is_directed, has_text_ids, ..Definition::new("betweenness", true) };

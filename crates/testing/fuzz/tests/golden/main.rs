@@ -1,7 +1,7 @@
 //! What nodes store and send, held against the files in this folder.
 //!
 //! The encoding is positional, so a field that is added, moved or retyped makes old bytes mean something else.
-//! The files in `15/` have what release 0.2.0 did, and nothing rewrites them. The others are of the newest format.
+//! The files in `15/` and `16/` have what releases 0.2.0 and 0.3.0 did, and nothing rewrites them. `17/` is of the newest format.
 
 mod jobs;
 mod schema;
@@ -21,26 +21,39 @@ A stored or sent format has changed, as the difference above shows. If that is p
 
     UPDATE_EXPECT=1 cargo nextest run -p roundhouse-fuzz --test golden
 
-and commit crates/testing/fuzz/tests/golden/*.txt. The same command settles a merge conflict in those files.";
+and commit crates/testing/fuzz/tests/golden/17. The same command settles a merge conflict in those files.";
 
 fn assert_golden(file: ExpectFile, text: &str) {
     assert!(std::panic::catch_unwind(|| file.assert_eq(text)).is_ok(), "{AFTER_A_PLANNED_CHANGE}");
 }
 
-/// The format of release 0.2.0.
-const RELEASED: FormatVersion = FormatVersion(15);
+/// The formats of releases 0.2.0 and 0.3.0.
+const RELEASED: [FormatVersion; 2] = [FormatVersion(15), FormatVersion(16)];
 
-/// Every `released` line must be among those that `describe` gives in that format. Calls and variants may have been appended.
-fn assert_released(released: &str, describe: impl FnOnce() -> String) {
-    let text = RELEASED.applying_to(describe);
+/// What the files of these `names` have for the format in use.
+fn released(names: &[&str]) -> String {
+    let folder = format!("{}/tests/golden/{}", env!("CARGO_MANIFEST_DIR"), FormatVersion::in_use());
+    names.iter().map(|name| std::fs::read_to_string(format!("{folder}/{name}.txt")).unwrap()).collect()
+}
+
+/// In each released format, `describe` must give every line of these files. Calls and variants may have been appended.
+fn assert_released(names: &[&str], describe: impl Fn() -> String + Sync) {
     let beyond = |one: &str, other: &str| {
         Vec::from_iter(one.lines().filter(|line| !other.lines().any(|it| it == *line))).join("\n")
     };
-    let (lost, new) = (beyond(released, &text), beyond(&text, released));
-    assert!(
-        !released.is_empty() && lost.is_empty(),
-        "Format {RELEASED} is released, and must not change: see docs/formats.md. It had\n{lost}\nand now has\n{new}\n"
-    );
+    let compare = || {
+        let (format, released, text) = (FormatVersion::in_use(), released(names), describe());
+        let (lost, new) = (beyond(&released, &text), beyond(&text, &released));
+        assert!(
+            !released.is_empty() && lost.is_empty(),
+            "Format {format} is released, and must not change: see docs/formats.md. It had\n{lost}\nand now has\n{new}\n"
+        );
+    };
+    std::thread::scope(|scope| {
+        for format in RELEASED {
+            scope.spawn(move || format.applying_to(compare));
+        }
+    });
 }
 
 fn stored_types() -> Schema {
@@ -49,20 +62,24 @@ fn stored_types() -> Schema {
 
 #[test]
 fn entries_and_snapshots_have_their_golden_schema() {
-    assert_golden(expect_file!["stored.txt"], &stored_types().describe_beyond(&Schema::default()));
+    assert_golden(expect_file!["17/stored.txt"], &stored_types().describe_beyond(&Schema::default()));
 }
 
 #[test]
 fn messages_have_their_golden_numbers_and_schema() {
-    assert_golden(expect_file!["messages.txt"], &messages());
+    assert_golden(expect_file!["17/messages.txt"], &messages());
 }
 
 #[test]
-fn the_released_format_keeps_its_calls_variants_and_fields_and_gains_no_field() {
-    let released = concat!(include_str!("15/stored.txt"), include_str!("15/messages.txt"));
-    assert_released(released, || {
+fn a_released_format_keeps_its_calls_variants_and_fields_and_gains_no_field() {
+    let names = ["stored", "messages"];
+    assert_released(&names, || {
         let text = stored_types().describe_beyond(&Schema::default()) + &messages();
-        assert_eq!(schema::added_fields(released, &text), [""; 0], "a new field needs `Since`: see docs/formats.md");
+        assert_eq!(
+            schema::added_fields(&released(&names), &text),
+            [""; 0],
+            "a new field needs `Since`: see docs/formats.md"
+        );
         text
     });
 }
@@ -103,7 +120,7 @@ fn log_files_checkpoints_and_the_messages_of_cells_have_their_golden_bytes() {
         format!("{name}: {} bytes, hash {:016x}\n", bytes.len(), xxhash_rust::xxh3::xxh3_64(&bytes))
     };
     let lines = names.chain(["betweenness_checkpoints", "betweenness_letters"]).map(line);
-    assert_released(include_str!("15/bytes.txt"), || String::from_iter(lines));
+    assert_released(&["bytes"], || String::from_iter(lines.clone()));
 }
 
 /// These types are private, and partly a library's. So this notes how much of many seeded inputs each decoder needs.
@@ -117,7 +134,7 @@ fn the_messages_of_consensus_decode_as_the_golden_ones_did() {
         format!("decoder {place}: {:016x}\n", xxhash_rust::xxh3::xxh3_64(&lengths))
     };
     let lines = roundhouse_consensus::decoders().into_iter().enumerate().map(line);
-    assert_released(include_str!("15/consensus.txt"), || String::from_iter(lines));
+    assert_released(&["consensus"], || String::from_iter(lines.clone()));
 }
 
 #[test]
@@ -128,6 +145,6 @@ fn every_operation_packs_to_its_golden_bytes() {
         records.push(Lane(6), Update { weight: 1, owner: 0, ..update });
         format!("{op:?}: {:02x?}\n", records.finish().as_bytes()).replace(", ", "")
     };
-    assert_released(include_str!("15/updates.txt"), || String::from_iter(Op::ALL.map(line)));
-    assert_golden(expect_file!["updates.txt"], &String::from_iter(Op::ALL.map(line)));
+    assert_released(&["updates"], || String::from_iter(Op::ALL.map(line)));
+    assert_golden(expect_file!["17/updates.txt"], &String::from_iter(Op::ALL.map(line)));
 }

@@ -284,6 +284,31 @@ fn folders_of_format_15_open_whole_near_the_end_of_a_move() {
 }
 
 #[test]
+fn a_folder_of_format_16_with_checkpoints_opens_whole() {
+    opens_whole("0.3.0/single");
+}
+
+#[test]
+fn folders_of_format_16_with_an_open_manual_batch_open_whole() {
+    opens_whole("0.3.0/manual");
+}
+
+#[test]
+fn folders_of_format_16_with_grids_replicas_and_zones_open_whole() {
+    opens_whole("0.3.0/grid");
+}
+
+#[test]
+fn folders_of_format_16_open_whole_near_the_end_of_a_move() {
+    opens_whole("0.3.0/importing");
+}
+
+#[test]
+fn folders_of_format_16_open_whole_after_a_forced_recovery_and_changes_of_members() {
+    opens_whole("0.3.0/recovered");
+}
+
+#[test]
 fn a_released_folder_that_is_full_opens_whole_within_its_cap_and_takes_claims_and_deletes() {
     let (mut cluster, mut record) = stopped_cluster("0.1.0/full");
     cluster.up();
@@ -606,9 +631,9 @@ fn read_backup(folder: &Path) -> (Value, BTreeSet<String>) {
     (graphs, lines)
 }
 
-#[test]
-fn released_costs_text_ids_directions_and_deadlines_outlast_a_salvage_a_start_and_a_restore() {
-    let ((mut old, _), new) = (stopped_cluster("0.2.0/varied"), Cluster::new(1, ""));
+/// Returns the lines of the backup that the release has taken of its last batch.
+fn outlasts_a_salvage_a_start_and_a_restore(story: &str) -> BTreeSet<String> {
+    let ((mut old, _), new) = (stopped_cluster(story), Cluster::new(1, ""));
     let dir = old.dir.path().to_owned();
     let run = |command: &str, backup: &str, cluster: &Path| {
         let output = roundhouse(&format!("{command} {}", dir.join(backup).display()), cluster);
@@ -616,11 +641,23 @@ fn released_costs_text_ids_directions_and_deadlines_outlast_a_salvage_a_start_an
         read_backup(&dir.join(backup))
     };
     let released = run("restore", "backup-3", new.dir.path());
-    // The log's last jobs come to these only by the rules of format 15.
-    assert!(released.1.contains("offers.deadlines expire_claim,3,101,@7000000000000"));
-    assert!(!released.1.iter().any(|line| line.starts_with("offers insert,7,100")));
     assert_eq!(run("backup", "of-restored", new.dir.path()), released);
     assert_eq!(run("salvage", "salvaged", &dir), released);
     old.up();
     assert_eq!(run("backup", "of-upgraded", &dir), released);
+    released.1
+}
+
+#[test]
+fn released_costs_text_ids_directions_and_deadlines_outlast_a_salvage_a_start_and_a_restore() {
+    let lines = outlasts_a_salvage_a_start_and_a_restore("0.2.0/varied");
+    // The log's last jobs come to these only by the rules of format 15.
+    assert!(lines.contains("offers.deadlines expire_claim,3,101,@7000000000000"));
+    assert!(!lines.iter().any(|line| line.starts_with("offers insert,7,100")));
+}
+
+#[test]
+fn costs_text_ids_directions_and_deadlines_of_format_16_outlast_a_salvage_a_start_and_a_restore() {
+    let lines = outlasts_a_salvage_a_start_and_a_restore("0.3.0/varied");
+    assert!(lines.iter().any(|line| line.starts_with("offers insert,7,100")));
 }
