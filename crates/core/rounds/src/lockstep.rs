@@ -118,6 +118,11 @@ impl Lockstep {
         }
     }
 
+    /// One cell, for what readers ask it directly.
+    pub fn cell(&self, cell: CellId) -> &dyn Cell {
+        &*self.seats[cell.index()].cell
+    }
+
     /// One cell's share of the latest result.
     pub fn view(&self, cell: CellId) -> &BTreeMap<Key, u64> {
         &self.seats[cell.index()].view.0

@@ -35,6 +35,8 @@ pub struct Budget {
     pub claims_max: u64,
     /// The lists have room for so many claims, even if fewer can be judged.
     pub listed_claims_min: u64,
+    /// What each vertex takes beyond its record.
+    pub method_bytes: u64,
 }
 
 impl Budget {
@@ -53,6 +55,7 @@ impl Budget {
             cell_count: setup.grid.cell_count() as u64,
             claims_max: (working_bytes_max / (4 * VIABLE_RESERVATION_BYTES)).min(1024 * u64::from(line_len)),
             listed_claims_min: 0,
+            method_bytes: 0,
         }
     }
 
@@ -66,7 +69,8 @@ impl Budget {
     /// Both have an id (8), a record (9), a head (4), the index at its emptiest (5.7), seventeen marks (2.1) and their pages.
     /// A load has a mate (5) with a mark of its own. Weights add to the head and the mate.
     pub fn record_bytes(&self) -> [u64; 2] {
-        [26 + 8 * self.link_words, 25 + 4 * self.link_words].map(|bytes| bytes.max(self.record_bytes_min))
+        [26 + 8 * self.link_words, 25 + 4 * self.link_words]
+            .map(|bytes| (bytes + self.method_bytes).max(self.record_bytes_min))
     }
 
     /// Whether records are charged for their slots, and not for their memory. More memory then holds no more of them.

@@ -64,9 +64,12 @@ impl Claims {
         &self.named
     }
 
-    /// Hands over the vertices that are claimed in this cell's lines, and the claims on its own edges.
+    /// Hands over the vertices that are claimed in this cell's lines, and the first claim on each of its own edges.
     pub fn take(&mut self) -> ([Vec<u64>; 2], Vec<Claim>) {
-        (std::mem::take(&mut self.named), std::mem::take(&mut self.own))
+        let mut own = std::mem::take(&mut self.own);
+        own.sort_unstable_by_key(|claim| (claim.pair.left, claim.pair.right, claim.ranks[0]));
+        own.dedup_by_key(|claim| (claim.pair.left, claim.pair.right));
+        (std::mem::take(&mut self.named), own)
     }
 
     pub fn note_refusal(&mut self, refusal: Refusal) {

@@ -5,12 +5,12 @@
 //! which is close if vertices have few edges, and a record of every vertex of its line, which is close if they have many.
 
 use bytemuck::{Pod, Zeroable};
+use roundhouse_model::Update;
 use roundhouse_rounds::{Need, Setup};
 
 use crate::Matching;
 use crate::layout::{Layout, Side};
-use crate::store::{Contents, Flag, Store};
-use crate::weight::Weight;
+use crate::store::{Contents, Flag, Record};
 
 /// What one side's vertices bring to one new cell.
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
@@ -28,47 +28,57 @@ struct Share {
     deadlines: u64,
 }
 
-/// One cell's part: a [`Share`] for each cell of `successor` and each side.
-pub fn count<W: Weight, M>(store: &Store<W, M>, successor: Setup) -> Vec<u64> {
-    let mut layout = Layout::new(successor.seed, successor.grid);
-    layout.placing_bits = store.layout.placing_bits;
-    let mut shares = vec![[Share::default(); 2]; layout.grid.cell_count()];
-    for side in Side::BOTH {
-        let (near, far) = (&store.sides[side], &store.sides[side.other()]);
-        let mut degrees = vec![0; layout.line_len(side)];
-        for slot in near.occupied() {
-            let (id, record) = (near.ids.id(slot), near.record(slot));
-            let position = |neighbour| usize::from(layout.line(side.other(), far.ids.id(neighbour)));
-            near.adjacency.links(slot).for_each(|link| degrees[position(link.neighbour())] += 1);
-            // The home speaks for a vertex, unless it may not have heard of it yet.
-            let speaks = record.is(Flag::Home) || !record.is(Flag::Sure);
-            let holders = match record.is(Flag::Home) {
-                true => u64::from(record.copies()) + u64::from(degrees.iter().any(|&degree| degree > 0)),
-                false => 0,
-            };
-            let (is_fleet, home) = (record.is(Flag::Fleet), layout.home(side, id));
-            for (cell, degree) in layout.cells_of(side, layout.line(side, id)).zip(&mut degrees) {
-                let (share, degree) = (&mut shares[cell.index()][side], std::mem::take(degree));
-                share.links += degree;
-                share.list(degree);
-                share.vertices += u64::from(speaks);
-                share.fleets += u64::from(speaks && is_fleet);
-                if cell != home && !is_fleet {
-                    // Two records that turn out to be one save more than the list that their links then need.
-                    share.records += u64::from(degree > 0);
-                } else if speaks {
-                    // This record is counted once, and the lone links of several old cells may meet in it.
-                    share.records += 1;
-                    share.list(holders);
-                }
+/// One cell's part: a [`Share`] for each cell of the other grid and each side.
+pub struct Census {
+    layout: Layout,
+    shares: Vec<[Share; 2]>,
+    /// The present vertex's links in each cell of its line. They are 0 between two vertices.
+    degrees: Vec<u64>,
+}
+
+impl Census {
+    pub fn new(present: &Layout, successor: Setup) -> Self {
+        let mut layout = Layout::new(successor.seed, successor.grid);
+        layout.placing_bits = present.placing_bits;
+        let degrees = vec![0; usize::from(layout.grid.rows.max(layout.grid.columns))];
+        Self { layout, shares: vec![[Share::default(); 2]; layout.grid.cell_count()], degrees }
+    }
+
+    pub fn count_vertex(&mut self, side: Side, id: u64, record: Record, neighbours: impl Iterator<Item = u64>) {
+        let Self { layout, shares, degrees } = self;
+        neighbours.for_each(|neighbour| degrees[usize::from(layout.line(side.other(), neighbour))] += 1);
+        // The home speaks for a vertex, unless it may not have heard of it yet.
+        let speaks = record.is(Flag::Home) || !record.is(Flag::Sure);
+        let holders = match record.is(Flag::Home) {
+            true => u64::from(record.copies()) + u64::from(degrees.iter().any(|&degree| degree > 0)),
+            false => 0,
+        };
+        let (is_fleet, home) = (record.is(Flag::Fleet), layout.home(side, id));
+        for (cell, degree) in layout.cells_of(side, layout.line(side, id)).zip(degrees) {
+            let (share, degree) = (&mut shares[cell.index()][side], std::mem::take(degree));
+            share.links += degree;
+            share.list(degree);
+            share.vertices += u64::from(speaks);
+            share.fleets += u64::from(speaks && is_fleet);
+            if cell != home && !is_fleet {
+                // Two records that turn out to be one save more than the list that their links then need.
+                share.records += u64::from(degree > 0);
+            } else if speaks {
+                // This record is counted once, and the lone links of several old cells may meet in it.
+                share.records += 1;
+                share.list(holders);
             }
         }
     }
-    for update in store.deadline_updates().chain(store.expiry.offers()).filter(|it| it.term().is_some()) {
-        let count = crate::store::deadline_count(&update);
-        layout.keepers(&update).for_each(|cell| shares[cell.index()][Side::Left].deadlines += count);
+
+    /// Adds the updates that would set the cell's `deadlines`, and returns all figures.
+    pub fn finish(mut self, deadlines: impl Iterator<Item = Update>) -> Vec<u64> {
+        for update in deadlines.filter(|it| it.term().is_some()) {
+            let count = crate::store::deadline_count(&update);
+            self.layout.keepers(&update).for_each(|cell| self.shares[cell.index()][Side::Left].deadlines += count);
+        }
+        bytemuck::cast_slice(&self.shares).to_vec()
     }
-    bytemuck::cast_slice(&shares).to_vec()
 }
 
 /// The sums to expect of so many `edges` at random among `vertices`. A vertex's degree in a cell then has Poisson's law.

@@ -47,10 +47,13 @@
 //! we publish. So we prove the bound at run time, and promise a number of rounds only by measurement.
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod applied;
 mod auction;
 mod budget;
 mod charged;
 mod claims;
+mod exact;
+mod facts;
 mod flow;
 mod forecast;
 mod homes;
@@ -65,6 +68,7 @@ mod named;
 pub mod planted;
 mod probe;
 mod settings;
+mod solver;
 mod store;
 mod summary;
 mod table;
@@ -72,6 +76,6 @@ mod weight;
 mod word;
 
 pub use layout::Side;
-pub use settings::{Batching, Matching};
-pub use summary::{Summary, digest_term};
+pub use settings::{Batching, Exact, Matching};
+pub use summary::{Exactness, Summary, digest_term};
 pub use table::Table;

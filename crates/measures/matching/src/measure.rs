@@ -8,6 +8,7 @@ use roundhouse_rounds::{Cell, EdgeSource, Key, Measure, Need, Outcome, Setup};
 
 use crate::auction::AuctionCell;
 use crate::charged::Charged;
+use crate::exact::ExactCell;
 use crate::store::Contents;
 use crate::{Matching, Side, Summary, Table, forecast, probe};
 
@@ -126,6 +127,8 @@ impl Measure for Matching {
 
     fn new_cell(&self, cell: CellId) -> Box<dyn Cell> {
         match self.is_weighted {
+            true if self.exact.is_some() => Box::new(ExactCell::<u32>::new(self.clone())),
+            false if self.exact.is_some() => Box::new(ExactCell::<()>::new(self.clone())),
             true => Box::new(AuctionCell::<u32>::new(self.clone(), cell)),
             false => Box::new(AuctionCell::<()>::new(self.clone(), cell)),
         }
@@ -133,6 +136,8 @@ impl Measure for Matching {
 
     fn load_cell(&self, cell: CellId, saved: &mut dyn Read) -> io::Result<Box<dyn Cell>> {
         Ok(match self.is_weighted {
+            true if self.exact.is_some() => Box::new(ExactCell::<u32>::load(self.clone(), saved)?),
+            false if self.exact.is_some() => Box::new(ExactCell::<()>::load(self.clone(), saved)?),
             true => Box::new(AuctionCell::<u32>::load(self.clone(), cell, saved)?),
             false => Box::new(AuctionCell::<()>::load(self.clone(), cell, saved)?),
         })

@@ -51,10 +51,10 @@ impl Nameable for Matching {
         Summary::decode(summary).unwrap_or_default().edges
     }
 
-    fn amend(&self, summary: &[u8], [graph, pairs]: [u64; 2]) -> Bytes {
-        let mut summary = Summary::decode(summary).expect("it is this measure's");
+    fn amend(&self, bytes: &[u8], [graph, pairs]: [u64; 2]) -> Bytes {
+        let mut summary = Summary::decode(bytes).expect("it is this measure's");
         summary.graph_digest = summary.graph_digest.wrapping_add(graph);
         summary.matching_digest = summary.matching_digest.wrapping_add(pairs);
-        summary.encode()
+        [&summary.encode(), &bytes[size_of::<Summary>()..]].concat().into()
     }
 }

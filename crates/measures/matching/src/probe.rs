@@ -36,6 +36,11 @@ impl Probe {
         Self { items, inserted, stored_bytes, joins }
     }
 
+    /// That of a graph's only cell, which sends no joins.
+    pub fn alone(items: u64, inserted: u64, stored_bytes: u64) -> Self {
+        Self { items, inserted, stored_bytes, joins: Default::default() }
+    }
+
     pub fn encode(&self) -> Bytes {
         postcard::to_stdvec(self).expect("a probe is plain data").into()
     }

@@ -18,6 +18,23 @@ pub enum Batching {
     Manual,
 }
 
+/// How the exact solver serves a graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Exact {
+    /// That of the graph's definition. Without one, the solver chooses.
+    pub switch_cost: Option<u32>,
+    /// A stream's job stops improving after so many looks at edges, and more for each of its updates.
+    pub looks_per_job: u64,
+    /// How many more.
+    pub looks_per_update: u64,
+}
+
+impl Default for Exact {
+    fn default() -> Self {
+        Self { switch_cost: None, looks_per_job: 4_000_000, looks_per_update: 256 }
+    }
+}
+
 /// The matching of one graph.
 #[derive(Clone, Debug)]
 pub struct Matching {
@@ -31,6 +48,7 @@ pub struct Matching {
     pub(crate) switch_cost: u32,
     /// How many claims of the budget one real claim takes the room of.
     pub(crate) claim_shares: u32,
+    pub(crate) exact: Option<Exact>,
 }
 
 impl Matching {
@@ -48,6 +66,7 @@ impl Matching {
             unmatched_cost: None,
             switch_cost: 0,
             claim_shares: 1,
+            exact: None,
         }
     }
 
@@ -60,13 +79,13 @@ impl Matching {
     /// The same with the working memory of a cell that may take only `quota_bytes`, which leaves more for edges.
     #[must_use]
     pub fn working_within(self, quota_bytes: u64) -> Self {
-        Self { quota_bytes, budget: Budget::new(self.setup, quota_bytes, self.is_weighted), ..self }
+        Self { quota_bytes, ..self }.budgeted()
     }
 
     /// The same for a graph whose edges have weights, or have none.
     #[must_use]
     pub fn weighted(self, is_weighted: bool) -> Self {
-        Self { is_weighted, budget: Budget::new(self.setup, self.quota_bytes, is_weighted), ..self }
+        Self { is_weighted, ..self }.budgeted()
     }
 
     /// The same with costs.
@@ -76,6 +95,25 @@ impl Matching {
     #[must_use]
     pub fn with_costs(self, unmatched_cost: Option<u32>, switch_cost: u32) -> Self {
         Self { unmatched_cost, switch_cost, ..self }
+    }
+
+    /// The same with the exact solver in place of the auction.
+    ///
+    /// It gives exact results, and keeps to the switch cost. No cluster asks for it yet, as the planner cannot keep a graph on one
+    /// cell or move it to another method. Turn it on in layouts once it can. See journal/exact-solver.md.
+    ///
+    /// # Panics
+    /// If the grid has more than one cell.
+    #[must_use]
+    pub fn solved_exactly(self, exact: Exact) -> Self {
+        assert_eq!(self.setup.grid.cell_count(), 1, "the exact solver needs the whole graph");
+        Self { exact: Some(exact), ..self }.budgeted()
+    }
+
+    fn budgeted(mut self) -> Self {
+        self.budget = Budget::new(self.setup, self.quota_bytes, self.is_weighted);
+        self.budget.method_bytes = self.exact.map_or(0, |_| crate::solver::VERTEX_BYTES);
+        self
     }
 
     /// The most claims that the log may let into one job.

@@ -3,6 +3,7 @@
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use roundhouse_model::mix;
+use serde::{Deserialize, Serialize};
 
 use crate::weight::Weight;
 
@@ -34,7 +35,29 @@ impl Summary {
 
     /// The summary that [`Summary::encode`] wrote, or `None` if `bytes` are not one.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        bytemuck::try_pod_read_unaligned(bytes).ok()
+        let is_whole = bytes.len() == size_of::<Self>() || Exactness::decode(bytes).is_some();
+        is_whole.then(|| bytemuck::pod_read_unaligned(&bytes[..size_of::<Self>()]))
+    }
+}
+
+/// What the exact solver says of a result. It follows the [`Summary`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exactness {
+    /// The switch cost that was in force, in hundredths of a weight.
+    pub switch_cost_hundredths: u64,
+    /// Whether no matching that keeps the claims is better, when each pair of the previous result counts that much more.
+    pub is_exact: bool,
+}
+
+impl Exactness {
+    pub(crate) fn encode_after(&self, summary: &Summary) -> Bytes {
+        postcard::to_extend(self, Vec::from(summary.encode())).expect("it is plain data").into()
+    }
+
+    /// That of an encoded summary, if it has any.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (exactness, rest) = postcard::take_from_bytes(bytes.get(size_of::<Summary>()..)?).ok()?;
+        rest.is_empty().then_some(exactness)
     }
 }
 

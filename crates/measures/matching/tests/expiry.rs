@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use roundhouse_matching::Exact;
 use roundhouse_model::{Batch, CellId, Coin, Op, Update};
 use roundhouse_rounds::JobReport;
 use roundhouse_workload::reference::Timetable;
@@ -105,6 +106,28 @@ fn any_mix_of_durations_is_kept_through_checkpoints_and_moves() {
                 let successor = matching(setup_at(job / 30)).weighted(is_weighted);
                 grid.checked.grid = grid.checked.grid.migration_plan(Arc::new(successor.clone()), Batch(job));
                 grid.checked.measure = successor;
+            }
+        }
+    });
+}
+
+#[test]
+fn any_mix_of_durations_is_kept_by_the_exact_solver_and_between_it_and_the_auction() {
+    side_by_side(0..36, |seed: u64| {
+        let (coin, is_weighted) = (Coin::new(seed), !seed.is_multiple_of(4));
+        let alone = Checked::with_weights(setup(seed, (1, 1), ROOMY), is_weighted).solved_exactly(Exact::default());
+        let measures = [alone.measure.clone(), matching(setup(seed, (2, 2), ROOMY)).weighted(is_weighted)];
+        let mut grid = Timed::new(alone);
+        for job in 1..120 {
+            let (coin, vertices) = (coin.with(job), [6, 25, 120][seed as usize % 3]);
+            let [first, last] = [0, 1].map(|at| grid.chaos(coin.with(1000 + at), vertices, at == 1));
+            let batches = [(coin.below(0, 60), &first[..]), (coin.below(1, 60), &last[..])];
+            grid.run_all(&batches[usize::from(job % 4 > 0)..]);
+            grid.checked.grid.save_increment(CellId(0), 4);
+            grid.checked.grid.reload_increments(CellId(0));
+            if job % 40 == 0 {
+                grid.checked.measure = measures[job as usize / 40 % 2].clone();
+                grid.checked.grid = grid.checked.grid.migration_plan(Arc::new(grid.checked.measure.clone()), Batch(job));
             }
         }
     });

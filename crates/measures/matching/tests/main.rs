@@ -25,6 +25,7 @@ suite! { manual_auction, Manual:
     mod quality;
     mod room;
     mod rounds;
+    mod solver;
     mod own_job;
     #[cfg(feature = "planted-bugs")] mod planted;
     #[cfg(feature = "planted-bugs")] mod bids_planted;
@@ -38,6 +39,7 @@ suite! { auction, Stream:
     mod quality;
     mod room;
     mod rounds;
+    mod solver;
     mod exchanges;
     mod costs;
     #[cfg(feature = "planted-bugs")] mod planted;

@@ -4,7 +4,7 @@ use super::common::matching;
 use crate::cases::side_by_side;
 use allocation_counter::{measure, opt_out};
 use bytes::Bytes;
-use roundhouse_matching::{Matching, Side};
+use roundhouse_matching::{Exact, Matching, Side};
 use roundhouse_model::{Batch, CellId, Grid, LaneSet, Op, Round, Update, mix};
 use roundhouse_rounds::{Cell, Change, Forecast, Measure, Moment, Outcome, Setup, Step, View};
 use roundhouse_workload::Workload;
@@ -60,6 +60,14 @@ impl Weighed {
     fn with_weights(rows: u16, columns: u16, cell_bytes_max: u64, is_weighted: bool) -> Self {
         let grid = Grid::new(rows, columns);
         let measure = matching(Setup { seed: 1, grid, cell_bytes_max, epsilon_thousandths: 100 }).weighted(is_weighted);
+        Self::of(measure)
+    }
+
+    fn exact(is_weighted: bool) -> Self {
+        Self::of(Self::with_weights(1, 1, 1 << 20, is_weighted).measure.solved_exactly(Exact::default()))
+    }
+
+    fn of(measure: Matching) -> Self {
         let cell = |id| {
             let (mut cell, mut account) =
                 (None, Account { quota_bytes: measure.empty().cell_bytes, ..Account::default() });
@@ -67,7 +75,7 @@ impl Weighed {
             (cell, account)
         };
         Self {
-            cells: grid.cells().map(cell).collect(),
+            cells: measure.setup().grid.cells().map(cell).collect(),
             outcome: measure.empty(),
             measure,
             batch: Batch(0),
@@ -191,6 +199,32 @@ fn no_shape_outgrows_its_room() {
         side_by_side(SHAPES, |shape| {
             fill_and_drain(Weighed::new(rows, columns, cell_bytes_max), &(0..60_000).map(shape).collect::<Vec<_>>());
         });
+    });
+}
+
+#[test]
+fn no_shape_outgrows_its_room_in_the_exact_solver() {
+    side_by_side(SHAPES, |shape| fill_and_drain(Weighed::exact(false), &Vec::from_iter((0..60_000).map(shape))));
+}
+
+#[test]
+fn fleets_claims_and_moves_stay_within_the_exact_solvers_room() {
+    side_by_side([2, 20, 5000], |capacity| {
+        let (mut cell, count) = (Weighed::exact(true), 40_000);
+        let carriers = count / capacity;
+        let capacities = || (0..carriers).map(|right| Update::capacity(right, capacity as u32));
+        let pairs = || (0..count).map(|i| Update::weighted(i, i % carriers, 10));
+        cell.run(&Vec::from_iter(capacities().chain(pairs())));
+        let bid = |i: u64| Update::weighted(i, mix(i) % carriers, 10_000 << (mix(!i) % 12));
+        cell.run(&Vec::from_iter((0..count).map(bid)));
+        cell.reload();
+        let mut grid = Weighed::with_weights(2, 2, 1 << 20, true);
+        cell.move_to(&mut grid);
+        grid.move_to(&mut Weighed::exact(true));
+
+        let (mut booked, claims) = (Weighed::exact(true), pairs().map(|it| Update::claimed_pair(it.src, it.dst, 7)));
+        booked.run(&Vec::from_iter(capacities().chain(pairs()).chain(claims)));
+        booked.run(&Vec::from_iter(pairs().map(|it| Update::release(it.src, it.dst, 7))));
     });
 }
 

@@ -38,14 +38,16 @@ pub struct City {
 }
 
 impl City {
-    pub fn new(edges: usize, cars_per_load: f64, seed: u64) -> Self {
+    /// If it `has_centre`, every second load waits in the quarter of its area around the middle.
+    pub fn new(edges: usize, cars_per_load: f64, has_centre: bool, seed: u64) -> Self {
         let car_count = (edges as f64 / DEGREE).ceil();
         let load_count = (car_count / cars_per_load).ceil() as usize;
         let side = (load_count as f64 * std::f64::consts::PI / DEGREE).sqrt();
         let (blocks, cars) = (vec![Vec::new(); (side as usize + 1).pow(2)], vec![Car::default(); car_count as usize]);
         let mut city = Self { side, blocks, load_count, cars, placed: 0, dice: Dice::new(seed, "city") };
         for load in 0..load_count as u64 {
-            let at @ [x, y] = city.anywhere();
+            let is_central = has_centre && load % 2 == 0;
+            let at @ [x, y] = city.anywhere().map(|along| if is_central { side / 4.0 + along / 2.0 } else { along });
             city.blocks[x as usize + y as usize * (side as usize + 1)].push((load, at));
         }
         city

@@ -120,17 +120,22 @@ pub const FAMILIES: &[Family] = &[
     Family {
         name: "city",
         about: "Cars drive about, five to four loads, and the matching minimises the time to the pickups",
-        make: |edges, seed| city(edges, 1.25, seed),
+        make: |edges, seed| city(edges, 1.25, false, seed),
     },
     Family {
         name: "city-short",
         about: "The same with four cars to five loads",
-        make: |edges, seed| city(edges, 0.8, seed),
+        make: |edges, seed| city(edges, 0.8, false, seed),
+    },
+    Family {
+        name: "city-crowded",
+        about: "Five cars to four loads, but the centre has too few and the outskirts too many",
+        make: |edges, seed| city(edges, 1.25, true, seed),
     },
 ];
 
-fn city(edges: usize, cars_per_load: f64, seed: u64) -> Workload {
-    Workload::new(City::new(edges, cars_per_load, seed), edges, seed)
+fn city(edges: usize, cars_per_load: f64, has_centre: bool, seed: u64) -> Workload {
+    Workload::new(City::new(edges, cars_per_load, has_centre, seed), edges, seed)
         .with_costs()
         .with_tariff(Tariff::Given)
         .with_volatility(0.0)

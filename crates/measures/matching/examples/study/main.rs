@@ -16,7 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use grid::{Job, TimedGrid};
-use roundhouse_matching::{Matching, Summary};
+use roundhouse_matching::{Exact, Exactness, Matching, Summary};
 use roundhouse_model::{Grid, Op, Update};
 use roundhouse_rounds::{Change, Setup};
 use roundhouse_workload::reference::{Graph, Indexed, Pairs};
@@ -32,11 +32,14 @@ struct Flags {
     /// The mean degree of a planted graph.
     #[arg(long)]
     degree: Option<usize>,
-    /// The least gain for which the auction undoes a pair.
-    #[arg(long, default_value_t = 0)]
-    switch_cost: u32,
+    /// The least gain for which a pair is undone.
+    #[arg(long)]
+    switch_cost: Option<u32>,
+    /// Use the exact solver, on one cell.
+    #[arg(long)]
+    exact: bool,
     /// Rows by columns.
-    #[arg(long, default_value = "7x7")]
+    #[arg(long, default_value = "7x7", default_value_if("exact", "true", "1x1"), conflicts_with = "exact")]
     grid: String,
     #[arg(long, default_value_t = 44)]
     cell_mib: u64,
@@ -88,6 +91,7 @@ struct Flags {
 /// One job's figures.
 struct Row {
     summary: Summary,
+    is_exact: bool,
     exchanges: u32,
     updates: usize,
     /// The pairs that ended with their edges, and those that ended although their edges stayed.
@@ -128,6 +132,7 @@ impl Study {
         let seconds = slowest.iter().sum::<Duration>().as_secs_f64() + waits_s;
         self.rows.push(Row {
             summary,
+            is_exact: Exactness::decode(&outcome.summary).is_some_and(|it| it.is_exact),
             exchanges,
             updates: updates.len(),
             undone,
@@ -275,6 +280,9 @@ impl Study {
             print!("  cost {:.3} of the best's, with {} fewer pairs", mean((size, weight)) / mean(best), best.0 - size);
             print!("; greedy's {:.3}, with {}", mean(greedy) / mean(best), best.0 - greedy.0);
         }
+        if self.flags.exact {
+            print!("  exact {}", rows.iter().filter(|row| row.is_exact).count());
+        }
         print!("  waiting {}", self.waiting_count());
         print!("  wait for 3, 4, 5 results {:.1?}%", self.waits.take_percents([3, 4, 5]));
         print!("  exchanges {}/{}", exchanges[rows.len() / 2], exchanges[rows.len() - 1]);
@@ -304,9 +312,11 @@ fn main() -> Result<()> {
     let grid = Grid::new(rows.parse()?, columns.parse()?);
     let setup = Setup { seed: flags.seed, grid, cell_bytes_max: flags.cell_mib << 20, epsilon_thousandths: 100 };
     let workload = graphs::source(&flags.graph, flags.edges, flags.degree, flags.seed)?;
-    let grid = TimedGrid::new(
-        Matching::new(setup).weighted(workload.is_weighted()).with_costs(workload.unmatched_cost(), flags.switch_cost),
-    );
+    let measure = Matching::new(setup)
+        .weighted(workload.is_weighted())
+        .with_costs(workload.unmatched_cost(), flags.switch_cost.unwrap_or(0));
+    let exact = Exact { switch_cost: flags.switch_cost, ..Exact::default() };
+    let grid = TimedGrid::new(if flags.exact { measure.solved_exactly(exact) } else { measure });
     let (graph, pairs) = (Graph::new(workload.is_weighted()).with_costs(workload.unmatched_cost()), Pairs::default());
     let mut study =
         Study { flags, workload, grid, graph, pairs, rows: Vec::new(), waits: Waits::default(), unfinished: false };

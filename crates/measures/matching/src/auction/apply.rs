@@ -9,8 +9,9 @@ use roundhouse_model::{Op, Update};
 use roundhouse_rounds::EdgeChange;
 
 use super::market::Market;
+use crate::facts::{Timed, ends};
 use crate::layout::Side;
-use crate::store::{BUNCH, COUNTED_CAPACITY, Flag, Link, Slot, Usage};
+use crate::store::{Adjacency, BUNCH, COUNTED_CAPACITY, Expiry, Flag, Ids, Link, Marks, Slot, Usage};
 use crate::summary::{capacity_term, edge_term};
 use crate::weight::Weight;
 
@@ -119,33 +120,6 @@ impl<W: Weight> Market<W> {
         Side::BOTH.map(|side| found[side].unwrap_or_else(|| self.admit(side, ids[side])))
     }
 
-    pub(super) fn delete_all(&mut self, side: Side, slot: Slot, report: &mut impl FnMut(EdgeChange)) {
-        // The links are set aside, so that the method can have the rest of the store for each pair among them.
-        let adjacency = self.sides[side].adjacency.set_aside();
-        let mut links = adjacency.links(slot);
-        loop {
-            let (far, mut bunch, mut len) = (&self.sides[side.other()], [Link::default(); BUNCH], 0);
-            for (kept, link) in bunch.iter_mut().zip(&mut links) {
-                far.ids.prefetch(link.neighbour());
-                far.adjacency.prefetch_head(link.neighbour());
-                (*kept, len) = (link, len + 1);
-            }
-            bunch[..len].iter().for_each(|link| far.adjacency.prefetch_links(link.neighbour(), slot));
-            for &link in &bunch[..len] {
-                self.sides[side.other()].unlink(link.neighbour(), slot).expect("an edge has a link at both ends");
-                let slots = side.arrange(slot, link.neighbour());
-                self.note_deleted(slots, self.ids(slots), link, report);
-            }
-            if len < BUNCH {
-                break;
-            }
-        }
-        let near = &mut self.sides[side];
-        near.adjacency = adjacency;
-        near.adjacency.clear(slot);
-        near.queues.idle.set(slot);
-    }
-
     #[inline]
     fn note_deleted(&mut self, slots: [Slot; 2], ids: [u64; 2], link: Link<W>, report: &mut impl FnMut(EdgeChange)) {
         self.count_edge(ids, link.weight(), false);
@@ -154,14 +128,6 @@ impl<W: Weight> Market<W> {
             self.forget_claim_terms(slots[Side::Left], ids);
             self.pair_deleted(slots, link.weight());
         }
-    }
-
-    #[inline]
-    pub(super) fn delete(&mut self, [load, carrier]: [Slot; 2], ids: [u64; 2], report: &mut impl FnMut(EdgeChange)) {
-        let [loads, carriers] = &mut self.sides;
-        let Some(link) = loads.unlink(load, carrier) else { return };
-        carriers.unlink(carrier, load).expect("an edge has a link at both ends");
-        self.note_deleted([load, carrier], ids, link, report);
     }
 
     /// Every cell of the column is told, and keeps a record of a fleet whether or not it has edges there.
@@ -199,8 +165,76 @@ impl<W: Weight> Market<W> {
     }
 }
 
-/// The ids that an update names on each side. On a side where it names none, the id is of no account.
-#[inline]
-fn ends(update: &Update) -> [u64; 2] {
-    if update.op.is_on_right() { [0, update.src] } else { [update.src, update.dst] }
+impl<W: Weight> Timed<W> for Market<W> {
+    fn expiry(&mut self) -> &mut Expiry {
+        &mut self.expiry
+    }
+
+    fn ids_on(&self, side: Side) -> &Ids {
+        &self.sides[side].ids
+    }
+
+    fn adjacency(&self, side: Side) -> &Adjacency<W> {
+        &self.sides[side].adjacency
+    }
+
+    fn doomed(&mut self, side: Side) -> (&Adjacency<W>, &mut Marks) {
+        let [loads, carriers] = &mut self.sides;
+        ([&loads.adjacency, &carriers.adjacency][side], &mut loads.queues.doomed)
+    }
+
+    fn keeps_edge(&self, [left, right]: [u64; 2]) -> bool {
+        self.layout.cell_of(left, right) == self.cell()
+    }
+
+    fn holder(&self, [load, carrier]: [Slot; 2]) -> Option<u64> {
+        self.owner(load).filter(|_| self.mate(load) == Some(carrier) && self.holds_claim(load))
+    }
+
+    fn may_be_claimed(link: Link<W>) -> bool {
+        link.is_paired()
+    }
+
+    fn released(&mut self, load: Slot) {
+        match self.partner(Side::Left, load) {
+            Some(link) => self.end_claim(load, link.weight()),
+            None if self.sides[Side::Left].queues.unannounced.has(load) => self.unbook_load(load),
+            None => {}
+        }
+    }
+
+    #[inline]
+    fn delete(&mut self, [load, carrier]: [Slot; 2], ids: [u64; 2], report: &mut impl FnMut(EdgeChange)) {
+        let [loads, carriers] = &mut self.sides;
+        let Some(link) = loads.unlink(load, carrier) else { return };
+        carriers.unlink(carrier, load).expect("an edge has a link at both ends");
+        self.note_deleted([load, carrier], ids, link, report);
+    }
+
+    fn delete_all(&mut self, side: Side, slot: Slot, report: &mut impl FnMut(EdgeChange)) {
+        // The links are set aside, so that the method can have the rest of the store for each pair among them.
+        let adjacency = self.sides[side].adjacency.set_aside();
+        let mut links = adjacency.links(slot);
+        loop {
+            let (far, mut bunch, mut len) = (&self.sides[side.other()], [Link::default(); BUNCH], 0);
+            for (kept, link) in bunch.iter_mut().zip(&mut links) {
+                far.ids.prefetch(link.neighbour());
+                far.adjacency.prefetch_head(link.neighbour());
+                (*kept, len) = (link, len + 1);
+            }
+            bunch[..len].iter().for_each(|link| far.adjacency.prefetch_links(link.neighbour(), slot));
+            for &link in &bunch[..len] {
+                self.sides[side.other()].unlink(link.neighbour(), slot).expect("an edge has a link at both ends");
+                let slots = side.arrange(slot, link.neighbour());
+                self.note_deleted(slots, self.ids(slots), link, report);
+            }
+            if len < BUNCH {
+                break;
+            }
+        }
+        let near = &mut self.sides[side];
+        near.adjacency = adjacency;
+        near.adjacency.clear(slot);
+        near.queues.idle.set(slot);
+    }
 }

@@ -1,5 +1,6 @@
 //! One cell of the auction: its state between jobs, and what the runtime may ask of it.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
@@ -8,15 +9,18 @@ use roundhouse_rounds::{
     Cell, EdgeChange, Format, Incremental, Loader, Measure, Moment, Neighbour, Saver, Step, Stripes, Unsaved, View,
 };
 
-use super::applied::Applied;
 use super::calls::Agenda;
 use super::job::Carried;
 use super::market::Market;
 use super::rules::UNIT;
 use super::step::Progress;
+use crate::applied::Applied;
 use crate::claims::Claims;
+use crate::facts::Timed;
+use crate::forecast::Census;
 use crate::mail::{Inbox, Peers};
 use crate::probe::Probe;
+use crate::store::{Slot, Stored};
 use crate::weight::Weight;
 use crate::{Matching, Side};
 
@@ -35,6 +39,8 @@ pub struct AuctionCell<W> {
     state: State<W>,
     peers: Peers,
     job: Option<Progress<W>>,
+    /// See [`Market::imported`].
+    tight: BTreeSet<Slot>,
 }
 
 impl<W: Weight> AuctionCell<W> {
@@ -42,7 +48,12 @@ impl<W: Weight> AuctionCell<W> {
         let (mut market, peers) = (Market::new(measure.layout, id), Peers::of(&measure.layout, id));
         market.unmatched_cost = measure.unmatched_cost;
         let (agenda, claims, carried, applied) = Default::default();
-        Self { state: State { measure, market, agenda, claims, carried, applied }, peers, job: None }
+        Self {
+            state: State { measure, market, agenda, claims, carried, applied },
+            peers,
+            job: None,
+            tight: BTreeSet::new(),
+        }
     }
 
     pub fn load(measure: Matching, id: CellId, saved: &mut dyn Read) -> io::Result<Self> {
@@ -53,6 +64,7 @@ impl<W: Weight> AuctionCell<W> {
         state.market.load_head(&mut loader)?;
         loader.finish()?;
         state.market.load_increments(saved)?;
+        state.market.finish_loading()?;
         state.applied = Applied::from(state.market.contents());
         Ok(cell)
     }
@@ -65,7 +77,8 @@ impl<W: Weight> Cell for AuctionCell<W> {
 
     fn apply_and_report(&mut self, updates: &[Update], report: &mut dyn FnMut(EdgeChange)) {
         let State { market, claims, applied, .. } = &mut self.state;
-        applied.apply(market, updates, report);
+        market.apply(updates, &mut self.tight, &mut applied.counting(report));
+        applied.count(updates, std::mem::take(&mut market.expiry.ran_out));
         updates.iter().filter(|it| it.op == Op::Claim).for_each(|it| claims.note(&market.layout, market.here, it));
     }
 
@@ -98,6 +111,7 @@ impl<W: Weight> Cell for AuctionCell<W> {
         let step = job.step(&mut self.state, at, Inbox::new(&self.peers, messages), view);
         if matches!(step, Step::Done(_)) {
             self.state.market.settle_claim_terms();
+            self.tight.clear();
             (self.job, self.state.applied) = (None, Applied::from(self.state.market.contents()));
         }
         step
@@ -124,7 +138,16 @@ impl<W: Weight> Cell for AuctionCell<W> {
     }
 
     fn forecast(&self, successor: &dyn Measure) -> Vec<u64> {
-        crate::forecast::count(&self.state.market, successor.setup())
+        let market = &self.state.market;
+        let mut census = Census::new(&market.layout, successor.setup());
+        for side in Side::BOTH {
+            let (near, far) = (&market.sides[side], &market.sides[side.other()]);
+            for slot in near.occupied() {
+                let neighbours = near.adjacency.links(slot).map(|link| far.ids.id(link.neighbour()));
+                census.count_vertex(side, near.ids.id(slot), near.record(slot), neighbours);
+            }
+        }
+        census.finish(market.deadline_updates().chain(market.expiry.offers()))
     }
 }
 

@@ -74,15 +74,6 @@ impl<W: Weight> Market<W> {
         self.has_claim(load) || (self.sides[Side::Left].queues.unannounced.has(load) && self.owner(load).is_some())
     }
 
-    /// The owner of a load's claim has released it.
-    pub fn released(&mut self, load: Slot) {
-        match self.partner(Side::Left, load) {
-            Some(link) => self.end_claim(load, link.weight()),
-            None if self.sides[Side::Left].queues.unannounced.has(load) => self.unbook_load(load),
-            None => {}
-        }
-    }
-
     pub fn capacity_set(&mut self, carrier: Slot, old: Usage) {
         let carriers = &mut self.sides[Side::Right];
         let (new, ask) = (carriers.usage(carrier), carriers.record(carrier).ask());

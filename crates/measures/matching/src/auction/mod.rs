@@ -47,7 +47,6 @@
 //! - **Bounded.** Everything that is sent has a quota, and every queue is one bit a vertex.
 //! - **Repeatable.** Every choice is a hash of the seed, the batch and the item.
 
-mod applied;
 mod apply;
 mod bids;
 mod bound;
@@ -56,7 +55,6 @@ mod cell;
 mod claims;
 mod copies;
 mod early;
-mod expiry;
 mod fill;
 mod fleets;
 mod job;

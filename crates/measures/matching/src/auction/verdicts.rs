@@ -11,10 +11,11 @@ use roundhouse_rounds::View;
 use super::market::Market;
 use super::messages::{OBSTACLES, Obstacle, PairChange, REQUESTS, ROOMS, Request, Room};
 use crate::claims::{Claims, Reason, refuse};
+use crate::facts::judge;
 use crate::layout::Side;
 use crate::lists::collect;
 use crate::mail::{Inbox, Outbox};
-use crate::messages::{Claim, ClaimedPair};
+use crate::messages::{Claim, ClaimedPair, Refusal};
 use crate::store::{Flag, Slot, Sums};
 use crate::summary::digest_term;
 use crate::weight::Weight;
@@ -49,10 +50,8 @@ impl<W: Weight> Market<W> {
         }
     }
 
-    /// Sends the first of this cell's `own` claims on each edge, and refuses those that have none.
-    fn send_requests(&mut self, mut own: Vec<Claim>, outbox: &mut Outbox) {
-        own.sort_unstable_by_key(|claim| (claim.pair.left, claim.pair.right, claim.ranks[0]));
-        own.dedup_by_key(|claim| (claim.pair.left, claim.pair.right));
+    /// Sends this cell's `own` claims, and refuses those that have no edge.
+    fn send_requests(&mut self, own: Vec<Claim>, outbox: &mut Outbox) {
         for Claim { pair, ranks, .. } in own {
             let Some((slots, link)) = self.find([pair.left, pair.right]).and_then(|it| Some((it, self.link(it)?)))
             else {
@@ -105,33 +104,13 @@ impl Verdicts {
         let mut rooms = BTreeMap::new();
         inbox.read(Side::Right, ROOMS).for_each(|it| *rooms.entry((it.side, it.id)).or_insert(1) += it.change);
         let room = |side: Side, id| rooms.get(&(side as u8, id)).copied().unwrap_or(1);
-        let mut unless = |reason: Option<Reason>, pair: ClaimedPair| {
-            let is_home = market.layout.home(Side::Left, pair.left) == market.cell();
-            reason.filter(|_| is_home).into_iter().for_each(|reason| claims.note_refusal(reason.to(pair)));
-            reason.is_none()
+        let mut granted = collect(|| inbox.read(Side::Right, REQUESTS));
+        let refuse = |refusal: Refusal| {
+            if market.layout.home(Side::Left, refusal.left) == market.cell() {
+                claims.note_refusal(refusal);
+            }
         };
-
-        let (mut granted, mut last_load) = (collect(|| inbox.read(Side::Right, REQUESTS)), None);
-        granted.sort_unstable_by_key(|it| (it.pair.left, it.ranks[0]));
-        granted.retain(|&Request { pair, .. }| match (room(Side::Left, pair.left), room(Side::Right, pair.right)) {
-            (..1, _) => unless(Some(Reason::LeftTaken), pair),
-            (_, ..1) => unless(Some(Reason::RightFull), pair),
-            _ => unless((last_load.replace(pair.left) == Some(pair.left)).then_some(Reason::Contended), pair),
-        });
-
-        granted.sort_unstable_by_key(|it| (it.pair.right, it.ranks[1]));
-        let (mut carrier, mut count) = (None, 0);
-        granted.retain(|&Request { pair, .. }| {
-            let counted = pair.right;
-            #[cfg(feature = "planted-bugs")]
-            let counted = (
-                counted,
-                crate::planted::is_planted(crate::planted::Bug::DoubleGrant)
-                    .then(|| market.layout.line(Side::Left, pair.left)),
-            );
-            count = if carrier.replace(counted) == Some(counted) { count + 1 } else { 1 };
-            unless((count > room(Side::Right, pair.right)).then_some(Reason::RightFull), pair)
-        });
+        judge(&market.layout, &mut granted, |&Request { pair, ranks, .. }| Claim { pair, ranks }, room, refuse);
 
         let overfills = granted.chunk_by(|a, b| a.pair.right == b.pair.right).any(|same| {
             same[0].is_fleet == 1 && same.iter().filter(|it| it.is_pair == 0).count() > same[0].spare.into()

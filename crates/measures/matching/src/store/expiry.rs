@@ -2,8 +2,8 @@
 
 use roundhouse_model::{Op, Term, Update};
 
-use super::Store;
 use super::deadlines::{Deadlines, PINS};
+use super::{Marks, Store};
 use crate::layout::Side;
 use crate::weight::Weight;
 
@@ -43,6 +43,15 @@ impl Expiry {
         ops.into_iter().chain([PINS[side]]).any(|op| self.deadlines.has((op, [vertex, 0])))
     }
 
+    /// The time before which nothing runs out.
+    ///
+    /// A `doomed` edge, which goes with its claim, counts as a deadline that never comes. So a backup sees from the log alone, by the
+    /// times in it, that a release may do more than end a claim.
+    pub fn first_ms(&self, doomed: &Marks) -> Option<u64> {
+        let never_ms = (doomed.count() > 0).then_some(Term::UNTIL_MAX);
+        [self.deadlines.first_ms(), self.first_offer_ms, never_ms].into_iter().flatten().min()
+    }
+
     /// Whether inserts of this edge do nothing.
     #[inline]
     pub fn bars(&self, ids @ [left, right]: [u64; 2]) -> bool {
@@ -65,13 +74,8 @@ pub fn deadline_ms(urgency: u64) -> Option<u64> {
 
 impl<W: Weight, M> Store<W, M> {
     /// A figure whose maximum over all cells gives the [`deadline_ms`] of the graph.
-    ///
-    /// An edge that goes with its claim counts as a deadline that never comes. So a backup sees from the log alone, by the
-    /// times in it, that a release may do more than end a claim.
     pub fn urgency(&self) -> u64 {
-        let never_ms = (self.sides[Side::Left].queues.doomed.count() > 0).then_some(Term::UNTIL_MAX);
-        let times_ms = [self.expiry.deadlines.first_ms(), self.expiry.first_offer_ms, never_ms];
-        times_ms.into_iter().flatten().min().map_or(0, |first_ms| !first_ms)
+        self.expiry.first_ms(&self.sides[Side::Left].queues.doomed).map_or(0, |first_ms| !first_ms)
     }
 
     /// The updates that would make this cell's share of the deadlines again, after those for its pairs. A vertex's home speaks for it.

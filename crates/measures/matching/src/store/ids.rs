@@ -16,7 +16,7 @@ pub struct Ids {
     /// Secret even from those who know the cluster's seed, so that nobody can choose ids that crowd one bucket. It only
     /// decides where in the index a slot is listed, which no result or checkpoint depends on.
     secret: Coin,
-    pub(super) ids: Tracked<u64>,
+    pub ids: Tracked<u64>,
     index: Index,
 }
 
@@ -94,25 +94,25 @@ impl Ids {
 
     /// Puts an id that has no slot in a vacant one.
     #[inline]
-    pub(super) fn occupy(&mut self, slot: Slot, id: u64) {
+    pub fn occupy(&mut self, slot: Slot, id: u64) {
         self.ids[slot] = id;
         self.index.insert(self.hash(id), slot);
     }
 
     #[inline]
-    pub(super) fn vacate(&mut self, slot: Slot) {
+    pub fn vacate(&mut self, slot: Slot) {
         let id = std::mem::take(&mut self.ids[slot]);
         self.index.remove(self.hash(id), slot);
     }
 
     /// Drops the vacant slots, and moves the others down.
-    pub(super) fn compact(&mut self, is_vacant: impl Fn(Slot) -> bool) {
+    pub fn compact(&mut self, is_vacant: impl Fn(Slot) -> bool) {
         self.ids.retain(|slot, _| !is_vacant(slot));
         self.rebuild_index(|_| false);
     }
 
     /// Drops the slots from `len` on, which must be the vacant ones.
-    pub(super) fn truncate(&mut self, len: Slot) {
+    pub fn truncate(&mut self, len: Slot) {
         self.ids.truncate(len);
         if self.index.is_too_large_for(len as usize) {
             // With room for fewer, or a cell that keeps shrinking would do this in every job.
@@ -142,7 +142,7 @@ impl Ids {
     }
 
     /// Makes ids that have been loaded findable.
-    pub(super) fn restore_index(&mut self, is_vacant: impl Fn(Slot) -> bool) {
+    pub fn restore_index(&mut self, is_vacant: impl Fn(Slot) -> bool) {
         self.rebuild_index(is_vacant);
     }
 }

@@ -25,13 +25,14 @@ use smallvec::SmallVec;
 
 pub use account::{Account, Duals, THRESHOLDS};
 pub use adjacency::{Adjacency, Link, Links};
-use changes::Tracked;
+pub use changes::{Striped, Tracked};
 pub use deadlines::PINS;
 pub use expiry::{Expiry, deadline_count, deadline_ms};
 pub use ids::Ids;
-pub use marks::Marks;
+pub use marks::{Gaps, Marks};
 pub use queues::Queues;
 pub use record::{AGE_MAX, Flag, Mate, Record, Usage};
+pub use saved::Stored;
 pub use vertices::Vertices;
 
 use crate::layout::{Layout, Position, Side};

@@ -10,47 +10,36 @@ use crate::weight::Weight;
 
 const INCREMENT_FORMAT: Format = *b"stripes1";
 
-impl<W: Weight, M> Store<W, M> {
+/// Arrays that are saved together.
+pub trait Stored {
     /// All that is saved in increments. Anything that grows with the graph belongs here, and not in the head.
-    fn striped(&self) -> impl Iterator<Item = &dyn Striped> {
-        self.sides.iter().flat_map(|side| side.striped()).chain([&self.mates, self.expiry.deadlines.striped()])
-    }
+    fn striped(&self) -> impl Iterator<Item = &dyn Striped>;
 
-    fn striped_mut(&mut self) -> impl Iterator<Item = &mut dyn Striped> {
-        self.sides
-            .iter_mut()
-            .flat_map(|side| side.striped_mut())
-            .chain([&mut self.mates, self.expiry.deadlines.striped_mut()])
-    }
+    fn striped_mut(&mut self) -> impl Iterator<Item = &mut dyn Striped>;
 
-    pub fn unsaved(&self) -> Unsaved {
-        self.striped().map(Striped::unsaved).sum()
-    }
-
-    pub fn forget_changes(&mut self) {
-        self.striped_mut().for_each(Striped::forget_changes);
-    }
-
-    /// Writes the head of the store between two jobs.
-    pub fn save_head(&self, saver: &mut Saver) -> io::Result<()> {
+    fn save_lens(&self, saver: &mut Saver) -> io::Result<()> {
         self.striped().try_for_each(|part| saver.record(part.len()))?;
-        saver.seal()?;
-        saver.record(self.sums)?;
-        self.sides.iter().try_for_each(|side| side.save_head(saver))
+        saver.seal()
     }
 
-    /// Reads what [`Store::save_head`] wrote into this store, which must be new.
-    pub fn load_head(&mut self, loader: &mut Loader) -> io::Result<()> {
+    /// Reads what [`Stored::save_lens`] wrote, and makes so many slots in these arrays, which must be new.
+    fn load_lens(&mut self, loader: &mut Loader) -> io::Result<()> {
         let lens = self.striped().map(|_| loader.record()).collect::<io::Result<Vec<u32>>>()?;
         loader.check_seal()?;
         ensure(lens.iter().all(|&len| len <= SLOTS_MAX), "it has too many slots")?;
         self.striped_mut().zip(lens).for_each(|(part, len)| part.begin_loading(len));
-        ensure(self.mates.len() == self.sides[0].ids.slots(), "its sizes differ")?;
-        self.sums = loader.record()?;
-        self.sides.iter_mut().try_for_each(|side| side.load_head(loader))
+        Ok(())
     }
 
-    pub fn save_increment(&self, stripes: Stripes, out: &mut dyn Write) -> io::Result<()> {
+    fn unsaved(&self) -> Unsaved {
+        self.striped().map(Striped::unsaved).sum()
+    }
+
+    fn forget_changes(&mut self) {
+        self.striped_mut().for_each(Striped::forget_changes);
+    }
+
+    fn save_increment(&self, stripes: Stripes, out: &mut dyn Write) -> io::Result<()> {
         let mut saver = Saver::new(out, INCREMENT_FORMAT)?;
         saver.record(stripes)?;
         let mut packer = Packer::new(&mut saver);
@@ -60,7 +49,7 @@ impl<W: Weight, M> Store<W, M> {
     }
 
     /// Reads increments, from the newest back, into a store that has its head.
-    pub fn load_increments(&mut self, saved: &mut dyn Read) -> io::Result<()> {
+    fn load_increments(&mut self, saved: &mut dyn Read) -> io::Result<()> {
         let (mut coverage, mut is_whole) = (Coverage::default(), false);
         while !is_whole {
             let mut loader = Loader::new(saved, INCREMENT_FORMAT)?;
@@ -71,6 +60,41 @@ impl<W: Weight, M> Store<W, M> {
         }
         ensure(self.striped().all(|part| part.loaded_count() == part.len().into()), "its increments leave gaps")?;
         self.forget_changes();
+        Ok(())
+    }
+}
+
+impl<W: Weight, M> Stored for Store<W, M> {
+    fn striped(&self) -> impl Iterator<Item = &dyn Striped> {
+        self.sides.iter().flat_map(|side| side.striped()).chain([&self.mates, self.expiry.deadlines.striped()])
+    }
+
+    fn striped_mut(&mut self) -> impl Iterator<Item = &mut dyn Striped> {
+        self.sides
+            .iter_mut()
+            .flat_map(|side| side.striped_mut())
+            .chain([&mut self.mates, self.expiry.deadlines.striped_mut()])
+    }
+}
+
+impl<W: Weight, M> Store<W, M> {
+    /// Writes the head of the store between two jobs.
+    pub fn save_head(&self, saver: &mut Saver) -> io::Result<()> {
+        self.save_lens(saver)?;
+        saver.record(self.sums)?;
+        self.sides.iter().try_for_each(|side| side.save_head(saver))
+    }
+
+    /// Reads what [`Store::save_head`] wrote into this store, which must be new.
+    pub fn load_head(&mut self, loader: &mut Loader) -> io::Result<()> {
+        self.load_lens(loader)?;
+        ensure(self.mates.len() == self.sides[0].ids.slots(), "its sizes differ")?;
+        self.sums = loader.record()?;
+        self.sides.iter_mut().try_for_each(|side| side.load_head(loader))
+    }
+
+    /// Makes what is not saved, once all increments have been read.
+    pub fn finish_loading(&mut self) -> io::Result<()> {
         self.expiry.deadlines.finish_loading()?;
         self.sides.iter_mut().try_for_each(|side| side.finish_loading(self.sums.edges.count))
     }

@@ -1,10 +1,12 @@
 //! A grid whose every result is compared with the plain sequential model.
 
+mod exactness;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash};
 use std::sync::Arc;
 
-use roundhouse_matching::{Batching, Matching, Summary, Table};
+use roundhouse_matching::{Batching, Exact, Exactness, Matching, Summary, Table};
 use roundhouse_model::{Batch, Coin, FormatVersion, Grid, Op, Update};
 use roundhouse_rounds::{JobReport, Lockstep, Moment, Setup};
 use roundhouse_workload::reference::{Graph, digest};
@@ -60,6 +62,7 @@ pub struct Checked {
     setup: Setup,
     is_weighted: bool,
     batch: Batch,
+    past: exactness::Past,
 }
 
 impl Checked {
@@ -68,10 +71,10 @@ impl Checked {
     }
 
     pub fn with_weights(setup: Setup, is_weighted: bool) -> Self {
-        let (pairs, claims, optimum, summary, batch, unfinished, mail) = Default::default();
+        let (pairs, claims, optimum, summary, batch, unfinished, mail, past) = Default::default();
         let (measure, graph) = (matching(setup).weighted(is_weighted), Graph::new(is_weighted));
         let grid = Lockstep::new(Arc::new(measure.clone()));
-        Self { grid, measure, pairs, claims, optimum, summary, graph, unfinished, mail, setup, is_weighted, batch }
+        Self { grid, measure, pairs, claims, optimum, summary, graph, unfinished, mail, setup, is_weighted, batch, past }
     }
 
     /// A new grid with costs.
@@ -80,6 +83,12 @@ impl Checked {
         let measure = plain.measure.with_costs(unmatched_cost, switch_cost);
         let graph = plain.graph.with_costs(unmatched_cost);
         Self { grid: Lockstep::new(Arc::new(measure.clone())), measure, graph, ..plain }
+    }
+
+    /// The same new cell with the exact solver.
+    pub fn solved_exactly(self, exact: Exact) -> Self {
+        let measure = self.measure.solved_exactly(exact);
+        Self { grid: Lockstep::new(Arc::new(measure.clone())), measure, ..self }
     }
 
     /// Runs one job, and checks all that is promised of its result.
@@ -95,6 +104,13 @@ impl Checked {
             inbox.hash(&mut self.mail);
         };
         let (report, before) = (self.grid.run_watched(self.batch, sent, ends), (self.summary, self.claims.clone()));
+        let exactness = Exactness::decode(&report.outcome.summary);
+        self.past = exactness.map_or_else(Default::default, |_| exactness::Past {
+            pairs: self.pairs.clone(),
+            claims: self.claims.clone(),
+            capacities: self.graph.capacities().collect(),
+            removed: BTreeSet::new(),
+        });
         updates.iter().for_each(|&update| self.apply(update));
         self.check_claims(updates);
         if !updates.is_empty() {
@@ -124,6 +140,7 @@ impl Checked {
         if super::BATCHING == Batching::Manual && !is_import && FormatVersion::in_use() > FormatVersion(15) {
             assert_eq!(self.waiting_count(), 0, "{at:?}: a manual batch has left a free load beside a spare place");
         }
+        exactness.inspect(|&exactness| self.check_exactness(exactness));
         report
     }
 
@@ -134,7 +151,10 @@ impl Checked {
             Op::ClaimedPair => _ = claims.insert(pair, update.owner),
             // That is how a capacity of 1 is exported for a carrier with more claims.
             Op::Capacity if update.weight > Update::CAPACITY_MAX => {}
-            _ => self.graph.apply_watching(update, |edge| _ = claims.remove(&edge)),
+            _ => self.graph.apply_watching(update, |edge| {
+                claims.remove(&edge);
+                self.past.removed.extend(self.past.pairs.get(&edge));
+            }),
         }
     }
 

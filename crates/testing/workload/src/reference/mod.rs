@@ -13,6 +13,7 @@ mod pairs;
 mod problem;
 mod random_paths;
 mod recall;
+mod steady;
 mod timetable;
 
 pub use arcs::{Arcs, Centrality};
@@ -23,6 +24,7 @@ pub use network::Network;
 pub use pairs::{Invalid, Pairs};
 pub use problem::{Problem, Solution};
 pub use recall::recall;
+pub use steady::Switch;
 pub use timetable::Timetable;
 
 use crate::Edge;

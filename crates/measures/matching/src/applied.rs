@@ -1,14 +1,10 @@
 //! What the updates of the coming job have done to one cell, as far as its room depends on that.
 
-use std::collections::BTreeSet;
-
 use roundhouse_model::{Op, Update};
 use roundhouse_rounds::EdgeChange;
 
-use super::market::Market;
 use crate::budget::Budget;
-use crate::store::{Contents, Slot};
-use crate::weight::Weight;
+use crate::store::Contents;
 
 #[derive(Default)]
 pub struct Applied {
@@ -21,8 +17,6 @@ pub struct Applied {
     /// The deadlines that the updates may have set.
     timed: u64,
     before: Contents,
-    /// See [`Market::imported`].
-    tight: BTreeSet<Slot>,
 }
 
 impl From<Contents> for Applied {
@@ -33,14 +27,18 @@ impl From<Contents> for Applied {
 }
 
 impl Applied {
-    /// Applies `updates` to the `store`, and counts them.
-    pub fn apply<W: Weight>(&mut self, store: &mut Market<W>, updates: &[Update], report: &mut dyn FnMut(EdgeChange)) {
-        store.apply(updates, &mut self.tight, &mut |change| {
+    /// Counts each change of an edge on its way to `report`.
+    pub fn counting(&mut self, report: &mut dyn FnMut(EdgeChange)) -> impl FnMut(EdgeChange) {
+        move |change| {
             self.inserted += u64::from(change.old == 0);
             self.deleted += u64::from(change.new == 0);
             report(change);
-        });
-        self.updates += updates.len() as u64 + std::mem::take(&mut store.expiry.ran_out);
+        }
+    }
+
+    /// Counts `updates` that have been applied, among which so many deadlines `ran_out`.
+    pub fn count(&mut self, updates: &[Update], ran_out: u64) {
+        self.updates += updates.len() as u64 + ran_out;
         for update in updates.iter().filter(|it| !matches!(it.op, Op::Insert | Op::Delete)) {
             self.imported += u64::from(matches!(update.op, Op::Pair | Op::ClaimedPair));
             self.inserted += u64::from(update.op == Op::Capacity && update.weight != 1);

@@ -1,0 +1,262 @@
+//! A whole graph in one cell: its [`Facts`], and the exact [`Solver`] as their method.
+//!
+//! A job judges the batch's claims, solves, and writes the changed pairs into the view. A checkpoint has two sections, each with
+//! its own format and checksum: the solver's, and then the facts'.
+
+mod switch_cost;
+
+use std::io::{self, Read, Write};
+
+use bytes::Bytes;
+use roundhouse_model::{Round, Update};
+use roundhouse_rounds::{
+    Cell, Change, EdgeChange, Format, Incremental, Key, Loader, Measure, Moment, Neighbour, Outcome, Saver, Step,
+    Stripes, Unsaved, View,
+};
+
+use crate::applied::Applied;
+use crate::facts::Facts;
+use crate::forecast::Census;
+use crate::probe::Probe;
+use crate::solver::{Graph, Pair, Proof, Solver, Terms, UNIT};
+use crate::store::{Flag, Record, Slot, Stored, Sum};
+use crate::weight::Weight;
+use crate::{Batching, Exactness, Matching, Side, Summary, Table, digest_term};
+
+/// The method's version. It changes whenever the solver would give another result.
+const FORMAT: Format = *b"exact/01";
+
+pub struct ExactCell<W> {
+    measure: Matching,
+    facts: Facts<W>,
+    solver: Solver,
+    pairs: Sum,
+    /// The switch cost that was last chosen, for a graph that has none of its own.
+    chosen_switch_cost: i64,
+    applied: Applied,
+    /// The edges and capacities after the last job.
+    items: u64,
+}
+
+impl<W: Weight> Graph for Facts<W> {
+    #[inline(always)]
+    fn edges(&self, side: Side, vertex: Slot) -> impl Iterator<Item = (Slot, u32)> {
+        self.links(side, vertex).map(|link| (link.neighbour(), link.weight()))
+    }
+
+    fn degree(&self, side: Side, vertex: Slot) -> usize {
+        self.degree_of(side, vertex)
+    }
+
+    fn weight(&self, edge: [Slot; 2]) -> Option<u32> {
+        self.weight_of(edge)
+    }
+
+    fn claim(&self, load: Slot) -> Option<Slot> {
+        self.booking(load).carrier()
+    }
+
+    fn places(&self, carrier: Slot) -> u32 {
+        self.room(carrier).capacity.saturating_sub(self.room(carrier).claims)
+    }
+
+    #[inline]
+    fn prefetch(&self, side: Side, vertex: Slot) {
+        self.prefetch_links(side, vertex);
+    }
+}
+
+impl<W: Weight> ExactCell<W> {
+    pub fn new(measure: Matching) -> Self {
+        let (facts, (solver, pairs, applied)) =
+            (Facts::new(measure.layout, measure.unmatched_cost), Default::default());
+        Self { measure, facts, solver, pairs, chosen_switch_cost: 0, applied, items: 0 }
+    }
+
+    pub fn load(measure: Matching, saved: &mut dyn Read) -> io::Result<Self> {
+        let (mut cell, mut loader) = (Self::new(measure), Loader::new(saved, FORMAT)?);
+        (cell.pairs, cell.chosen_switch_cost) = (loader.record()?, loader.record()?);
+        let solver = Solver::read(&mut loader)?;
+        loader.finish()?;
+        cell.facts.load(saved)?;
+        cell.solver = solver.restore(&cell.facts, cell.facts.slot_counts())?;
+        cell.await_updates();
+        Ok(cell)
+    }
+
+    fn await_updates(&mut self) {
+        self.applied = Applied::from(self.facts.contents());
+        self.items = self.facts.sums().edges.count + self.facts.sums().capacities.count;
+    }
+
+    fn run_job(&mut self, view: &mut dyn View) -> Outcome {
+        let budget = self.measure.budget;
+        let peak_bytes = self.applied.peak_stored_bytes(&budget, self.facts.contents())
+            + budget.working_bytes(self.items, self.applied.inserted);
+        self.facts.end_batch(&mut self.solver, view);
+        let proof = self.solve(view);
+        if let Some(gaps) = self.facts.tidy(self.applied.inserted > 0) {
+            self.solver.compact(&self.facts, &gaps);
+        }
+        self.await_updates();
+        let sums = self.facts.sums();
+        let summary = Summary {
+            size: self.pairs.count,
+            weight: self.pairs.weight,
+            claimed: sums.claims.count,
+            upper_bound: proof.upper_bound,
+            edges: sums.edges.count,
+            graph_digest: sums.edges.digest.wrapping_add(sums.capacities.digest),
+            matching_digest: self.pairs.digest,
+        };
+        let exactness = Exactness { switch_cost_hundredths: proof.switch_cost as u64, is_exact: proof.is_exact };
+        Outcome {
+            summary: exactness.encode_after(&summary),
+            cell_bytes: self.loaded_bytes() + budget.working_bytes(self.items, 0),
+            peak_bytes,
+            ramp: budget.ramp(self.items),
+            unfinished: !proof.is_exact || (self.chosen_switch_cost > 0 && summary.upper_bound > summary.weight),
+            deadline_ms: self.facts.deadline_ms(),
+            edges_left: None,
+        }
+    }
+
+    fn solve(&mut self, view: &mut dyn View) -> Proof {
+        let (terms, Self { facts, solver, pairs, applied, .. }) = (self.terms(), self);
+        let mut show = |load, [old, new]: [Option<Pair>; 2]| {
+            for (pair, has_begun) in [(old, false), (new, true)] {
+                let Some(Pair { carrier, weight }) = pair else { continue };
+                let (left, right) = (facts.id(Side::Left, load), facts.id(Side::Right, carrier));
+                pairs.note(weight, digest_term(left, right), has_begun);
+                for (table, id, second, value) in
+                    [(Table::PairsByLeft, left, right, weight.into()), (Table::PairsByRight, right, left, 0)]
+                {
+                    let [old, new] = [!has_begun, has_begun].map(|has_it| has_it.then_some(value));
+                    view.record(Change { key: Key { table: table as u8, id, second }, old, new });
+                }
+            }
+        };
+        // A move changes no pair, and its own job is never published.
+        if applied.imported > 0 { solver.keep(facts, &mut show) } else { solver.solve(facts, terms, &mut show) }
+    }
+
+    fn terms(&mut self) -> Terms {
+        let exact = self.measure.exact.expect("the measure has asked for this cell");
+        // A graph that is left alone comes to its optimum.
+        self.chosen_switch_cost = match exact.switch_cost.is_none() && self.applied.updates > 0 {
+            true => switch_cost::choose(&self.measure, self.pairs, self.chosen_switch_cost),
+            false => 0,
+        };
+        Terms {
+            switch_cost: exact.switch_cost.map_or(self.chosen_switch_cost, |cost| i64::from(cost) * UNIT),
+            looks_max: match self.measure.batching {
+                Batching::Stream => exact.looks_per_job + exact.looks_per_update * self.applied.updates,
+                Batching::Manual => u64::MAX,
+            },
+            epsilon_thousandths: self.measure.setup.epsilon_thousandths,
+        }
+    }
+}
+
+impl<W: Weight> Cell for ExactCell<W> {
+    fn apply(&mut self, updates: &[Update]) {
+        self.apply_and_report(updates, &mut |_| {});
+    }
+
+    fn apply_and_report(&mut self, updates: &[Update], report: &mut dyn FnMut(EdgeChange)) {
+        self.facts.apply(updates, &mut self.solver, &mut self.applied.counting(report));
+        self.applied.count(updates, self.facts.take_ran_out());
+    }
+
+    fn neighbours(&self, side: roundhouse_rounds::Side, vertex: u64, visit: &mut dyn FnMut(Neighbour)) {
+        let side = Side::from(side);
+        for link in self.facts.slot(side, vertex).into_iter().flat_map(|slot| self.facts.links(side, slot)) {
+            visit(Neighbour { id: self.facts.id(side.other(), link.neighbour()), weight: link.weight() });
+        }
+    }
+
+    fn has_vertex(&self, side: roundhouse_rounds::Side, vertex: u64) -> bool {
+        self.facts.has_vertex(side.into(), vertex)
+    }
+
+    fn price(&self, side: roundhouse_rounds::Side, vertex: u64) -> Option<f64> {
+        Some(self.solver.price_of(side.into(), self.facts.slot(side.into(), vertex)?)? as f64 / UNIT as f64)
+    }
+
+    fn capacity(&self, right: u64) -> Option<u32> {
+        Some(self.facts.room(self.facts.slot(Side::Right, right)?).capacity)
+    }
+
+    fn weigh(&self) -> Bytes {
+        let stored_bytes = self.applied.peak_stored_bytes(&self.measure.budget, self.facts.contents());
+        Probe::alone(self.items, self.applied.inserted, stored_bytes).encode()
+    }
+
+    fn step(&mut self, at: Moment, _: Vec<Bytes>, view: &mut dyn View) -> Step {
+        // The layer for text ids needs one exchange, which here is with the cell itself.
+        if at.round == Round(0) { Step::Send(vec![Bytes::new()]) } else { Step::Done(self.run_job(view)) }
+    }
+
+    fn save(&self, out: &mut dyn Write) -> io::Result<()> {
+        self.save_head(out).and_then(|()| self.facts.save_increment(Stripes::ALL, out))
+    }
+
+    fn incremental(&mut self) -> Option<&mut dyn Incremental> {
+        Some(self)
+    }
+
+    fn edges(&self) -> Box<dyn Iterator<Item = Update> + '_> {
+        Box::new(self.facts.graph_updates())
+    }
+
+    fn results(&self) -> Box<dyn Iterator<Item = Update> + '_> {
+        let facts = &self.facts;
+        let pair = |load| {
+            Some(Update::pair(facts.id(Side::Left, load), facts.id(Side::Right, self.solver.pair_of(load)?.carrier)))
+        };
+        let unclaimed = facts.occupied(Side::Left).filter(|&load| facts.claim(load).is_none());
+        Box::new(unclaimed.filter_map(pair).chain(facts.claim_updates()))
+    }
+
+    fn forecast(&self, successor: &dyn Measure) -> Vec<u64> {
+        let (facts, mut census) = (&self.facts, Census::new(&self.measure.layout, successor.setup()));
+        let mut record = Record::default();
+        record.set(Flag::Home, true);
+        for side in Side::BOTH {
+            for slot in facts.occupied(side) {
+                let room = (side == Side::Right).then(|| facts.room(slot));
+                record.set(Flag::Fleet, room.is_some_and(|room| room.capacity != 1 || room.claims > 1));
+                let neighbours = facts.links(side, slot).map(|link| facts.id(side.other(), link.neighbour()));
+                census.count_vertex(side, facts.id(side, slot), record, neighbours);
+            }
+        }
+        census.finish(facts.claim_updates().chain(facts.offers()))
+    }
+}
+
+impl<W: Weight> Incremental for ExactCell<W> {
+    fn unsaved(&self) -> Unsaved {
+        self.facts.unsaved()
+    }
+
+    fn loaded_bytes(&self) -> u64 {
+        self.measure.budget.stored_bytes(self.facts.contents())
+    }
+
+    fn save_head(&self, out: &mut dyn Write) -> io::Result<()> {
+        let mut saver = Saver::new(out, FORMAT)?;
+        saver.record(self.pairs)?;
+        saver.record(self.chosen_switch_cost)?;
+        self.solver.save(&mut saver)?;
+        saver.finish()?;
+        self.facts.save_head(out)
+    }
+
+    fn save_increment(&self, stripes: Stripes, out: &mut dyn Write) -> io::Result<()> {
+        self.facts.save_increment(stripes, out)
+    }
+
+    fn forget_changes(&mut self) {
+        self.facts.forget_changes();
+    }
+}

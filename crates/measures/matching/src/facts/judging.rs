@@ -1,0 +1,94 @@
+//! Judging a batch's claims, after all its other updates. No verdict depends on the unclaimed pairs.
+
+use roundhouse_rounds::{Change, Key, View};
+
+use super::apply::Changing;
+use super::{Booking, Facts, Method, Timed};
+use crate::Table;
+use crate::claims::Reason;
+use crate::layout::{Layout, Side};
+use crate::messages::{Claim, Refusal};
+use crate::store::Slot;
+use crate::weight::Weight;
+
+/// Keeps those `requests` that are granted, in order of their carriers. Each is the first claim on an edge that exists.
+///
+/// `room` says how many more claims a vertex may have.
+#[cfg_attr(not(feature = "planted-bugs"), expect(unused_variables, reason = "a planted bug needs the layout"))]
+pub fn judge<T>(
+    layout: &Layout,
+    requests: &mut Vec<T>,
+    claim: impl Fn(&T) -> Claim,
+    room: impl Fn(Side, u64) -> i32,
+    mut refuse: impl FnMut(Refusal),
+) {
+    let mut unless = |reason: Option<Reason>, pair| reason.map(|reason| refuse(reason.to(pair))).is_none();
+
+    let mut last_load = None;
+    requests.sort_unstable_by_key(|it| (claim(it).pair.left, claim(it).ranks[0]));
+    requests.retain(|request| {
+        let pair = claim(request).pair;
+        match (room(Side::Left, pair.left), room(Side::Right, pair.right)) {
+            (..1, _) => unless(Some(Reason::LeftTaken), pair),
+            (_, ..1) => unless(Some(Reason::RightFull), pair),
+            _ => unless((last_load.replace(pair.left) == Some(pair.left)).then_some(Reason::Contended), pair),
+        }
+    });
+
+    let (mut carrier, mut count) = (None, 0);
+    requests.sort_unstable_by_key(|it| (claim(it).pair.right, claim(it).ranks[1]));
+    requests.retain(|request| {
+        let pair = claim(request).pair;
+        let counted = pair.right;
+        #[cfg(feature = "planted-bugs")]
+        let counted = (
+            counted,
+            crate::planted::is_planted(crate::planted::Bug::DoubleGrant).then(|| layout.line(Side::Left, pair.left)),
+        );
+        count = if carrier.replace(counted) == Some(counted) { count + 1 } else { 1 };
+        unless((count > room(Side::Right, pair.right)).then_some(Reason::RightFull), pair)
+    });
+}
+
+impl<W: Weight> Facts<W> {
+    /// Judges the batch's claims, and shows readers the refusals and every claim that has begun or ended.
+    pub fn end_batch(&mut self, method: &mut impl Method, view: &mut dyn View) {
+        let granted = self.judge_claims(view);
+        let mut changing = Changing { facts: self, method };
+        for claim in granted {
+            let [load, carrier] = changing.facts.claimed_edge(claim).expect("a granted claim has an edge");
+            changing.book(load, Booking::of(carrier, claim.pair.owner));
+        }
+        changing.settle_claim_terms();
+        for (load, old) in std::mem::take(&mut self.shown) {
+            for (booking, has_begun) in [(old, false), (self.bookings[load], true)] {
+                let Some(carrier) = booking.carrier() else { continue };
+                let (id, second) = (self.id(Side::Left, load), self.id(Side::Right, carrier));
+                let [old, new] = [!has_begun, has_begun].map(|has_it| has_it.then_some(booking.owner));
+                view.record(Change { key: Key { table: Table::Claims as u8, id, second }, old, new });
+            }
+        }
+    }
+
+    /// Returns those that are granted.
+    fn judge_claims(&mut self, view: &mut dyn View) -> Vec<Claim> {
+        let mut claims = std::mem::take(&mut self.claims);
+        claims.erase_refusals(view);
+        let (_, mut requests) = claims.take();
+        let edgeless = requests.extract_if(.., |&mut claim| self.claimed_edge(claim).is_none());
+        edgeless.for_each(|claim| claims.note_refusal(Reason::NoEdge.to(claim.pair)));
+        let room = |side, id| match (side, self.slot(side, id).expect("it has an edge")) {
+            (Side::Left, load) => self.bookings[load].carrier().is_none().into(),
+            (Side::Right, carrier) => self.rooms[carrier].capacity as i32 - self.rooms[carrier].claims as i32,
+        };
+        judge(&self.layout, &mut requests, |&claim| claim, room, |refusal| claims.note_refusal(refusal));
+        claims.show_refusals(view);
+        self.claims = claims;
+        requests
+    }
+
+    fn claimed_edge(&self, Claim { pair, .. }: Claim) -> Option<[Slot; 2]> {
+        let slots = [self.slot(Side::Left, pair.left)?, self.slot(Side::Right, pair.right)?];
+        self.weight_of(slots).map(|_| slots)
+    }
+}

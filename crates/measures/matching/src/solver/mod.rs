@@ -1,0 +1,220 @@
+//! The heaviest matching of a graph in memory, kept exact from batch to batch, with prices that prove it.
+//!
+//! The solver stores no edge. It reads them from a [`Graph`], and keeps for each vertex a price and its pairs.
+//!
+//! # The rules
+//!
+//! There are two matchings: the *published* one, which readers have seen, and the *working* one. An edge's *value* is its weight,
+//! plus the switch cost if it is a published pair. Every price is 0 or more, and:
+//!
+//! 1. An edge that is no working pair has a value of at most its ends' prices.
+//! 2. A working pair has a value of at least its ends' prices.
+//!
+//! A vertex with a price and a spare place is a *defect*. Without defects, these are the conditions of complementary slackness,
+//! so no matching has a greater value than the working one. With or without, rule 1 makes the prices a bound on every matching.
+//!
+//! # One job
+//!
+//! ```text
+//! raise prices and undo working pairs until the batch's changes keep the rules        repair
+//! repeat:
+//!     while there are defects and work is left:
+//!         remove the defect that seems easiest, by one shortest-path search           search
+//!     find the differences between the two matchings that pay their switch costs      publish
+//!     if the prices prove that result good enough: publish it, and end
+//!     if no defect is left: lower the switch cost
+//!     allow more work
+//! ```
+//!
+//! The searches change only the working matching, so a job that runs out of work shows no half-done change, and loses none.
+//!
+//! # Why every job ends
+//!
+//! A search that finishes fills a spare place of its defect or takes its price to 0, and makes no new defect. One that is cut off
+//! makes none either, and is allowed several times the work at its next turn. No search looks at an edge twice, so after a few turns
+//! it finishes. Hence the defects run out. Each lowering at least halves the switch cost, and at 0 the bound equals the weight.
+//!
+//! # The papers, and where we depart from them
+//!
+//! The searches are those of the Hungarian method with Dijkstra's algorithm (Tomizawa, 1971; Edmonds and Karp, 1972). Those keep
+//! a pair's value equal to its prices. Rule 2 lets it be more, so publishing a pair breaks no rule, and a fleet's price moves
+//! without those of all its loads.
+
+mod publish;
+mod repair;
+mod saved;
+mod search;
+mod state;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use roundhouse_model::mix;
+use state::{Fleets, SlotSet, Vertex};
+
+use crate::layout::Side;
+use crate::store::Slot;
+
+/// Prices and switch costs are in hundredths of a weight, so they are exact decimals.
+pub const UNIT: i64 = 100;
+/// The most memory that a vertex takes: its record (56), its price (8) and its places in five sets (21), all with room to grow,
+/// and its entry among a fleet's pairs (40). The rest is for the lists of one job, or for a list that moves in order to grow.
+pub const VERTEX_BYTES: u64 = 240;
+/// A search may always look at so many edges, and at eight times as many for each time that it has been cut off.
+const FIRST_LOOKS: u64 = 512;
+
+/// The problem. Vertices of each side are numbered from 0.
+pub trait Graph {
+    /// The other end and the weight of each edge of a vertex. Their order decides ties, so it must be the same in every replay.
+    fn edges(&self, side: Side, vertex: Slot) -> impl Iterator<Item = (Slot, u32)>;
+
+    fn degree(&self, side: Side, vertex: Slot) -> usize;
+
+    /// The weight of an edge, which is 1 or more.
+    fn weight(&self, edge: [Slot; 2]) -> Option<u32>;
+
+    /// The carrier that a load must have. Their edge exists.
+    fn claim(&self, load: Slot) -> Option<Slot>;
+
+    /// How many pairs a carrier may have beside its claims.
+    fn places(&self, carrier: Slot) -> u32;
+
+    /// Says that the edges of a vertex will probably be read soon.
+    fn prefetch(&self, _side: Side, _vertex: Slot) {}
+}
+
+/// One load's pair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pair {
+    pub carrier: Slot,
+    pub weight: u32,
+}
+
+/// What is asked of one job.
+#[derive(Clone, Copy, Debug)]
+pub struct Terms {
+    /// The least gain for which a published pair is undone, in [`UNIT`]s.
+    pub switch_cost: i64,
+    /// After so many looks at edges, it stops improving a result that is good enough.
+    pub looks_max: u64,
+    /// A result is good enough if it is proved within 2 + ε.
+    pub epsilon_thousandths: u32,
+}
+
+/// What is known of a published result.
+#[derive(Clone, Copy, Debug)]
+pub struct Proof {
+    /// No matching that keeps the claims weighs more.
+    pub upper_bound: u64,
+    /// That of the [`Terms`], or less if 2 + ε demanded it.
+    pub switch_cost: i64,
+    /// Whether no matching is better, when each pair of the last result counts the switch cost more.
+    pub is_exact: bool,
+}
+
+#[derive(Default)]
+pub struct Solver {
+    /// They lie apart from the records, as most looks at an edge need only these.
+    prices: [Vec<i64>; 2],
+    vertices: [Vec<Vertex>; 2],
+    fleets: Fleets,
+    switch_cost: i64,
+    /// The published pairs' weight.
+    weight: u64,
+    /// The sum of every [`Vertex::bound`].
+    bound: i128,
+    /// The vertices whose places, claims or pairs' edges have changed since the last job.
+    stale: [SlotSet; 2],
+    /// Those with an edge that may break rule 1.
+    suspects: [SlotSet; 2],
+    /// Those whose price or pairs have changed since their part of the bound was counted.
+    touched: [SlotSet; 2],
+    /// All defects that are not `touched`, and perhaps former ones.
+    defects: [SlotSet; 2],
+    /// All loads whose two pairs differ, and perhaps others.
+    unpublished: SlotSet,
+}
+
+impl Solver {
+    /// Takes in the changes since the last job, and publishes a result. It reports each load's old pair and its new one.
+    pub fn solve(
+        &mut self,
+        graph: &impl Graph,
+        terms: Terms,
+        report: &mut impl FnMut(Slot, [Option<Pair>; 2]),
+    ) -> Proof {
+        let (mut switch_cost, mut looks_max) = (terms.switch_cost, terms.looks_max);
+        loop {
+            self.repair(graph, switch_cost, report);
+            let is_exact = self.remove_defects(graph, looks_max);
+            let (plan, upper_bound) = (self.plan(is_exact), self.upper_bound());
+            if u128::from(upper_bound) * 1000 <= u128::from(plan.weight) * u128::from(2000 + terms.epsilon_thousandths)
+            {
+                self.publish(plan, is_exact, report);
+                return Proof { upper_bound: self.upper_bound(), switch_cost, is_exact };
+            }
+            if is_exact {
+                switch_cost /= 2;
+            }
+            // Planning visits every unpublished load, so the work between two plans must outweigh that.
+            looks_max = (terms.looks_max / 4).max(FIRST_LOOKS + 64 * self.unpublished.len() as u64);
+        }
+    }
+
+    /// Takes in the changes as [`Solver::solve`] does, but keeps every pair that it can, however poor the result.
+    pub fn keep(&mut self, graph: &impl Graph, report: &mut impl FnMut(Slot, [Option<Pair>; 2])) -> Proof {
+        self.repair(graph, self.switch_cost, report);
+        self.forget_published();
+        Proof { upper_bound: self.upper_bound(), switch_cost: self.switch_cost, is_exact: false }
+    }
+
+    /// Searches until no defect is left, and says so, or until it has made about `looks_max` looks.
+    fn remove_defects(&mut self, graph: &impl Graph, looks_max: u64) -> bool {
+        let (mut queue, mut search, mut looks_left) = (self.queue_defects(), search::Search::default(), looks_max);
+        while let Some(Reverse(turn @ Turn { side, vertex, .. })) = queue.pop() {
+            while self.is_defect(side, vertex) {
+                if looks_left == 0 {
+                    return false;
+                }
+                // While there is work enough for all, none is cut off, as it would have to begin again.
+                let share = looks_left / (queue.len() as u64 + 1);
+                let limit = share.max(FIRST_LOOKS << (3 * turn.cutoffs));
+                let (looks, has_finished) = self.search(graph, &mut search, side, vertex, limit);
+                looks_left = looks_left.saturating_sub(looks);
+                if !has_finished {
+                    self.vertex_mut(side, vertex).cutoffs = turn.cutoffs + 1;
+                    queue.push(Reverse(Turn { cutoffs: turn.cutoffs + 1, ..turn }));
+                    break;
+                }
+            }
+        }
+        true
+    }
+
+    fn queue_defects(&mut self) -> BinaryHeap<Reverse<Turn>> {
+        self.count_touched();
+        let mut turns = Vec::with_capacity(self.defects.iter().map(SlotSet::len).sum());
+        for side in Side::BOTH {
+            turns.extend(self.defects[side].iter().map(|vertex| {
+                let (cutoffs, lot) = (self.vertex(side, vertex).cutoffs, mix(vertex.into()) as u32);
+                Reverse(Turn { cutoffs, side, lot, vertex })
+            }));
+        }
+        turns.into()
+    }
+
+    fn upper_bound(&mut self) -> u64 {
+        self.count_touched();
+        u64::try_from(self.bound / i128::from(UNIT)).unwrap_or(u64::MAX)
+    }
+}
+
+/// A defect's place in the queue. New ones go first, so that a few long searches cannot keep a new load waiting.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Turn {
+    cutoffs: u8,
+    side: Side,
+    /// Neighbours often have neighbouring numbers. In that order, the searches would push all shortage into one corner.
+    lot: u32,
+    vertex: Slot,
+}

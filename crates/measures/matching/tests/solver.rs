@@ -1,0 +1,189 @@
+//! The exact solver on one cell. `Checked` judges each result's exactness, its steadiness and the bound that its prices prove.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use roundhouse_matching::{Batching, Exact, Exactness};
+use roundhouse_model::{Batch, CellId, Coin, Op, Update};
+use roundhouse_rounds::{JobReport, Measure, Side};
+use roundhouse_workload::FAMILIES;
+
+use super::common::{Checked, ROOMY, inserts, matching, setup};
+use crate::cases::side_by_side;
+
+const CELL: CellId = CellId(0);
+/// It allows no work beyond what 2+ε needs.
+const STARVED: Exact = Exact { switch_cost: None, looks_per_job: 1, looks_per_update: 0 };
+
+fn cell(seed: u64, is_weighted: bool, exact: Exact) -> Checked {
+    Checked::with_weights(setup(seed, (1, 1), ROOMY), is_weighted).solved_exactly(exact)
+}
+
+fn with_switch_cost(switch_cost: u32) -> Checked {
+    cell(1, true, Exact { switch_cost: Some(switch_cost), ..Exact::default() })
+}
+
+fn exactness(job: &JobReport) -> Exactness {
+    Exactness::decode(&job.outcome.summary).unwrap()
+}
+
+/// Any switch cost and any allowance of work, with weights that often tie, seldom do, or take all 32 bits.
+fn any_cell(seed: u64) -> (Checked, impl Fn(&Checked, u64) -> Vec<Update>) {
+    let coin = Coin::new(seed);
+    let weight_max = [1, 4, 1000, u32::MAX][seed as usize % 4];
+    let switch_cost = [None, Some(0), Some(1), Some(weight_max / 8), Some(weight_max)][coin.below(0, 5) as usize];
+    let work = [Exact::default(), STARVED, Exact { looks_per_job: 700, ..STARVED }][coin.below(1, 3) as usize];
+    let vertices = [6, 20, 80, 500][coin.below(2, 4) as usize];
+    let bounded = move |it: Update| match it.op {
+        Op::Insert => Update { weight: 1 + (it.weight - 1) % weight_max, ..it },
+        _ => it,
+    };
+    let updates = move |grid: &Checked, batch| {
+        grid.chaos(coin.with(batch), vertices, 6 * vertices, true).into_iter().map(bounded).collect()
+    };
+    (cell(seed, weight_max > 1, Exact { switch_cost, ..work }), updates)
+}
+
+#[test]
+fn every_result_of_any_history_is_steady_proved_and_exact_if_it_says_so() {
+    let counts = [AtomicU64::new(0), AtomicU64::new(0)];
+    side_by_side(0..std::env::var("MATCHING_SEEDS").map_or(400, |count| count.parse().unwrap()), |seed| {
+        let (mut grid, updates) = any_cell(seed);
+        for batch in 0..60 {
+            let job = grid.run(&updates(&grid, batch));
+            counts[usize::from(exactness(&job).is_exact)].fetch_add(1, Ordering::Relaxed);
+        }
+        grid.rest();
+        assert!(exactness(&grid.run(&[])).is_exact, "seed {seed}");
+    });
+    let [cut_short, exact] = counts.map(AtomicU64::into_inner);
+    assert!(exact > 8000 && if super::BATCHING == Batching::Manual { cut_short == 0 } else { cut_short > 4000 });
+}
+
+#[test]
+fn p6_a_reloaded_solver_behaves_as_the_saved_one_would() {
+    side_by_side(0..60, |seed| {
+        let ((mut calm, updates), (mut crashing, _)) = (any_cell(seed), any_cell(seed));
+        for batch in 0..50 {
+            let updates = updates(&calm, batch);
+            assert_eq!(calm.run(&updates), crashing.run(&updates), "seed {seed}");
+            assert!(calm.grid.save_increment(CELL, 8) == crashing.grid.save_increment(CELL, 8));
+            crashing.grid.reload_increments(CELL);
+        }
+        assert!(calm.grid.reload(CELL) == crashing.grid.reload(CELL), "seed {seed}");
+    });
+}
+
+#[test]
+fn a_graph_keeps_its_pairs_and_claims_when_it_outgrows_the_solver_and_shrinks_back() {
+    side_by_side(0..60, |seed| {
+        let (mut grid, updates) = any_cell(seed);
+        let measures = [grid.measure.clone(), matching(setup(seed, (2, 3), ROOMY)).weighted(seed % 4 > 0)];
+        for batch in 1..=60 {
+            grid.run(&updates(&grid, batch));
+            if batch % 10 == 0 {
+                grid.measure = measures[batch as usize / 10 % 2].clone();
+                let moved = grid.grid.migration_plan(Arc::new(grid.measure.clone()), Batch(batch));
+                let old = std::mem::replace(&mut grid.grid, moved);
+                for table in 0..3 {
+                    assert_eq!(BTreeSet::from_iter(old.entries(table)), grid.grid.entries(table).collect(), "seed {seed}");
+                }
+            }
+        }
+    });
+}
+
+#[test]
+fn every_family_is_exact_in_a_stream_and_a_storm_and_rests_at_its_optimum() {
+    side_by_side(FAMILIES, |family| {
+        let mut workload = (family.make)(12_000, 5);
+        let plain = match workload.is_weighted() {
+            true => Checked::with_costs(setup(5, (1, 1), ROOMY), workload.unmatched_cost(), 0),
+            false => Checked::new(setup(5, (1, 1), ROOMY)),
+        };
+        let mut grid = plain.solved_exactly(Exact::default());
+        for batch in 0..12 {
+            let updates = match batch {
+                0 => workload.load(usize::MAX),
+                8 => workload.storm(Some(grid.pairs.len())),
+                _ => workload.stream(120),
+            };
+            assert!(exactness(&grid.run_for(&mut workload, &updates)).is_exact, "{}, batch {batch}", family.name);
+        }
+        grid.rest();
+        assert_eq!([grid.summary.weight, grid.summary.upper_bound], [grid.optimum; 2], "{}", family.name);
+    });
+}
+
+#[test]
+fn a_pair_is_undone_for_more_than_the_switch_cost_and_not_for_just_that() {
+    let mut grid = with_switch_cost(30);
+    grid.run(&[Update::weighted(1, 10, 500)]);
+    grid.run(&[Update::weighted(2, 10, 530)]);
+    assert_eq!(grid.pairs, [(1, 10)].into());
+    grid.run(&[Update::weighted(2, 10, 531)]);
+    assert_eq!(grid.pairs, [(2, 10)].into());
+}
+
+#[test]
+fn a_result_reports_the_lower_switch_cost_that_p4_has_needed() {
+    let mut grid = with_switch_cost(1000);
+    assert_eq!(exactness(&grid.run(&[Update::weighted(1, 10, 5)])).switch_cost_hundredths, 100_000);
+    let job = grid.run(&[Update::weighted(2, 10, 900)]);
+    assert_eq!((grid.summary.weight, exactness(&job).switch_cost_hundredths), (900, 50_000));
+    assert_eq!(exactness(&grid.run(&[])).switch_cost_hundredths, 100_000);
+}
+
+#[test]
+fn a_trucks_price_lies_between_what_a_second_would_gain_and_what_its_loss_would_cost() {
+    let (mut grid, coin) = (with_switch_cost(0), Coin::new(4));
+    let edge = |at: u64| Update::weighted(coin.below(3 * at, 60), coin.below(3 * at + 1, 50), 1 + coin.below(3 * at + 2, 999) as u32);
+    (0..20).for_each(|batch| drop(grid.run(&Vec::from_iter((20 * batch..20 * batch + 20).map(edge)))));
+    for truck in BTreeSet::from_iter(grid.graph.edges().map(|edge| edge.1)) {
+        let [without, doubled] = [0, 2].map(|capacity| {
+            let mut graph = grid.graph.clone();
+            graph.apply(Update::capacity(truck, capacity));
+            graph.problem().optimum().weight
+        });
+        let price = grid.grid.cell(CELL).price(Side::Right, truck).unwrap() as u64;
+        assert!((doubled - grid.optimum..=grid.optimum - without).contains(&price), "truck {truck}");
+    }
+}
+
+/// The only path that gains runs through every pair.
+#[test]
+fn a_search_that_is_longer_than_a_jobs_work_ends_in_a_later_job_and_shows_nothing_before() {
+    let mut grid = cell(1, false, Exact { switch_cost: Some(0), ..STARVED });
+    let pairs = || (0..5000).map(|at| (at + 1, at));
+    grid.run(&[inserts(pairs()), pairs().map(|(left, right)| Update::pair(left, right)).collect()].concat());
+    let before = grid.summary.matching_digest;
+    let job = grid.run(&inserts((0..=5000).map(|at| (at, at))));
+    assert_eq!(exactness(&job).is_exact, super::BATCHING == Batching::Manual);
+    let results = (3..20_000).map(|batch| grid.grid.run(Batch(batch), &[]).outcome.summary);
+    let mut results = results.map(|summary| roundhouse_matching::Summary::decode(&summary).unwrap());
+    assert_eq!(results.find(|it| it.matching_digest != before).expect("the search never ends").size, 5001);
+}
+
+#[test]
+fn a_fleet_that_gains_or_loses_thousands_of_places_is_exact_in_its_own_batch() {
+    let (mut grid, coin) = (with_switch_cost(10), Coin::new(9));
+    let edges = |left| [0, 1 + left % 9000].map(|right| Update::weighted(left, right, 1 + coin.with(right).below(left, 999) as u32));
+    grid.run(&Vec::from_iter((0..12_000).flat_map(edges)));
+    for capacity in [4000, 10, 8000, 0, Update::CAPACITY_MAX, 1] {
+        assert!(exactness(&grid.run(&[Update::capacity(0, capacity)])).is_exact, "{capacity}");
+    }
+}
+
+#[test]
+fn a_damaged_checkpoint_of_the_solver_is_an_error() {
+    let (mut grid, updates) = any_cell(2);
+    (0..6).for_each(|batch| drop(grid.run(&updates(&grid, batch))));
+    let saved = grid.grid.reload(CELL);
+    for at in 0..saved.len() {
+        let mut damaged = saved.clone();
+        damaged[at] ^= 1 << (at % 8);
+        assert!(grid.measure.load_cell(CELL, &mut damaged.as_slice()).is_err(), "byte {at}");
+        assert!(grid.measure.load_cell(CELL, &mut &saved[..at]).is_err(), "{at} bytes");
+    }
+}
