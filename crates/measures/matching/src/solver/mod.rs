@@ -18,8 +18,8 @@
 //! ```text
 //! raise prices and undo working pairs until the batch's changes keep the rules        repair
 //! repeat:
-//!     while there are defects and work is left:
-//!         remove the defect that seems easiest, by one shortest-path search           search
+//!     while work is left, give each new defect a short search of its own              search
+//!     while work is left, search from all other defects at once
 //!     find the differences between the two matchings that pay their switch costs      publish
 //!     if the prices prove that result good enough: publish it, and end
 //!     if no defect is left: lower the switch cost
@@ -30,38 +30,36 @@
 //!
 //! # Why every job ends
 //!
-//! A search that finishes fills a spare place of its defect or takes its price to 0, and makes no new defect. One that is cut off
-//! makes none either, and is allowed several times the work at its next turn. No search looks at an edge twice, so after a few turns
-//! it finishes. Hence the defects run out. Each lowering at least halves the switch cost, and at 0 the bound equals the weight.
+//! No search makes a new defect, and each tree that it finishes fills a spare place of a defect or takes its price to 0. A long search
+//! that is cut off before it has removed any defect is allowed twice the work the next time, and a tree has only so many edges to
+//! look at. Hence the defects run out. Each lowering halves the switch cost, and at 0 the bound equals the weight.
 //!
 //! # The papers, and where we depart from them
 //!
 //! The searches are those of the Hungarian method with Dijkstra's algorithm (Tomizawa, 1971; Edmonds and Karp, 1972). Those keep
 //! a pair's value equal to its prices. Rule 2 lets it be more, so publishing a pair breaks no rule, and a fleet's price moves
-//! without those of all its loads.
+//! without those of all its loads. Growing many trees by the same radius is as in Mehlhorn and Schäfer (2002).
 
+mod agenda;
 mod publish;
 mod repair;
 mod saved;
 mod search;
 mod state;
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-
-use roundhouse_model::mix;
-use state::{Fleets, SlotSet, Vertex};
+use agenda::Agenda;
+use state::{Fleets, SlotSet, Tag, Vertex};
 
 use crate::layout::Side;
 use crate::store::Slot;
 
 /// Prices and switch costs are in hundredths of a weight, so they are exact decimals.
 pub const UNIT: i64 = 100;
-/// The most memory that a vertex takes: its record (56), its price (8) and its places in five sets (21), all with room to grow,
+/// The most memory that a vertex takes: its record (72), its tag (16) and its places in five sets (21), all with room to grow,
 /// and its entry among a fleet's pairs (40). The rest is for the lists of one job, or for a list that moves in order to grow.
-pub const VERTEX_BYTES: u64 = 240;
-/// A search may always look at so many edges, and at eight times as many for each time that it has been cut off.
-const FIRST_LOOKS: u64 = 512;
+pub const VERTEX_BYTES: u64 = 272;
+/// Each defect first has a search to itself, of up to so many looks. That is quicker than among others, and removes nearly all.
+const SHORT_SEARCH_LOOKS: u64 = 4096;
 
 /// The problem. Vertices of each side are numbered from 0.
 pub trait Graph {
@@ -114,11 +112,12 @@ pub struct Proof {
 
 #[derive(Default)]
 pub struct Solver {
-    /// They lie apart from the records, as most looks at an edge need only these.
-    prices: [Vec<i64>; 2],
+    tags: [Vec<Tag>; 2],
     vertices: [Vec<Vertex>; 2],
     fleets: Fleets,
     switch_cost: i64,
+    /// How many long searches in a row have been cut off before they removed a defect. Each doubles the next one's work.
+    stalls: u32,
     /// The published pairs' weight.
     weight: u64,
     /// The sum of every [`Vertex::bound`].
@@ -157,7 +156,7 @@ impl Solver {
                 switch_cost /= 2;
             }
             // Planning visits every unpublished load, so the work between two plans must outweigh that.
-            looks_max = (terms.looks_max / 4).max(FIRST_LOOKS + 64 * self.unpublished.len() as u64);
+            looks_max = (terms.looks_max / 4).max(SHORT_SEARCH_LOOKS + 64 * self.unpublished.len() as u64);
         }
     }
 
@@ -170,51 +169,37 @@ impl Solver {
 
     /// Searches until no defect is left, and says so, or until it has made about `looks_max` looks.
     fn remove_defects(&mut self, graph: &impl Graph, looks_max: u64) -> bool {
-        let (mut queue, mut search, mut looks_left) = (self.queue_defects(), search::Search::default(), looks_max);
-        while let Some(Reverse(turn @ Turn { side, vertex, .. })) = queue.pop() {
-            while self.is_defect(side, vertex) {
-                if looks_left == 0 {
-                    return false;
-                }
-                // While there is work enough for all, none is cut off, as it would have to begin again.
-                let share = looks_left / (queue.len() as u64 + 1);
-                let limit = share.max(FIRST_LOOKS << (3 * turn.cutoffs));
-                let (looks, has_finished) = self.search(graph, &mut search, side, vertex, limit);
-                looks_left = looks_left.saturating_sub(looks);
-                if !has_finished {
-                    self.vertex_mut(side, vertex).cutoffs = turn.cutoffs + 1;
-                    queue.push(Reverse(Turn { cutoffs: turn.cutoffs + 1, ..turn }));
-                    break;
+        let (mut agenda, mut looks) = (Agenda::default(), 0);
+        for side in Side::BOTH {
+            for defect in self.shuffled_defects(side) {
+                if looks < looks_max && self.is_defect(side, defect) && !self.vertex(side, defect).is_hard {
+                    looks += self.search(graph, &mut agenda, side, &[defect], SHORT_SEARCH_LOOKS);
+                    self.vertex_mut(side, defect).is_hard = true;
                 }
             }
         }
-        true
+        for side in Side::BOTH {
+            let hard = self.shuffled_defects(side);
+            if looks < looks_max && !hard.is_empty() {
+                looks +=
+                    self.search(graph, &mut agenda, side, &hard, (looks_max - looks).saturating_mul(1 << self.stalls));
+                self.stalls = if hard.iter().all(|&it| self.is_defect(side, it)) { self.stalls + 1 } else { 0 };
+            }
+        }
+        self.count_touched();
+        self.defects.iter().all(|defects| defects.len() == 0)
     }
 
-    fn queue_defects(&mut self) -> BinaryHeap<Reverse<Turn>> {
+    /// Neighbours often have neighbouring slots. In that order, the searches would push all shortage into one corner.
+    fn shuffled_defects(&mut self, side: Side) -> Vec<Slot> {
         self.count_touched();
-        let mut turns = Vec::with_capacity(self.defects.iter().map(SlotSet::len).sum());
-        for side in Side::BOTH {
-            turns.extend(self.defects[side].iter().map(|vertex| {
-                let (cutoffs, lot) = (self.vertex(side, vertex).cutoffs, mix(vertex.into()) as u32);
-                Reverse(Turn { cutoffs, side, lot, vertex })
-            }));
-        }
-        turns.into()
+        let mut defects = Vec::from_iter(self.defects[side].iter());
+        defects.sort_unstable_by_key(|&slot| slot.wrapping_mul(0x9e37_79b9));
+        defects
     }
 
     fn upper_bound(&mut self) -> u64 {
         self.count_touched();
         u64::try_from(self.bound / i128::from(UNIT)).unwrap_or(u64::MAX)
     }
-}
-
-/// A defect's place in the queue. New ones go first, so that a few long searches cannot keep a new load waiting.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Turn {
-    cutoffs: u8,
-    side: Side,
-    /// Neighbours often have neighbouring numbers. In that order, the searches would push all shortage into one corner.
-    lot: u32,
-    vertex: Slot,
 }

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use prefetch_index::prefetch_index;
 
-use super::state::{CLOSED, NONE, Vertex};
+use super::state::{CLOSED, NONE, Tag, UNREACHED, Vertex};
 use super::{Graph, Pair, Solver, UNIT};
 use crate::facts::Method;
 use crate::layout::Side;
@@ -23,7 +23,7 @@ impl Method for Solver {
     fn add_vertex(&mut self, side: Side, slot: Slot) {
         if slot as usize == self.vertices[side].len() {
             push(&mut self.vertices[side], Vertex::NEW);
-            push(&mut self.prices[side], 0);
+            push(&mut self.tags[side], Tag { price: 0, distance: UNREACHED });
         }
     }
 
@@ -50,7 +50,7 @@ impl Method for Solver {
 
     #[inline]
     fn prefetch(&self, side: Side, slot: Slot) {
-        prefetch_index(&self.prices[side], slot as usize);
+        prefetch_index(&self.tags[side], slot as usize);
         if side == Side::Left {
             prefetch_index(&self.vertices[side], slot as usize);
         }

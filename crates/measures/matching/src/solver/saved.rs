@@ -14,23 +14,29 @@ use crate::word::packed;
 
 packed! {
     /// The two carriers are a load's.
-    Saved { price: i64, working: Slot, published: Slot, cutoffs: u8 }
+    Saved { price: i64, working: Slot, published: Slot, is_hard: u8 }
 }
 
 /// A solver that has been read, and waits for its graph.
 pub struct SavedSolver {
     switch_cost: i64,
+    stalls: u32,
     vertices: [Vec<Saved>; 2],
 }
 
 impl Solver {
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
         saver.record(self.switch_cost)?;
+        saver.record(self.stalls)?;
         Side::BOTH.into_iter().try_for_each(|side| saver.list(&Vec::from_iter(self.saved(side))))
     }
 
     pub fn read(loader: &mut Loader) -> io::Result<SavedSolver> {
-        Ok(SavedSolver { switch_cost: loader.record()?, vertices: [loader.list()?, loader.list()?] })
+        Ok(SavedSolver {
+            switch_cost: loader.record()?,
+            stalls: loader.record()?,
+            vertices: [loader.list()?, loader.list()?],
+        })
     }
 
     /// Follows a `graph` that has closed the `gaps` among its slots.
@@ -40,14 +46,15 @@ impl Solver {
             |(_, it): (Slot, Saved)| Saved { working: lower(it.working), published: lower(it.published), ..it };
         let kept = |side: Side| (0..).zip(self.saved(side)).filter(move |it| !gaps[side].has(it.0)).map(lowered);
         let vertices = Side::BOTH.map(|side| collect(|| kept(side)));
-        let saved = SavedSolver { switch_cost: std::mem::take(self).switch_cost, vertices };
+        let Self { switch_cost, stalls, .. } = std::mem::take(self);
+        let saved = SavedSolver { switch_cost, stalls, vertices };
         *self = saved.restore(graph, saved.slot_counts()).expect("a vertex with a pair leaves no gap");
     }
 
     fn saved(&self, side: Side) -> impl Iterator<Item = Saved> {
-        self.vertices[side].iter().zip(&self.prices[side]).map(move |(vertex, &price)| {
+        self.vertices[side].iter().zip(&self.tags[side]).map(move |(vertex, tag)| {
             let working = if side == Side::Left { vertex.working().carrier } else { NONE };
-            Saved { price, working, published: vertex.published.carrier, cutoffs: vertex.cutoffs }
+            Saved { price: tag.price, working, published: vertex.published.carrier, is_hard: vertex.is_hard.into() }
         })
     }
 }
@@ -60,15 +67,16 @@ impl SavedSolver {
     /// The solver, for the `graph` that it was saved with.
     pub fn restore(&self, graph: &impl Graph, slot_counts: [Slot; 2]) -> io::Result<Solver> {
         ensure(self.slot_counts() == slot_counts, "its prices are of other vertices")?;
-        let (saved, mut solver) = (&self.vertices, Solver { switch_cost: self.switch_cost, ..Solver::default() });
+        let (saved, mut solver) =
+            (&self.vertices, Solver { switch_cost: self.switch_cost, stalls: self.stalls, ..Solver::default() });
         for side in Side::BOTH {
-            for (slot, &Saved { price, cutoffs, .. }) in (0..).zip(&saved[side]) {
+            for (slot, &Saved { price, is_hard, .. }) in (0..).zip(&saved[side]) {
                 let places = if side == Side::Left { graph.claim(slot).is_none().into() } else { graph.places(slot) };
                 ensure((places == 0) == (price == CLOSED), "its prices are of other claims")?;
                 solver.add_vertex(side, slot);
                 solver.set_price(side, slot, price);
                 let vertex = solver.vertex_mut(side, slot);
-                (vertex.places, vertex.cutoffs) = (places, cutoffs);
+                (vertex.places, vertex.is_hard) = (places, is_hard != 0);
             }
         }
         for (load, &Saved { working, published, .. }) in (0..).zip(&saved[Side::Left]) {

@@ -1,207 +1,304 @@
-//! Removing one defect, by Dijkstra's search along alternating paths.
+//! Removing defects of one side, by Dijkstra's search along alternating paths.
 //!
-//! The defect's side is *near*, and the other is *far*. A path goes to a far vertex by an edge that is no working pair, and back by
-//! one that is. An edge is as long as its value differs from its ends' prices. A path ends at a far vertex with a spare place,
-//! or at a near vertex that gives its pair up, which makes it longer by that vertex's price. That may be the defect itself.
+//! The defects' side is *near*, and the other is *far*. Each defect is the root of a *tree*, which goes to a far vertex by an edge
+//! that is no working pair, and back by one that is. An edge is as long as its value differs from its ends' prices.
 //!
-//! Once the shortest path is known, every nearer vertex moves its price by as much as it is nearer: down on the near side, and up on
-//! the far one. That keeps both rules, and gives each edge of the path a length of 0. So those edges may change sides.
+//! As the radius grows, the prices of a tree's near vertices fall by as much, and those of its far ones rise. That keeps both rules,
+//! and every edge of the tree at a length of 0, so that it may change sides. The prices are written only when the tree is felled.
+//! That happens when it reaches a far vertex with a spare place, or when a near price has fallen to 0, so that its vertex may as well
+//! give a pair up. The path from there to the root then changes sides.
+//!
+//! ```text
+//! load 1 ─ ─ truck A ═══ load 2 ─ ─ truck B        becomes        load 1 ═══ truck A ─ ─ load 2 ═══ truck B
+//! ```
+//!
+//! Many trees can grow at once, and share the graph among them. When one is felled, its neighbours take its vertices over. So if
+//! a thousand new trucks lower every price of a city, no search has to cross that city alone.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
-
-use super::state::UNREACHED;
+use super::agenda::{Agenda, Event};
+use super::state::{NONE, UNREACHED};
 use super::{Graph, Pair, Solver, UNIT};
 use crate::layout::Side;
-use crate::lists::push;
 use crate::store::Slot;
 
-/// Coming to a vertex takes about as long as so many looks at its edges.
-const LOOKS_PER_VERTEX: u64 = 16;
+/// An event takes about as long as so many looks at edges.
+const LOOKS_PER_EVENT: u64 = 16;
 
-/// One search. Its lists serve the next too.
-#[derive(Default)]
-pub struct Search {
-    /// All nearer vertices have been visited.
-    radius: i64,
-    /// The length of the shortest path so far, and where that ends.
-    shortest: i64,
-    end: (Side, Slot),
-    /// The near vertices to visit at the radius. They go in their order of arrival, so that among ties the fewest pairs change.
-    rim: VecDeque<Slot>,
-    /// Those beyond it, each as its distance and its slot in one number. A vertex that has come nearer leaves a stale entry.
-    beyond: BinaryHeap<Reverse<u64>>,
-    reached: [Vec<Slot>; 2],
-}
-
-/// A distance is below a price, which is at most a weight and a switch cost. So it has 40 bits, and a slot has the other 24.
-const SLOT_BITS: u32 = 24;
-
-fn unpack(Reverse(entry): Reverse<u64>) -> (i64, Slot) {
-    ((entry >> SLOT_BITS) as i64, entry as Slot & ((1 << SLOT_BITS) - 1))
+/// With the side as a constant, the compiler drops a branch from every step.
+struct Search<'a, G, const IS_FROM_LOADS: bool> {
+    solver: &'a mut Solver,
+    graph: &'a G,
+    agenda: &'a mut Agenda,
+    /// How many of its roots are still defects.
+    root_count: usize,
+    /// No tree will grow beyond this distance.
+    horizon: i64,
+    looks: u64,
 }
 
 impl Solver {
-    /// Searches from a defect, with about `looks_max` looks at most. Returns how many it made, and whether it has finished.
+    /// Searches until none of the `roots` is a defect, or for about `looks_max` looks. Returns how many it has made.
     pub(super) fn search(
         &mut self,
         graph: &impl Graph,
-        search: &mut Search,
-        near: Side,
-        defect: Slot,
+        agenda: &mut Agenda,
+        side: Side,
+        roots: &[Slot],
         looks_max: u64,
-    ) -> (u64, bool) {
-        // With the side as a constant, the compiler drops a branch from every step.
-        let (looks, has_finished) = match near {
-            Side::Left => self.explore(graph, search, Side::Left, defect, looks_max),
-            Side::Right => self.explore(graph, search, Side::Right, defect, looks_max),
-        };
-        self.move_prices(search, near, if has_finished { search.shortest } else { search.radius });
-        if has_finished {
-            self.flip_path(near, defect, search.end);
+    ) -> u64 {
+        let (solver, root_count, horizon, looks) = (self, roots.len(), UNREACHED, 0);
+        match side {
+            Side::Left => Search::<_, true> { solver, graph, agenda, root_count, horizon, looks }.run(roots, looks_max),
+            Side::Right => {
+                Search::<_, false> { solver, graph, agenda, root_count, horizon, looks }.run(roots, looks_max)
+            }
         }
-        (looks, has_finished)
+    }
+}
+
+impl<G: Graph, const IS_FROM_LOADS: bool> Search<'_, G, IS_FROM_LOADS> {
+    const NEAR: Side = if IS_FROM_LOADS { Side::Left } else { Side::Right };
+    const FAR: Side = if IS_FROM_LOADS { Side::Right } else { Side::Left };
+
+    fn side_of(event: Event) -> Side {
+        if event == Event::Far { Self::FAR } else { Self::NEAR }
+    }
+
+    fn run(mut self, roots: &[Slot], looks_max: u64) -> u64 {
+        roots.iter().for_each(|&root| self.propose(Event::Near, root, NONE, 0));
+        while self.root_count > 0 && self.looks < looks_max {
+            let (event, slot) = self.agenda.next().expect("a root's price falls to 0 in the end");
+            self.looks += LOOKS_PER_EVENT;
+            match event {
+                _ if !Self::is_due(self.solver, self.agenda.radius, event, slot) => {}
+                Event::Exhausted => self.finish_tree(Self::NEAR, slot),
+                _ if !self.has_way(event, slot) => self.find_way(event, slot),
+                Event::Near => self.reach_near(slot),
+                Event::Far => self.reach_far(slot),
+            }
+        }
+        self.root_count = 0;
+        roots.iter().for_each(|&root| self.fell(root));
+        for (event, slot) in self.agenda.drain() {
+            self.solver.tag_mut(Self::side_of(event), slot).distance = UNREACHED;
+        }
+        self.looks
     }
 
     #[inline(always)]
-    fn explore(
-        &mut self,
-        graph: &impl Graph,
-        search: &mut Search,
-        near: Side,
-        defect: Slot,
-        looks_max: u64,
-    ) -> (u64, bool) {
-        (search.radius, search.shortest) = (0, UNREACHED);
-        search.rim.clear();
-        search.beyond.clear();
-        self.reach_near(search, near, defect, defect, 0);
-        let mut looks = 0;
-        while let Some(vertex) = self.next_to_visit(search, near) {
-            if looks >= looks_max {
-                return (looks, false);
-            }
-            let upcoming = search.rim.front().copied().or_else(|| search.beyond.peek().map(|&it| unpack(it).1));
-            upcoming.inspect(|&upcoming| graph.prefetch(near, upcoming));
-            looks += LOOKS_PER_VERTEX + self.visit(graph, search, near, vertex);
-            if near == Side::Left
-                && let Some(next) = self.next_weakest(vertex)
-            {
-                self.follow_pair(search, near, next, self.vertex(near, vertex).partner);
-            }
+    fn is_due(solver: &Solver, distance: i64, event: Event, slot: Slot) -> bool {
+        let (tag, vertex) = (solver.tag(Self::side_of(event), slot), solver.vertex(Self::side_of(event), slot));
+        match event {
+            Event::Exhausted => tag.distance == distance - tag.price && vertex.root != NONE,
+            _ => tag.distance == distance && vertex.root == NONE,
         }
-        (looks, true)
-    }
-
-    /// The nearest vertex that may still lead to a shorter path.
-    #[inline(always)]
-    fn next_to_visit(&self, search: &mut Search, near: Side) -> Option<Slot> {
-        if let Some(vertex) = search.rim.pop_front() {
-            return (search.radius < search.shortest).then_some(vertex);
-        }
-        loop {
-            let (distance, vertex) = search.beyond.pop().map(unpack).filter(|it| it.0 < search.shortest)?;
-            if distance == self.vertex(near, vertex).distance {
-                search.radius = distance;
-                return Some(vertex);
-            }
-        }
-    }
-
-    /// Follows the edges of a near vertex, and returns how many it looked at.
-    #[inline(always)]
-    fn visit(&mut self, graph: &impl Graph, search: &mut Search, near: Side, vertex: Slot) -> u64 {
-        let (far, start, mut looks) = (near.other(), search.radius + self.price(near, vertex), 0);
-        for (other, weight) in graph.edges(near, vertex) {
-            looks += 1;
-            let (covered, edge) = (start + self.price(far, other), near.arrange(vertex, other));
-            if covered - i64::from(weight) * UNIT - self.switch_cost >= search.shortest {
-                continue;
-            }
-            let distance = covered - self.value(edge, weight);
-            if self.is_working(edge) || !self.label(search, far, other, vertex, distance) {
-                continue;
-            }
-            let reached = self.vertex_mut(far, other);
-            reached.parent_weight = weight;
-            if reached.pairs < reached.places {
-                (search.shortest, search.end) = (distance, (far, other));
-            } else if let Some(partner) = self.weakest(far, other) {
-                self.follow_pair(search, near, partner, other);
-            }
-            if search.shortest == search.radius {
-                break;
-            }
-        }
-        looks
-    }
-
-    /// Goes from a far vertex to its `partner`.
-    #[inline(always)]
-    fn follow_pair(&mut self, search: &mut Search, near: Side, partner: Slot, from: Slot) {
-        let [load, carrier] = near.arrange(partner, from);
-        let length = self.limit(load) - self.price(Side::Right, carrier);
-        self.reach_near(search, near, partner, from, self.vertex(near.other(), from).distance + length);
     }
 
     #[inline(always)]
-    fn reach_near(&mut self, search: &mut Search, near: Side, vertex: Slot, parent: Slot, distance: i64) {
-        if !self.label(search, near, vertex, parent, distance) {
-            return;
-        }
-        if distance + self.price(near, vertex) < search.shortest {
-            (search.shortest, search.end) = (distance + self.price(near, vertex), (near, vertex));
-        }
-        if distance == search.radius {
-            return search.rim.push_back(vertex);
-        }
-        if search.beyond.len() == search.beyond.capacity() {
-            search.beyond.retain(|&entry| unpack(entry).0 == self.vertex(near, unpack(entry).1).distance);
-            search.beyond.reserve_exact(search.beyond.len() / 2 + 256);
-        }
-        search.beyond.push(Reverse(((distance as u64) << SLOT_BITS) | u64::from(vertex)));
+    fn schedule(&mut self, distance: i64, event: Event, slot: Slot) {
+        self.agenda
+            .add(distance, event, slot, |distance, event, slot| Self::is_due(self.solver, distance, event, slot));
     }
 
-    /// Notes a way to a vertex, and says so, unless it is no shorter than one that is known or than the shortest path.
+    /// Notes a way to a vertex that is shorter than any before. A root has no parent.
     #[inline(always)]
-    fn label(&mut self, search: &mut Search, side: Side, slot: Slot, parent: Slot, distance: i64) -> bool {
-        debug_assert!(distance >= search.radius, "an edge breaks a rule");
-        let vertex = self.vertex_mut(side, slot);
-        if distance >= search.shortest.min(vertex.distance) {
-            return false;
-        }
-        if vertex.distance == UNREACHED {
-            push(&mut search.reached[side], slot);
-        }
-        (vertex.distance, vertex.parent) = (distance, parent);
-        true
+    fn propose(&mut self, event: Event, slot: Slot, parent: Slot, distance: i64) {
+        self.solver.tag_mut(Self::side_of(event), slot).distance = distance;
+        self.solver.vertex_mut(Self::side_of(event), slot).parent = parent;
+        self.schedule(distance, event, slot);
     }
 
-    /// Moves the prices of all vertices within `length`, and forgets the distances.
-    fn move_prices(&mut self, search: &mut Search, near: Side, length: i64) {
-        for side in Side::BOTH {
-            for slot in search.reached[side].drain(..) {
-                let lead = length - std::mem::replace(&mut self.vertex_mut(side, slot).distance, UNREACHED);
-                if lead > 0 {
-                    self.set_price(side, slot, self.price(side, slot) + if side == near { -lead } else { lead });
+    /// The distance of a far vertex by its edge from a near one in a tree.
+    #[inline(always)]
+    fn by_edge(&self, near: Slot, far: Slot, weight: u32) -> i64 {
+        let (tag, edge) = (self.solver.tag(Self::NEAR, near), Self::NEAR.arrange(near, far));
+        match self.solver.is_working(edge) {
+            true => UNREACHED,
+            false => tag.distance + tag.price + self.solver.price(Self::FAR, far) - self.solver.value(edge, weight),
+        }
+    }
+
+    /// The distance of a near vertex by its pair with a far one in a tree.
+    #[inline(always)]
+    fn by_pair(&self, far: Slot, near: Slot) -> i64 {
+        let [load, carrier] = Self::NEAR.arrange(near, far);
+        self.solver.tag(Self::FAR, far).distance + self.solver.limit(load) - self.solver.price(Side::Right, carrier)
+    }
+
+    fn is_in_tree(&self, side: Side, slot: Slot) -> bool {
+        self.solver.vertex(side, slot).root != NONE
+    }
+
+    /// Whether the way that was proposed to a vertex is still there. Its tree may have been felled.
+    #[inline]
+    fn has_way(&self, event: Event, slot: Slot) -> bool {
+        let (side, radius) = (Self::side_of(event), self.agenda.radius);
+        let vertex = self.solver.vertex(side, slot);
+        match vertex.parent {
+            NONE => true,
+            parent if !self.is_in_tree(side.other(), parent) => false,
+            parent if event == Event::Far => self.by_edge(parent, slot, vertex.parent_weight) == radius,
+            parent => self.solver.is_working(side.arrange(slot, parent)) && self.by_pair(parent, slot) == radius,
+        }
+    }
+
+    /// Proposes the shortest way from any tree to a vertex that is in none.
+    fn find_way(&mut self, event: Event, slot: Slot) {
+        let mut best = (UNREACHED, NONE, 0);
+        if event == Event::Near {
+            for far in self.solver.partners(Self::NEAR, slot).filter(|&far| self.is_in_tree(Self::FAR, far)) {
+                best = best.min((self.by_pair(far, slot), far, 0));
+            }
+            self.looks += u64::from(self.solver.vertex(Self::NEAR, slot).pairs);
+        } else {
+            let (radius, least) = (self.agenda.radius, self.solver.price(Self::FAR, slot) - self.solver.switch_cost);
+            for (near, weight) in self.graph.edges(Self::FAR, slot) {
+                let tag = self.solver.tag(Self::NEAR, near);
+                self.looks += 1;
+                if tag.distance <= radius
+                    && tag.distance + tag.price + least - i64::from(weight) * UNIT < best.0
+                    && self.is_in_tree(Self::NEAR, near)
+                {
+                    best = best.min((self.by_edge(near, slot, weight), near, weight));
+                    if best.0 == radius {
+                        break;
+                    }
                 }
             }
         }
+        let (distance, parent, weight) = best;
+        self.solver.tag_mut(Self::side_of(event), slot).distance = UNREACHED;
+        if distance < self.horizon {
+            self.propose(event, slot, parent, distance);
+            self.solver.vertex_mut(Self::side_of(event), slot).parent_weight = weight;
+        }
     }
 
-    /// Undoes the pairs of the path from `defect` to its end, and makes pairs of its other edges.
-    fn flip_path(&mut self, near: Side, defect: Slot, (end_side, end): (Side, Slot)) {
-        let leave_parent = |solver: &mut Self, vertex: Slot| {
-            let parent = (vertex != defect).then(|| solver.vertex(near, vertex).parent)?;
-            solver.part(near.arrange(vertex, parent)[Side::Left]);
+    /// Adds a vertex to its parent's tree, and returns that one's root.
+    #[inline]
+    fn attach(&mut self, side: Side, slot: Slot) -> Slot {
+        let parent = self.solver.vertex(side, slot).parent;
+        let root = if parent == NONE { slot } else { self.solver.vertex(side.other(), parent).root };
+        let earlier = std::mem::replace(&mut self.solver.vertex_mut(Self::NEAR, root).latest[side], slot);
+        let vertex = self.solver.vertex_mut(side, slot);
+        (vertex.root, vertex.earlier) = (root, earlier);
+        root
+    }
+
+    fn reach_far(&mut self, far: Slot) {
+        self.attach(Self::FAR, far);
+        let vertex = self.solver.vertex(Self::FAR, far);
+        match vertex.pairs < vertex.places {
+            true => self.finish_tree(Self::FAR, far),
+            false => self.follow_pair(far, self.solver.weakest(Self::FAR, far)),
+        }
+    }
+
+    #[inline]
+    fn follow_pair(&mut self, far: Slot, partner: Option<Slot>) {
+        let Some(near) = partner else { return };
+        let (distance, tag) = (self.by_pair(far, near), self.solver.tag(Self::NEAR, near));
+        if distance < tag.distance.min(self.horizon) {
+            self.propose(Event::Near, near, far, distance);
+            self.graph.prefetch(Self::NEAR, near);
+            if distance + tag.price == self.agenda.radius {
+                self.agenda.hurry();
+            }
+        }
+    }
+
+    fn reach_near(&mut self, near: Slot) {
+        let (root, radius) = (self.attach(Self::NEAR, near), self.agenda.radius);
+        let exhausted = radius + self.solver.price(Self::NEAR, near);
+        if exhausted == radius {
+            return self.finish_tree(Self::NEAR, near);
+        }
+        if root == near || exhausted < self.solver.vertex(Self::NEAR, root).horizon {
+            self.solver.vertex_mut(Self::NEAR, root).horizon = exhausted;
+            self.schedule(exhausted, Event::Exhausted, near);
+        }
+        if IS_FROM_LOADS {
+            self.follow_pair(self.solver.vertex(Side::Left, near).partner, self.solver.next_weakest(near));
+        }
+        let mut horizon = self.horizon.min(self.solver.vertex(Self::NEAR, root).horizon);
+        let least = exhausted - self.solver.switch_cost;
+        for (far, weight) in self.graph.edges(Self::NEAR, near) {
+            self.looks += 1;
+            let tag = self.solver.tag(Self::FAR, far);
+            let known = horizon.min(tag.distance);
+            if least + tag.price - i64::from(weight) * UNIT >= known || known <= radius {
+                continue;
+            }
+            let distance = self.by_edge(near, far, weight);
+            if distance >= known {
+                continue;
+            }
+            self.propose(Event::Far, far, near, distance);
+            let vertex = self.solver.vertex_mut(Self::FAR, far);
+            vertex.parent_weight = weight;
+            if vertex.pairs < vertex.places && distance == radius {
+                return self.agenda.hurry();
+            }
+            // Among several trees, another might take that place first.
+            if vertex.pairs < vertex.places && self.root_count == 1 {
+                (self.horizon, horizon) = (distance, distance);
+            }
+        }
+    }
+
+    /// Has the path from `end` to its root change sides, and hands the tree's vertices to the others.
+    fn finish_tree(&mut self, side: Side, end: Slot) {
+        let root = self.solver.vertex(side, end).root;
+        let latest = self.solver.vertex(Self::NEAR, root).latest;
+        self.fell(root);
+        self.flip_path(side, end);
+        self.horizon = UNREACHED;
+        let has_others = self.root_count > 1;
+        match self.solver.is_defect(Self::NEAR, root) {
+            true => self.propose(Event::Near, root, NONE, self.agenda.radius),
+            false => self.root_count -= 1,
+        }
+        for event in [Event::Near, Event::Far].into_iter().filter(|_| has_others) {
+            let (side, mut slot) = (Self::side_of(event), latest[Self::side_of(event)]);
+            while slot != NONE {
+                if self.solver.tag(side, slot).distance == UNREACHED {
+                    self.find_way(event, slot);
+                }
+                slot = self.solver.vertex(side, slot).earlier;
+            }
+        }
+    }
+
+    /// Writes the prices of the tree of `root`, if it has one, and takes all vertices out of it.
+    fn fell(&mut self, root: Slot) {
+        for side in Side::BOTH {
+            let mut slot = std::mem::replace(&mut self.solver.vertex_mut(Self::NEAR, root).latest[side], NONE);
+            while slot != NONE {
+                let lead =
+                    self.agenda.radius - std::mem::replace(&mut self.solver.tag_mut(side, slot).distance, UNREACHED);
+                if lead > 0 {
+                    let price = self.solver.price(side, slot);
+                    self.solver.set_price(side, slot, if side == Self::NEAR { price - lead } else { price + lead });
+                }
+                let vertex = self.solver.vertex_mut(side, slot);
+                (vertex.root, slot) = (NONE, vertex.earlier);
+            }
+        }
+    }
+
+    /// Undoes the pairs on the way from `end` to its root, and makes pairs of the other edges.
+    fn flip_path(&mut self, side: Side, end: Slot) {
+        let leave_parent = |solver: &mut Solver, near: Slot| {
+            let parent = Some(solver.vertex(Self::NEAR, near).parent).filter(|&parent| parent != NONE)?;
+            solver.part(Self::NEAR.arrange(near, parent)[Side::Left]);
             Some(parent)
         };
-        let mut free = if end_side == near { leave_parent(self, end) } else { Some(end) };
+        let mut free = if side == Self::NEAR { leave_parent(self.solver, end) } else { Some(end) };
         while let Some(far) = free {
-            let reached = *self.vertex(near.other(), far);
-            free = leave_parent(self, reached.parent);
-            let [load, carrier] = near.arrange(reached.parent, far);
-            self.join(load, Pair { carrier, weight: reached.parent_weight });
+            let vertex = *self.solver.vertex(Self::FAR, far);
+            free = leave_parent(self.solver, vertex.parent);
+            let [load, carrier] = Self::NEAR.arrange(vertex.parent, far);
+            self.solver.join(load, Pair { carrier, weight: vertex.parent_weight });
         }
     }
 }

@@ -15,12 +15,25 @@ pub const CLOSED: i64 = 1 << 56;
 /// The distance of a vertex that the search has not reached.
 pub const UNREACHED: i64 = i64::MAX;
 
+/// All that most looks at an edge need of its other end. It lies apart from the [`Vertex`], so that more of them fit a cache.
+#[derive(Clone, Copy)]
+pub struct Tag {
+    pub price: i64,
+    /// The radius at which a search has reached the vertex, or expects to.
+    pub distance: i64,
+}
+
 #[derive(Clone, Copy)]
 pub struct Vertex {
-    /// In a search: how far it is from the defect, and the vertex before it with their edge's weight.
-    pub distance: i64,
+    /// In a search: the vertex before it, with their edge's weight.
     pub parent: Slot,
     pub parent_weight: u32,
+    /// The root of its tree, and the vertex of its side that came into that before it.
+    pub root: Slot,
+    pub earlier: Slot,
+    /// At a root: the last vertex of each side in its tree, and the radius at which the first price there is 0.
+    pub latest: [Slot; 2],
+    pub horizon: i64,
     /// How many working pairs it may have, and how many it has.
     pub places: u32,
     pub pairs: u32,
@@ -34,8 +47,8 @@ pub struct Vertex {
     pub published_count: u32,
     /// At least as many as its edges that break rule 1, or else the greatest number.
     pub violations: u16,
-    /// How often this defect's search has been cut off.
-    pub cutoffs: u8,
+    /// Whether it is a defect that a short search has not removed.
+    pub is_hard: bool,
     /// Whether the edge of a load's published pair has been absent since the last result.
     pub was_interrupted: bool,
     /// Its part of the bound.
@@ -44,9 +57,12 @@ pub struct Vertex {
 
 impl Vertex {
     pub const NEW: Self = Self {
-        distance: UNREACHED,
         parent: NONE,
         parent_weight: 0,
+        root: NONE,
+        earlier: NONE,
+        latest: [NONE; 2],
+        horizon: 0,
         places: 1,
         pairs: 0,
         partner: 0,
@@ -54,7 +70,7 @@ impl Vertex {
         published: Pair::NONE,
         published_count: 0,
         violations: 0,
-        cutoffs: 0,
+        is_hard: false,
         was_interrupted: false,
         bound: 0,
     };
@@ -124,7 +140,17 @@ impl Solver {
 
     #[inline]
     pub(super) fn price(&self, side: Side, vertex: Slot) -> i64 {
-        self.prices[side][vertex as usize]
+        self.tag(side, vertex).price
+    }
+
+    #[inline]
+    pub(super) fn tag(&self, side: Side, vertex: Slot) -> Tag {
+        self.tags[side][vertex as usize]
+    }
+
+    #[inline]
+    pub(super) fn tag_mut(&mut self, side: Side, vertex: Slot) -> &mut Tag {
+        &mut self.tags[side][vertex as usize]
     }
 
     #[inline]
@@ -160,14 +186,18 @@ impl Solver {
         self.value([load, vertex.partner], vertex.weight) - self.price(Side::Left, load)
     }
 
-    /// The partner that a vertex would lose first if its price rose.
+    /// The partners of a vertex, in the order in which it would lose them if its price rose.
+    #[inline]
+    pub(super) fn partners(&self, side: Side, slot: Slot) -> impl Iterator<Item = Slot> {
+        let vertex = self.vertex(side, slot);
+        let several = (vertex.pairs > 1).then(|| self.fleets.range((slot, i64::MIN, 0)..).take(vertex.pairs as usize));
+        (vertex.pairs == 1).then_some(vertex.partner).into_iter().chain(several.into_iter().flatten().map(|it| it.2))
+    }
+
     #[inline]
     pub(super) fn weakest(&self, side: Side, slot: Slot) -> Option<Slot> {
-        match self.vertex(side, slot) {
-            Vertex { pairs: 0, .. } => None,
-            Vertex { pairs: 1, partner, .. } => Some(*partner),
-            _ => self.fleets.range((slot, i64::MIN, 0)..).next().map(|entry| entry.2),
-        }
+        let vertex = self.vertex(side, slot);
+        if vertex.pairs == 1 { Some(vertex.partner) } else { self.partners(side, slot).next() }
     }
 
     /// The load that a carrier would lose next after this one.
@@ -207,9 +237,9 @@ impl Solver {
     #[inline]
     pub(super) fn set_price(&mut self, side: Side, vertex: Slot, price: i64) {
         match side {
-            Side::Left => self.reorder(vertex, |solver| solver.prices[side][vertex as usize] = price),
+            Side::Left => self.reorder(vertex, |solver| solver.tag_mut(side, vertex).price = price),
             Side::Right => {
-                self.prices[side][vertex as usize] = price;
+                self.tag_mut(side, vertex).price = price;
                 self.touched[side].insert(vertex);
             }
         }
@@ -250,7 +280,9 @@ impl Solver {
         for side in [Side::Right, Side::Left] {
             for slot in self.touched[side].take() {
                 if self.set_bound(side, slot, self.bound_of(side, slot)) && side == Side::Right {
-                    self.touch_loads_of(slot);
+                    let mut touched = std::mem::take(&mut self.touched[Side::Left]);
+                    self.partners(side, slot).for_each(|load| touched.insert(load));
+                    self.touched[Side::Left] = touched;
                 }
                 if self.is_defect(side, slot) {
                     self.defects[side].insert(slot);
@@ -259,7 +291,7 @@ impl Solver {
             for slot in self.defects[side].take() {
                 match self.is_defect(side, slot) {
                     true => self.defects[side].insert(slot),
-                    false => self.vertex_mut(side, slot).cutoffs = 0,
+                    false => self.vertex_mut(side, slot).is_hard = false,
                 }
             }
         }
@@ -270,17 +302,6 @@ impl Solver {
         let old = std::mem::replace(&mut self.vertex_mut(side, slot).bound, bound);
         self.bound += i128::from(bound - old);
         bound != old
-    }
-
-    /// Their parts of the bound depend on their carrier's price.
-    fn touch_loads_of(&mut self, carrier: Slot) {
-        let Vertex { pairs, partner, .. } = *self.vertex(Side::Right, carrier);
-        let touched = &mut self.touched[Side::Left];
-        match pairs {
-            0 => {}
-            1 => touched.insert(partner),
-            _ => self.fleets.range((carrier, i64::MIN, 0)..(carrier, i64::MAX, 0)).for_each(|it| touched.insert(it.2)),
-        }
     }
 
     /// A carrier counts its price for each place. A load counts the most that any of its edges can weigh beyond its carrier's price.
