@@ -189,3 +189,34 @@ fn a_damaged_checkpoint_of_the_solver_is_an_error() {
         assert!(grid.measure.load_cell(CELL, &mut &saved[..at]).is_err(), "{at} bytes");
     }
 }
+
+/// Thousands of vertices with ties and fleets, of which a third often leave, so that slots are compacted under claims.
+#[test]
+fn many_trees_and_compactions_keep_every_promise_also_after_reloads() {
+    side_by_side(0..12u64, |seed| {
+        let exact = Exact { looks_per_job: [1, 30_000, 4_000_000][seed as usize % 3], ..STARVED };
+        let (mut calm, count) = (cell(seed, true, exact), 2000);
+        let mut crashing = cell(seed, true, exact).grid;
+        for batch in 1..=12 {
+            let coin = Coin::new(seed).with(batch);
+            let edge = |at| {
+                let (left, spread) = (at / 5, [1, 3, 50, 1000][seed as usize % 4]);
+                let right = (left + coin.below(2 * at, [8, count][seed as usize / 6])) % count;
+                Update::weighted(left, right, 5000 + coin.below(2 * at + 1, spread) as u32)
+            };
+            let gone = |at| [Op::DeleteLeft, Op::DeleteRight].map(|op| Update::on_vertex(op, coin.below(at, count)));
+            let mut updates = match batch % 3 {
+                1 => Vec::from_iter((0..5 * count).map(edge)),
+                2 => Vec::from_iter((0..300).map(|at| Update::capacity(at + batch, if at % 12 == 0 { 12 } else { 0 }))),
+                _ => Vec::from_iter((0..count / 3).flat_map(gone)),
+            };
+            updates.extend(calm.chaos(coin, count, 2000, true).into_iter().filter(|it| !matches!(it.op, Op::Insert | Op::Capacity)));
+            assert_eq!(calm.run(&updates), crashing.run(Batch(batch), &updates), "seed {seed}");
+            crashing.reload(CELL);
+        }
+        if exact.looks_per_job > 1 {
+            calm.rest();
+            assert_eq!([calm.summary.weight, calm.summary.upper_bound], [calm.optimum; 2], "seed {seed}");
+        }
+    });
+}
