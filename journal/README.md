@@ -20,11 +20,13 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [between-nodes](between-nodes.md) | TCP, memory and processes |
 | [graphs-and-layouts](graphs-and-layouts.md) | one state for a graph, which its layouts share during a move |
 | [upgrades](upgrades.md) | old cells are converted in place, and the log records the format |
+| [facts-and-timelines](facts-and-timelines.md) | saving facts apart from the method, and naming the history of each file. Built in part |
 | [build](build.md) | a release build in under a minute and a half, and the order of CI |
 
 | the matching | |
 |---|---|
 | [auction](auction.md) | a continuous auction in jobs of two exchanges, and what it cost to make it the default |
+| [exact-solver](exact-solver.md) | an exact method for a graph in one cell, which clusters do not use yet |
 | [one-method](one-method.md) | making the auction the only method: what failed, and where each old test went |
 | [auction-first-exchange](auction-first-exchange.md) | getting a batch's first repairs into its own result |
 | [auction-claims](auction-claims.md) | judging claims within a job's two exchanges |

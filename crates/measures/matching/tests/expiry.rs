@@ -127,7 +127,8 @@ fn any_mix_of_durations_is_kept_by_the_exact_solver_and_between_it_and_the_aucti
             grid.checked.grid.reload_increments(CellId(0));
             if job % 40 == 0 {
                 grid.checked.measure = measures[job as usize / 40 % 2].clone();
-                grid.checked.grid = grid.checked.grid.migration_plan(Arc::new(grid.checked.measure.clone()), Batch(job));
+                grid.checked.grid =
+                    grid.checked.grid.migration_plan(Arc::new(grid.checked.measure.clone()), Batch(job));
             }
         }
     });

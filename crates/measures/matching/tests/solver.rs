@@ -88,7 +88,11 @@ fn a_graph_keeps_its_pairs_and_claims_when_it_outgrows_the_solver_and_shrinks_ba
                 let moved = grid.grid.migration_plan(Arc::new(grid.measure.clone()), Batch(batch));
                 let old = std::mem::replace(&mut grid.grid, moved);
                 for table in 0..3 {
-                    assert_eq!(BTreeSet::from_iter(old.entries(table)), grid.grid.entries(table).collect(), "seed {seed}");
+                    assert_eq!(
+                        BTreeSet::from_iter(old.entries(table)),
+                        grid.grid.entries(table).collect(),
+                        "seed {seed}"
+                    );
                 }
             }
         }
@@ -139,7 +143,9 @@ fn a_result_reports_the_lower_switch_cost_that_p4_has_needed() {
 #[test]
 fn a_trucks_price_lies_between_what_a_second_would_gain_and_what_its_loss_would_cost() {
     let (mut grid, coin) = (with_switch_cost(0), Coin::new(4));
-    let edge = |at: u64| Update::weighted(coin.below(3 * at, 60), coin.below(3 * at + 1, 50), 1 + coin.below(3 * at + 2, 999) as u32);
+    let edge = |at: u64| {
+        Update::weighted(coin.below(3 * at, 60), coin.below(3 * at + 1, 50), 1 + coin.below(3 * at + 2, 999) as u32)
+    };
     (0..20).for_each(|batch| drop(grid.run(&Vec::from_iter((20 * batch..20 * batch + 20).map(edge)))));
     for truck in BTreeSet::from_iter(grid.graph.edges().map(|edge| edge.1)) {
         let [without, doubled] = [0, 2].map(|capacity| {
@@ -169,7 +175,9 @@ fn a_search_that_is_longer_than_a_jobs_work_ends_in_a_later_job_and_shows_nothin
 #[test]
 fn a_fleet_that_gains_or_loses_thousands_of_places_is_exact_again_within_a_few_jobs() {
     let (mut grid, coin) = (with_switch_cost(10), Coin::new(9));
-    let edges = |left| [0, 1 + left % 9000].map(|right| Update::weighted(left, right, 1 + coin.with(right).below(left, 999) as u32));
+    let edges = |left| {
+        [0, 1 + left % 9000].map(|right| Update::weighted(left, right, 1 + coin.with(right).below(left, 999) as u32))
+    };
     grid.run(&Vec::from_iter((0..12_000).flat_map(edges)));
     for capacity in [4000, 10, 8000, 0, Update::CAPACITY_MAX, 1] {
         let is_exact = exactness(&grid.run(&[Update::capacity(0, capacity)])).is_exact;
@@ -210,7 +218,11 @@ fn many_trees_and_compactions_keep_every_promise_also_after_reloads() {
                 2 => Vec::from_iter((0..300).map(|at| Update::capacity(at + batch, if at % 12 == 0 { 12 } else { 0 }))),
                 _ => Vec::from_iter((0..count / 3).flat_map(gone)),
             };
-            updates.extend(calm.chaos(coin, count, 2000, true).into_iter().filter(|it| !matches!(it.op, Op::Insert | Op::Capacity)));
+            updates.extend(
+                calm.chaos(coin, count, 2000, true)
+                    .into_iter()
+                    .filter(|it| !matches!(it.op, Op::Insert | Op::Capacity)),
+            );
             assert_eq!(calm.run(&updates), crashing.run(Batch(batch), &updates), "seed {seed}");
             crashing.reload(CELL);
         }

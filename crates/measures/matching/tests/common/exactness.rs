@@ -42,7 +42,8 @@ impl Checked {
         let (old_claims, new_claims) = (count_rights(self.past.claims.keys()), self.claims.keys());
         let (lefts, rights): (BTreeSet<_>, BTreeSet<_>) =
             new_claims.filter(|pair| !self.past.claims.contains_key(pair)).copied().unzip();
-        let old_room = |right| *self.past.capacities.get(&right).unwrap_or(&1).max(old_claims.get(&right).unwrap_or(&0));
+        let old_room =
+            |right| *self.past.capacities.get(&right).unwrap_or(&1).max(old_claims.get(&right).unwrap_or(&0));
         let is_forced = |(left, right): Edge| {
             lefts.contains(&left) || rights.contains(&right) || self.graph.capacity(right) < old_room(right)
         };
@@ -62,7 +63,12 @@ impl Checked {
         let edges = self.graph.edges().map(|edge| Some((edge.0, edge.1, value(edge).try_into().ok()?)));
         if let Some(edges) = edges.collect::<Option<Vec<_>>>() {
             let best = Problem::new(edges, self.graph.capacities()).keeping(self.claims.keys().copied()).optimum();
-            assert_eq!(self.pairs.iter().copied().map(value).sum::<u64>(), best.weight, "{:?}", (self.setup, self.batch));
+            assert_eq!(
+                self.pairs.iter().copied().map(value).sum::<u64>(),
+                best.weight,
+                "{:?}",
+                (self.setup, self.batch)
+            );
         }
     }
 }

@@ -74,7 +74,21 @@ impl Checked {
         let (pairs, claims, optimum, summary, batch, unfinished, mail, past) = Default::default();
         let (measure, graph) = (matching(setup).weighted(is_weighted), Graph::new(is_weighted));
         let grid = Lockstep::new(Arc::new(measure.clone()));
-        Self { grid, measure, pairs, claims, optimum, summary, graph, unfinished, mail, setup, is_weighted, batch, past }
+        Self {
+            grid,
+            measure,
+            pairs,
+            claims,
+            optimum,
+            summary,
+            graph,
+            unfinished,
+            mail,
+            setup,
+            is_weighted,
+            batch,
+            past,
+        }
     }
 
     /// A new grid with costs.
