@@ -2,7 +2,7 @@
 
 use roundhouse_model::Grid;
 use roundhouse_protocol::NodeEntry;
-use roundhouse_rounds::Layout;
+use roundhouse_rounds::{Layout, Method};
 
 use crate::budget::MIB;
 use crate::{BETWEENNESS, MATCHING, Plan, Policy, shape};
@@ -52,6 +52,12 @@ impl Plan {
             layout.shared_quota_bytes = Some(self.smallest_quota_bytes());
         }
         (layout, Policy { grid, ..policy })
+    }
+
+    /// The layout and the policy of a graph that one cell solves exactly.
+    pub fn exact_shape(&self) -> (Layout, Policy) {
+        let (layout, policy) = self.shape(true, Grid::new(1, 1));
+        (Layout { method: Method::Exact, ..layout }, policy)
     }
 
     /// How many cells of one graph a worker has the memory for.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use roundhouse_model::{Batch, FormatVersion, Grid, LayoutId, NodeId, mix};
 use roundhouse_protocol::{FIRST_GRAPHS, GraphEntry, NodeEntry, Placement, Roles};
-use roundhouse_rounds::{Definition, Kinds, Layout, Measure, Setup};
+use roundhouse_rounds::{Definition, Kinds, Layout, Measure, Method, Setup};
 
 use crate::budget::{Budget, MEMORY_BYTES_MIN};
 use crate::seating::Seating;
@@ -228,6 +228,7 @@ impl Plan {
             urgent_grid: self.policy(MATCHING).grid,
             is_lean: false,
             claims_min: 0,
+            method: Method::Distributed,
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use roundhouse_model::{Batch, FormatVersion, Grid, LayoutId, NodeId, Since};
-use roundhouse_rounds::{Definition, Kinds, Layout, Measure};
+use roundhouse_rounds::{Definition, Kinds, Layout, Measure, Method};
 use serde::{Deserialize, Serialize};
 
 use crate::{FromLeader, LayoutPlacement, LogIndex, Publishing};
@@ -176,6 +176,9 @@ pub struct Placing {
     /// Its layout's [`Layout::claims_min`]. A graph of release 0.2.0 has none, and might not fit with the room for any.
     #[serde(default, with = "Since::<16>")]
     pub claims_min: u32,
+    /// Its layout's [`Layout::method`].
+    #[serde(default, with = "Since::<17>")]
+    pub method: Method,
 }
 
 impl Placing {
@@ -190,6 +193,7 @@ impl Placing {
             relays,
             is_lean: false,
             claims_min: u32::MAX,
+            method: Method::Distributed,
         }
     }
 
@@ -201,6 +205,7 @@ impl Placing {
             working_quota_bytes: layout.working_quota_bytes,
             is_lean: layout.is_lean,
             claims_min: layout.claims_min,
+            method: layout.method,
             memory_bytes,
             replica_nodes,
             relays,

@@ -33,6 +33,11 @@ pub trait Kind: Send + Sync {
         false
     }
 
+    /// Whether it has a method for [`Method::Exact`].
+    fn has_exact_method(&self) -> bool {
+        false
+    }
+
     /// The measure of one graph. Every node builds its own, so it must depend on nothing but the arguments.
     fn build(&self, definition: &Definition, layout: &Layout) -> Arc<dyn Measure>;
 
@@ -68,6 +73,17 @@ pub struct ClaimsTable {
 /// The most claims in one request.
 pub const IMPORTED_CLAIMS_MAX: u32 = 256;
 
+/// How a layout's results are computed. A graph changes its method by moving.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Method {
+    /// By cells that exchange messages. It suits any grid.
+    #[default]
+    Distributed,
+    /// By one cell, which has the whole graph and solves it exactly. That takes more memory for each vertex.
+    Exact,
+}
+
 /// What the cluster chooses for a graph. Results depend on it, so it is in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
@@ -85,13 +101,24 @@ pub struct Layout {
     /// Being lean does not take a job below this many claims. Unless it is 0, text ids do not take it below [`IMPORTED_CLAIMS_MAX`].
     #[serde(with = "Since::<16>")]
     pub claims_min: u32,
+    /// How its results are computed.
+    #[serde(with = "Since::<17>")]
+    pub method: Method,
 }
 
 impl Layout {
     /// That of cells which have their nodes to themselves, as in a test.
     pub fn alone(setup: Setup) -> Self {
         let (working_quota_bytes, urgent_grid) = (setup.cell_bytes_max, setup.grid);
-        Self { setup, working_quota_bytes, shared_quota_bytes: None, urgent_grid, is_lean: false, claims_min: 0 }
+        Self {
+            setup,
+            working_quota_bytes,
+            shared_quota_bytes: None,
+            urgent_grid,
+            is_lean: false,
+            claims_min: 0,
+            method: Method::Distributed,
+        }
     }
 }
 

@@ -234,6 +234,9 @@ pub struct Outcome {
     /// How many more edges the graph may get, if something else than memory limits that. The log refuses inserts beyond it.
     #[serde(with = "Since::<15>")]
     pub edges_left: Option<u64>,
+    /// How long the further job of an [unfinished](Self::unfinished) one should wait, unless updates come.
+    #[serde(with = "Since::<17>")]
+    pub pause_ms: u32,
 }
 
 impl Outcome {

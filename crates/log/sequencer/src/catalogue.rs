@@ -56,8 +56,11 @@ async fn create(
 ) -> FromLeader<Result<Created, CreateError>> {
     let Some(kind) = log_node.kinds.get(&definition.measure) else { return Ok(Err(CreateError::Measure)) };
     let shape = log_node.lead(|cluster_state, _| match &placing {
-        Some(placing) => cluster_state.shape_like(&log_node.plan, kind.is_urgent(), placing),
-        None => Some(cluster_state.first_shape(&log_node.plan, kind.is_urgent())),
+        Some(placing) => cluster_state.shape_like(&log_node.plan, &**kind, placing),
+        None => {
+            let method = cluster_state.best_method(&log_node.plan, &**kind);
+            Some(cluster_state.first_shape(&log_node.plan, kind.is_urgent(), method))
+        }
     })?;
     let Some((layout, policy)) = shape else { return Ok(Err(CreateError::Room)) };
     let empty = kind.build(&definition, &layout).empty();

@@ -14,6 +14,7 @@ pub struct Applied {
     /// Edges and capacities.
     pub inserted: u64,
     pub deleted: u64,
+    pub reweighted: u64,
     /// The deadlines that the updates may have set.
     timed: u64,
     before: Contents,
@@ -32,6 +33,7 @@ impl Applied {
         move |change| {
             self.inserted += u64::from(change.old == 0);
             self.deleted += u64::from(change.new == 0);
+            self.reweighted += u64::from(change.old != 0 && change.new != 0);
             report(change);
         }
     }

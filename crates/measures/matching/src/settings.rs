@@ -31,7 +31,7 @@ pub struct Exact {
 
 impl Default for Exact {
     fn default() -> Self {
-        Self { switch_cost: None, looks_per_job: 4_000_000, looks_per_update: 256 }
+        Self { switch_cost: None, looks_per_job: 4_000_000, looks_per_update: 32 }
     }
 }
 
@@ -98,9 +98,6 @@ impl Matching {
     }
 
     /// The same with the exact solver in place of the auction.
-    ///
-    /// It gives exact results, and keeps to the switch cost. No cluster asks for it yet, as the planner cannot keep a graph on one
-    /// cell or move it to another method. Turn it on in layouts once it can. See journal/exact-solver.md.
     ///
     /// # Panics
     /// If the grid has more than one cell.

@@ -50,14 +50,16 @@ pub struct Exactness {
 }
 
 impl Exactness {
-    pub(crate) fn encode_after(&self, summary: &Summary) -> Bytes {
+    /// The bytes of `summary` and of this.
+    pub fn encode_after(&self, summary: &Summary) -> Bytes {
         postcard::to_extend(self, Vec::from(summary.encode())).expect("it is plain data").into()
     }
 
     /// That of an encoded summary, if it has any.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (exactness, rest) = postcard::take_from_bytes(bytes.get(size_of::<Summary>()..)?).ok()?;
-        rest.is_empty().then_some(exactness)
+        let (summary, rest) = bytes.split_at_checked(size_of::<Summary>())?;
+        let exactness: Self = postcard::from_bytes(rest).ok()?;
+        (exactness.encode_after(&bytemuck::pod_read_unaligned(summary)) == bytes).then_some(exactness)
     }
 }
 

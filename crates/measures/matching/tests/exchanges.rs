@@ -307,3 +307,10 @@ fn a_nested_market_searches_for_as_long_as_its_gap_is_wide() {
     let then = [20_000, 20_000, 20_000, 5_000, 80_000, 250, 40_000, 250, 80_000];
     rest_nested(1162, (1, 1), 800, |_, truck| 1 + truck, &[&first[..], &then].concat());
 }
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "it takes later jobs"]
+fn a_fleet_that_gains_or_loses_thousands_of_places_is_exact_in_the_same_batch() {
+    assert_eq!(super::solver::jobs_until_a_fleet_is_exact(), [1; 6], "it takes later jobs");
+}

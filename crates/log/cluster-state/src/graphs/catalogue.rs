@@ -6,14 +6,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, Grid, LayoutId, NodeId};
+use roundhouse_model::{Batch, FormatVersion, Grid, LayoutId, NodeId};
 use roundhouse_plan::budget::USUAL_MEMORY_BYTES;
 use roundhouse_plan::{Plan, Policy};
 use roundhouse_protocol::{
     Checkpoint, CreateError, Created, DropError, DropGraph, GraphEntry, GraphInfo, LayoutPlacement, LogIndex, Placing,
     Watch, Watched,
 };
-use roundhouse_rounds::{Definition, IMPORTED_CLAIMS_MAX, Layout, Outcome};
+use roundhouse_rounds::{Definition, IMPORTED_CLAIMS_MAX, Kind, Layout, Method, Outcome};
 use serde::{Deserialize, Serialize};
 
 use crate::graphs::graph_state::GraphState;
@@ -112,15 +112,22 @@ impl ClusterState {
     /// The layout and the policy of a new graph, in a cluster that was founded by `plan`.
     ///
     /// It starts as one cell, and spreads as it grows. But when it spreads differs from run to run, and manual batches are
-    /// for runs that must agree. So with those, the first few graphs start on the widest grid.
-    pub fn first_shape(&self, plan: &Plan, is_urgent: bool) -> (Layout, Policy) {
+    /// for runs that must agree. So with those, the first few graphs start on the widest grid, unless they are solved exactly.
+    pub fn first_shape(&self, plan: &Plan, is_urgent: bool, method: Method) -> (Layout, Policy) {
         let plan = plan.for_members(self.staying_members());
         let (mut layout, policy) = match self.is_manual && self.graphs().count() < WIDE_GRAPHS_MAX {
+            _ if method == Method::Exact => plan.exact_shape(),
             true => plan.widest_shape(is_urgent),
             false => plan.shape(is_urgent, Grid::new(1, 1)),
         };
         (layout.setup.seed, layout.claims_min) = (self.seed(), self.claims_min());
         (layout, policy)
+    }
+
+    /// The method for a small graph of this kind. A grid that is configured rules the exact one out.
+    pub fn best_method(&self, plan: &Plan, kind: &dyn Kind) -> Method {
+        let is_possible = kind.has_exact_method() && self.format() >= FormatVersion(17);
+        if is_possible && plan.cluster().matching_grid.is_none() { Method::Exact } else { Method::Distributed }
     }
 
     /// The [`Layout::claims_min`] of a new layout. It goes by the size of the nodes, so there is none if their room is capped.
@@ -136,14 +143,17 @@ impl ClusterState {
 
     /// The layout and the policy of a graph that a restore wants on the grid of `placing`, if this cluster has such a
     /// grid.
-    pub fn shape_like(&self, plan: &Plan, is_urgent: bool, placing: &Placing) -> Option<(Layout, Policy)> {
-        let plan = plan.for_members(self.staying_members());
+    pub fn shape_like(&self, plan: &Plan, kind: &dyn Kind, placing: &Placing) -> Option<(Layout, Policy)> {
+        let (plan, is_urgent) = (plan.for_members(self.staying_members()), kind.is_urgent());
         let grid = plan.grids(is_urgent).into_iter().find(|&grid| grid == placing.grid)?;
         let (mut layout, policy) = plan.shape(is_urgent, grid);
         // A graph that was full when it spread has kept the working memory of a smaller grid.
         let least_bytes = placing.working_quota_bytes.max(plan.working_quota_bytes(Grid::new(1, 1)));
         (layout.setup.seed, layout.working_quota_bytes) = (self.seed(), layout.working_quota_bytes.min(least_bytes));
         layout.claims_min = placing.claims_min.min(self.claims_min());
+        if grid.cell_count() == 1 && self.best_method(&plan, kind) == Method::Exact {
+            layout.method = placing.method;
+        }
         Some((Layout { is_lean: placing.is_lean, ..layout }, policy))
     }
 

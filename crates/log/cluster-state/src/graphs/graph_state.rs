@@ -83,6 +83,9 @@ pub(crate) struct GraphState {
     pub restore_mark: Option<u32>,
     #[serde(with = "Since::<16>")]
     pub writers: Writers,
+    /// The newest result's [`Outcome::pause_ms`].
+    #[serde(with = "Since::<17>")]
+    pub unfinished_pause_ms: u32,
 }
 
 /// A graph's requests from its creation up to some point.
@@ -131,6 +134,7 @@ impl GraphState {
             closed_updates_ms: None,
             touched: Batch(0),
             is_unfinished: false,
+            unfinished_pause_ms: 0,
             deadline_ms: None,
             edges_left: empty.edges_left,
             freshness_ms: 0,

@@ -155,6 +155,7 @@ impl LayoutState {
             self.wear.cell_per_change = report.cell_per_change;
         }
         (graph.is_unfinished, graph.deadline_ms) = (report.outcome.unfinished, report.outcome.deadline_ms);
+        graph.unfinished_pause_ms = report.outcome.pause_ms;
         graph.has_deleted &= graph.is_unfinished || graph.unpublished_updates() > 0;
         self.needs.settle(&report.outcome, job.checkpoint.is_some());
         let result =

@@ -17,6 +17,10 @@ const LIGHT_AFTER_MS: u64 = 30_000;
 const LULL_MS: u64 = 3_000;
 /// They are *heavy* once they have come for this long at twice the rate that suits its cells.
 const HEAVY_AFTER_MS: u64 = 2_000;
+/// They are *swamping* once they have been heavy for this long without making the graph much larger.
+const SWAMPING_AFTER_MS: u64 = 3_000;
+/// They are *calm* once they have for this long been few enough for one cell, and not made the graph much larger.
+const CALM_AFTER_MS: u64 = 10_000;
 
 /// What a leader has seen of each graph's updates.
 #[derive(Clone, Debug, Default)]
@@ -31,6 +35,10 @@ struct Demand {
     first_bytes: u64,
     peak_rate: u64,
     heavy_since_ms: u64,
+    /// Since when a cell has not grown much, and what it needed then.
+    level_since_ms: u64,
+    level_bytes: u64,
+    calm_since_ms: u64,
 }
 
 impl Demand {
@@ -42,6 +50,9 @@ impl Demand {
             first_bytes: cluster_state.layout_state(id).needs.settled_bytes(),
             peak_rate: 0,
             heavy_since_ms: now_ms,
+            level_since_ms: now_ms,
+            level_bytes: cluster_state.layout_state(id).needs.settled_bytes(),
+            calm_since_ms: now_ms,
         }
     }
 
@@ -61,6 +72,12 @@ impl Demand {
         if rate > 2 * suitable_rate {
             next.heavy_since_ms = self.heavy_since_ms;
         }
+        if next.level_bytes <= self.level_bytes + self.level_bytes / 8 {
+            (next.level_since_ms, next.level_bytes) = (self.level_since_ms, self.level_bytes);
+        }
+        if rate <= UPDATES_PER_CELL {
+            next.calm_since_ms = self.calm_since_ms;
+        }
         next
     }
 }
@@ -69,6 +86,14 @@ impl Demands {
     /// The highest rate that `graph` has had since its updates became light, if they are.
     pub(super) fn light_rate(&self, graph: LayoutId) -> Option<u64> {
         self.0.get(&graph).filter(|it| it.seen_ms >= it.light_since_ms + LIGHT_AFTER_MS).map(|it| it.peak_rate)
+    }
+
+    pub(super) fn is_swamping(&self, graph: LayoutId) -> bool {
+        self.0.get(&graph).is_some_and(|it| it.seen_ms >= it.heavy_since_ms.max(it.level_since_ms) + SWAMPING_AFTER_MS)
+    }
+
+    pub(super) fn is_calm(&self, graph: LayoutId) -> bool {
+        self.0.get(&graph).is_some_and(|it| it.seen_ms >= it.calm_since_ms.max(it.level_since_ms) + CALM_AFTER_MS)
     }
 
     pub(super) fn is_heavy(&self, graph: LayoutId) -> bool {

@@ -5,13 +5,14 @@
 //! gains enough by it. One graph moves at a time, those aside that have halted, and none while nodes are coming and going.
 //!
 //! A graph whose jobs take long is [split](splits) among its workers' cores, although that gains it no capacity.
-//! A small one with few updates is [narrowed](narrowing), to save messages.
+//! One that a single cell can keep up with is [solved exactly](methods). A small one with few updates is [narrowed](narrowing), to save messages.
 //!
 //! While [room is kept spare](crate::memory::spare), a cell without a peer replica can have only what another node could take over. So a graph
 //! that has a cell on every worker may have more capacity on a smaller grid. If it is full there too, it may become *lean*.
 //!
 //! Whether it fits a layout is for [its cells to say](super::prospects).
 
+mod methods;
 mod narrowing;
 mod splits;
 mod trials;
@@ -241,8 +242,15 @@ impl<'a> Layouts<'a> {
         });
         let lean = full.into_iter().flat_map(|id| self.leaner_for(id));
         let graphs = self.survey.cluster_state.graphs().filter(|_| full.is_none());
-        let narrowings = graphs.filter_map(|id| self.narrowing(id));
-        due.flatten().chain(self.splits_and_merges(full)).chain(last_resorts).chain(lean).chain(narrowings).collect()
+        let narrowings = graphs.flat_map(|id| self.gathering(id).into_iter().chain(self.narrowing(id)));
+        let yielding = refused.into_iter().flat_map(|it| self.yielding_for(it.measure));
+        due.flatten()
+            .chain(self.splits_and_merges(full))
+            .chain(last_resorts)
+            .chain(yielding)
+            .chain(lean)
+            .chain(narrowings)
+            .collect()
     }
 
     /// Lean layouts for the large graphs, that of `full` first. There are none if `full` still has much room, and only
@@ -484,8 +492,10 @@ impl<'a> Layouts<'a> {
         } else {
             let full_bytes = self.survey.cluster_state.cell_bytes_when_full(graph.id).unwrap_or(0);
             let has_grown = layout_state.needs.settled_bytes() >= full_bytes + full_bytes / HEADROOM_PARTS;
-            let is_large =
-                (has_grown && self.stored_bytes(graph) >= self.large_bytes(graph)) || self.is_strained(graph);
+            let is_large = match graph.is_exact() {
+                true => self.has_outgrown_solver(graph),
+                false => (has_grown && self.stored_bytes(graph) >= self.large_bytes(graph)) || self.is_strained(graph),
+            };
             (is_large && !self.survey.cluster_state.has_promises()).then_some(Reason::Large)
         }
     }
@@ -517,6 +527,8 @@ impl<'a> Layouts<'a> {
         let [present, present_memory] =
             [allowance_bytes(&here_bytes, setup.grid, copies), share_bytes(&here_bytes, setup.grid, copies)]
                 .map(|bytes| setup.grid.cell_count() as u64 * bytes.min(setup.cell_bytes_max));
+        // The same memory holds more with any other method.
+        let [present, present_memory] = if graph.is_exact() { [0; 2] } else { [present, present_memory] };
         let step_max = GROWTH_MAX * setup.grid.cell_count();
         let cells_max = match reason {
             Reason::MakesWayFor(..) => setup.grid.cell_count() - 1,
@@ -524,7 +536,7 @@ impl<'a> Layouts<'a> {
             _ => step_max,
         };
         // Fewer cells seem to have more room whenever a worker is missing, which is no reason to pause a graph's results.
-        let cells_min = if reason == Reason::Large { setup.grid.cell_count() + 1 } else { 1 };
+        let cells_min = if reason == Reason::Large && !graph.is_exact() { setup.grid.cell_count() + 1 } else { 1 };
         let capacity = |grid: Grid| grid.cell_count() as u64 * allowance_bytes(&there_bytes, grid, policy.copies);
         // A graph gives back only what it has gained by moving. Its first layout may have been chosen by an operator.
         let has_moved = !self.survey.cluster_state.placement().measures[&graph.id].graph.former_ids.is_empty();

@@ -271,7 +271,9 @@ impl Pace<'_> {
         let is_asked = self.is_asked && layout_state.policy.every_batch;
         // After a forced recovery, clients may have seen later batches than any of the old generation that is left.
         let is_outdated = cluster_state.is_outdated(measure);
-        let has_work = graph.has_updates || graph.is_unfinished || wants_checkpoint || is_asked || is_outdated;
+        let has_other_work = graph.has_updates || wants_checkpoint || is_asked || is_outdated;
+        let has_work = has_other_work || graph.is_unfinished;
+        let pause_ms = if has_other_work { pause_ms } else { pause_ms.max(graph.unfinished_pause_ms.into()) };
         // A client of the first two graphs may wait, in either, for a batch that any receipt named.
         let is_behind = cluster_state.newest_job(measure) < awaited
             && cluster_state.placement().measures[&measure].graph.created == Batch(0);

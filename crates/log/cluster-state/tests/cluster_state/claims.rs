@@ -16,7 +16,7 @@ fn claim() -> Request {
 }
 
 fn create(bench: &mut Bench, name: &str) {
-    let (layout, policy) = bench.cluster_state.first_shape(&bench.plan, true);
+    let (layout, policy) = bench.cluster_state.first_shape(&bench.plan, true, roundhouse_rounds::Method::Distributed);
     let definition = Definition::new("matching", false);
     let new = empty_graph(name, definition, (layout, policy));
     assert!(matches!(bench.commit(Command::Create(Box::new(new), Vec::new())), Answer::Created(Ok(_))));

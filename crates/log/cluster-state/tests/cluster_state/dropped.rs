@@ -23,8 +23,10 @@ fn write_and_drop(crew: &mut Crew, measure: LayoutId, cell_bytes: Option<u64>) {
 
 fn create(crew: &mut Crew) -> LayoutId {
     let (cluster_state, bench) = (&crew.bench.cluster_state, &crew.bench);
-    let ((layout, policy), measure) =
-        (cluster_state.first_shape(&bench.plan, true), cluster_state.placement().next_measure);
+    let ((layout, policy), measure) = (
+        cluster_state.first_shape(&bench.plan, true, roundhouse_rounds::Method::Distributed),
+        cluster_state.placement().next_measure,
+    );
     let definition = cluster_state.placement().measures[&MATCHING].graph.definition.clone();
     let new = empty_graph("scratch", definition, (layout, policy));
     let placement =

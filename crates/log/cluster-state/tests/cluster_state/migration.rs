@@ -240,7 +240,7 @@ fn a_graphs_id_its_void_tickets_and_the_job_of_its_claims_outlast_a_move_and_a_r
     // A creation ends the batch of a claim, while its graph is as far behind as it may be.
     let stuck = [(); 3].map(|()| bench.try_close(false).unwrap());
     let claimed = bench.save(Request { job_share: 1, ..delete(MATCHING) }).unwrap();
-    let (layout, policy) = bench.cluster_state.first_shape(&bench.plan, false);
+    let (layout, policy) = bench.cluster_state.first_shape(&bench.plan, false, roundhouse_rounds::Method::Distributed);
     let state = bench.cluster_state.graph_state("compat").unwrap();
     let new = empty_graph("other", state.definition.clone(), (layout, policy));
     assert!(matches!(bench.commit(Command::Create(Box::new(new), Vec::new())), Answer::Created(Ok(_))));

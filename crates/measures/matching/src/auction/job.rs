@@ -727,6 +727,7 @@ impl Job {
             ramp: budget.ramp(items),
             deadline_ms: crate::store::deadline_ms(totals.urgency),
             edges_left: None,
+            pause_ms: 0,
             unfinished: is_busy || (gap > 0 && idle_jobs < IDLE_JOBS_MAX) || carried.is_solve_due::<W>(measure),
         }
     }

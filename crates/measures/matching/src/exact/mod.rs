@@ -14,6 +14,7 @@ use roundhouse_rounds::{
     Stripes, Unsaved, View,
 };
 
+use self::switch_cost::{ChosenSwitchCost, QUIET_PAUSE_MS};
 use crate::applied::Applied;
 use crate::facts::Facts;
 use crate::forecast::Census;
@@ -32,7 +33,7 @@ pub struct ExactCell<W> {
     solver: Solver,
     pairs: Sum,
     /// The switch cost that was last chosen, for a graph that has none of its own.
-    chosen_switch_cost: i64,
+    chosen_switch_cost: ChosenSwitchCost,
     applied: Applied,
     /// The edges and capacities after the last job.
     items: u64,
@@ -68,9 +69,9 @@ impl<W: Weight> Graph for Facts<W> {
 
 impl<W: Weight> ExactCell<W> {
     pub fn new(measure: Matching) -> Self {
-        let (facts, (solver, pairs, applied)) =
+        let (facts, (solver, pairs, chosen_switch_cost, applied)) =
             (Facts::new(measure.layout, measure.unmatched_cost), Default::default());
-        Self { measure, facts, solver, pairs, chosen_switch_cost: 0, applied, items: 0 }
+        Self { measure, facts, solver, pairs, chosen_switch_cost, applied, items: 0 }
     }
 
     pub fn load(measure: Matching, saved: &mut dyn Read) -> io::Result<Self> {
@@ -115,9 +116,10 @@ impl<W: Weight> ExactCell<W> {
             cell_bytes: self.loaded_bytes() + budget.working_bytes(self.items, 0),
             peak_bytes,
             ramp: budget.ramp(self.items),
-            unfinished: !proof.is_exact || (self.chosen_switch_cost > 0 && summary.upper_bound > summary.weight),
+            unfinished: !proof.is_exact || (self.chosen_switch_cost.cost() > 0 && summary.upper_bound > summary.weight),
             deadline_ms: self.facts.deadline_ms(),
             edges_left: None,
+            pause_ms: if proof.is_exact { QUIET_PAUSE_MS } else { 0 },
         }
     }
 
@@ -142,13 +144,16 @@ impl<W: Weight> ExactCell<W> {
 
     fn terms(&mut self) -> Terms {
         let exact = self.measure.exact.expect("the measure has asked for this cell");
-        // A graph that is left alone comes to its optimum.
-        self.chosen_switch_cost = match exact.switch_cost.is_none() && self.applied.updates > 0 {
-            true => switch_cost::choose(&self.measure, self.pairs, self.chosen_switch_cost),
-            false => 0,
-        };
+        if exact.switch_cost.is_none() {
+            self.chosen_switch_cost.follow(
+                &self.measure,
+                &self.applied,
+                self.pairs,
+                self.facts.sums().claims.count > 0,
+            );
+        }
         Terms {
-            switch_cost: exact.switch_cost.map_or(self.chosen_switch_cost, |cost| i64::from(cost) * UNIT),
+            switch_cost: exact.switch_cost.map_or(self.chosen_switch_cost.cost(), |cost| i64::from(cost) * UNIT),
             looks_max: match self.measure.batching {
                 Batching::Stream => exact.looks_per_job + exact.looks_per_update * self.applied.updates,
                 Batching::Manual => u64::MAX,

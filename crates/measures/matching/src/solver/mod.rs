@@ -41,6 +41,7 @@
 //! without those of all its loads. Growing many trees by the same radius is as in Mehlhorn and Schäfer (2002).
 
 mod agenda;
+
 mod publish;
 mod repair;
 mod saved;
@@ -60,6 +61,11 @@ pub const UNIT: i64 = 100;
 pub const VERTEX_BYTES: u64 = 272;
 /// Each defect first has a search to itself, of up to so many looks. That is quicker than among others, and removes nearly all.
 const SHORT_SEARCH_LOOKS: u64 = 4096;
+/// When those that fail have taken this much, and the second for each that did not, they get only the second.
+const SHORT_SEARCHES_CREDIT: i64 = 16 * 4096;
+const SHORTEST_SEARCH_LOOKS: u64 = 256;
+/// Work that has been doubled so often has no limit.
+const STALLS_MAX: u32 = 63;
 
 /// The problem. Vertices of each side are numbered from 0.
 pub trait Graph {
@@ -116,8 +122,8 @@ pub struct Solver {
     vertices: [Vec<Vertex>; 2],
     fleets: Fleets,
     switch_cost: i64,
-    /// How many long searches in a row have been cut off before they removed a defect. Each doubles the next one's work.
-    stalls: u32,
+    /// How many long searches from each side in a row have been cut off before they removed a defect. Each doubles the next one's work.
+    stalls: [u32; 2],
     /// The published pairs' weight.
     weight: u64,
     /// The sum of every [`Vertex::bound`].
@@ -144,8 +150,8 @@ impl Solver {
     ) -> Proof {
         let (mut switch_cost, mut looks_max) = (terms.switch_cost, terms.looks_max);
         loop {
-            self.repair(graph, switch_cost, report);
-            let is_exact = self.remove_defects(graph, looks_max);
+            let first = self.repair(graph, switch_cost, report);
+            let is_exact = self.remove_defects(graph, [first, first.other()], looks_max);
             let (plan, upper_bound) = (self.plan(is_exact), self.upper_bound());
             if u128::from(upper_bound) * 1000 <= u128::from(plan.weight) * u128::from(2000 + terms.epsilon_thousandths)
             {
@@ -168,22 +174,27 @@ impl Solver {
     }
 
     /// Searches until no defect is left, and says so, or until it has made about `looks_max` looks.
-    fn remove_defects(&mut self, graph: &impl Graph, looks_max: u64) -> bool {
+    fn remove_defects(&mut self, graph: &impl Graph, sides: [Side; 2], looks_max: u64) -> bool {
         let (mut agenda, mut looks) = (Agenda::default(), 0);
-        for side in Side::BOTH {
+        for side in sides {
+            let mut credit = SHORT_SEARCHES_CREDIT;
             for defect in self.shuffled_defects(side) {
                 if looks < looks_max && self.is_defect(side, defect) && !self.vertex(side, defect).is_hard {
-                    looks += self.search(graph, &mut agenda, side, &[defect], SHORT_SEARCH_LOOKS);
+                    let allowed = if credit > 0 { SHORT_SEARCH_LOOKS } else { SHORTEST_SEARCH_LOOKS };
+                    let spent = self.search(graph, &mut agenda, side, &[defect], allowed);
+                    looks += spent;
+                    credit += if self.is_defect(side, defect) { -(spent as i64) } else { SHORTEST_SEARCH_LOOKS as i64 };
                     self.vertex_mut(side, defect).is_hard = true;
                 }
             }
         }
-        for side in Side::BOTH {
+        for side in sides {
             let hard = self.shuffled_defects(side);
             if looks < looks_max && !hard.is_empty() {
-                looks +=
-                    self.search(graph, &mut agenda, side, &hard, (looks_max - looks).saturating_mul(1 << self.stalls));
-                self.stalls = if hard.iter().all(|&it| self.is_defect(side, it)) { self.stalls + 1 } else { 0 };
+                let allowed = (looks_max - looks).saturating_mul(1 << self.stalls[side]);
+                looks += self.search(graph, &mut agenda, side, &hard, allowed);
+                let has_stalled = hard.iter().all(|&it| self.is_defect(side, it));
+                self.stalls[side] = if has_stalled { (self.stalls[side] + 1).min(STALLS_MAX) } else { 0 };
             }
         }
         self.count_touched();

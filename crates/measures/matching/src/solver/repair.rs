@@ -18,6 +18,10 @@ use crate::store::Slot;
 const UNCOUNTED: u16 = u16::MAX;
 /// A defect with so many spare places lowers its price for all at once, as each search would read all its edges again.
 const MANY_PLACES: u32 = 8;
+/// It lowers it to 0 if the square of their number is this many times that of its edges.
+const FLOOD_PER_EDGE: u64 = 8;
+/// A fleet with fewer edges is cheap to search in any case.
+const FLOODED_DEGREE_MIN: usize = 512;
 
 impl Method for Solver {
     fn add_vertex(&mut self, side: Side, slot: Slot) {
@@ -72,12 +76,13 @@ impl Solver {
         self.suspects[side].insert(slot);
     }
 
+    /// Makes both rules hold, and returns the side whose defects should go first.
     pub(super) fn repair(
         &mut self,
         graph: &impl Graph,
         switch_cost: i64,
         report: &mut impl FnMut(Slot, [Option<Pair>; 2]),
-    ) {
+    ) -> Side {
         if std::mem::replace(&mut self.switch_cost, switch_cost) != switch_cost {
             self.reorder_all();
             (0..self.vertices[Side::Left].len() as Slot).for_each(|load| self.check_pairs(load));
@@ -90,7 +95,18 @@ impl Solver {
         let is_roomy = |&it: &Slot| spare(self, it) >= MANY_PLACES && self.is_defect(Side::Right, it);
         let mut roomy = Vec::from_iter(self.touched[Side::Right].iter().filter(is_roomy));
         roomy.sort_unstable();
-        roomy.into_iter().for_each(|fleet| self.discount(graph, fleet, spare(self, fleet)));
+        let mut first = Side::Left;
+        for fleet in roomy {
+            let spare = spare(self, fleet);
+            // Every truck that loses a load to it will lower its price further, by a search that visits about as many loads as have
+            // come. From a price of 0 it only has to rise, once those trucks have lowered theirs, and that visits few.
+            let degree = graph.degree(Side::Right, fleet);
+            let is_flooded = degree >= FLOODED_DEGREE_MIN && u64::from(spare).pow(2) >= FLOOD_PER_EDGE * degree as u64;
+            let price = if is_flooded { 0 } else { self.clearing_price(graph, fleet, spare) };
+            self.discount(graph, fleet, price);
+            first = if is_flooded { Side::Right } else { first };
+        }
+        first
     }
 
     /// Reads a load's claim and the edges of its pairs again.
@@ -205,21 +221,31 @@ impl Solver {
         }
     }
 
-    /// Lowers a fleet's price until as many loads would rather have it as it has `spare` places. Those become defects in its stead.
-    fn discount(&mut self, graph: &impl Graph, fleet: Slot, spare: u32) {
+    /// The price at which as many more loads would rather have a fleet as it has `spare` places.
+    fn clearing_price(&self, graph: &impl Graph, fleet: Slot, spare: u32) -> i64 {
         let mut bids = Shortlist::new(spare as usize + 1);
         for (load, weight) in graph.edges(Side::Right, fleet).filter(|&(load, _)| !self.is_working([load, fleet])) {
-            let vertex = self.vertex(Side::Left, load);
-            let slack = if vertex.pairs > 0 { self.limit(load) - self.price(Side::Right, vertex.partner) } else { 0 };
-            bids.offer(Reverse(self.value([load, fleet], weight) - self.price(Side::Left, load) - slack));
+            bids.offer(Reverse(self.value([load, fleet], weight) - self.surplus(load)));
         }
-        let price = bids.threshold().map_or(0, |Reverse(bid)| bid.max(0));
+        bids.threshold().map_or(0, |Reverse(bid)| bid.max(0))
+    }
+
+    /// Lowers a fleet's price. The loads that would then rather have it become defects in its stead.
+    fn discount(&mut self, graph: &impl Graph, fleet: Slot, price: i64) {
         self.set_price(Side::Right, fleet, price);
         for (load, weight) in graph.edges(Side::Right, fleet) {
             let needed = self.value([load, fleet], weight) - price;
             if needed > self.price(Side::Left, load) && !self.is_working([load, fleet]) {
-                self.raise(Side::Left, load, needed);
+                // At just the price that it needs, every later search through the fleet would have to visit this load.
+                self.raise(Side::Left, load, needed.max(self.surplus(load)));
             }
         }
+    }
+
+    /// The highest price at which a load keeps its working pair, or its price if it has none.
+    fn surplus(&self, load: Slot) -> i64 {
+        let vertex = self.vertex(Side::Left, load);
+        let slack = if vertex.pairs > 0 { self.limit(load) - self.price(Side::Right, vertex.partner) } else { 0 };
+        self.price(Side::Left, load) + slack
     }
 }

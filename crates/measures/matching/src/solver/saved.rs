@@ -20,7 +20,7 @@ packed! {
 /// A solver that has been read, and waits for its graph.
 pub struct SavedSolver {
     switch_cost: i64,
-    stalls: u32,
+    stalls: [u32; 2],
     vertices: [Vec<Saved>; 2],
 }
 

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use roundhouse_matching::{Batching, Matching, Summary, Table};
+use roundhouse_matching::{Batching, Exact, Matching, Summary, Table};
 use roundhouse_plan::Cluster;
-use roundhouse_rounds::{ClaimsTable, Definition, Figures, Kind, Layout, Measure, Setup};
+use roundhouse_rounds::{ClaimsTable, Definition, Figures, Kind, Layout, Measure, Method, Setup};
 
 /// A lean cell has this many times less working memory, and so takes more exchanges to mend a storm.
 const LEAN_DIVISOR: u64 = 4;
@@ -48,6 +48,10 @@ impl Kind for MatchingKind {
         setup.cell_bytes_max <= LEAN_CELL_BYTES_MAX
     }
 
+    fn has_exact_method(&self) -> bool {
+        true
+    }
+
     fn build(&self, definition: &Definition, layout: &Layout) -> Arc<dyn Measure> {
         let least_bytes = Matching::new(layout.setup).quota_bytes_for_claims(layout.claims_min);
         let lean_bytes = least_bytes.clamp(layout.working_quota_bytes / LEAN_DIVISOR, layout.working_quota_bytes);
@@ -57,6 +61,10 @@ impl Kind for MatchingKind {
             .with_costs(definition.unmatched_cost, definition.switch_cost.unwrap_or(0))
             .weighted(definition.is_weighted)
             .working_within(if layout.is_lean { lean_bytes } else { layout.working_quota_bytes });
+        let matching = match layout.method {
+            Method::Distributed => matching,
+            Method::Exact => matching.solved_exactly(Exact { switch_cost: definition.switch_cost, ..Exact::default() }),
+        };
         if definition.has_text_ids {
             Arc::new(matching.named_with_room_for(named_claims_min))
         } else {

@@ -125,7 +125,9 @@ pub(super) fn checkpoints(id: LayoutId) -> Target {
 pub(super) fn summaries() -> Target {
     let samples = [MATCHING, BETWEENNESS].into_iter().flat_map(|id| record(id).1).map(|job| job.summary);
     Target::new(samples, |input| {
-        let matching = roundhouse_matching::Summary::decode(input).map(|summary| summary.encode());
+        let exactness = roundhouse_matching::Exactness::decode(input);
+        let matching = roundhouse_matching::Summary::decode(input)
+            .map(|summary| exactness.map_or_else(|| summary.encode(), |it| it.encode_after(&summary)));
         let betweenness = roundhouse_betweenness::Summary::decode(input).map(|summary| summary.encode());
         matching.into_iter().chain(betweenness).inspect(|encoded| assert_eq!(encoded, input)).count() > 0
     })

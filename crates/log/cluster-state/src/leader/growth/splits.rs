@@ -98,6 +98,7 @@ impl Layouts<'_> {
         let patience_ms = if waiting_count >= DIAGONAL_UPDATES_MAX.into() { BUSY_JOB_MS } else { 10 * BUSY_JOB_MS };
         let is_swamped = running_ms >= patience_ms && waiting_count * UPDATE_BYTES >= self.large_bytes(graph);
         !cluster_state.is_manual
+            && (!graph.is_exact() || self.has_outgrown_solver(graph))
             && self.plan.cluster().round_delay_ms < BUSY_JOB_MS
             && state.saved.updates * UPDATE_BYTES >= self.large_bytes(graph)
             && (state.timings.iter().map(|timing| timing.busy_ms).min() >= Some(BUSY_JOB_MS) || is_swamped)

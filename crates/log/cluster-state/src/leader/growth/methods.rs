@@ -1,0 +1,78 @@
+//! When a graph is solved exactly on one cell, and when it is shared among cells.
+//!
+//! A graph leaves the exact method when it is too large for that, when its cell cannot keep up, or when some graph needs the room.
+//! More cores are no reason. It returns once it is well within those limits, so that it does not move to and fro.
+
+use roundhouse_model::{Batch, Grid, LayoutId};
+use roundhouse_rounds::Method;
+
+use super::{Layouts, Prospect, Reason, Subject};
+
+/// A larger cell would take too long to be taken over, and to repair a storm.
+const EDGES_MAX: u64 = 8_000_000;
+const RETURNING_EDGES_MAX: u64 = 6_000_000;
+/// A graph leaves once it stores this share of what its cell may take, and returns only if it then needs at most that.
+const FULLNESS_PERCENT_MAX: u64 = 60;
+const RETURNING_FULLNESS_PERCENT_MAX: u64 = 40;
+/// A cell that is swamped with updates and takes so long for a job has spent all its work in each, or is falling behind.
+const STRAINED_JOB_MS: u64 = 100;
+/// Another graph's need is worth a graph's exactness if that then takes at most this share of its room.
+const YIELDED_PERCENT_MAX: u64 = 90;
+
+impl Subject<'_> {
+    pub(super) fn is_exact(&self) -> bool {
+        self.layout.method == Method::Exact
+    }
+}
+
+impl Layouts<'_> {
+    /// Whether an exact graph should be shared among cells before it is full.
+    ///
+    /// Time must not decide anything under manual batches, so there it stays until an insert finds no room.
+    pub(super) fn has_outgrown_solver(&self, graph: &Subject) -> bool {
+        let cluster_state = self.survey.cluster_state;
+        let roomy_bytes = graph.layout.setup.cell_bytes_max / 100 * FULLNESS_PERCENT_MAX;
+        let is_large = self.stored_bytes(graph) >= self.plan.cluster().spread_from_bytes.unwrap_or(roomy_bytes);
+        !cluster_state.is_manual && (is_large || self.edge_count(graph) > EDGES_MAX || self.strains_solver(graph))
+    }
+
+    fn strains_solver(&self, graph: &Subject) -> bool {
+        self.survey.roll.demands.is_swamping(graph.id)
+            && self.survey.cluster_state.graph(graph.id).typical(|timing| timing.busy_ms) >= STRAINED_JOB_MS
+    }
+
+    /// The move of a small and calm graph to the exact method. The first graph stays on the grid that it was founded with.
+    pub(super) fn gathering(&self, id: LayoutId) -> Option<Prospect> {
+        let cluster_state = self.survey.cluster_state;
+        let is_due = self.survey.roll.demands.is_calm(id)
+            && cluster_state.placement().measures[&id].graph.created > Batch(0)
+            && !cluster_state.is_manual
+            && !cluster_state.has_promises()
+            && cluster_state.cell_bytes_when_full(id).is_none()
+            && self.plan.cluster().spread_from_bytes.is_none();
+        let graph = &is_due.then(|| self.subject(id))?.filter(|graph| !graph.is_exact())?;
+        let shape = self.rehashed(graph, self.plan.exact_shape());
+        let allowance_bytes = self.share_bytes(graph, shape, RETURNING_FULLNESS_PERCENT_MAX);
+        let is_possible = cluster_state.best_method(&self.plan, &**graph.kind) == Method::Exact;
+        (is_possible && self.edge_count(graph) <= RETURNING_EDGES_MAX)
+            .then(|| self.prospect(graph, Reason::Light, shape, allowance_bytes))
+    }
+
+    /// The other method on one cell for the exact graphs beside `full`, the largest first.
+    pub(super) fn yielding_for(&self, full: LayoutId) -> Vec<Prospect> {
+        let cluster_state = self.survey.cluster_state;
+        let others = cluster_state.graphs().filter(|&id| id != full).filter_map(|id| self.subject(id));
+        let mut prospects = Vec::from_iter(others.filter(Subject::is_exact).map(|graph| {
+            let bytes = cluster_state.layout_state(graph.id).needs.settled_bytes() / 100 * YIELDED_PERCENT_MAX;
+            self.prospect(&graph, Reason::HuddlesFor(full), self.shape(&graph, Grid::new(1, 1)), bytes)
+        }));
+        prospects.retain(|it| it.allowance_bytes > it.kind.build(&it.definition, &it.layout).empty().cell_bytes);
+        prospects.sort_by_key(|it| std::cmp::Reverse(it.allowance_bytes));
+        prospects
+    }
+
+    fn edge_count(&self, graph: &Subject) -> u64 {
+        let summary = self.survey.cluster_state.graph(graph.id).results.newest_summary();
+        graph.kind.figures(summary).map_or(0, |figures| figures.edges)
+    }
+}
