@@ -25,6 +25,8 @@ use crate::{Assignment, Closing, ClusterState, Task};
 
 /// A batch takes so many claims on nodes of the usual size.
 const USUAL_CLAIMS_MIN: u32 = 1_024;
+/// On smaller nodes, the exact method would hold few more edges than the other one solves exactly too.
+const EXACT_ROOM_BYTES_MIN: u64 = 24 << 20;
 /// Under manual batches, graphs start on the widest grid until there are this many.
 const WIDE_GRAPHS_MAX: usize = 4;
 
@@ -124,10 +126,14 @@ impl ClusterState {
         (layout, policy)
     }
 
-    /// The method for a small graph of this kind. A grid that is configured rules the exact one out.
+    /// The method for a small graph of this kind. A configuration that says how graphs are to be spread rules the exact one out.
     pub fn best_method(&self, plan: &Plan, kind: &dyn Kind) -> Method {
-        let is_possible = kind.has_exact_method() && self.format() >= FormatVersion(17);
-        if is_possible && plan.cluster().matching_grid.is_none() { Method::Exact } else { Method::Distributed }
+        let is_possible = kind.has_exact_method()
+            && self.format() >= FormatVersion(17)
+            && plan.exact_shape().0.setup.cell_bytes_max >= EXACT_ROOM_BYTES_MIN
+            && plan.cluster().matching_grid.is_none()
+            && plan.cluster().spread_from_bytes.is_none();
+        if is_possible { Method::Exact } else { Method::Distributed }
     }
 
     /// The [`Layout::claims_min`] of a new layout. It goes by the size of the nodes, so there is none if their room is capped.

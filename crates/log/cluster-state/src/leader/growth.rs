@@ -448,9 +448,11 @@ impl<'a> Layouts<'a> {
             let own = graph.layout.setup;
             let mut grids = self.plan.grids(graph.kind.is_urgent());
             // The cells of a single node that has shrunk are moved to others instead.
-            grids.retain(|grid| grid.cell_count() < own.grid.cell_count() && resized.len() >= budgets.len());
+            let is_smaller = |grid: &Grid| grid.cell_count() < own.grid.cell_count() || graph.is_exact();
+            grids.retain(|grid| is_smaller(grid) && resized.len() >= budgets.len());
             grids.sort_by_key(|grid| Reverse(grid.cell_count()));
-            let is_shrinking = self.shape(&graph, own.grid).0.setup.cell_bytes_max < own.cell_bytes_max;
+            let is_shrinking = self.shape(&graph, own.grid).0.setup.cell_bytes_max < own.cell_bytes_max
+                && (!graph.is_exact() || grids.is_empty());
             let on = |grid| {
                 let prospect = self.prospect(&graph, Reason::Oversized, self.shape(&graph, grid), u64::MAX);
                 Prospect { budgets: budgets.clone(), ..prospect }

@@ -31,10 +31,13 @@ impl ClusterState {
 
     /// What a cell of `measure` needed then, unless the cluster now has more room or fewer graphs.
     pub(crate) fn cell_bytes_when_full(&self, measure: LayoutId) -> Option<u64> {
+        self.when_full.cell_bytes.get(&measure).copied().filter(|_| self.is_as_tight_as_when_full())
+    }
+
+    /// Whether the cluster has been full, and has neither more room nor fewer graphs than then.
+    pub(crate) fn is_as_tight_as_when_full(&self) -> bool {
         let WhenFull { quota_bytes, cell_bytes } = &self.when_full;
-        let is_as_tight =
-            |_: &_| self.workers_quota_bytes() <= *quota_bytes && self.graphs().count() >= cell_bytes.len();
-        cell_bytes.get(&measure).copied().filter(is_as_tight)
+        self.workers_quota_bytes() <= *quota_bytes && self.graphs().count() >= cell_bytes.len()
     }
 
     fn workers_quota_bytes(&self) -> u64 {

@@ -40,6 +40,8 @@ pub(super) async fn show(node: &Node, copy: &Arc<LocalCopy>) -> io::Result<()> {
             node.applied.set(entry.log_id);
         }
     }
+    // In an older format, its answers would lack the newer fields.
+    node.host.learn_format(node.state.format());
     tracing::info!(index = next - 1, "this log node serves stale reads until it can recover");
     node.status.send_modify(|status| status.is_stale = true);
     Ok(())

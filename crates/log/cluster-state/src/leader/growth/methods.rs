@@ -32,7 +32,7 @@ impl Layouts<'_> {
     pub(super) fn has_outgrown_solver(&self, graph: &Subject) -> bool {
         let cluster_state = self.survey.cluster_state;
         let roomy_bytes = graph.layout.setup.cell_bytes_max / 100 * FULLNESS_PERCENT_MAX;
-        let is_large = self.stored_bytes(graph) >= self.plan.cluster().spread_from_bytes.unwrap_or(roomy_bytes);
+        let is_large = self.stored_bytes(graph) >= roomy_bytes;
         !cluster_state.is_manual && (is_large || self.edge_count(graph) > EDGES_MAX || self.strains_solver(graph))
     }
 
@@ -48,8 +48,7 @@ impl Layouts<'_> {
             && cluster_state.placement().measures[&id].graph.created > Batch(0)
             && !cluster_state.is_manual
             && !cluster_state.has_promises()
-            && cluster_state.cell_bytes_when_full(id).is_none()
-            && self.plan.cluster().spread_from_bytes.is_none();
+            && !cluster_state.is_as_tight_as_when_full();
         let graph = &is_due.then(|| self.subject(id))?.filter(|graph| !graph.is_exact())?;
         let shape = self.rehashed(graph, self.plan.exact_shape());
         let allowance_bytes = self.share_bytes(graph, shape, RETURNING_FULLNESS_PERCENT_MAX);
