@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::ClusterState;
 
+/// With spare room, a cluster can be full at a little under half.
+const FILLED_PERCENT_MIN: u32 = 40;
+
 /// The cluster as it was when an insert last found no room.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct WhenFull {
@@ -34,8 +37,16 @@ impl ClusterState {
         self.when_full.cell_bytes.get(&measure).copied().filter(|_| self.is_as_tight_as_when_full())
     }
 
+    /// Whether the graphs have filled the cluster, and still take a third of what they took then.
+    ///
+    /// It does not count if they took little, and only one request was too large.
+    pub(crate) fn may_fill_again(&self) -> bool {
+        let is_near = |then| then >= FILLED_PERCENT_MIN && 3 * self.settled_percent() >= then;
+        self.is_as_tight_as_when_full() && self.refused_percent.is_some_and(is_near)
+    }
+
     /// Whether the cluster has been full, and has neither more room nor fewer graphs than then.
-    pub(crate) fn is_as_tight_as_when_full(&self) -> bool {
+    fn is_as_tight_as_when_full(&self) -> bool {
         let WhenFull { quota_bytes, cell_bytes } = &self.when_full;
         self.workers_quota_bytes() <= *quota_bytes && self.graphs().count() >= cell_bytes.len()
     }

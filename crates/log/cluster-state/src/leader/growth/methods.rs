@@ -48,7 +48,7 @@ impl Layouts<'_> {
             && cluster_state.placement().measures[&id].graph.created > Batch(0)
             && !cluster_state.is_manual
             && !cluster_state.has_promises()
-            && !cluster_state.is_as_tight_as_when_full();
+            && !cluster_state.may_fill_again();
         let graph = &is_due.then(|| self.subject(id))?.filter(|graph| !graph.is_exact())?;
         let shape = self.rehashed(graph, self.plan.exact_shape());
         let allowance_bytes = self.share_bytes(graph, shape, RETURNING_FULLNESS_PERCENT_MAX);
