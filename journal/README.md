@@ -26,7 +26,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | the matching | |
 |---|---|
 | [auction](auction.md) | a continuous auction in jobs of two exchanges, and what it cost to make it the default |
-| [exact-solver](exact-solver.md) | an exact method for a graph in one cell, which clusters do not use yet |
+| [exact-solver](exact-solver.md) | an exact method for a graph in one cell, and when a graph has it |
 | [one-method](one-method.md) | making the auction the only method: what failed, and where each old test went |
 | [auction-first-exchange](auction-first-exchange.md) | getting a batch's first repairs into its own result |
 | [auction-claims](auction-claims.md) | judging claims within a job's two exchanges |

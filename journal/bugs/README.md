@@ -15,6 +15,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [overfull-fleet-forces-a-worse-result](overfull-fleet-forces-a-worse-result.md) | A batch without updates lost weight |
 | [refusal-kept-beside-its-home](refusal-kept-beside-its-home.md) | After a move, a repeated claim was refused for another reason than at first |
 | [renewal-shifts-the-ids-of-claims](renewal-shifts-the-ids-of-claims.md) | A renewal lent its ids to the claim after it |
+| [stale-placement-loses-fields](stale-placement-loses-fields.md) | After a restart of all nodes, workers built cells from a placement without its newer fields |
 | [tls-passes-its-share](tls-passes-its-share.md) | Stalled TLS clients took 34 KB too much |
 | [whole-solves-stall-a-stream](whole-solves-stall-a-stream.md) | Storms on 100,000 edges stopped results for 4 to 10 s on shared cores. **Fixed in part** |
 

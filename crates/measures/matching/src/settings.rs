@@ -23,7 +23,7 @@ pub enum Batching {
 pub struct Exact {
     /// That of the graph's definition. Without one, the solver chooses.
     pub switch_cost: Option<u32>,
-    /// A stream's job stops improving after so many looks at edges, and more for each of its updates.
+    /// A stream's job stops improving after so many looks at edges, and more for each of its updates or after inexact results.
     pub looks_per_job: u64,
     /// How many more.
     pub looks_per_update: u64,
@@ -31,7 +31,7 @@ pub struct Exact {
 
 impl Default for Exact {
     fn default() -> Self {
-        Self { switch_cost: None, looks_per_job: 4_000_000, looks_per_update: 32 }
+        Self { switch_cost: None, looks_per_job: 5_000_000, looks_per_update: 96 }
     }
 }
 

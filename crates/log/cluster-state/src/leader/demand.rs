@@ -17,9 +17,13 @@ const LIGHT_AFTER_MS: u64 = 30_000;
 const LULL_MS: u64 = 3_000;
 /// They are *heavy* once they have come for this long at twice the rate that suits its cells.
 const HEAVY_AFTER_MS: u64 = 2_000;
-/// They are *swamping* once they have been heavy for this long without making the graph much larger.
-const SWAMPING_AFTER_MS: u64 = 3_000;
-/// They are *calm* once they have for this long been few enough for one cell, and not made the graph much larger.
+/// They are *swamping* once jobs have taken the first time for the second, while the graph has not grown much.
+/// The exact solver may need some seconds to catch up with a load.
+const SWAMPING_MS: [u64; 2] = [200, 15_000];
+/// The same for heavy updates.
+const HEAVY_SWAMPING_MS: [u64; 2] = [100, 3_000];
+/// They are *calm* once the graph has not grown much for this long, and they have been few enough for one cell, and under half of those
+/// that last swamped it.
 const CALM_AFTER_MS: u64 = 10_000;
 
 /// What a leader has seen of each graph's updates.
@@ -39,6 +43,11 @@ struct Demand {
     level_since_ms: u64,
     level_bytes: u64,
     calm_since_ms: u64,
+    /// Since when updates have flowed and jobs have taken at least the first of [`SWAMPING_MS`], and of [`HEAVY_SWAMPING_MS`].
+    slow_since_ms: [u64; 2],
+    /// The rate of the last seconds, and what that was when it last swamped the graph, in any of its layouts.
+    usual_rate: u64,
+    swamping_rate: u64,
 }
 
 impl Demand {
@@ -53,6 +62,9 @@ impl Demand {
             level_since_ms: now_ms,
             level_bytes: cluster_state.layout_state(id).needs.settled_bytes(),
             calm_since_ms: now_ms,
+            slow_since_ms: [now_ms; 2],
+            usual_rate: 0,
+            swamping_rate: u64::MAX,
         }
     }
 
@@ -75,10 +87,23 @@ impl Demand {
         if next.level_bytes <= self.level_bytes + self.level_bytes / 8 {
             (next.level_since_ms, next.level_bytes) = (self.level_since_ms, self.level_bytes);
         }
-        if rate <= UPDATES_PER_CELL {
+        for (at, [job_ms, _]) in [SWAMPING_MS, HEAVY_SWAMPING_MS].into_iter().enumerate() {
+            if is_flowing && graph.typical(|timing| timing.busy_ms) >= job_ms {
+                next.slow_since_ms[at] = self.slow_since_ms[at];
+            }
+        }
+        next.usual_rate = (3 * self.usual_rate + rate) / 4;
+        next.swamping_rate = if next.is_swamping() { next.usual_rate } else { self.swamping_rate };
+        if rate.max(next.usual_rate) <= UPDATES_PER_CELL && next.usual_rate <= next.swamping_rate / 2 {
             next.calm_since_ms = self.calm_since_ms;
         }
         next
+    }
+
+    fn is_swamping(&self) -> bool {
+        let has_lasted = |since_ms: u64, [_, ms]: [u64; 2]| self.seen_ms >= since_ms.max(self.level_since_ms) + ms;
+        has_lasted(self.slow_since_ms[0], SWAMPING_MS)
+            || has_lasted(self.slow_since_ms[1].max(self.heavy_since_ms), HEAVY_SWAMPING_MS)
     }
 }
 
@@ -89,7 +114,7 @@ impl Demands {
     }
 
     pub(super) fn is_swamping(&self, graph: LayoutId) -> bool {
-        self.0.get(&graph).is_some_and(|it| it.seen_ms >= it.heavy_since_ms.max(it.level_since_ms) + SWAMPING_AFTER_MS)
+        self.0.get(&graph).is_some_and(Demand::is_swamping)
     }
 
     pub(super) fn is_calm(&self, graph: LayoutId) -> bool {
@@ -105,8 +130,13 @@ impl Roll {
     /// Takes note of the graphs' rates. It is called about twice a second.
     pub fn review_demands(&mut self, cluster_state: &ClusterState, now_ms: u64) {
         let review = |id| {
-            let known = self.demands.0.get(&id);
-            (id, known.map_or_else(|| Demand::new(cluster_state, id, now_ms), |it| it.next(cluster_state, id, now_ms)))
+            let first = || {
+                let mut former_ids = cluster_state.placement().measures[&id].graph.former_ids.iter();
+                let former = former_ids.find_map(|id| self.demands.0.get(id));
+                let (usual_rate, swamping_rate) = former.map_or((0, u64::MAX), |it| (it.usual_rate, it.swamping_rate));
+                Demand { usual_rate, swamping_rate, ..Demand::new(cluster_state, id, now_ms) }
+            };
+            (id, self.demands.0.get(&id).map_or_else(first, |it| it.next(cluster_state, id, now_ms)))
         };
         self.demands.0 = cluster_state.graphs().map(review).collect();
     }

@@ -38,6 +38,9 @@ struct Flags {
     /// Use the exact solver, on one cell.
     #[arg(long)]
     exact: bool,
+    /// How many looks at edges a job of that solver may spend on improving its result.
+    #[arg(long, default_value_t = Exact::default().looks_per_job)]
+    looks: u64,
     /// Rows by columns.
     #[arg(long, default_value = "7x7", default_value_if("exact", "true", "1x1"), conflicts_with = "exact")]
     grid: String,
@@ -315,7 +318,7 @@ fn main() -> Result<()> {
     let measure = Matching::new(setup)
         .weighted(workload.is_weighted())
         .with_costs(workload.unmatched_cost(), flags.switch_cost.unwrap_or(0));
-    let exact = Exact { switch_cost: flags.switch_cost, ..Exact::default() };
+    let exact = Exact { switch_cost: flags.switch_cost, looks_per_job: flags.looks, ..Exact::default() };
     let grid = TimedGrid::new(if flags.exact { measure.solved_exactly(exact) } else { measure });
     let (graph, pairs) = (Graph::new(workload.is_weighted()).with_costs(workload.unmatched_cost()), Pairs::default());
     let mut study =

@@ -26,6 +26,11 @@ use crate::{Batching, Exactness, Matching, Side, Summary, Table, digest_term};
 
 /// The method's version. It changes whenever the solver would give another result.
 const FORMAT: Format = *b"exact/01";
+/// See journal/exact-solver.md for these.
+const DOUBLINGS_MAX: u32 = 2;
+const QUIET_DOUBLINGS_MAX: u32 = 3;
+/// After a batch that changes one edge in so many, the next will probably undo what a long search has done.
+const BULK_SHARE: u64 = 32;
 
 pub struct ExactCell<W> {
     measure: Matching,
@@ -34,6 +39,8 @@ pub struct ExactCell<W> {
     pairs: Sum,
     /// The switch cost that was last chosen, for a graph that has none of its own.
     chosen_switch_cost: ChosenSwitchCost,
+    /// How many results in a row have not been exact.
+    inexact_count: u32,
     applied: Applied,
     /// The edges and capacities after the last job.
     items: u64,
@@ -71,12 +78,13 @@ impl<W: Weight> ExactCell<W> {
     pub fn new(measure: Matching) -> Self {
         let (facts, (solver, pairs, chosen_switch_cost, applied)) =
             (Facts::new(measure.layout, measure.unmatched_cost), Default::default());
-        Self { measure, facts, solver, pairs, chosen_switch_cost, applied, items: 0 }
+        Self { measure, facts, solver, pairs, chosen_switch_cost, inexact_count: 0, applied, items: 0 }
     }
 
     pub fn load(measure: Matching, saved: &mut dyn Read) -> io::Result<Self> {
         let (mut cell, mut loader) = (Self::new(measure), Loader::new(saved, FORMAT)?);
-        (cell.pairs, cell.chosen_switch_cost) = (loader.record()?, loader.record()?);
+        (cell.pairs, cell.chosen_switch_cost, cell.inexact_count) =
+            (loader.record()?, loader.record()?, loader.record()?);
         let solver = Solver::read(&mut loader)?;
         loader.finish()?;
         cell.facts.load(saved)?;
@@ -96,6 +104,7 @@ impl<W: Weight> ExactCell<W> {
             + budget.working_bytes(self.items, self.applied.inserted);
         self.facts.end_batch(&mut self.solver, view);
         let proof = self.solve(view);
+        self.inexact_count = if proof.is_exact { 0 } else { self.inexact_count.saturating_add(1) };
         if let Some(gaps) = self.facts.tidy(self.applied.inserted > 0) {
             self.solver.compact(&self.facts, &gaps);
         }
@@ -142,6 +151,15 @@ impl<W: Weight> ExactCell<W> {
         if applied.imported > 0 { solver.keep(facts, &mut show) } else { solver.solve(facts, terms, &mut show) }
     }
 
+    /// How often a job's work is doubled. A long search that is cut off must first grow its trees again, so short ones get nowhere.
+    fn doublings(&self) -> u32 {
+        self.inexact_count.min(match self.applied.updates {
+            0 => QUIET_DOUBLINGS_MAX,
+            updates if updates > self.items / BULK_SHARE => 0,
+            _ => DOUBLINGS_MAX,
+        })
+    }
+
     fn terms(&mut self) -> Terms {
         let exact = self.measure.exact.expect("the measure has asked for this cell");
         if exact.switch_cost.is_none() {
@@ -155,7 +173,9 @@ impl<W: Weight> ExactCell<W> {
         Terms {
             switch_cost: exact.switch_cost.map_or(self.chosen_switch_cost.cost(), |cost| i64::from(cost) * UNIT),
             looks_max: match self.measure.batching {
-                Batching::Stream => exact.looks_per_job + exact.looks_per_update * self.applied.updates,
+                Batching::Stream => {
+                    (exact.looks_per_job << self.doublings()) + exact.looks_per_update * self.applied.updates
+                }
                 Batching::Manual => u64::MAX,
             },
             epsilon_thousandths: self.measure.setup.epsilon_thousandths,
@@ -252,6 +272,7 @@ impl<W: Weight> Incremental for ExactCell<W> {
         let mut saver = Saver::new(out, FORMAT)?;
         saver.record(self.pairs)?;
         saver.record(self.chosen_switch_cost)?;
+        saver.record(self.inexact_count)?;
         self.solver.save(&mut saver)?;
         saver.finish()?;
         self.facts.save_head(out)

@@ -60,10 +60,10 @@ pub const UNIT: i64 = 100;
 /// and its entry among a fleet's pairs (40). The rest is for the lists of one job, or for a list that moves in order to grow.
 pub const VERTEX_BYTES: u64 = 272;
 /// Each defect first has a search to itself, of up to so many looks. That is quicker than among others, and removes nearly all.
-const SHORT_SEARCH_LOOKS: u64 = 4096;
+const SHORT_SEARCH_LOOKS: u64 = 8192;
 /// When those that fail have taken this much, and the second for each that did not, they get only the second.
-const SHORT_SEARCHES_CREDIT: i64 = 16 * 4096;
-const SHORTEST_SEARCH_LOOKS: u64 = 256;
+const SHORT_SEARCHES_CREDIT: i64 = 16 * 8192;
+const SHORTEST_SEARCH_LOOKS: u64 = 512;
 /// Work that has been doubled so often has no limit.
 const STALLS_MAX: u32 = 63;
 

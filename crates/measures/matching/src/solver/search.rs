@@ -22,7 +22,7 @@ use crate::layout::Side;
 use crate::store::Slot;
 
 /// An event takes about as long as so many looks at edges.
-const LOOKS_PER_EVENT: u64 = 16;
+const LOOKS_PER_EVENT: u64 = 40;
 
 /// With the side as a constant, the compiler drops a branch from every step.
 struct Search<'a, G, const IS_FROM_LOADS: bool> {

@@ -14,8 +14,6 @@ const RETURNING_EDGES_MAX: u64 = 6_000_000;
 /// A graph leaves once it stores this share of what its cell may take, and returns only if it then needs at most that.
 const FULLNESS_PERCENT_MAX: u64 = 60;
 const RETURNING_FULLNESS_PERCENT_MAX: u64 = 40;
-/// A cell that is swamped with updates and takes so long for a job has spent all its work in each, or is falling behind.
-const STRAINED_JOB_MS: u64 = 100;
 /// Another graph's need is worth a graph's exactness if that then takes at most this share of its room.
 const YIELDED_PERCENT_MAX: u64 = 90;
 
@@ -33,12 +31,8 @@ impl Layouts<'_> {
         let cluster_state = self.survey.cluster_state;
         let roomy_bytes = graph.layout.setup.cell_bytes_max / 100 * FULLNESS_PERCENT_MAX;
         let is_large = self.stored_bytes(graph) >= roomy_bytes;
-        !cluster_state.is_manual && (is_large || self.edge_count(graph) > EDGES_MAX || self.strains_solver(graph))
-    }
-
-    fn strains_solver(&self, graph: &Subject) -> bool {
-        self.survey.roll.demands.is_swamping(graph.id)
-            && self.survey.cluster_state.graph(graph.id).typical(|timing| timing.busy_ms) >= STRAINED_JOB_MS
+        let is_swamped = self.survey.roll.demands.is_swamping(graph.id);
+        !cluster_state.is_manual && (is_large || self.edge_count(graph) > EDGES_MAX || is_swamped)
     }
 
     /// The move of a small and calm graph to the exact method. The first graph stays on the grid that it was founded with.

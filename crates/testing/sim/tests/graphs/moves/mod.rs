@@ -2,6 +2,7 @@
 
 mod exports;
 mod flawed;
+mod methods;
 mod neighbours;
 mod quotas;
 mod readers;

@@ -1,0 +1,121 @@
+//! A matching is solved exactly while one cell can hold it and keep up, and otherwise on a grid.
+
+use axum::http::Method as Verb;
+use roundhouse_model::NodeId;
+use roundhouse_plan::Cluster;
+use roundhouse_plan::budget::MIB;
+use roundhouse_rounds::Method;
+
+use super::{Story, clique};
+use crate::cases::side_by_side;
+use crate::graphs::SECOND;
+
+fn story(node_count: u32, memory_bytes: u64) -> Story {
+    Story::new(&Cluster { memory_bytes, ..Cluster::of_size(node_count) }, 1, "matching")
+}
+
+impl Story {
+    fn method(&self) -> Method {
+        self.layout().1.graph.layout.method
+    }
+
+    fn await_method(&mut self, method: Method) {
+        self.await_that("it has that method", |story| story.method() == method && story.migration().is_none());
+        self.publish();
+    }
+
+    /// Gives so many lone edges this weight.
+    fn set_lone_edges(&mut self, ids: std::ops::Range<u64>, weight: u32) {
+        Vec::from_iter(ids.map(|id| ((id, id), weight))).chunks(2000).for_each(|request| assert!(self.write(request)));
+        self.publish();
+    }
+
+    fn summary(&mut self) -> serde_json::Value {
+        self.insist(Verb::GET, "graphs/g/matching", "").1
+    }
+}
+
+#[test]
+fn a_graph_outgrows_the_exact_method_and_returns_to_it_with_its_claims() {
+    side_by_side([1, 3, 9], |node_count| {
+        let mut story = story(node_count, 64 * MIB);
+        story.set_lone_edges(0..1000, 5);
+        let claim = r#"{"left": 7, "right": 7, "owner": 1}"#;
+        assert_eq!(story.insist(Verb::POST, "graphs/g/matching/claims", claim).1["granted"], true);
+        assert_eq!(story.method(), Method::Exact);
+        story.set_lone_edges(1000..90_000, 5);
+        story.await_method(Method::Distributed);
+        story.set_lone_edges(1000..90_000, 0);
+        story.await_method(Method::Exact);
+        story.set_lone_edges(1000..1001, 5);
+        let summary = story.summary();
+        assert_eq!([&summary["size"], &summary["claimed"]], [1001, 1], "on {node_count} nodes");
+    });
+}
+
+#[test]
+fn a_city_stays_exact_although_there_are_nodes_and_cores_to_spread_to() {
+    side_by_side([(64 * MIB, 100_000), (1024 * MIB, 600_000)], |(memory_bytes, count)| {
+        let cluster = Cluster { memory_bytes, cores: 4.try_into().ok(), ..Cluster::of_size(3) };
+        let mut story = Story::new(&cluster, 1, "matching");
+        let first = story.layout().0;
+        (0..3).for_each(|node| story.sim.machines.world.set_slowness(NodeId(node), 20));
+        Vec::from_iter(clique().take(count)).chunks(10_000).for_each(|request| assert!(story.write(request)));
+        story.publish();
+        story.sim.run_for(20 * SECOND);
+        assert_eq!((story.layout().0, story.method()), (first, Method::Exact));
+        let summary = story.summary();
+        assert_eq!(summary["weight"], summary["upper_bound"]);
+    });
+}
+
+#[test]
+fn a_graph_whose_cell_is_slow_for_long_leaves_the_exact_method_until_it_has_fewer_updates() {
+    let mut story = story(3, 256 * MIB);
+    let stream = |story: &mut Story, seconds: u32| {
+        for step in 0..5 * seconds {
+            assert!(story.write(&Vec::from_iter((0..200).map(|id| ((id, id), 1 + step)))));
+            story.sim.run_for(SECOND / 5);
+        }
+    };
+    (0..3).for_each(|node| story.sim.machines.world.set_slowness(NodeId(node), 150));
+    stream(&mut story, 40);
+    (0..3).for_each(|node| story.sim.machines.world.set_slowness(NodeId(node), 0));
+    story.await_method(Method::Distributed);
+    let layout = story.layout().0;
+    stream(&mut story, 30);
+    assert_eq!(story.layout().0, layout, "it has returned under the same updates");
+    story.await_method(Method::Exact);
+}
+
+#[test]
+fn exact_graphs_give_up_their_method_before_another_is_full() {
+    let count = |spread_from_bytes| {
+        let cluster = Cluster { spread_from_bytes, ..Cluster::of_size(1) };
+        let mut story = Story::new(&cluster, 1, "matching");
+        story.set_lone_edges(0..20_000, 5);
+        assert_eq!(story.insist(Verb::PUT, "graphs/other", r#"{"measure": "matching"}"#).0, 201);
+        let body =
+            |step: u64| String::from_iter((2000 * step..2000 * (step + 1)).map(|id| format!("insert,{id},{id}\n")));
+        (0..).take_while(|&step| story.insist(Verb::POST, "graphs/other/updates", &body(step)).0 == 200).count()
+    };
+    let (beside_exact, beside_distributed) = (count(None), count(Some(8 * MIB)));
+    assert!(beside_exact + 1 >= beside_distributed, "{beside_exact} requests of {beside_distributed}");
+}
+
+/// The two log nodes that are back serve stale reads, and give the workers their placement.
+#[test]
+fn a_layout_keeps_its_method_while_the_log_waits_for_a_node_after_a_restart_of_all() {
+    let mut story = story(3, 64 * MIB);
+    (1..4).for_each(|weight| story.set_lone_edges(0..10, weight));
+    story.sim.machines.nodes().into_iter().for_each(|node| story.sim.machines.world.kill(node));
+    let (layout, part) = story.layout();
+    let absent = (0..3).map(NodeId).rfind(|node| !part.replica_nodes[0].contains(node)).unwrap();
+    (0..3).map(NodeId).filter(|&node| node != absent).for_each(|node| story.sim.machines.start(node));
+    story.sim.run_for(10 * SECOND);
+    let (status, stale) = super::super::ask(&mut story.sim, 0, Verb::GET, "graphs/g/matching?min_batch=1", "");
+    assert_eq!((status, story.layout().0, story.method()), (200, layout, Method::Exact), "{stale}");
+    story.sim.machines.start(absent);
+    story.sim.await_health();
+    story.publish();
+}
