@@ -34,6 +34,7 @@ mod measure;
 mod migration_plan;
 mod named;
 mod need;
+mod prices;
 mod saved;
 mod scratch;
 mod view;
@@ -50,6 +51,7 @@ pub use named::{
     names_key,
 };
 pub use need::{Need, Ramp, Slope};
+pub use prices::{Proof, Tariff, Witness, Witnesses};
 pub use saved::{Format, Loader, Saver, ensure};
 pub use scratch::{MemoryScratch, Scratch, ScratchFailed, ScratchFile};
 pub use view::{Change, Key, View};

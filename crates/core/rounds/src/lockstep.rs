@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, LaneSet, Round, Update};
 
-use crate::{Cell, Change, Key, Measure, Moment, Need, Outcome, Step, Stripes, View, import_order};
+use crate::{Cell, Change, Key, Measure, Moment, Need, Outcome, Step, Stripes, View, Witness, Witnesses, import_order};
 
 /// What one job came to, and what it cost.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,6 +27,7 @@ pub struct JobReport {
 pub struct Lockstep {
     measure: Arc<dyn Measure>,
     seats: Vec<Seat>,
+    wants_prices: Option<bool>,
 }
 
 struct Seat {
@@ -36,6 +37,21 @@ struct Seat {
     view: CheckedView,
     /// What [`Lockstep::save_increment`] has written, oldest first.
     increments: Vec<Vec<u8>>,
+    witnesses: Witnesses<Vec<(u64, u64)>>,
+}
+
+impl Seat {
+    fn prices(&self) -> Vec<(u64, u64)> {
+        let mut prices = Vec::new();
+        self.cell.prices(&mut |right, amount| prices.push((right, amount)));
+        prices
+    }
+
+    fn note_prices(&mut self, round: Round, is_done: bool, is_wanted: bool) {
+        let proof = self.cell.proof();
+        let copy = proof.needs_copy(is_done, is_wanted).then(|| self.prices());
+        self.witnesses.note(round, is_done, proof.witness, copy);
+    }
 }
 
 #[derive(Default)]
@@ -64,8 +80,29 @@ impl Lockstep {
             peers: measure.peers(id),
             view: CheckedView::default(),
             increments: Vec::new(),
+            witnesses: Witnesses::new(None),
         };
-        Self { seats: measure.setup().grid.cells().map(seat).collect(), measure }
+        Self { seats: measure.setup().grid.cells().map(seat).collect(), measure, wants_prices: None }
+    }
+
+    /// Has the coming jobs copy their prices: all of them if a reader `is_waiting`, and otherwise those that the cells ask for.
+    pub fn watch_prices(&mut self, is_waiting: bool) {
+        self.wants_prices = Some(is_waiting);
+    }
+
+    /// The prices above 0 that prove the latest result, as [`Tariff::price`](crate::Tariff::price) gives them, if all cells have theirs.
+    pub fn prices(&self) -> Option<BTreeMap<u64, u128>> {
+        let mut prices = BTreeMap::new();
+        for seat in &self.seats {
+            let (tariff, amounts) = match seat.cell.proof().witness {
+                Witness::Standing(tariff) => (tariff, seat.prices()),
+                _ => seat.witnesses.result()?.clone(),
+            };
+            for (right, price) in amounts.into_iter().map(|it| (it.0, tariff.price(it.1))).filter(|it| it.1 > 0) {
+                prices.entry(right).and_modify(|known| *known = price.max(*known)).or_insert(price);
+            }
+        }
+        Some(prices)
     }
 
     /// Applies the first `updates` of the coming job, and says what the cells need for all that they have of it.
@@ -95,6 +132,10 @@ impl Lockstep {
             (0..).zip(&inboxes).for_each(|(cell, inbox)| watch(CellId(cell), at, inbox));
             let seats = self.seats.iter_mut().zip(inboxes);
             let steps: Vec<Step> = seats.map(|(seat, inbox)| seat.cell.step(at, inbox, &mut seat.view)).collect();
+            if let Some(is_wanted) = self.wants_prices {
+                let is_done = matches!(steps[0], Step::Done(_));
+                self.seats.iter_mut().for_each(|seat| seat.note_prices(at.round, is_done, is_wanted));
+            }
             if let Step::Done(outcome) = &steps[0] {
                 assert!(steps.iter().all(|step| step == &steps[0]), "the cells disagree at {at:?}");
                 return JobReport {
@@ -149,7 +190,7 @@ impl Lockstep {
     /// The cells of `successor` once they have taken over from these, whose last job was that of `batch`.
     #[must_use]
     pub fn migration_plan(&self, successor: Arc<dyn Measure>, batch: Batch) -> Self {
-        let mut next = Self::new(successor.clone());
+        let mut next = Self { wants_prices: self.wants_prices, ..Self::new(successor.clone()) };
         for (id, seat) in (0..).map(CellId).zip(&mut next.seats) {
             for old in import_order(id, self.seats.len()).map(|source| &self.seats[source.index()].cell) {
                 let own = old.edges().chain(old.results()).filter(|update| seat.lanes.contains(successor.lane(update)));

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, Grid, Lane, Round, Since, Update};
 use serde::{Deserialize, Serialize};
 
-use crate::{EdgeChange, EdgeSource, Incremental, Key, NameTables, Need, Neighbour, Ramp, Scratch, Side, View};
+use crate::{EdgeChange, EdgeSource, Incremental, Key, NameTables, Need, Neighbour, Proof, Ramp, Scratch, Side, View};
 
 /// All of the cluster's configuration that a measure's results may depend on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,6 +137,16 @@ pub trait Cell: Send {
     fn price(&self, _side: Side, _vertex: u64) -> Option<f64> {
         None
     }
+
+    /// Which prices prove the bound of the job that has just had a step.
+    fn proof(&self) -> Proof {
+        Proof::default()
+    }
+
+    /// Visits right vertices with the amounts of their prices, in the same order in every replica. It must not allocate.
+    ///
+    /// A vertex's price comes from the greatest amount that any cell of its column gives, and is 0 if none does.
+    fn prices(&self, _visit: &mut dyn FnMut(u64, u64)) {}
 
     /// How many pairs a right vertex may be in, if this cell knows.
     fn capacity(&self, _right: u64) -> Option<u32> {

@@ -15,8 +15,8 @@ use super::opening::{self, Figures, Heard, Opening, Sweep};
 use super::table::{self, NameTables, SHARDS, Table};
 use super::{Named, SIDES, most_bytes, side_of, view};
 use crate::{
-    Cell, EdgeChange, Format, Incremental, Loader, Measure, Moment, Neighbour, Outcome, Saver, Scratch, Side, Step,
-    View,
+    Cell, EdgeChange, Format, Incremental, Loader, Measure, Moment, Neighbour, Outcome, Proof, Saver, Scratch, Side,
+    Step, View,
 };
 
 const FORMAT: Format = *b"textids1";
@@ -349,6 +349,14 @@ impl Cell for NamedCell {
 
     fn price(&self, side: Side, vertex: u64) -> Option<f64> {
         self.inner.price(side, vertex)
+    }
+
+    fn proof(&self) -> Proof {
+        self.inner.proof()
+    }
+
+    fn prices(&self, visit: &mut dyn FnMut(u64, u64)) {
+        self.inner.prices(visit);
     }
 
     fn capacity(&self, right: u64) -> Option<u32> {
