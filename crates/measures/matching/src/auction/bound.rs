@@ -12,21 +12,11 @@ use super::scale::Scale;
 use super::walks::{Fetched, Reach};
 use crate::layout::Side;
 use crate::money::Money;
-use crate::store::{Duals, Flag, Link, Record, Slot, THRESHOLDS};
+use crate::store::{Flag, Link, Record, Slot};
 use crate::weight::Weight;
 
 /// A carrier may have a crowd if it has so many edges in one cell for each place.
 const CROWD_EDGES: usize = 8;
-
-impl Duals {
-    /// The bound on the unclaimed pairs' weight, by the values of all cells.
-    pub fn bound<W: Weight>([loads, carriers]: [Self; 2], scale: Scale, heaviest: u64) -> u64 {
-        let all_full = heaviest.saturating_mul(loads.room.min(carriers.room) as u64);
-        let plain = scale.weight_max((loads.sum + carriers.sum) as u128).min(all_full);
-        let cover = |at: usize| carriers.passing[at..].iter().chain(&loads.passing[THRESHOLDS - 1 - at..]).sum::<i64>();
-        (0..THRESHOLDS).filter(|_| !W::IS_STORED).map(|at| cover(at) as u64).fold(plain, u64::min)
-    }
-}
 
 /// What an edge of `weight` needs of its other end. Claims take a vertex out of the problem, with all its edges.
 #[inline]

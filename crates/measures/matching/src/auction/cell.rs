@@ -6,12 +6,14 @@ use std::io::{self, Read, Write};
 use bytes::Bytes;
 use roundhouse_model::{CellId, Op, Update};
 use roundhouse_rounds::{
-    Cell, EdgeChange, Format, Incremental, Loader, Measure, Moment, Neighbour, Saver, Step, Stripes, Unsaved, View,
+    Cell, EdgeChange, Format, Incremental, Loader, Measure, Moment, Neighbour, Proof, Saver, Step, Stripes, Unsaved,
+    View,
 };
 
 use super::calls::Agenda;
 use super::job::Carried;
 use super::market::Market;
+use super::proof::Proving;
 use super::rules::UNIT;
 use super::step::Progress;
 use crate::applied::Applied;
@@ -33,6 +35,7 @@ pub struct State<W> {
     pub claims: Claims,
     pub carried: Carried,
     pub applied: Applied,
+    pub proving: Proving,
 }
 
 pub struct AuctionCell<W> {
@@ -47,9 +50,9 @@ impl<W: Weight> AuctionCell<W> {
     pub fn new(measure: Matching, id: CellId) -> Self {
         let (mut market, peers) = (Market::new(measure.layout, id), Peers::of(&measure.layout, id));
         market.unmatched_cost = measure.unmatched_cost;
-        let (agenda, claims, carried, applied) = Default::default();
+        let (agenda, claims, carried, applied, proving) = Default::default();
         Self {
-            state: State { measure, market, agenda, claims, carried, applied },
+            state: State { measure, market, agenda, claims, carried, applied, proving },
             peers,
             job: None,
             tight: BTreeSet::new(),
@@ -76,7 +79,8 @@ impl<W: Weight> Cell for AuctionCell<W> {
     }
 
     fn apply_and_report(&mut self, updates: &[Update], report: &mut dyn FnMut(EdgeChange)) {
-        let State { market, claims, applied, .. } = &mut self.state;
+        let State { market, claims, applied, proving, .. } = &mut self.state;
+        proving.solution = Vec::new();
         market.apply(updates, &mut self.tight, &mut applied.counting(report));
         applied.count(updates, std::mem::take(&mut market.expiry.ran_out));
         updates.iter().filter(|it| it.op == Op::Claim).for_each(|it| claims.note(&market.layout, market.here, it));
@@ -96,6 +100,14 @@ impl<W: Weight> Cell for AuctionCell<W> {
         record.is_tradable().then(|| self.state.market.true_price(record) as f64 / UNIT as f64)
     }
 
+    fn proof(&self) -> Proof {
+        self.state.proving.proof()
+    }
+
+    fn prices(&self, visit: &mut dyn FnMut(u64, u64)) {
+        self.state.proving.prices(&self.state.market, visit);
+    }
+
     fn capacity(&self, right: u64) -> Option<u32> {
         self.state.market.capacity(right)
     }
@@ -109,7 +121,10 @@ impl<W: Weight> Cell for AuctionCell<W> {
     fn step(&mut self, at: Moment, messages: Vec<Bytes>, view: &mut dyn View) -> Step {
         let job = self.job.get_or_insert_with(|| Progress::new(&mut self.state));
         let step = job.step(&mut self.state, at, Inbox::new(&self.peers, messages), view);
-        if matches!(step, Step::Done(_)) {
+        let State { proving, carried, .. } = &mut self.state;
+        (proving.basis, proving.is_done) = (job.job.basis, matches!(step, Step::Done(_)));
+        proving.is_kept = if proving.is_done { carried.has_prices } else { job.job.keeps_prices };
+        if proving.is_done {
             self.state.market.settle_claim_terms();
             self.tight.clear();
             (self.job, self.state.applied) = (None, Applied::from(self.state.market.contents()));

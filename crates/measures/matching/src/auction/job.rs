@@ -16,18 +16,20 @@
 //! | places to come back in a retreat | that begins with no bid under way, and each exchange gives a quota back |
 //! | idle records to go | they have no bids, and every phase gives their places back. The job does not wait once nothing moves |
 
-use roundhouse_model::Since;
+use roundhouse_model::{Round, Since};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
 use super::is_format_15;
+use super::proof::{Basis, bounds, has_proofs};
 use super::ration::Ration;
 use super::rules::Mode;
 use super::scale::{Heat, Scale};
+use super::standstill::Standstill;
 use super::totals::Totals;
 use super::whole::{self, Purpose, Selection};
 use crate::layout::Side;
-use crate::store::{Duals, Sum};
+use crate::store::Sum;
 use crate::weight::Weight;
 use crate::{Batching, Matching, Summary};
 
@@ -65,8 +67,6 @@ const BULK_CUT_MAX: u32 = 7;
 /// After so many exchanges that have brought the proof no nearer, every vertex is called; and after so many, the auction is given up.
 const STALL_TO_CALL_ALL: u32 = 5;
 const STALL_MAX: u32 = 24;
-/// A job has come to a standstill after so many cuts in which nothing has moved. Release 0.2.0 would never end it.
-const STANDSTILL_CUTS: u32 = 512;
 
 /// What every cell keeps from one job to the next.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -94,6 +94,9 @@ pub struct Carried {
     /// How many of the items are capacities.
     #[serde(with = "Since::<16>")]
     capacities: u64,
+    /// Whether the prices that prove `bound` were kept. The grid does not rest until they are.
+    #[serde(with = "Since::<17>")]
+    pub has_prices: bool,
 }
 
 impl Carried {
@@ -152,29 +155,6 @@ fn is_exact(totals: &Totals) -> bool {
     is_small(totals) && !is_format_15()
 }
 
-/// Counts the cuts that have had the same pairs and bound, and no less left to do than an earlier one of them.
-#[derive(Default)]
-struct Standstill {
-    figures: [u64; 2],
-    least_left: u64,
-    cuts: u32,
-}
-
-impl Standstill {
-    fn note(&mut self, totals: &Totals, bound: u64) {
-        let (figures, left) = ([totals.sums.pairs.digest, bound], totals.counts.work + totals.counts.idle);
-        let is_sending = totals.counts.backlog + totals.counts.untold > 0;
-        match figures == self.figures && left >= self.least_left && !is_sending {
-            true => self.cuts += 1,
-            false => *self = Self { figures, least_left: left, cuts: 0 },
-        }
-    }
-
-    fn has_come(&self) -> bool {
-        self.cuts >= STANDSTILL_CUTS
-    }
-}
-
 #[derive(Clone, Copy, PartialEq, Debug)]
 pub enum Phase {
     Trading,
@@ -230,6 +210,9 @@ pub struct Job {
     /// Whether they have taken any cut of this job.
     has_taken: bool,
     bound: u64,
+    pub basis: Basis,
+    /// Whether the prices of all its cuts are kept. That takes a pass over the carriers, which a busy stream is spared.
+    pub keeps_prices: bool,
     /// The greatest share of the bound that the weight has had, in 256ths, and the step that learnt of it.
     nearest: (u128, u32),
     /// The most pairs that any cut has had, and the step that learnt of it.
@@ -267,6 +250,8 @@ impl Job {
             shown: Some(carried.pairs),
             has_taken: false,
             bound: u64::MAX,
+            basis: Basis::Loads,
+            keeps_prices: has_proofs() && (measure.batching == Batching::Manual || carried.is_quiet()),
             nearest: (0, 0),
             fullest: None,
             has_gathered: false,
@@ -299,16 +284,9 @@ impl Job {
         assert_eq!(counts.balance, [0; 2], "the matching would be invalid: cells hold places that no line gave out");
         self.inserted = totals.inserted;
         self.is_forced |= self.has_grants || counts.forced > 0 || totals.graph_digest() != carried.graph_digest;
-        let bounds = [
-            (counts.unheard == 0).then(|| {
-                Duals::bound::<W>(totals.duals, totals.scale, totals.heaviest)
-                    .saturating_add(sums.claims.weight)
-                    .saturating_add(totals.uncovered_weight())
-            }),
-            (sums.edges.count <= u32::MAX.into()).then_some(sums.edges.weight),
-            (counts.updates == 0).then_some(carried.bound),
-        ];
-        self.bound = bounds.into_iter().flatten().fold(self.bound, u64::min);
+        let earlier = (counts.updates == 0 && (carried.has_prices || !self.keeps_prices)).then_some(carried.bound);
+        let bounds = earlier.map(|it| (it, Basis::Earlier)).into_iter().chain(bounds::<W>(Round(step - 2), totals));
+        bounds.for_each(|bound| self.prove(bound, false));
         #[cfg(feature = "planted-bugs")]
         if crate::planted::is_planted(crate::planted::Bug::BoundHalved) {
             self.bound /= 2;
@@ -338,7 +316,7 @@ impl Job {
 
     /// Whether the next cut may bring a standstill.
     pub fn is_near_standstill(&self) -> bool {
-        self.standstill.cuts + 1 >= STANDSTILL_CUTS
+        self.standstill.is_near()
     }
 
     /// Decides what the cells do in `step`, or that the job is over.
@@ -462,10 +440,17 @@ impl Job {
     }
 
     /// Notes that the cells have taken over a solution in `step`, which has this `bound`.
-    pub fn adopt(&mut self, step: u32, bound: u64) {
+    pub fn adopt(&mut self, step: u32, bound: (u64, Basis)) {
         if self.purpose == Purpose::Exact {
-            (self.has_solution, self.bound) = (true, self.bound.min(bound));
+            self.has_solution = true;
+            self.prove(bound, true);
             self.enter(Phase::Telling, step, Order::None);
+        }
+    }
+
+    fn prove(&mut self, (bound, basis): (u64, Basis), wins_ties: bool) {
+        if bound < self.bound || (wins_ties && bound == self.bound) {
+            (self.bound, self.basis) = (bound, basis);
         }
     }
 
@@ -695,7 +680,16 @@ impl Job {
         let cells = measure.setup.grid.cell_count();
         let is_thrifty =
             !W::IS_STORED && (quiet_jobs < RATIONED_JOBS || Ration::holds_at_rest(pairs.count, gap, cells));
+        let has_prices = match self.basis {
+            // Readers keep the result that the old cells gave for this batch.
+            _ if counts.imported > 0 => false,
+            Basis::Earlier => carried.has_prices,
+            Basis::Loads | Basis::Solution(_) => has_proofs(),
+            Basis::Duals(..) | Basis::Places(_) => self.keeps_prices,
+        };
+        let is_busy = is_busy || (has_proofs() && !has_prices);
         *carried = Carried {
+            has_prices,
             ration: Ration::after(totals, is_thrifty.then_some(self.bound), cells, quiet_jobs)
                 .filter(|_| measure.batching == Batching::Stream),
             is_rough: if self.has_gathered { is_rough } else { carried.is_rough || (counts.imported > 0 && has_costs) },
@@ -761,6 +755,7 @@ mod tests {
 
     use super::*;
     use crate::money::UNIT;
+    use crate::store::Duals;
 
     /// The bound of a cut that has these `edges`, and whose dual values add up to `value`.
     fn bound(edges: Sum, value: i128) -> u64 {

@@ -5,6 +5,7 @@
 //! part that the weights have in common. The bound is stretched by as much, which keeps it true.
 
 use bytemuck::{Pod, Zeroable};
+use roundhouse_rounds::Tariff;
 use serde::{Deserialize, Serialize};
 
 use super::calls::Agenda;
@@ -73,6 +74,14 @@ impl Scale {
     pub fn weight_max(self, value: u128) -> u64 {
         let stretched = if self.floor == 0 { value } else { value.saturating_mul(1 << 32) / u128::from(self.slope) };
         u64::try_from(stretched / u128::from(UNIT)).unwrap_or(u64::MAX)
+    }
+
+    /// The same for single prices, if no edge weighs more than `most`.
+    pub fn tariff(self, most: u32) -> Tariff {
+        match self.floor {
+            0 => Tariff::of_parts(UNIT as u32, most),
+            _ => Tariff { times: ((1 << 32) / UNIT) as u32, ..Tariff::of_parts(self.slope, most) },
+        }
     }
 
     /// The least by which an eviction over an edge of `weight` raises the price.

@@ -64,7 +64,8 @@ struct Turn<'a, W> {
 
 impl<W: Weight> Progress<W> {
     pub fn new(state: &mut State<W>) -> Self {
-        let State { measure, market, carried, applied, .. } = state;
+        let State { measure, market, carried, applied, proving, .. } = state;
+        *proving = Default::default();
         let may_dangle = market.has_broken_pair();
         Self {
             job: Job::new::<W>(measure, carried, applied.inserted),
@@ -243,7 +244,7 @@ impl<W: Weight> Turn<'_, W> {
     }
 
     fn obey(&mut self, order: Order, totals: &Totals) {
-        let State { measure, market, agenda, carried, applied, .. } = &mut *self.state;
+        let State { measure, market, agenda, carried, applied, proving, .. } = &mut *self.state;
         match order {
             Order::None => {}
             Order::Gather => {
@@ -275,7 +276,9 @@ impl<W: Weight> Turn<'_, W> {
                 {
                     *agenda = Agenda::default();
                     market.adopt(&solution);
-                    self.progress.job.adopt(self.at.round.0, solution.bound);
+                    let (basis, prices) = solution.into_proof(market);
+                    proving.solution = prices;
+                    self.progress.job.adopt(self.at.round.0, basis);
                 }
             }
             Order::Rescale(scale) => market.rescale(scale, carried.heat.has_glut(), agenda),
@@ -331,6 +334,7 @@ impl<W: Weight> Turn<'_, W> {
             }
         }
         growth[Side::Left][usize::from(market.here[Side::Left])] += measure.budget.stored_bytes(market.contents());
+        self.state.proving.has_released = self.counts.released > 0;
         heard.answer(self.totals(), &growth, &mut self.outbox);
         Step::Send(self.outbox.finish())
     }

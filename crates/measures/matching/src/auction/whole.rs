@@ -7,8 +7,11 @@
 
 use std::cmp::Reverse;
 
+use roundhouse_rounds::Tariff;
+
 use super::market::Market;
 use super::messages::{WHOLE_FLEETS, WholeEdge, WholeFleet, whole_edges};
+use super::proof::Basis;
 use super::publish::Former;
 use super::rules::UNIT;
 use super::scale::Scale;
@@ -17,7 +20,7 @@ use super::verdicts::Verdicts;
 use crate::Matching;
 use crate::flow::{self, Edge, NONE, Problem};
 use crate::layout::{Layout, Side};
-use crate::lists::Shortlist;
+use crate::lists::{Shortlist, collect};
 use crate::mail::{Inbox, Outbox};
 use crate::store::{Flag, Ids, Link, Slot, Sums};
 use crate::weight::Weight;
@@ -123,11 +126,12 @@ struct Found {
     prices: Vec<u32>,
     weight: u64,
     bound: u64,
+    potentials: Vec<i64>,
 }
 
 impl Found {
-    /// The carriers have `rooms` beside the claims, which weigh `claimed`.
-    fn of(problem: &Problem<Offer>, rooms: &[u32], claimed: u64, looks: usize) -> Self {
+    /// The carriers have `rooms` beside the claims, which weigh `claimed`. It has potentials only if its bound `is_proof`.
+    fn of(problem: &Problem<Offer>, rooms: &[u32], claimed: u64, looks: usize, is_proof: bool) -> Self {
         let offers = |load| problem.offers_of(load).map(|at| problem.offers[at as usize]);
         let loads = 0..problem.starts.len() as u32 - 1;
         let in_state = |state| loads.clone().filter(move |&load| offers(load).map(|it| it.state).max() == Some(state));
@@ -144,6 +148,7 @@ impl Found {
             bound: u64::try_from(i128::from(claimed) + parts / i128::from(PARTS)).unwrap_or(u64::MAX),
             prices: potentials.iter().map(|it| u32::try_from((it + PARTS / 2) / PARTS).unwrap_or(u32::MAX)).collect(),
             taken,
+            potentials: if is_proof { potentials } else { Vec::new() },
         }
     }
 }
@@ -158,7 +163,9 @@ pub struct Solution {
     /// That of all pairs, the claimed ones too.
     weight: u64,
     /// No matching of the gathered edges that keeps the claims weighs more.
-    pub bound: u64,
+    bound: u64,
+    /// The prices that prove that, in [`PARTS`].
+    potentials: Vec<i64>,
     purpose: Purpose,
 }
 
@@ -209,20 +216,30 @@ impl Solution {
         }
         let mut problem = Problem { starts, offers, bonus: (i64::from(measure.switch_cost) * PARTS - 1).max(1) };
         let looks = looks_max(edge_count, looks_per_edge);
-        let mut found = Found::of(&problem, &rooms, weight, looks);
+        let mut found = Found::of(&problem, &rooms, weight, looks, purpose == Purpose::Exact);
         if purpose == Purpose::Exact && found.bound > found.weight {
             // The switch cost is in those prices. The true best is a closer bound, and takes the pairs' place if 2+ε needs that.
             let bonus = std::mem::replace(&mut problem.bonus, 1);
-            let best = Found::of(&problem, &rooms, weight, looks);
+            found.potentials = Vec::new();
+            let best = Found::of(&problem, &rooms, weight, looks, true);
             found = if measure.is_near_enough(found.weight, best.bound) {
-                Found { bound: best.bound, ..found }
+                Found { bound: best.bound, potentials: best.potentials, ..found }
             } else {
                 best
             };
             problem.bonus = bonus;
         }
-        let Found { taken, prices, weight, bound } = found;
-        Some(Self { ids, problem, taken, prices, weight, bound, purpose })
+        let Found { taken, prices, weight, bound, potentials } = found;
+        Some(Self { ids, problem, taken, prices, weight, bound, potentials, purpose })
+    }
+
+    /// Its bound, and the prices that prove that of the carriers which have edges in `market`.
+    pub fn into_proof<W: Weight>(self, market: &Market<W>) -> ((u64, Basis), Vec<(u64, u64)>) {
+        let (Self { ids: [_, ids], potentials, bound, .. }, carriers) = ({ self }, &market.sides[Side::Right]);
+        let is_here = |id| carriers.ids.find(id).is_some_and(|slot| !carriers.adjacency.is_bare(slot));
+        let prices = || (0..).zip(&potentials).map(|(number, &price)| (ids.id(number), price as u64));
+        let prices = collect(|| prices().filter(|&(id, price)| price > 0 && is_here(id)));
+        ((bound, Basis::Solution(Tariff::of_parts(PARTS as u32, u32::MAX))), prices)
     }
 
     /// Whether it should replace the auction's `pairs`. One whose searches were cut short may be worse.

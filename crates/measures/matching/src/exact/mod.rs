@@ -11,7 +11,7 @@ use bytes::Bytes;
 use roundhouse_model::{Round, Update};
 use roundhouse_rounds::{
     Cell, Change, EdgeChange, Format, Incremental, Key, Loader, Measure, Moment, Neighbour, Outcome, Saver, Step,
-    Stripes, Unsaved, View,
+    Stripes, Tariff, Unsaved, View, Witness,
 };
 
 use self::switch_cost::{ChosenSwitchCost, QUIET_PAUSE_MS};
@@ -206,6 +206,19 @@ impl<W: Weight> Cell for ExactCell<W> {
 
     fn price(&self, side: roundhouse_rounds::Side, vertex: u64) -> Option<f64> {
         Some(self.solver.price_of(side.into(), self.facts.slot(side.into(), vertex)?)? as f64 / UNIT as f64)
+    }
+
+    fn proof(&self) -> roundhouse_rounds::Proof {
+        let witness = Witness::Standing(Tariff::of_parts(UNIT as u32, u32::MAX));
+        roundhouse_rounds::Proof { witness, is_kept: self.measure.batching == Batching::Manual }
+    }
+
+    fn prices(&self, visit: &mut dyn FnMut(u64, u64)) {
+        for slot in self.facts.occupied(Side::Right) {
+            if let Some(price @ 1..) = self.solver.price_of(Side::Right, slot) {
+                visit(self.facts.id(Side::Right, slot), price as u64);
+            }
+        }
     }
 
     fn capacity(&self, right: u64) -> Option<u32> {

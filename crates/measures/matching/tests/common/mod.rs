@@ -1,6 +1,7 @@
 //! A grid whose every result is compared with the plain sequential model.
 
 mod exactness;
+mod prices;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash};
@@ -113,6 +114,9 @@ impl Checked {
     /// The same for updates that are `sent` in place of the plain `updates` that they come to.
     pub fn run_as(&mut self, sent: &[Update], updates: &[Update]) -> JobReport {
         self.batch = self.batch.next();
+        // A reader waits for the prices of one result in three.
+        let is_waiting = self.batch.0.is_multiple_of(3);
+        self.grid.watch_prices(is_waiting);
         let ends = |_, at: Moment, inbox: &[_]| {
             assert!(at.round.0 < 1000, "{:?}: a job does not end", self.setup);
             inbox.hash(&mut self.mail);
@@ -153,6 +157,13 @@ impl Checked {
         (self.pairs, self.summary, self.unfinished) = (pairs, summary, report.outcome.unfinished);
         if super::BATCHING == Batching::Manual && !is_import && FormatVersion::in_use() > FormatVersion(15) {
             assert_eq!(self.waiting_count(), 0, "{at:?}: a manual batch has left a free load beside a spare place");
+        }
+        if !is_import {
+            self.check_prices(
+                super::BATCHING == Batching::Manual
+                    || !self.unfinished
+                    || (is_waiting && self.summary.graph_digest != before.0.graph_digest),
+            );
         }
         exactness.inspect(|&exactness| self.check_exactness(exactness));
         report
