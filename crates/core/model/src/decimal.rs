@@ -30,6 +30,19 @@ impl Decimal {
         Self { digits: scaled.into(), places: places.min(PLACES_MAX) }
     }
 
+    /// The same number with no more places than it needs.
+    #[must_use]
+    pub fn trimmed(self) -> Self {
+        let (digits, places) = self.shortest();
+        Self { digits, places }
+    }
+
+    /// It divided by 10 to the power of so many more `places`.
+    #[must_use]
+    pub fn shifted(self, places: u8) -> Self {
+        Self::of(self.digits, self.places + places)
+    }
+
     /// The one whose digits are a signed integer in `bytes`, the highest first, as Parquet and Kafka Connect keep them.
     pub fn from_be_bytes(bytes: impl IntoIterator<Item = u8>, places: u8) -> Option<Self> {
         let mut bytes = bytes.into_iter();

@@ -1,7 +1,7 @@
 //! A cell and its history, between two jobs.
 //!
 //! A file is one or more segments of a [chain](crate::chain). Each is a label, the tag of its format, the cell or an increment of
-//! it, the history or its changes, its link in the chain, the [`Provenance`], a footer, and a CRC-32 of all that. It
+//! it, the history or its changes, the prices of a resting cell, its link in the chain, the [`Provenance`], a footer, and a CRC-32 of all that. It
 //! has the history as well as the cell so that old results stay readable without keeping the log back to the oldest of them.
 //! Every copy of a cell writes the same bytes, so a checkpoint can be fetched from any node that has it.
 //!
@@ -14,11 +14,11 @@ use std::sync::Arc;
 use roundhouse_environment::{Disk, File, FileReader, FileWriter};
 use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId};
 use roundhouse_protocol::{Holding, Provenance};
-use roundhouse_rounds::{Cell, Measure, Stripes};
+use roundhouse_rounds::{Cell, Measure, Stripes, Tariff};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::{self, Chain, Joined, Link, Segment};
-use crate::{History, Results, damaged};
+use crate::{History, PriceList, Results, damaged};
 
 const FORMAT: &str = "roundhouse checkpoint 4";
 pub(crate) const SUFFIX: &str = ".checkpoint";
@@ -139,6 +139,7 @@ pub struct Draft {
     results: Results,
     format: FormatVersion,
     link: Option<Link>,
+    prices: Option<(Tariff, PriceList)>,
 }
 
 impl Draft {
@@ -172,7 +173,13 @@ impl Draft {
         } else {
             cell.save(&mut out)?;
         }
-        Ok(Self { out: out.into_inner()?, which, results, format: FormatVersion::in_use(), link })
+        Ok(Self { out: out.into_inner()?, which, results, format: FormatVersion::in_use(), link, prices: None })
+    }
+
+    /// The same with the `prices` that prove the bound of the cell's last result.
+    #[must_use]
+    pub fn with_prices(self, prices: Option<(Tariff, PriceList)>) -> Self {
+        Self { prices, ..self }
     }
 
     /// The checkpoint since which it has the view's changes, unless it has all of the view.
@@ -195,6 +202,7 @@ impl Draft {
         let (history_start, since) = (self.out.len_bytes, self.view_since());
         let mut out = BufWriter::with_capacity(BUFFER_BYTES, self.out);
         self.format.applying_to(|| self.results.save(since, &mut out))?;
+        self.prices.iter().try_for_each(|(tariff, list)| list.save(*tariff, &mut out))?;
         let provenance = self.format.encode(provenance);
         let footer = Footer {
             provenance_bytes: (provenance.len() as u32 | self.link.map_or(0, |_| HAS_LINK)).to_le_bytes(),
@@ -319,6 +327,15 @@ impl SavedCell {
             history,
             self.link.map(|link| Lineage { number: link.number, previous, period_max: None }).unwrap_or_default(),
         ))
+    }
+
+    /// Its prices, if it has any. They follow the blocks of its newest view.
+    pub fn load_prices(&self, disk: &dyn Disk) -> io::Result<Option<(Tariff, PriceList)>> {
+        let Some((file, place)) = self.views.first().filter(|_| self.format >= FormatVersion(17)) else {
+            return Ok(None);
+        };
+        let mut saved = stretch(file, place.clone());
+        Results::skip(&mut saved).and_then(|()| PriceList::load(disk, &mut saved))
     }
 
     /// Whether release 0.1.0 wrote it. No measure can load such a cell, and `roundhouse-conversion` reads it instead.

@@ -4,11 +4,12 @@
 //! - The [`History`] has the cell's view at every readable batch.
 //! - The [`UndoLog`] has what the cell's latest jobs did to its edges.
 //! - The [`DiskScratch`] has the working data of a job that does not fit in memory.
+//! - A [`PriceList`] has the prices that prove a result's bound.
 //! - A [`checkpoint`] has the cell and its history between two jobs. That of a large cell is a [`chain`] of small files.
 //! - An [`export`] has the same, split up for the cells of another grid.
 //! - [`Runs`] has updates that are on their way to a backup or a converted cell.
 //!
-//! The first four are never synced and do not outlive the process, because a replay makes them again. All of them check
+//! The first five are never synced and do not outlive the process, because a replay makes them again. All of them check
 //! what they read back, and give an error in place of a wrong byte.
 //!
 //! ```
@@ -41,6 +42,7 @@ pub mod inventory;
 pub mod layouts;
 mod names;
 mod outbox;
+mod prices;
 mod runs;
 mod scratch;
 
@@ -49,6 +51,7 @@ use std::io;
 pub use edges::{Found, Heaviest, UndoLog, UndoStretch, record_edge};
 pub use history::{History, Results};
 pub use outbox::Outbox;
+pub use prices::{PriceList, SortedPrices};
 pub use runs::{Runs, RunsBuilder};
 pub use scratch::DiskScratch;
 

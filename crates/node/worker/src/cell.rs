@@ -27,6 +27,7 @@ use tokio::time::Instant;
 
 use crate::handle::CopyHandle;
 use crate::messaging::{Collector, Poster};
+use crate::prices::Prover;
 use crate::report::Reporter;
 use crate::shared::Shared;
 use crate::supervisor::Lease;
@@ -46,6 +47,7 @@ pub(crate) struct State {
     pub(crate) undo: Option<UndoLog>,
     pub(crate) history: History,
     pub(crate) lineage: Lineage,
+    pub(crate) prover: Prover,
     pub(crate) is_within_job: bool,
     /// What a cell that is being converted has read so far.
     pub(crate) replay: Option<Replay>,
@@ -107,6 +109,7 @@ pub(crate) async fn run(
     let has_undo = handle.definition.edge_source() == Some(EdgeSource::Cell);
     state.undo = has_undo.then(|| UndoLog::new(shared.host.disk().clone(), first));
     *handle.edges.names.lock() = state.cell.names().as_ref().map(NameTables::downgrade).unwrap_or_default();
+    state.prover.show(loaded, handle);
     handle.results.send_replace(Some(state.history.results()));
     let format = shared
         .with_whole_placement(|placement| Some(placement.format_at(first)))
@@ -158,6 +161,7 @@ pub(crate) async fn run(
         if job.checkpoint.is_some() || shared.with_placement(handle.measure, |it| it.pending) == Some(job.batch) {
             copy.write_checkpoint(job).await;
         }
+        handle.prices.expire(Instant::now());
         handle.reach(job.batch);
         after = job.batch;
     }
@@ -168,6 +172,7 @@ async fn load(shared: &Arc<Shared>, handle: &CopyHandle, from: Holding, lease: L
     if from.batch == handle.graph.created {
         return Ok(State {
             cell: measure.new_cell(from.cell),
+            prover: Prover::new(disk.clone(), None),
             history: History::empty_at(disk, from.batch),
             undo: None,
             lineage: Lineage::default(),
@@ -182,12 +187,15 @@ async fn load(shared: &Arc<Shared>, handle: &CopyHandle, from: Holding, lease: L
     let read = async {
         let saved = Arc::new(contained(shared, handle, move || SavedCell::verified(&file, from)).await?);
         let for_history = saved.clone();
-        let ((cell, lease), (history, lineage)) = tokio::try_join!(
+        let ((cell, lease), (prover, (history, lineage))) = tokio::try_join!(
             biased;
             contained(shared, handle, move || saved.load(&*measure).map(|cell| (cell, lease))),
-            contained(shared, handle, move || for_history.load_history(disk))
+            contained(shared, handle, move || {
+                let prover = Prover::new(disk.clone(), for_history.load_prices(&*disk)?);
+                Ok((prover, for_history.load_history(disk)?))
+            })
         )?;
-        Ok(State { cell, history, lineage, undo: None, is_within_job: false, replay: None, _lease: lease })
+        Ok(State { cell, history, lineage, prover, undo: None, is_within_job: false, replay: None, _lease: lease })
     };
     let loaded = read.await;
     match loaded {
@@ -308,6 +316,7 @@ impl RunningCell<'_> {
                 }
                 let step = state.cell.step(Moment { batch: job.batch, round }, inbox, &mut state.history);
                 scratch.check()?;
+                state.prover.note(&*state.cell, round, matches!(step, Step::Done(_)), &handle.prices)?;
                 match step {
                     Step::Send(mut bodies) => {
                         // A replay makes this one again, so it is neither kept nor posted.
@@ -369,7 +378,7 @@ impl RunningCell<'_> {
         let (files, files_max) = (self.shared.checkpoint_files.clone(), self.shared.checkpoint_files_max);
         // Damage to a lone copy of a chain would spoil all checkpoints that build on it before it is found.
         let is_lone = self.shared.with_placement(which.measure, |it| it.checkpoint_replicas[self.id.index()].len() < 2);
-        let written = self.compute(move |State { cell, history, lineage, .. }| {
+        let written = self.compute(move |State { cell, history, lineage, prover, .. }| {
             lineage.number = lineage.number.wrapping_add(job.checkpoint.is_some().into());
             let whole_bytes = checkpoint::whole_bytes(&mut **cell, history);
             lineage.previous.take_if(|_| is_lone);
@@ -378,7 +387,7 @@ impl RunningCell<'_> {
                 .and_then(|(batch, _)| files.period_max_after(Holding { batch, ..which }, whole_bytes, files_max));
             let begin = |write_lock: checkpoints::WriteLock| {
                 let draft = checkpoint::Draft::begin(write_lock.create()?, which, &mut **cell, history, *lineage)?;
-                Ok((write_lock, draft))
+                Ok((write_lock, draft.with_prices(prover.kept(&**cell))))
             };
             let written = files.write_lock(which).map(begin).transpose();
             lineage.advance(&mut **cell, history);
@@ -397,6 +406,7 @@ impl RunningCell<'_> {
 
 impl State {
     fn apply(&mut self, page: &Page) {
+        self.prover.is_untouched = false;
         let mut updates = page.records.updates().peekable();
         let mut piece: Vec<Update> = Vec::new();
         while updates.peek().is_some() {
@@ -418,6 +428,7 @@ impl State {
             self.undo.iter_mut().for_each(|undo| undo.forget_before(horizon));
             handle.outbox.seal();
         }
+        self.prover.show(job.batch, handle);
         handle.results.send_replace(Some(self.history.results()));
         Ok(())
     }

@@ -15,6 +15,7 @@ use tokio::sync::{Notify, watch};
 use crate::edges::EdgeReader;
 use crate::messaging::{Inbox, PeerReplica, Subscribers};
 use crate::pins::Pins;
+use crate::prices::Shelf;
 use crate::shared::Shared;
 
 /// One copy of a cell or a relay, from its start at a checkpoint until it is stopped. A relay only sends.
@@ -33,6 +34,7 @@ pub(crate) struct CopyHandle {
     /// A cell's view, once it is loaded.
     pub(crate) results: watch::Sender<Option<Results>>,
     pub(crate) edges: EdgeReader,
+    pub(crate) prices: Shelf,
     pub(crate) pins: Arc<Mutex<Pins<Results>>>,
     /// A cell's latest weight in the open batch, and the entry that asked for it.
     pub(crate) weight: watch::Sender<Option<(LogIndex, Bytes)>>,
@@ -74,6 +76,7 @@ impl CopyHandle {
             subscribers: Subscribers::default(),
             results: watch::Sender::new(None),
             edges: EdgeReader::default(),
+            prices: Shelf::default(),
             pins: Arc::new(Mutex::new(Pins::new())),
             weight: watch::Sender::new(None),
             export: watch::Sender::new(None),

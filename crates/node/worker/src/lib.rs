@@ -45,6 +45,7 @@ mod messaging;
 mod migration;
 mod names;
 mod pins;
+mod prices;
 mod readiness;
 mod relay;
 mod report;

@@ -10,8 +10,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use roundhouse_model::{Batch, NodeId};
 use roundhouse_protocol::{
-    CellEdges, CountFor, ExportPart, FetchExport, FetchPiece, FindNames, Holding, Lease, Lookup, Piece, Post, Posted,
-    ReadEdges, ReadError, ReadNames, Recheck, Resend, Resent, Scan, ScanPage, Sender, Weigh,
+    CellEdges, CountFor, ExportPart, FetchExport, FetchPiece, FindNames, FindPrices, Holding, Lease, Lookup, Piece,
+    Post, Posted, PricePage, ReadEdges, ReadError, ReadNames, ReadPrices, Recheck, Resend, Resent, Scan, ScanPage,
+    Sender, Weigh,
 };
 use roundhouse_rounds::{EdgeSource, Forecast, Named};
 use roundhouse_store::Results;
@@ -22,6 +23,7 @@ use crate::checkpoints::{self, KeptViews};
 use crate::edges::{Failure, HubTurn, Source};
 use crate::handle::CopyHandle;
 use crate::names::Names;
+use crate::prices;
 use crate::shared::Shared;
 
 /// A batch is published when the first cell finishes it, so a read may find another cell a moment short of it.
@@ -44,6 +46,8 @@ struct Server {
     /// Large answers are made one at a time, however many peers replay at once.
     bulk_turn: Semaphore,
     hub_turn: HubTurn,
+    /// Sorting prices takes half a megabyte, so a node works on one list at a time.
+    prices_turn: Semaphore,
     kept_views: KeptViews,
 }
 
@@ -55,6 +59,7 @@ pub(crate) fn register(shared: &Arc<Shared>) {
         bulk_waiting: Semaphore::new(BULK_WAITING_MAX),
         bulk_turn: Semaphore::new(1),
         hub_turn: HubTurn::default(),
+        prices_turn: Semaphore::new(1),
         kept_views: KeptViews::default(),
     });
     shared.host.listen(with(&server, Server::take_message));
@@ -71,6 +76,8 @@ pub(crate) fn register(shared: &Arc<Shared>) {
     shared.host.serve(with(&server, Server::lookup));
     shared.host.serve(with(&server, Server::scan));
     shared.host.serve(with(&server, Server::edges));
+    shared.host.serve(with(&server, Server::find_prices));
+    shared.host.serve(with(&server, Server::prices));
     shared.host.serve(with(&server, Server::texts));
     shared.host.serve(with(&server, Server::ids));
 }
@@ -230,6 +237,30 @@ impl Server {
         let names = names.map(|named| (named.side(call.side.other()), handle.edges.names.lock().upgrade()));
         let edges = handle.edges.read(&self.shared.host, &self.hub_turn, source, names, call).await;
         edges.map_err(|failure| self.declined(&handle, failure))
+    }
+
+    async fn find_prices(self: Arc<Self>, FindPrices(view): FindPrices) -> Result<Vec<Batch>, ReadError> {
+        let (handle, _) = self.reach(view).await?;
+        let own = handle.clone();
+        self.on_prices(&handle, move || prices::copy_standing(&own).map_err(Failure::Disk)).await?;
+        Ok(handle.prices.offer(view.batch, Instant::now()))
+    }
+
+    async fn prices(self: Arc<Self>, call: ReadPrices) -> Result<PricePage, ReadError> {
+        let (handle, _) = self.reach(call.view).await?;
+        let read = handle.prices.reader(call, Instant::now()).ok_or(ReadError::Forgotten)?;
+        let disk = self.shared.host.disk().clone();
+        self.on_prices(&handle, move || read(disk)).await
+    }
+
+    async fn on_prices<T: Send + 'static>(
+        &self,
+        handle: &CopyHandle,
+        work: impl FnOnce() -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, ReadError> {
+        let _waiting = self.edge_reads_waiting.try_acquire().map_err(|_| ReadError::Unable)?;
+        let _turn = self.prices_turn.acquire().await.map_err(|_| ReadError::Unable)?;
+        self.shared.host.blocking(work).await.map_err(|failure| self.declined(handle, failure))
     }
 
     async fn texts(self: Arc<Self>, call: ReadNames) -> Result<Vec<Option<Box<str>>>, ReadError> {

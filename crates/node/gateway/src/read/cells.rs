@@ -39,7 +39,7 @@ impl Patience {
 
 /// The way to the cells' views.
 pub(crate) struct Cells {
-    host: Host,
+    pub(super) host: Host,
     placement: watch::Receiver<Option<Arc<Placement>>>,
     shunned_until: Mutex<BTreeMap<NodeId, Instant>>,
     first_entries: Pool<(Holding, Patience), Key, Result<ScanPage, Error>>,

@@ -8,6 +8,7 @@ mod edges;
 mod names;
 mod pager;
 mod pages;
+mod prices;
 mod results;
 
 pub(crate) use backlog::Backlogs;
@@ -17,4 +18,5 @@ pub(crate) use edges::{EdgeReader, EdgesOf};
 pub(crate) use names::{Holder, NamePins, Names};
 pub(crate) use pager::Pager;
 pub(crate) use pages::{Pages, Span};
+pub(crate) use prices::Prices;
 pub(crate) use results::{ManualStatus, Results, Wanted};

@@ -132,14 +132,22 @@ impl<'a> NamesAt<'a> {
 
     /// Those of several, in their order.
     pub async fn ids(self, end: impl Into<Side>, numbers: &[u64]) -> Result<Vec<Id>, Error> {
+        self.known_ids(end, numbers).await?.into_iter().collect::<Option<_>>().ok_or_else(|| {
+            tracing::error!(graph = self.graph.entry.name, batch = %self.batch, "a vertex of a result has no name");
+            Error::unavailable("a vertex of this result has no name within reach")
+        })
+    }
+
+    /// The same for numbers that may be no vertices.
+    pub async fn known_ids(self, end: impl Into<Side>, numbers: &[u64]) -> Result<Vec<Option<Id>>, Error> {
         let layout = self.pins.map_or(self.graph.readable(), |pins| &pins.layout);
         match Named::of(&*layout.measure) {
-            None => Ok(numbers.iter().copied().map(Id::Number).collect()),
+            None => Ok(numbers.iter().map(|&number| Some(Id::Number(number))).collect()),
             Some(named) => Box::pin(self.texts(layout, named, named.side(end.into()), numbers)).await,
         }
     }
 
-    async fn texts(self, layout: &Graph, named: &Named, side: Side, numbers: &[u64]) -> Result<Vec<Id>, Error> {
+    async fn texts(self, layout: &Graph, named: &Named, side: Side, numbers: &[u64]) -> Result<Vec<Option<Id>>, Error> {
         let texts = if numbers.len() <= FEW_NAMES_MAX && self.pins.is_none() {
             let ask = |&number: &u64| {
                 let view = Holding { measure: layout.id, cell: named.home(side, number), batch: self.batch };
@@ -154,10 +162,7 @@ impl<'a> NamesAt<'a> {
         } else {
             Box::pin(self.many_texts(layout, named, side, numbers)).await?
         };
-        texts.into_iter().map(|text| text.map(Id::Text)).collect::<Option<_>>().ok_or_else(|| {
-            tracing::error!(graph = layout.entry.name, batch = %self.batch, "a vertex of a result has no name");
-            Error::unavailable("a vertex of this result has no name within reach")
-        })
+        Ok(texts.into_iter().map(|text| text.map(Id::Text)).collect())
     }
 
     fn ask_with_others<Q: Send + 'static, A: Send + 'static, C: Call<Reply = Result<Vec<Option<A>>, ReadError>>>(

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::partners::{first_entry, pair_and_claim, pair_in};
+use super::steadiness::Worth;
 use super::weight::Weight;
 use crate::Gateway;
 use crate::error::Error;
@@ -39,6 +40,9 @@ pub(super) struct Explanation {
     degree: u64,
     /// Its own price, in units of weight.
     price: Option<f64>,
+    /// The same on the scale of the costs, in a graph that has those.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    worth: Option<Worth>,
     /// How many pairs it may be in.
     capacity: Option<u32>,
     /// Its heaviest edges, up to 8.
@@ -51,8 +55,11 @@ struct Alternative {
     left: Id,
     right: Id,
     weight: Weight,
-    /// The other end's price: the matching's running estimate of what it is worth.
+    /// The other end's price: what it is worth to the matching, in units of weight.
     price: Option<f64>,
+    /// The same on the scale of the costs, in a graph that has those.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    worth: Option<Worth>,
     /// How many pairs the other end may be in.
     capacity: Option<u32>,
     /// The pairs that the other end is in, up to 4.
@@ -90,12 +97,14 @@ pub(super) async fn explained(
                 (far, vertex.clone(), (Vec::from_iter(pair_of_left(gateway, graph, batch, id).await?), false))
             }
         };
+        let worth = Worth::of(graph, price);
         let (weight, price) = (Weight::of_edge(graph, weight), Weight::price(graph, price));
-        Ok::<_, Error>(Alternative { left, right, weight, price, capacity, held_by, held_by_more })
+        Ok::<_, Error>(Alternative { left, right, weight, price, worth, capacity, held_by, held_by_more })
     };
     let options = try_join_all(found.neighbours.iter().zip(ids).map(option)).await?;
     let (Terms { price, capacity }, degree) = (found.own_terms, found.degree);
-    let explanation = Explanation { known: degree > 0, degree, price: Weight::price(graph, price), capacity, options };
+    let (price, worth) = (Weight::price(graph, price), Worth::of(graph, price));
+    let explanation = Explanation { known: degree > 0, degree, price, worth, capacity, options };
     let result = found.result.clone();
     drop(found);
     Ok(with_fields(pair_in(gateway, graph, &result, (side, vertex), Patience::USUAL).await?, &explanation))

@@ -14,6 +14,7 @@ use utoipa::ToSchema;
 use super::explain::{Explain, explained};
 use super::extract::{GraphName, InQuery, Params, ReadErrors, Sought, VertexSegment, Which};
 use super::partners::{LeftVertex, RightVertex, pair_in};
+use super::steadiness::Steadiness;
 use super::weight::Weight;
 use super::{Shared, hex, labelled};
 use crate::Gateway;
@@ -41,6 +42,8 @@ pub(super) struct MatchingSummary {
     claimed: u64,
     /// No matching of that graph that keeps the claimed pairs weighs more. It is proved, and at most (2+ε) × `weight`.
     upper_bound: Weight,
+    #[serde(flatten)]
+    steadiness: Steadiness,
     /// How many edges the graph has.
     edges: u64,
     /// The digest of the edges, in 16 hex digits.
@@ -53,7 +56,8 @@ pub(super) struct MatchingSummary {
 
 impl MatchingSummary {
     pub fn of(graph: &Graph, result: &Published) -> Result<Self, Error> {
-        let Summary { size, weight, claimed, upper_bound, edges, graph_digest, matching_digest, .. } = figures(result)?;
+        let summary @ Summary { size, weight, claimed, upper_bound, edges, graph_digest, matching_digest, .. } =
+            figures(result)?;
         let (graph_digest, matching_digest) = (hex(graph_digest), hex(matching_digest));
         Ok(Self {
             batch: result.batch.0,
@@ -62,6 +66,7 @@ impl MatchingSummary {
             cost: graph.rules().total_cost(size, weight).map(|cost| Weight::of(graph, cost)),
             claimed,
             upper_bound: Weight::of(graph, upper_bound),
+            steadiness: Steadiness::of(graph, result, summary),
             edges,
             graph_digest,
             matching_digest,

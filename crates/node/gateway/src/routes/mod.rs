@@ -20,9 +20,11 @@ mod nodes;
 mod operate;
 mod parameters;
 mod partners;
+mod prices;
 mod quota;
 mod restore;
 mod sources;
+mod steadiness;
 mod streams;
 mod subscribe;
 mod updates;
@@ -80,6 +82,7 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(matching::summary))
         .routes(routes!(matching::left))
         .routes(routes!(matching::right))
+        .routes(routes!(prices::prices))
         .routes(routes!(streams::pairs))
         .routes(routes!(streams::changes))
         .routes(routes!(claims::claim, streams::claims))

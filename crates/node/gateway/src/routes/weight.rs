@@ -23,6 +23,11 @@ impl Weight {
         Self::of(graph, graph.rules().written(stored))
     }
 
+    /// `stored` is in that unit too. It gets as many more places as it needs.
+    pub fn of_fraction(graph: &Graph, stored: Decimal) -> Self {
+        Self(stored.trimmed().shifted(graph.rules().decimals.unwrap_or(0)))
+    }
+
     /// The same for a price, which is an estimate.
     pub fn price(graph: &Graph, stored: Option<f64>) -> Option<f64> {
         stored.map(|price| price * Self::of(graph, 1u8).0.to_f64())

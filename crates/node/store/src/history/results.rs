@@ -107,6 +107,17 @@ impl Results {
         out.write_all(&0u16.to_le_bytes())
     }
 
+    /// Reads past what [`Results::save`] wrote.
+    pub(crate) fn skip(saved: &mut impl Read) -> io::Result<()> {
+        let (mut unwanted_bytes, mut len) = (size_of::<Batch>() as u64, [0; 2]);
+        while unwanted_bytes > 0 {
+            io::copy(&mut saved.take(unwanted_bytes), &mut io::sink())?;
+            saved.read_exact(&mut len)?;
+            unwanted_bytes = u16::from_le_bytes(len).into();
+        }
+        Ok(())
+    }
+
     /// The horizon and the versions that [`Results::save`] wrote.
     pub(super) fn load(disk: &dyn Disk, saved: &mut dyn Read) -> io::Result<(Batch, Run)> {
         let (mut horizon, mut len, mut unpacker) = ([0; 8], [0; 2], Unpacker::default());

@@ -100,6 +100,7 @@ fn messages() -> String {
     calls![Forward<Resend>, Forward<FetchPiece>, Forward<FetchExport>, CreateGraph, DropGraph, GetGraph, Watch];
     calls![ReadEdges, ReadNames, FindNames, Probe, CountFor, GetPlacement, Lease, HoldLog];
     calls![SkipPast, DropAndKeep, ListDropped, Undrop, Purge, SetQuota, PurgeWithTicket, SetQuotaWithTicket];
+    calls![FindPrices, ReadPrices];
     calls![FindFormer];
     calls![GetStalePlacement, WatchStale];
     calls![GetSource, ListSources, PositionsAt, CheckpointPositions, GetLogObstacle, WeighCheckpoint];

@@ -1,0 +1,179 @@
+//! Keeps the prices that prove a cell's results, and serves them to gateways.
+//!
+//! A cell has its prices copied when it may be about to rest. In a busy stream that would be wasted, so there a reader asks
+//! first, and gets those of one of the next jobs.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roundhouse_environment::Disk;
+use roundhouse_model::{Batch, FormatVersion, Round};
+use roundhouse_protocol::{PricePage, ReadError, ReadPrices};
+use roundhouse_rounds::{Cell, Tariff, Witness, Witnesses};
+use roundhouse_store::{PriceList, SortedPrices};
+use tokio::time::Instant;
+
+use crate::edges::Failure;
+use crate::handle::CopyHandle;
+
+/// So many jobs after a reader's question copy their prices. Cells hear it a little apart, and need one job in common.
+const JOBS_AWAITED: u32 = 3;
+/// The most lists that a copy keeps for readers. At the cap, those that nobody has begun to read go first.
+const LISTS_MAX: usize = 8;
+/// A stream that has not been back for this long is taken to have ended.
+const LEASE: Duration = Duration::from_secs(60);
+/// A step that takes longer will bring newer prices anyway.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// The side of the cell that computes.
+pub(crate) struct Prover {
+    disk: Arc<dyn Disk>,
+    witnesses: Witnesses<PriceList>,
+    /// Whether a reader was waiting when the job began.
+    is_awaited: bool,
+    /// Whether the cell is still as its last job left it.
+    pub(crate) is_untouched: bool,
+}
+
+impl Prover {
+    /// That of a cell whose checkpoint had these prices.
+    pub(crate) fn new(disk: Arc<dyn Disk>, saved: Option<(Tariff, PriceList)>) -> Self {
+        Self { disk, witnesses: Witnesses::new(saved), is_awaited: false, is_untouched: true }
+    }
+
+    /// Follows a step of `cell`. After an error the cell must be dropped, as its checkpoints would lack the prices.
+    pub(crate) fn note(&mut self, cell: &dyn Cell, round: Round, is_last: bool, shelf: &Shelf) -> io::Result<()> {
+        if round == Round(0) {
+            self.is_awaited = shelf.take_turn();
+        }
+        let proof = cell.proof();
+        let copy = proof.needs_copy(is_last, self.is_awaited).then(|| PriceList::of(cell, &*self.disk)).transpose()?;
+        self.witnesses.note(round, is_last, proof.witness, copy);
+        self.is_untouched = is_last;
+        Ok(())
+    }
+
+    /// The prices that go into a checkpoint, which all replicas have.
+    pub(crate) fn kept(&self, cell: &dyn Cell) -> Option<(Tariff, PriceList)> {
+        let is_kept = cell.proof().is_kept && FormatVersion::in_use() >= FormatVersion(17);
+        self.witnesses.result().filter(|_| is_kept).cloned()
+    }
+
+    /// Shows readers the prices of the job of `batch`, which was the last.
+    pub(crate) fn show(&self, batch: Batch, handle: &CopyHandle) {
+        let list = self.witnesses.result().filter(|_| is_own(batch, handle));
+        handle.prices.replace(list.map(|(tariff, list)| List::new(batch, *tariff, list.clone())), self.is_awaited);
+    }
+}
+
+/// Whether the result of `batch` is that of these cells. The first job on a new grid runs a published batch again.
+fn is_own(batch: Batch, handle: &CopyHandle) -> bool {
+    batch > handle.graph.since
+}
+
+/// The readers' side.
+#[derive(Default)]
+pub(crate) struct Shelf(Mutex<Shelved>);
+
+#[derive(Default)]
+struct Shelved {
+    latest: Option<Arc<List>>,
+    /// Those that a reader has been told of or has waited for, with the time of their last use.
+    held: Vec<(Arc<List>, Instant)>,
+    /// Those that jobs have made for a waiting reader since it last asked.
+    awaited: Vec<Arc<List>>,
+    awaited_jobs: u32,
+}
+
+struct List {
+    batch: Batch,
+    tariff: Tariff,
+    unsorted: PriceList,
+    sorted: Mutex<Option<SortedPrices>>,
+}
+
+impl List {
+    fn new(batch: Batch, tariff: Tariff, unsorted: PriceList) -> Arc<Self> {
+        Arc::new(Self { batch, tariff, unsorted, sorted: Mutex::default() })
+    }
+
+    fn is_being_read(&self) -> bool {
+        self.sorted.try_lock().is_none_or(|sorted| sorted.is_some())
+    }
+}
+
+impl Shelf {
+    fn take_turn(&self) -> bool {
+        let jobs = &mut self.0.lock().awaited_jobs;
+        std::mem::replace(jobs, jobs.saturating_sub(1)) > 0
+    }
+
+    fn replace(&self, latest: Option<Arc<List>>, is_awaited: bool) {
+        let mut shelved = self.0.lock();
+        let awaited = latest.clone().filter(|_| is_awaited);
+        shelved.awaited.extend(awaited);
+        shelved.latest = latest;
+    }
+
+    /// Drops what readers have left behind.
+    pub(crate) fn expire(&self, now: Instant) {
+        self.0.lock().held.retain(|(_, used_at)| now < *used_at + LEASE);
+    }
+
+    /// The batches from `first` on that it has prices for, and will keep for a while.
+    pub(crate) fn offer(&self, first: Batch, now: Instant) -> Vec<Batch> {
+        let Shelved { latest, held, awaited, awaited_jobs } = &mut *self.0.lock();
+        *awaited_jobs = JOBS_AWAITED;
+        for list in awaited.drain(..).chain(latest.clone()).filter(|list| list.batch >= first) {
+            match held.iter_mut().find(|(other, _)| other.batch == list.batch) {
+                Some((_, used_at)) => *used_at = now,
+                None => held.push((list, now)),
+            }
+        }
+        // The newest always stay, or abandoned streams would shut all others out.
+        while held.len() > LISTS_MAX {
+            let older = held[..held.len() - JOBS_AWAITED as usize].iter().zip(0..);
+            let least = older.min_by_key(|((list, used_at), _)| (list.is_being_read(), *used_at));
+            held.remove(least.map_or(0, |(_, at)| at));
+        }
+        held.iter().map(|(list, _)| list.batch).filter(|&batch| batch >= first).collect()
+    }
+
+    /// The list that `call` asks about, as a function that reads the page and may block for long.
+    pub(crate) fn reader(
+        &self,
+        ReadPrices { view, start, count_max }: ReadPrices,
+        now: Instant,
+    ) -> Option<impl FnOnce(Arc<dyn Disk>) -> Result<PricePage, Failure> + use<>> {
+        let mut shelved = self.0.lock();
+        let (list, used_at) = shelved.held.iter_mut().find(|(list, _)| list.batch == view.batch)?;
+        *used_at = now;
+        let list = list.clone();
+        Some(move |disk| {
+            let mut place = list.sorted.try_lock().ok_or(Failure::Declined(ReadError::Unable))?;
+            let sorted = match &*place {
+                Some(sorted) => sorted.clone(),
+                None => place.insert(list.unsorted.sorted(disk).map_err(Failure::Disk)?).clone(),
+            };
+            drop(place);
+            Ok(PricePage { tariff: list.tariff, page: sorted.page(start, count_max.into()).map_err(Failure::Disk)? })
+        })
+    }
+}
+
+/// Copies the prices of a cell that still has those of its last job, unless that has been done. It blocks.
+pub(crate) fn copy_standing(handle: &CopyHandle) -> io::Result<()> {
+    let state = handle.edges.state.lock().upgrade().filter(|_| handle.prices.0.lock().latest.is_none());
+    let Some(state) = state.as_ref().and_then(|state| state.try_lock_for(LOCK_TIMEOUT)) else { return Ok(()) };
+    let batch = state.history.results().through();
+    // A cell whose work has panicked has no undo log.
+    if let Witness::Standing(tariff) = state.cell.proof().witness
+        && (state.prover.is_untouched && state.undo.is_some() && is_own(batch, handle))
+    {
+        let list = PriceList::of(&*state.cell, &*state.prover.disk)?;
+        handle.prices.replace(Some(List::new(batch, tariff, list)), false);
+    }
+    Ok(())
+}
