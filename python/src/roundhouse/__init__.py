@@ -8,7 +8,7 @@ It numbers and repeats writes so that each is applied once, and moves on from a 
 """
 
 from ._client import At, Client
-from ._edges import Explanation, Holder, Option, VertexEdges
+from ._edges import Explanation, Holder, Option, VertexEdges, Worth
 from ._errors import Forgotten, HistoryChanged, Refused, RoundhouseError, Unavailable, Unreachable
 from ._ids import Vertex
 from ._local import LocalClient, local
@@ -22,6 +22,7 @@ from ._results import (
     Matching,
     Pairs,
     Partner,
+    Prices,
     Receipt,
     Score,
     Status,
@@ -49,6 +50,7 @@ __all__ = [
     "Option",
     "Pairs",
     "Partner",
+    "Prices",
     "Receipt",
     "Refused",
     "RoundhouseError",
@@ -59,5 +61,6 @@ __all__ = [
     "Updates",
     "Vertex",
     "VertexEdges",
+    "Worth",
     "local",
 ]

@@ -23,7 +23,7 @@ from urllib3.exceptions import HTTPError
 from ._arrays import NameAmongNumbers
 from ._edges import Explanation, VertexEdges
 from ._errors import Refused, RoundhouseError
-from ._events import changes_of, claims_of, whole_batches
+from ._events import changes_of, claims_of, prices_of, whole_batches
 from ._folders import gateways_in
 from ._gateways import FIRST_TIMEOUT_S, Gateways, after_header, graph_path
 from ._ids import Ids, Vertex, id_type, text_of
@@ -40,6 +40,7 @@ from ._results import (
     Objective,
     Pairs,
     Partner,
+    Prices,
     Receipt,
     Score,
     Status,
@@ -75,6 +76,8 @@ _CATALOGUE_TIMEOUT_S = 10.0
 """Longer than a gateway works on a change of the catalogue."""
 
 _RESUBSCRIBE_PAUSE_S = 0.1
+
+_EXACT_PAUSE_S = 0.02
 
 
 class At(TypedDict, total=False):
@@ -403,6 +406,29 @@ class Client:
     def matching(self, *, graph: Graph = "compat", **at: Unpack[At]) -> Matching:
         """The matching's summary."""
         return Matching._of(json.loads(self._read(graph, "matching", at)[1]))
+
+    def exact_matching(
+        self, *, graph: Graph = "compat", optimal: bool = False, timeout_s: float = 60, **at: Unpack[At]
+    ) -> Matching:
+        """Waits for a summary that is `exact`, from the one that `matching` would give on, or raises `TimeoutError`.
+
+        With `optimal`, it waits until no matching that keeps the claims is better at all. A graph without a
+        `switch_cost` of its own comes to that when it is left alone, unless it is too large to be solved exactly.
+        """
+        if "batch" in at:
+            raise TypeError("one batch has one result, so give after or min_batch")
+        deadline, summary = time.monotonic() + timeout_s, self.matching(graph=graph, **at)
+        while not summary.exact or (optimal and summary.upper_bound > summary.weight):
+            if time.monotonic() > deadline:
+                wanted = "optimal" if optimal else "exact"
+                raise TimeoutError(f"the matching of {graph} is not proved {wanted} after {timeout_s} s: {summary}")
+            time.sleep(_EXACT_PAUSE_S)
+            summary = self.matching(graph=graph, min_batch=summary.batch)
+        return summary
+
+    def prices(self, *, graph: Graph = "compat", **at: Unpack[At]) -> Prices:
+        """The right vertices' prices, which prove the `upper_bound` of their batch. It takes no `batch`."""
+        return prices_of(*self._read(graph, "matching/prices", at))
 
     def partner(
         self, side: Literal["left", "right"], vertex: Vertex, *, graph: Graph = "compat", **at: Unpack[At]

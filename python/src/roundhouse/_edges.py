@@ -40,6 +40,18 @@ class Holder(_Answer):
 
 
 @dataclass(frozen=True)
+class Worth(_Answer):
+    """A price on the scale of the costs. Without the vertex, so many pairs are lost and the cost rises by so much."""
+
+    pairs: int
+    cost: float
+
+
+def _worth_in(answer: Mapping[str, Any]) -> dict[str, Worth]:
+    return {"worth": Worth._of(answer["worth"])} if "worth" in answer else {}
+
+
+@dataclass(frozen=True)
 class Option(_Answer):
     """One edge of a vertex. The other fields are about its other end."""
 
@@ -47,15 +59,17 @@ class Option(_Answer):
     right: Vertex
     weight: float
     price: float | None
-    """The matching's running estimate of what the other end is worth."""
+    """What the other end is worth to the matching, in units of weight."""
     capacity: int | None
     held_by: list[Holder]
     """The first few pairs that it is in."""
     held_by_more: bool
+    worth: Worth | None = None
+    """The price, in a graph with costs."""
 
     @classmethod
     def _of(cls, answer: Mapping[str, Any]) -> Self:
-        return super()._of({**answer, "held_by": [Holder._of(pair) for pair in answer["held_by"]]})
+        return super()._of({**answer, "held_by": [Holder._of(pair) for pair in answer["held_by"]]} | _worth_in(answer))
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -69,7 +83,10 @@ class Explanation(Partner):
     capacity: int | None
     options: list[Option]
     """Its heaviest few edges."""
+    worth: Worth | None = None
+    """The price, in a graph with costs."""
 
     @classmethod
     def _of(cls, answer: Mapping[str, Any]) -> Self:
-        return super()._of({**answer, "options": [Option._of(option) for option in answer["options"]]})
+        options = [Option._of(option) for option in answer["options"]]
+        return super()._of({**answer, "options": options} | _worth_in(answer))

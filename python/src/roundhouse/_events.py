@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
-from ._results import Changes, Claims, Pairs
+from ._results import Changes, Claims, Pairs, Prices
 
 _OWNER = {"owner": pa.uint64()}
 
@@ -24,6 +24,13 @@ def changes_of(
 def claims_of(batch: int, lines: bytes, ids: pa.DataType) -> Claims:
     """Reads lines of `left,right,owner`."""
     return Claims(batch, _table(lines, _columns(ids) | _OWNER))
+
+
+def prices_of(batch: int, lines: bytes, ids: pa.DataType) -> Prices:
+    """Reads lines of `right,price`, into decimals with as many places as the longest has."""
+    table = _table(lines, {"right": ids, "price": pa.string()})
+    places = pc.max(pc.utf8_length(pc.replace_substring_regex(table["price"], r"^\d+\.?", ""))).as_py()
+    return Prices(batch, table.set_column(1, "price", table["price"].cast(pa.decimal128(38, places or 0))))
 
 
 def _columns(ids: pa.DataType) -> dict[str, pa.DataType]:

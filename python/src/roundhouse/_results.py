@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field, fields
+from decimal import Decimal
 from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias
 
 import pyarrow as pa
@@ -76,6 +77,12 @@ class Matching(_Answer):
     rounds: int
     cost: float | None = None
     """The pairs' total, in a graph with costs. Each pair there weighs the `unmatched_cost` less its own."""
+    switch_cost: float = 0
+    """Each connected change since the previous result has gained at least this for every pair that it undid."""
+    exact: bool = False
+    """Whether no matching that keeps the claims is better, when each previous pair counts `switch_cost` more."""
+    cost_bound: float | None = None
+    """In a graph with costs, no matching that keeps the claims and has `size` pairs costs less."""
 
 
 @dataclass(frozen=True)
@@ -177,6 +184,14 @@ class Claims(_Tabular):
     """Claims, in no order, with the columns `left`, `right` and `owner`."""
 
     def __iter__(self) -> Iterator[tuple[Vertex, Vertex, int]]:
+        return self._rows()
+
+
+@dataclass(frozen=True)
+class Prices(_Tabular):
+    """The prices above 0, in no order, with the columns `right` and `price`. They are exact, so they are decimals."""
+
+    def __iter__(self) -> Iterator[tuple[Vertex, Decimal]]:
         return self._rows()
 
 

@@ -102,7 +102,14 @@ function markStale(status, answers) {
   }
 }
 
-function showFigures({ freshnessMs, rate, saved, error, batch, rounds, size, weight, cost, claimed, upper_bound: bound, edges }) {
+/** Says that a result is exact, if it is. */
+function exactness({ exact, size, weight, upper_bound: bound, switch_cost: switchCost }) {
+  if (!exact || size === 0) return undefined;
+  return bound === weight ? "optimal" : `exact, with a switch cost of ${amount(switchCost)}`;
+}
+
+function showFigures(figures) {
+  const { freshnessMs, rate, saved, error, batch, rounds, size, weight, cost, cost_bound: least, claimed, upper_bound: bound, edges } = figures;
   show("#freshness", Number.isFinite(freshnessMs) ? `${count(freshnessMs)} ms` : "unknown");
   $("#freshness").classList.toggle("late", !(freshnessMs <= DEADLINE_MS.matching));
   show("#rate", Number.isFinite(rate) ? count(rate) : "–", saved === undefined ? undefined : `${count(saved)} saved in all`);
@@ -116,8 +123,8 @@ function showFigures({ freshnessMs, rate, saved, error, batch, rounds, size, wei
     // With costs, the bound is mostly about how many pairs there are, and says little of what they cost.
     const notes = cost === undefined
       ? [weight !== size && `weight ${amount(weight)}`, quality]
-      : [`cost ${amount(cost)}`, size > 0 && `${amount(Math.round((100 * cost) / size) / 100)} a pair`];
-    show("#size", count(size), [...notes, claimed > 0 && `${count(claimed)} claimed`].filter(Boolean).join(" · "));
+      : [`cost ${amount(cost)}`, size > 0 && `${amount(Math.round((100 * cost) / size) / 100)} a pair`, least > 0 && least < cost && `proved at least ${amount(least)}`];
+    show("#size", count(size), [...notes, exactness(figures), claimed > 0 && `${count(claimed)} claimed`].filter(Boolean).join(" · "));
   }
   chart("#freshness", (sample) => sample.freshnessMs, () => DEADLINE_MS.matching);
   chart("#rate", (sample) => sample.rate);

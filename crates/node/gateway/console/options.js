@@ -79,10 +79,16 @@ function newRow() {
   return body.appendChild(element("tr", "", ...cells));
 }
 
-function showOption(row, graph, side, { left, right, weight, price, capacity, held_by: holders, held_by_more: hasMore }) {
+/** With costs, a price may be nearly the cost of an unmatched load, and is then told as its distance from that. */
+function spellPrice(price, worth) {
+  if (!worth?.pairs) return price?.toFixed(2) ?? "";
+  return `a pair ${worth.cost > 0 ? "+" : "−"} ${Math.abs(worth.cost).toFixed(2)}`;
+}
+
+function showOption(row, graph, side, { left, right, weight, price, worth, capacity, held_by: holders, held_by_more: hasMore }) {
   const holder = (pair) => spelt(side === "left" ? pair.left : pair.right) + (pair.claimed ? ` (claimed by ${pair.owner})` : "");
   const heldBy = holders.length === 0 ? "nobody" : holders.map(holder).join(", ") + (hasMore && side === "left" ? ", …" : "");
-  const texts = [spelt(side === "left" ? right : left), weight, price?.toFixed(2) ?? "", capacity ?? "", heldBy];
+  const texts = [spelt(side === "left" ? right : left), weight, spellPrice(price, worth), capacity ?? "", heldBy];
   texts.forEach((text, at) => setText(row.cells[2 + at], text));
 
   const owner = holders.find((pair) => pair.left === left && pair.right === right)?.owner ?? null;

@@ -80,7 +80,12 @@ pub fn describe_options(
     let (own_side, other_side) = if is_left { ("left", "right") } else { ("right", "left") };
     let other = |option: &Alternative<Id>| if is_left { &option.right } else { &option.left }.to_string();
     let width = options.iter().map(|option| other(option).chars().count()).fold(other_side.len(), usize::max);
-    writeln!(out, "  {other_side:>width$}  {noun:>10}       price  held by")?;
+    let price = |option: &Alternative<Id>| match (option.worth, option.price) {
+        (Some(worth), _) => worth.to_string(),
+        (None, price) => price.map_or("?".into(), |price| format!("{price:.2}")),
+    };
+    let price_width = options.iter().map(|option| price(option).len()).fold(10, usize::max);
+    writeln!(out, "  {other_side:>width$}  {noun:>10}  {:>price_width$}  held by", "price")?;
     for option in options {
         let holder = |Holder { left, right, owner, .. }: &Holder<Id>| {
             let claim = owner.map(|owner| format!(" (claimed by {owner})")).unwrap_or_default();
@@ -90,8 +95,14 @@ pub fn describe_options(
         notes.extend(option.held_by.is_empty().then(|| "nobody".into()));
         notes.extend(option.held_by_more.then(|| "and more".into()));
         notes.extend(option.capacity.filter(|&it| it != 1).map(|it| format!("of a capacity of {it}")));
-        let price = option.price.map_or("?".into(), |price| format!("{price:.2}"));
-        writeln!(out, "  {:>width$}  {:10}  {price:>10}  {}", other(option), option.weight, notes.join(", "))?;
+        let price = price(option);
+        writeln!(
+            out,
+            "  {:>width$}  {:10}  {price:>price_width$}  {}",
+            other(option),
+            option.weight,
+            notes.join(", ")
+        )?;
     }
     Ok(())
 }

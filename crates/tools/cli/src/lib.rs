@@ -20,6 +20,7 @@ mod edges;
 mod graphs;
 mod load;
 mod nodes;
+mod prices;
 mod results;
 mod status;
 mod watch;
@@ -52,7 +53,7 @@ pub enum Command {
     Status(status::ShowStatus),
     /// Lists the nodes, with their ids, roles, versions and memory.
     Nodes(nodes::ListNodes),
-    /// Prints the matching's summary, one vertex's partner, all the pairs, or all the claims.
+    /// Prints the matching's summary, one vertex's partner, or all the pairs, claims or prices.
     Matching(results::ShowMatching),
     /// Books a pair, which then stays in the matching. It fails if the claim is refused.
     Claim(claims::MakeClaim),

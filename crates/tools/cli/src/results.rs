@@ -13,6 +13,7 @@ use serde_json::json;
 use crate::connect::Connect;
 use crate::edges::describe_options;
 use crate::load::csv_ends;
+use crate::prices::{describe_exactness, list_prices};
 use crate::write_json;
 
 /// Which batch answers. Without either flag, the latest does.
@@ -58,6 +59,9 @@ pub struct ShowMatching {
     /// Prints all the claims, likewise.
     #[arg(long, group = "part")]
     claims: bool,
+    /// Prints the right vertices' prices, which prove the bound, likewise.
+    #[arg(long, group = "part", conflicts_with_all = ["batch", "owner"])]
+    prices: bool,
     /// Prints only this owner's claims.
     #[arg(long, requires = "claims", conflicts_with_all = ["vertex", "pairs"])]
     owner: Option<u64>,
@@ -109,6 +113,7 @@ impl ShowMatching {
             (_, Some(right)) => client.right(right, at).await?,
             _ if self.pairs && !self.json => return copy_pairs(out, client.pairs(at).await?).await,
             _ if self.pairs => return list_pairs(out, client.pairs(at).await?).await,
+            _ if self.prices => return list_prices(out, client.prices(at).await?, self.json).await,
             _ if self.claims => {
                 let claims = match self.owner {
                     Some(owner) => client.claims_of(owner, at).await?,
@@ -162,21 +167,31 @@ pub fn write_summary(out: &mut impl Write, matching: &Matching, json: bool) -> i
         return write_json(out, matching);
     }
     let [size, edges] = [matching.size, matching.edges].map(HumanCount);
-    let [weight, bound, cost] =
-        [matching.weight, matching.upper_bound, matching.cost.unwrap_or_default()].map(|total| {
-            let text = total.to_string();
-            let (whole, fraction) = text.split_at(text.find('.').unwrap_or(text.len()));
-            whole.parse().map_or(text.clone(), |whole| format!("{}{fraction}", HumanCount(whole)))
-        });
+    let [weight, bound, cost, least] = [
+        matching.weight,
+        matching.upper_bound,
+        matching.cost.unwrap_or_default(),
+        matching.cost_bound.unwrap_or_default(),
+    ]
+    .map(|total| {
+        let text = total.to_string();
+        let (whole, fraction) = text.split_at(text.find('.').unwrap_or(text.len()));
+        whole.parse().map_or(text.clone(), |whole| format!("{}{fraction}", HumanCount(whole)))
+    });
     let claimed =
         if matching.claimed > 0 { format!(", {} of them claimed,", HumanCount(matching.claimed)) } else { "".into() };
     write!(out, "Batch {}: {size} pairs{claimed} among {edges} edges. ", matching.batch)?;
     let rival = if matching.claimed > 0 { "matching that keeps the claims" } else { "matching" };
     match matching.weight == matching.size {
-        _ if matching.cost.is_some() => writeln!(out, "They cost {cost}."),
-        true => writeln!(out, "No {rival} has more than {bound}."),
-        false => writeln!(out, "They weigh {weight}, and no {rival} more than {bound}."),
-    }
+        _ if matching.cost_bound.is_some_and(|it| it != 0) => {
+            let keeping = if matching.claimed > 0 { " that keep the claims" } else { "" };
+            write!(out, "They cost {cost}. No {size} pairs{keeping} cost less than {least}.")
+        }
+        _ if matching.cost.is_some() => write!(out, "They cost {cost}."),
+        true => write!(out, "No {rival} has more than {bound}."),
+        false => write!(out, "They weigh {weight}, and no {rival} more than {bound}."),
+    }?;
+    writeln!(out, "{}", describe_exactness(matching))
 }
 
 fn describe_lookup(

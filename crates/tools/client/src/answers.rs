@@ -44,6 +44,15 @@ pub struct Matching {
     pub claimed: u64,
     /// No matching of this graph that keeps the claimed pairs weighs more.
     pub upper_bound: Decimal,
+    /// Each connected change since the previous result has gained at least this for every pair that it undid.
+    #[serde(default)]
+    pub switch_cost: Decimal,
+    /// Whether no matching that keeps the claims is better, when each pair of the previous result counts `switch_cost` more.
+    #[serde(default)]
+    pub exact: bool,
+    /// In a graph with costs, no matching that keeps the claims and has `size` pairs costs less.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cost_bound: Option<Decimal>,
     /// How many edges the graph has.
     pub edges: u64,
     /// The digest of those edges.

@@ -55,6 +55,9 @@ pub struct Explanation<I = u64> {
     pub degree: u64,
     /// Its own price, in units of weight.
     pub price: Option<f64>,
+    /// The same on the scale of the costs, in a graph that has those.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub worth: Option<crate::Worth>,
     /// How many pairs it may be in.
     pub capacity: Option<u32>,
     /// Its heaviest few edges.
@@ -70,8 +73,11 @@ pub struct Alternative<I = u64> {
     pub right: I,
     /// Its weight.
     pub weight: Decimal,
-    /// The other end's price: the matching's running estimate of what it is worth.
+    /// The other end's price: what it is worth to the matching, in units of weight.
     pub price: Option<f64>,
+    /// The same on the scale of the costs, in a graph that has those.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub worth: Option<crate::Worth>,
     /// How many pairs the other end may be in.
     pub capacity: Option<u32>,
     /// The first few pairs that the other end is in.

@@ -242,6 +242,9 @@ mod tests {
         let seen = |(ms, batch)| {
             let (batch, rounds) = (Batch(batch), 4);
             let matching = Matching {
+                switch_cost: 0.into(),
+                exact: false,
+                cost_bound: None,
                 batch,
                 size: 1,
                 weight: 1.into(),

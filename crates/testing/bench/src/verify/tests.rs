@@ -18,6 +18,9 @@ fn seen(batch: u64, edges: &[Pair], pairs: &[Pair]) -> Seen {
     let (graph_digest, matching_digest) = (digest(edges.iter().copied()), digest(pairs.iter().copied()));
     let (edges, size) = (edges.len() as u64, pairs.len() as u64);
     let matching = Matching {
+        switch_cost: 0.into(),
+        exact: false,
+        cost_bound: None,
         cost: None,
         batch: Batch(batch),
         size,
