@@ -11,7 +11,7 @@ pub fn numbered(graph: &Named, answer: &Answer, is_csv: bool) -> Result<Answer> 
     let body = if graph.ids == Ids::Numbers {
         answer.body.clone()
     } else if is_csv {
-        answer.body.lines().map(csv_line).collect::<Result<_>>()?
+        answer.body.lines().map(|line| csv_line(line, 2)).collect::<Result<_>>()?
     } else {
         let mut body = answer.json()?;
         json_field("", &mut body, graph.kind)?;
@@ -20,8 +20,8 @@ pub fn numbered(graph: &Named, answer: &Answer, is_csv: bool) -> Result<Answer> 
     Ok(Answer { body, ..answer.clone() })
 }
 
-/// The two ids come first, or after a change's sign.
-fn csv_line(line: &str) -> Result<String> {
+/// So many ids come first, or after a change's sign.
+pub fn csv_line(line: &str, id_count: usize) -> Result<String> {
     let (mut reader, mut rest, mut fields) = (Reader::new(), line.as_bytes(), Vec::new());
     let (mut field, mut length) = (vec![0; line.len() + 1], 0);
     loop {
@@ -35,7 +35,7 @@ fn csv_line(line: &str) -> Result<String> {
             _ => {}
         }
     }
-    for id in fields.iter_mut().skip(usize::from(line.starts_with(['+', '-']))).take(2) {
+    for id in fields.iter_mut().skip(usize::from(line.starts_with(['+', '-']))).take(id_count) {
         *id = number_of(id)?.to_string();
     }
     Ok(fields.join(",") + "\n")
@@ -49,11 +49,14 @@ fn json_field(name: &str, value: &mut Value, kind: Kind) -> Result<()> {
         ("left" | "right" | "lefts" | "src" | "dst" | "vertex", id) => {
             *id = number_of(id.as_str().with_context(|| format!("the id {id} is no string"))?)?.into();
         }
-        ("weight" | "upper_bound" | "cost", amount) if kind == Kind::Rides => {
+        ("weight" | "upper_bound" | "cost" | "cost_bound", amount) if kind == Kind::Rides => {
             let stated = amount.as_f64().with_context(|| format!("{amount} is no number"))?;
             let cents = (stated * 100.0).round() as u64;
             ensure!(cents as f64 / 100.0 == stated, "{amount} is no amount with two decimals");
             *amount = cents.into();
+        }
+        ("switch_cost", amount) if kind == Kind::Rides => {
+            *amount = (amount.as_f64().with_context(|| format!("{amount} is no number"))? * 100.0).into();
         }
         _ => {}
     }

@@ -41,7 +41,10 @@ fn is_stream(request: &Request) -> bool {
             | Request::Read(Route::Pairs | Route::Changes(_) | Route::Top(1_001..), _)
             | Request::Named(
                 _,
-                Call::Read(View::Pairs | View::Claims | View::Changes(_) | View::Partners(Side::Right, _), _)
+                Call::Read(
+                    View::Pairs | View::Claims | View::Prices | View::Changes(_) | View::Partners(Side::Right, _),
+                    _
+                )
             )
     )
 }
@@ -59,6 +62,8 @@ fn check_answer(request: &Request, answer: &Answer, is_besieged: impl Fn() -> bo
             Call::Write { .. } => &[200, 409, 429, 503, 507],
             Call::Claim(..) => &[200, 409, 429, 503],
             Call::Read(View::Changes(_), _) | Call::Read(_, At::Exact(_)) => &[200, 404, 410, 503],
+            // A gateway of release 0.3.0 lacks it.
+            Call::Read(View::Prices, _) if answer.body.contains("there is no route") => &[404],
             Call::Read(..) | Call::List => &[200, 503],
         },
         Request::Probe(probe) => &[probe.status, 429, 503],

@@ -27,6 +27,10 @@ pub enum Rule {
     P8Live,
     /// Claims exclude each other, last until they are ended, and are refused only for a true reason.
     P9Exclusive,
+    /// Each connected change between two results gains the switch cost for every pair that it undoes.
+    P10Steady,
+    /// `exact` and `cost_bound` are true, and the prices prove `upper_bound`.
+    Exact,
     /// A vertex's edges are exactly those of the batch that labels them.
     Edges,
     /// A graph exists from its creation to its drop, and shows nothing from before.

@@ -64,4 +64,6 @@ pub enum View {
     Score(u64),
     /// So many of the most central edges.
     TopEdges(usize),
+    /// The prices of the right vertices.
+    Prices,
 }

@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use rustc_hash::FxHashMap;
 
@@ -33,18 +33,32 @@ struct Move {
 }
 
 /// The greatest total weight of pairs that use each left vertex once, and each right vertex up to its capacity.
-pub fn heaviest_matching(edges: impl Iterator<Item = (Pair, u32)>, capacity: impl Fn(u64) -> usize) -> u64 {
+pub fn heaviest_matching(edges: impl Iterator<Item = (Pair, impl Into<i64>)>, capacity: impl Fn(u64) -> usize) -> u64 {
     let (mut options, mut places, mut rights) = (BTreeMap::<_, Vec<_>>::new(), FxHashMap::default(), Vec::new());
     for ((left, right), weight) in edges.filter(|&((_, right), _)| capacity(right) > 0) {
         let place = *places.entry(right).or_insert_with(|| {
             rights.push(Right { capacity: capacity(right), price: 0, holders: Vec::new() });
             rights.len() - 1
         });
-        options.entry(left).or_default().push((place, i64::from(weight)));
+        options.entry(left).or_default().push((place, weight.into()));
     }
     let options = Vec::from_iter(options.into_values());
     (0..options.len()).for_each(|left| join(left, &options, &mut rights));
     rights.iter().flat_map(|right| &right.holders).map(|&(_, weight)| weight as u64).sum()
+}
+
+/// The same among the matchings of just `size` pairs, or 0 if there is none.
+///
+/// All other left vertices get a place at a made-up right vertex. That outweighs any pair, and any pair outweighs all weights.
+pub fn heaviest_of_size(edges: &[(Pair, i64)], capacity: impl Fn(u64) -> usize, size: u64) -> u64 {
+    let (lefts, rights): (BTreeSet<u64>, BTreeSet<u64>) = edges.iter().map(|edge| edge.0).unzip();
+    let made_up = (0..).find(|id| !rights.contains(id)).expect("some id is free");
+    let others = (lefts.len() as u64).saturating_sub(size);
+    let much = (1 + edges.iter().map(|edge| edge.1).max().unwrap_or(0)) * (1 + lefts.len() as i64);
+    let real = edges.iter().map(|&(pair, weight)| (pair, much + weight));
+    let all = real.chain(lefts.iter().map(|&left| ((left, made_up), 2 * much)));
+    let total = heaviest_matching(all, |right| if right == made_up { others as usize } else { capacity(right) });
+    total.saturating_sub((size + 2 * others) * much as u64)
 }
 
 fn join(newcomer: usize, options: &[Vec<(usize, i64)>], rights: &mut [Right]) {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::assignment::heaviest_matching;
+use super::assignment::{heaviest_matching, heaviest_of_size};
 use super::brandes::{Scores, scores};
 use super::{Ids, Pair, Update, mix, pair_digest};
 
@@ -83,13 +83,14 @@ pub struct NamedGraph {
     claims: BTreeMap<u64, Claim>,
     digest: u64,
     changes: u64,
+    removed: Vec<Pair>,
 }
 
 impl NamedGraph {
     /// An empty graph.
     pub fn new(kind: Kind, ids: Ids) -> Self {
         let (weights, reversed, capacities, claims) = Default::default();
-        NamedGraph { kind, ids, weights, reversed, capacities, claims, digest: 0, changes: 0 }
+        NamedGraph { kind, ids, weights, reversed, capacities, claims, digest: 0, changes: 0, removed: Vec::new() }
     }
 
     /// Applies one line.
@@ -138,7 +139,7 @@ impl NamedGraph {
             self.reversed.insert((right, left));
             self.weights.insert(edge, weight)
         } else {
-            self.reversed.remove(&(right, left));
+            self.removed.extend(self.reversed.remove(&(right, left)).then_some(edge));
             if self.claim_on(left).is_some_and(|claim| claim.right == right) {
                 self.claims.remove(&left);
             }
@@ -212,6 +213,16 @@ impl NamedGraph {
         (self.digest, self.weights.len() as u64)
     }
 
+    /// The edges that have been removed since the last call, and are still absent.
+    pub fn take_removed(&mut self) -> Vec<Pair> {
+        std::mem::take(&mut self.removed).into_iter().filter(|edge| !self.weights.contains_key(edge)).collect()
+    }
+
+    /// Each edge with what it adds to a summary's `weight`.
+    pub fn worths(&self) -> impl Iterator<Item = (Pair, u64)> {
+        self.weights.iter().map(|(&pair, &weight)| (pair, self.kind.worth(weight).into()))
+    }
+
     /// How many lines and grants have changed anything.
     pub fn changes(&self) -> u64 {
         self.changes
@@ -219,12 +230,22 @@ impl NamedGraph {
 
     /// The weight of the best matching that keeps these claims.
     pub fn optimum(&self, claims: &[Claim]) -> u64 {
+        self.best_value(claims, None, |_, worth| worth)
+    }
+
+    /// The same by another `value` of each edge and its worth, among the matchings of some `size` if one is given.
+    pub fn best_value(&self, claims: &[Claim], size: Option<u64>, value: impl Fn(Pair, u64) -> u64) -> u64 {
         let lefts = BTreeSet::from_iter(claims.iter().map(|claim| claim.left));
         let mut taken = BTreeMap::new();
         claims.iter().for_each(|claim| *taken.entry(claim.right).or_insert(0) += 1);
-        let free = self.weights.iter().filter(|((left, _), _)| !lefts.contains(left));
+        let free = self.worths().filter(|((left, _), _)| !lefts.contains(left));
+        let free = Vec::from_iter(free.map(|(pair, worth)| (pair, value(pair, worth) as i64)));
         let room = |right| self.capacity(right).saturating_sub(taken.get(&right).copied().unwrap_or(0));
-        let claimed: u64 = claims.iter().filter_map(|it| self.worth((it.left, it.right))).sum();
-        claimed + heaviest_matching(free.map(|(&pair, &weight)| (pair, self.kind.worth(weight))), room)
+        let claimed = claims.iter().map(|it| (it.left, it.right)).filter_map(|it| Some(value(it, self.worth(it)?)));
+        claimed.sum::<u64>()
+            + match size.map(|size| size.saturating_sub(claims.len() as u64)) {
+                None => heaviest_matching(free.into_iter(), room),
+                Some(size) => heaviest_of_size(&free, room, size),
+            }
     }
 }

@@ -199,6 +199,11 @@ impl Shared {
                     caller.read(graph, View::Changes(earlier), At::Exact(batch));
                 }
                 seen.push(batch);
+                read_previous(&mut caller, graph, batch);
+                if let Some(priced) = caller.read(graph, View::Prices, at).and_then(|answer| answer.batch) {
+                    caller.read(graph, View::Summary, At::Exact(priced));
+                    caller.read(graph, View::Claims, At::Exact(priced));
+                }
             }
         }
     }
@@ -213,6 +218,16 @@ fn read_whole(caller: &mut Caller, graph: &Named, batch: u64) {
     if let Some((left, right)) = caller.rng.choice(pairs) {
         caller.read(graph, View::Partners(Side::Left, left), at);
         caller.read(graph, View::Partners(Side::Right, right), at);
+    }
+}
+
+/// Reads the result before that of `batch`, unless the graph has skipped many batches.
+fn read_previous(caller: &mut Caller, graph: &Named, batch: u64) {
+    const SKIPPED_MAX: u64 = 8;
+    let mut earlier = (batch.saturating_sub(1 + SKIPPED_MAX)..batch).rev();
+    if let Some(earlier) = earlier.find(|&it| caller.read(graph, View::Summary, At::Exact(it)).is_some()) {
+        caller.read(graph, View::Claims, At::Exact(earlier));
+        caller.read(graph, View::Pairs, At::Exact(earlier));
     }
 }
 

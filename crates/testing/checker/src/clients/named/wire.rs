@@ -66,6 +66,7 @@ fn route(&Named { kind, ids, .. }: &Named, view: View) -> (String, Option<String
         View::Score(id) => (format!("betweenness/vertex/{}", spell(id)), None),
         View::TopEdges(k) => ("betweenness/edges".to_owned(), Some(format!("k={k}"))),
         View::Pairs => ("matching/pairs".to_owned(), None),
+        View::Prices => ("matching/prices".to_owned(), None),
         View::Claims => ("matching/claims".to_owned(), None),
         View::Changes(from) => ("matching/changes".to_owned(), Some(format!("from={from}"))),
         View::Partners(side, id) => (format!("matching/{}/{}", name(side), spell(id)), None),

@@ -5,6 +5,7 @@ mod life;
 mod order;
 mod results;
 mod shown;
+mod steady;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -83,7 +84,7 @@ fn replay(life: &Life, epsilon_thousandths: u64, verdict: &mut Verdict) {
         (NamedGraph::new(life.graph.kind, life.graph.ids), bids.iter().peekable(), Vec::new());
     // Each right vertex's earlier capacities, with the batches that replaced them.
     let mut replaced = BTreeMap::<u64, Vec<(u64, usize)>>::new();
-    let (mut unchanged, mut since_optimum) = (None, 0);
+    let (mut unchanged, mut since_optimum, mut past) = (None, 0, steady::Past::default());
     for &batch in batches.range(..=life.horizon()) {
         while let Some((saved, lines, _)) = writes.next_if(|&(saved, ..)| saved <= batch) {
             for &line in lines {
@@ -92,6 +93,7 @@ fn replay(life: &Life, epsilon_thousandths: u64, verdict: &mut Verdict) {
                 }
                 graph.apply(line);
             }
+            past.absent.extend(graph.take_removed().into_iter().map(|edge| (edge, saved)));
         }
         open.extend(std::iter::from_fn(|| bids.next_if(|bid| bid.receipt.batch <= batch)));
         let highest = |right, since| {
@@ -109,6 +111,7 @@ fn replay(life: &Life, epsilon_thousandths: u64, verdict: &mut Verdict) {
         }
         let result = Batch { life, number: batch, graph: &graph, uncertain: &uncertain };
         result.check(epsilon_thousandths, verdict);
+        past.check(&result, highest, OPTIMA_COST / batches.len() as u64, verdict);
         since_optimum += OPTIMA_COST / batches.len() as u64;
         if (since_optimum >= graph.fingerprint().1.pow(2) || batches.last() == Some(&batch))
             && result.check_optimum(verdict)

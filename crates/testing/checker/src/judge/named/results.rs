@@ -18,9 +18,9 @@ pub struct Batch<'a> {
 }
 
 /// What went wrong, unless all is well.
-type Finding = Result<(), (Rule, String)>;
+pub type Finding = Result<(), (Rule, String)>;
 
-fn require(is_true: bool, rule: Rule, what: impl FnOnce() -> String) -> Finding {
+pub fn require(is_true: bool, rule: Rule, what: impl FnOnce() -> String) -> Finding {
     if is_true { Ok(()) } else { Err((rule, what())) }
 }
 
@@ -34,7 +34,7 @@ impl Life<'_> {
         if let Shown::Summary(summary) = &read.shown { Some((read.exchange, summary)) } else { None }
     }
 
-    fn pairs_at(&self, batch: u64) -> Option<&[Pair]> {
+    pub fn pairs_at(&self, batch: u64) -> Option<&[Pair]> {
         if let Shown::Pairs(pairs) = &self.shown_at(batch, View::Pairs)?.shown { Some(pairs) } else { None }
     }
 }
@@ -49,7 +49,11 @@ impl Batch<'_> {
             } else {
                 require(first.shown == read.shown, Rule::P2Labelled, || format!("{} showed otherwise", first.exchange))
             };
-            verdict.count(if matches!(read.view, View::Edges(..)) { "reads of edges" } else { "named reads" });
+            verdict.count(match read.view {
+                View::Edges(..) => "reads of edges",
+                View::Prices => "reads of prices",
+                _ => "named reads",
+            });
             finding.unwrap_or_else(|(rule, what)| verdict.breach(rule, format!("{}: {what:.600}", read.exchange)));
         }
     }
@@ -68,7 +72,7 @@ impl Batch<'_> {
     }
 
     /// The batch's claims, if they are known.
-    fn claims(&self) -> Option<Vec<Claim>> {
+    pub fn claims(&self) -> Option<Vec<Claim>> {
         match self.life.shown_at(self.number, View::Claims).map(|read| &read.shown) {
             Some(Shown::Claims(claims)) => Some(claims.clone()),
             _ => self.uncertain.is_empty().then(|| self.graph.claims().collect()),
@@ -84,6 +88,7 @@ impl Batch<'_> {
             }
             (Shown::Score(found), view) => self.check_scores(std::slice::from_ref(found), view),
             (Shown::Pairs(pairs), _) => self.check_pairs(pairs),
+            (Shown::Prices(prices), _) => self.check_prices(prices),
             (Shown::Claims(claims), _) => self.check_claims(claims),
             (Shown::Changes(changes), View::Changes(from)) => {
                 let (Some(old), Some(new)) = (self.life.pairs_at(from), self.life.pairs_at(self.number)) else {
@@ -140,7 +145,7 @@ impl Batch<'_> {
     }
 
     fn check_summary(&self, weighed: &Weighed, epsilon_thousandths: u64) -> Finding {
-        let Weighed { summary, weight, claimed, cost } = weighed;
+        let Weighed { summary, weight, claimed, cost, .. } = weighed;
         self.check_fingerprint((summary.graph_digest, summary.edges))?;
         let unmatched = (self.life.graph.kind == Kind::Rides).then(|| summary.size * u64::from(UNMATCHED_CENTS));
         require(cost.map(|cost| cost + weight) == unmatched, Rule::P2Labelled, || {
@@ -149,6 +154,7 @@ impl Batch<'_> {
         let is_close =
             u128::from(summary.upper_bound) * 1000 <= u128::from(*weight) * u128::from(2000 + epsilon_thousandths);
         require(is_close, Rule::P4Good, || format!("{weighed:?}: the bound is over 2+ε times the weight"))?;
+        Self::check_exact_bound(weighed)?;
         let count = self.claims().map_or(*claimed, |claims| claims.len() as u64);
         require(count == *claimed, Rule::P9Exclusive, || format!("{weighed:?}, but there are {count} claims"))
     }
@@ -225,6 +231,6 @@ impl Batch<'_> {
 }
 
 /// Those of `these` that are not in `others`, which is sorted.
-fn missing(these: &[Pair], others: &[Pair]) -> Vec<Pair> {
+pub fn missing(these: &[Pair], others: &[Pair]) -> Vec<Pair> {
     these.iter().copied().filter(|pair| others.binary_search(pair).is_err()).collect()
 }

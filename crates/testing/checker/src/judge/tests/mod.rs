@@ -4,6 +4,7 @@ mod batches;
 mod beyond;
 mod named;
 mod rides;
+mod steady;
 
 use serde_json::{Value, json};
 

@@ -5,11 +5,11 @@ use crate::reference::{Claim, Kind, Line, Side};
 
 /// Loads 1 and 2 both want truck 7, and truck 8 takes two.
 const EDGES: [(u64, u64, u32); 5] = [(1, 7, 10), (2, 7, 6), (2, 8, 1), (3, 8, 4), (4, 8, 3)];
-const BOOKED: Claim = Claim { left: 2, right: 7, owner: 5 };
+pub(super) const BOOKED: Claim = Claim { left: 2, right: 7, owner: 5 };
 /// The best matching that keeps that claim. It weighs 13, and the best of all 17.
-const PAIRS: [Pair; 3] = [(2, 7), (3, 8), (4, 8)];
+pub(super) const PAIRS: [Pair; 3] = [(2, 7), (3, 8), (4, 8)];
 
-fn call(second: u64, call: Call, outcome: Result<Answer, String>) -> Event {
+pub(super) fn call(second: u64, call: Call, outcome: Result<Answer, String>) -> Event {
     at(
         second,
         Request::Named(
@@ -20,7 +20,7 @@ fn call(second: u64, call: Call, outcome: Result<Answer, String>) -> Event {
     )
 }
 
-fn save(second: u64, batch: u64, lines: &[Line]) -> Event {
+pub(super) fn save(second: u64, batch: u64, lines: &[Line]) -> Event {
     let write = Call::Write { sender: (format!("w{second}"), 1), is_json: false, lines: lines.into() };
     call(second, write, receipt(batch, second))
 }
@@ -36,11 +36,11 @@ fn outcome(saved: u64, position: u64, batch: u64, reason: &str) -> Result<Answer
 }
 
 /// A claim of batch 3.
-fn claim(position: u64, claim: [u64; 3], reason: &str) -> Event {
+pub(super) fn claim(position: u64, claim: [u64; 3], reason: &str) -> Event {
     call(10, bid(position, claim), outcome(3, position, 3, reason))
 }
 
-fn result(batch: u64, pairs: &[Pair], claimed: u64) -> Value {
+pub(super) fn result(batch: u64, pairs: &[Pair], claimed: u64) -> Value {
     let term =
         |&(left, right, weight): &(u64, u64, u32)| mix(pairs_digest(&[(left, right)]).wrapping_add(weight.into()));
     let digest = EDGES.iter().map(term).fold(mix(mix(!8).wrapping_add(2)), u64::wrapping_add);
@@ -49,11 +49,11 @@ fn result(batch: u64, pairs: &[Pair], claimed: u64) -> Value {
            "graph_digest": format!("{digest:016x}"), "matching_digest": format!("{:016x}", pairs_digest(pairs)), "rounds": 6})
 }
 
-fn view(view: View, batch: u64, body: impl ToString) -> Event {
+pub(super) fn view(view: View, batch: u64, body: impl ToString) -> Event {
     call(20, Call::Read(view, At::Min { batch, wait_ms: 0 }), ok(Some(batch), body))
 }
 
-fn sums_up(body: Value) -> Event {
+pub(super) fn sums_up(body: Value) -> Event {
     view(View::Summary, body["batch"].as_u64().unwrap(), body)
 }
 
@@ -76,7 +76,7 @@ fn opening() -> Vec<Event> {
 }
 
 #[track_caller]
-fn assert_breaks(rules: &[Rule], events: &[Event]) {
+pub(super) fn assert_breaks(rules: &[Rule], events: &[Event]) {
     super::assert_breaks(rules, &[&opening(), events].concat());
 }
 

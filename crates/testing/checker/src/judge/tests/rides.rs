@@ -81,3 +81,25 @@ fn clearing_a_vertex_leaves_only_its_claimed_edge() {
     assert_breaks(&[Edges], &after(&[]));
     assert_breaks(&[Edges], &after(&[(7, 0.0), (8, 9.5)]));
 }
+
+#[test]
+fn a_cost_bound_is_true_and_no_weaker_than_the_upper_bound_makes_it() {
+    let with_bound = |cost_bound: Value| {
+        let summary = with(with(summary(), "switch_cost", 0.125.into()), "exact", false.into());
+        [view(View::Summary, 2, with(with(summary, "upper_bound", 390.25.into()), "cost_bound", cost_bound))]
+    };
+    for (bound, rules) in [(9.74, &[Exact][..]), (9.75, &[]), (10.75, &[]), (10.76, &[Exact])] {
+        assert_breaks(rules, &with_bound(bound.into()));
+    }
+    assert_breaks(&[Form], &with_bound(Value::Null));
+}
+
+#[test]
+fn prices_have_text_ids_and_the_units_of_the_costs() {
+    let priced = |price| {
+        let line = format!("\"{}\",{price}\n", text_id(7).replace('"', "\"\""));
+        [view(View::Summary, 2, summary()), view(View::Prices, 2, line)]
+    };
+    assert_breaks(&[], &priced("9.495"));
+    assert_breaks(&[Exact], &priced("9.49"));
+}
