@@ -97,6 +97,8 @@ impl Shared {
             }
             let reader = Caller::new(caller.session, &mut caller.rng);
             scope.spawn(|| self.read(reader));
+            let auditor = Caller::new(caller.session, &mut caller.rng.clone());
+            scope.spawn(|| self.audit(auditor));
             if self.graph.kind == Kind::Rides {
                 let surger = Caller::new(caller.session, &mut caller.rng);
                 scope.spawn(|| self.surge(surger));
@@ -178,6 +180,16 @@ impl Shared {
         }
     }
 
+    /// Reads prices, with the result that they prove and the one before it.
+    fn audit(&self, mut caller: Caller) {
+        while caller.session.rest(Duration::from_millis(caller.rng.u64(..300 + self.market.loads / 5))) {
+            if let Some(batch) = caller.read(&self.graph, View::Prices, At::Plain).and_then(|answer| answer.batch) {
+                read_whole(&mut caller, &self.graph, batch);
+                read_previous(&mut caller, &self.graph, batch);
+            }
+        }
+    }
+
     /// A large graph is read whole less often, so that the record stays small.
     fn read(&self, mut caller: Caller) {
         let (graph, mut seen) = (&self.graph, Vec::new());
@@ -199,11 +211,6 @@ impl Shared {
                     caller.read(graph, View::Changes(earlier), At::Exact(batch));
                 }
                 seen.push(batch);
-                read_previous(&mut caller, graph, batch);
-                if let Some(priced) = caller.read(graph, View::Prices, at).and_then(|answer| answer.batch) {
-                    caller.read(graph, View::Summary, At::Exact(priced));
-                    caller.read(graph, View::Claims, At::Exact(priced));
-                }
             }
         }
     }

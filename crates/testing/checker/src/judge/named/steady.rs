@@ -65,7 +65,11 @@ impl Past {
             };
             for part in parts(&standing, &missing(new, old)).iter().filter(|it| !it.iter().flatten().any(is_exempt)) {
                 (!part[0].is_empty() && steadiness.hundredths() > 0).then(|| verdict.count("switches"));
-                findings.push(result.check_switch(part, steadiness));
+                match result.check_switch(part, steadiness) {
+                    // The contract's one exception. The auction publishes chains of evictions that it has not finished.
+                    Err(_) if steadiness.hundredths() == 0 && !steadiness.exact => verdict.count("changes for a loss"),
+                    finding => findings.push(finding),
+                }
             }
             let cost = result.graph.fingerprint().1.pow(2);
             if steadiness.exact && cost <= self.allowance {

@@ -29,7 +29,7 @@ fn p10_catches_a_change_that_gains_less_than_the_switch_cost() {
     assert_breaks(&[], &released(&[], &SWITCHED, 4.0, false));
     assert_breaks(&[P10Steady], &released(&[], &SWITCHED, 4.01, false));
     // One part's gain does not pay for another's loss.
-    assert_breaks(&[P10Steady], &released(&[], &[(1, 7), (3, 8)], 0.0, false));
+    assert_breaks(&[P10Steady], &released(&[], &[(1, 7), (3, 8)], 0.01, false));
 }
 
 #[test]
