@@ -31,6 +31,9 @@ Copies are made in three cases.
 2. **A reader has asked** within the last three jobs. The gateway asks all cells until they have one batch in common. So a busy stream pays only while somebody reads.
 3. **The exact solver is between jobs,** and a reader asks.
 
+The first job after a move runs a published batch again, with another bound. We first hid its prices, and counted on the next job. But a graph that is spread at rest gets none,
+so the route answered 503 for good. Forcing a job would have let a move change pairs. So exports carry the old cells' prices, and the new cells serve those until their next job.
+
 A list is sorted by the view's own code when it is first read. The gateway merges the lists of one column at a time, and holds about a thousand prices.
 
 ## What changed in the cells
@@ -45,6 +48,6 @@ Every result of the matching's tests in `Lockstep` is now checked: one that may 
 - **The auction breaks P10 even at a switch cost of 0.** We had guessed that reporting 0 would make it true. But a result may show a chain of evictions half done, so a connected part loses weight.
   The checker found 87 such parts in 82 consecutive results of `calm --nodes 5 --seed 3 --seconds 15 --depots 0 --loads 6000 --spread-from 10000 --rides`, one of them a pair of weight 1,083 that gave way to nothing.
   Only a negative switch cost would be true. To hold such parts back, the cells would have to follow each chain across the grid before they publish. So the contract excepts these results, and the checker counts their losses.
-- The first job after a move runs a published batch again, with another bound, so its prices are not shown. A stream's next job mends that by itself. Under manual batches, and after an upgrade of a resting graph, the route answers 503 until the next result.
+- A graph that has rested since before the upgrade has no prices. The route answers 503 until its next result.
 - On a shrunken scale the auction's prices are stretched with its bound. They prove it, but say little about costs.
 - `cost_bound` is `cost` less the gap of the bound. That is near for an exact result, whose gap is at most the switch cost for each pair. Otherwise, with a huge `unmatched_cost`, it is often 0.

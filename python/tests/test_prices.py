@@ -4,6 +4,7 @@ import json
 import math
 import random
 import threading
+import time
 from collections import Counter
 from collections.abc import Mapping
 from fractions import Fraction
@@ -42,6 +43,10 @@ def check_proof(client: Client, weights: Weights, capacities: Mapping[Any, int],
     summary = client.matching(graph="g", batch=found.batch)
     assert summary.weight <= math.floor(total) <= summary.upper_bound
     return found.batch
+
+
+def count_cells(cluster: Cluster) -> int:
+    return sum(map(len, urllib3.request("GET", f"http://{cluster.nodes[0]['http']}/v1/nodes").json()["grids"]["g"]))
 
 
 def load(client: Client, edges: Weights, **definition: Any) -> None:
@@ -88,8 +93,7 @@ def test_prices_prove_the_bound_in_a_stream_and_at_rest(start: Start, nodes: int
         is_over.set()
         thread.join()
     assert batches == sorted(set(batches))
-    grid = urllib3.request("GET", f"http://{cluster.nodes[0]['http']}/v1/nodes").json()["grids"]["g"]
-    assert (len(grid) > 1) == (loads > 10_000), "the lists of several cells must have been merged"
+    assert (count_cells(cluster) > 1) == (loads > 10_000), "the lists of several cells must have been merged"
     eventually("a rest", lambda: check_proof(client, weights, {}) == client.matching(graph="g").batch)
     cluster.run("down")
     cluster.run("up")
@@ -133,3 +137,25 @@ def test_a_switch_cost_may_hold_an_exact_result_back_from_the_optimum(cluster: C
     assert (summary.weight, summary.switch_cost) == (100, 5) and 103 <= summary.upper_bound <= 105
     with pytest.raises(TimeoutError, match="optimal"):
         client.exact_matching(graph="g", optimal=True, timeout_s=0.5)
+
+
+def test_a_resting_graph_keeps_its_prices_when_it_moves(start: Start) -> None:
+    cluster = start(4, "--memory", "64MiB")
+    client, weights = cluster.client(), city(150_000, 5)
+    load(client, weights, weighted=True)
+
+    def is_resting() -> bool:
+        batch = client.matching(graph="g").batch
+        time.sleep(2)
+        return client.matching(graph="g").batch == batch
+
+    eventually("a rest", is_resting)
+    before, cell_count = client.prices(graph="g"), count_cells(cluster)
+    cluster.run("add", "--count", 4)
+    eventually("a move", lambda: count_cells(cluster) > cell_count and cluster.status()["healthy"])
+    for _ in range(2):
+        after = cluster.client().prices(graph="g", min_batch=before.batch)
+        assert after.batch > before.batch or dict(iter(after)) == dict(iter(before))
+        check_proof(cluster.client(), weights, {})
+        cluster.run("down")
+        cluster.run("up")

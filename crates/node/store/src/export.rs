@@ -11,15 +11,15 @@ use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roundhouse_environment::{File, FileWriter};
-use roundhouse_model::{CellId, FormatVersion, Lane, Records, RecordsBuilder, Update};
+use roundhouse_environment::{Disk, File, FileWriter};
+use roundhouse_model::{CellId, FormatVersion, Lane, Records, RecordsBuilder, Since, Update, mix};
 use roundhouse_protocol::{ExportPart, Holding, PartStart};
-use roundhouse_rounds::{Cell, Measure};
+use roundhouse_rounds::{Cell, Measure, Tariff};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{CHECKSUM_BYTES, Summing, checksum, label};
 use crate::history::PackedVersions;
-use crate::{History, damaged};
+use crate::{History, PriceList, damaged};
 
 /// A stripe ends once its slices have this much together, and so does a part.
 const STRIPE_BYTES: usize = 112 << 10;
@@ -32,7 +32,12 @@ const UPDATES_PER_APPLY: usize = 4096;
 struct Slice {
     records: Records,
     versions: PackedVersions,
+    #[serde(with = "Since::<17>")]
+    prices: Option<Prices>,
 }
+
+/// Some right vertices with their amounts, and what those mean.
+type Prices = (Tariff, Vec<(u64, u64)>);
 
 /// The length of some bytes, and their CRC-32.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -46,18 +51,28 @@ struct Stripe {
     end: u64,
 }
 
+#[derive(Default)]
+struct Pending(RecordsBuilder, PackedVersions, Option<Prices>);
+
+impl Pending {
+    fn len_bytes(&self) -> usize {
+        self.0.len_bytes() + self.1.len_bytes() + self.2.as_ref().map_or(0, |it| size_of_val(&it.1[..]) + 1)
+    }
+}
+
 struct Splitter {
     out: BufWriter<Summing<FileWriter>>,
-    slices: Vec<(RecordsBuilder, PackedVersions)>,
+    slices: Vec<Pending>,
     pending_bytes: usize,
 }
 
-/// Writes `cell` and its `history` to an empty file, for the cells of `successor`. The file is not synced.
+/// Writes `cell` and its `history`, with the `prices` of its last result, to an empty file, for the cells of `successor`. The file is not synced.
 pub fn write(
     file: Arc<dyn File>,
     which: Holding,
     cell: &dyn Cell,
     history: &History,
+    prices: Option<(Tariff, PriceList)>,
     successor: &dyn Measure,
 ) -> io::Result<Arc<dyn File>> {
     let grid = successor.setup().grid;
@@ -75,6 +90,14 @@ pub fn write(
         for &to in &audiences[usize::from(lane.0)] {
             splitter.add(to, |slice| slice.0.push(lane, update))?;
         }
+    }
+    if let Some((tariff, list)) = prices {
+        // Each new cell learns that there are prices. Which has a vertex does not matter, if all old cells choose the same.
+        grid.cells().try_for_each(|to| splitter.add(to, |slice| slice.2 = Some((tariff, Vec::new()))))?;
+        list.visit(|entry| {
+            let to = CellId((mix(entry.0) % grid.cell_count() as u64) as u16);
+            splitter.add(to, |slice| slice.2.get_or_insert((tariff, Vec::new())).1.push(entry))
+        })?;
     }
     splitter.end_stripe()?;
     splitter.write_head(&[])?;
@@ -129,13 +152,27 @@ pub fn records(
 pub fn import(part: &ExportPart, cell: &mut dyn Cell, history: &mut History) -> io::Result<()> {
     let mut piece: Vec<Update> = Vec::new();
     for slice in &part.slices {
-        let Slice { records, versions } = decode(slice)?;
+        let Slice { records, versions, .. } = decode(slice)?;
         history.take_over(&versions)?;
         let mut updates = records.updates().peekable();
         while updates.peek().is_some() {
             piece.clear();
             piece.extend(updates.by_ref().take(UPDATES_PER_APPLY));
             cell.apply(&piece);
+        }
+    }
+    Ok(())
+}
+
+/// Adds the prices in `part` to those that a new cell has `inherited`.
+pub fn import_prices(
+    part: &ExportPart,
+    disk: &dyn Disk,
+    inherited: &mut Option<(Tariff, PriceList)>,
+) -> io::Result<()> {
+    for slice in &part.slices {
+        if let Some((tariff, entries)) = decode::<Slice>(slice)?.prices {
+            inherited.get_or_insert((tariff, PriceList::default())).1.extend(disk, &entries)?;
         }
     }
     Ok(())
@@ -165,21 +202,21 @@ impl Stripe {
 }
 
 impl Splitter {
-    fn add(&mut self, to: CellId, push: impl FnOnce(&mut (RecordsBuilder, PackedVersions))) -> io::Result<()> {
-        let len_bytes = |slice: &(RecordsBuilder, PackedVersions)| slice.0.len_bytes() + slice.1.len_bytes();
+    fn add(&mut self, to: CellId, push: impl FnOnce(&mut Pending)) -> io::Result<()> {
         let slice = &mut self.slices[to.index()];
-        self.pending_bytes -= len_bytes(slice);
+        self.pending_bytes -= slice.len_bytes();
         push(slice);
-        self.pending_bytes += len_bytes(slice);
+        self.pending_bytes += slice.len_bytes();
         if self.pending_bytes >= STRIPE_BYTES { self.end_stripe() } else { Ok(()) }
     }
 
     fn end_stripe(&mut self) -> io::Result<()> {
-        let encode =
-            |(records, versions): (RecordsBuilder, PackedVersions)| match records.len_bytes() + versions.len_bytes() {
-                0 => Vec::new(),
-                _ => FormatVersion::in_use().encode(&Slice { records: records.finish(), versions }),
-            };
+        let encode = |slice: Pending| match (slice.len_bytes(), slice) {
+            (0, _) => Vec::new(),
+            (_, Pending(records, versions, prices)) => {
+                FormatVersion::in_use().encode(&Slice { records: records.finish(), versions, prices })
+            }
+        };
         let slices = Vec::from_iter(self.slices.iter_mut().map(std::mem::take).map(encode));
         self.pending_bytes = 0;
         self.write_head(&Vec::from_iter(slices.iter().map(|slice| Extent::of(slice))))?;

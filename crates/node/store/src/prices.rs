@@ -58,25 +58,46 @@ impl<'a> Writer<'a> {
     }
 }
 
+fn packed((right, amount): (u64, u64)) -> [u8; ENTRY_BYTES] {
+    (u128::from(right) << 64 | u128::from(amount)).to_le_bytes()
+}
+
 impl PriceList {
     /// The prices that `cell` has now.
     pub fn of(cell: &dyn Cell, disk: &dyn Disk) -> io::Result<Self> {
         let (mut writer, mut written) = (Writer::new(disk), Ok(()));
         cell.prices(&mut |right, amount| {
             if written.is_ok() {
-                written = writer.push(&(u128::from(right) << 64 | u128::from(amount)).to_le_bytes());
+                written = writer.push(&packed((right, amount)));
             }
         });
         written.and_then(|()| writer.finish())
     }
 
-    /// Sorts it on `disk`, in a fixed amount of memory.
-    pub fn sorted(&self, disk: Arc<dyn Disk>) -> io::Result<SortedPrices> {
-        let mut history = History::new(disk);
-        history.begin(SORTED);
+    /// Adds `entries` to a list that has no clones. A vertex may come more than once.
+    pub(crate) fn extend(&mut self, disk: &dyn Disk, entries: &[(u64, u64)]) -> io::Result<()> {
+        let out = self.file.take().map(|file| BufWriter::with_capacity(BUFFER_BYTES, FileWriter(file)));
+        let mut writer =
+            Writer { disk, out, count: self.count, sum: crc32fast::Hasher::new_with_initial(self.checksum) };
+        entries.iter().try_for_each(|&entry| writer.push(&packed(entry)))?;
+        writer.finish().map(|list| *self = list)
+    }
+
+    /// Visits each vertex with its amount. Nothing that `visit` has seen may be used after an error.
+    pub(crate) fn visit(&self, mut visit: impl FnMut((u64, u64)) -> io::Result<()>) -> io::Result<()> {
         self.read(|entry| {
             let entry = u128::from_le_bytes(*entry);
-            history.record(Change { key: Key::first(0, (entry >> 64) as u64), old: None, new: Some(entry as u64) });
+            visit(((entry >> 64) as u64, entry as u64))
+        })
+    }
+
+    /// Sorts it on `disk`, in a fixed amount of memory.
+    pub fn sorted(&self, disk: Arc<dyn Disk>) -> io::Result<SortedPrices> {
+        let (mut history, mut second) = (History::new(disk), 0);
+        history.begin(SORTED);
+        self.visit(|(id, amount)| {
+            history.record(Change { key: Key { table: 0, id, second }, old: None, new: Some(amount) });
+            second += 1;
             Ok(())
         })?;
         history.commit().map(|()| SortedPrices(history.results()))

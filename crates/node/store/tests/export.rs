@@ -52,7 +52,7 @@ fn changes(results: &[Results], since: u64, batch: u64) -> BTreeMap<Key, Change>
 fn new_cells_have_the_edges_and_the_past_and_entering_the_result_again_changes_nothing() {
     let (disk, successor) = (SimDisk::new(0).mount(), matching(2, 3));
     let (old, old_history) = old_cell(&disk);
-    let file = export::write(disk.scratch().unwrap(), EXPORT, &*old, &old_history, &successor).unwrap();
+    let file = export::write(disk.scratch().unwrap(), EXPORT, &*old, &old_history, None, &successor).unwrap();
     checkpoint::verify(&file, EXPORT).unwrap();
 
     let old_results = [old_history.results()];
@@ -85,7 +85,7 @@ fn new_cells_have_the_edges_and_the_past_and_entering_the_result_again_changes_n
 fn a_damaged_export_gives_an_error_and_never_less_data() {
     let disk = SimDisk::new(0).mount();
     let (old, history) = old_cell(&disk);
-    let file = export::write(disk.scratch().unwrap(), EXPORT, &*old, &history, &matching(1, 1)).unwrap();
+    let file = export::write(disk.scratch().unwrap(), EXPORT, &*old, &history, None, &matching(1, 1)).unwrap();
     let mut bytes = vec![0; file.len_bytes().unwrap() as usize];
     file.read_at(0, &mut bytes).unwrap();
     let first_stripe = bytes.iter().position(|&byte| byte == b'\n').unwrap() + 1;

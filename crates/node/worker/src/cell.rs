@@ -132,7 +132,10 @@ pub(crate) async fn run(
     if let Some(conversion) = conversion {
         Box::pin(copy.convert(std::mem::replace(&mut after, first), conversion)).await?;
     } else if after < handle.graph.since {
-        copy.import(|part, state| export::import(part, &mut *state.cell, &mut state.history)).await?;
+        copy.import(|part, state| {
+            export::import(part, &mut *state.cell, &mut state.history).and_then(|()| state.prover.import(part))
+        })
+        .await?;
     }
     loop {
         let began = Instant::now();
@@ -172,7 +175,7 @@ async fn load(shared: &Arc<Shared>, handle: &CopyHandle, from: Holding, lease: L
     if from.batch == handle.graph.created {
         return Ok(State {
             cell: measure.new_cell(from.cell),
-            prover: Prover::new(disk.clone(), None),
+            prover: Prover::new(disk.clone(), None, false),
             history: History::empty_at(disk, from.batch),
             undo: None,
             lineage: Lineage::default(),
@@ -186,12 +189,12 @@ async fn load(shared: &Arc<Shared>, handle: &CopyHandle, from: Holding, lease: L
     let (fetching, bytes) = (began.elapsed(), file.len_bytes()?);
     let read = async {
         let saved = Arc::new(contained(shared, handle, move || SavedCell::verified(&file, from)).await?);
-        let for_history = saved.clone();
+        let (for_history, is_import) = (saved.clone(), from.batch == handle.graph.since);
         let ((cell, lease), (prover, (history, lineage))) = tokio::try_join!(
             biased;
             contained(shared, handle, move || saved.load(&*measure).map(|cell| (cell, lease))),
             contained(shared, handle, move || {
-                let prover = Prover::new(disk.clone(), for_history.load_prices(&*disk)?);
+                let prover = Prover::new(disk.clone(), for_history.load_prices(&*disk)?, is_import);
                 Ok((prover, for_history.load_history(disk)?))
             })
         )?;
@@ -387,7 +390,7 @@ impl RunningCell<'_> {
                 .and_then(|(batch, _)| files.period_max_after(Holding { batch, ..which }, whole_bytes, files_max));
             let begin = |write_lock: checkpoints::WriteLock| {
                 let draft = checkpoint::Draft::begin(write_lock.create()?, which, &mut **cell, history, *lineage)?;
-                Ok((write_lock, draft.with_prices(prover.kept(&**cell))))
+                Ok((write_lock, draft.with_prices(prover.kept())))
             };
             let written = files.write_lock(which).map(begin).transpose();
             lineage.advance(&mut **cell, history);
@@ -427,6 +430,9 @@ impl State {
             self.history.forget_before(horizon)?;
             self.undo.iter_mut().for_each(|undo| undo.forget_before(horizon));
             handle.outbox.seal();
+        }
+        if job.batch == handle.graph.since {
+            self.prover.inherit();
         }
         self.prover.show(job.batch, handle);
         handle.results.send_replace(Some(self.history.results()));

@@ -88,8 +88,11 @@ impl RunningCell<'_> {
         let (shared, which, began) = (self.shared, export_of(migration, self.id), Instant::now());
         let successor = shared.with_placement(migration.to, |part| part.graph.measure(&shared.kinds));
         let Some(successor) = successor else { return Ok(()) };
-        let write =
-            |file| self.compute(move |state| export::write(file, which, &*state.cell, &state.history, &*successor));
+        let write = |file| {
+            self.compute(move |State { cell, history, prover, .. }| {
+                export::write(file, which, &**cell, history, prover.exported(&**cell)?, &*successor)
+            })
+        };
         if migration.saved_as.is_none() {
             self.handle.export.send_replace(Some(write(shared.host.disk().scratch()?).await?));
         } else if let Some(write_lock) = shared.checkpoint_files.write_lock(which) {

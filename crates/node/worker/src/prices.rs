@@ -10,9 +10,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roundhouse_environment::Disk;
 use roundhouse_model::{Batch, FormatVersion, Round};
-use roundhouse_protocol::{PricePage, ReadError, ReadPrices};
+use roundhouse_protocol::{ExportPart, PricePage, ReadError, ReadPrices};
 use roundhouse_rounds::{Cell, Tariff, Witness, Witnesses};
-use roundhouse_store::{PriceList, SortedPrices};
+use roundhouse_store::{PriceList, SortedPrices, export};
 use tokio::time::Instant;
 
 use crate::edges::Failure;
@@ -31,6 +31,12 @@ const LOCK_TIMEOUT: Duration = Duration::from_millis(50);
 pub(crate) struct Prover {
     disk: Arc<dyn Disk>,
     witnesses: Witnesses<PriceList>,
+    /// Whether all replicas have the prices of the last result.
+    is_kept: bool,
+    /// During an import: those that the old cells had for the batch that it runs again.
+    inherited: Option<(Tariff, PriceList)>,
+    /// Whether the last result's prices are such.
+    has_inherited: bool,
     /// Whether a reader was waiting when the job began.
     is_awaited: bool,
     /// Whether the cell is still as its last job left it.
@@ -38,39 +44,66 @@ pub(crate) struct Prover {
 }
 
 impl Prover {
-    /// That of a cell whose checkpoint had these prices.
-    pub(crate) fn new(disk: Arc<dyn Disk>, saved: Option<(Tariff, PriceList)>) -> Self {
-        Self { disk, witnesses: Witnesses::new(saved), is_awaited: false, is_untouched: true }
+    /// That of a cell whose checkpoint had these prices, which it `has_inherited` or not.
+    pub(crate) fn new(disk: Arc<dyn Disk>, saved: Option<(Tariff, PriceList)>, has_inherited: bool) -> Self {
+        let (is_kept, witnesses) = (saved.is_some(), Witnesses::new(saved));
+        Self { disk, witnesses, is_kept, inherited: None, has_inherited, is_awaited: false, is_untouched: true }
+    }
+
+    /// Takes over the prices in a `part` of an old cell's export.
+    pub(crate) fn import(&mut self, part: &ExportPart) -> io::Result<()> {
+        export::import_prices(part, &*self.disk, &mut self.inherited)
+    }
+
+    /// Ends the first job on a new grid. Readers keep the old cells' result, so they get the old cells' prices too.
+    pub(crate) fn inherit(&mut self) {
+        *self = Self::new(self.disk.clone(), self.inherited.take(), true);
+    }
+
+    /// The prices that go into the export of `cell`.
+    pub(crate) fn exported(&self, cell: &dyn Cell) -> io::Result<Option<(Tariff, PriceList)>> {
+        match self.kept() {
+            None if FormatVersion::in_use() >= FormatVersion(17) => self.standing(cell),
+            kept => Ok(kept),
+        }
+    }
+
+    /// Those that `cell` itself has for its last result, if it has any.
+    fn standing(&self, cell: &dyn Cell) -> io::Result<Option<(Tariff, PriceList)>> {
+        match cell.proof().witness {
+            Witness::Standing(tariff) if self.is_untouched && !self.has_inherited => {
+                Ok(Some((tariff, PriceList::of(cell, &*self.disk)?)))
+            }
+            _ => Ok(None),
+        }
     }
 
     /// Follows a step of `cell`. After an error the cell must be dropped, as its checkpoints would lack the prices.
     pub(crate) fn note(&mut self, cell: &dyn Cell, round: Round, is_last: bool, shelf: &Shelf) -> io::Result<()> {
         if round == Round(0) {
             self.is_awaited = shelf.take_turn();
+            if std::mem::take(&mut self.has_inherited) {
+                self.witnesses = Witnesses::new(None);
+            }
         }
         let proof = cell.proof();
         let copy = proof.needs_copy(is_last, self.is_awaited).then(|| PriceList::of(cell, &*self.disk)).transpose()?;
         self.witnesses.note(round, is_last, proof.witness, copy);
-        self.is_untouched = is_last;
+        (self.is_untouched, self.is_kept) = (is_last, proof.is_kept);
         Ok(())
     }
 
     /// The prices that go into a checkpoint, which all replicas have.
-    pub(crate) fn kept(&self, cell: &dyn Cell) -> Option<(Tariff, PriceList)> {
-        let is_kept = cell.proof().is_kept && FormatVersion::in_use() >= FormatVersion(17);
+    pub(crate) fn kept(&self) -> Option<(Tariff, PriceList)> {
+        let is_kept = self.is_kept && FormatVersion::in_use() >= FormatVersion(17);
         self.witnesses.result().filter(|_| is_kept).cloned()
     }
 
     /// Shows readers the prices of the job of `batch`, which was the last.
     pub(crate) fn show(&self, batch: Batch, handle: &CopyHandle) {
-        let list = self.witnesses.result().filter(|_| is_own(batch, handle));
+        let list = self.witnesses.result();
         handle.prices.replace(list.map(|(tariff, list)| List::new(batch, *tariff, list.clone())), self.is_awaited);
     }
-}
-
-/// Whether the result of `batch` is that of these cells. The first job on a new grid runs a published batch again.
-fn is_own(batch: Batch, handle: &CopyHandle) -> bool {
-    batch > handle.graph.since
 }
 
 /// The readers' side.
@@ -169,10 +202,9 @@ pub(crate) fn copy_standing(handle: &CopyHandle) -> io::Result<()> {
     let Some(state) = state.as_ref().and_then(|state| state.try_lock_for(LOCK_TIMEOUT)) else { return Ok(()) };
     let batch = state.history.results().through();
     // A cell whose work has panicked has no undo log.
-    if let Witness::Standing(tariff) = state.cell.proof().witness
-        && (state.prover.is_untouched && state.undo.is_some() && is_own(batch, handle))
+    if state.undo.is_some()
+        && let Some((tariff, list)) = state.prover.standing(&*state.cell)?
     {
-        let list = PriceList::of(&*state.cell, &*state.prover.disk)?;
         handle.prices.replace(Some(List::new(batch, tariff, list)), false);
     }
     Ok(())

@@ -47,7 +47,7 @@ impl Prices {
             }
             if Instant::now() >= deadline {
                 return Err(Error::unavailable(
-                    "the cells have no prices for the newest result, as after a move or an upgrade: the next has them",
+                    "the cells have no prices for the newest result, as after an upgrade: the next has them",
                 ));
             }
             if timeout(LOOK_PAUSE, graph.results.after(newest)).await.is_ok_and(|next| next.is_none()) {
