@@ -1,7 +1,7 @@
 //! A matching is solved exactly while one cell can hold it and keep up, and otherwise on a grid.
 
 use axum::http::Method as Verb;
-use roundhouse_model::NodeId;
+use roundhouse_model::{FormatVersion, NodeId};
 use roundhouse_plan::Cluster;
 use roundhouse_plan::budget::MIB;
 use roundhouse_rounds::Method;
@@ -115,6 +115,9 @@ fn a_layout_keeps_its_method_while_the_log_waits_for_a_node_after_a_restart_of_a
     story.sim.run_for(10 * SECOND);
     let (status, stale) = super::super::ask(&mut story.sim, 0, Verb::GET, "graphs/g/matching?min_batch=1", "");
     assert_eq!((status, story.layout().0, story.method()), (200, layout, Method::Exact), "{stale}");
+    let mut asking = story.sim.machines.world.spawn(NodeId(0), |host| async move { host.format() });
+    let format = story.sim.machines.world.run_until(SECOND, |_| asking.poll()).flatten();
+    assert_eq!(format, Some(FormatVersion::NEWEST), "it sends layouts without their newer fields");
     story.sim.machines.start(absent);
     story.sim.await_health();
     story.publish();
