@@ -3,6 +3,7 @@
 pub mod changes;
 #[cfg(feature = "kafka")]
 pub mod old_sums;
+pub mod placeholder;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -17,10 +18,13 @@ use serde_json::value::RawValue;
 use super::debezium_decimals::spelt_out;
 use super::keys::{Key, Keying};
 use crate::graphs::{Graph, amount, signed_or_not, unsigned};
+use placeholder::Placeholder;
 
 const NO_OLD_ROW: &str = "has the old ends neither in its old row nor in its key, so it does not say which edge went. \
     The table needs REPLICA IDENTITY FULL, or the connector --row-key";
 const NO_EDGE_IN_KEY: &str = "has no old row, and its key is not its edge, so it does not say which edge went";
+const UNAVAILABLE: &str = "has Debezium's placeholder for an unchanged value, so it does not say which edge it is of. \
+    The table needs REPLICA IDENTITY FULL";
 
 /// How records are written.
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -73,6 +77,9 @@ pub struct Mapping {
     /// For Debezium: the columns of the table's primary key, if an edge may have several rows, or old ends are not logged.
     #[arg(long, value_delimiter = ',', value_name = "A,B,..")]
     row_key: Vec<String>,
+    /// For Debezium: its unavailable.value.placeholder, which stands for a long value that an update has not changed.
+    #[arg(long, default_value = "__debezium_unavailable_value", value_name = "TEXT")]
+    unavailable_value: String,
 }
 
 impl Mapping {
@@ -130,6 +137,7 @@ impl<T: Into<String>> From<T> for Flaw {
 pub struct Decoder {
     mapping: Mapping,
     graphs: Vec<Graph>,
+    pub placeholder: Placeholder,
     csv: csv_core::Reader,
     /// For each graph, whether its ids lack their outer spaces even within CSV's quotes.
     trims_ids: Vec<bool>,
@@ -146,7 +154,8 @@ impl Decoder {
         for name in [src, dst].into_iter().chain(weight).chain(op).chain(graph_field) {
             ensure!(*format != Format::Csv || mapping.column(name).is_some(), "--columns has no {name}");
         }
-        Ok(Self { trims_ids: vec![false; graphs.len()], mapping, graphs, csv: csv_core::Reader::new() })
+        let placeholder = Placeholder::new(&mapping.unavailable_value);
+        Ok(Self { trims_ids: vec![false; graphs.len()], mapping, graphs, placeholder, csv: csv_core::Reader::new() })
     }
 
     pub fn graphs(&self) -> &[Graph] {
@@ -332,6 +341,7 @@ impl Decoder {
                 None => op,
                 Some(_) if !self.mapping.trust_table => return Err(Flaw::Undeclared),
                 Some(_) if !self.is_edge(key) => return Err(Flaw::Gap(NO_EDGE_IN_KEY)),
+                Some(_) if self.lacks_edge(entry) => return Err(Flaw::Gap(UNAVAILABLE)),
                 Some(is_deleted) => op.or(is_deleted.then_some(Op::Delete)),
             };
             updates.push(self.update(op, entry)?);
@@ -377,10 +387,7 @@ impl Decoder {
 
     fn debezium(&self, key: Option<&[u8]>, value: &[u8], updates: &mut Vec<Routed>) -> Result<(), Flaw> {
         let change = Object::payload(value)?;
-        let new = || {
-            let row = change.object("after").ok_or("after is missing")?;
-            self.update(Some(Op::Insert), |name| row.entry(name))
-        };
+        let new = || self.new_row(&change);
         match change.field("op") {
             Some(b"c" | b"r") => updates.push(new()?),
             // The map of the rows has the old edge.
@@ -393,11 +400,11 @@ impl Decoder {
                     let edge = |(graph, update): &Routed| (*graph, update.ends());
                     updates.extend((edge(&old) != edge(&new)).then_some(old).into_iter().chain([new]));
                 }
-                (Ok(good), Err(why)) | (Err(Flaw::Bad(why)), Ok(good)) => {
+                (Ok(good), Err(Flaw::Bad(why))) | (Err(Flaw::Bad(why)), Ok(good)) => {
                     updates.push(good);
                     return Err(Flaw::HalfBad(why));
                 }
-                (Err(flaw), _) => return Err(flaw),
+                (Err(flaw @ Flaw::Gap(_)), _) | (_, Err(flaw)) | (Err(flaw), _) => return Err(flaw),
             },
             Some(b"t") => return Err(Flaw::Gap("truncates its table, which does not say which edges went")),
             Some(b"m") => {}
@@ -406,12 +413,33 @@ impl Decoder {
         Ok(())
     }
 
+    /// Whether the placeholder stands for a field that makes the edge.
+    fn lacks_edge<'a>(&self, entry: impl Fn(&str) -> Entry<'a>) -> bool {
+        self.mapping.edge_fields().any(|name| self.placeholder.fills(entry(name)))
+    }
+
+    /// The insert of the edge that a change of Debezium's leaves.
+    ///
+    /// With `--row-key`, an end may be the placeholder. The map of the rows has that end, and the old row need not.
+    fn new_row(&self, change: &Object) -> Result<Routed, Flaw> {
+        let row = change.object("after").ok_or("after is missing")?;
+        let old =
+            (!self.has_row_key() && self.lacks_edge(|name| row.entry(name))).then(|| change.object("before")).flatten();
+        let entry = |name: &str| self.placeholder.entry(&row, old.as_ref(), name);
+        let lacks_graph = self.mapping.graph_field.as_ref().is_some_and(|name| self.placeholder.fills(entry(name)));
+        if lacks_graph || !self.has_row_key() && self.lacks_edge(entry) {
+            return Err(Flaw::Gap(UNAVAILABLE));
+        }
+        Ok(self.update(Some(Op::Insert), entry)?)
+    }
+
     /// The delete of the edge that a change of Debezium's removes or replaces.
     fn old_row(&self, key: Option<&[u8]>, change: &Object) -> Result<Routed, Flaw> {
         let delete = |row: &Object| self.update(Some(Op::Delete), |name| row.entry(name));
         let key = key.and_then(|key| Object::payload(key).ok());
-        let keyed = key.as_ref().and_then(|key| delete(key).ok());
-        let Some(before) = change.object("before") else {
+        let is_whole = |row: &Object| !self.lacks_edge(|name| row.entry(name));
+        let keyed = key.as_ref().filter(|key| is_whole(key)).and_then(|key| delete(key).ok());
+        let Some(before) = change.object("before").filter(is_whole) else {
             // Then the key did not change. Unless it has the ends, they may have.
             return keyed.ok_or(Flaw::Gap(NO_OLD_ROW));
         };

@@ -11,7 +11,7 @@ mod rows;
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use roundhouse_client::Op;
+use roundhouse_client::{NamedUpdate, Op};
 use roundhouse_model::mix;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -27,10 +27,13 @@ use rows::Rows;
 
 /// Why the records do not say which edges the table has.
 pub type Doubt = &'static str;
-const OTHER_TABLE: Doubt = "a record is of another table than those before it, or has other columns in its key";
+const OTHER_TABLE: Doubt = "a record is of another table than those before it, or has other columns in its key. \
+    A partitioned table needs a publication with publish_via_partition_root";
 const SECOND_SNAPSHOT: Doubt = "a new snapshot begins, which does not say which rows went before it";
 const SECOND_ROW: Doubt = "a row is inserted that is there already, so what should identify a row does not";
 const NO_ROW: Doubt = "a row is changed that was never there, as when the table lacks REPLICA IDENTITY FULL";
+const NO_END: Doubt =
+    "an end is Debezium's placeholder, and no earlier record has its value. The table needs REPLICA IDENTITY FULL";
 
 /// What the records have shown so far. It is saved with the offsets, so that the checks outlast the records.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -89,6 +92,8 @@ pub struct Table {
     run_count: u32,
     /// For each partition whose last record is a delete, the hash of that edge.
     just_deleted: BTreeMap<usize, u128>,
+    /// For each graph, when a row last left the map, and its ends. An update of the primary key is a delete and an insert.
+    just_removed: Vec<Option<(Moment, [String; 2])>>,
     /// Whether it has been given every row that the topic ever had.
     is_whole: bool,
     snapshot: Option<Moment>,
@@ -114,6 +119,7 @@ impl Table {
             runs: BTreeMap::new(),
             run_count: 0,
             just_deleted: BTreeMap::new(),
+            just_removed: vec![None; decoder.graphs().len()],
             is_whole: true,
             snapshot: None,
         }
@@ -223,7 +229,7 @@ impl Table {
         is_due: impl Fn(usize) -> bool,
         updates: &mut Vec<Routed>,
     ) -> Result<Option<Doubt>> {
-        let insert = updates.pop().map(|insert| (decoder.edge_hash(&insert), insert));
+        let insert = updates.pop();
         let old = matches!(change.kind, Kind::Updated | Kind::Deleted).then_some(change.old_key);
         let new = (change.kind != Kind::Deleted).then_some(change.new_key);
         if [old, new].contains(&Some(None)) {
@@ -242,11 +248,18 @@ impl Table {
             is_known |= old.is_some_and(|key| self.recent.get(key).is_some());
             let gone = old.filter(|&key| old != new && self.admit(key, change, run, false));
             let new = new.filter(|&key| self.admit(key, change, run, true));
+            let mut own = insert.clone().filter(|routed| new.is_some() && routed.0 == index);
+            if let Some(key) = gone.or(new)
+                && !self.restore_ends(decoder, index, key, change, own.as_mut().map(|own| &mut own.1))?
+            {
+                return Ok(Some(NO_END));
+            }
+            let own = own.map(|routed| (decoder.edge_hash(&routed), routed));
+            let own = own.as_ref();
             let (rows, sum) = (self.rows.as_mut().expect("it has a key"), &mut self.sums[index]);
             if let Some(key) = old {
                 is_known = is_known || rows.has(key)?;
             }
-            let own = insert.as_ref().filter(|(_, routed)| new.is_some() && routed.0 == index);
             for key in gone.into_iter().chain(new) {
                 // An edge that stays is not deleted, as that ends a claim.
                 let left = rows.remove(key, sum)?.filter(|(edge, _)| own.is_none_or(|own| own.0 != *edge));
@@ -260,6 +273,34 @@ impl Table {
         // It may be in another partition, and would keep its edge there.
         let is_stranger = !is_known && (!spot.is_only_partition || self.must_be_known(change));
         Ok(doubt.or(is_stranger.then_some(NO_ROW)))
+    }
+
+    /// Gives `insert` the ends that the row `key` has had, where it has the placeholder. It says whether those are known.
+    fn restore_ends(
+        &mut self,
+        decoder: &Decoder,
+        graph: usize,
+        key: u128,
+        change: &Change,
+        insert: Option<&mut NamedUpdate>,
+    ) -> Result<bool> {
+        let (rows, removed) = (self.rows.as_mut().expect("it has a key"), &mut self.just_removed[graph]);
+        if change.kind == Kind::Deleted {
+            *removed = rows.names(key)?.map(|names| (change.moment, names));
+        }
+        let is_missing = |name: &str| decoder.placeholder.is(name.as_bytes());
+        let Some(insert) =
+            insert.filter(|insert| insert.names().is_some_and(|names| names.into_iter().any(is_missing)))
+        else {
+            return Ok(true);
+        };
+        let moved = removed.take().filter(|(moment, _)| change.kind == Kind::Inserted && *moment == change.moment);
+        let (Some(old), Some(new)) = (moved.map(|(_, names)| names).or(rows.names(key)?), insert.names()) else {
+            return Ok(false);
+        };
+        let [src, dst] = [0, 1].map(|end| if is_missing(new[end]) { &old[end] } else { new[end] });
+        *insert = NamedUpdate::new(insert.update, src, dst);
+        Ok(true)
     }
 
     /// Whether the old row of `change` has surely been seen. Changes may begin a little before the snapshot, or without one.

@@ -116,7 +116,11 @@ impl Decoder {
             _ => return None,
         };
         let row_key = |row: &Option<Object>| {
-            let values = self.mapping.row_key.iter().map(|name| row.as_ref()?.field(name));
+            let value = |name: &String| {
+                let entry = self.placeholder.entry(row.as_ref()?, before.as_ref(), name);
+                entry.filter(|_| !self.placeholder.fills(entry))?
+            };
+            let values = self.mapping.row_key.iter().map(value);
             values.collect::<Option<Vec<_>>>().map(hash)
         };
         Some(Change {

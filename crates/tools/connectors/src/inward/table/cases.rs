@@ -8,6 +8,7 @@ use super::*;
 use crate::inward::records::tests::{decoder, text_decoder, undirected_decoder};
 
 const ID: &[&str] = &["id"];
+const PLACEHOLDER: &str = "__debezium_unavailable_value";
 const ENDS: &[&str] = &["src", "dst"];
 
 /// Follows changes such as `u 7:1:40:5 7:1:41:5 @9`: the op, the rows as `id:src:dst:weight:note`, and the place in the log.
@@ -141,6 +142,43 @@ fn what_debezium_puts_for_a_column_that_was_not_logged_is_blank_in_each_type() {
         let changes = format!(r#"c - 3:0:0:5, c - 7:1:40:5:"x", d 7:0:0:0:"{blank}" -"#);
         assert!(follow(decoder(TRUSTED), ID, &changes).unwrap_err().contains("which edge went"), "{blank}");
         assert_eq!(follow(decoder(BY_ID), ID, &changes).map(lines).as_deref(), Ok("0,0,5"));
+    }
+}
+
+/// The same with text ids, for changes in which `?` is Debezium's placeholder.
+fn follow_texts(flags: &str, placeholder: &str, changes: &str) -> Result<Edges, Doubt> {
+    follow(text_decoder(flags), ID, &changes.replace('?', &format!("{placeholder:?}")))
+}
+
+#[test]
+fn the_placeholder_for_an_unchanged_end_stands_for_that_end() {
+    let in_bytes = "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==";
+    for (flags, changes, wanted) in [
+        (BY_ID, "r - 1:1:40:5 @1, r - 2:2:41:5 @1, u - 1:1:?:6, u - 2:3:?:7", "c - 1:1:40:6, c - 2:3:41:7"),
+        (BY_ID, "c - 1:1:40:5, u - 1:?:?:6 @2000, u - 1:?:?:6 @2000", "c - 1:1:40:6"),
+        (BY_ID, "c - 1:1:40:5, u 1:7:77:0 ?:1:?:6", "c - 1:1:40:6"),
+        (BY_ID, "c - 1:1:40:5, u - 1:1:?:6, d 1 -", "c - 1:1:40, d 1 -"),
+        (BY_ID, "c - 1:1:40:5 @1, d 1 - @2, c - 2:1:?:6 @2, d 1 - @2, c - 2:1:?:6 @2", "c - 2:1:40:6"),
+        (TRUSTED, "c - 1:1:40:5, u 1:1:40:5 1:2:?:6", "c - 1:2:40:6"),
+    ] {
+        for (placeholder, flag) in [(PLACEHOLDER, ""), (in_bytes, ""), ("same", " --unavailable-value same")] {
+            let found = follow_texts(&format!("{flags}{flag}"), placeholder, changes);
+            assert_eq!(found, Ok(follow_texts(flags, "", wanted).unwrap()), "{placeholder} {changes}");
+        }
+    }
+}
+
+#[test]
+fn a_placeholder_whose_value_no_record_has_stops_the_feed() {
+    for (flags, changes) in [
+        (BY_ID, "u - 1:1:?:6"),
+        (BY_ID, "c! - 1:1:40:0, u - 1:1:?:6"),
+        (BY_ID, "c - 1:1:40:5, d 1 -, c - 2:1:?:6"),
+        (TRUSTED, "c - 1:1:40:5, c - 2:2:?:6"),
+        (TRUSTED, "c - 1:1:40:5, d 1:1:?:5 -"),
+        (&format!("{BY_ID} --graph-field note"), r#"c - 1:1:40:5:"compat", u - 1:1:40:6:?"#),
+    ] {
+        assert!(follow_texts(flags, PLACEHOLDER, changes).unwrap_err().contains("REPLICA IDENTITY FULL"), "{changes}");
     }
 }
 

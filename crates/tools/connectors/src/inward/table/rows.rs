@@ -33,6 +33,11 @@ impl Rows {
         Ok(self.edges.entry(key)?.is_some())
     }
 
+    /// The ends of a row's edge, if it has one, and those are text.
+    pub fn names(&mut self, key: u128) -> Result<Option<[String; 2]>> {
+        Ok(self.edges.entry(key)?.iter().flatten().find_map(|edge| edge.names.clone()))
+    }
+
     /// Adds a row that is not there, with the hash and the insert of its edge. `sum` is the checksum of its graph's rows.
     pub fn add(&mut self, key: u128, insert: Option<(u128, &NamedUpdate)>, sum: &mut u32) -> Result<()> {
         let row = self.edges.entry(key)?.insert(None);

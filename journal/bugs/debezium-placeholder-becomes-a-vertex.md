@@ -1,0 +1,12 @@
+# Debezium's placeholder for an unchanged value became a vertex
+
+**How it showed.** With `--row-key` and text ids, an update of three rows' weights left one pair, whose carrier was `__debezium_unavailable_value`. The connector ran on.
+
+**Cause.** Postgres leaves an unchanged value out of an update if that is stored out of line, which in a wide row happens even to a UUID. Debezium writes a placeholder, and the connector read the new edge from `after` alone.
+
+**Fix.** The end comes from the map of the rows, or with `--trust-table` from the old row. With a map the old row is not used, since Debezium fills its unlogged columns with their defaults.
+An update of the primary key comes as a delete and an insert at one place, so that insert takes the ends of the row that has just gone. If nothing has the value, the feed stops.
+
+**Cost.** A feed of 0.3.0 that has such a vertex is refused at its next start, as the checksum of its rows differs. Its graph is wrong, and must be made again.
+
+**Test.** `the_placeholder_for_an_unchanged_end_stands_for_that_end` and `a_placeholder_whose_value_no_record_has_stops_the_feed`.
