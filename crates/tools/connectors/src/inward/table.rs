@@ -34,6 +34,8 @@ const SECOND_ROW: Doubt = "a row is inserted that is there already, so what shou
 const NO_ROW: Doubt = "a row is changed that was never there, as when the table lacks REPLICA IDENTITY FULL";
 const NO_END: Doubt =
     "an end is Debezium's placeholder, and no earlier record has its value. The table needs REPLICA IDENTITY FULL";
+/// How far the database's clock may be ahead of Debezium's.
+const CLOCK_LEAD_MS_MAX: u64 = 60_000;
 
 /// What the records have shown so far. It is saved with the offsets, so that the checks outlast the records.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -97,6 +99,8 @@ pub struct Table {
     /// Whether it has been given every row that the topic ever had.
     is_whole: bool,
     snapshot: Option<Moment>,
+    /// When Debezium last read a row for that.
+    listed_ms: Option<u64>,
 }
 
 /// Where a record is.
@@ -122,6 +126,7 @@ impl Table {
             just_removed: vec![None; decoder.graphs().len()],
             is_whole: true,
             snapshot: None,
+            listed_ms: None,
         }
     }
 
@@ -166,6 +171,7 @@ impl Table {
         let doubt = self.shown.note(&change, spot.partition);
         if change.kind == Kind::Listed {
             self.snapshot = Some(change.moment);
+            self.listed_ms = self.listed_ms.max(change.made_ms);
         }
         let (number, first_ms) = *self.runs.entry(spot.partition).or_insert_with(|| {
             self.run_count = self.run_count.wrapping_add(1);
@@ -271,7 +277,8 @@ impl Table {
             }
         }
         // It may be in another partition, and would keep its edge there.
-        let is_stranger = !is_known && (!spot.is_only_partition || self.must_be_known(change));
+        let may_be_elsewhere = !(spot.is_only_partition || change.has_old_ends && self.may_be_in_snapshot(change));
+        let is_stranger = !is_known && (may_be_elsewhere || self.must_be_known(change));
         Ok(doubt.or(is_stranger.then_some(NO_ROW)))
     }
 
@@ -303,9 +310,18 @@ impl Table {
         Ok(true)
     }
 
+    /// Whether the snapshot may show `change` already.
+    ///
+    /// Unless Debezium has just made its slot, it reads the rows as they are some time after the snapshot's place.
+    /// What commits in between also comes as a change, so a row's first change need not fit the snapshot.
+    fn may_be_in_snapshot(&self, change: &Change) -> bool {
+        self.listed_ms.is_some_and(|listed_ms| change.moment.time_ms <= listed_ms.saturating_add(CLOCK_LEAD_MS_MAX))
+    }
+
     /// Whether the old row of `change` has surely been seen. Changes may begin a little before the snapshot, or without one.
     fn must_be_known(&self, change: &Change) -> bool {
-        let follows_snapshot = self.snapshot.is_some_and(|snapshot| snapshot.is_well_before(change.moment));
+        let follows_snapshot = self.snapshot.is_some_and(|snapshot| snapshot.is_well_before(change.moment))
+            && !self.may_be_in_snapshot(change);
         self.is_whole && !self.recent.may_have_forgotten() && (follows_snapshot || change.is_old_blank)
     }
 
@@ -315,6 +331,7 @@ impl Table {
         let is_other = last.key != change.record_key;
         let is_second = match change.kind {
             Kind::Listed => is_other,
+            Kind::Inserted if last.may_be_listed && self.may_be_in_snapshot(change) => false,
             Kind::Inserted => {
                 last.moment.is_well_before(change.moment) || is_other && last.moment.is_before(change.moment)
             }

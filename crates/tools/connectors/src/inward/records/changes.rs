@@ -39,7 +39,7 @@ impl Moment {
 
     fn of<'a>(field: impl Fn(&str) -> Option<&'a [u8]>, time_ms: Option<&[u8]>) -> Self {
         let text = |name| str::from_utf8(field(name)?).ok();
-        let number = |name| text(name)?.parse().ok();
+        let number = |name| number_in(field(name));
         let postgres_or_oracle = || Some([0, 0, number("lsn").or_else(|| number("scn"))?]);
         let mysql = || Some([text("file")?.rsplit('.').next()?.parse().ok()?, number("pos")?, number("row")?]);
         let sql_server = || {
@@ -48,9 +48,13 @@ impl Moment {
         };
         Self {
             place: postgres_or_oracle().or_else(mysql).or_else(sql_server).unwrap_or_default(),
-            time_ms: time_ms.and_then(|text| str::from_utf8(text).ok()?.parse().ok()).unwrap_or(0),
+            time_ms: number_in(time_ms).unwrap_or(0),
         }
     }
+}
+
+fn number_in(field: Option<&[u8]>) -> Option<u64> {
+    str::from_utf8(field?).ok()?.parse().ok()
 }
 
 /// A change to one row.
@@ -60,6 +64,8 @@ pub struct Change {
     /// Whether a [`Kind::Stated`] row says that it is of no snapshot.
     pub is_streamed: bool,
     pub moment: Moment,
+    /// When Debezium made the record, by its own clock.
+    pub made_ms: Option<u64>,
     /// A hash of the names of its table, and of its key's columns.
     pub table: u32,
     /// A hash of the values in the record's key.
@@ -69,6 +75,8 @@ pub struct Change {
     pub new_key: Option<u128>,
     /// Whether all that identifies the old row is what Debezium puts for columns that were not logged.
     pub is_old_blank: bool,
+    /// Whether its old row has both ends.
+    pub has_old_ends: bool,
 }
 
 fn hash<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> u128 {
@@ -97,11 +105,13 @@ impl Decoder {
                 kind: if super::is_deleted(|name| change.entry(name))? { Kind::Deleted } else { Kind::Stated },
                 is_streamed: change.field("__op").is_some_and(|op| op != b"r"),
                 moment: Moment::of(added, change.field("__source_ts_ms")),
+                made_ms: None,
                 table: hash(key_names) as u32,
                 record_key,
                 old_key: None,
                 new_key: None,
                 is_old_blank: self.has_blank_identity(&change),
+                has_old_ends: false,
             });
         }
         let [source, before, after] = ["source", "before", "after"].map(|name| change.object(name));
@@ -127,12 +137,16 @@ impl Decoder {
             kind,
             is_streamed: false,
             moment: if is_incremental { Moment::default() } else { Moment::of(source, source("ts_ms")) },
+            made_ms: number_in(change.field("ts_ms")),
             table: hash(["schema", "table"].into_iter().filter_map(source).chain(key_names)) as u32,
             record_key,
             // An update has no old row if its key stays.
             old_key: row_key(&before).or_else(|| row_key(&key)).or_else(|| row_key(&after)),
             new_key: row_key(&after),
-            is_old_blank: before.is_some_and(|row| self.has_blank_identity(&row)),
+            is_old_blank: before.as_ref().is_some_and(|row| self.has_blank_identity(row)),
+            has_old_ends: before.as_ref().is_some_and(|row| {
+                [&self.mapping.src, &self.mapping.dst].iter().all(|end| row.raw(end).is_some_and(|end| !is_blank(end)))
+            }),
         })
     }
 

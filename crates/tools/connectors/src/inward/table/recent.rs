@@ -33,7 +33,7 @@ pub struct Last {
     pub run: u32,
     pub is_alive: bool,
     /// Whether it may be a snapshot's row. A transaction that was open at the snapshot is not in it, yet has a lesser place.
-    may_be_listed: bool,
+    pub may_be_listed: bool,
     /// Whether nothing tells if its insert was new, or a repeat from before its delete.
     pub is_unsure: bool,
     /// The [`token`] of the last change that left it alive, if that was in the millisecond of `moment`. Otherwise 0.

@@ -59,6 +59,7 @@ pub struct Fed {
     ended_claims: Vec<(u64, u64)>,
     /// Whether the next record is one that is set aside.
     pub expects_flaw: bool,
+    is_only_partition: bool,
 }
 
 impl Fed {
@@ -73,6 +74,7 @@ impl Fed {
             edges: Edges::new(),
             ended_claims: Vec::new(),
             expects_flaw: false,
+            is_only_partition: true,
         }
     }
 
@@ -83,7 +85,8 @@ impl Fed {
             Err(Flaw::Gap(why)) => return Some(why),
             outcome => assert_eq!(outcome.is_err(), self.expects_flaw, "{outcome:?}"),
         }
-        let (spot, change) = (Spot { partition: 0, is_only_partition: true }, self.decoder.change(key, value));
+        let (spot, change) =
+            (Spot { partition: 0, is_only_partition: self.is_only_partition }, self.decoder.change(key, value));
         let doubt = self.table.take(&self.decoder, spot, change, |_| true, &mut updates).unwrap();
         if self.table.lack.is_some() {
             return Some(LACKS);
@@ -287,6 +290,28 @@ fn records_that_belie_the_operator_or_hide_deletes_stop_the_feed() {
             let mut fed = Fed::new(flags);
             assert_eq!(fed.take(&record("r", None, row, 100, 1)), None);
             assert_eq!(fed.take(&next), doubt, "{flags} {next:?}");
+        }
+    }
+}
+
+#[test]
+fn a_rows_first_change_need_not_fit_a_snapshot_that_was_read_after_it() {
+    let (row, other, late_ms) = (Some([1, 12, 40, 5]), Some([2, 13, 41, 5]), 90_000 + CLOCK_LEAD_MS_MAX + 1);
+    let (key, value) = record("r", None, row, 100, 1);
+    let listed = (key, value.replacen('{', r#"{"ts_ms":90000,"#, 1));
+    for (changes, expected) in [
+        (vec![record("c", None, row, 200, 80_000)], Ok(1)),
+        (vec![record("d", other, None, 200, 80_000)], Ok(1)),
+        (vec![record("u", other, other, 200, 2), record("d", other, None, 300, 3)], Ok(1)),
+        (vec![record("c", None, row, 200, 2), record("d", row, None, 300, 3)], Ok(0)),
+        (vec![record("c", None, row, 200, 2), record("c", None, row, 300, 3)], Err(SECOND_ROW)),
+        (vec![record("c", None, row, 200, late_ms)], Err(SECOND_ROW)),
+        (vec![record("d", other, None, 200, late_ms)], Err(NO_ROW)),
+    ] {
+        for (flags, is_only_partition) in [(TRUSTED, true), (BY_ID, true), (BY_ID, false)] {
+            let mut fed = Fed { is_only_partition, ..Fed::new(flags) };
+            let doubt = [&listed].into_iter().chain(&changes).find_map(|each| fed.take(each));
+            assert_eq!(doubt.map_or(Ok(fed.edges.len()), Err), expected, "{flags} {changes:?}");
         }
     }
 }
