@@ -8,6 +8,7 @@ mod marks;
 mod recent;
 mod rows;
 
+use std::cmp::max_by_key;
 use std::collections::BTreeMap;
 
 use anyhow::Result;
@@ -89,8 +90,8 @@ pub struct Table {
     rows: Option<Rows>,
     /// For each graph, a checksum of those.
     sums: Vec<u32>,
-    /// For each partition, the number of its current run of records without a gap, and the time of the first commit in that.
-    runs: BTreeMap<usize, (u32, u64)>,
+    /// For each partition, the number of its current run of records without a gap, the time of the first commit in that, and its latest change.
+    runs: BTreeMap<usize, (u32, u64, Moment)>,
     run_count: u32,
     /// For each partition whose last record is a delete, the hash of that edge.
     just_deleted: BTreeMap<usize, u128>,
@@ -173,28 +174,34 @@ impl Table {
             self.snapshot = Some(change.moment);
             self.listed_ms = self.listed_ms.max(change.made_ms);
         }
-        let (number, first_ms) = *self.runs.entry(spot.partition).or_insert_with(|| {
+        let (number, first_ms, latest) = self.runs.entry(spot.partition).or_insert_with(|| {
             self.run_count = self.run_count.wrapping_add(1);
-            (self.run_count, change.moment.time_ms)
+            (self.run_count, change.moment.time_ms, Moment::default())
         });
+        if change.kind != Kind::Listed {
+            *latest = max_by_key(*latest, change.moment, |moment| (moment.time_ms, moment.place));
+        }
         let lack = self.horizons.lack(spot.partition, change.moment).filter(|_| change.kind != Kind::Listed);
-        let run =
-            Run { number, has_millisecond: lack.is_none() && (self.is_whole || first_ms < change.moment.time_ms) };
+        let has_millisecond = lack.is_none() && (self.is_whole || *first_ms < change.moment.time_ms);
+        let run = Run { number: *number, has_millisecond, latest: *latest };
         let own_doubt = match self.rows {
             Some(_) => self.take_by_key(decoder, spot, run, &change, is_due, updates)?,
             None => self.take_by_edge(decoder, spot, run, change, is_due, updates),
         };
         let deletes = updates.iter().any(|(_, it)| it.update.op == Op::Delete);
-        self.lack = lack.or(self.lack).filter(|&lack| lack != Lack::Discarded || deletes);
+        self.lack = lack.or(self.lack).filter(|&lack| deletes || !matches!(lack, Lack::Discarded | Lack::Order));
         Ok(doubt.or(own_doubt))
     }
 
-    /// Does [`Recent::admit`], and notes if that is a delete which may be a repeat.
+    /// Does [`Recent::admit`], and notes if that is a change which may be a repeat.
     fn admit(&mut self, row: u128, change: &Change, run: Run, is_alive: bool) -> bool {
         let was_unsure = !is_alive
             && self.recent.get(row).is_some_and(|last| last.is_alive && last.is_unsure && last.moment == change.moment);
         self.lack = self.lack.or(was_unsure.then_some(Lack::Discarded));
-        self.recent.admit(row, change, run, is_alive)
+        let has_had = self.recent.has_had(row, change);
+        let is_admitted = self.recent.admit(row, change, run, is_alive);
+        self.lack = self.lack.or((has_had && is_admitted).then_some(Lack::Order));
+        is_admitted
     }
 
     fn take_by_edge(
@@ -343,5 +350,7 @@ impl Table {
 
 #[cfg(test)]
 mod cases;
+#[cfg(test)]
+mod shared_places;
 #[cfg(test)]
 mod tests;

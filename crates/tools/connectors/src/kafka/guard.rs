@@ -22,6 +22,8 @@ use crate::sessions::{fatal, lost};
 /// How each verdict begins that `--trust-keys` lifts.
 pub const UNSOUND_KEYS: &str = "unsound keys";
 const RECORDS_GONE: Doubt = "it no longer has all the records that say which rows the table has";
+const REPLAY: &str = "A repeated delete ends a claim that was made since. \
+    To go on all the same, give --replay, and check the claims afterwards";
 /// A survey ends after this many records, which take about a second. Later ones are checked as they are read.
 const SURVEY_RECORDS_MAX: usize = 200_000;
 /// For so long it also reads beyond the ends that the partitions had at its start, which a broker may understate.
@@ -194,11 +196,13 @@ impl Reach {
         match lack {
             Lack::Rows => self.row_count *= 2,
             Lack::Records => self.record_count *= 2,
-            Lack::Discarded if self.replays => return Ok(()),
+            _ if self.replays => return Ok(()),
             // This stays true while the record is there, and the operator may overrule it. So it is not saved.
-            Lack::Discarded => fatal!(
-                "{place} may repeat a delete, and the records that would tell are gone. It may end a claim that was made since. \
-                 To apply it all the same, give --replay, and check the claims afterwards"
+            Lack::Discarded => {
+                fatal!("{place} may repeat a delete, and the records that would tell are gone. {REPLAY}")
+            }
+            Lack::Order => fatal!(
+                "{place} may repeat a delete: its row has had the same change at the same place in the database's log. {REPLAY}"
             ),
         }
         bail!("{place} may repeat a change that is not remembered, so the records before it must be read again")

@@ -1,5 +1,6 @@
 //! What a record of Debezium's says beyond its edges: which row it is of, and where it is in the database's log.
 
+use serde_json::value::RawValue;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::{Decoder, Format, Object, Routed, is_blank, unless_null};
@@ -41,7 +42,8 @@ impl Moment {
         let text = |name| str::from_utf8(field(name)?).ok();
         let number = |name| number_in(field(name));
         let postgres_or_oracle = || Some([0, 0, number("lsn").or_else(|| number("scn"))?]);
-        let mysql = || Some([text("file")?.rsplit('.').next()?.parse().ok()?, number("pos")?, number("row")?]);
+        // `row` orders nothing. The statements of a compressed transaction share one `pos`, and each counts its rows from 0.
+        let mysql = || Some([text("file")?.rsplit('.').next()?.parse().ok()?, number("pos")?, 0]);
         let sql_server = || {
             let parts = text("change_lsn")?.split(':').map(|part| u64::from_str_radix(part, 16).ok());
             parts.collect::<Option<Vec<_>>>()?.try_into().ok()
@@ -64,6 +66,8 @@ pub struct Change {
     /// Whether a [`Kind::Stated`] row says that it is of no snapshot.
     pub is_streamed: bool,
     pub moment: Moment,
+    /// If other changes of its row may have the same place, a hash of what it says. That is so in all databases but Postgres.
+    pub content: Option<u32>,
     /// When Debezium made the record, by its own clock.
     pub made_ms: Option<u64>,
     /// A hash of the names of its table, and of its key's columns.
@@ -83,6 +87,11 @@ fn hash<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> u128 {
     let mut hasher = Xxh3::new();
     parts.into_iter().flat_map(|part| [part, b"\n"]).for_each(|part| hasher.update(part));
     hasher.digest128()
+}
+
+/// The [`Change::content`] of a record with these fields.
+fn content<'a>(lsn: Option<&[u8]>, row: Option<&'a [u8]>, fields: impl Iterator<Item = &'a RawValue>) -> Option<u32> {
+    lsn.is_none().then(|| hash(fields.map(|field| field.get().as_bytes()).chain(row)) as u32)
 }
 
 impl Decoder {
@@ -105,6 +114,11 @@ impl Decoder {
                 kind: if super::is_deleted(|name| change.entry(name))? { Kind::Deleted } else { Kind::Stated },
                 is_streamed: change.field("__op").is_some_and(|op| op != b"r"),
                 moment: Moment::of(added, change.field("__source_ts_ms")),
+                content: content(
+                    added("lsn"),
+                    added("row"),
+                    change.0.iter().filter(|(name, _)| !name.0.starts_with("__ts")).map(|(_, value)| *value),
+                ),
                 made_ms: None,
                 table: hash(key_names) as u32,
                 record_key,
@@ -137,6 +151,11 @@ impl Decoder {
             kind,
             is_streamed: false,
             moment: if is_incremental { Moment::default() } else { Moment::of(source, source("ts_ms")) },
+            content: content(
+                source("lsn"),
+                source("row"),
+                ["op", "before", "after"].into_iter().filter_map(|name| change.raw(name)),
+            ),
             made_ms: number_in(change.field("ts_ms")),
             table: hash(["schema", "table"].into_iter().filter_map(source).chain(key_names)) as u32,
             record_key,

@@ -16,6 +16,8 @@ pub enum Lack {
     Records,
     /// The topic no longer has the records that would tell.
     Discarded,
+    /// Its row has had just such a change at the same place in the log, where nothing orders changes.
+    Order,
 }
 
 /// A bound on some changes.

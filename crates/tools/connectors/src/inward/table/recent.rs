@@ -4,7 +4,9 @@
 //! mark parts old records from new. But a row is locked until its change commits, so the changes of *one* row are in order.
 //! The exception is an insert, which is logged before it waits for a unique index. So that must also have the earlier commit, or find its row alive.
 //!
-//! A row's last change is never taken for a repeat. So forgetting a row never leaves a wrong edge. It could cost a claim, which
+//! Except in Postgres, several changes of a row may share a place. Nothing orders those, so they are applied as they come, until a later place has followed them.
+//!
+//! Otherwise a row's last change is never taken for a repeat. So forgetting a row never leaves a wrong edge. It could cost a claim, which
 //! [`super::marks`] prevents.
 
 use std::collections::HashMap;
@@ -22,6 +24,8 @@ pub struct Run {
     pub number: u32,
     /// Whether all earlier changes of the present one's millisecond are remembered.
     pub has_millisecond: bool,
+    /// Its latest change.
+    pub latest: Moment,
 }
 
 #[derive(Clone, Copy)]
@@ -38,6 +42,10 @@ pub struct Last {
     pub is_unsure: bool,
     /// The [`token`] of the last change that left it alive, if that was in the millisecond of `moment`. Otherwise 0.
     written: u32,
+    /// Its [`Change::content`], or 0.
+    content: u32,
+    /// Whether a later place may have come before it, so that a repeat may be under way.
+    is_behind: bool,
     /// For a live row, the delete that its insert has waited for. For a dead one, the change just before its delete.
     follows: Option<Moment>,
 }
@@ -47,7 +55,20 @@ fn token(moment: Moment) -> u32 {
     moment.place.iter().fold(moment.time_ms, |hash, part| mix(hash ^ part)) as u32 | 1
 }
 
+/// Where [`Recent`] remembers a change of `row` that another at the same place has followed.
+fn followed(row: u128, moment: Moment, content: u32) -> u128 {
+    row ^ u128::from(token(Moment { time_ms: content.into(), ..moment })) << 32 ^ u128::from(content) << 64
+}
+
 impl Last {
+    /// Whether it shares its place with `change`, and nothing orders the two.
+    fn is_beside(&self, change: &Change) -> bool {
+        change.content.is_some()
+            && change.moment.is_known()
+            && !self.may_be_listed
+            && self.moment.place == change.moment.place
+    }
+
     /// What is known after `next`, unless that is a repeat. It is none if it `is_unseen`, and in the millisecond of a delete.
     fn then(self, next: Self, is_unseen: bool) -> Option<Self> {
         let (awaited, is_same_run) = (self.follows.filter(|_| self.is_alive), self.run == next.run);
@@ -120,6 +141,12 @@ impl Recent {
         !self.older.is_empty()
     }
 
+    /// Whether the row has had just such a change at this place, and another since. It may be a repeat, or a new change.
+    pub fn has_had(&self, row: u128, change: &Change) -> bool {
+        self.get(row).is_some_and(|last| last.is_beside(change) && Some(last.content) != change.content)
+            && change.content.is_some_and(|content| self.get(followed(row, change.moment, content)).is_some())
+    }
+
     /// Notes a change and says so, unless a later one has been noted. It is in that `run`, and may leave the row alive.
     pub fn admit(&mut self, row: u128, change: &Change, run: Run, is_alive: bool) -> bool {
         let last = self.get(row);
@@ -130,12 +157,27 @@ impl Recent {
         let may_be_listed = change.kind == Kind::Listed || is_unchanged;
         let (moment, key) = (change.moment, change.record_key);
         let written = if is_alive && moment.is_known() && change.kind != Kind::Listed { token(moment) } else { 0 };
-        let next =
-            Last { moment, key, run: run.number, is_alive, may_be_listed, is_unsure: false, written, follows: None };
+        let (content, is_behind) = (change.content.unwrap_or(0), !moment.is_known() || moment.is_before(run.latest));
+        let next = Last {
+            moment,
+            key,
+            run: run.number,
+            is_alive,
+            may_be_listed,
+            is_unsure: false,
+            written,
+            content,
+            is_behind,
+            follows: None,
+        };
         let Some(last) = last else {
             self.newer.insert(row, next);
             return true;
         };
+        // All changes of this place had come before that later one did.
+        if last.is_beside(change) && last.run == run.number && !last.is_behind && is_behind {
+            return false;
+        }
         let is_seen = || written != 0 && self.get(row ^ u128::from(written)).is_some();
         // After a delete that may have been a repeat itself, the row's last insert must come again.
         let is_sure = !last.is_alive && !last.is_unsure && last.run == run.number && moment.is_before(last.moment);
@@ -144,6 +186,9 @@ impl Recent {
         };
         if last.written != 0 && last.written != next.written && last.moment.time_ms == moment.time_ms {
             self.newer.insert(row ^ u128::from(last.written), last);
+        }
+        if last.is_beside(change) && last.content != content {
+            self.newer.insert(followed(row, moment, last.content), last);
         }
         self.newer.insert(row, next);
         true

@@ -13,14 +13,14 @@ pub const TRUSTED: &str = "--format debezium --trust-table";
 pub const BY_ID: &str = "--format debezium --row-key id";
 const UNWRAPPED: &str = "--format json --trust-table";
 
-const LACKS: Doubt = "it may be a repeat";
+pub const LACKS: Doubt = "it may be a repeat";
 
 pub type Edges = BTreeMap<(u64, u64), u32>;
 /// An id, the ends and a weight.
-type Row = [u64; 4];
-type Record = (String, String);
+pub type Row = [u64; 4];
+pub type Record = (String, String);
 
-fn record(op: &str, before: Option<Row>, after: Option<Row>, lsn: u64, time_ms: u64) -> Record {
+pub fn record(op: &str, before: Option<Row>, after: Option<Row>, lsn: u64, time_ms: u64) -> Record {
     let row = |row: Option<Row>| {
         row.map(|[id, src, dst, weight]| json!({"id": id, "src": src, "dst": dst, "weight": weight}))
     };
@@ -54,16 +54,16 @@ fn keyed_by_ends(
 /// A connector and its graph, on each of whose edges a claim is made at once.
 pub struct Fed {
     decoder: Decoder,
-    table: Table,
+    pub table: Table,
     pub edges: Edges,
-    ended_claims: Vec<(u64, u64)>,
+    pub ended_claims: Vec<(u64, u64)>,
     /// Whether the next record is one that is set aside.
     pub expects_flaw: bool,
     is_only_partition: bool,
 }
 
 impl Fed {
-    fn new(flags: &str) -> Self {
+    pub fn new(flags: &str) -> Self {
         Self::with(decoder(flags))
     }
 
@@ -103,7 +103,7 @@ impl Fed {
 }
 
 /// The rows are in the order in which they were written.
-fn edges_of(rows: &[Row]) -> Edges {
+pub fn edges_of(rows: &[Row]) -> Edges {
     let mut edges = Edges::new();
     edges.extend(rows.iter().map(|&[_, src, dst, weight]| ((src, dst), weight as u32)));
     edges
