@@ -25,7 +25,7 @@ LINES = {
     "json": '{{"op":"{0}","src":{1},"dst":{2}}}',
     "csv": "{0},{1},{2}",
     "insert": '{{"before":null,"after":{{"src":{1},"dst":{2}}},"source":{{"connector":"postgresql","table":"edges",'
-    '"txId":771,"lsn":24023128}},"op":"c","ts_ms":1700000000000}}',
+    '"txId":771,"lsn":24023128,"ts_ms":1700000000000}},"op":"c","ts_ms":1700000000000}}',
 }
 LINES["delete"] = (
     LINES["insert"].replace('"before":null,"after"', '"after":null,"before"').replace('"op":"c"', '"op":"d"')

@@ -1,5 +1,6 @@
 """The connectors from and to a real broker. They need a program that was built with `--features kafka`."""
 
+import itertools
 import json
 import random
 import signal
@@ -22,6 +23,7 @@ from services import connect as connect
 from roundhouse import Client
 
 TOP_ID = 2**64 - 1
+_PLACES = itertools.count(1)
 
 
 @pytest.fixture
@@ -102,9 +104,14 @@ def test_every_record_is_applied_once_whatever_fails(
     assert +Counter(cluster.status()["saved_updates"]) == counts
 
 
+def next_source() -> dict[str, object]:
+    """The `source` of a change of Debezium's that comes after all so far."""
+    return {"table": "offers", "lsn": (place := next(_PLACES)), "ts_ms": place}
+
+
 def change(op: str, before: tuple[int, int] | None, after: tuple[int, int] | None) -> dict[str, Any]:
     rows = {name: row and {"load": row[0], "carrier": row[1]} for name, row in [("before", before), ("after", after)]}
-    return {"op": op, **rows, "source": {"table": "offers"}, "ts_ms": 1}
+    return {"op": op, **rows, "source": next_source(), "ts_ms": 1}
 
 
 FORMATS: dict[str, tuple[list[str], list[tuple[str | None, str | None]]]] = {

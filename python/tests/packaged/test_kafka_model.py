@@ -14,7 +14,7 @@ from conftest import PATIENCE_S, Cluster, eventually, is_still
 from model_broker import ModelBroker, Partition
 from services import Connect, Connector, digest, edit_position, saved_position, while_running
 from services import connect as connect
-from test_kafka import change, on
+from test_kafka import change, next_source, on
 from test_postgres_full import Gate
 from test_postgres_full import gate as gate
 
@@ -114,7 +114,7 @@ def test_a_gap_stops_only_the_graphs_that_have_yet_to_pass_it(
     def write(load: int) -> None:
         row = {"market": "berlin", "src": load, "dst": 40}
         broker.write(
-            "offers", [(json.dumps(row if hours_away else {"id": load}), json.dumps({"op": "c", "after": row}))]
+            "offers", [(json.dumps(row if hours_away else {"id": load}), json.dumps({"op": "c", "after": row, "source": next_source()}))]
         )
 
     def await_berlin(connector: Connector, count: int) -> None:
@@ -438,7 +438,7 @@ def test_a_record_that_is_read_before_new_partitions_are_noticed_rules_no_partit
 
 
 def write_row(broker: ModelBroker, key: list[str], op: str, **row: object) -> None:
-    value = {"op": op, "before" if op == "d" else "after": row}
+    value = {"op": op, "before" if op == "d" else "after": row, "source": next_source()}
     write_to(broker, 0, {name: row[name] for name in key}, value)
 
 
@@ -545,7 +545,7 @@ def test_a_row_that_moves_unseen_to_another_partition_stops_it(
     broker.create("offers", 2)
     for partition, op in enumerate("cu"):
         ends = {"load": 1, "carrier": 40 + partition}
-        write_to(broker, partition, ends, {"op": op, "after": {"id": 7, **ends}})
+        write_to(broker, partition, ends, {"op": op, "after": {"id": 7, **ends}, "source": next_source()})
     why = connect(cluster, "from-kafka", *on(broker, "offers"), *BY_ID).failure()
     assert "never there" in why and cluster.saved_updates() == 0
 

@@ -11,7 +11,7 @@ from conftest import PATIENCE_S, Cluster, eventually
 from model_broker import ModelBroker
 from services import Connect, digest, edit_position, while_running
 from services import connect as connect
-from test_kafka import on
+from test_kafka import next_source, on
 from test_kafka_model import broker as broker
 from test_kafka_model import inserts, write_to
 
@@ -26,12 +26,12 @@ FEEDS = {
 """The flags with which 0.2.0 saved each of its positions, and those that must be added now."""
 
 
-def record(name: str, op: str, load: int) -> tuple[str, str]:
+def record(name: str, op: str, load: int, **more: object) -> tuple[str, str]:
     if name == "csv":
         return f"{load},40", f"{op},{load},40"
     ends = {"src": load, "dst": 40}
     row = {"id": 0 if (name, op) == ("keyed", "delete") else load, **ends}
-    return json.dumps(ends), json.dumps({"op": "c", "after": row} if op == "insert" else {"op": "d", "before": row})
+    return json.dumps(ends), json.dumps(({"op": "c", "after": row} if op == "insert" else {"op": "d", "before": row}) | more)
 
 
 def written(broker: ModelBroker, name: str) -> list[str]:
@@ -68,7 +68,7 @@ def test_it_goes_on_from_a_position_of_0_2_0(
     words = fed_by_0_2_0(cluster, broker, name)
     if is_dead_row_discarded:
         broker.topics["offers"][0].start = 2
-    broker.write("offers", [record(name, "delete", 1), record(name, "insert", 5)])
+    broker.write("offers", [record(name, *each, source=next_source() | {"table": None}) for each in [("delete", 1), ("insert", 5)]])
     connector = connect(cluster, *words, *FEEDS[name][1])
     wanted = digest((load, 40) for load in (2, 3, 5))
     eventually("the edges", lambda: cluster.client().matching().graph_digest == wanted or not connector.is_running)

@@ -100,11 +100,30 @@ def test_a_new_delete_follows_discarded_records(
     assert edges_and_claims(client) == (1, 0)
 
 
+def test_a_repeat_without_a_place_ends_no_claim(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
+) -> None:
+    fed = Fed(cluster, broker, connect, 1, REBORN)
+    assert "has no place" in fed.take(("d", 1, 0), ("c", 1, 0), LAST).failure()
+    assert edges_and_claims(client) == (2, 1)
+    assert fed.take(flags=("--replay",)).is_running
+    assert edges_and_claims(client) == (3, 0)
+
+
+def test_nothing_is_saved_of_a_topic_whose_changes_have_no_place(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("offers")
+    write(broker, ("r", 1, 1), ("c", 2, 0))
+    assert "has no place" in connect(cluster, "from-kafka", *on(broker, "offers"), *DEBEZIUM).failure()
+    assert cluster.saved_updates() == 0
+
+
 @pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/debezium-says-too-little.md")
 @pytest.mark.parametrize(
     ("changes", "expected"),
-    [([], (1, 0)), ([("u", 1, 5), ("d", 1, 6)], (2, 1)), ([("d", 1, 0), ("c", 1, 0)], (3, 1))],
-    ids=["a skipped TRUNCATE", "a second row moves to the edge and goes", "a repeat without a place"],
+    [([], (1, 0)), ([("u", 1, 5), ("d", 1, 6)], (2, 1))],
+    ids=["a skipped TRUNCATE", "a second row moves to the edge and goes"],
 )
 def test_the_graph_is_the_table_although_its_records_say_too_little(
     cluster: Cluster, broker: ModelBroker, connect: Connect, changes: list[Change], expected: tuple[int, int]

@@ -77,6 +77,12 @@ pub struct Mapping {
     /// For Debezium: the columns of the table's primary key, if an edge may have several rows, or old ends are not logged.
     #[arg(long, value_delimiter = ',', value_name = "A,B,..")]
     row_key: Vec<String>,
+    /// For Debezium's unwrapped rows: vouches that the table is never truncated, of which they have no record.
+    // It lets a topic be read whose records cannot be left in their envelope. It is off because the graph would silently keep the
+    // edges of a truncated table. Turn it on if no role may truncate the table. There is no gain to measure. See
+    // journal/bugs/debezium-unwrapped-rows-lose-deletes.md.
+    #[arg(long, requires = "trust_table")]
+    never_truncated: bool,
     /// For Debezium: its unavailable.value.placeholder, which stands for a long value that an update has not changed.
     #[arg(long, default_value = "__debezium_unavailable_value", value_name = "TEXT")]
     unavailable_value: String,
@@ -183,6 +189,11 @@ impl Decoder {
     pub fn follows_table(&self) -> Result<bool> {
         let is_declared = self.mapping.trust_table || self.has_row_key();
         ensure!(is_declared || self.mapping.format != Format::Debezium, "{}", self.how_to_declare());
+        ensure!(
+            !is_declared || self.mapping.format != Format::Json || self.mapping.never_truncated,
+            "Debezium's unwrapped rows have no record of a TRUNCATE, so the graph would keep the old edges. Leave the records \
+             in their envelope, and give --format debezium. Or, if nobody may truncate the table, give --never-truncated"
+        );
         Ok(is_declared && self.mapping.format != Format::Csv)
     }
 
@@ -430,7 +441,11 @@ impl Decoder {
         if lacks_graph || !self.has_row_key() && self.lacks_edge(entry) {
             return Err(Flaw::Gap(UNAVAILABLE));
         }
-        Ok(self.update(Some(Op::Insert), entry)?)
+        let distinct = |name: &str| match entry(name) {
+            found if self.placeholder.fills(found) => Some(Some(self.placeholder.for_end(name == self.mapping.dst))),
+            found => found,
+        };
+        Ok(self.update(Some(Op::Insert), distinct)?)
     }
 
     /// The delete of the edge that a change of Debezium's removes or replaces.

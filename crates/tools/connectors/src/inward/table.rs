@@ -190,6 +190,9 @@ impl Table {
         };
         let deletes = updates.iter().any(|(_, it)| it.update.op == Op::Delete);
         self.lack = lack.or(self.lack).filter(|&lack| deletes || !matches!(lack, Lack::Discarded | Lack::Order));
+        if !change.is_placed {
+            self.lack = Some(Lack::Place);
+        }
         Ok(doubt.or(own_doubt))
     }
 
@@ -289,7 +292,8 @@ impl Table {
         Ok(doubt.or(is_stranger.then_some(NO_ROW)))
     }
 
-    /// Gives `insert` the ends that the row `key` has had, where it has the placeholder. It says whether those are known.
+    /// Gives `insert` the ends that the row `key` has had, where it has the placeholder. It says whether those are known,
+    /// and make an edge.
     fn restore_ends(
         &mut self,
         decoder: &Decoder,
@@ -313,8 +317,9 @@ impl Table {
             return Ok(false);
         };
         let [src, dst] = [0, 1].map(|end| if is_missing(new[end]) { &old[end] } else { new[end] });
+        let is_edge = src != dst || decoder.graphs()[graph].definition.is_matching();
         *insert = NamedUpdate::new(insert.update, src, dst);
-        Ok(true)
+        Ok(is_edge)
     }
 
     /// Whether the snapshot may show `change` already.

@@ -22,6 +22,7 @@ use crate::sessions::{fatal, lost};
 /// How each verdict begins that `--trust-keys` lifts.
 pub const UNSOUND_KEYS: &str = "unsound keys";
 const RECORDS_GONE: Doubt = "it no longer has all the records that say which rows the table has";
+const UNWRAPPING: &str = "delete.tombstone.handling.mode=rewrite-with-tombstone and add.fields=op,lsn,source.ts_ms";
 const REPLAY: &str = "A repeated delete ends a claim that was made since. \
     To go on all the same, give --replay, and check the claims afterwards";
 /// A survey ends after this many records, which take about a second. Later ones are checked as they are read.
@@ -54,7 +55,14 @@ impl Guard {
     }
 
     /// Checks the records that a topic has from `offsets` to `ends`, so that none is saved if the topic will be refused.
-    pub fn survey(mut self, brokers: &BrokerFlags, decoder: &mut Decoder, offsets: &[i64], ends: &[i64]) -> Result<()> {
+    pub fn survey(
+        mut self,
+        brokers: &BrokerFlags,
+        decoder: &mut Decoder,
+        offsets: &[i64],
+        ends: &[i64],
+        mut reach: Reach,
+    ) -> Result<()> {
         let (mut updates, mut count, mut next, began) = (Vec::new(), 0, offsets.to_vec(), Instant::now());
         let reading =
             brokers.read_while(COMMITTED, offsets.iter().copied().map(Offset::Offset).enumerate(), |record| {
@@ -72,6 +80,9 @@ impl Guard {
                 }
                 if let Some(doubt) = self.follow_table(brokers, decoder, record, &next, |_| true, &mut updates)? {
                     fatal!("{doubt}");
+                }
+                if self.table.as_ref().is_some_and(|table| table.lack == Some(Lack::Place)) {
+                    reach.make_up_for(Lack::Place, &place_of(record))?;
                 }
                 (next[partition], count) = (offset + 1, count + 1);
                 Ok(count < SURVEY_RECORDS_MAX && (next[partition] < ends[partition] || began.elapsed() < SURVEY_GRACE))
@@ -98,7 +109,15 @@ impl Guard {
                 decoder.has_row_key() && self.gaps.has_lost_records(brokers, partition, next[partition]..offset)?;
         }
         let spot = Spot { partition, is_only_partition: next.len() == 1 };
-        let doubt = table.take(decoder, spot, decoder.change(record.key(), record.payload()), is_due, updates)?;
+        let change = decoder.change(record.key(), record.payload());
+        if decoder.may_lack_deletes(record.payload(), change.as_ref(), updates) {
+            fatal!(
+                "{} is a row without __deleted, so Debezium drops its table's deletes, or leaves only tombstones. \
+                 Have it fill a new topic, with {UNWRAPPING}",
+                place_of(record)
+            );
+        }
+        let doubt = table.take(decoder, spot, change, is_due, updates)?;
         Ok(follows_hole.then_some(RECORDS_GONE).or(doubt).map(|doubt| {
             format!(
                 "cannot follow {topic} at offset {offset} of partition {partition}: {doubt}. \
@@ -176,6 +195,11 @@ impl Guard {
     }
 }
 
+/// Names a record for a message.
+pub fn place_of(record: &BorrowedMessage) -> String {
+    format!("the record at offset {} of partition {} of {}", record.offset(), record.partition(), record.topic())
+}
+
 /// How far back a repeat of Debezium's is known for one.
 #[derive(Clone, Copy)]
 pub struct Reach {
@@ -201,6 +225,10 @@ impl Reach {
             Lack::Discarded => {
                 fatal!("{place} may repeat a delete, and the records that would tell are gone. {REPLAY}")
             }
+            Lack::Place => fatal!(
+                "{place} has no place in the database's log, so Debezium's repeats would pass for new changes. Records need \
+                 the field source of Postgres, MySQL, Oracle or SQL Server. Unwrapped rows need {UNWRAPPING}. {REPLAY}"
+            ),
             Lack::Order => fatal!(
                 "{place} may repeat a delete: its row has had the same change at the same place in the database's log. {REPLAY}"
             ),

@@ -26,7 +26,7 @@ use super::brokers::{
     BrokerFlags, COMMITTED, Consumer, first_contact, partition_count, partitions_at, positions, watermarks,
 };
 use super::expiries::{Due, Expiries};
-use super::guard::{Guard, Reach, UNSOUND_KEYS, recall_table};
+use super::guard::{Guard, Reach, UNSOUND_KEYS, place_of, recall_table};
 use super::moves::Placing;
 use super::position::{MARKED_PARTITIONS_MAX, Position, START_AFRESH, VERSION};
 use super::tails::{SavedTails, Tails};
@@ -53,7 +53,7 @@ pub struct FromKafka {
     #[arg(long, value_name = "NAME")]
     source: Option<String>,
     /// Begins at the oldest records even if a graph has claims already. A delete or a release among them may end one.
-    /// It also applies a delete of Debezium's that can no longer be told from a repeat.
+    /// It also applies records of Debezium's that cannot be told from repeats.
     // It lets a topic feed a graph that has claims but no position in it, as after some restores. It is off because that can
     // undo bookings. Turn it on if you will check the claims afterwards. There is no gain to measure. See
     // journal/bugs/replay-ends-restored-claims.md.
@@ -209,7 +209,7 @@ impl FromKafka {
             block_in_place(|| {
                 let table = reader.table_at(&vec![first.clone(); graphs.len()], &first.offsets)?;
                 let guard = Guard::new(first.keys, first.placing(first.offsets.len()), table);
-                guard.survey(&reader.brokers, &mut reader.decoder, &first.offsets, &ends)
+                guard.survey(&reader.brokers, &mut reader.decoder, &first.offsets, &ends, reader.reach)
             })?;
         }
         let mut feeds = Feed::take_over(&context, &graphs, &source, Some(first)).await?;
@@ -533,7 +533,7 @@ impl Reader {
         if follows_gap {
             self.check_gap(chunk, partition, chunk.offsets[partition]..offset)?;
         }
-        let place = || format!("the record at offset {offset} of partition {partition} of {}", record.topic());
+        let place = || place_of(record);
         if let Err(flaw) = self.decoder.decode(record.key(), record.payload(), routed) {
             let why = match flaw {
                 // Compaction may take the record away, and the edges would still be there.

@@ -66,6 +66,10 @@ pub struct Change {
     /// Whether a [`Kind::Stated`] row says that it is of no snapshot.
     pub is_streamed: bool,
     pub moment: Moment,
+    /// Whether a repeat can be told by that. For a snapshot's row, which orders nothing: whether later changes will have one.
+    pub is_placed: bool,
+    /// Whether a delete would be a record like this one. Most ways of unwrapping rows drop it, or leave only a tombstone.
+    pub keeps_deletes: bool,
     /// If other changes of its row may have the same place, a hash of what it says. That is so in all databases but Postgres.
     pub content: Option<u32>,
     /// When Debezium made the record, by its own clock.
@@ -110,10 +114,13 @@ impl Decoder {
         let record_key = hash(key_values) as u32;
         if self.mapping.format != Format::Debezium {
             let added = |name: &str| change.field(&format!("__source_{name}")).or(change.field(&format!("__{name}")));
+            let (op, moment) = (change.field("__op"), Moment::of(added, change.field("__source_ts_ms")));
             return Some(Change {
                 kind: if super::is_deleted(|name| change.entry(name))? { Kind::Deleted } else { Kind::Stated },
-                is_streamed: change.field("__op").is_some_and(|op| op != b"r"),
-                moment: Moment::of(added, change.field("__source_ts_ms")),
+                is_streamed: op.is_some_and(|op| op != b"r"),
+                moment,
+                is_placed: op.is_some_and(|op| moment.is_known() || op == b"r" && moment.time_ms != 0),
+                keeps_deletes: change.field("__deleted").is_some(),
                 content: content(
                     added("lsn"),
                     added("row"),
@@ -147,10 +154,14 @@ impl Decoder {
             let values = self.mapping.row_key.iter().map(value);
             values.collect::<Option<Vec<_>>>().map(hash)
         };
+        let moment = if is_incremental { Moment::default() } else { Moment::of(source, source("ts_ms")) };
         Some(Change {
             kind,
             is_streamed: false,
-            moment: if is_incremental { Moment::default() } else { Moment::of(source, source("ts_ms")) },
+            moment,
+            // A snapshot of SQL Server has only the place of a commit.
+            is_placed: moment.is_known() || is_incremental || kind == Kind::Listed && source("commit_lsn").is_some(),
+            keeps_deletes: true,
             content: content(
                 source("lsn"),
                 source("row"),
@@ -167,6 +178,13 @@ impl Decoder {
                 [&self.mapping.src, &self.mapping.dst].iter().all(|end| row.raw(end).is_some_and(|end| !is_blank(end)))
             }),
         })
+    }
+
+    /// Whether the record of a table's row with this `value` and `change` shows that the topic may lack deletes.
+    pub fn may_lack_deletes(&self, value: Option<&[u8]>, change: Option<&Change>, updates: &[Routed]) -> bool {
+        let is_bare_row =
+            || self.mapping.format != Format::Debezium && unless_null(value).is_some() && !updates.is_empty();
+        change.map_or_else(is_bare_row, |change| !change.keeps_deletes)
     }
 
     pub(super) fn has_blank_identity(&self, row: &Object) -> bool {

@@ -16,6 +16,11 @@ impl Placeholder {
         self.0.iter().any(|spelling| spelling.as_bytes() == name)
     }
 
+    /// A spelling for each end, so that two placeholders are not taken for a self-loop.
+    pub(super) fn for_end(&self, is_dst: bool) -> &[u8] {
+        self.0[1 + usize::from(is_dst)].as_bytes()
+    }
+
     /// Whether it is in a field of JSON.
     pub(super) fn fills(&self, entry: Entry) -> bool {
         entry.flatten().is_some_and(|text| self.is(&unescaped(text)))

@@ -312,7 +312,10 @@ fn a_graph_with_costs_takes_a_cost_before_a_weight() {
 }
 
 pub fn undirected_decoder(flags: &str) -> Decoder {
-    let mut decoder = decoder(flags);
+    undirected(decoder(flags))
+}
+
+pub fn undirected(mut decoder: Decoder) -> Decoder {
     decoder.graphs[0].definition.measure = "betweenness".into();
     decoder
 }

@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 
 use super::tests::{BY_ID, Edges, Fed, TRUSTED};
 use super::*;
-use crate::inward::records::tests::{decoder, text_decoder, undirected_decoder};
+use crate::inward::records::tests::{decoder, text_decoder, undirected, undirected_decoder};
 
 const ID: &[&str] = &["id"];
 const PLACEHOLDER: &str = "__debezium_unavailable_value";
@@ -166,6 +166,14 @@ fn the_placeholder_for_an_unchanged_end_stands_for_that_end() {
             assert_eq!(found, Ok(follow_texts(flags, "", wanted).unwrap()), "{placeholder} {changes}");
         }
     }
+}
+
+#[test]
+fn two_placeholders_are_no_self_loop() {
+    let routes =
+        |changes: &str| follow(undirected(text_decoder(BY_ID)), ID, &changes.replace('?', &format!("{PLACEHOLDER:?}")));
+    assert_eq!(routes("c - 1:4:3:5, u - 1:?:?:6"), Ok(routes("c - 1:4:3:6").unwrap()));
+    assert_eq!(routes("c - 1:4:3:5, u - 1:3:?:6"), Err(NO_END));
 }
 
 #[test]

@@ -18,6 +18,8 @@ pub enum Lack {
     Discarded,
     /// Its row has had just such a change at the same place in the log, where nothing orders changes.
     Order,
+    /// Its record does not say where it is in the log.
+    Place,
 }
 
 /// A bound on some changes.

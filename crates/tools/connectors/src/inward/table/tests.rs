@@ -44,7 +44,7 @@ fn keyed_by_ends(
     }
     let [_, src, dst, weight] = after.or(before).unwrap();
     let flat = json!({
-        "src": src, "dst": dst, "weight": weight, "__deleted": (op == "d").to_string(), "__lsn": lsn, "__source_ts_ms": time_ms
+        "src": src, "dst": dst, "weight": weight, "__deleted": (op == "d").to_string(), "__op": op, "__lsn": lsn, "__source_ts_ms": time_ms
     });
     let value = if flags == UNWRAPPED { flat.to_string() } else { record(op, before, after, lsn, time_ms).1 };
     let values = [value].into_iter().chain((op == "d").then(String::new));
@@ -192,8 +192,7 @@ fn the_delete_that_an_insert_waited_for_in_one_millisecond_is_not_applied_twice(
 #[test]
 fn an_unwrapped_insert_outlasts_the_repeat_of_a_delete_that_was_compacted_away() {
     let (mut fed, row) = (Fed::new(UNWRAPPED), Some([1, 12, 40, 5]));
-    let (key, value) = keyed_by_ends(UNWRAPPED, "c", None, row, 300, 3).remove(0);
-    assert_eq!(fed.take(&(key, value.replacen('{', r#"{"__op":"c","#, 1))), None);
+    assert_eq!(fed.take(&keyed_by_ends(UNWRAPPED, "c", None, row, 300, 3)[0]), None);
     keyed_by_ends(UNWRAPPED, "d", row, None, 200, 2).iter().for_each(|each| assert_eq!(fed.take(each), None));
     assert_eq!((fed.edges.len(), fed.ended_claims.len()), (1, 0));
 }
@@ -313,6 +312,43 @@ fn a_rows_first_change_need_not_fit_a_snapshot_that_was_read_after_it() {
             let doubt = [&listed].into_iter().chain(&changes).find_map(|each| fed.take(each));
             assert_eq!(doubt.map_or(Ok(fed.edges.len()), Err), expected, "{flags} {changes:?}");
         }
+    }
+}
+
+#[test]
+fn a_record_must_say_where_it_is_in_the_log_unless_its_snapshot_has_no_place() {
+    for (flags, fields, is_taken) in [
+        (TRUSTED, r#""op":"c","source":{"lsn":5,"ts_ms":5}"#, true),
+        (TRUSTED, r#""op":"c","source":{"lsn":5}"#, false),
+        (TRUSTED, r#""op":"r","source":{"ts_ms":5}"#, false),
+        (BY_ID, r#""op":"c""#, false),
+        (TRUSTED, r#""op":"c","source":{"file":"binlog.1","pos":-40,"row":0,"ts_ms":5}"#, false),
+        (TRUSTED, r#""op":"r","source":{"snapshot":"incremental","lsn":null,"ts_ms":5}"#, true),
+        (TRUSTED, r#""op":"r","source":{"change_lsn":null,"commit_lsn":"27:758:5","ts_ms":5}"#, true),
+        (UNWRAPPED, r#""__op":"c","__lsn":5,"__source_ts_ms":5"#, true),
+        (UNWRAPPED, r#""__op":"r","__lsn":null,"__source_ts_ms":5"#, true),
+        (UNWRAPPED, r#""__lsn":5,"__source_ts_ms":5"#, false),
+        (UNWRAPPED, r#""__op":"r""#, false),
+    ] {
+        let (mut fed, ends) = (Fed::new(flags), r#""src":1,"dst":2"#);
+        let value = format!(r#"{{{fields},{ends},"__deleted":"false","after":{{"id":1,{ends}}}}}"#);
+        fed.take(&(format!("{{{ends}}}"), value));
+        assert_eq!(fed.table.lack, (!is_taken).then_some(Lack::Place), "{fields}");
+    }
+}
+
+#[test]
+fn only_unwrapped_rows_that_say_whether_they_are_deleted_show_that_deletes_are_kept() {
+    for (value, may_lack) in [
+        (r#"{"src":1,"dst":2,"__op":"c","__deleted":"false"}"#, false),
+        (r#"{"src":1,"dst":2,"__op":"c"}"#, true),
+        (r#"{"src":1,"dst":2}"#, true),
+        ("null", false),
+    ] {
+        let (mut decoder, mut updates) = (decoder(UNWRAPPED), Vec::new());
+        let (key, value) = (Some(&br#"{"src":1,"dst":2}"#[..]), Some(value.as_bytes()));
+        decoder.decode(key, value, &mut updates).unwrap();
+        assert_eq!(decoder.may_lack_deletes(value, decoder.change(key, value).as_ref(), &updates), may_lack);
     }
 }
 
