@@ -7,6 +7,7 @@ thirds insert edges, and the rest delete half of those. With --outward, it runs 
 """
 
 import argparse
+import itertools
 import os
 import shlex
 import sys
@@ -25,7 +26,7 @@ LINES = {
     "json": '{{"op":"{0}","src":{1},"dst":{2}}}',
     "csv": "{0},{1},{2}",
     "insert": '{{"before":null,"after":{{"src":{1},"dst":{2}}},"source":{{"connector":"postgresql","table":"edges",'
-    '"txId":771,"lsn":24023128,"ts_ms":1700000000000}},"op":"c","ts_ms":1700000000000}}',
+    '"txId":771,"lsn":{3},"ts_ms":1700000000000}},"op":"c","ts_ms":1700000000000}}',
 }
 LINES["delete"] = (
     LINES["insert"].replace('"before":null,"after"', '"after":null,"before"').replace('"op":"c"', '"op":"d"')
@@ -65,10 +66,13 @@ def carry(
 def from_kafka(cluster: Cluster, third: int, form: str, partition_count: int, flags: str) -> None:
     with closing(Kafka()) as kafka:
         kafka.create("edges", partition_count)
+        places = itertools.count(24_023_128)
         for op, count in [("insert", 2 * third), ("delete", third)]:
             key = '{{"src":{0},"dst":{1}}}' if form == "debezium" else "{0}"
             line = LINES.get(form) or LINES[op]
-            kafka.write("edges", ((key.format(*edge), line.format(op, *edge)) for edge in edges(range(count))))
+            kafka.write(
+                "edges", ((key.format(*edge), line.format(op, *edge, next(places))) for edge in edges(range(count)))
+            )
         words: list[object] = [
             "from-kafka",
             "--brokers",

@@ -114,7 +114,13 @@ def test_a_gap_stops_only_the_graphs_that_have_yet_to_pass_it(
     def write(load: int) -> None:
         row = {"market": "berlin", "src": load, "dst": 40}
         broker.write(
-            "offers", [(json.dumps(row if hours_away else {"id": load}), json.dumps({"op": "c", "after": row, "source": next_source()}))]
+            "offers",
+            [
+                (
+                    json.dumps(row if hours_away else {"id": load}),
+                    json.dumps({"op": "c", "after": row, "source": {"lsn": 1 + load, "ts_ms": 1}}),
+                )
+            ],
         )
 
     def await_berlin(connector: Connector, count: int) -> None:
@@ -265,7 +271,9 @@ def test_nothing_is_saved_of_a_topic_that_was_compacted_by_a_key_that_lacks_an_e
     # Here was the record with carrier 41.
     broker.topics["offers"][0].end += 1
     broker.write("offers", [(key, last)])
-    why = connect(cluster, "from-kafka", *on(broker, "offers"), *DEBEZIUM[0 if is_debezium else 2 :]).failure()
+    why = connect(
+        cluster, "from-kafka", *on(broker, "offers"), *(DEBEZIUM if is_debezium else UNDECLARED[2:])
+    ).failure()
     assert "must not be compacted" in why and "load,carrier" in why and cluster.saved_updates() == 0
 
 
@@ -320,7 +328,7 @@ def test_nothing_is_saved_of_several_partitions_with_a_serial_key(
     )
     for partition, serial, value in [(1, 1, made), (1, 1, gone), (0, 2, made)]:
         write_to(broker, partition, {"id": serial}, value)
-    words = ("from-kafka", *on(broker, "offers"), *DEBEZIUM[0 if is_debezium else 2 :])
+    words = ("from-kafka", *on(broker, "offers"), *(DEBEZIUM if is_debezium else UNDECLARED[2:]))
     advice = "message.key.columns=SCHEMA.TABLE:load,carrier" if is_debezium else "as in `load,carrier`"
     assert advice in connect(cluster, *words).failure() and cluster.saved_updates() == 0
     connect(cluster, *words, "--trust-keys")
@@ -437,8 +445,8 @@ def test_a_record_that_is_read_before_new_partitions_are_noticed_rules_no_partit
     write("delete", old)
 
 
-def write_row(broker: ModelBroker, key: list[str], op: str, **row: object) -> None:
-    value = {"op": op, "before" if op == "d" else "after": row, "source": next_source()}
+def write_row(broker: ModelBroker, key: list[str], op: str, source: object = None, **row: object) -> None:
+    value = {"op": op, "before" if op == "d" else "after": row, "source": source or next_source()}
     write_to(broker, 0, {name: row[name] for name in key}, value)
 
 
@@ -448,8 +456,9 @@ def test_an_edge_goes_with_its_last_row_although_a_restart_comes_between(
     cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, key: list[str], is_upgrade: bool
 ) -> None:
     broker.create("offers")
+    one_copy = next_source()
     for serial, load in enumerate([1, 1, 2, 2], 1):
-        write_row(broker, key, "c", id=serial, load=load, carrier=40)
+        write_row(broker, key, "c", one_copy, id=serial, load=load, carrier=40)
     words = ("from-kafka", *on(broker, "offers"), *BY_ID)
     # With those flags it saves no checksum of the rows, as 0.1.0 did not.
     connector = connect(cluster, *((*words[:-2], "--trust-table", "--trust-keys") if is_upgrade else words))
