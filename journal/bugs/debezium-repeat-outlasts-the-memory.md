@@ -24,6 +24,4 @@
 
 **Cost.** Memory and reading in proportion to the longest repeat, until the process ends. 20 to 40 bytes a partition in the position. A new kind of stop.
 
-**What is left.** A position has 4,096 bytes, and so room for the bounds of 64 partitions. With more, a start has only the records that it reads again. Those mislead it if they are all repeats, or if there are none.
-One bound for all partitions does not help. The greatest would stop a sound feed whenever one partition lags behind another at a start, and the least says nothing while one is quiet.
-`test_it_stops_before_a_delete_that_may_repeat_a_discarded_one[65]` is expected to fail.
+The bounds of more than 64 partitions [came later](debezium-many-partitions.md).

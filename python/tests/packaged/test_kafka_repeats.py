@@ -20,12 +20,12 @@ REBORN: list[Change] = [("c", 1, 1), ("d", 1, 2), ("c", 1, 3), ("c", 2, 4)]
 LAST: Change = ("c", 3, 10_000)
 
 
-def write(broker: ModelBroker, *changes: Change) -> None:
+def write(broker: ModelBroker, *changes: Change, partition: int = 0) -> None:
     producer = Producer(broker.settings)
     for op, load, lsn in changes:
         ends = {"load": load, "carrier": 40 + load}
         value = {"op": op, "before" if op == "d" else "after": ends, "source": {"lsn": lsn, "ts_ms": lsn}}
-        producer.produce("offers", json.dumps(value), json.dumps(ends), partition=0)
+        producer.produce("offers", json.dumps(value), json.dumps(ends), partition=partition)
     assert producer.flush(PATIENCE_S) == 0
 
 
@@ -60,44 +60,59 @@ def edges_and_claims(client: Client) -> tuple[int, int]:
     return result.edges, result.claimed
 
 
-@pytest.mark.parametrize("restarts_within", [False, True])
+@pytest.mark.parametrize(("restarts_within", "partition_count"), [(False, 64), (True, 64), (True, 65)])
 def test_a_repeat_from_before_the_records_that_a_start_reads_again_ends_no_claim(
-    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, restarts_within: bool
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, restarts_within: bool, partition_count: int
 ) -> None:
     """Of each of 64 partitions, it reads 6,250."""
     early = [("u", 2, lsn) for lsn in range(2, 7_000)]
     late = [(op, load, 7_000 + lsn) for op, load, lsn in REBORN[:3] + early[2:]]
-    fed = Fed(cluster, broker, connect, 64, [("c", 2, 1), *early, *late])
+    fed = Fed(cluster, broker, connect, partition_count, [("c", 2, 1), *early, *late])
     if restarts_within:
         fed.take(*early).kill()
     assert fed.take(*late, ("c", 3, 20_000)).is_running
     assert edges_and_claims(client) == (3, 1)
 
 
-@pytest.mark.parametrize(
-    "partition_count",
-    [1, pytest.param(65, marks=pytest.mark.xfail(strict=True, raises=LookupError, reason="docs/known-issues.md"))],
-)
+@pytest.mark.parametrize("partition_count", [1, 65, 128])
 def test_it_stops_before_a_delete_that_may_repeat_a_discarded_one(
     cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, partition_count: int
 ) -> None:
     fed = Fed(cluster, broker, connect, partition_count, REBORN)
     broker.topics["offers"][0].start = len(REBORN)
     connector = fed.take(*REBORN, LAST)
-    if edges_and_claims(client) != (2, 1):
-        raise LookupError("the claim has ended")
+    assert edges_and_claims(client) == (2, 1)
     assert "--replay" in connector.failure() and "--replay" in fed.take().failure()
     assert fed.take(flags=("--replay",)).is_running
     assert edges_and_claims(client) == (3, 0)
 
 
+@pytest.mark.parametrize("partition_count", [1, 65])
 def test_a_new_delete_follows_discarded_records(
-    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, partition_count: int
 ) -> None:
-    fed = Fed(cluster, broker, connect, 1, REBORN)
+    fed = Fed(cluster, broker, connect, partition_count, REBORN)
     broker.topics["offers"][0].start = len(REBORN)
     assert fed.take(("d", 1, 5)).is_running
     assert edges_and_claims(client) == (1, 0)
+
+
+def test_a_partition_that_lags_has_no_repeat_among_250_long_ones(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
+) -> None:
+    def feed(changes: dict[int, Change], edge_count: int) -> None:
+        for partition, change in changes.items():
+            write(broker, change, partition=partition)
+        connector = connect(cluster, "from-kafka", *on(broker, "offers"), *DEBEZIUM, "--trust-keys")
+        eventually("the edges", lambda: client.matching().edges == edge_count or not connector.is_running)
+        assert connector.is_running
+        connector.kill()
+
+    broker.create("offers", 250)
+    for partition in broker.topics["offers"]:
+        partition.start = partition.end = 10**12
+    feed({0: ("c", 1, 1), 249: ("c", 2, 1_790_000_000_000)}, 2)
+    feed({0: ("d", 1, 2)}, 1)
 
 
 def test_a_repeat_without_a_place_ends_no_claim(

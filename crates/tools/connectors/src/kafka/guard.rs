@@ -258,7 +258,7 @@ pub fn recall_table(
     }
     // Without a checksum, only a topic that is whole will do.
     let must_be_whole = decoder.has_row_key() && saved.iter().any(|(_, sum, _)| sum.is_none());
-    let mut old_sums = OldSums::new(decoder);
+    let (mut old_sums, mut recalled) = (OldSums::new(decoder), Shown::default());
     let mut doubt = (must_be_whole && lows.iter().any(|&low| low > 0)).then_some(RECORDS_GONE);
     brokers.read_again(&starts, &ends, |record, expected| {
         let (partition, offset) = (record.partition() as usize, record.offset());
@@ -277,6 +277,7 @@ pub fn recall_table(
             (Spot { partition, is_only_partition: lows.len() == 1 }, decoder.change(record.key(), record.payload()));
         if let Some(change) = change.as_ref().filter(|_| offsets(partition).all(|end| offset < end)) {
             shown.note(change, partition);
+            recalled.note(change, partition);
         }
         if let Some(change) = &change {
             let (start, end) = (starts[partition], ends[partition]);
@@ -290,6 +291,7 @@ pub fn recall_table(
         table.take(decoder, spot, change, is_due, &mut updates).map(drop)
     })?;
     (0..lows.len()).filter(|&at| next[at] < ends[at]).for_each(|at| table.note_gap(at));
+    shown.marks.restore(&recalled.marks);
     table.horizons.end_recall(&table.shown.marks, &shown.marks);
     table.shown = shown;
     if saved.iter().enumerate().all(|(graph, (_, sum, old))| sum.is_some() || *old == Some(old_sums.of(graph))) {

@@ -14,8 +14,6 @@ use crate::inward::table::Shown;
 
 /// See [`Position::version`].
 pub const VERSION: u32 = 1;
-/// A position has room for the [`Shown::marks`] of so many partitions.
-pub const MARKED_PARTITIONS_MAX: usize = 64;
 /// What to do once a graph can no longer be brought up to date.
 pub const START_AFRESH: &str =
     "Drop the graph and create it again or, to go on from the oldest records, choose another --source";

@@ -28,7 +28,7 @@ use super::brokers::{
 use super::expiries::{Due, Expiries};
 use super::guard::{Guard, Reach, UNSOUND_KEYS, place_of, recall_table};
 use super::moves::Placing;
-use super::position::{MARKED_PARTITIONS_MAX, Position, START_AFRESH, VERSION};
+use super::position::{Position, START_AFRESH, VERSION};
 use super::tails::{SavedTails, Tails};
 use super::tombstones::{SAVED_STEP_S, now_s};
 use super::witness::{Probe, Witness};
@@ -639,9 +639,7 @@ impl Reader {
         let caught_up_s = chunk.caught_up_s - chunk.caught_up_s % SAVED_STEP_S;
         let is_overtaken = offsets.iter().zip(&chunk.overtakers_ends).any(|(offset, end)| offset < end);
         let mut table = chunk.guard.table.as_ref().map(|table| table.shown.clone());
-        if let Some(shown) = table.as_mut().filter(|_| offsets.len() > MARKED_PARTITIONS_MAX) {
-            shown.marks = Default::default();
-        }
+        table.iter_mut().for_each(|shown| shown.marks.shorten(offsets.len()));
         Position {
             version: VERSION,
             topic,
