@@ -29,3 +29,6 @@ The model of a table found that this moves a row back, and ends a claim. Such an
 A tester then found that [a snapshot's place orders nothing](bugs/debezium-change-behind-the-snapshot.md), and [three repeats without a lesser place](bugs/debezium-repeats-unnoticed.md).
 
 None of this has run against Debezium itself. The records in the tests are written after its documents and its source.
+
+Handwritten records lacked what Postgres really does, and so hid [a placeholder](bugs/debezium-placeholder-becomes-a-vertex.md) and [an unpinned snapshot](bugs/debezium-slot-made-beforehand.md).
+`test_debezium.py` therefore takes its rows, places and times from a real server, and models only the JSON.
