@@ -278,9 +278,16 @@ def saved_position(cluster: Cluster, graph: str, source: str) -> tuple[int, Any]
 def edit_position(cluster: Cluster, graph: str, source: str, **fields: object) -> bool:
     """It fails if a connector's request comes between."""
     version, position = saved_position(cluster, graph, source)
-    query = urlencode({"source": source, "source_version": version, "source_position": json.dumps(position | fields)})
-    url = f"http://{cluster.nodes[0]['http']}/v1/graphs/{graph}/updates?{query}"
-    return urllib3.request("POST", url, headers={"Content-Type": "text/csv"}, timeout=PATIENCE_S).status == 200
+    return save_with_position(cluster, graph, source, version, position | fields)
+
+
+def save_with_position(
+    cluster: Cluster, graph: str, source: str, version: int, position: object, lines: str = ""
+) -> bool:
+    """Saves lines of CSV as a connector would, if the source is at that version."""
+    query = urlencode({"source": source, "source_version": version, "source_position": json.dumps(position)})
+    url, headers = f"http://{cluster.nodes[0]['http']}/v1/graphs/{graph}/updates?{query}", {"Content-Type": "text/csv"}
+    return urllib3.request("POST", url, body=lines, headers=headers, timeout=PATIENCE_S).status == 200
 
 
 def while_running(work: Callable[[], object], step: Callable[[], object]) -> None:

@@ -3,13 +3,11 @@
 import json
 import time
 from pathlib import Path
-from urllib.parse import urlencode
 
 import pytest
-import urllib3
-from conftest import PATIENCE_S, Cluster, eventually
+from conftest import Cluster, eventually
 from model_broker import ModelBroker
-from services import Connect, digest, edit_position, while_running
+from services import Connect, digest, edit_position, save_with_position, while_running
 from services import connect as connect
 from test_kafka import next_source, on
 from test_kafka_model import broker as broker
@@ -31,7 +29,9 @@ def record(name: str, op: str, load: int, **more: object) -> tuple[str, str]:
         return f"{load},40", f"{op},{load},40"
     ends = {"src": load, "dst": 40}
     row = {"id": 0 if (name, op) == ("keyed", "delete") else load, **ends}
-    return json.dumps(ends), json.dumps(({"op": "c", "after": row} if op == "insert" else {"op": "d", "before": row}) | more)
+    return json.dumps(ends), json.dumps(
+        ({"op": "c", "after": row} if op == "insert" else {"op": "d", "before": row}) | more
+    )
 
 
 def written(broker: ModelBroker, name: str) -> list[str]:
@@ -44,12 +44,7 @@ def written(broker: ModelBroker, name: str) -> list[str]:
 def fed_by_0_2_0(cluster: Cluster, broker: ModelBroker, name: str) -> list[str]:
     words = written(broker, name)
     position = json.loads(Path(__file__).with_name("positions-0.2.0.json").read_text())[name]
-    query = urlencode({"source": "offers", "source_version": 0, "source_position": json.dumps(position)})
-    url, edges = f"http://{cluster.nodes[0]['http']}/v1/graphs/compat/updates?{query}", "1,40\n2,40\n3,40\n"
-    body = "".join(f"insert,{edge}\n" for edge in edges.split())
-    assert (
-        urllib3.request("POST", url, body=body, headers={"Content-Type": "text/csv"}, timeout=PATIENCE_S).status == 200
-    )
+    assert save_with_position(cluster, "compat", "offers", 0, position, "insert,1,40\ninsert,2,40\ninsert,3,40\n")
     return words
 
 
@@ -68,7 +63,10 @@ def test_it_goes_on_from_a_position_of_0_2_0(
     words = fed_by_0_2_0(cluster, broker, name)
     if is_dead_row_discarded:
         broker.topics["offers"][0].start = 2
-    broker.write("offers", [record(name, *each, source=next_source() | {"table": None}) for each in [("delete", 1), ("insert", 5)]])
+    broker.write(
+        "offers",
+        [record(name, *each, source=next_source() | {"table": None}) for each in [("delete", 1), ("insert", 5)]],
+    )
     connector = connect(cluster, *words, *FEEDS[name][1])
     wanted = digest((load, 40) for load in (2, 3, 5))
     eventually("the edges", lambda: cluster.client().matching().graph_digest == wanted or not connector.is_running)
