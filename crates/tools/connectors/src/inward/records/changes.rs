@@ -1,5 +1,6 @@
 //! What a record of Debezium's says beyond its edges: which row it is of, and where it is in the database's log.
 
+use serde_json::value::RawValue;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::{Decoder, Format, Object, Routed, is_blank, unless_null};
@@ -39,18 +40,23 @@ impl Moment {
 
     fn of<'a>(field: impl Fn(&str) -> Option<&'a [u8]>, time_ms: Option<&[u8]>) -> Self {
         let text = |name| str::from_utf8(field(name)?).ok();
-        let number = |name| text(name)?.parse().ok();
+        let number = |name| number_in(field(name));
         let postgres_or_oracle = || Some([0, 0, number("lsn").or_else(|| number("scn"))?]);
-        let mysql = || Some([text("file")?.rsplit('.').next()?.parse().ok()?, number("pos")?, number("row")?]);
+        // `row` orders nothing. The statements of a compressed transaction share one `pos`, and each counts its rows from 0.
+        let mysql = || Some([text("file")?.rsplit('.').next()?.parse().ok()?, number("pos")?, 0]);
         let sql_server = || {
             let parts = text("change_lsn")?.split(':').map(|part| u64::from_str_radix(part, 16).ok());
             parts.collect::<Option<Vec<_>>>()?.try_into().ok()
         };
         Self {
             place: postgres_or_oracle().or_else(mysql).or_else(sql_server).unwrap_or_default(),
-            time_ms: time_ms.and_then(|text| str::from_utf8(text).ok()?.parse().ok()).unwrap_or(0),
+            time_ms: number_in(time_ms).unwrap_or(0),
         }
     }
+}
+
+fn number_in(field: Option<&[u8]>) -> Option<u64> {
+    str::from_utf8(field?).ok()?.parse().ok()
 }
 
 /// A change to one row.
@@ -60,6 +66,14 @@ pub struct Change {
     /// Whether a [`Kind::Stated`] row says that it is of no snapshot.
     pub is_streamed: bool,
     pub moment: Moment,
+    /// Whether a repeat can be told by that. For a snapshot's row, which orders nothing: whether later changes will have one.
+    pub is_placed: bool,
+    /// Whether a delete would be a record like this one. Most ways of unwrapping rows drop it, or leave only a tombstone.
+    pub keeps_deletes: bool,
+    /// If other changes of its row may have the same place, a hash of what it says. That is so in all databases but Postgres.
+    pub content: Option<u32>,
+    /// When Debezium made the record, by its own clock.
+    pub made_ms: Option<u64>,
     /// A hash of the names of its table, and of its key's columns.
     pub table: u32,
     /// A hash of the values in the record's key.
@@ -69,12 +83,19 @@ pub struct Change {
     pub new_key: Option<u128>,
     /// Whether all that identifies the old row is what Debezium puts for columns that were not logged.
     pub is_old_blank: bool,
+    /// Whether its old row has both ends.
+    pub has_old_ends: bool,
 }
 
 fn hash<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> u128 {
     let mut hasher = Xxh3::new();
     parts.into_iter().flat_map(|part| [part, b"\n"]).for_each(|part| hasher.update(part));
     hasher.digest128()
+}
+
+/// The [`Change::content`] of a record with these fields.
+fn content<'a>(lsn: Option<&[u8]>, row: Option<&'a [u8]>, fields: impl Iterator<Item = &'a RawValue>) -> Option<u32> {
+    lsn.is_none().then(|| hash(fields.map(|field| field.get().as_bytes()).chain(row)) as u32)
 }
 
 impl Decoder {
@@ -93,15 +114,25 @@ impl Decoder {
         let record_key = hash(key_values) as u32;
         if self.mapping.format != Format::Debezium {
             let added = |name: &str| change.field(&format!("__source_{name}")).or(change.field(&format!("__{name}")));
+            let (op, moment) = (change.field("__op"), Moment::of(added, change.field("__source_ts_ms")));
             return Some(Change {
                 kind: if super::is_deleted(|name| change.entry(name))? { Kind::Deleted } else { Kind::Stated },
-                is_streamed: change.field("__op").is_some_and(|op| op != b"r"),
-                moment: Moment::of(added, change.field("__source_ts_ms")),
+                is_streamed: op.is_some_and(|op| op != b"r"),
+                moment,
+                is_placed: op.is_some_and(|op| moment.is_known() || op == b"r" && moment.time_ms != 0),
+                keeps_deletes: change.field("__deleted").is_some(),
+                content: content(
+                    added("lsn"),
+                    added("row"),
+                    change.0.iter().filter(|(name, _)| !name.0.starts_with("__ts")).map(|(_, value)| *value),
+                ),
+                made_ms: None,
                 table: hash(key_names) as u32,
                 record_key,
                 old_key: None,
                 new_key: None,
                 is_old_blank: self.has_blank_identity(&change),
+                has_old_ends: false,
             });
         }
         let [source, before, after] = ["source", "before", "after"].map(|name| change.object(name));
@@ -116,20 +147,44 @@ impl Decoder {
             _ => return None,
         };
         let row_key = |row: &Option<Object>| {
-            let values = self.mapping.row_key.iter().map(|name| row.as_ref()?.field(name));
+            let value = |name: &String| {
+                let entry = self.placeholder.entry(row.as_ref()?, before.as_ref(), name);
+                entry.filter(|_| !self.placeholder.fills(entry))?
+            };
+            let values = self.mapping.row_key.iter().map(value);
             values.collect::<Option<Vec<_>>>().map(hash)
         };
+        let moment = if is_incremental { Moment::default() } else { Moment::of(source, source("ts_ms")) };
         Some(Change {
             kind,
             is_streamed: false,
-            moment: if is_incremental { Moment::default() } else { Moment::of(source, source("ts_ms")) },
+            moment,
+            // A snapshot of SQL Server has only the place of a commit.
+            is_placed: moment.is_known() || is_incremental || kind == Kind::Listed && source("commit_lsn").is_some(),
+            keeps_deletes: true,
+            content: content(
+                source("lsn"),
+                source("row"),
+                ["op", "before", "after"].into_iter().filter_map(|name| change.raw(name)),
+            ),
+            made_ms: number_in(change.field("ts_ms")),
             table: hash(["schema", "table"].into_iter().filter_map(source).chain(key_names)) as u32,
             record_key,
             // An update has no old row if its key stays.
             old_key: row_key(&before).or_else(|| row_key(&key)).or_else(|| row_key(&after)),
             new_key: row_key(&after),
-            is_old_blank: before.is_some_and(|row| self.has_blank_identity(&row)),
+            is_old_blank: before.as_ref().is_some_and(|row| self.has_blank_identity(row)),
+            has_old_ends: before.as_ref().is_some_and(|row| {
+                [&self.mapping.src, &self.mapping.dst].iter().all(|end| row.raw(end).is_some_and(|end| !is_blank(end)))
+            }),
         })
+    }
+
+    /// Whether the record of a table's row with this `value` and `change` shows that the topic may lack deletes.
+    pub fn may_lack_deletes(&self, value: Option<&[u8]>, change: Option<&Change>, updates: &[Routed]) -> bool {
+        let is_bare_row =
+            || self.mapping.format != Format::Debezium && unless_null(value).is_some() && !updates.is_empty();
+        change.map_or_else(is_bare_row, |change| !change.keeps_deletes)
     }
 
     pub(super) fn has_blank_identity(&self, row: &Object) -> bool {
