@@ -5,6 +5,7 @@ use roundhouse_model::{FormatVersion, NodeId};
 use roundhouse_plan::Cluster;
 use roundhouse_plan::budget::MIB;
 use roundhouse_rounds::Method;
+use roundhouse_sim::Simulation;
 
 use super::{Story, clique};
 use crate::cases::side_by_side;
@@ -106,9 +107,13 @@ fn exact_graphs_give_up_their_method_before_another_is_full() {
 /// The two log nodes that are back serve stale reads, and give the workers their placement.
 #[test]
 fn a_layout_keeps_its_method_while_the_log_waits_for_a_node_after_a_restart_of_all() {
-    let mut story = story(3, 64 * MIB);
+    // No graph is dropped, so the log has no cut from which a node could know the format.
+    let mut sim = Simulation::start(&Cluster::of_size(3), 1);
+    sim.await_health();
+    let mut story = Story { sim, measure: "matching", edges: Default::default(), producer: "story", seq: 1, batch: 0 };
+    assert_eq!(story.insist(Verb::PUT, "graphs/g", r#"{"measure": "matching", "weighted": true}"#).0, 201);
     (1..4).for_each(|weight| story.set_lone_edges(0..10, weight));
-    story.sim.machines.nodes().into_iter().for_each(|node| story.sim.machines.world.kill(node));
+    story.sim.machines.nodes().into_iter().for_each(|node| story.sim.machines.world.cut_power(node));
     let (layout, part) = story.layout();
     let absent = (0..3).map(NodeId).rfind(|node| !part.replica_nodes[0].contains(node)).unwrap();
     (0..3).map(NodeId).filter(|&node| node != absent).for_each(|node| story.sim.machines.start(node));
