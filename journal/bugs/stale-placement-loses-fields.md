@@ -7,4 +7,4 @@ So it sent its placement in format 15, and the workers built cells without `meth
 
 **Fix.** That node learns the format from its state before it answers. It costs nothing.
 
-**Tests.** `a_layout_keeps_its_method_while_the_log_waits_for_a_node_after_a_restart_of_all`, and seeds 5 and 10 of `every_promise_is_kept_while_graphs_are_created_and_dropped`.
+**Test.** Seeds 5 and 10 of `every_promise_is_kept_while_graphs_are_created_and_dropped` failed without it. A scripted restart of two log nodes of three did not, so no story of its own shows it yet.

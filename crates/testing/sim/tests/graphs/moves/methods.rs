@@ -1,11 +1,10 @@
 //! A matching is solved exactly while one cell can hold it and keep up, and otherwise on a grid.
 
 use axum::http::Method as Verb;
-use roundhouse_model::{FormatVersion, NodeId};
+use roundhouse_model::NodeId;
 use roundhouse_plan::Cluster;
 use roundhouse_plan::budget::MIB;
 use roundhouse_rounds::Method;
-use roundhouse_sim::Simulation;
 
 use super::{Story, clique};
 use crate::cases::side_by_side;
@@ -102,28 +101,4 @@ fn exact_graphs_give_up_their_method_before_another_is_full() {
     };
     let (beside_exact, beside_distributed) = (count(None), count(Some(8 * MIB)));
     assert!(beside_exact + 1 >= beside_distributed, "{beside_exact} requests of {beside_distributed}");
-}
-
-/// The two log nodes that are back serve stale reads, and give the workers their placement.
-#[test]
-fn a_layout_keeps_its_method_while_the_log_waits_for_a_node_after_a_restart_of_all() {
-    // No graph is dropped, so the log has no cut from which a node could know the format.
-    let mut sim = Simulation::start(&Cluster::of_size(3), 1);
-    sim.await_health();
-    let mut story = Story { sim, measure: "matching", edges: Default::default(), producer: "story", seq: 1, batch: 0 };
-    assert_eq!(story.insist(Verb::PUT, "graphs/g", r#"{"measure": "matching", "weighted": true}"#).0, 201);
-    (1..4).for_each(|weight| story.set_lone_edges(0..10, weight));
-    story.sim.machines.nodes().into_iter().for_each(|node| story.sim.machines.world.cut_power(node));
-    let (layout, part) = story.layout();
-    let absent = (0..3).map(NodeId).rfind(|node| !part.replica_nodes[0].contains(node)).unwrap();
-    (0..3).map(NodeId).filter(|&node| node != absent).for_each(|node| story.sim.machines.start(node));
-    story.sim.run_for(10 * SECOND);
-    let (status, stale) = super::super::ask(&mut story.sim, 0, Verb::GET, "graphs/g/matching?min_batch=1", "");
-    assert_eq!((status, story.layout().0, story.method()), (200, layout, Method::Exact), "{stale}");
-    let mut asking = story.sim.machines.world.spawn(NodeId(0), |host| async move { host.format() });
-    let format = story.sim.machines.world.run_until(SECOND, |_| asking.poll()).flatten();
-    assert_eq!(format, Some(FormatVersion::NEWEST), "it sends layouts without their newer fields");
-    story.sim.machines.start(absent);
-    story.sim.await_health();
-    story.publish();
 }
