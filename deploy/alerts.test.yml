@@ -68,3 +68,11 @@ tests:
       - expr: count(ALERTS{alertname="RoundhouseNoQuorum", alertstate="firing"})
         eval_time: 3m
         exp_samples: [{value: 1}]
+
+  - name: the clocks jump ahead, and batch time does not follow
+    interval: 15s
+    input_series:
+      - {series: 'roundhouse_clock_offset_seconds{job="roundhouse", instance="a"}', values: "0.02x20 -86400x20"}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+      - {expr: *firing, eval_time: 7m, exp_samples: [{labels: '{alertname="RoundhouseClockOffset"}', value: 1}]}

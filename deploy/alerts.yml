@@ -51,3 +51,10 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A node has given out nine tenths of its room. When it is full, inserts get 507.
+      # A jump of the clocks is held for an hour at most, and cannot be taken back after that.
+      - alert: RoundhouseClockOffset
+        expr: max by (job) (abs(roundhouse_clock_offset_seconds)) > 3
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Batch time differs from the log nodes' clocks, so fixed deadlines may come early or late. /v1/status says what would help.

@@ -64,6 +64,8 @@ pub struct Machine {
     pub cpu_time: fn() -> Duration,
     /// Reads the machine's calendar clock, in milliseconds since 1970.
     pub wall_clock_ms: Box<dyn Fn() -> u64 + Send + Sync>,
+    /// Reads a clock that runs like that one, also while the machine sleeps, and is never set.
+    pub uptime_ms: Box<dyn Fn() -> u64 + Send + Sync>,
 }
 
 /// Which of a machine's threads do a piece of work.
@@ -149,6 +151,11 @@ impl Host {
     /// What its machine takes for the milliseconds since 1970. It may be wrong by any amount, and may jump either way.
     pub fn wall_clock_ms(&self) -> u64 {
         (self.0.machine.wall_clock_ms)()
+    }
+
+    /// Milliseconds that pass as on its calendar, also while its machine sleeps, but never jump.
+    pub fn uptime_ms(&self) -> u64 {
+        (self.0.machine.uptime_ms)()
     }
 
     /// This node's memory and traffic.

@@ -95,7 +95,7 @@ pub use status::{
     AskWitness, CheckpointWeight, GetHttpAddress, GetLogObstacle, GetStatus, GetVitals, Inventory, ListCheckpoints,
     LogObstacle, MeasureStatus, NotedLayout, Status, Testimony, WeighCheckpoint,
 };
-pub use time::{BatchTime, GetBatchTime, ReadClock};
+pub use time::{BatchTime, ClockReading, CompareClocks, GetBatchTime, HeldStep, ReadClock};
 pub use write::{
     CloseBatch, CloseForAll, Durations, Fate, Producer, RESTORE_PREFIX, Receipt, Refusal, Request, SkipPast, Submit,
     SubmitEach, Ticket,

@@ -35,6 +35,9 @@ pub struct Status {
     pub log_bytes: u64,
     /// What would stop if one more node were lost, if anything would.
     pub single_point_of_failure: Option<String>,
+    /// How far the batches' time is ahead of the calendars of most log nodes, if those agree.
+    #[serde(with = "Since::<17>")]
+    pub clock_offset_ms: Option<i64>,
 }
 
 /// Asks any log node why it takes no part in the log, if it has not since it started.

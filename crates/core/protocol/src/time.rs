@@ -1,14 +1,58 @@
 //! The times of batches, and the clocks that they come from.
 
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, FormatVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::FromLeader;
 
-/// Asks a log node what its calendar clock shows, in milliseconds since 1970.
+/// Asks a log node for its [`ClockReading::time_ms`]. It is used until the cluster has [`CompareClocks`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReadClock;
 call!(121, ReadClock => u64);
+
+/// Tells a log node the leader's time, and asks for its own.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CompareClocks {
+    /// The leader's own clock.
+    pub own: ClockReading,
+    /// The time that a batch would get now, if the leader has heard enough clocks to say.
+    pub batch_time_ms: Option<u64>,
+}
+call!(122, CompareClocks => ClockReading);
+
+impl CompareClocks {
+    /// The first format that has this call.
+    pub const FORMAT: FormatVersion = FormatVersion(17);
+}
+
+/// What time a log node goes by.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClockReading {
+    /// The milliseconds since 1970.
+    pub time_ms: u64,
+    /// A step forward of its calendar, which that leaves out.
+    pub held: Option<HeldStep>,
+}
+
+impl ClockReading {
+    /// What its calendar shows.
+    pub fn calendar_ms(self) -> u64 {
+        self.time_ms.saturating_add(self.held.map_or(0, |held| held.size_ms))
+    }
+}
+
+/// A step forward of a calendar that is not believed yet.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HeldStep {
+    /// How far it went.
+    pub size_ms: u64,
+    /// How long it has lasted.
+    pub age_ms: u64,
+    /// How much longer it must last to be believed.
+    pub left_ms: u64,
+    /// Whether the time without it is the batches'. If not, the step may have mended a slow calendar.
+    pub is_in_line: bool,
+}
 
 /// Asks the leader for the time of a batch. It closes the open one first if that has updates, unless batches are manual.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

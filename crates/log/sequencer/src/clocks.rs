@@ -2,15 +2,17 @@
 //!
 //! The leader's own clock may be wrong, so it keeps asking the other voters for theirs. It takes the latest time that a majority
 //! have reached. That is right if a majority's clocks are, and is never ahead unless a majority's clocks are.
+//! Each of them [leaves out](crate::calendar) a recent step forward.
 //! In the same way, the leader counts time no faster than a majority's clocks run.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_model::{Batch, NodeId};
-use roundhouse_protocol::{BatchTime, FromLeader, GetBatchTime, ReadClock};
+use roundhouse_protocol::{BatchTime, ClockReading, CompareClocks, FromLeader, GetBatchTime, ReadClock};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::calendar::{AGREEMENT_MS, Look};
 use crate::closes::await_close;
 use crate::drift::Drift;
 use crate::log_node::{LogNode, ask_again};
@@ -22,12 +24,13 @@ const READING_LIFE: Duration = Duration::from_millis(950);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long an entry waits before it asks for readings again, and a new leader for a majority that agree.
 const READINGS_WAIT: Duration = Duration::from_millis(300);
-const AGREEMENT_MS: u64 = 500;
 const CLOSE_WAIT: Duration = Duration::from_secs(6);
 
 pub(crate) fn start(log_node: &Arc<LogNode>) {
-    let host = log_node.host.clone();
-    log_node.host.serve(move |_, ReadClock| std::future::ready(host.wall_clock_ms()));
+    let server = log_node.clone();
+    log_node.host.serve(move |_, ReadClock| std::future::ready(server.own_clock().time_ms));
+    let server = log_node.clone();
+    log_node.host.serve(move |_, call| std::future::ready(server.compare_clocks(call)));
     let server = log_node.clone();
     log_node.serve(ask_again, move |GetBatchTime(batch)| batch_time(server.clone(), batch));
     tokio::spawn(poll(log_node.clone()));
@@ -37,8 +40,9 @@ async fn poll(log_node: Arc<LogNode>) {
     let mut status = log_node.status.clone();
     while let Ok(voters) = status.wait_for(|status| status.is_leading).await.map(|status| status.voters.clone()) {
         log_node.readings.send_modify(|readings| _ = readings.since.get_or_insert_with(Instant::now));
+        let call = log_node.compare_own_clock();
         for voter in voters.into_iter().filter(|&voter| voter != log_node.host.id()) {
-            tokio::spawn(read_clock(log_node.clone(), voter));
+            tokio::spawn(read_clock(log_node.clone(), voter, call));
         }
         tokio::select! {
             biased;
@@ -49,15 +53,21 @@ async fn poll(log_node: Arc<LogNode>) {
     }
 }
 
-async fn read_clock(log_node: Arc<LogNode>, voter: NodeId) {
-    let asked_at = Instant::now();
+async fn read_clock(log_node: Arc<LogNode>, voter: NodeId, call: CompareClocks) {
+    let (host, asked_at) = (&log_node.host, Instant::now());
+    let answer = match host.format() >= CompareClocks::FORMAT {
+        true => host.call(voter, &call, ANSWER_TIMEOUT).await,
+        false => host.call(voter, &ReadClock, ANSWER_TIMEOUT).await.map(|time_ms| ClockReading { time_ms, held: None }),
+    };
     // A leader that was paused would take an old answer for a new one.
-    if let Ok(wall_ms) = log_node.host.call(voter, &ReadClock, ANSWER_TIMEOUT).await
+    if let Ok(reading) = answer
         && asked_at.elapsed() < ANSWER_TIMEOUT
     {
+        log_node.compare_clocks(CompareClocks { own: reading, batch_time_ms: None });
         let voters = log_node.status.borrow().voters.clone();
-        log_node.readings.send_modify(|Readings { clocks, excess, .. }| {
-            clocks.entry(voter).or_default().note(wall_ms, asked_at);
+        log_node.readings.send_modify(|Readings { clocks, held, excess, .. }| {
+            clocks.entry(voter).or_default().note(reading.time_ms, asked_at);
+            held.insert(voter, reading.held);
             let others = voters.iter().filter_map(|voter| Some(clocks.get(voter)?.rate()));
             let mut rates = Vec::from_iter(others.chain([1.0]));
             rates.sort_by(f64::total_cmp);
@@ -74,23 +84,69 @@ impl LogNode {
 
     /// The same, and whether a majority's clocks agree.
     fn reading(&self) -> Option<(u64, bool)> {
-        let (voters, readings) = (self.status.borrow().voters.clone(), self.readings.borrow());
-        let reading_of = |voter: &NodeId| match readings.clocks.get(voter).and_then(Drift::latest) {
-            _ if *voter == self.host.id() => Some(self.host.wall_clock_ms()),
-            Some((wall_ms, at)) if at.elapsed() < READING_LIFE => Some(wall_ms + at.elapsed().as_millis() as u64),
-            _ => None,
-        };
-        let (mut times_ms, majority) = (Vec::from_iter(voters.iter().filter_map(reading_of)), voters.len() / 2 + 1);
+        self.by_majority(|reading| reading.time_ms)
+    }
+
+    /// The latest `time_ms` that a majority's clocks have reached, and whether a majority agree.
+    pub fn by_majority(&self, time_ms: fn(ClockReading) -> u64) -> Option<(u64, bool)> {
+        let mut times_ms = Vec::from_iter(self.clocks().into_iter().map(|(_, reading)| time_ms(reading)));
+        let voter_count = self.status.borrow().voters.len();
+        let majority = voter_count / 2 + 1;
         times_ms.sort_unstable();
         let is_agreed = times_ms.windows(majority).any(|near| near[majority - 1] - near[0] <= AGREEMENT_MS);
         // After downtime, a slow clock among the first to answer would give a batch a time from before it.
-        let is_settled = times_ms.len() == voters.len()
+        let is_settled = times_ms.len() == voter_count
             || is_agreed
-            || readings.since.is_some_and(|since| since.elapsed() >= READINGS_WAIT);
+            || self.readings.borrow().since.is_some_and(|since| since.elapsed() >= READINGS_WAIT);
         Some((times_ms[times_ms.len().checked_sub(majority)?], is_agreed)).filter(|_| is_settled)
     }
 
-    /// The same, after a wait if it must. A cluster that has never known the time takes this node's rather than none.
+    /// What the clocks show by now, of the voters that have answered lately.
+    pub fn clocks(&self) -> Vec<(NodeId, ClockReading)> {
+        let (voters, readings) = (self.status.borrow().voters.clone(), self.readings.borrow());
+        let reading_of = |voter: NodeId| match readings.clocks.get(&voter).and_then(Drift::latest) {
+            _ if voter == self.host.id() => Some(self.own_clock()),
+            Some((time_ms, at)) if at.elapsed() < READING_LIFE => {
+                Some(ClockReading { time_ms: time_ms + at.elapsed().as_millis() as u64, held: readings.held[&voter] })
+            }
+            _ => None,
+        };
+        voters.into_iter().filter_map(|voter| Some((voter, reading_of(voter)?))).collect()
+    }
+
+    fn own_clock(&self) -> ClockReading {
+        self.calendar.lock().read(Look::at(&self.host))
+    }
+
+    fn compare_clocks(&self, CompareClocks { own: other, batch_time_ms }: CompareClocks) -> ClockReading {
+        let mut calendar = self.calendar.lock();
+        let now = Look::at(&self.host);
+        calendar.hear(now, other);
+        batch_time_ms.into_iter().for_each(|time_ms| calendar.compare(now, time_ms));
+        calendar.read(now)
+    }
+
+    /// Compares the leader's own clock with the batches' time, and returns the call that has the others do so.
+    fn compare_own_clock(&self) -> CompareClocks {
+        let call = CompareClocks { own: self.own_clock(), batch_time_ms: self.batch_time_ms() };
+        CompareClocks { own: self.compare_clocks(call), ..call }
+    }
+
+    /// The time that a batch would get now, if this node leads and has heard enough clocks lately.
+    pub fn batch_time_ms(&self) -> Option<u64> {
+        self.wall_ms()?;
+        let wall_ms = self.credible_wall_ms();
+        self.lead(|cluster_state, tenure| cluster_state.time_at(tenure.now_ms(), wall_ms)).ok()
+    }
+
+    /// A time that is ahead moves by the differences between readings. If one slow clock could give those, its step
+    /// forward, or the return of a right clock, would count as time that has passed.
+    fn credible_wall_ms(&self) -> Option<u64> {
+        let is_credible = |&(wall_ms, is_agreed): &(u64, bool)| is_agreed || !self.read(|it| it.is_ahead_of(wall_ms));
+        self.reading().filter(is_credible).map(|(wall_ms, _)| wall_ms)
+    }
+
+    /// The time for an entry, after a wait if it must. A cluster that has never known the time takes this node's rather than none.
     pub async fn await_wall_ms(&self) -> Option<u64> {
         let (mut readings, began) = (self.readings.subscribe(), Instant::now());
         // If this node's clock ran fast and stood in for the majority's, the batches' time would stay ahead. Waiting
@@ -100,11 +156,9 @@ impl LogNode {
             let known = async { while self.wall_ms().is_none() && readings.changed().await.is_ok() {} };
             let _or_without = timeout(READINGS_WAIT, known).await;
         }
-        // A time that is ahead moves by the differences between readings. If one slow clock could give those, its step
-        // forward, or the return of a right clock, would count as time that has passed.
-        let is_credible = |&(wall_ms, is_agreed): &(u64, bool)| is_agreed || !self.read(|it| it.is_ahead_of(wall_ms));
-        let wall_ms = self.reading().filter(is_credible).map(|(wall_ms, _)| wall_ms);
-        wall_ms.or_else(|| self.read(|it| !it.knows_time()).then(|| self.host.wall_clock_ms()))
+        // A node that has just started then holds steps from its first entry on.
+        self.compare_own_clock();
+        self.credible_wall_ms().or_else(|| self.read(|it| !it.knows_time()).then(|| self.own_clock().time_ms))
     }
 }
 

@@ -16,9 +16,11 @@
 mod admin;
 mod adopted_room;
 mod bundler;
+mod calendar;
 mod calm;
 mod carry;
 mod catalogue;
+mod clock_report;
 mod clocks;
 mod closes;
 mod counts;

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout_at};
 
+use crate::calendar::{Calendar, Look};
 use crate::volatile::{Growth, Inquiry, Order, Readings};
 
 /// The most that the cluster state's clock moves between two looks at it, which the leader's loop takes ten times a second.
@@ -73,6 +74,7 @@ pub(crate) struct LogNode {
     pub unmet: watch::Sender<Option<Obstacle>>,
     /// Wakes the loop that closes batches, once [`Tenure::asked_batch`] is set.
     pub close_asked: Notify,
+    pub calendar: Mutex<Calendar>,
     pub readings: watch::Sender<Readings>,
     /// Wakes the loop that takes those.
     pub clock_asked: Notify,
@@ -159,6 +161,7 @@ impl LogNode {
     pub fn new(host: Host, plan: Arc<Plan>, kinds: Kinds, log: Log<Replicated>) -> Self {
         let (status, unmet) = (log.status(), watch::Sender::new(None));
         Self {
+            calendar: Mutex::new(Calendar::new(Look::at(&host))),
             host,
             plan,
             kinds,

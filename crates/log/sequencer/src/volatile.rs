@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use roundhouse_cluster_state::leader::{Refused, Setbacks};
 use roundhouse_cluster_state::{Closing, ClusterState, MigrationPlan};
 use roundhouse_model::{LayoutId, NodeId};
-use roundhouse_protocol::NodeEntry;
+use roundhouse_protocol::{HeldStep, NodeEntry};
 use tokio::time::Instant;
 
 use crate::drift::Drift;
@@ -17,6 +17,8 @@ pub(crate) struct Readings {
     /// When this node began to lead.
     pub since: Option<Instant>,
     pub clocks: BTreeMap<NodeId, Drift>,
+    /// The step that each one's last reading has left out.
+    pub held: BTreeMap<NodeId, Option<HeldStep>>,
     /// The share of this node's time that a majority's clocks do not count, as they run slower.
     pub excess: f64,
 }

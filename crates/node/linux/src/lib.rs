@@ -23,6 +23,7 @@ use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use roundhouse_environment::{Host, Machine};
 use roundhouse_model::NodeId;
@@ -61,6 +62,9 @@ pub fn start(identity: Identity, folder: Folder, port: Port, network_bytes: usiz
         resident_bytes,
         cpu_time: || clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
         wall_clock_ms: Box::new(|| std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)),
+        uptime_ms: Box::new(|| {
+            Duration::try_from(clock_gettime(ClockId::Boottime)).map_or(0, |up| up.as_millis() as u64)
+        }),
     };
     let host = Host::new(identity.node, machine);
     net.serve(host.clone(), port);

@@ -32,6 +32,8 @@ pub(crate) struct Process {
     missed: Duration,
     /// What its calendar clock shows.
     pub(crate) wall_clock_ms: Arc<AtomicU64>,
+    /// How far that has run by itself.
+    uptime_ms: Arc<AtomicU64>,
 }
 
 pub(crate) struct Outbox {
@@ -77,7 +79,8 @@ impl Process {
         let hanging = disk.clone();
         let threads = Threads::Simulated(draw_waits, Arc::new(move || hanging.hold_up()));
         let wall_clock_ms = Arc::new(AtomicU64::new(wall_clock_ms));
-        let shown_ms = wall_clock_ms.clone();
+        let uptime_ms = Arc::new(AtomicU64::new(0));
+        let (shown_ms, run_ms) = (wall_clock_ms.clone(), uptime_ms.clone());
         let host = Host::new(
             id,
             Machine {
@@ -88,6 +91,7 @@ impl Process {
                 resident_bytes: || 0,
                 cpu_time: || Duration::ZERO,
                 wall_clock_ms: Box::new(move || shown_ms.load(Ordering::Relaxed)),
+                uptime_ms: Box::new(move || run_ms.load(Ordering::Relaxed)),
             },
         );
         Self {
@@ -101,12 +105,15 @@ impl Process {
             work_ms_max,
             missed: Duration::ZERO,
             wall_clock_ms,
+            uptime_ms,
         }
     }
 
     /// Hands the node its packets, and runs it for the `step` that ends at `now_ms`.
     pub(crate) fn advance(&mut self, step: Duration, now_ms: u64) {
-        self.wall_clock_ms.fetch_add((step * self.clock_rate).as_millis() as u64, Ordering::Relaxed);
+        for clock_ms in [&self.wall_clock_ms, &self.uptime_ms] {
+            clock_ms.fetch_add((step * self.clock_rate).as_millis() as u64, Ordering::Relaxed);
+        }
         if self.is_paused || now_ms % THROTTLE_PERIOD_MS >= THROTTLE_PERIOD_MS / self.throttle {
             self.missed += step;
             return;

@@ -21,6 +21,8 @@ const RUN_MAX: Duration = Duration::from_secs(600);
 pub struct World {
     /// The newest format that nodes which start from now on say they know.
     pub newest_format: FormatVersion,
+    /// How far ahead of the true time their calendar clocks begin.
+    pub starting_clock_error_ms: i64,
     rng: Rng,
     now_ms: u64,
     network: Network,
@@ -37,6 +39,7 @@ impl World {
         let mut rng = Rng::with_seed(roundhouse_model::mix(seed));
         Self {
             newest_format: FormatVersion::NEWEST,
+            starting_clock_error_ms: 0,
             network: Network::new(rng.fork()),
             rng,
             now_ms: 0,
@@ -48,8 +51,8 @@ impl World {
     /// Starts a node that is down, on whatever its disk holds. `boot` runs inside the node, and may spawn tasks.
     pub fn start<T>(&mut self, node: NodeId, boot: impl FnOnce(Host) -> T) -> T {
         assert!(!self.is_up(node), "node {node} is already up");
-        let process =
-            Process::new(node, &self.disk(node), self.rng.u64(..), Self::EPOCH_MS + self.now_ms, self.newest_format);
+        let shown_ms = (Self::EPOCH_MS + self.now_ms).saturating_add_signed(self.starting_clock_error_ms);
+        let process = Process::new(node, &self.disk(node), self.rng.u64(..), shown_ms, self.newest_format);
         self.processes.insert(node, process);
         self.enter(node, boot)
     }

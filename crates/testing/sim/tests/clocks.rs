@@ -1,4 +1,4 @@
-//! Offers run out on time by themselves, whatever a minority's calendars say, and after downtime.
+//! Offers run out on time by themselves, whatever a minority's calendars say, through jumps of all, and after downtime.
 
 use std::time::Duration;
 
@@ -6,6 +6,7 @@ use axum::http::Method;
 use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::Cluster;
 use roundhouse_sim::{Answer, Simulation};
+use roundhouse_sim_machine::World;
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -51,6 +52,129 @@ fn durations_keep_about_their_pace_after_all_calendars_were_a_day_ahead() {
         sim.run_for(Duration::from_secs(1));
         let since = offer(&mut sim, 10_000);
         assert!((9_800..10_700).contains(&ends_after_ms(&mut sim, since)));
+    }
+    sim.finish().unwrap();
+}
+
+fn get(sim: &mut Simulation, url: &str) -> String {
+    let mut task = sim.machines.send_plain(NodeId(0), Method::GET, url, "".into()).unwrap();
+    sim.machines.world.run_until(Duration::from_secs(9), |_| task.poll()).flatten().flatten().unwrap().2
+}
+
+#[derive(serde::Deserialize)]
+struct Status {
+    clock_offset_ms: Option<i64>,
+    warnings: Vec<String>,
+}
+
+fn status(sim: &mut Simulation) -> Status {
+    serde_json::from_str(&get(sim, "/v1/status")).unwrap()
+}
+
+fn set_all_clocks(sim: &mut Simulation, count: u32, error_ms: i64) {
+    sim.machines.world.starting_clock_error_ms = error_ms;
+    (0..count).for_each(|node| sim.machines.world.set_clock_error(NodeId(node), error_ms));
+}
+
+/// How far ahead of the true time a batch is that ends after so many seconds.
+fn ahead_ms_after(sim: &mut Simulation, seconds: u64) -> i64 {
+    sim.run_for(Duration::from_secs(seconds));
+    sim.save(vec![Update::insert(1, 1)]);
+    let true_ms = World::EPOCH_MS + sim.machines.world.now().as_millis() as u64;
+    sim.run_for(Duration::from_secs(1));
+    sim.summary_through(0).time_ms as i64 - true_ms as i64
+}
+
+/// A cluster whose log nodes have all started while their calendars were so far ahead, which are right again.
+fn put_ahead(error_ms: i64) -> Simulation {
+    let (mut sim, _) = healthy();
+    (0..3).for_each(|node| sim.machines.world.cut_power(NodeId(node)));
+    set_all_clocks(&mut sim, 3, error_ms);
+    sim.machines.start_all();
+    sim.await_health();
+    assert!((ahead_ms_after(&mut sim, 1) - error_ms).abs() < 500);
+    set_all_clocks(&mut sim, 3, 0);
+    sim.run_for(Duration::from_secs(1));
+    sim
+}
+
+#[test]
+fn a_jump_of_all_calendars_ends_no_offer_and_is_shown_while_it_lasts() {
+    for count in [1, 3] {
+        let mut sim = Simulation::start(&Cluster::of_size(count), 1);
+        sim.await_health();
+        let since = offer(&mut sim, 50_000);
+        for error_ms in [DAY_MS, 0] {
+            set_all_clocks(&mut sim, count, error_ms);
+            assert!(ahead_ms_after(&mut sim, 20).abs() < 500);
+            let status = status(&mut sim);
+            assert!((status.clock_offset_ms.unwrap() + error_ms).abs() < 500);
+            assert_eq!(status.warnings.concat().contains("jumped 24 h ahead"), error_ms > 0, "{:?}", status.warnings);
+            let metrics = get(&mut sim, "/metrics");
+            let offset_s = metrics.lines().find_map(|line| line.strip_prefix("roundhouse_clock_offset_seconds "));
+            assert!((1e3 * offset_s.unwrap().parse::<f64>().unwrap() + error_ms as f64).abs() < 500.0);
+        }
+        assert!((49_800..50_400).contains(&ends_after_ms(&mut sim, since)));
+        sim.finish().unwrap();
+    }
+}
+
+#[test]
+fn a_jump_is_held_although_each_node_restarts_in_turn_within_it() {
+    let (mut sim, _) = healthy();
+    sim.run_for(Duration::from_secs(1));
+    set_all_clocks(&mut sim, 3, DAY_MS);
+    for node in (0..3).cycle().take(6).map(NodeId) {
+        sim.machines.world.cut_power(node);
+        assert!(ahead_ms_after(&mut sim, 4).abs() < 500);
+        sim.machines.start_all();
+        sim.await_health();
+        assert!(ahead_ms_after(&mut sim, 1).abs() < 500);
+    }
+    sim.finish().unwrap();
+}
+
+#[test]
+fn a_step_of_all_calendars_that_lasts_is_followed() {
+    let (mut sim, _) = healthy();
+    sim.run_for(Duration::from_secs(1));
+    set_all_clocks(&mut sim, 3, 40_000);
+    assert!(ahead_ms_after(&mut sim, 37).abs() < 500);
+    assert!((ahead_ms_after(&mut sim, 4) - 40_000).abs() < 500);
+    assert_eq!(status(&mut sim).warnings, [""; 0]);
+}
+
+#[test]
+fn the_status_names_a_log_node_whose_calendar_is_out() {
+    let (mut sim, leader) = healthy();
+    sim.machines.world.set_clock_error(leader, -600_000);
+    sim.run_for(Duration::from_secs(2));
+    let status = status(&mut sim);
+    assert!(status.clock_offset_ms.unwrap().abs() < 500);
+    let [warning] = &status.warnings[..] else { panic!("{:?}", status.warnings) };
+    assert!(warning.contains(&format!("log node {leader} is 10 min behind")), "{warning}");
+}
+
+#[test]
+fn a_time_that_is_ahead_stands_still_until_the_calendars_reach_it_if_nothing_is_to_run_out() {
+    let mut sim = put_ahead(40_000);
+    assert!(status(&mut sim).warnings.concat().contains("batch time is"));
+    assert!((15_000..20_000).contains(&ahead_ms_after(&mut sim, 20)));
+    assert!(ahead_ms_after(&mut sim, 20).abs() < 500);
+    assert_eq!(status(&mut sim).warnings, [""; 0]);
+    sim.finish().unwrap();
+}
+
+#[test]
+fn a_time_that_is_ahead_runs_for_each_offer_and_holds_another_jump() {
+    let mut sim = put_ahead(DAY_MS);
+    for (rest_s, error_ms) in [(5, 0), (300, 3_600_000)] {
+        sim.run_for(Duration::from_secs(rest_s));
+        let since = offer(&mut sim, 10_000);
+        set_all_clocks(&mut sim, 3, error_ms);
+        sim.run_for(Duration::from_secs(1));
+        let lasted_ms = ends_after_ms(&mut sim, since);
+        assert!((9_800..10_700).contains(&lasted_ms), "{lasted_ms} ms after a jump of {error_ms} ms");
     }
     sim.finish().unwrap();
 }

@@ -2,7 +2,8 @@
 //!
 //! It is the calendar time of the entry that ends the batch, as a majority of the log's nodes had it. It must never fall, though
 //! their clocks may be set back. It then stays ahead of them, and runs at 31/32 of their pace until they have caught up. So a
-//! duration is never stretched by more than that, and downtime counts either way.
+//! duration is never stretched by more than that, and downtime counts either way. While nothing is to run out it stands still instead,
+//! which is the quickest way back.
 
 use std::collections::VecDeque;
 
@@ -11,10 +12,13 @@ use roundhouse_protocol::{BatchTime, LogIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::batches::results::READABLE_MS;
+use crate::graphs::graph_state::GraphState;
 use crate::{ClusterState, Timestamp};
 
 /// From this format on, neither a drop nor a usage probe gives a batch a second time, or tells its time twice.
 pub(crate) const ONE_TIME_PER_BATCH: FormatVersion = FormatVersion(16);
+/// From this format on, a time that is ahead stands still while nothing is to run out.
+const RESTS_WHILE_AHEAD: FormatVersion = FormatVersion(17);
 /// Readings fall by less than this from the delays of a network, or from a leader whose clock runs fast. The time then only stands still.
 const JITTER_MS: u64 = 950;
 /// A time that is ahead loses a millisecond in so many.
@@ -72,11 +76,6 @@ impl Reading {
 }
 
 impl Clock {
-    /// The time that an entry with these readings would have.
-    pub fn time_at(&self, at_ms: u64, wall_ms: Option<u64>) -> u64 {
-        self.latest.next(at_ms, wall_ms).time_ms
-    }
-
     /// The time of the open batch, if that were fixed now.
     pub fn open_ms(&self) -> u64 {
         self.open_ms.unwrap_or(self.latest.time_ms)
@@ -114,7 +113,7 @@ impl ClusterState {
             return;
         }
         let is_first = self.clock.latest.time_ms == 0;
-        self.clock.latest = self.clock.latest.next(self.now_ms, stamp.wall_ms);
+        self.clock.latest = self.reading_at(self.now_ms, stamp.wall_ms);
         let time_ms = self.clock.latest.time_ms;
         // Batch 0 gets this time, and so do those that release 0.1.0 has closed.
         if is_first && time_ms > 0 {
@@ -125,6 +124,27 @@ impl ClusterState {
             self.states.graphs.values_mut().for_each(|graph| graph.results.date_all(time_ms));
             self.states.layouts.values_mut().flat_map(|it| &mut it.in_flight).for_each(|job| job.time_ms = time_ms);
         }
+    }
+
+    /// The time that an entry with these readings would have.
+    pub fn time_at(&self, at_ms: u64, wall_ms: Option<u64>) -> u64 {
+        self.reading_at(at_ms, wall_ms).time_ms
+    }
+
+    fn reading_at(&self, at_ms: u64, wall_ms: Option<u64>) -> Reading {
+        let (latest, next) = (self.clock.latest, self.clock.latest.next(at_ms, wall_ms));
+        let rests = self.format() >= RESTS_WHILE_AHEAD
+            && wall_ms.is_some_and(|wall_ms| self.is_ahead_of(wall_ms))
+            && !self.has_running_deadlines();
+        Reading { time_ms: if rests { latest.time_ms } else { next.time_ms }, ..next }
+    }
+
+    /// Whether anything may be running out. What the open batch brings has not begun to, unless that has its time.
+    fn has_running_deadlines(&self) -> bool {
+        let has_jobs = self.states.layouts.values().any(|layout_state| !layout_state.in_flight.is_empty());
+        let may_have_begun = |graph: &GraphState| graph.deadline_ms.is_some() || graph.last_timed < self.open_batch;
+        let mut timed = self.states.graphs.values().filter(|graph| graph.has_deadlines());
+        timed.any(|graph| has_jobs || self.clock.open_ms.is_some() || may_have_begun(graph))
     }
 
     /// Whether the batches' time is ahead of `wall_ms` by more than delays explain.

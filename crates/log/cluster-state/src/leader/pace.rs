@@ -247,7 +247,7 @@ impl Pace<'_> {
         let (graph, layout_state) = (cluster_state.graph(measure), cluster_state.layout_state(measure));
         let deadline_ms =
             layout_state.unmet_deadline_ms(graph).filter(|_| cluster_state.job_obstacle(measure).is_none())?;
-        let left_ms = deadline_ms.saturating_sub(cluster_state.clock.time_at(now_ms, self.wall_ms));
+        let left_ms = deadline_ms.saturating_sub(cluster_state.time_at(now_ms, self.wall_ms));
         Some((now_ms + left_ms.min(CLOCK_LOOK_MS)).max(self.free_ms(cluster_state, measure, pause_ms)))
     }
 

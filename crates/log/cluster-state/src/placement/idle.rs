@@ -20,7 +20,7 @@ impl ClusterState {
         let is_moving =
             |measure| self.placement().migration_from(measure).or(self.placement().migration_to(measure)).is_some();
         // It must be awake before anything runs out, as waking takes a heartbeat.
-        let soon_ms = self.clock.time_at(now_ms, None) + IDLE_AFTER_MS;
+        let soon_ms = self.time_at(now_ms, None) + IDLE_AFTER_MS;
         let state = |measure| {
             let is_due_soon = self.graph(measure).deadline_ms.is_some_and(|ms| ms < soon_ms);
             self.idle_after(measure, now_ms).filter(|_| !is_moving(measure) && !is_due_soon)

@@ -161,6 +161,10 @@ impl Page {
         self.gauge("silent_nodes", "Members that have not been heard from lately", status.silent.len() as f64);
         self.gauge("fullness_ratio", "The share of its room that the fullest node has given out", status.fullness);
         self.gauge("log_bytes", "The size of the log since it was last cut", status.log_bytes as f64);
+        if let Some(offset_ms) = status.clock_offset_ms {
+            let help = "How far batch time is ahead of the clocks of most log nodes";
+            self.gauge("clock_offset_seconds", help, offset_ms as f64 / 1e3);
+        }
         self.gauge("node_memory_cap_bytes", "The cap on a node's memory", gateway.plan.cluster().memory_bytes as f64);
     }
 

@@ -72,6 +72,8 @@ pub(super) struct ClusterStatus {
     fullness: Option<f64>,
     /// The size of the log since it was last cut.
     log_bytes: Option<u64>,
+    /// How far batch time is ahead of the clocks of most log nodes, if those agree. It is negative while a jump of theirs is held.
+    clock_offset_ms: Option<i64>,
     /// Writes and results would go on if any one more node were lost.
     survives_node_loss: bool,
     /// If not: what would stop, and what would help.
@@ -94,6 +96,7 @@ pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
         silent,
         fullness,
         log_bytes,
+        clock_offset_ms,
         single_point_of_failure,
         ..
     }) = gateway.status.ask().await.map(Arc::unwrap_or_clone)
@@ -128,6 +131,7 @@ pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
         silent: silent.into_iter().map(|node| node.0).collect(),
         fullness: Some(fullness),
         log_bytes: Some(log_bytes),
+        clock_offset_ms,
         survives_node_loss: single_point_of_failure.is_none(),
         single_point_of_failure,
     })

@@ -1,0 +1,47 @@
+# Steps of the clocks
+
+**The problem.** All three log nodes' clocks were a day ahead for 5 s, as with a bad time server. Batch time followed, every offer ended, and it then lost 1 s in 32: a month to come back.
+Meanwhile a pair that was blocked until an hour from now was granted, and the status was healthy. On one node, one clock sufficed.
+
+## What cannot be had
+
+A false jump and a true correction look the same when they happen. So no rule keeps batch time within a second of real time after both. The two mistakes are not alike, though.
+To follow a false jump ends offers for good, and the time cannot fall. To ignore a true one only lets an error go on that was there already. So a step forward is held, and a step back is followed at once.
+
+A start is the other blind spot. A node that has just started cannot tell a jump from downtime, and downtime must count, or an offer that ran out in the night could be confirmed in the morning.
+
+## The rule
+
+Each log node compares its calendar with the machine's uptime (`CLOCK_BOOTTIME`), which the time service slews too, and which counts sleep. So the two differ only by steps.
+It tells the leader its time without a held step, and the leader takes the majority's as before. No entry changes.
+
+| case | what happens |
+|---|---|
+| A step of up to 0.5 s | It is followed at once. |
+| A larger one | It is held for its own size, from 30 s to an hour. A further step begins the hold again. |
+| A step back | It counts at once, and so does its undoing within an hour. The first draft let any step up to the old date pass, and a second jump ended an offer in the simulation. |
+| One slow clock is mended | It then shows the batches' time, and is believed at once. |
+| A machine boots with an old date, and is set seconds later | A node holds nothing in its first five minutes, unless it has shown the batches' time. |
+| A node starts during a jump | It takes the hold over from a node that saw the step, so a rolling restart keeps it. |
+| All log nodes start during a jump | It counts as downtime. That is also how an operator has a true correction followed at once. |
+| Batch time is ahead | From format 17 it stands still while no graph has a deadline. A day's error then lasts a day and not 32, which is the least for a time that never falls. |
+
+## What lost
+
+These were reasoned about, and not built.
+
+- **The leader's own steady clock as the judge.** One paused virtual machine would hold back everybody's time. With a hold in each node, the majority outvotes it.
+- **The cluster state's clock as the judge.** It stands still without a leader, so each election would look like a step.
+- **A hold without end, until an operator agrees.** A laptop's paused virtual machine would never get the right time again.
+- **Holding steps back too.** Two nodes that boot ahead and are mended before the election would put the time ahead for good.
+- **Taking over any hold at a start.** The first draft did. One node that boots slow and is mended would then have pulled two right ones back for an hour. So only a node that was in line with the batches passes its hold on.
+- **Keeping the hold on disk.** It would cover a restart of all processes, but no reboot, which is when clocks are most often wrong. And it would take away the operator's way to end a hold.
+- **Losing time faster while offers run.** At half pace each offer lasts twice as long, against the promised 3%.
+- **Shifting fixed deadlines by the offset.** Clients and restores that take `@T` from batch time would be shifted twice, and a repeat would have other bytes.
+
+## What is left
+
+If batch time has got ahead and offers run without a pause, it still takes 32 times the error to return, and fixed deadlines come early meanwhile. The status and an alert say so.
+To end that at once, the cells would have to keep durations and fixed deadlines apart, so that the first could be moved.
+
+**Tests.** `crates/testing/sim/tests/clocks.rs`, and those in `sequencer/src/calendar.rs`.
