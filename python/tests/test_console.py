@@ -6,7 +6,7 @@ import shutil
 import signal
 from collections.abc import Iterator
 from pathlib import Path
-from urllib.parse import quote
+from urllib.parse import quote, urljoin
 
 import pytest
 import urllib3
@@ -248,7 +248,7 @@ def test_a_release_that_a_proxy_has_held_does_not_end_a_later_booking(
     press_where_the_pointer_is(page)
     expect(outcome).to_have_text("Booked load 1 on carrier 41.")
     page.on("dialog", lambda dialog: dialog.accept())
-    page.route("**/updates", hold, times=1)
+    page.route("**/updates?*", hold, times=1)
     page.get_by_role("button", name="Release").click()
     expect(outcome).to_contain_text("The outcome is unknown.")
     if reloads:
@@ -276,7 +276,7 @@ def test_a_release_that_a_proxy_has_held_does_not_end_another_clients_booking(pa
     expect(outcome).to_have_text("Booked load 1 on carrier 41.")
     page.on("dialog", lambda dialog: dialog.accept())
     # The first attempt to call it off fails too.
-    page.route("**/updates", hold, times=2)
+    page.route("**/updates?*", hold, times=2)
     page.get_by_role("button", name="Release").click()
     expect(outcome).to_contain_text("The outcome is unknown.")
     client.release(1, 41, 7, graph="bids")
@@ -294,8 +294,8 @@ def test_a_release_is_not_repeated_without_end_behind_a_proxy_that_drops_tickets
     press_where_the_pointer_is(page)
     expect(page.locator("#outcome")).to_have_text("Booked load 1 on carrier 41.")
     page.on("dialog", lambda dialog: dialog.accept())
-    page.route("**/updates", drop_ticket)
-    page.route("**/updates", lambda route: route.fulfill(status=504, body="timed out"), times=1)
+    page.route("**/updates?*", drop_ticket)
+    page.route("**/updates?*", lambda route: route.fulfill(status=504, body="timed out"), times=1)
     page.get_by_role("button", name="Release").click()
     expect(page.locator("#outcome")).to_contain_text("The outcome is unknown.")
 
@@ -332,11 +332,11 @@ def test_an_offer_whose_answer_was_lost_can_still_be_confirmed(page: Page, clien
     aim_at_booking_carrier_41(page, client)
     outcome = page.locator("#outcome")
     page.get_by_label("For how many seconds").fill("600")
-    page.route("**/claims", lose_a_grant)
+    page.route("**/claims?graph_id=*", lose_a_grant)
     press_where_the_pointer_is(page)
     expect(outcome).to_contain_text("The outcome is unknown.")
     expect(option(page, 41).get_by_role("button")).to_have_text("Release")
-    page.unroute("**/claims")
+    page.unroute("**/claims?graph_id=*")
     outcome.get_by_role("button", name="Offer again").click()
     outcome.get_by_role("button", name="Confirm").click()
     expect(outcome).to_have_text("Booked load 1 on carrier 41.")
@@ -394,6 +394,7 @@ def test_each_further_loss_of_a_node_is_explained(page: Page, cluster: Cluster, 
     problems = page.locator("#problems")
     cluster.signal(signal.SIGKILL, 4)
     expect(problems).to_contain_text("Node 4 does not answer. The others have taken over")
+    expect(problems.locator("code").first).to_have_text("roundhouse up")
     expect(page.locator("#grids > div", has_text="down").locator(".node")).to_have_text(["4"])
     cluster.signal(signal.SIGKILL, 2)
     expect(problems).to_contain_text("one more loss stops all writes")
@@ -402,6 +403,8 @@ def test_each_further_loss_of_a_node_is_explained(page: Page, cluster: Cluster, 
     cluster.signal(signal.SIGKILL, 0)
     expect(problems).to_contain_text(re.compile(r"This gateway does not answer. The figures below are from \d"))
     expect(problems.get_by_role("link")).to_have_text([node["http"] for node in cluster.nodes[1:3]])
+    find(page, "7")
+    expect(problems.get_by_role("link").first).to_have_attribute("href", re.compile("#left/7$"))
     expect(page.locator("section:not(.stale, #terms, #welcome)")).to_have_count(0)
 
 
@@ -476,7 +479,7 @@ def test_a_refusal_that_comes_during_another_look_up_names_its_pair(page: Page, 
     held: list[Route] = []
     client.set_capacities("bids", {41: 0})
     aim_at_booking_carrier_41(page, client)
-    page.route("**/claims", lambda route: route.continue_() if held else held.append(route))
+    page.route("**/claims?graph_id=*", lambda route: route.continue_() if held else held.append(route))
     press_where_the_pointer_is(page)
     find(page, "2")
     expect(page.locator("output")).to_contain_text("Load 2 has no edges")
@@ -494,7 +497,7 @@ def test_an_offer_can_be_confirmed_after_a_reload_but_not_after_its_end(page: Pa
     assert client.claim(1, 42, 7, graph="bids", ttl_ms=600_000)
     page.reload()
     page.once("dialog", lambda dialog: dialog.accept())
-    with page.expect_request("**/claims") as sent:
+    with page.expect_request("**/claims?graph_id=*") as sent:
         page.get_by_role("button", name="Confirm").click()
     assert sent.value.post_data_json == {"left": "1", "right": "42", "owner": "7", "renew": True}
     expect(page.locator("#outcome")).to_have_text("Booked load 1 on carrier 42.")
@@ -548,3 +551,129 @@ def test_with_tls_and_tokens_a_booking_asks_for_a_token_that_may_write(browser: 
         page.get_by_role("button", name="Try again").click()
         expect(page.locator("#outcome")).to_have_text("Booked load 1 on carrier 41.")
     assert list(client.claims()) == [(1, 41, 7)]
+
+
+@pytest.mark.parametrize("press", ["Release", "Confirm", "Book"])
+def test_a_press_does_not_reach_a_newer_graph_of_the_same_name(page: Page, client: Client, press: str) -> None:
+    def offer() -> None:
+        client.insert("bids", [(1, 41, 900)], create="matching")
+        assert press == "Book" or client.claim(1, 41, 7, graph="bids", ttl_ms=600_000)
+
+    def replace_graph(route: Route) -> None:
+        client.drop_graph("bids")
+        offer()
+        saved.append(saved_updates())
+        route.continue_()
+
+    def saved_updates() -> int:
+        return int(urllib3.request("GET", urljoin(page.url, "/v1/graphs/bids/state")).json()["saved_updates"])
+
+    saved: list[int] = []
+    offer()
+    page.goto("/?matching=bids#left/1")
+    page.get_by_label("Who books").fill("7")
+    page.on("dialog", lambda dialog: dialog.accept())
+    page.route(re.compile(r"/updates|/claims(\?graph_id.*)?$"), replace_graph, times=1)
+    page.get_by_role("button", name=press).click()
+    expect(page.locator("#outcome")).to_contain_text("Nothing was done: the graph that was shown has been dropped.")
+    await_refresh(page)
+    expect(page.locator("#outcome")).to_contain_text("Nothing was done")
+    assert saved == [saved_updates()]
+
+
+def test_a_carrier_beyond_the_explained_options_can_be_booked(page: Page, client: Client) -> None:
+    client.insert("bids", [(1, TOP - at, 900 - at) for at in range(10)])
+    page.goto("/?matching=bids#left/1")
+    page.get_by_label("Who books").fill("7")
+    page.get_by_role("button", name="More options").click()
+    expect(page.locator("#options tbody tr")).to_have_count(10)
+    expect(page.locator("#more")).to_be_hidden()
+    option(page, TOP - 9).get_by_role("button").click()
+    expect(option(page, TOP - 9)).to_contain_text("1 (claimed by 7)")
+    assert list(client.claims(graph="bids")) == [(1, TOP - 9, 7)]
+
+
+def test_a_route_graph_without_a_ranking_says_why(browser: Browser, start: Start) -> None:
+    manual = start(1, "--manual-batches")
+    with browser.new_page() as page, manual.client() as client:
+        page.goto(f"http://{manual.nodes[0]['http']}/")
+        note = page.locator("#depots .note")
+        expect(note).to_have_text("The route graph is empty.")
+        client.insert("routes", [(1, 2)])
+        expect(note).to_have_text("The first ranking is being computed.")
+        client.close_batch()
+        expect(note).to_contain_text("every score is 0")
+
+
+def test_a_graph_with_costs_shows_its_quality_and_no_price_beyond_its_scale(page: Page, client: Client) -> None:
+    client.create_graph("fares", "matching", objective="min_cost", decimals=2)
+    client.insert("fares", [(1, 40, 10.5), (1, 41, 20), (2, 40, 11), (2, 41, 40), (3, 40, 99.99)])
+    page.goto("/?matching=fares#left/1")
+    expect(page.locator("#options tbody td:nth-child(5)")).to_have_text(["a whole pair"] * 2)
+    expect(page.locator("#size .note")).to_have_text(re.compile(r"cost 31 · 15.5 a pair · .*(best|bound)"))
+
+
+def test_what_is_said_of_a_claim_follows_what_others_do_to_it(page: Page, client: Client) -> None:
+    aim_at_booking_carrier_41(page, client)
+    outcome = page.locator("#outcome")
+    press_where_the_pointer_is(page)
+    expect(page.locator("output")).to_contain_text("as a firm booking")
+    expect(page.get_by_role("button", name="Confirm")).to_have_count(0)
+    client.release(1, 41, 7, graph="bids")
+    expect(outcome).to_have_text("The booking of load 1 on carrier 41 has ended.")
+
+    page.get_by_label("For how many seconds").fill("10")
+    option(page, 42).get_by_role("button").click()
+    expect(outcome).to_contain_text("Offered")
+    assert client.claim(1, 42, 7, graph="bids")
+    expect(outcome).to_have_text("The offer of load 1 on carrier 42 has been confirmed.")
+
+
+@pytest.mark.parametrize("width", [390, 1280])
+def test_a_long_depots_name_stays_within_the_page(page: Page, client: Client, width: int) -> None:
+    client.insert("lanes", [("a", "GATE_" * 20), ("GATE_" * 20, "b")], create="betweenness")
+    page.set_viewport_size({"width": width, "height": 800})
+    page.goto("/?betweenness=lanes")
+    expect(page.locator("#depots tbody tr")).to_have_count(1)
+    assert page.locator("html").evaluate("it => it.scrollWidth") <= width
+
+
+def test_the_first_steps_stay_until_the_last_is_taken(page: Page, client: Client) -> None:
+    page.goto("/")
+    expect(page.locator("#welcome")).to_be_visible()
+    client.insert("compat", [(1, 40)])
+    expect(page.locator("#rate .note")).to_have_text("1 saved in all")
+    page.get_by_role("link", name="look up load 1").click()
+    expect(page.locator("#welcome")).to_be_hidden()
+
+
+def test_a_name_that_is_sought_among_numbers_leads_to_the_graph_that_has_it(page: Page, client: Client) -> None:
+    client.insert("offers", [("steel", "Acme")], create="matching")
+    client.insert("compat", [(1, 40)])
+    page.goto("/#left/steel")
+    expect(page.locator("#elsewhere")).to_be_visible()
+    expect(page.locator("#lookup")).not_to_contain_class("stale")
+    page.locator("#elsewhere").get_by_role("link", name="offers").click()
+    expect(page.locator("output")).to_contain_text("Load steel goes with carrier Acme")
+
+
+def test_back_returns_to_the_last_look_up(page: Page) -> None:
+    page.goto("/")
+    for load in "12":
+        find(page, load)
+    page.go_back()
+    expect(page.locator("output")).to_contain_text(re.compile("Load 1 has no edges .* retired"))
+
+
+def test_the_keyboard_keeps_its_place_and_a_wrong_owner_is_explained(page: Page, client: Client) -> None:
+    aim_at_booking_carrier_41(page, client)
+    outcome, owner = page.locator("#outcome"), page.get_by_label("Who books")
+    owner.fill(str(TOP + 1))
+    owner.press("Enter")
+    expect(outcome).to_contain_text("Press Book")
+    option(page, 41).get_by_role("button").press("Enter")
+    expect(outcome).to_have_text(f"An owner is a number up to {TOP}.")
+    owner.fill("7")
+    option(page, 41).get_by_role("button").press("Enter")
+    expect(option(page, 41).get_by_role("button")).to_have_text("Release")
+    expect(option(page, 41)).to_be_focused()

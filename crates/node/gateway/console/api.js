@@ -2,7 +2,7 @@
 
 const TIMEOUT_MS = 2500;
 /** A field with numbers for ids. Other strings match too, so that nothing is looked for inside a text id. */
-const IDS = /("(?:left|lefts|right|vertex|owner)":(?:\d+|\[[\d,]*\]))|"(?:[^"\\]|\\.)*"/g;
+const IDS = /("(?:left|lefts|right|src|dst|vertex|owner)":(?:\d+|\[[\d,]*\]))|"(?:[^"\\]|\\.)*"/g;
 
 /** A route's JSON, an error's too. */
 export const get = (path) => read(path, (text) => JSON.parse(text), TIMEOUT_MS);

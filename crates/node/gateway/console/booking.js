@@ -1,10 +1,13 @@
 // Booking and releasing a pair, and saying what came of it.
 
-import { getLines, getWithIds, lastSegment } from "/api.js";
-import { $, element, spelt } from "/page.js";
+import { get, getLines, getWithIds, lastSegment } from "/api.js";
+import { $, element, setText, spelt } from "/page.js";
 
 const TIMEOUT_MS = 35000;
 const RETRY_MS = 1000;
+/** A result shows the end of an offer within this time. */
+const EXPIRY_MS = 2000;
+const OWNER_MAX = 2n ** 64n - 1n;
 const TICKET = "Roundhouse-Ticket";
 const REASONS = {
   no_edge: "the edge no longer exists",
@@ -23,6 +26,7 @@ let lastWrite = Promise.resolve();
 let turn = 0;
 
 const inWords = ({ left, right }) => `load ${spelt(left)} on carrier ${spelt(right)}`;
+const routeOf = (graph, rest) => `/v1/graphs/${graph.name}/${rest}`;
 const pause = () => new Promise((resolve) => setTimeout(resolve, RETRY_MS));
 const button = (label, onclick) => Object.assign(element("button", "", label), { onclick });
 
@@ -32,47 +36,72 @@ const button = (label, onclick) => Object.assign(element("button", "", label), {
  */
 export function book(graph, left, right) {
   if (!form.reportValidity()) return;
+  if (BigInt(form.owner.value) > OWNER_MAX) return say(`An owner is a number up to ${OWNER_MAX}.`);
   const [pair, seconds] = [{ left, right, owner: form.owner.value.trim() }, form.seconds.valueAsNumber];
   const attempt = async () => {
     const [tell, again] = [tellerOf(pair), button(seconds ? "Offer again" : "Try again", attempt)];
     const grant = await claim(graph, { ...pair, ...(seconds && { ttl_ms: 1000 * seconds }) }, tell, again);
     if (!grant) return;
-    if (!seconds) return tell(`Booked ${inWords(pair)}.`);
+    if (!seconds) return showBooking(graph, pair, grant, tell);
     const confirmation = button("Confirm", () => confirmOffer(graph, pair));
     const notice = element("span", "", `Offered load ${spelt(left)} to carrier ${spelt(right)} for ${seconds} s. `, confirmation);
     tell(notice);
-    awaitEnd(graph, pair, grant.batch, notice);
+    follow(graph, pair, grant, notice, seconds);
   };
   return attempt();
 }
 
 async function confirmOffer(graph, pair) {
   const [tell, again] = [tellerOf(pair), button("Confirm", () => confirmOffer(graph, pair))];
-  if (await claim(graph, { ...pair, renew: true }, tell, again)) tell(`Booked ${inWords(pair)}.`);
+  const grant = await claim(graph, { ...pair, renew: true }, tell, again);
+  if (grant) showBooking(graph, pair, grant, tell);
 }
 
-/** Has an offer's `notice` say when it has ended. */
-async function awaitEnd(graph, pair, batch, notice) {
-  while (notice.isConnected) {
-    const now = await getWithIds(`/v1/graphs/${graph}/matching/left/${lastSegment(pair.left)}min_batch=${batch}`);
-    const hasEnded = !now.error && (now.right !== pair.right || now.owner !== `${BigInt(pair.owner)}`);
-    if (hasEnded) return notice.replaceWith(`The offer of ${inWords(pair)} has ended.`);
-    await pause();
+function showBooking(graph, pair, grant, tell) {
+  const notice = element("span", "", `Booked ${inWords(pair)}.`);
+  tell(notice);
+  follow(graph, pair, grant, notice);
+}
+
+/** Whether the owner holds the pair in `batch` or later, or nothing if that cannot be read. */
+async function holds(graph, pair, batch) {
+  const now = await getWithIds(routeOf(graph, `matching/left/${lastSegment(pair.left)}min_batch=${batch}`));
+  return now.error ? undefined : now.right === pair.right && now.owner === `${BigInt(pair.owner)}`;
+}
+
+/** A claim does not say whether it is an offer. But it is none if it is still held when its graph has no deadline. */
+export async function isFirm(graph, pair, batch) {
+  const { error, has_deadlines: hasDeadlines, unpublished_updates: unpublished } = await get(routeOf(graph, "state"));
+  return !error && !hasDeadlines && unpublished === 0 && (await holds(graph, pair, batch)) === true;
+}
+
+/** Keeps the `notice` of a booking, or of an offer for so many `seconds`, true while others change the claim. */
+async function follow(graph, pair, { batch }, notice, seconds) {
+  const dueMs = performance.now() + 1000 * seconds + EXPIRY_MS;
+  for (let kind = seconds ? "offer" : "booking"; notice.isConnected; await pause()) {
+    const [isDue, isHeld] = [performance.now() > dueMs, await holds(graph, pair, batch)];
+    if (isHeld === false) return notice.replaceWith(`The ${kind} of ${inWords(pair)} has ended.`);
+    if (!isHeld || kind === "booking") continue;
+    if (await isFirm(graph, pair, batch)) {
+      setText(notice, `The offer of ${inWords(pair)} has been confirmed.`);
+      kind = "booking";
+    } else if (isDue) {
+      setText(notice, `The offer's ${seconds} s have passed, and owner ${pair.owner} still holds ${inWords(pair)}.`);
+    }
   }
 }
 
-/** A claim does not say whether it is an offer, so any may be confirmed. */
-export function showConfirmation(graph, { left, right, owner }) {
-  form.confirmation.hidden = !owner;
+/** Shows the button that confirms the claim of `pair`, if there is one that may be an offer. */
+export function showConfirmation(graph, pair) {
+  form.confirmation.hidden = !pair;
   form.confirmation.onclick = () => {
-    const pair = { left, right, owner };
-    if (confirm(`Confirm owner ${owner}'s offer of ${inWords(pair)}?`)) confirmOffer(graph, pair);
+    if (confirm(`Confirm owner ${pair.owner}'s offer of ${inWords(pair)}?`)) confirmOffer(graph, pair);
   };
 }
 
 /** Its outcome if it was granted. If not, the reason has been shown. */
 async function claim(graph, fields, tell, again) {
-  const outcome = await post(`/v1/graphs/${graph}/matching/claims`, JSON.stringify(fields), tell, again);
+  const outcome = await post(graph, "matching/claims", JSON.stringify(fields), tell, again);
   if (outcome?.granted === false) tell(`Refused: ${REASONS[outcome.reason] ?? outcome.reason}.`);
   return outcome?.granted && outcome;
 }
@@ -82,7 +111,7 @@ export async function release(graph, left, right, owner) {
   const pair = inWords({ left, right });
   if (!confirm(`Release owner ${owner}'s claim of ${pair}?`)) return;
   const tell = tellerOf({ left, right });
-  const read = (query) => getLines(`/v1/graphs/${graph}/matching/claims?owner=${owner}${query}`, TIMEOUT_MS);
+  const read = (query) => getLines(routeOf(graph, `matching/claims?owner=${owner}${query}`), TIMEOUT_MS);
   const field = (id) => (/[",]/.test(id) ? `"${id.replaceAll('"', '""')}"` : id);
   const isHeld = ({ lines }) => lines.includes([left, right, owner].map(field).join(","));
   tell("Waiting…");
@@ -90,7 +119,7 @@ export async function release(graph, left, right, owner) {
   if (before.error) return tell(`The release was not sent: ${before.error.message}.`);
   if (!isHeld(before)) return tell(`Nothing was released: owner ${owner} no longer holds ${pair}.`);
   const body = JSON.stringify({ updates: [{ op: "release", src: left, dst: right, owner }] });
-  const receipt = await post(`/v1/graphs/${graph}/updates`, body, tell);
+  const receipt = await post(graph, "updates", body, tell);
   if (!receipt) return;
   const after = await read(`&min_batch=${receipt.batch}&wait_ms=30000`);
   if (after.error) return tell(`The release is saved, but its outcome is unknown: ${after.error.message}.`);
@@ -98,7 +127,9 @@ export async function release(graph, left, right, owner) {
 }
 
 /** The answer, or nothing once the reason has been shown with the button to try `again`. The browser's own password may only read. */
-async function post(path, body, tell, again = "") {
+async function post(graph, route, body, tell, again = "") {
+  // The name may have passed to another graph since this one was shown.
+  const path = routeOf(graph, `${route}?graph_id=${graph.identity}`);
   const token = form.token.value.trim();
   const headers = { "Content-Type": "application/json", ...(token && { Authorization: `Bearer ${token}` }) };
   tell("Waiting…");
@@ -135,7 +166,8 @@ async function attemptPost(path, headers, body, tell, again) {
     if (response.ok) return { isKnown: true, answer };
     if (response.status < 500 || response.status === 507) {
       form.token.hidden &&= ![401, 403].includes(response.status);
-      tell(`${answer.error.message} `, again);
+      if (answer.error.code === "not_found") tell(element("span", "of-dropped", "Nothing was done: the graph that was shown has been dropped."));
+      else tell(`${answer.error.message} `, again);
       return { isKnown: true };
     }
   } catch {
@@ -166,6 +198,12 @@ export function say(text) {
   $("#outcome").textContent = text;
 }
 
+/** Takes back what was said of a graph that has gone, except that a press has come too late for it. */
+export function forgetGraph() {
+  turn += 1;
+  $("#outcome").replaceChildren(...$("#outcome").querySelectorAll(".line:has(.of-dropped)"));
+}
+
 /** What says how a press on `pair` goes. Once the user has moved on, it names the pair, and leaves what is said of others. */
 function tellerOf(pair) {
   say("");
@@ -177,3 +215,4 @@ function tellerOf(pair) {
 }
 
 form.addEventListener("submit", (event) => event.preventDefault());
+form.owner.addEventListener("keydown", ({ key }) => key === "Enter" && say("Press Book beside the option that you want."));

@@ -5,7 +5,7 @@ import { showHealth } from "/health.js";
 import { clearLookUp, lookUp, onNewLookUp } from "/lookup.js";
 import { showNodes } from "/nodes.js";
 import { notePlace } from "/options.js";
-import { $, count, element, keyedChildren, setText, spelt } from "/page.js";
+import { $, count, element, keyedChildren, setText, showLinks, spelt } from "/page.js";
 
 const POLL_MS = 500;
 const SAMPLES_MAX = 120;
@@ -15,10 +15,15 @@ const DEADLINE_MS = { matching: 2000, betweenness: 30000 };
 const RATE_POLLS = 5;
 /** A name may have come to another measure, so the graphs are listed this often. */
 const MEASURES_MS = 5000;
+const LINKS_MAX = 8;
 const QUERY = new URLSearchParams(location.search);
 /** The graph of each measure that the cards show. It is kept in the address, so that it can be sent as a link. */
 const SHOWN = { matching: QUERY.get("matching") ?? "compat", betweenness: QUERY.get("betweenness") ?? "routes" };
 const route = (measure) => `/v1/graphs/${encodeURIComponent(SHOWN[measure])}/${measure}`;
+
+/** A look-up that is refused in these ways says nothing about the cluster. */
+const REFUSALS = ["not_found", "bad_request"];
+const addressWith = (measure, name) => `?${new URLSearchParams({ ...SHOWN, [measure]: name })}`;
 
 const amount = (number) => number.toLocaleString("en", { maximumFractionDigits: 6 });
 const sum = (numbers) => numbers.reduce((total, more) => total + more, 0);
@@ -59,6 +64,7 @@ function show(card, figure, note) {
 function newlySaved(status) {
   const [before, now] = [savedCounts, new Map(Object.entries(status.saved_updates))];
   savedCounts = now;
+  if ([...now].some(([name, saved]) => saved < before?.get(name))) measuresDueMs = 0;
   const gain = ([name, saved]) => (saved >= before.get(name) ? saved - before.get(name) : 0);
   return before ? sum([...now].map(gain)) : 0;
 }
@@ -77,13 +83,20 @@ function takeSample(status, matching) {
   return samples.at(-1);
 }
 
-/** A cluster that has never been written to says how to begin. */
+/** A cluster that has never been written to says how to begin, until the last step has been taken. */
 function showFirstStep({ leader, saved_updates: saved }) {
   if (!Number.isInteger(leader)) return;
-  $("#welcome").hidden = sum(Object.values(saved)) > 0;
+  $("#welcome").hidden = sum(Object.values(saved)) > 0 && ($("#welcome").hidden || location.hash !== "");
   const graph = `${location.origin}/v1/graphs/${encodeURIComponent(SHOWN.matching)}`;
   const creation = Object.hasOwn(saved, SHOWN.matching) ? "" : `curl -X PUT -d '{"measure": "matching"}' ${graph}\n`;
   setText($("#welcome pre"), `${creation}curl -H 'Content-Type: text/csv' -d 'insert,1,40' ${graph}/updates`);
+}
+
+/** Points to the other matchings that have been written to, if this one never was, or takes no such id. */
+function showElsewhere({ saved_updates: saved = {} }, { error }) {
+  const names = Object.keys(saved).filter((name) => saved[name] > 0 && measures.get(name) === "matching" && name !== SHOWN.matching);
+  showLinks($("#elsewhere span"), names.slice(0, LINKS_MAX), (name) => addressWith("matching", name));
+  $("#elsewhere").hidden = names.length === 0 || (saved[SHOWN.matching] > 0 && !REFUSALS.includes(error?.code));
 }
 
 /** Marks the cards whose figures may be old: updates are overdue, the gateway is behind, or the last read has failed and left them as they were. */
@@ -97,9 +110,15 @@ function markStale(status, answers) {
     const isLate = !isKnown || status.waiting_ms[SHOWN[measure]] > deadlineMs;
     for (const card of document.querySelectorAll(`.of-${measure}`)) {
       const { error, batch } = answers[card.id] ?? answers[measure] ?? {};
-      card.classList.toggle("stale", isLate || batch < published[SHOWN[measure]] || (Boolean(error) && error.code !== "not_found"));
+      card.classList.toggle("stale", isLate || batch < published[SHOWN[measure]] || (Boolean(error) && !REFUSALS.includes(error.code)));
     }
   }
+}
+
+/** With costs, a gap of over one unmatched load is mostly about how many pairs there are, and says little of what they cost. */
+function qualityOfCosts(gap, share) {
+  if (gap <= 0) return "proved the best";
+  return gap < graph?.unmatchedCost ? `at most ${amount(Number(gap.toFixed(graph.decimals)))} above the best` : `${share}, which is mostly about the number of pairs`;
 }
 
 function showFigures({ freshnessMs, rate, saved, error, batch, rounds, size, weight, cost, claimed, upper_bound: bound, edges }) {
@@ -110,13 +129,13 @@ function showFigures({ freshnessMs, rate, saved, error, batch, rounds, size, wei
     for (const card of ["#rounds", "#size"]) show(card, "–", `There is no matching ${SHOWN.matching}: choose a graph below.`);
   } else if (!error) {
     show("#rounds", rounds, `${SHOWN.matching} · batch ${count(batch)} · ${count(edges)} edges`);
+    const share = `${Math.floor(1000 * (weight / bound) + 1e-12) / 10}% of the proved bound`;
     const quality = bound > 0
-      ? `${Math.floor(1000 * (weight / bound) + 1e-12) / 10}% of the proved bound, ${amount(bound)}`
+      ? cost === undefined ? `${share}, ${amount(bound)}` : qualityOfCosts(bound - weight, share)
       : edges === 0 ? "the graph has no edges yet" : "no pair is possible";
-    // With costs, the bound is mostly about how many pairs there are, and says little of what they cost.
     const notes = cost === undefined
       ? [weight !== size && `weight ${amount(weight)}`, quality]
-      : [`cost ${amount(cost)}`, size > 0 && `${amount(Math.round((100 * cost) / size) / 100)} a pair`];
+      : [`cost ${amount(cost)}`, size > 0 && `${amount(Math.round((100 * cost) / size) / 100)} a pair`, quality];
     show("#size", count(size), [...notes, claimed > 0 && `${count(claimed)} claimed`].filter(Boolean).join(" · "));
   }
   chart("#freshness", (sample) => sample.freshnessMs, () => DEADLINE_MS.matching);
@@ -133,7 +152,7 @@ function showGraphs(status) {
   keyedChildren($("#graphs tbody"), names, newRow).forEach((row, place) => {
     const [name, link] = [names[place], row.querySelector("a")];
     const measure = measures.get(name) ?? "";
-    link.href = measure in SHOWN ? `?${new URLSearchParams({ ...SHOWN, [measure]: name })}` : `/v1/graphs/${name}/${measure}`;
+    link.href = measure in SHOWN ? addressWith(measure, name) : `/v1/graphs/${name}/${measure}`;
     link.ariaCurrent = SHOWN[measure] === name;
     const freshness = `${count(Math.max(status.waiting_ms[name], status.freshness_ms[name]))} ms`;
     const memory = `${(status.memory_bytes[name] / 2 ** 20).toFixed(1)} MiB`;
@@ -158,7 +177,7 @@ async function learnMeasures(status) {
   if (graphs) measures = new Map(graphs.map(({ name, measure }) => [name, measure]));
 }
 
-function showDepots({ error, batch, vertices, error_bound: bound, rough, top }) {
+function showDepots({ error, batch, vertices, error_bound: bound, rough, top }, status) {
   if (error?.code === "not_found") {
     $("#depots tbody").replaceChildren();
     return setText($("#depots .note"), `There is no route graph ${SHOWN.betweenness}: choose a graph below.`);
@@ -170,7 +189,10 @@ function showDepots({ error, batch, vertices, error_bound: bound, rough, top }) 
   const warning = rough ? " · rough: the ranking may say little" : "";
   const exactness = bound > 0 ? `within ${bound.toPrecision(2)}${warning}` : "exact";
   $("#depots .note").classList.toggle("rough", rough);
-  setText($("#depots .note"), vertices === 0 ? "The route graph is empty." : `batch ${count(batch)} · ${count(vertices)} depots · ${exactness}`);
+  const isComing = status.waiting_ms?.[SHOWN.betweenness] > 0 || status.published?.[SHOWN.betweenness] > batch;
+  const emptiness = isComing ? "The first ranking is being computed." : "The route graph is empty.";
+  const zeros = top.length === 0 ? " · every score is 0: no shortest route was found to pass through a depot" : "";
+  setText($("#depots .note"), vertices === 0 ? emptiness : `batch ${count(batch)} · ${count(vertices)} depots · ${exactness}${zeros}`);
   const newRow = (vertex) => element("tr", "", ...["", spelt(vertex), ""].map((text) => element("td", "", text)));
   const rows = keyedChildren($("#depots tbody"), top.map(({ vertex }) => vertex), newRow);
   rows.forEach((row, place) => {
@@ -180,15 +202,16 @@ function showDepots({ error, batch, vertices, error_bound: bound, rough, top }) 
 }
 
 /** Forgets what was shown of an earlier graph of the matching's name. */
-function noteGraph({ error, identity, ids }) {
+function noteGraph({ error, identity, ids, objective, unmatched_cost: unmatchedCost, decimals = 0 }) {
   if ((error && error.code !== "not_found") || (graph && graph.identity === identity)) return;
-  graph = { name: encodeURIComponent(SHOWN.matching), identity, hasTextIds: ids === "text" };
+  graph = { name: encodeURIComponent(SHOWN.matching), identity, hasTextIds: ids === "text", hasCosts: objective === "min_cost", unmatchedCost, decimals };
+  measuresDueMs = 0;
   samples.splice(0, samples.length, ...samples.map(({ atMs, saved, seen, rate }) => ({ atMs, saved, seen, rate })));
   clearLookUp();
 }
 
 /** The first figures make the cards above taller, and would move the options. */
-const refreshLookUp = async () => (graph && samples.length > 0 ? lookUp(graph, samples.at(-1).cost !== undefined) : {});
+const refreshLookUp = async () => (graph && samples.length > 0 ? lookUp(graph) : {});
 
 async function refresh() {
   const [status, matching, layout, depots, definition, found] = await Promise.all([
@@ -203,7 +226,8 @@ async function refresh() {
   markStale(status, { matching, betweenness: depots, lookup: found });
   showFigures(takeSample(status, matching));
   showNodes(layout, Object.values(SHOWN));
-  showDepots(depots);
+  showDepots(depots, status);
+  showElsewhere(status, found);
   showGraphs(status);
   learnMeasures(status);
   if (samples.length === 1) await refreshLookUp();

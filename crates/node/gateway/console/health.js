@@ -1,6 +1,6 @@
 // How the cluster is doing, in words: what is wrong, what that means, and what would help.
 
-import { $, count, element, keyedChildren, mebibytes, setText } from "/page.js";
+import { $, count, element, keyedChildren, mebibytes, setText, showLinks } from "/page.js";
 
 /** These problems come by the dozen, and mend themselves. */
 const ROUTINE = /^(cell |relay |the checkpoint of cell |log node \d+ is silent|and \d+ more$)/;
@@ -29,10 +29,10 @@ export function showHealth(status, { nodes }) {
     (down > 0 || gateways.length > 1) && status.single_point_of_failure,
     ...(status.warnings ?? []),
   ].filter(Boolean).map((text) => text[0].toUpperCase() + text.slice(1).replace(/\.?$/, "."));
-  const item = (text) => element("li", "", text);
+  const item = (text) => element("li", "", ...text.split("`").map((part, at) => (at % 2 ? element("code", "", part) : part)));
   keyedChildren($("#problems > ul"), sentences, item);
   keyedChildren($("#problems details ul"), routine, item);
-  keyedChildren($("#others span"), gateways, linkTo);
+  showLinks($("#others span"), gateways, (address) => `//${address}/${location.search}`);
   $("#problems details").hidden = routine.length === 0;
   $("#others").hidden = isKnown || gateways.length === 0;
   $("#problems").hidden = sentences.length + routine.length === 0;
@@ -43,15 +43,11 @@ function describeLoss({ silent, healthy }) {
   return [
     silent.length === 1 ? `node ${named} does not answer.` : `nodes ${named} do not answer.`,
     healthy ? "The others have taken over, and all saved data has its replicas." : "Lose no further disk until the cluster is healthy.",
-    "Start a stopped node again. If it is gone for good, run `roundhouse drain` for a worker, or `roundhouse replace` for a log node",
+    "Start a stopped node again, as with `roundhouse up`. If it is gone for good, run `roundhouse drain` for a worker, or `roundhouse replace` for a log node",
   ].join(" ");
 }
 
 function describeSilence({ error }) {
   const cause = error ? error.message : "this gateway runs, but the data is out of its reach, and it takes no writes";
   return lastContact ? `${cause}. The figures below are from ${lastContact.toLocaleTimeString()}` : cause;
-}
-
-function linkTo(address) {
-  return Object.assign(element("a", "", address), { href: `//${address}/${location.search}` });
 }

@@ -1,13 +1,16 @@
 // Looking up the load or the carrier that the address names. It is kept there, so that a look-up can be sent as a link.
 
 import { getWithIds, lastSegment } from "/api.js";
-import { say, showConfirmation } from "/booking.js";
+import { forgetGraph, isFirm, say, showConfirmation } from "/booking.js";
 import { clearOptions, hasRow, notePlace, showOptions } from "/options.js";
 import { $, count, setText, spelt } from "/page.js";
 
 /** The most partners that a gateway lists, and that a sentence names. */
 const LEFTS_MAX = 10000;
 const LOADS_NAMED_MAX = 20;
+/** How many further edges each press for more lists, and the most that a gateway does. */
+const MORE_EDGES = 50;
+const EDGES_MAX = 10000;
 
 const form = $("#lookup form");
 /** What is being looked up. Each look-up has an object of its own, so that a late answer is known for one. */
@@ -30,6 +33,15 @@ function whyUnmatched({ options }) {
   return "The carriers below have gone to other loads. Booking one takes it from a load that has not claimed it.";
 }
 
+/** The edges beyond the explained ones that have been asked for. Nothing is read about their other ends. */
+async function furtherOptions(graph, { side, more }, id, { options, degree }) {
+  if (!more || degree <= options.length) return [];
+  const limit = Math.min(options.length + more, EDGES_MAX);
+  const { edges = [] } = await getWithIds(`/v1/graphs/${graph.name}/edges?${side}=${encodeURIComponent(id)}&limit=${limit}&min_batch=0`);
+  const isNew = ({ src, dst }) => !options.some(({ left, right }) => left === src && right === dst);
+  return edges.filter(isNew).map(({ src, dst, weight }) => ({ left: src, right: dst, weight, held_by: [], isUnexplained: true }));
+}
+
 function describeCarrier({ known, right, lefts, capacity }) {
   if (lefts.length === 0) return `Carrier ${spelt(right)} ${!known ? "has no edges" : capacity === 0 ? "has a capacity of 0" : "is free"}`;
   if (lefts.length === 1) return `Load ${spelt(lefts[0])} goes with carrier ${spelt(right)}`;
@@ -45,26 +57,34 @@ async function otherPairs({ right, lefts, options }, read) {
 }
 
 /** Shows the vertex, if there is one, and returns the `batch` of that or the `error`. */
-export async function lookUp(graph, hasCosts) {
+export async function lookUp(graph) {
   const asked = wanted;
   if (!asked) return {};
   const read = (side, id, more = "") => getWithIds(`/v1/graphs/${graph.name}/matching/${side}/${lastSegment(id)}min_batch=0${more}`);
-  const isLoad = asked.side === "left";
-  const found = await read(asked.side, graph.hasTextIds ? asked.id : asked.id.trim(), "&explain=true");
-  const pairs = isLoad || found.error ? [found].filter(({ right }) => right !== null) : await otherPairs(found, read);
+  const [isLoad, id] = [asked.side === "left", graph.hasTextIds ? asked.id : asked.id.trim()];
+  const found = await read(asked.side, id, "&explain=true");
+  const { batch, left, right, owner, degree, options } = found;
+  const [pairs, further, isBooked] = await Promise.all([
+    isLoad || found.error ? [found].filter(({ right }) => right !== null) : otherPairs(found, read),
+    found.error ? [] : furtherOptions(graph, asked, id, found),
+    owner && isFirm(graph, found, batch),
+  ]);
   if (asked !== wanted) return {};
-  const [{ batch, owner, degree, options }, error] = [found, pairs.find((pair) => pair.error)?.error];
+  const error = pairs.find((pair) => pair.error)?.error;
   if (error) {
     if (error.code === "not_found") clearOptions();
     setText($("#lookup output"), error.message);
   } else {
-    showOptions(graph.name, asked.side, options, pairs);
-    showConfirmation(graph.name, found);
+    const listed = [...options, ...further];
+    showOptions(graph, asked.side, listed, pairs);
+    showConfirmation(graph, owner && !isBooked && { left, right, owner });
+    $("#more").hidden = listed.length >= Math.min(degree, EDGES_MAX);
     setText($("#lookup output"), [
       `${isLoad ? describeLoad(found) : describeCarrier(found)} at batch ${count(batch)}.`,
-      isLoad && found.right === null && options.length > 0 && whyUnmatched(found),
-      owner && `Owner ${owner} has claimed it, as a booking or as an offer that may run out.`,
-      degree > options.length && `The options are the ${options.length} ${hasCosts ? "cheapest" : "heaviest"} of its ${count(degree)} edges.`,
+      !found.known && "It may be unknown or retired, or its edges may have been removed or blocked.",
+      isLoad && right === null && options.length > 0 && further.length === 0 && whyUnmatched(found),
+      owner && `Owner ${owner} has claimed it, as ${isBooked ? "a firm booking" : "a booking or as an offer that may run out"}.`,
+      degree > listed.length && `The options are the ${listed.length} ${graph.hasCosts ? "cheapest" : "heaviest"} of its ${count(degree)} edges.`,
     ].filter(Boolean).join(" "));
   }
   notePlace();
@@ -75,7 +95,7 @@ export async function lookUp(graph, hasCosts) {
 export function clearLookUp() {
   wanted &&= { ...wanted };
   clearOptions();
-  say("");
+  forgetGraph();
   setText($("#lookup output"), "");
 }
 
@@ -86,13 +106,19 @@ export function onNewLookUp(refresh) {
     // Unlike `decodeURIComponent`, this takes a stray `%` as it stands.
     const id = new URLSearchParams(`id=${encoded.replace(/[+&]/g, encodeURIComponent)}`).get("id");
     [wanted, form.side.value, form.vertex.value] = [side && { side, id }, side ?? "left", id];
+    say("");
     clearLookUp();
     refresh();
   };
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    history.replaceState(null, "", `#${form.side.value}/${encodeURIComponent(form.vertex.value)}`);
+    const address = new URL(`#${form.side.value}/${encodeURIComponent(form.vertex.value)}`, location);
+    if (address.href !== location.href) history.pushState(null, "", address);
     begin();
+  });
+  $("#more").addEventListener("click", () => {
+    wanted = { ...wanted, more: (wanted.more ?? 0) + MORE_EDGES };
+    refresh();
   });
   addEventListener("hashchange", begin);
   begin();

@@ -15,6 +15,8 @@ import { $, element, setText, spelt } from "/page.js";
 const STRUCK_OUT_MS = 5000;
 /** A press this soon after the table has moved, or its row has gone to a new option, was aimed at something else. */
 const AIMING_MS = 1000;
+/** A price that is so many times its option's cost says nothing as a number. */
+const OFF_SCALE = 100;
 
 /** A text id may have commas, but no line break. */
 const keyOf = ({ left, right }) => `${left}\n${right}`;
@@ -30,7 +32,7 @@ let place = {};
 /** Starts a new look-up. */
 export function clearOptions() {
   body.replaceChildren();
-  table.hidden = $("#booking").hidden = true;
+  table.hidden = $("#booking").hidden = $("#more").hidden = true;
   place = {};
 }
 
@@ -76,18 +78,25 @@ function withPair(options, { left, right, weight, owner }) {
 
 function newRow() {
   const cells = ["action", "action", "", "", "", "", ""].map((className) => element("td", className));
-  return body.appendChild(element("tr", "", ...cells));
+  return body.appendChild(Object.assign(element("tr", "", ...cells), { tabIndex: -1 }));
 }
 
-function showOption(row, graph, side, { left, right, weight, price, capacity, held_by: holders, held_by_more: hasMore }) {
+/** With costs, losing a pair is priced at about the cost of an unmatched load, which may be beyond all scale. */
+function priceInWords({ unmatchedCost }, price, cost) {
+  return price > unmatchedCost / 2 && price > OFF_SCALE * Math.max(cost, 1) ? "a whole pair" : price?.toFixed(2) ?? "";
+}
+
+function showOption(row, graph, side, { left, right, weight, price, capacity, held_by: holders, held_by_more: hasMore, isUnexplained }) {
   const holder = (pair) => spelt(side === "left" ? pair.left : pair.right) + (pair.claimed ? ` (claimed by ${pair.owner})` : "");
-  const heldBy = holders.length === 0 ? "nobody" : holders.map(holder).join(", ") + (hasMore && side === "left" ? ", …" : "");
-  const texts = [spelt(side === "left" ? right : left), weight, price?.toFixed(2) ?? "", capacity ?? "", heldBy];
+  const heldBy = holders.length === 0 ? (isUnexplained ? "" : "nobody") : holders.map(holder).join(", ") + (hasMore && side === "left" ? ", …" : "");
+  const texts = [spelt(side === "left" ? right : left), weight, priceInWords(graph, price, weight), capacity ?? "", heldBy];
   texts.forEach((text, at) => setText(row.cells[2 + at], text));
 
   const owner = holders.find((pair) => pair.left === left && pair.right === right)?.owner ?? null;
   const [action, old] = [`${keyOf({ left, right })}\n${owner}`, row.querySelector("button")];
   if (old?.value === action) return;
+  // The new button does not get the focus, or a second Enter would undo the first.
+  if (old === document.activeElement) row.focus({ preventScroll: true });
   old?.remove();
   const button = Object.assign(element("button", "", owner === null ? "Book" : "Release"), { value: action });
   button.onclick = () => {

@@ -34,3 +34,8 @@ export function keyedChildren(parent, keys, make) {
     return child;
   });
 }
+
+/** Gives `parent` a link for each of `labels`. Each keeps the current look-up. */
+export function showLinks(parent, labels, addressOf) {
+  keyedChildren(parent, labels, (label) => element("a", "", label)).forEach((link) => (link.href = addressOf(link.dataset.key) + location.hash));
+}

@@ -22,7 +22,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 use utoipa::ToSchema;
 
-use super::extract::{GraphName, OfMeasure, Params, Restricted, Segment, Shown};
+use super::extract::{GraphName, Meant, OfMeasure, Params, Restricted, Segment, Shown};
 use super::fingerprints::stamp;
 use super::graphs::LOG_TIMEOUT;
 use super::partners::first_entry;
@@ -120,7 +120,7 @@ const JUDGED_REASONS: [Reason; 4] = [Reason::NoEdge, Reason::LeftTaken, Reason::
 /// `ttl_ms` runs out. Claiming what one holds sets a new duration, or none.
 /// The header `Roundhouse-Receipt` has the claim's place among all writes, as `batch,position`.
 #[utoipa::path(
-    post, path = "/v1/graphs/{graph}/matching/claims", tag = "matching", params(GraphName, Sender), request_body = Claim,
+    post, path = "/v1/graphs/{graph}/matching/claims", tag = "matching", params(GraphName, Meant, Sender), request_body = Claim,
     responses(
         (status = 200, description = "It was judged, and has used up `seq`.", body = Outcome),
         (status = 400, description = "The body or a parameter is wrong. Not judged.", body = ErrorBody),
@@ -137,6 +137,7 @@ pub(super) async fn claim(
     State(gateway): Shared,
     graph: Result<OfMeasure, Error>,
     Segment(name): Segment,
+    Params(meant): Params<Meant>,
     Params(sender): Params<Sender>,
     Shown(ticket): Shown,
     format: Declared,
@@ -150,7 +151,7 @@ pub(super) async fn claim(
     let (body, memory) = gateway.writer.read(body, RESERVATION_BYTES_MAX, made_bytes, sender.is_some()).await?;
     let parse = |has_text_ids| parse_claim(&body, has_text_ids);
     let saved = async {
-        let (graph, (updates, ends)) = parsed_for(&gateway, graph, &name, parse).await?;
+        let (graph, (updates, ends)) = parsed_for(&gateway, graph, &name, meant, parse).await?;
         let receipt = save(&gateway, &graph, sender.clone(), ticket, true, &updates, &memory).await?;
         Ok((graph, updates, ends, receipt))
     };
@@ -219,16 +220,19 @@ async fn parsed_for<T>(
     gateway: &Gateway,
     graph: Result<OfMeasure, Error>,
     name: &str,
+    meant: Meant,
     parse: impl Fn(bool) -> Result<T, Error>,
 ) -> Result<(Arc<Graph>, T), Error> {
     let graph = match graph {
-        Ok(OfMeasure(graph)) => graph,
+        Ok(OfMeasure(graph)) if meant.is(&graph) => graph,
+        Ok(_) => Box::pin(meant.find(gateway, name)).await?.ok_or_else(|| meant.absence(name))?,
         Err(absence) => return parse(false).or_else(|error| parse(true).or(Err(error))).and(Err(absence)),
     };
     match parse(graph.has_text_ids()) {
         // This gateway may have missed that the name has passed to another graph.
         Err(_) if parse(!graph.has_text_ids()).is_ok() => {
             let graph = gateway.graphs.get_suiting(name, None, |_| false).await?;
+            let graph = Some(graph).filter(|graph| meant.is(graph)).ok_or_else(|| meant.absence(name))?;
             parse(graph.has_text_ids()).map(|parsed| (graph, parsed))
         }
         parsed => Ok((graph, parsed?)),
@@ -398,7 +402,7 @@ async fn outcome_at(
 /// They are judged like any others, in their order. This is for bringing bookings over from a backup or another system.
 /// Read the claims from the receipt's batch on, to see which were granted.
 #[utoipa::path(
-    post, path = "/v1/graphs/{graph}/matching/claims/import", tag = "matching", params(GraphName, Sender),
+    post, path = "/v1/graphs/{graph}/matching/claims/import", tag = "matching", params(GraphName, Meant, Sender),
     request_body(description = "Up to 256 lines `left,right,owner`, and 32 KiB", content_type = "text/csv", content = String),
     responses(
         (status = 200, description = "They are on the disks of a majority.", body = Receipt),
@@ -416,6 +420,7 @@ pub(super) async fn import(
     State(gateway): Shared,
     graph: Result<OfMeasure, Error>,
     Segment(name): Segment,
+    Params(meant): Params<Meant>,
     Params(sender): Params<Sender>,
     Shown(ticket): Shown,
     format: Declared,
@@ -429,7 +434,7 @@ pub(super) async fn import(
     let (body, memory) = gateway.writer.read(body, IMPORT_BYTES_MAX, made_bytes, sender.is_some()).await?;
     let parse = |has_text_ids| parse_lines(&body, has_text_ids);
     let saved = async {
-        let (graph, claims) = parsed_for(&gateway, graph, &name, parse).await?;
+        let (graph, claims) = parsed_for(&gateway, graph, &name, meant, parse).await?;
         save(&gateway, &graph, sender.clone(), ticket, is_restricted, &claims, &memory).await
     };
     let receipt = match saved.await {

@@ -204,9 +204,13 @@ pub(super) struct Meant {
 }
 
 impl Meant {
+    pub fn is(self, graph: &Graph) -> bool {
+        self.graph_id.is_none_or(|id| graph.entry.has_had_id(id))
+    }
+
     /// The graph called `name`, if that is the one. Only the leader can say that it is not.
     pub async fn find(self, gateway: &Gateway, name: &str) -> Result<Option<Arc<Graph>>, Error> {
-        let is_meant = |graph: &Arc<Graph>| self.graph_id.is_none_or(|id| graph.entry.has_had_id(id));
+        let is_meant = |graph: &Arc<Graph>| self.is(graph);
         if gateway.graphs.find(name).await?.is_some_and(|graph| !is_meant(&graph)) {
             gateway.graphs.confirm().await?;
         }
