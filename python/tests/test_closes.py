@@ -3,11 +3,9 @@
 import socket
 import time
 
-import pytest
 from conftest import Start
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="See docs/known-issues.md.")
 def test_a_held_close_is_given_up_when_its_client_hangs_up(start: Start) -> None:
     cluster = start(3, "--manual-batches", "--round-delay", "2s")
     host, port = cluster.nodes[0]["http"].rsplit(":", 1)
@@ -20,5 +18,16 @@ def test_a_held_close_is_given_up_when_its_client_hangs_up(start: Start) -> None
                 link.sendall(b"POST /v1/batches HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n")
                 time.sleep(3)
             time.sleep(8)
-            if client.close_batch() > last + 1:
-                raise LookupError("a batch was closed for a client that had gone")
+            assert client.close_batch() <= last + 1, "a batch was closed for a client that had gone"
+
+
+def test_a_held_close_is_made_for_a_client_that_has_only_finished_sending(start: Start) -> None:
+    cluster = start(3, "--manual-batches", "--round-delay", "2s")
+    host, port = cluster.nodes[0]["http"].rsplit(":", 1)
+    with cluster.client() as client, socket.create_connection((host, int(port))) as link:
+        last = max(client.close_batch() for _ in range(5))
+        link.sendall(b"POST /v1/batches HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n")
+        time.sleep(1)
+        link.shutdown(socket.SHUT_WR)
+        answer = link.makefile("rb").read()
+    assert answer.startswith(b"HTTP/1.1 200") and answer.endswith(b'{"batch":%d}' % (last + 1))

@@ -97,8 +97,8 @@ pub use status::{
 };
 pub use time::{BatchTime, ClockReading, CompareClocks, GetBatchTime, HeldStep, ReadClock};
 pub use write::{
-    CloseBatch, CloseForAll, Durations, Fate, Producer, RESTORE_PREFIX, Receipt, Refusal, Request, SkipPast, Submit,
-    SubmitEach, Ticket,
+    CloseBatch, CloseForAll, CloseIfAwaited, Durations, Fate, IsCloseAwaited, Producer, RESTORE_PREFIX, Receipt,
+    Refusal, Request, SkipPast, Submit, SubmitEach, Ticket,
 };
 pub use zones::zones_in_turn;
 

@@ -1,6 +1,6 @@
 //! From a gateway to the log: a client's writes.
 
-use roundhouse_model::{Batch, CellId, LayoutId, Records, Since};
+use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId, NodeId, Records, Since};
 use serde::{Deserialize, Serialize};
 
 use crate::{FromLeader, Life, SourceStep};
@@ -223,6 +223,26 @@ pub enum Refusal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CloseBatch;
 call!(21, CloseBatch => FromLeader<Result<Batch, Refusal>>);
+
+/// The same for a manual batch. If the leader has had to hold it, that first asks the gateway whether a client still waits.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CloseIfAwaited {
+    /// The caller.
+    pub gateway: NodeId,
+    /// Its number for this close.
+    pub number: u64,
+}
+call!(123, CloseIfAwaited => FromLeader<Result<Batch, Refusal>>);
+
+impl CloseIfAwaited {
+    /// The first format that has this call and the next.
+    pub const FORMAT: FormatVersion = FormatVersion(17);
+}
+
+/// Asks a gateway whether a client still waits for the close of this number.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct IsCloseAwaited(pub u64);
+call!(124, IsCloseAwaited => bool);
 
 /// Asks the leader to skip the numbers of the cluster whose backup is of this batch. The answer is the open batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,14 +2,16 @@
 //!
 //! Every close takes a place among the results, which stay readable for a minute and are capped. So where the leader
 //! closes batches, a client only asks it to, and all who ask meanwhile share that close. Where clients do, they are
-//! spaced out before the cap is reached, and held while the cells are far behind.
+//! spaced out before the cap is reached, and held while the cells are far behind. A held one is given up if its client has gone.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_cluster_state::{Answer, Closing, ClusterState, Command, Obstacle};
 use roundhouse_model::{Batch, LayoutId};
-use roundhouse_protocol::{CloseBatch, CloseForAll, EndOfBatch, FromLeader, Refusal, SkipPast};
+use roundhouse_protocol::{
+    CloseBatch, CloseForAll, CloseIfAwaited, EndOfBatch, FromLeader, IsCloseAwaited, Refusal, SkipPast,
+};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -23,6 +25,10 @@ const HOLD: Duration = Duration::from_secs(8);
 const MANUAL_ROUNDS_MIN: u64 = 5;
 /// The time between two closes while results are short. A minute of them fits the quarter of the cap that is left.
 const SPARING_PAUSE: Duration = Duration::from_millis(100);
+/// A close that has waited no longer than this is made without asking whether its client is still there.
+const PROMPT: Duration = Duration::from_millis(250);
+/// The closes behind it wait for that answer too.
+const AWAITED_TIMEOUT: Duration = Duration::from_secs(1);
 
 type Closed = FromLeader<Result<Batch, Refusal>>;
 
@@ -36,11 +42,17 @@ pub(crate) fn heed_order(tenure: &Tenure, closing: Closing) -> Closing {
 
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let (server, queue) = (log_node.clone(), Arc::new(Mutex::new(())));
+    let turns = queue.clone();
+    log_node.serve(ask_again, move |call| {
+        let (server, queue, deadline) = (server.clone(), turns.clone(), Instant::now() + HOLD);
+        async move { close(&server, &queue, deadline, Some(call)).await }
+    });
+    let server = log_node.clone();
     log_node.serve(ask_again, move |CloseBatch| {
         let (server, queue, deadline) = (server.clone(), queue.clone(), Instant::now() + HOLD);
         async move {
             match server.plan.cluster().manual_batches {
-                true => close(&server, &queue, deadline).await,
+                true => close(&server, &queue, deadline, None).await,
                 false => await_close(&server, deadline).await,
             }
         }
@@ -145,7 +157,7 @@ pub(crate) async fn await_close(log_node: &LogNode, deadline: Instant) -> Closed
 }
 
 /// Closes a manual batch.
-async fn close(log_node: &LogNode, queue: &Mutex<()>, deadline: Instant) -> Closed {
+async fn close(log_node: &LogNode, queue: &Mutex<()>, deadline: Instant, asker: Option<CloseIfAwaited>) -> Closed {
     // Closes take turns, so that each counts the jobs of the last.
     let Ok(_turn) = timeout_at(deadline, queue.lock()).await else {
         return log_node
@@ -160,6 +172,11 @@ async fn close(log_node: &LogNode, queue: &Mutex<()>, deadline: Instant) -> Clos
         .lead(|cluster_state, _| cluster_state.is_short_of_results().then(|| cluster_state.results_scarcity()))?
     {
         sleep(SPARING_PAUSE * scarcity).await;
+    }
+    if let Some(CloseIfAwaited { gateway, number }) = asker.filter(|_| Instant::now() + HOLD > deadline + PROMPT)
+        && !Box::pin(log_node.host.call(gateway, &IsCloseAwaited(number), AWAITED_TIMEOUT)).await.unwrap_or(false)
+    {
+        return Ok(Err(Obstacle::Jobs.into()));
     }
     if let Some(obstacle) = log_node.lead(|cluster_state, _| cluster_state.closing_obstacle())? {
         return Ok(Err(obstacle.into()));

@@ -13,6 +13,7 @@ use roundhouse_protocol::{
     FromLeader, GetHttpAddress, GetLogObstacle, GetStatus, GetVitals, LogClient, LogObstacle, Status, Vitals,
 };
 
+use crate::closes::AwaitedCloses;
 use crate::coalesce::Coalesced;
 use crate::error::Error;
 use crate::graphs::Graphs;
@@ -40,6 +41,7 @@ pub(crate) struct Gateway {
     pub backlogs: Backlogs,
     pub writer: Writer,
     pub claims: WaitingClaims,
+    pub closes: AwaitedCloses,
     /// For the followers of one vertex that fetch its rows or their names themselves.
     pub follower_turns: tokio::sync::Semaphore,
     /// `None` while the leader is out of reach, as is `vitals`.
@@ -71,6 +73,7 @@ impl Gateway {
             writer: Writer::new(host.clone(), log.clone(), graphs.clone(), limits.packing_bytes),
             graphs,
             claims: WaitingClaims::within(limits),
+            closes: AwaitedCloses::serve(&host),
             follower_turns: tokio::sync::Semaphore::new(limits.reads_max.div_ceil(8) * TURNS_PER_FETCH as usize),
             traffic: Traffic::default(),
             host,

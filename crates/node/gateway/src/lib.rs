@@ -22,6 +22,7 @@
 
 mod arrow;
 mod bookmarks;
+mod closes;
 mod coalesce;
 mod error;
 mod gateway;

@@ -11,7 +11,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
 use roundhouse_matching::Matching;
-use roundhouse_protocol::{CloseBatch, Refusal, Status};
+use roundhouse_protocol::{CloseBatch, CloseIfAwaited, Refusal, Status};
 use roundhouse_rounds::Measure;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -219,7 +219,14 @@ pub(super) struct Closed {
     ),
 )]
 pub(super) async fn close_batch(State(gateway): Shared) -> Result<Json<Closed>, Error> {
-    let batch = gateway.log.ask_once(&CloseBatch, CLOSE_TIMEOUT).await??;
+    let batch = if gateway.plan.cluster().manual_batches && gateway.host.format() >= CloseIfAwaited::FORMAT {
+        // The server drops this route if its client hangs up.
+        let close = gateway.closes.begin();
+        let call = CloseIfAwaited { gateway: gateway.host.id(), number: close.number };
+        gateway.log.ask_once(&call, CLOSE_TIMEOUT).await??
+    } else {
+        gateway.log.ask_once(&CloseBatch, CLOSE_TIMEOUT).await??
+    };
     Ok(Json(Closed { batch: batch.0 }))
 }
 

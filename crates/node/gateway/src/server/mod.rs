@@ -247,7 +247,12 @@ impl Server {
                 if request.method() == Method::POST {
                     request.extensions_mut().insert(MayAnswerLater);
                 }
-                let Ok(response) = Box::pin(ARRIVAL.scope(arrival, self.router.clone().oneshot(request))).await;
+                let may_be_held = request.method() == Method::POST && request.uri().path() == "/v1/batches";
+                let routing = Box::pin(ARRIVAL.scope(arrival, self.router.clone().oneshot(request)));
+                let Ok(response) = match may_be_held {
+                    true => Box::pin(presence::during(routing, socket, &mut manners)).await?,
+                    false => routing.await,
+                };
                 Ok((response, manners, false))
             }
             Err(Failure::Refused(error)) => Ok((error.into_response(), Manners::LAST, true)),

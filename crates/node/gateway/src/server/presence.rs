@@ -24,6 +24,8 @@ use crate::lender::{BACKLOG_TIME, STALL, TICK};
 /// A reset is awaited for this many pauses. One long pause could be over before the task that speaks TLS has had a turn.
 const LOOKS: usize = 10;
 const LOOK_PAUSE: Duration = Duration::from_millis(10);
+/// The time between two looks at the client of a request that is held.
+const WATCH_PAUSE: Duration = Duration::from_millis(100);
 const NEWCOMERS_MAX: usize = 256;
 
 /// The connections that were made last, and when.
@@ -70,10 +72,7 @@ pub(super) async fn ensure(socket: &Socket, newcomers: &Newcomers, manners: &mut
     if !has_finished_sending(socket)? || newcomers.contains(socket) {
         return Ok(());
     }
-    manners.is_answer_begun = match rustix::io::write(socket, b"H") {
-        Err(rustix::io::Errno::WOULDBLOCK) => false,
-        written => written? == 1,
-    };
+    begin_answer(socket, manners)?;
     // Only the last request of a pipeline waits, or a long one would take minutes.
     let is_last = try_peek(socket, |bytes| Some(bytes.is_empty()))?;
     for _ in 0..if is_last { LOOKS } else { 0 } {
@@ -81,6 +80,33 @@ pub(super) async fn ensure(socket: &Socket, newcomers: &Newcomers, manners: &mut
         Box::pin(sleep(LOOK_PAUSE)).await;
     }
     has_finished_sending(socket).map(drop)
+}
+
+/// Does the `work` of a request, and gives that up if the client hangs up meanwhile.
+pub(super) async fn during<T>(
+    mut work: impl Future<Output = T> + Unpin,
+    socket: &Socket,
+    manners: &mut Manners,
+) -> io::Result<T> {
+    let (began, mut pause) = (Instant::now(), WATCH_PAUSE);
+    loop {
+        if let Ok(done) = timeout(pause, &mut work).await {
+            return Ok(done);
+        }
+        if has_finished_sending(socket)? && began.elapsed() >= STALL {
+            begin_answer(socket, manners)?;
+            pause = LOOK_PAUSE;
+        }
+    }
+}
+
+fn begin_answer(socket: &Socket, manners: &mut Manners) -> io::Result<()> {
+    manners.is_answer_begun = manners.is_answer_begun
+        || match rustix::io::write(socket, b"H") {
+            Err(rustix::io::Errno::WOULDBLOCK) => false,
+            written => written? == 1,
+        };
+    Ok(())
 }
 
 /// Fails if the connection has been reset.
