@@ -11,7 +11,11 @@ processes.
 Python.
 
 A tester found that this left out proxies whose errors have a gateway's form, such as `{"error": {"code": "404", "message": "…"}}`. A refusal
-now counts as a gateway's only if its code is one that a gateway gives. A proxy that uses those very codes still passes for one.
+now counts as a gateway's only if its code is one that a gateway gives. A proxy that used those very codes still passed for one.
+
+So a gateway's error now has `"from": "roundhouse"`, and no other ends the doubt about a write (`test_a_proxy_that_uses_a_gateways_codes_ends_no_doubt`). A hash of a random number from the request was not needed,
+as the word cannot appear by chance, and a proxy that means harm can forge a receipt too. Gateways up to 0.3.0 lack the word, so there a refused write that was in doubt may stay so.
+For their sake, an error with a gateway's code still ends a read, or a change that is not in doubt. Behind such a proxy, a graph may thus be called missing or dropped while the route is lost.
 
 **Cost.** A client that is given the address of some other web server now reports its 404 only when its patience ends, after a minute.
 And a proxy must pass error bodies on, as a tester found. Behind one that puts its own page in place of a gateway's 404, a write to a missing

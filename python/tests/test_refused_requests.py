@@ -19,7 +19,7 @@ def test_load_sends_fewer_claims_at_once_if_a_batch_takes_fewer(cluster: Cluster
         if "claims/import" not in path or len(body.splitlines()) <= 100:
             return None
         refused.append(path)
-        return 413, b'{"error": {"code": "too_large", "message": "too many claims"}}'
+        return 413, b'{"error": {"from": "roundhouse", "code": "too_large", "message": "too many claims"}}'
 
     rows = "left,right,owner\n" + "".join(f"{load},{load},7\n" for load in range(1000))
     with proxied(cluster.nodes[0]["http"], refuse) as url:
@@ -93,7 +93,10 @@ def test_undrop_takes_the_id_of_a_dropped_graph_and_not_that_of_its_namesake(clu
 
 def test_load_takes_its_report_back_if_the_rows_are_lost_while_it_waits(cluster: Cluster) -> None:
     def refuse(_method: str, path: str, _body: bytes, _status: int | None) -> tuple[int, bytes] | None:
-        lost = b'{"error": {"code": "conflict", "message": "a forced recovery may have lost the writes of batch 1"}}'
+        lost = (
+            b'{"error": {"from": "roundhouse", "code": "conflict", "message": '
+            b'"a forced recovery may have lost the writes of batch 1"}}'
+        )
         return (409, lost) if "min_batch" in path else None
 
     with proxied(cluster.nodes[0]["http"], refuse) as url:

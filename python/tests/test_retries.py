@@ -25,7 +25,10 @@ from urllib3.exceptions import ProtocolError, SSLError
 from roundhouse import Client, Forgotten, HistoryChanged, Receipt, Refused, RoundhouseError, Unavailable
 
 
-def answer(status: int, body: bytes = b'{"error": {"code": "conflict", "message": "m"}}', more: str = "") -> bytes:
+CONFLICT = b'{"error": {"from": "roundhouse", "code": "conflict", "message": "m"}}'
+
+
+def answer(status: int, body: bytes = CONFLICT, more: str = "") -> bytes:
     head = f"HTTP/1.1 {status} -\r\n{more}Connection: close\r\nRetry-After: 0\r\nRoundhouse-Batch: 7\r\n"
     return f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
 
@@ -83,7 +86,7 @@ def test_a_read_that_gets_429_tries_every_gateway_and_then_waits(monkeypatch: py
 
 
 def test_a_table_whose_first_rows_a_forced_recovery_has_lost_counts_none_as_saved() -> None:
-    lost = answer(409, b'{"error": {"code": "conflict", "message": "its latest seq is 0: m"}}')
+    lost = answer(409, b'{"error": {"from": "roundhouse", "code": "conflict", "message": "its latest seq is 0: m"}}')
     with scripted(RECEIPT, lost, RECEIPT) as (client, requests):
         with pytest.raises(Refused, match="whole table again") as caught:
             client.insert("compat", {"src": np.arange(30_000), "dst": np.arange(30_000) + 1})
@@ -533,7 +536,6 @@ def test_a_proxys_own_refusal_ends_no_doubt(status: int, body: bytes) -> None:
     assert len(set(requests)) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="See docs/known-issues.md.")
 def test_a_proxy_that_uses_a_gateways_codes_ends_no_doubt() -> None:
     test_a_proxys_own_refusal_ends_no_doubt(404, b'{"error": {"code": "not_found", "message": "no route"}}')
 
@@ -601,7 +603,7 @@ def test_a_clock_that_is_set_back_makes_no_write_younger(monkeypatch: pytest.Mon
 
 @pytest.mark.parametrize("is_resumed", [False, True])
 def test_a_release_is_made_although_it_finds_that_a_forced_recovery_has_lost_a_write(is_resumed: bool) -> None:
-    lost = answer(409, b'{"error": {"code": "conflict", "message": "its latest seq is 1: m"}}')
+    lost = answer(409, b'{"error": {"from": "roundhouse", "code": "conflict", "message": "its latest seq is 1: m"}}')
     with scripted(GRANTED, RECEIPT, lost, RECEIPT) as (client, requests):
         with pytest.raises(Unavailable if is_resumed else Refused), client.booking(12, 40, 7):
             client.insert("compat", [(1, 2)])

@@ -201,7 +201,7 @@ class Gateways:
                 self._gives_up_early = False
                 if response.status in (200, 201):
                     return finish(response)
-                refusal = _refusal(response.status, response.data)
+                refusal, is_signed = _refusal(response.status, response.data)
             except HTTPError as error:
                 # An attempt that had only a remnant of the time says less than the one before it.
                 is_cut_short = failures > 1 and left_s < timeout_s and time.monotonic() >= deadline
@@ -241,7 +241,7 @@ class Gateways:
                         # Only this gateway is out of streams, and the next may have one.
                         self.move_on()
                         pause_s *= next(crowd_factors)
-                elif _is_final(refusal, in_doubt and (body is not None or method is not None)):
+                elif _is_final(refusal, is_signed, in_doubt and (body is not None or method is not None)):
                     raise refusal
                 else:
                     if refusal.status == 507 and method is None:
@@ -311,23 +311,23 @@ def _shows_forgetting(old: str, new: str) -> bool:
     return 0 < int(old) < int(new) - within and within >= _TICKETS_PER_RECOVERY // 2
 
 
-def _is_final(refusal: Refused, is_write_in_doubt: bool) -> bool:
+def _is_final(refusal: Refused, is_signed: bool, is_write_in_doubt: bool) -> bool:
     status, is_foreign = refusal.status, refusal.code == _FOREIGN
     if status == 408 or (status >= 500 and status != 507):
         return False
     if is_foreign and status in (404, 410):
         # A proxy has lost its route. Callers would take that to mean that a graph or a batch is gone.
         return False
-    if is_foreign or status in (401, 403, 507):
+    if not is_signed or status in (401, 403, 507):
         # Unlike other refusals, these say nothing of an earlier attempt, which may be applied or still on its way.
         return not is_write_in_doubt
     return True
 
 
-def _refusal(status: int, body: bytes) -> Refused:
-    """The error in an answer's body."""
+def _refusal(status: int, body: bytes) -> tuple[Refused, bool]:
+    """The error in an answer's body, and whether it says that it is a gateway's."""
     with suppress(ValueError, LookupError, TypeError):
         error = json.loads(body)["error"]
         if error["code"] in _CODES:
-            return Refused(status, error["code"], error["message"])
-    return Refused(status, _FOREIGN, body.decode(errors="replace"))
+            return Refused(status, error["code"], error["message"]), error.get("from") == "roundhouse"
+    return Refused(status, _FOREIGN, body.decode(errors="replace")), False

@@ -156,7 +156,7 @@ async function isFinal(response) {
   // A proxy has then dropped the ticket, and each further attempt would be applied too.
   if (response.ok) return "batch" in (await response.json());
   if (response.status === 412) return response.headers.has(TICKET);
-  return [400, 401, 403, 404].includes(response.status) && "code" in (await response.json()).error;
+  return [400, 401, 403, 404].includes(response.status) && (await response.json()).error.from === "roundhouse";
 }
 
 async function attemptPost(path, headers, body, tell, again) {

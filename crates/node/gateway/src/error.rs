@@ -25,6 +25,8 @@ pub(crate) struct Error {
     code: &'static str,
     /// A sentence for people.
     message: String,
+    /// Always `roundhouse`. A proxy's own error may have the same form and code, but says nothing of an earlier attempt.
+    from: &'static str,
     /// The ticket to try again with.
     #[serde(skip)]
     ticket: Option<u64>,
@@ -39,7 +41,8 @@ pub(crate) struct ErrorBody {
 impl Error {
     /// Both clients list every `code`, and take any other for a proxy's.
     pub fn new(status: StatusCode, code: &'static str, message: impl AsRef<str>) -> Self {
-        Self { status, code, message: message.as_ref().chars().take(MESSAGE_CHARS_MAX).collect(), ticket: None }
+        let message = message.as_ref().chars().take(MESSAGE_CHARS_MAX).collect();
+        Self { status, code, message, from: "roundhouse", ticket: None }
     }
 
     pub fn bad_request(message: impl AsRef<str>) -> Self {

@@ -425,7 +425,7 @@ impl<I: VertexId> Client<I> {
             return Err(Setback::Void(ticket));
         }
         let wait_s = number("retry-after");
-        let error = refusal(status, &response.bytes().await?);
+        let (error, is_signed) = refusal(status, &response.bytes().await?);
         if let Error::Refused { code, message, .. } = &error
             && code == "history_changed"
         {
@@ -445,7 +445,7 @@ impl<I: VertexId> Client<I> {
             // A proxy has lost its route. Callers would take that to mean that a graph or a batch is gone.
             StatusCode::GONE if is_foreign => Setback::Unknown(error.to_string()),
             StatusCode::NOT_FOUND if is_foreign => Setback::Page(error.to_string()),
-            _ if is_foreign && is_write => Setback::TurnedAway(error),
+            _ if !is_signed && is_write => Setback::TurnedAway(error),
             _ => Setback::Refused(error),
         })
     }
@@ -469,7 +469,8 @@ async fn first_done<T>(attempts: &mut VecDeque<Attempt<'_, T>>) -> (usize, Insta
     .await
 }
 
-fn refusal(status: StatusCode, body: &[u8]) -> Error {
+/// The error in an answer's body, and whether it says that it is a gateway's.
+fn refusal(status: StatusCode, body: &[u8]) -> (Error, bool) {
     #[derive(Deserialize)]
     struct Envelope {
         error: Details,
@@ -478,9 +479,10 @@ fn refusal(status: StatusCode, body: &[u8]) -> Error {
     struct Details {
         code: String,
         message: String,
+        from: Option<String>,
     }
-    let plain = || Details { code: FOREIGN.into(), message: String::from_utf8_lossy(body).into_owned() };
+    let plain = || Details { code: FOREIGN.into(), message: String::from_utf8_lossy(body).into_owned(), from: None };
     let details = serde_json::from_slice(body).ok().map(|body: Envelope| body.error);
-    let Details { code, message } = details.filter(|it| CODES.contains(&it.code.as_str())).unwrap_or_else(plain);
-    Error::Refused { status: status.as_u16(), code, message }
+    let Details { code, message, from } = details.filter(|it| CODES.contains(&it.code.as_str())).unwrap_or_else(plain);
+    (Error::Refused { status: status.as_u16(), code, message }, from.is_some_and(|from| from == "roundhouse"))
 }

@@ -27,6 +27,8 @@ enum Reply {
     Foreign(u16),
     /// The same in the form of a gateway's error, with a code that no gateway has.
     Lookalike(u16),
+    /// The same with one of a gateway's codes.
+    Unsigned(u16),
     /// The status, but only once another request has come.
     Overtaken(u16),
     /// A receipt, after as long as a slow uplink would take over the body.
@@ -70,10 +72,10 @@ impl Script {
                 response.body(r#"{"batch": 41, "position": 7}"#.into())
             }
             Reply::Status(status) | Reply::Overtaken(status) => {
-                response.status(status).body(r#"{"error": {"code": "conflict", "message": "m"}}"#.into())
+                response.status(status).body(r#"{"error": {"from": "roundhouse", "code": "conflict", "message": "m"}}"#.into())
             }
             Reply::Latest(seq) => {
-                let body = format!(r#"{{"error": {{"code": "conflict", "message": "its latest seq is {seq}: m"}}}}"#);
+                let body = format!(r#"{{"error": {{"from": "roundhouse", "code": "conflict", "message": "its latest seq is {seq}: m"}}}}"#);
                 response.status(409).body(body.into())
             }
             Reply::Void(ticket) => {
@@ -83,6 +85,9 @@ impl Script {
             Reply::Foreign(status) => response.status(status).body("no route".into()),
             Reply::Lookalike(status) => {
                 response.status(status).body(r#"{"error": {"code": "404", "message": "no route"}}"#.into())
+            }
+            Reply::Unsigned(status) => {
+                response.status(status).body(r#"{"error": {"code": "not_found", "message": "no route"}}"#.into())
             }
             Reply::Chunks(chunks) => {
                 let send = |&chunk| async move {
@@ -307,7 +312,8 @@ async fn a_claim_that_is_judged_before_a_batch_already_seen_fails_unless_it_may_
 #[tokio::test]
 async fn a_proxys_own_refusal_ends_a_write_only_if_no_attempt_is_in_doubt() {
     for status in [400, 404, 409, 410, 413] {
-        let replies = [Reply::Foreign(502), Reply::Foreign(status), Reply::Lookalike(status), SAVED];
+        let replies =
+            [Reply::Foreign(502), Reply::Foreign(status), Reply::Lookalike(status), Reply::Unsigned(status), SAVED];
         let (_, client) = Script::serve(&replies, unhurried()).await;
         assert_eq!(client.producer().send(Graph::Compat, ONE_EDGE).await.unwrap(), RECEIPT);
     }
@@ -364,8 +370,8 @@ async fn a_follower_shows_the_bookmark_of_its_last_event() {
     let answer = async |headers: HeaderMap| {
         let (status, body) = match headers.get("roundhouse-bookmark").map(|it| it.as_bytes()) {
             None if headers["roundhouse-events"] == "bookmark" => (200, EVENT),
-            Some(b"02") => (409, r#"{"error": {"code": "history_changed", "message": "m"}}"#),
-            _ => (400, r#"{"error": {"code": "bad_request", "message": "an old bookmark"}}"#),
+            Some(b"02") => (409, r#"{"error": {"from": "roundhouse", "code": "history_changed", "message": "m"}}"#),
+            _ => (400, r#"{"error": {"from": "roundhouse", "code": "bad_request", "message": "an old bookmark"}}"#),
         };
         (StatusCode::from_u16(status).unwrap(), [("roundhouse-batch", "3"), ("roundhouse-bookmark", "01")], body)
     };

@@ -156,6 +156,7 @@ impl Answer {
         if ![200, 201].contains(&answer.status) {
             let error = &serde_json::from_str::<Value>(&answer.body).unwrap()["error"];
             assert!(error["code"].is_string() && error["message"].is_string(), "{answer:?}");
+            assert_eq!(error["from"], "roundhouse", "{answer:?}");
             assert!(answer.status != 429 || answer.retry_after.is_some(), "{answer:?}");
         }
         Ok(answer)
