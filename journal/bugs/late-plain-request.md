@@ -18,6 +18,7 @@ These ways around that were weighed, and each fails:
 - A challenge, by 412 or a redirect to an address with a ticket, works because only a living client answers it. But the contract promises 200, and plain programs follow neither.
 - Answering the first attempt with 503 and doing only a repeat is within the contract. But two held copies pass for an attempt and its repeat, and every `curl` would fail once.
 - `Date` and proxies' own timestamps are optional, and from other clocks.
+- A setting that refuses every change without a ticket would end it, but only by refusing the plain programs that have the problem. Those that can show tickets are safe already.
 - Undoing a request whose answer cannot be delivered fails since the proxy takes the answer.
 
 `a_plain_drop_that_a_proxy_has_held_back_spares_a_newer_graph` is expected to fail.

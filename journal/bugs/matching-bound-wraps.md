@@ -11,3 +11,13 @@ The matching's own weight has 64 bits as before, which hold 4.29 billion pairs o
 **Cost.** None.
 
 **Test.** `a_sum_of_edges_that_has_wrapped_is_no_bound` and `an_audit_that_passes_64_bits_is_no_bound` in `measures/matching/src/job.rs`, on made-up totals.
+
+**Why the log does not refuse such a graph yet.** It refuses inserts beyond an outcome's `edges_left`, and three values for that were weighed. None was built.
+
+| the limit | why not |
+|---|---|
+| What `upper_bound` leaves of 64 bits | A greater capacity or a release raises the best weight without any insert, by up to a million pairs for one update. |
+| What the weight of all edges leaves | It is safe, but with costs every edge weighs about 2^32. Such a graph would get 507 at 4.29 billion edges, however few its pairs, and it is right today. |
+| 2^32 less the number of left vertices | It is safe and tight, as an insert adds at most one. But the auction's totals do not count vertices, so it takes a new word in every message between cells. |
+
+The last is the one to build, with the next change to those totals.

@@ -23,8 +23,10 @@ Python goes by the steady clock while the wall clock is set back.
 
 A time in the future counts as overdue. The cost: if a gateway's clock and the client's differ by an hour, a first request that was never applied ends in `Forgotten` when another run resumes it. The tests are in `crates/tools/client/tests/clocks.rs`.
 
-**What is left.** If both wall clocks go back between two runs, and there is no mark to go by, the second run sees exactly what a prompt one would.
-A ticket cannot decide, as every `load` voids it within seconds. The log's own clock could, but every answer and the value of `--settle` would have to carry it, and a program of 0.2.0 saves only a `SystemTime`.
+**If both wall clocks go back** between two runs, and there is no mark to go by, the second run saw exactly what a prompt one would. A ticket cannot decide, as every `load` voids it within seconds.
+But the log has seen the old date, and forgets producers by its running time. From format 17 it adds that time to the old date, for 75 minutes, and each 412 carries the sum until the calendar has caught up.
+So `--settle` keeps its form, which a bookmark saved with each request would have changed. The cost: until then, a first request that was never applied may end in `Forgotten` when another run resumes it.
+The tests are `a_write_ages_between_runs_although_all_clocks_are_set_back` and `after_a_setback_of_all_calendars_…`.
 
 **Test.** `a_request_in_doubt_without_its_time_is_as_old_as_its_producer`, `test_a_clock_that_is_set_back_makes_no_write_younger`,
 `late::a_request_that_is_settled_after_the_cluster_may_have_forgotten_it_is_not_applied_again` among the contract's tests, and

@@ -24,7 +24,6 @@ from urllib3.exceptions import ProtocolError, SSLError
 
 from roundhouse import Client, Forgotten, HistoryChanged, Receipt, Refused, RoundhouseError, Unavailable
 
-
 CONFLICT = b'{"error": {"from": "roundhouse", "code": "conflict", "message": "m"}}'
 
 

@@ -344,4 +344,7 @@ pub struct Watched {
     /// The [`Watch::rough_edges`] of the other gateways.
     #[serde(with = "Since::<16>")]
     pub rough_edges: Vec<u64>,
+    /// If the log nodes' calendars have lately been set back: the time by which earlier requests are to be aged.
+    #[serde(with = "Since::<17>")]
+    pub time_without_setback_ms: Option<u64>,
 }

@@ -115,6 +115,7 @@ struct Heard {
     by_id: BTreeMap<LayoutId, Arc<Graph>>,
     quotas: BTreeMap<String, u64>,
     rough_edges: RoughEdges,
+    time_without_setback_ms: Option<u64>,
 }
 
 impl Graphs {
@@ -287,6 +288,11 @@ impl Graphs {
         true
     }
 
+    /// See [`Watched::time_without_setback_ms`].
+    pub fn time_without_setback_ms(&self) -> Option<u64> {
+        self.heard.lock().time_without_setback_ms
+    }
+
     /// Answers may overlap and come in any order, but each begins no later than where those before it ended.
     fn learn(&self, news: Watched) {
         let Watched {
@@ -300,6 +306,7 @@ impl Graphs {
             bookmark,
             leaders_mark,
             rough_edges,
+            time_without_setback_ms,
         } = news;
         let mut heard = self.heard.lock();
         if Some(through) < heard.through {
@@ -307,6 +314,7 @@ impl Graphs {
         }
         (heard.through, heard.version) = (Some(through), version);
         heard.rough_edges.others = rough_edges;
+        heard.time_without_setback_ms = time_without_setback_ms;
         self.lender.learn(ticket);
         self.bookmarks.learn(bookmark, leaders_mark);
         self.bookmarks.learn_lost(&lost_batches);

@@ -89,6 +89,7 @@ fn play_leader(host: &roundhouse_environment::Host, graph: Arc<GraphEntry>, scri
             bookmark: Default::default(),
             leaders_mark: Some(1),
             rough_edges: Vec::new(),
+            time_without_setback_ms: None,
         };
         // The answer is fixed now and comes later, so it can be out of date on arrival.
         async move {

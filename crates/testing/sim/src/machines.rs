@@ -233,7 +233,19 @@ impl Machines {
 
     /// The same for a read whose headers matter.
     pub fn read_whole(&self, gateway: NodeId, url: &str) -> Option<Task<http::WholeReply>> {
-        let call = |_| http::call_plain(self.routes[&gateway].clone(), Method::GET, url.into(), None, String::new());
+        self.send_whole(None, gateway, Method::GET, url, String::new())
+    }
+
+    /// The same for any request.
+    pub fn send_whole(
+        &self,
+        ticket: Option<String>,
+        gateway: NodeId,
+        method: Method,
+        url: &str,
+        body: String,
+    ) -> Option<Task<http::WholeReply>> {
+        let call = |_| http::call_plain(self.routes[&gateway].clone(), method, url.into(), ticket, body);
         self.world.is_up(gateway).then(|| self.world.spawn(gateway, call))
     }
 

@@ -180,6 +180,29 @@ fn a_time_that_is_ahead_runs_for_each_offer_and_holds_another_jump() {
 }
 
 #[test]
+fn after_a_setback_of_all_calendars_a_ticket_comes_with_the_time_that_they_would_show() {
+    let (mut sim, _) = healthy();
+    let ticket_time_ms = |sim: &mut Simulation| {
+        let (url, ticket) = ("/v1/graphs/compat/matching/claims?producer=p&seq=1", Some("0".into()));
+        let claim = r#"{"left": 1, "right": 1, "owner": 1}"#.into();
+        let mut task = sim.machines.send_whole(ticket, NodeId(0), Method::POST, url, claim).unwrap();
+        let reply = sim.machines.world.run_until(Duration::from_secs(9), |_| task.poll()).flatten().flatten().unwrap();
+        assert_eq!(reply.0, 412);
+        reply.1.get("roundhouse-time").map(|time| time.to_str().unwrap().parse::<u64>().unwrap())
+    };
+    assert_eq!(ticket_time_ms(&mut sim), None);
+    set_all_clocks(&mut sim, 3, -DAY_MS);
+    sim.run_for(Duration::from_secs(1));
+    ahead_ms_after(&mut sim, 1);
+    (0..3).for_each(|node| sim.machines.world.cut_power(NodeId(node)));
+    sim.machines.start_all();
+    sim.await_health();
+    ahead_ms_after(&mut sim, 120);
+    let true_ms = World::EPOCH_MS + sim.machines.world.now().as_millis() as u64;
+    assert!(ticket_time_ms(&mut sim).unwrap().abs_diff(true_ms) < 20_000);
+}
+
+#[test]
 fn downtime_counts_toward_the_end_of_an_offer() {
     let (mut sim, _) = healthy();
     let since = offer(&mut sim, 20_000);

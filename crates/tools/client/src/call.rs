@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -412,15 +412,18 @@ impl<I: VertexId> Client<I> {
             request = request.header(BOOKMARK, bookmark);
         }
         let response = request.send().await?;
+        let status = response.status();
+        let number = |name| response.headers().get(name).and_then(|value| value.to_str().ok()?.parse().ok());
         let date = response.headers().get(DATE).filter(|_| call.method != Method::GET);
-        if let Some(time) = date.and_then(|date| httpdate::parse_http_date(date.to_str().ok()?).ok()) {
+        let date = date.and_then(|date| httpdate::parse_http_date(date.to_str().ok()?).ok());
+        // With a ticket comes what the cluster's clocks would show, if they have been set back.
+        let unset_ms = number("roundhouse-time").filter(|_| status == StatusCode::PRECONDITION_FAILED);
+        if let Some(time) = date.max(unset_ms.and_then(|ms| UNIX_EPOCH.checked_add(Duration::from_millis(ms)))) {
             *self.shared.gateway_time.lock() = Some(Moment::now_by(time));
         }
-        let status = response.status();
         if status.is_success() {
             return Ok(finish(response).await?);
         }
-        let number = |name| response.headers().get(name).and_then(|value| value.to_str().ok()?.parse().ok());
         if let (StatusCode::PRECONDITION_FAILED, Some(ticket)) = (status, number(TICKET)) {
             return Err(Setback::Void(ticket));
         }

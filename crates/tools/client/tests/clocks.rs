@@ -95,9 +95,8 @@ async fn a_write_ages_within_its_run_although_the_wall_clock_is_set_back() {
     assert!(matches!(producer.settle().await, Err(Error::Forgotten)));
 }
 
-/// Only the log's clock shows that time has passed. See docs/known-issues.md.
+/// Only the log's clock shows that time has passed.
 #[tokio::test]
-#[should_panic = "it is applied twice"]
 async fn a_write_ages_between_runs_although_all_clocks_are_set_back() {
     let time = SystemTime::now();
     assert!(is_applied("p", time, time).await);

@@ -12,6 +12,7 @@ use roundhouse_protocol::{BatchTime, LogIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::batches::results::READABLE_MS;
+use crate::batches::setback::Setback;
 use crate::graphs::graph_state::GraphState;
 use crate::{ClusterState, Timestamp};
 
@@ -36,6 +37,8 @@ pub(crate) struct Clock {
     /// The last batch that a backup may be of, and the entry that has ended it.
     #[serde(with = "Since::<16>")]
     pub noted_end: Option<(Batch, LogIndex)>,
+    #[serde(with = "Since::<17>")]
+    pub(super) setback: Setback,
 }
 
 /// The time at one entry, and what its stamp said. All are 0 until some stamp has had a calendar time.
@@ -111,6 +114,9 @@ impl ClusterState {
     pub(crate) fn read_clock(&mut self, stamp: Timestamp) {
         if self.format() == FormatVersion::FIRST {
             return;
+        }
+        if let Some(wall_ms) = stamp.wall_ms.filter(|_| self.format() >= FormatVersion(17)) {
+            self.clock.setback.note(self.now_ms, wall_ms);
         }
         let is_first = self.clock.latest.time_ms == 0;
         self.clock.latest = self.reading_at(self.now_ms, stamp.wall_ms);

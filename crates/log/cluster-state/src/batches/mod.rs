@@ -7,6 +7,7 @@ pub(crate) mod clock;
 pub(crate) mod deadlines;
 mod restore;
 pub(crate) mod results;
+mod setback;
 
 use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{Checkpoint, LogIndex, Positions};

@@ -241,6 +241,7 @@ impl ClusterState {
             bookmark: self.bookmark(),
             leaders_mark: None,
             rough_edges: Vec::new(),
+            time_without_setback_ms: self.time_without_setback_ms(),
         }
     }
 }

@@ -23,7 +23,7 @@ use crate::write::decimal;
 
 /// Longer than any graph's name. A read keeps it while it waits.
 const NAME_BYTES_MAX: usize = 128;
-const TIME: &str = "roundhouse-time";
+pub(super) const TIME: &str = "roundhouse-time";
 const BOOKMARK: &str = "roundhouse-bookmark";
 
 /// Says of every read and write which cluster has answered, and what that has published as the answer's batch and as its `from`.

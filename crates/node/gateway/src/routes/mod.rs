@@ -125,6 +125,9 @@ async fn around(
     // Before it takes a new ticket, a client must know how old its request is, and its own clock may have gone back.
     if response.status() == StatusCode::PRECONDITION_FAILED {
         response.headers_mut().insert(DATE, date(gateway.host.wall_clock_ms()));
+        if let Some(time_ms) = gateway.graphs.time_without_setback_ms() {
+            response.headers_mut().insert(fingerprints::TIME, time_ms.into());
+        }
     }
     metrics::observe(gateway, path, began, response)
 }
