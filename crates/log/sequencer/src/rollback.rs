@@ -62,12 +62,9 @@ async fn judge(log_node: Arc<LogNode>, call: RenewBookmark) -> FromLeader<Option
     let renewed = || {
         log_node.lead(|cluster_state, _| {
             let history = cluster_state.placement().history;
-            let seen = call.kept.filter(|it| it.history == history);
             let (bookmark, of_tickets) = (cluster_state.bookmark(), cluster_state.ticket_bookmark());
             let new = KeptBookmark { history, bookmark, is_alone, of_tickets };
-            let is_lost =
-                |it: KeptBookmark| cluster_state.has_lost(it.bookmark) || cluster_state.has_lost_tickets(it.of_tickets);
-            (!seen.is_some_and(is_lost)).then_some(new)
+            call.kept.is_none_or(|kept| !cluster_state.has_lost_any_of(&kept)).then_some(new)
         })
     };
     // A leader that has been deposed lacks the newest requests too.

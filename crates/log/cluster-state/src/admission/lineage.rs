@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use roundhouse_model::NodeId;
-use roundhouse_protocol::Bookmark;
+use roundhouse_protocol::{Bookmark, KeptBookmark};
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterState;
@@ -71,5 +71,17 @@ impl ClusterState {
     /// The same for a [bookmark of tickets](Self::ticket_bookmark).
     pub fn has_lost_tickets(&self, seen: Bookmark) -> bool {
         self.ticket_lineage.has_lost(seen, self.ticket_bookmark())
+    }
+
+    /// The same for all that a witness has `kept`.
+    pub fn has_lost_any_of(&self, kept: &KeptBookmark) -> bool {
+        kept.history == self.placement().history
+            && (self.has_lost(kept.bookmark) || self.has_lost_tickets(kept.of_tickets))
+    }
+
+    /// Whether it has gone on with other things in the place of some that it has lost, and does not just end before them.
+    pub fn has_replaced_any_of(&self, kept: &KeptBookmark) -> bool {
+        (self.has_lost(kept.bookmark) && kept.bookmark.position <= self.bookmark().position)
+            || (self.has_lost_tickets(kept.of_tickets) && kept.of_tickets.position <= self.ticket_bookmark().position)
     }
 }

@@ -364,15 +364,16 @@ fn keep_the_later_side(earlier_count: u64) {
     assert!(matches!(pairs, Answer::Result(_, Content::Pairs(pairs)) if pairs == expected), "the sides are mixed");
 }
 
-#[test]
-fn a_node_that_knows_only_of_a_lost_drop_stops_the_cluster() {
+fn drop_graph(sim: &mut Simulation, name: &str) {
+    let mut reply =
+        sim.machines.send_plain(NodeId(0), Method::DELETE, &format!("/v1/graphs/{name}"), "".into()).unwrap();
+    sim.run_for(5 * SECOND);
+    assert_eq!(reply.poll().flatten().flatten().unwrap().0, 200);
+}
+
+/// The log nodes run on old copies that lack nothing but a drop. Node 3 has seen that, and is down.
+fn without_a_drop() -> Simulation {
     let (mut sim, log_nodes) = (Simulation::start(&Cluster::of_size(4), 1), [0, 1, 2].map(NodeId));
-    let drop_graph = |sim: &mut Simulation, name: &str| {
-        let mut reply =
-            sim.machines.send_plain(NodeId(0), Method::DELETE, &format!("/v1/graphs/{name}"), "".into()).unwrap();
-        sim.run_for(5 * SECOND);
-        assert_eq!(reply.poll().flatten().flatten().unwrap().0, 200);
-    };
     publish(&mut sim, 0..2);
     let old_disks = log_nodes.map(|node| (node, sim.machines.world.disk(node).copy()));
     drop_graph(&mut sim, "compat");
@@ -382,6 +383,30 @@ fn a_node_that_knows_only_of_a_lost_drop_stops_the_cluster() {
         sim.machines.start(node);
     }
     sim.run_for(30 * SECOND);
+    sim
+}
+
+#[test]
+fn a_salvage_warns_of_a_run_on_old_copies_that_has_lost_only_a_drop() {
+    side_by_side([false, true], |drops_another| {
+        let mut sim = without_a_drop();
+        // The log then ends in a later term than the witness has seen.
+        for _ in 0..3 {
+            stop_all(&mut sim);
+            (0..3).for_each(|node| sim.machines.start(NodeId(node)));
+            sim.run_for(15 * SECOND);
+        }
+        if drops_another {
+            drop_graph(&mut sim, "routes");
+        }
+        let salvaged = crate::salvage::Disks::of(&mut sim.machines).salvage();
+        assert!(salvaged.losses.iter().any(|loss| loss.contains("has seen")), "{salvaged:?}");
+    });
+}
+
+#[test]
+fn a_node_that_knows_only_of_a_lost_drop_stops_the_cluster() {
+    let mut sim = without_a_drop();
     // Both sides then have as many drops.
     drop_graph(&mut sim, "routes");
     sim.machines.start_all();

@@ -154,7 +154,7 @@ impl Salvage {
     }
 }
 
-/// Whether a witness has seen requests that `log` lacks. If that has others in their place, its `cluster_state` notes the rollback.
+/// Whether a witness has seen requests, creations or drops that `log` lacks. If that has others in their place, its `cluster_state` notes the rollback.
 fn has_seen_more(
     stopped: &StoppedDisk,
     log: &JoinedLog,
@@ -166,10 +166,10 @@ fn has_seen_more(
     }
     let kept =
         StoredLog::note_on::<KeptBookmark>(&*stopped.disk, KeptBookmark::FILE)?.filter(|it| it.history == history);
-    let Some((cluster_state, kept)) = cluster_state.zip(kept).filter(|(it, kept)| it.has_lost(kept.bookmark)) else {
+    let Some((cluster_state, kept)) = cluster_state.zip(kept).filter(|(it, kept)| it.has_lost_any_of(kept)) else {
         return Ok(false);
     };
-    if let Some(witness) = stopped.node.filter(|_| kept.bookmark.position <= cluster_state.bookmark().position) {
+    if let Some(witness) = stopped.node.filter(|_| cluster_state.has_replaced_any_of(&kept)) {
         cluster_state.note_rollback(witness);
     }
     Ok(cluster_state.rollback_witness().is_none())
