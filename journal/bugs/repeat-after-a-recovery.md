@@ -26,8 +26,8 @@ even one that was never applied. Only a client knows which of its requests is a 
 | refuse every request with an old ticket | it hits new requests too, and a client of 0.2.0 would never get a new ticket |
 | a Bloom filter of the older producers | at a size that fits, it is full after some thousands, and then refuses new names for an hour |
 
-**Left.** Older producers, if the repeat comes from something that has no ticket from before the recovery. And the first of two requests that were sent together, if the checkpoint has both
-and the log ends just before them: only the latest is kept. To tell those from new requests takes a record of each. The whole table takes up to 2.7 MB. Every checkpoint of every graph would hold it, and so would the cluster state for each pending one,
+**Left.** Older producers, if the repeat comes from something that has no ticket from before the recovery. [Later writers](later-writers-push-adopted-records-out.md) push none out.
+To tell those from new requests takes a record of each. The whole table takes up to 2.7 MB. Every checkpoint of every graph would hold it, and so would the cluster state for each pending one,
 where the log's share of memory is used up already.
 
 **Cost.** The first cell of a graph with producers asks a log node once for each checkpoint, as it did for sources. Up to 6 kB in a checkpoint, and 16 kB a graph in the cluster state.

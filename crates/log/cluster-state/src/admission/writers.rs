@@ -2,9 +2,10 @@
 //!
 //! All producers are too many for every checkpoint. But a writer that is in doubt when the log is lost is among the last.
 //! If some were pushed out, the [tickets](super::tickets) after a recovery say so, and clients repeat nothing that is in doubt.
+//! That mark is set once, so the records that a recovery has adopted keep their places for their hour, whoever writes afterwards.
 //! These records never enter the table of producers, as a gap in that tells a writer that other requests have been lost.
 
-use roundhouse_model::{Batch, LayoutId};
+use roundhouse_model::{Batch, FormatVersion, LayoutId};
 use roundhouse_protocol::{Producer, Receipt, Request};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,8 @@ use crate::{ClusterState, Obstacle, Verdict};
 const PER_GRAPH_MAX: usize = 128;
 /// Each graph gets an equal share of this.
 const ALL_MAX: usize = 1_024;
+/// From this format on, later requests push no adopted record out, and one that precedes such a record is refused.
+const KEEPS_ADOPTED_FROM: FormatVersion = FormatVersion(17);
 
 /// The latest request to one graph of each of its last producers, the oldest first.
 ///
@@ -58,9 +61,11 @@ impl Writers {
         self.writes.retain(&keeps);
     }
 
-    fn note(&mut self, latest: Latest, is_claim: bool, count_max: usize) {
+    /// Adds `latest` to the last `count_max` of its kind. Those that `is_adopted` picks stay, and are not counted.
+    fn note(&mut self, latest: Latest, is_claim: bool, count_max: usize, is_adopted: impl Fn(&Latest) -> bool) {
         self.retain(|it| it.key != latest.key);
         let list = if is_claim { &mut self.claims } else { &mut self.writes };
+        let adopted = Vec::from_iter(list.extract_if(.., |it| !it.is_of_nobody() && is_adopted(it)));
         let pushed_out = list.drain(..list.len().saturating_sub(count_max - 1)).next_back();
         list.shrink_to(count_max + 1);
         if let Some(last) = pushed_out {
@@ -68,6 +73,7 @@ impl Writers {
             list.insert(0, last.of_nobody());
         }
         list.push(latest);
+        list.splice(..0, adopted);
     }
 
     fn find(&self, producer: &Producer, now_ms: u64) -> Option<Latest> {
@@ -81,8 +87,16 @@ impl ClusterState {
         if self.has_format_16() {
             let latest = Latest::new(producer, receipt, self.now_ms);
             let count_max = (ALL_MAX / self.states.graphs.len()).clamp(1, PER_GRAPH_MAX);
-            self.graph_mut(request.measure).writers.note(latest, request.job_share > 0, count_max);
+            let mut writers = std::mem::take(&mut self.graph_mut(request.measure).writers);
+            writers.note(latest, request.job_share > 0, count_max, |it| self.is_adopted(request.measure, it));
+            self.graph_mut(request.measure).writers = writers;
         }
+    }
+
+    /// Whether `record` may be all that shows a request to be in the graph under `measure`.
+    fn is_adopted(&self, measure: LayoutId, record: &Latest) -> bool {
+        let (through, batch) = (self.graph(measure).dropped_through, record.receipt.batch);
+        self.format() >= KEEPS_ADOPTED_FROM && through > Batch(0) && (batch <= through || self.is_lost(batch))
     }
 
     /// Whether an adopted checkpoint may have a request whose repeat would pass for a new one.
@@ -98,12 +112,13 @@ impl ClusterState {
             return verdict;
         }
         let kept = self.has(measure).then(|| self.graph(measure).writers.find(producer, now_ms)).flatten();
+        let later = kept.filter(|it| it.seq > producer.seq && self.is_adopted(measure, it));
         let kept = kept.filter(|it| it.is_repeated_by(producer)).map(|it| it.receipt);
         let is_kept_unlogged = |seq| {
             let mut all = self.states.graphs.values().filter_map(|graph| graph.writers.find(producer, now_ms));
             all.any(|it| it.seq == seq && self.is_lost(it.receipt.batch))
         };
-        match (verdict, kept) {
+        let verdict = match (verdict, kept) {
             // The receipt may be for updates that a forced recovery has lost. Writers are told to send those again,
             // and answering with the old receipt would lose them for good. At worst they are applied twice.
             (Verdict::Repeat(receipt), None) if self.may_be_dropped(measure, receipt) => Verdict::Accept,
@@ -115,6 +130,11 @@ impl ClusterState {
             {
                 Verdict::Accept
             }
+            _ => verdict,
+        };
+        // A producer's requests are applied in order, so a checkpoint with a later one for this graph has this one too.
+        match (verdict, later) {
+            (Verdict::Accept, Some(later)) => Verdict::Refuse(Obstacle::Conflict { latest: later.seq }),
             _ => verdict,
         }
     }

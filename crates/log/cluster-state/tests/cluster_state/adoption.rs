@@ -485,6 +485,28 @@ fn a_write_after_a_recovery_pushes_no_adopted_claim_out() {
     assert_eq!(bench.save(request(0)), Ok(receipts[0]));
 }
 
+#[test]
+fn producers_that_come_after_a_recovery_push_no_adopted_record_out() {
+    let request = |number: u64| Request {
+        job_share: (number % 2 == 1).into(),
+        ..from(&format!("p{number}"), 1, 0, delete(MATCHING))
+    };
+    let (mut bench, receipts) = adopting_requests((0..4).map(request));
+    for number in 4..600 {
+        bench.save(request(number)).unwrap();
+    }
+    assert_eq!(Vec::from_iter((0..4).map(|number| bench.save(request(number)).unwrap())), receipts);
+}
+
+#[test]
+fn the_first_of_two_requests_that_only_a_checkpoint_has_is_refused_as_it_was_before_the_recovery() {
+    let write = |seq| from("pair", seq, 0, delete(MATCHING));
+    let (mut bench, receipts) = adopting_requests([write(1), write(2)]);
+    assert_eq!(bench.status(write(1)), 409, "it is applied twice");
+    assert_eq!(bench.save(write(2)), Ok(receipts[1]));
+    assert!(!bench.cluster_state.has_unclosed_updates());
+}
+
 /// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic = "it is applied twice"]
