@@ -16,7 +16,7 @@ A second tester showed that this fix lost data. A log with one bad entry from be
 So a damaged log was never taken for a second one (`a_log_that_is_damaged_before_the_growth_is_not_outgrown` in `consensus`).
 A third tester then damaged a second log, which overruled the cluster again. Now it is set aside if its sound part ends beyond the group's log.
 
-**Left.** A second log that is damaged before that. A report does not say which entries a log has in common with another. `a_second_log_that_is_damaged_early_is_outgrown` is expected to fail.
+One that is damaged before that has [an entry of its own](damaged-second-log-is-mended.md).
 
 **Cost.** A mere old copy from when the node was alone looks the same, so it is set aside too, and the node catches up as on an empty disk.
 

@@ -6,6 +6,9 @@
 //!
 //! It may be restarted before that, with any configuration. Its log can then have the highest term of all, and nothing tells it
 //! from a mere old copy. So a log with one voter is also put aside as soon as another shows the group to have grown.
+//!
+//! A damaged log shows its voters only up to the damage, and so may be either. It is [in doubt](is_in_doubt), and takes no part
+//! until it has been mended from a log that provably is its own, or has been put aside.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -29,18 +32,37 @@ pub(crate) fn shows_growth(report: &Report) -> bool {
         && report.held_before_damage.is_none()
 }
 
+/// The `reports` which show that the group has grown, if `node` is the only voter in its own log, or in the sound part of that.
+fn grown_beside(node: NodeId, reports: &BTreeMap<NodeId, Report>) -> impl Iterator<Item = (&NodeId, &Report)> {
+    let own = &reports[&node];
+    let reached = own.held_before_damage.unwrap_or(own.holds.entry);
+    reports.iter().filter(move |(_, other)| {
+        own.is_alone(node)
+            && shows_growth(other)
+            && other.voters[0].last() > Some(&node)
+            && other.history == own.history
+            && generation_of(other.holds.entry) >= generation_of(reached)
+    })
+}
+
 /// Whether `node` is the only voter in its log, although another of the `reports` shows that the group has grown.
 pub(crate) fn is_outgrown(node: NodeId, reports: &BTreeMap<NodeId, Report>) -> bool {
     let own = &reports[&node];
-    let has_grown = |other: &Report| {
-        shows_growth(other)
-            && other.voters[0].last() > Some(&node)
-            && other.history == own.history
-            && generation_of(other.holds.entry) >= generation_of(own.holds.entry)
-            // A damaged log shows its voters only up to the damage. If that part may be the other's beginning, the rest may be the newest.
-            && (own.held_before_damage.is_none() || own.holds.entry > other.holds.entry)
-    };
-    own.has_beginning && own.voters == [[node].into()] && reports.values().any(has_grown)
+    // If the sound part of a damaged log may be the other's beginning, the rest may be the newest.
+    let is_apart = |other: &Report| own.held_before_damage.is_none() || own.holds.entry > other.holds.entry;
+    own.has_beginning && grown_beside(node, reports).any(|(_, other)| is_apart(other))
+}
+
+/// Whether the log of `node` is damaged, and could be a second log as well as the group's.
+pub(crate) fn is_in_doubt(node: NodeId, reports: &BTreeMap<NodeId, Report>) -> bool {
+    reports[&node].held_before_damage.is_some() && grown_beside(node, reports).next().is_some()
+}
+
+/// Whether every majority of the grown group has a sound log, so that no committed entry depends on that of `node`.
+pub(crate) fn is_dispensable(node: NodeId, reports: &BTreeMap<NodeId, Report>) -> bool {
+    let sound = BTreeMap::from_iter(grown_beside(node, reports));
+    let longest = sound.values().max_by_key(|report| report.holds.entry);
+    longest.is_some_and(|longest| !longest.has_majority(|voter| !sound.contains_key(voter)))
 }
 
 /// Whether this node founded the group alone, and as far as it knows still leads it alone. It then follows nobody.
@@ -113,8 +135,8 @@ mod tests {
         assert_eq!(verdicts, [true, false]);
     }
 
-    /// Whether a second log of term 9 is told from the group's of term 3, if it is sound up to an entry of `term`.
-    fn is_told_if_sound_through(term: u64) -> bool {
+    /// A second log of term 9 that is sound up to an entry of `term`, and the `others` of three logs of the group, in term 3.
+    fn second_log_sound_through(term: u64, others: &[u32]) -> BTreeMap<NodeId, Report> {
         let entry = |term| EntryId::new(Term { term, node_id: 0 }, 10 * term);
         let log = |count, term| {
             let voters = vec![(0..count).map(NodeId).collect()];
@@ -123,18 +145,20 @@ mod tests {
             report
         };
         let own = Report { held_before_damage: Some(entry(9)), ..log(1, term) };
-        is_outgrown(NodeId(0), &[(NodeId(0), own), (NodeId(1), log(3, 3))].into())
+        others.iter().map(|&node| (NodeId(node), log(3, 3))).chain([(NodeId(0), own)]).collect()
     }
 
     #[test]
     fn a_damaged_log_is_outgrown_if_it_is_still_alone_beyond_the_groups_end() {
-        assert!(is_told_if_sound_through(5));
+        assert!(is_outgrown(NodeId(0), &second_log_sound_through(5, &[1])));
     }
 
-    /// Expected to fail: see docs/known-issues.md.
     #[test]
-    #[should_panic = "it passes for the group's"]
-    fn a_second_log_that_is_damaged_early_is_outgrown() {
-        assert!(is_told_if_sound_through(2), "it passes for the group's");
+    fn a_second_log_that_is_damaged_early_is_in_doubt_and_can_go_once_the_others_have_all_that_was_committed() {
+        for (others, can_go) in [(&[1][..], false), (&[1, 2], true)] {
+            let reports = second_log_sound_through(2, others);
+            assert!(is_in_doubt(NodeId(0), &reports), "it passes for the group's");
+            assert_eq!(is_dispensable(NodeId(0), &reports), can_go);
+        }
     }
 }

@@ -279,12 +279,16 @@ impl LocalCopy {
 
     /// The record of the entry `id`, even if it lies beyond damage. It fails if a read does.
     pub async fn find(self: &Arc<Self>, id: EntryId) -> io::Result<Option<Record>> {
-        let _turn = self.reading.acquire().await;
-        let record = self.try_on_disk(move |disk, store| read_record(disk, store, id.index)).await;
-        match record {
+        match self.record_at(id.index).await {
             Err(error) if !is_damage(&error) => Err(error),
             record => Ok(record.ok().filter(|record| record.entry.log_id == id)),
         }
+    }
+
+    /// Whatever record the disk has at `index`.
+    pub async fn record_at(self: &Arc<Self>, index: u64) -> io::Result<Record> {
+        let _turn = self.reading.acquire().await;
+        self.try_on_disk(move |disk, store| read_record(disk, store, index)).await
     }
 
     /// Keeps `record` in place of a damaged one. It takes effect when the copy is next opened.

@@ -18,7 +18,7 @@ pub(crate) struct Record {
 
 impl Record {
     /// The record with its command left out, and the command.
-    pub(super) fn split(mut self) -> (Self, Bytes) {
+    pub fn split(mut self) -> (Self, Bytes) {
         let command = match &mut self.entry.payload {
             Payload::Normal(command) => std::mem::take(&mut command.0),
             _ => Bytes::new(),

@@ -137,8 +137,9 @@ impl<'a> Recovery<'a> {
             }
             floor = self.barrier() => {
                 // The group has committed without this node.
-                let is_whole = self.copy.damage().is_none() && self.copy.outline(|outline| outline.has_beginning());
-                if is_whole && is_alone(self.node, self.copy) {
+                let is_begun = self.copy.outline(|outline| outline.has_beginning())
+                    || (self.copy.damage().is_some() && self.copy.history().number().is_some());
+                if is_begun && is_alone(self.node, self.copy) {
                     outgrown::give_up(self.node, self.copy).await?;
                 }
                 Ok(floor)
@@ -206,13 +207,13 @@ impl<'a> Recovery<'a> {
         Ok(Floor::of_sweeps(first, self.sweep(witnessed, true).await?.0))
     }
 
-    /// The node that began alone, if its log is outgrown or only the term of that is left. What it has witnessed may be a second log.
+    /// The node that began alone, if its log is outgrown or in doubt, or only the term of that is left. What it has witnessed may be a second log.
     fn outgrown_founder(&self, reports: &BTreeMap<NodeId, Report>) -> Option<NodeId> {
         let [founder] = self.node.settings.first_voters[..] else { return None };
         let holds = reports.get(&founder)?.holds;
         let is_emptied = holds.entry == ORIGIN && holds != Floor::default();
-        (outgrown::is_outgrown(founder, reports) || (is_emptied && reports.values().any(outgrown::shows_growth)))
-            .then_some(founder)
+        let is_suspect = outgrown::is_outgrown(founder, reports) || outgrown::is_in_doubt(founder, reports);
+        (is_suspect || (is_emptied && reports.values().any(outgrown::shows_growth))).then_some(founder)
     }
 
     /// Asks until all members answer in one round, and one of them has the entry that some node has `witnessed`.
@@ -233,9 +234,17 @@ impl<'a> Recovery<'a> {
             if self.node.life().raft.is_none() && outgrown::is_outgrown(self.node.host.id(), &reports) {
                 return Err(Ending::Outgrown);
             }
+            let is_in_doubt = self.node.life().raft.is_none() && outgrown::is_in_doubt(self.node.host.id(), &reports);
             let vetted = history::vetted(&reports);
             if let Ok(vetted) = &vetted {
-                self.mend(vetted).await?;
+                let is_beyond_mending = self.mend(vetted).await?;
+                let is_forced = forced::is_due(&self.node.settings.generation, vetted);
+                if is_in_doubt
+                    && is_beyond_mending
+                    && (is_forced || outgrown::is_dispensable(self.node.host.id(), vetted))
+                {
+                    return Err(Ending::Outgrown);
+                }
                 // Once it has a floor, openraft alone may append.
                 if self.node.life().raft.is_none() {
                     forced::set_aside_if_useless(self.node, self.copy, vetted).await?;
@@ -250,6 +259,8 @@ impl<'a> Recovery<'a> {
             let swept = vetted.and_then(|vetted| Sweep::in_generation(&vetted, &self.node.generation()));
             let (missing, objection) = match (swept, appointment.filter(|_| is_last)) {
                 (Ok(sweep), _) if objection(sweep).is_some() => (Vec::new(), witnessed),
+                // Raft would take the sound part of a second log for the beginning of the group's.
+                (Ok(_), _) if is_in_doubt => (Vec::new(), None),
                 (Ok(_), Some(due)) => due.make(self.node, self.copy).await.map(|()| (vec![due.keeper], None))?,
                 (Ok(sweep), None) => return Ok((sweep, reports)),
                 (Err(missing), _) => (missing, None),
@@ -344,25 +355,31 @@ impl<'a> Recovery<'a> {
         Ok(())
     }
 
-    /// Mends what can be had from those who have just answered. That ends this life.
-    async fn mend(&self, reports: &BTreeMap<NodeId, Report>) -> Result<(), Ending> {
+    /// Mends what can be had from those who have just answered. That ends this life. Otherwise it says whether all have shown that nothing can.
+    async fn mend(&self, reports: &BTreeMap<NodeId, Report>) -> Result<bool, Ending> {
         // Another node's cut would be written over this one, which may be the later of the two and have no other copy.
         if self.copy.is_cut_unread() && forced::is_due(&self.node.settings.generation, reports) {
-            return Ok(());
+            return Ok(false);
         }
         // A log that has missed a forced recovery may be cut in what was lost.
         let generation = |report: &Report| generation_of(report.held_before_damage.unwrap_or(report.holds.entry));
         let newest = reports.values().map(generation).max();
         let sources = reports.iter().filter(|(_, it)| !it.voters.is_empty() && Some(generation(it)) == newest);
-        let peers = BTreeSet::from_iter(sources.map(|(&peer, _)| peer).filter(|&peer| peer != self.node.host.id()));
-        let mut answering = peers.clone();
-        if mend::mend(&self.node.host, self.copy, &mut answering).await? {
+        // A second log has other entries under the same ids.
+        let has_grown = reports.values().any(|it| it.voters.iter().any(|voters| voters.len() > 1));
+        let sources = sources.filter(|&(&peer, it)| peer != self.node.host.id() && !(has_grown && it.is_alone(peer)));
+        let peers = BTreeSet::from_iter(sources.map(|(&peer, _)| peer));
+        let (host, mut answering) = (&self.node.host, peers.clone());
+        let end = match is_alone(self.node, self.copy) {
+            true => mend::last_shared(host, self.copy, reports, &mut answering).await,
+            false => u64::MAX,
+        };
+        if mend::mend(host, self.copy, end, &mut answering).await? {
             return Err(Ending::Reopen);
         }
-        if self.copy.damage().is_some() && answering == peers && forced::has_all_logs(self.node, reports) {
-            *self.node.is_beyond_mending.lock() = true;
-        }
-        Ok(())
+        let is_beyond = self.copy.damage().is_some() && answering == peers && forced::has_all_logs(self.node, reports);
+        *self.node.is_beyond_mending.lock() |= is_beyond;
+        Ok(is_beyond)
     }
 
     /// Every other node that is or may be a member.

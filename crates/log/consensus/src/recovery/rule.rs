@@ -90,6 +90,11 @@ impl Report {
         self.voters.iter().any(|voters| 2 * voters.iter().filter(|voter| is_counted(voter)).count() > voters.len())
     }
 
+    /// Whether `node` is the only voter in its log, as far as that is sound.
+    pub(crate) fn is_alone(&self, node: NodeId) -> bool {
+        self.voters == [[node].into()]
+    }
+
     /// Whether it has no sign of ever having taken part.
     fn is_empty(&self) -> bool {
         self.holds == Floor::default() && self.held_before_damage.is_none()

@@ -3,4 +3,5 @@
 pub mod histories;
 pub(crate) mod increments;
 mod scrub;
+mod second_log;
 mod troubles;
