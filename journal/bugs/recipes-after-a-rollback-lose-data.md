@@ -11,9 +11,7 @@ The second advice assumed that the log's disks have every checkpoint.
 **Fix.** A log that has noted the rollback has missed nothing of its own. So beside it, every file but those of its stable checkpoints is a last resort, and no worker's note renames
 or brings back a graph. A salvage goes by the same rule. The advice now keeps the folders of the nodes that were away, and begins with a copy of all.
 
-**Left.** A node that was away may have a file for the very batch of the later side's stable checkpoint, which is then taken for a copy of that. And if only such nodes kept a checkpoint,
-the later side's is gone, and the graph goes on from the earlier side's. The other choice is no graph at all. `after_a_rollback_a_graph_that_lacks_its_checkpoint_takes_none_of_the_other_side` is expected to fail.
-Sides of about equal length did not show the first in the simulation.
+The last resort [has since been taken away](checkpoints-of-two-histories-meet.md), and so have the files that are named like a stable checkpoint's.
 
 **Cost.** A second tester showed that the earlier side is then given up even if nothing was written since, and that the advice to keep it needed the newer disks, which are often lost.
 The advice now says to put the old copies back once more in that case.

@@ -1,4 +1,4 @@
-//! One flat folder of append-only files.
+//! One flat folder of append-only files, and its [quarantine](crate::quarantine).
 //!
 //! A crash keeps an arbitrary part of what was not synced. Nothing read back is trusted without its checksum.
 
@@ -51,6 +51,49 @@ pub trait Disk: Send + Sync {
     /// How many files that has put back.
     fn restored_count(&self) -> u64 {
         0
+    }
+}
+
+/// A folder that can only be read. It is a [`Disk`] that refuses every change.
+pub trait ReadOnly: Send + Sync {
+    /// As [`Disk::open`].
+    fn open_to_read(&self, name: &str) -> io::Result<Arc<dyn File>>;
+
+    /// As [`Disk::list`].
+    fn names(&self) -> io::Result<Vec<String>>;
+}
+
+fn refuse<T>() -> io::Result<T> {
+    Err(io::ErrorKind::ReadOnlyFilesystem.into())
+}
+
+impl<T: ReadOnly> Disk for T {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.open_to_read(name)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.names()
+    }
+
+    fn create(&self, _: &str) -> io::Result<Arc<dyn File>> {
+        refuse()
+    }
+
+    fn scratch(&self) -> io::Result<Arc<dyn File>> {
+        refuse()
+    }
+
+    fn rename(&self, _: &str, _: &str) -> io::Result<()> {
+        refuse()
+    }
+
+    fn remove(&self, _: &str) -> io::Result<()> {
+        refuse()
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        refuse()
     }
 }
 

@@ -30,6 +30,7 @@
 mod disk;
 mod net;
 mod panics;
+pub mod quarantine;
 mod rpc;
 mod version;
 mod vitals;
@@ -41,7 +42,7 @@ use std::time::Duration;
 use roundhouse_model::{FormatVersion, NodeId};
 use tokio::sync::{oneshot, watch};
 
-pub use disk::{Disk, File, FileReader, FileWriter, is_damage};
+pub use disk::{Disk, File, FileReader, FileWriter, ReadOnly, is_damage};
 pub use net::{FRAME_BYTES_MAX, HUSH_MAX, Hushed, Net};
 pub use panics::{contain_panic, is_panic_contained};
 pub use rpc::{Call, NoAnswer, Notice};

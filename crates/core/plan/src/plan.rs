@@ -256,6 +256,7 @@ impl Plan {
             members_version: 1,
             moved_versions: BTreeMap::new(),
             conversions: BTreeMap::new(),
+            fork: None,
             eras: Vec::new(),
             formats: vec![(Batch(0), FormatVersion::OLDEST)],
         }

@@ -49,6 +49,7 @@ mod names;
 mod news;
 mod pieces;
 mod placement;
+mod quarantine;
 mod read;
 mod sources;
 mod stale;
@@ -84,6 +85,7 @@ pub use names::{FindNames, ReadNames};
 pub use news::{Amendment, PlacementNews};
 pub use pieces::{ExportPart, FetchExport, FetchPiece, HoldLog, Lease, PartStart, Piece, Recheck};
 pub use placement::{Checkpoint, Conversion, GetPlacement, Holding, LayoutPlacement, NodeEntry, Placement, Roles};
+pub use quarantine::{Fork, GetKeptBookmark, NoteQuarantine};
 pub use read::{Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage, trim_results};
 pub use roundhouse_environment::Vitals;
 pub use sources::{

@@ -15,6 +15,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use openraft::raft::AppendEntriesRequest;
+use roundhouse_environment::quarantine::Reason;
 use roundhouse_model::NodeId;
 
 use crate::copy::LocalCopy;
@@ -112,9 +113,9 @@ pub(crate) async fn give_up_when_outgrown(node: &Node, copy: &Arc<LocalCopy>) ->
 pub(crate) async fn give_up(node: &Node, copy: &Arc<LocalCopy>) -> Result<Infallible, Ending> {
     let _no_more_proposals = node.appending.write().await;
     tracing::error!(
-        "this node has the log of a cluster of one, although its cluster has grown; it is kept as foreign-log-*"
+        "this node has the log of a cluster of one, although its cluster has grown; it is kept in quarantine/"
     );
-    copy.set_aside().await?;
+    copy.set_aside(Reason::Foreign).await?;
     // The group's terms must pass those of this log, which this node has seen as a witness.
     copy.keep_term().await?;
     Err(Ending::Outgrown)

@@ -89,6 +89,7 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
                 .chain(no_spare_room)
                 .chain(of_votes)
                 .chain(rollback::warning(tenure))
+                .chain(crate::quarantine::warning(tenure))
                 .collect(),
             leader: log_node.host.id(),
             open_batch: cluster_state.open_batch(),

@@ -34,6 +34,7 @@ mod log_node;
 mod pipes;
 #[cfg(feature = "planted-bugs")]
 pub mod planted;
+mod quarantine;
 mod reach;
 mod reclaim;
 mod repacking;
@@ -57,6 +58,7 @@ use roundhouse_rounds::Kinds;
 
 pub use founding::serve_as_witness;
 use log_node::{LogNode, Replicated};
+pub use quarantine::report_quarantine;
 pub use reach::serve_probes;
 pub use rollback::keep_bookmark;
 pub use roundhouse_consensus::{Sighting, keep_sightings, until_called};
@@ -104,6 +106,7 @@ impl Sequencer {
         drops::serve(&log_node);
         stale::serve(&log_node);
         rollback::serve(&log_node);
+        quarantine::serve(&log_node);
         admin::serve(&log_node);
         leader::start(&log_node);
         tokio::spawn(carry::carry_old_updates(log_node.clone()));

@@ -119,6 +119,8 @@ pub(crate) struct Tenure {
     pub contradiction: Option<String>,
     /// A node that has saved writes in a log of its own, and when it last said so.
     pub second_log: Option<(NodeId, u64)>,
+    /// When each node has last said that its quarantine has files.
+    pub quarantines: BTreeMap<NodeId, u64>,
 }
 
 impl Tenure {
@@ -143,6 +145,7 @@ impl Tenure {
             cut_links: BTreeSet::new(),
             contradiction: None,
             second_log: None,
+            quarantines: BTreeMap::new(),
         }
     }
 

@@ -10,7 +10,7 @@ use roundhouse_cluster_state::{ClusterState, Command};
 use roundhouse_consensus::{Sighting, read_note, write_note};
 use roundhouse_environment::{Host, is_damage};
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{FromLeader, KeptBookmark, LogClient, RenewBookmark};
+use roundhouse_protocol::{FromLeader, GetKeptBookmark, KeptBookmark, LogClient, RenewBookmark};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -24,30 +24,48 @@ const RENEWAL_PAUSE: Duration = Duration::from_secs(1);
 const WARNING_MS: u64 = 10_000;
 
 /// Has this node renew its bookmark when it starts with one, and whenever it is told that the log has come further.
-pub async fn keep_bookmark(host: Host, log: LogClient, mut sighting: watch::Receiver<Option<Sighting>>) {
-    let _ = host.formats().wait_for(|&format| format >= RenewBookmark::FORMAT).await.is_ok();
-    loop {
-        let is_witness = sighting.borrow_and_update().is_some();
-        let is_renewed = renew(&host, &log, is_witness).await;
-        sleep(RENEWAL_PAUSE).await;
-        if is_renewed && sighting.changed().await.is_err() {
-            return;
+///
+/// What it returns is true once nothing suggests that the node has seen what the cluster has lost. Until then it must remove no file.
+pub fn keep_bookmark(
+    host: Host,
+    log: LogClient,
+    mut sighting: watch::Receiver<Option<Sighting>>,
+) -> watch::Receiver<bool> {
+    let (asked, (in_step, is_in_step)) = (host.clone(), watch::channel(false));
+    host.serve(move |_, GetKeptBookmark| kept_by(asked.clone()));
+    tokio::spawn(async move {
+        // The checkpoints of a second log have been put aside with that.
+        in_step.send_replace(kept_by(host.clone()).await.flatten().is_none_or(|kept| kept.is_alone));
+        let _ = host.formats().wait_for(|&format| format >= RenewBookmark::FORMAT).await.is_ok();
+        loop {
+            let is_witness = sighting.borrow_and_update().is_some();
+            let is_renewed = renew(&host, &log, is_witness, &in_step).await;
+            sleep(RENEWAL_PAUSE).await;
+            if is_renewed && sighting.changed().await.is_err() {
+                return;
+            }
         }
-    }
+    });
+    is_in_step
+}
+
+/// The bookmark on this node's disk, if there is one. Nothing if a read fails.
+async fn kept_by(host: Host) -> Option<Option<KeptBookmark>> {
+    read_note(&host, NOTE).await.map_or_else(|error| is_damage(&error).then_some(None), |kept| Some(Some(kept)))
 }
 
 /// Says whether there is nothing left to do.
-async fn renew(host: &Host, log: &LogClient, is_witness: bool) -> bool {
-    let kept = match read_note(host, NOTE).await {
-        Ok(kept) => Some(kept),
-        Err(error) if is_damage(&error) => None,
-        Err(_) => return false,
-    };
+async fn renew(host: &Host, log: &LogClient, is_witness: bool, in_step: &watch::Sender<bool>) -> bool {
+    let Some(kept) = kept_by(host.clone()).await else { return false };
     if kept.is_none() && !is_witness {
+        in_step.send_replace(true);
         return true;
     }
     match log.ask(&RenewBookmark { witness: host.id(), kept }, ASK_TIMEOUT).await {
-        Ok(Some(new)) => kept == Some(new) || write_note(host, NOTE, new).await.is_ok(),
+        Ok(Some(new)) => {
+            in_step.send_replace(true);
+            kept == Some(new) || write_note(host, NOTE, new).await.is_ok()
+        }
         Ok(None) | Err(_) => false,
     }
 }

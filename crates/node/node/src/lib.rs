@@ -85,7 +85,8 @@ impl Node {
         roundhouse_sequencer::serve_probes(&host);
         roundhouse_sequencer::serve_as_witness(&host, cluster.generation.number, placement.clone());
         let sighting = roundhouse_sequencer::keep_sightings(&host);
-        tokio::spawn(roundhouse_sequencer::keep_bookmark(host.clone(), log.clone(), sighting.clone()));
+        let is_in_step = roundhouse_sequencer::keep_bookmark(host.clone(), log.clone(), sighting.clone());
+        tokio::spawn(roundhouse_sequencer::report_quarantine(host.clone(), log.clone()));
         let outgrown = tokio::spawn(until_outgrown(host.clone(), sequencer.borrow().clone()));
         roundhouse_worker::serve_as_go_between(&host);
         let entry = plan.entry(host.id()).expect("a node is in its configuration");
@@ -104,6 +105,8 @@ impl Node {
                 is_crowded: cluster.node(host.id()).is_some_and(|node| cluster.is_crowded(node)),
                 // Half of the quarter that clients cannot take.
                 checkpoint_files_max: cluster.open_files_max.map_or(usize::MAX, |count| count as usize / 8),
+                recovery: cluster.generation.number,
+                is_in_step,
             })
         });
 

@@ -44,16 +44,6 @@ pub fn list(disk: &dyn Disk, history: u64) -> io::Result<Vec<Holding>> {
     Ok(all.filter(|&(owner, _)| owner == history).map(|(_, which)| which).collect())
 }
 
-/// Gives all checkpoints on `disk` names under which no node uses them.
-pub fn set_checkpoints_aside(disk: &dyn Disk) -> io::Result<()> {
-    for name in disk.list()? {
-        if parse_file_name(&name.replace(EARLIER_SUFFIX, SUFFIX)).is_some() {
-            disk.rename(&name, &format!("foreign-{name}.kept"))?;
-        }
-    }
-    disk.sync_names()
-}
-
 /// The file that was made for `which`, under either of its names.
 pub fn open_part(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Arc<dyn File>> {
     // In this order, as it may be renamed meanwhile.

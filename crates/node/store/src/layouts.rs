@@ -10,6 +10,9 @@ use serde::de::DeserializeOwned;
 
 const LAYOUTS: &str = "layouts";
 const ERAS: &str = "eras";
+const SORTED: &str = "sorted";
+/// The files without which checkpoints cannot be salvaged.
+pub(crate) const NOTES: [&str; 2] = [LAYOUTS, ERAS];
 
 /// Replaces the notes of layouts.
 ///
@@ -39,6 +42,17 @@ pub fn write_eras(disk: &dyn Disk, format: FormatVersion, history: u64, eras: &[
 /// The eras that have been noted.
 pub fn read_eras(disk: &dyn Disk, history: u64) -> io::Result<Vec<Era>> {
     read_note(disk, ERAS, history)
+}
+
+/// Notes that the checkpoints have been held against the outcome of the forced `recovery`.
+pub(crate) fn write_sorted(disk: &dyn Disk, history: u64, recovery: u16) -> io::Result<()> {
+    write_note(disk, SORTED, FormatVersion::OLDEST, history, &[recovery])
+}
+
+/// The last recovery of which that has been noted, or after which a node of release 0.3.0 has worked.
+pub(crate) fn read_sorted(disk: &dyn Disk, history: u64) -> io::Result<u16> {
+    let of_eras = read_eras(disk, history).unwrap_or_default().into_iter().map(|era| era.recovery);
+    Ok(of_eras.chain(read_note(disk, SORTED, history)?).max().unwrap_or(0))
 }
 
 /// Replaces a file, so that a crash leaves the old one or the new one.

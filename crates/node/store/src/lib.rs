@@ -41,6 +41,7 @@ pub mod inventory;
 pub mod layouts;
 mod names;
 mod outbox;
+pub mod quarantine;
 mod runs;
 mod scratch;
 

@@ -27,6 +27,7 @@
 //!     let (neighbour_count, checkpoint_files_max) = (1, 128);
 //!     Worker::start(Parts {
 //!         host, log, placement, is_at_rest, kinds, round_delay, mail_bytes, neighbour_count, is_crowded, checkpoint_files_max,
+//!         recovery: 0, is_in_step: watch::channel(true).1,
 //!     })
 //! });
 //! world.run_for(Duration::from_secs(1));
@@ -64,7 +65,7 @@ use roundhouse_rounds::Kinds;
 use tokio::sync::watch;
 
 pub use detour::serve_as_go_between;
-pub use roundhouse_store::inventory::set_checkpoints_aside;
+pub use roundhouse_store::quarantine::set_checkpoints_aside;
 use shared::Shared;
 
 /// What a worker is made from.
@@ -89,6 +90,10 @@ pub struct Parts {
     pub is_crowded: bool,
     /// About how many files its checkpoints may keep open.
     pub checkpoint_files_max: usize,
+    /// The number of the last forced recovery.
+    pub recovery: u16,
+    /// Whether the placement can be taken to follow from the history that its files are of. Until then it removes none.
+    pub is_in_step: watch::Receiver<bool>,
 }
 
 /// A running worker.

@@ -220,6 +220,8 @@ fn a_node_that_has_missed_a_drop_applies_no_update_that_was_given_the_room() {
             neighbour_count: 1,
             is_crowded: false,
             checkpoint_files_max: usize::MAX,
+            recovery: 0,
+            is_in_step: watch::channel(true).1,
         })
     });
     let has_applied = |sim: &mut Simulation, batch| {
@@ -474,7 +476,7 @@ fn a_second_log_that_is_restarted_before_it_hears_the_cluster_overrules_nothing(
         sim.await_health();
         let saved = sim.save(lone_edges(20..30));
         assert_eq!(sim.summary_through(saved.batch).edges, 30, "{restarted}");
-        assert!(sim.machines.world.disk(first).copy().0.keys().any(|name| name.starts_with("foreign-log")));
+        assert!(sim.machines.world.disk(first).copy().0.keys().any(|name| name.starts_with("quarantine/foreign/log")));
     });
 }
 
@@ -497,7 +499,7 @@ fn a_second_log_is_set_aside_at_a_restart_of_two_nodes() {
     sim.machines.start_all();
     sim.run_for(30 * SECOND);
     let files = sim.machines.world.disk(first).copy().0;
-    assert!(files.keys().any(|name| name.starts_with("foreign-log")), "the second log goes on");
+    assert!(files.keys().any(|name| name.starts_with("quarantine/foreign/log")), "the second log goes on");
     let saved = sim.save(lone_edges(20..30));
     assert_eq!(sim.summary_through(saved.batch).edges, 30);
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use roundhouse_backup::{Archive, StoppedDisk};
-use roundhouse_environment::Disk;
+use roundhouse_environment::{Disk, quarantine};
 use roundhouse_linux::{Folder, Identity, ReadOnlyFolder};
 use roundhouse_model::NodeId;
 use roundhouse_plan::Plan;
@@ -27,6 +27,9 @@ pub struct Salvage {
     /// Which start of the cluster to take, if the folders have files of several. The error lists them.
     #[arg(long, value_parser = |hex: &str| u64::from_str_radix(hex, 16))]
     history: Option<u64>,
+    /// Takes what the nodes have put into their folder `quarantine`, and not what the cluster has gone on with.
+    #[arg(long)]
+    quarantine: bool,
     /// Writes the backup even if it may lack updates that were acknowledged.
     // It has to be given so that a forgotten folder costs no data. Give it once no other disk can be brought back. There is no gain to
     // measure. See journal/salvage.md.
@@ -53,7 +56,16 @@ impl Salvage {
                 disks.push(StoppedDisk { name, node: folder.identity.map(|it| it.node), disk: Arc::new(folder) });
             }
         }
-        let salvage = roundhouse_backup::Salvage::of(&disks, self.history)?;
+        let salvage = if self.quarantine {
+            roundhouse_backup::Salvage::of_quarantines(&disks, self.history)?
+        } else {
+            for StoppedDisk { name, .. } in
+                disks.iter().filter(|it| quarantine::lots(&*it.disk).is_ok_and(|lots| !lots.is_empty()))
+            {
+                remark!("{name} also has a quarantine, which --quarantine salvages");
+            }
+            roundhouse_backup::Salvage::of(&disks, self.history)?
+        };
         let losses = salvage.losses();
         losses.iter().for_each(|loss| remark!("warning: {loss}"));
         ensure!(

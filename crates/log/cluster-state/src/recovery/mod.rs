@@ -7,6 +7,7 @@
 //! |---|---|
 //! | [`remains`] | which sets of files are whole? |
 //! | [`bases`] | how does each stand to the log? A [`salvage`] needs no more |
+//! | [`sides`] | which are of the log's own side, after a run on old copies? |
 //! | [`adoption`] | how does a graph go on from a later one than the log names? |
 //! | [`revival`] | how does a graph come back that the log has never heard of? |
 //! | [`names`] | which graph has which name, after drops and undrops? |
@@ -23,13 +24,14 @@ mod names;
 mod remains;
 mod revival;
 mod salvage;
+mod sides;
 
 use std::collections::BTreeSet;
 use std::mem::take;
 
 use roundhouse_model::{Batch, FormatVersion, LayoutId, Since};
 use roundhouse_plan::Policy;
-use roundhouse_protocol::{GraphEntry, Life, NotedLayout, Provenance};
+use roundhouse_protocol::{Fork, GraphEntry, Life, NotedLayout, Provenance};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +40,7 @@ pub use self::bases::{Base, Fit, Form};
 pub use self::remains::Remains;
 pub use self::revival::Revival;
 pub use self::salvage::Salvageable;
+pub use self::sides::Holder;
 use crate::graphs::States;
 use crate::{ClusterState, Command};
 
@@ -142,6 +145,11 @@ impl Draft {
         }
         after.skip_to_checkpoint(noted.measure, batch, provenance.as_ref());
         self.unread = self.unread.or(provenance.is_none().then_some((noted.measure, batch)));
+    }
+
+    /// Has the nodes give up all checkpoints but those that the `fork` keeps.
+    pub fn choose_side(&mut self, fork: Fork) {
+        self.after.placement_state.edit_whole().fork = Some(fork.into());
     }
 
     /// Notes what the adopted checkpoints were `found` to need in the recovery `number`.

@@ -127,11 +127,7 @@ impl Remains {
     /// A log that has stopped at a rollback has missed nothing of its own history. What seems to be later is the other one's.
     fn give_up_all_but_stable(&mut self, log: &ClusterState) {
         let parts = &log.placement().measures;
-        for (file, grade) in &mut self.files {
-            if parts.get(&file.measure).is_none_or(|part| part.stable.batch != file.batch) {
-                *grade = Grade::GivenUp.min(*grade);
-            }
-        }
+        self.files.retain(|file, _| parts.get(&file.measure).is_some_and(|part| part.stable.batch == file.batch));
     }
 
     /// Whether a checkpoint was made before a forced recovery that has gone on with lower numbers, and so without it.

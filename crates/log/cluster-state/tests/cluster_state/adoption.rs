@@ -68,9 +68,7 @@ pub fn checkpointed(manual_batches: bool) -> Bench {
     bench
 }
 
-/// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic = "it goes on from the other side"]
 fn after_a_rollback_a_graph_that_lacks_its_checkpoint_takes_none_of_the_other_side() {
     let mut bench = checkpointed(false);
     bench.commit(Command::NoteRollback(NodeId(2)));

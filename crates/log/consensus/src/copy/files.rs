@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use roundhouse_environment::quarantine::{self, Reason};
 use roundhouse_environment::{Disk, File};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -182,20 +183,17 @@ pub(super) fn remove_before(disk: &dyn Disk, prefix: &str, end: u64) -> io::Resu
     disk.list()?.iter().filter(is_old).try_for_each(|name| disk.remove(name))
 }
 
-/// Removes the log's entries and its cut. The term stays, and shows that the disk was not emptied by accident.
-pub(super) fn remove_log(disk: &dyn Disk) -> io::Result<()> {
-    disk.list()?.iter().filter(|name| is_own(name) && *name != TERM).try_for_each(|name| disk.remove(name))?;
-    disk.sync_names()
-}
-
-/// Renames every file of the log, so that it is never read again. It may be another cluster's last copy.
-pub(super) fn set_aside(disk: &dyn Disk) -> io::Result<()> {
+/// Moves the log into the quarantine. It may be the last copy of something.
+///
+/// After a forced recovery a copy of the term stays, and shows that the disk was not emptied by accident.
+pub(super) fn set_aside(disk: &dyn Disk, reason: Reason) -> io::Result<()> {
     // From the term, through the entries, to the cut: whatever a crash leaves still says whose it is.
-    for name in disk.list()?.iter().rev().filter(|name| is_own(name)) {
-        disk.rename(name, &format!("foreign-{name}"))?;
-        disk.sync_names()?;
-    }
-    Ok(())
+    let mut moved = Vec::from_iter(disk.list()?.into_iter().rev().filter(|name| is_own(name)));
+    let staying = Vec::from_iter(moved.extract_if(.., |name| name == TERM && matches!(reason, Reason::Recovery(_))));
+    // A term that cannot be read must not keep the rest here.
+    let readable = staying.into_iter().filter(|name| read::<()>(disk, name).is_ok());
+    let copied = readable.map(|name| disk.open(&name).map(|file| (name, file))).collect::<io::Result<Vec<_>>>()?;
+    quarantine::put(disk, reason, &moved, &copied)
 }
 
 #[cfg(test)]
@@ -206,7 +204,7 @@ mod tests {
 
     #[test]
     fn an_operators_copies_are_neither_read_nor_removed_nor_renamed() {
-        for clear in [remove_log, set_aside] {
+        for reason in [Reason::Recovery(1), Reason::Foreign] {
             let disk = SimDisk::new(0).mount();
             let open = || store::Store::open(disk.clone(), 0, 0).unwrap();
             let entries = open();
@@ -218,7 +216,7 @@ mod tests {
             copies.iter().for_each(|name| drop(disk.create(name).unwrap()));
             assert_eq!(open().read(0).unwrap(), "the first entry");
             assert!(own.iter().all(|name| disk.open(name).is_ok()));
-            remove_before(&*disk, PATCH, 8).and_then(|()| clear(&*disk)).unwrap();
+            remove_before(&*disk, PATCH, 8).and_then(|()| set_aside(&*disk, reason)).unwrap();
             assert!(own.iter().all(|name| disk.open(name).is_err()));
             assert!(copies.iter().all(|name| disk.open(name).is_ok()));
         }

@@ -20,6 +20,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use roundhouse_environment::quarantine::Reason;
 use roundhouse_environment::{Crew, Disk, Host, is_damage};
 use tokio::sync::{Notify, RwLock, Semaphore, mpsc, oneshot, watch};
 
@@ -321,14 +322,9 @@ impl LocalCopy {
         drop(self.in_use.write().await);
     }
 
-    /// Removes this copy from the disk. It must be closed next.
-    pub async fn destroy(self: &Arc<Self>) -> io::Result<()> {
-        self.on_disk(|disk, _| files::remove_log(disk)).await
-    }
-
-    /// The same, but its files stay under other names.
-    pub async fn set_aside(self: &Arc<Self>) -> io::Result<()> {
-        self.on_disk(|disk, _| files::set_aside(disk)).await
+    /// Moves this copy into the quarantine. It must be closed next.
+    pub async fn set_aside(self: &Arc<Self>, reason: Reason) -> io::Result<()> {
+        self.on_disk(move |disk, _| files::set_aside(disk, reason)).await
     }
 
     /// Writes the term again, after the log has been set aside.

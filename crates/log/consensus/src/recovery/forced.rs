@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
+use roundhouse_environment::quarantine::Reason;
 use roundhouse_model::{Generation, NodeId};
 
 use super::rule::{Floor, History, Report, first_term, generation_of};
@@ -29,8 +30,8 @@ pub(crate) async fn open(node: &Node) -> io::Result<Arc<LocalCopy>> {
         let why = "the log cannot be read, so it may be newer than the one that the forced recovery gave up";
         return if copy.found_term().is_some() { Ok(copy) } else { Err(copy.spoil(io::Error::other(why))) };
     }
-    tracing::warn!(generation.number, "a forced recovery has given this node's log up, so it starts with none");
-    let removed = copy.destroy().await;
+    tracing::warn!(generation.number, "a forced recovery has given this node's log up, so it is kept in quarantine/");
+    let removed = copy.set_aside(Reason::Recovery(generation.number)).await;
     copy.close().await;
     removed?;
     open().await
@@ -50,8 +51,8 @@ pub(crate) async fn give_up_if_outlived(copy: &Arc<LocalCopy>, floor: Floor) -> 
     if copy.cut_index() == 0 || generation_of(copy.reached()) >= generation_of(floor.entry) {
         return Ok(());
     }
-    tracing::warn!("this node's log is from before a forced recovery, so it starts with none");
-    copy.destroy().await?;
+    tracing::warn!("this node's log is from before a forced recovery, so it is kept in quarantine/");
+    copy.set_aside(Reason::Recovery(generation_of(floor.entry) as u16)).await?;
     Err(Ending::GivenUp)
 }
 
@@ -65,8 +66,8 @@ pub(crate) async fn set_aside_if_useless(
     let is_heard = listing.present.iter().all(|it| reports.contains_key(it) || listing.unstarted.contains(it));
     let is_hopeless = is_heard && !generation.is_first() && menders(generation, reports).is_empty();
     if is_hopeless && remnants(generation, reports).contains(&node.host.id()) {
-        tracing::error!("no log has its beginning, so the cluster starts anew; this node's is kept as foreign-log-*");
-        copy.set_aside().await?;
+        tracing::error!("no log has its beginning, so the cluster starts anew; this node's is kept in quarantine/");
+        copy.set_aside(Reason::Foreign).await?;
         return Err(Ending::GivenUp);
     }
     Ok(())

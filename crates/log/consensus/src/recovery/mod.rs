@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use roundhouse_environment::quarantine::Reason;
 use roundhouse_model::NodeId;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -347,9 +348,9 @@ impl<'a> Recovery<'a> {
     async fn set_aside_if_foreign(&self, reports: &BTreeMap<NodeId, Report>) -> Result<(), Ending> {
         if history::of_group(reports).is_ok_and(|history| !self.copy.history().fits(history)) {
             tracing::error!(
-                "this node's log is another cluster's, or from an earlier start; it is kept as foreign-log-*"
+                "this node's log is another cluster's, or from an earlier start; it is kept in quarantine/"
             );
-            self.copy.set_aside().await?;
+            self.copy.set_aside(Reason::Foreign).await?;
             return Err(Ending::GivenUp);
         }
         Ok(())

@@ -2,6 +2,7 @@
 //!
 //! It holds `identity`, which says whose it is and in which format, and the flat folder `files` that is the node's
 //! [`Disk`]. Any part of them may be missing, old or damaged at a start. Those that go missing later are put back.
+//! Beside them may be the folder `quarantine`, which is the operator's to remove at any time.
 
 mod file;
 mod janitor;
@@ -18,7 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
-use roundhouse_environment::{Disk, File};
+use roundhouse_environment::{Disk, File, quarantine};
 use roundhouse_model::{FormatVersion, NodeId};
 use rustix::fs::{FlockOperation, flock};
 
@@ -132,7 +133,10 @@ impl Folder {
         if let Some(file) = in_use.get(name).filter(|_| !is_new) {
             return Ok(file.clone());
         }
-        let file = Arc::new(OpenFile::new(open_shared(&self.files.join(name), is_new)?, self.janitor.clone()));
+        let file = Arc::new(OpenFile::new(open_shared(&path_of(&self.root, name), is_new)?, self.janitor.clone()));
+        if name.starts_with(quarantine::PREFIX) {
+            return Ok(file);
+        }
         let stem = name.trim_end_matches(|it: char| it.is_ascii_digit());
         let series_count = in_use.range(stem.to_owned()..).take_while(|(other, _)| other.starts_with(stem)).count();
         if in_use.remove(name).is_some() || series_count < SERIES_MAX {
@@ -140,6 +144,24 @@ impl Folder {
         }
         Ok(file)
     }
+
+    /// Moves a file into the quarantine, for good. It is no longer put back.
+    fn move_to_quarantine(&self, from: &str, to: &str) -> io::Result<()> {
+        let path = path_of(&self.root, to);
+        private_folder().recursive(true).create(path.parent().expect("it is in a lot"))?;
+        let sync_folders =
+            || path.ancestors().skip(1).take(3).try_for_each(|folder| fs::File::open(folder)?.sync_all());
+        sync_folders()?;
+        let mut in_use = self.in_use.lock();
+        fs::rename(self.files.join(from), &path)?;
+        in_use.remove(from);
+        drop(in_use);
+        sync_folders()
+    }
+}
+
+fn path_of(root: &Path, name: &str) -> PathBuf {
+    if name.starts_with(quarantine::PREFIX) { root.join(name) } else { root.join("files").join(name) }
 }
 
 fn lock(root: &Path, how: FlockOperation) -> Result<fs::File, FolderError> {
@@ -151,10 +173,16 @@ fn lock(root: &Path, how: FlockOperation) -> Result<fs::File, FolderError> {
     Ok(handle)
 }
 
-fn list(files: &Path) -> io::Result<Vec<String>> {
-    let mut names = Vec::new();
-    for entry in fs::read_dir(files)? {
-        names.extend(entry?.file_name().into_string());
+fn list(root: &Path) -> io::Result<Vec<String>> {
+    let names_in = |folder: &str| -> io::Result<Vec<String>> {
+        let entries = fs::read_dir(root.join(folder))?;
+        entries.filter_map(|entry| entry.map(|it| it.file_name().into_string().ok()).transpose()).collect()
+    };
+    let mut names = names_in("files")?;
+    // Whatever the operator does in the quarantine must not stop the node.
+    for lot in names_in(quarantine::PREFIX).unwrap_or_default() {
+        let lot = format!("{}{lot}/", quarantine::PREFIX);
+        names.extend(names_in(&lot).unwrap_or_default().iter().map(|name| format!("{lot}{name}")));
     }
     names.sort();
     Ok(names)
@@ -247,10 +275,13 @@ impl Disk for Folder {
 
     fn list(&self) -> io::Result<Vec<String>> {
         self.restore()?;
-        list(&self.files)
+        list(&self.root)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        if to.starts_with(quarantine::PREFIX) {
+            return self.restoring(|| self.move_to_quarantine(from, to));
+        }
         self.restoring(|| {
             let mut in_use = self.in_use.lock();
             fs::rename(self.files.join(from), self.files.join(to))?;
@@ -365,6 +396,27 @@ mod tests {
         reader.read_at(1, &mut read).unwrap();
         assert_eq!(&read, b"ld");
         assert!(reader.read_at(2, &mut read).is_err());
+    }
+
+    #[test]
+    fn the_quarantine_replaces_no_file_and_stays_removed() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::open(root.path(), OURS).unwrap();
+        let (large, place) = ("a".repeat(2 * file::LARGE_BYTES as usize), root.path().join("quarantine"));
+        for text in [&large[..], "later"] {
+            folder.create("log").unwrap().append(text.as_bytes()).unwrap();
+            folder.create("note").unwrap().append(b"same").unwrap();
+            let note = [("note".to_owned(), folder.open("note").unwrap())];
+            quarantine::put(&folder, quarantine::Reason::Foreign, &["log".into()], &note).unwrap();
+            quarantine::put(&folder, quarantine::Reason::Foreign, &[], &note).unwrap();
+        }
+        folder.janitor.wait_until_done();
+        let kept =
+            ["foreign/log", "foreign.2/log", "foreign.2/note"].map(|it| fs::read_to_string(place.join(it)).unwrap());
+        assert!(kept == [&large[..], "later", "same"]);
+        assert_eq!(Vec::from_iter(quarantine::lots(&folder).unwrap()), ["foreign", "foreign.2"]);
+        fs::remove_dir_all(place).unwrap();
+        assert_eq!(folder.list().unwrap(), ["note"]);
     }
 
     #[test]

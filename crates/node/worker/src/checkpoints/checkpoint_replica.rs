@@ -26,14 +26,18 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
     loop {
         sleep(RETRY_PAUSE).await;
         let Some(placement) = placements.borrow_and_update().clone() else { continue };
-        note_layouts(shared, &placement, &mut noted).await;
-        note_eras(shared, &placement, &mut noted_era).await;
+        let is_in_step = *shared.is_in_step.borrow();
+        if is_in_step {
+            note_layouts(shared, &placement, &mut noted).await;
+            note_eras(shared, &placement, &mut noted_era).await;
+        }
         let wanted = wanted(&placement, shared.host.id());
         // With an older one, only the changes since have to be fetched.
         let lacking = wanted.iter().filter(|&&which| !files.is_held(which));
         let bases = Vec::from_iter(lacking.filter_map(|&it| Some(Holding { batch: files.held_before(it)?, ..it })));
         let needless = files.held().into_iter().chain(files.unproved());
-        let needless = needless.filter(|&which| is_needless(&placement, which) && !bases.contains(&which));
+        let needless =
+            needless.filter(|&which| is_in_step && is_needless(&placement, which) && !bases.contains(&which));
         let (leased, free): (Vec<_>, Vec<_>) = needless.partition(|&which| files.leases.cover(which, Instant::now()));
         for which in free {
             let files = files.clone();
@@ -49,7 +53,7 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
         if wanted.iter().all(|&which| files.is_held(which)) {
             let _ = timeout(REST_PAUSE, placements.changed()).await;
             // Either of those ends the cluster's rest: a file that is dropped shows in the heartbeat. A lease's end does not.
-            if leased.is_empty() && bases.is_empty() {
+            if leased.is_empty() && bases.is_empty() && is_in_step {
                 shared.stirring().await;
             }
         }
@@ -115,6 +119,8 @@ fn will_make(shared: &Shared, copy: &CopyHandle, which: Holding) -> bool {
 }
 
 /// This is safe on any placement, however old: stable only moves forward, and a dropped graph's number is never used again.
+///
+/// Whatever a forced recovery has gone on without is in the quarantine by now.
 fn is_needless(placement: &Placement, which: Holding) -> bool {
     // A forced recovery cannot go on from an export. So a layout that is being left keeps what it has until the move is over.
     if placement.migration_from(which.measure).is_some() {

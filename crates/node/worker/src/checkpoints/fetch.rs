@@ -196,6 +196,8 @@ mod tests {
                 neighbour_count: 1,
                 is_crowded: false,
                 checkpoint_files_max: usize::MAX,
+                recovery: 0,
+                is_in_step: watch::channel(true).1,
             });
             shared.checkpoint_files.find_existing(1).unwrap();
             let which = |number| Holding { measure: LayoutId(number), cell: CellId(0), batch: Batch(1) };

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use roundhouse_environment::{File, Host};
 use roundhouse_protocol::{Holding, Inventory, ListCheckpoints};
-use roundhouse_store::inventory;
+use roundhouse_store::{inventory, quarantine};
 use tokio::time::{Instant, sleep};
 
 use crate::shared::Shared;
@@ -69,10 +69,16 @@ fn find_damaged(host: &Host, history: u64) -> Arc<OnceLock<Vec<Holding>>> {
 pub(crate) async fn find_existing(shared: &Shared) {
     let first_placement =
         shared.placement.clone().wait_for(Option::is_some).await.ok().and_then(|placement| placement.clone());
-    let Some(history) = first_placement.map(|placement| placement.history) else { return std::future::pending().await };
+    let Some(placement) = first_placement else { return std::future::pending().await };
     loop {
-        let checkpoint_files = shared.checkpoint_files.clone();
-        let Err(error) = shared.host.blocking(move || checkpoint_files.find_existing(history)).await else { break };
+        let (checkpoint_files, disk, placement) =
+            (shared.checkpoint_files.clone(), shared.host.disk().clone(), placement.clone());
+        let (node, recovery) = (shared.host.id(), shared.recovery);
+        let find = move || {
+            quarantine::sort_after_recovery(&*disk, &placement, node, recovery)?;
+            checkpoint_files.find_existing(placement.history)
+        };
+        let Err(error) = shared.host.blocking(find).await else { break };
         shared.degradation.note_disk_error("looking for checkpoints", &error);
         sleep(4 * RETRY_PAUSE).await;
     }

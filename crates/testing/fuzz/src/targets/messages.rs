@@ -43,7 +43,7 @@ pub(super) fn all() -> Target {
     }
     let plain = [
         calls![Submit, SubmitEach, CloseBatch, Follow, Finished, Heartbeats, Holders, MayStop, Newest, GetStatus],
-        calls![GetHttpAddress, RenewBookmark],
+        calls![GetHttpAddress, RenewBookmark, GetKeptBookmark, NoteQuarantine],
         calls![AskWitness, GetLogObstacle, ListCheckpoints, GetStalePlacement, WatchStale, WeighCheckpoint, Recheck],
         calls![WhoLeads, Admin, Lookup, Scan, Resend, FetchPiece, Forward<Resend>, Forward<FetchPiece>],
         calls![CreateGraph, DropGraph, GetGraph, Watch, ReadEdges, Probe, FetchExport, CountFor],

@@ -95,6 +95,7 @@ fn messages() -> String {
     }
     calls![Submit, CloseBatch, CloseForAll, Follow, Finished, Weigh, Heartbeats, Holders, Newest, GetStatus, GetVitals];
     calls![MayStop, RenewBookmark, GetHttpAddress];
+    calls![GetKeptBookmark, NoteQuarantine];
     calls![ReadClock, GetBatchTime, HasLost, SubmitEach];
     calls![AskWitness, ListCheckpoints, Recheck, WhoLeads, Admin, Lookup, Scan, Resend, FetchPiece, FetchExport];
     calls![Forward<Resend>, Forward<FetchPiece>, Forward<FetchExport>, CreateGraph, DropGraph, GetGraph, Watch];

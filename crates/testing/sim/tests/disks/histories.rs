@@ -112,7 +112,7 @@ fn a_foreign_log_is_set_aside_and_not_removed() {
     sim.machines.start(node);
     sim.run_for(3 * SECOND);
     sim.await_health();
-    assert_eq!(sim.machines.world.disk(node).copy().0["foreign-log-cut"], foreign.0["log-cut"]);
+    assert_eq!(sim.machines.world.disk(node).copy().0["quarantine/foreign/log-cut"], foreign.0["log-cut"]);
 }
 
 #[test]

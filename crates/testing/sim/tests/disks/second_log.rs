@@ -81,7 +81,7 @@ fn assert_all_show_the_saved_pairs(sim: &mut Simulation) {
 }
 
 fn has_set_a_log_aside(sim: &mut Simulation) -> bool {
-    sim.machines.world.disk(FIRST).copy().0.keys().any(|name| name.starts_with("foreign-log"))
+    sim.machines.world.disk(FIRST).copy().0.keys().any(|name| name.starts_with("quarantine/foreign/log"))
 }
 
 #[test]

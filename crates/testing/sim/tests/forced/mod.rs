@@ -2,6 +2,7 @@
 
 mod adopted;
 mod older_members;
+mod quarantine;
 mod survivors;
 mod undropped;
 

@@ -72,8 +72,20 @@ impl Disks {
         self.try_salvage(None, |_| {}).unwrap()
     }
 
+    pub fn salvage_quarantines(&self) -> Salvaged {
+        self.salvage_by(|stopped| Salvage::of_quarantines(stopped, None), |_| {}).unwrap()
+    }
+
     /// Salvages copies of the disks, each of which has been shown to `harm`.
     pub fn try_salvage(&self, history: Option<u64>, harm: impl Fn(&SimDisk)) -> anyhow::Result<Salvaged> {
+        self.salvage_by(|stopped| Salvage::of(stopped, history), harm)
+    }
+
+    fn salvage_by(
+        &self,
+        begin: impl Fn(&[StoppedDisk]) -> anyhow::Result<Salvage>,
+        harm: impl Fn(&SimDisk),
+    ) -> anyhow::Result<Salvaged> {
         let mount = |(&node, files): (&NodeId, _)| {
             let disk = SimDisk::new(0);
             disk.restore(files);
@@ -81,7 +93,7 @@ impl Disks {
             (StoppedDisk { name: format!("node-{node}"), node: Some(node), disk: disk.mount() }, disk)
         };
         let (stopped, disks): (Vec<_>, Vec<_>) = self.0.iter().map(mount).unzip();
-        let (salvage, folder) = (Salvage::of(&stopped, history)?, tempfile::tempdir()?);
+        let (salvage, folder) = (begin(&stopped)?, tempfile::tempdir()?);
         let (archive, kinds) = (Archive::at(folder.path().to_str().unwrap())?, roundhouse_node::kinds(&self.1));
         let runtime = tokio::runtime::Builder::new_current_thread().build()?;
         let manifest = runtime.block_on(salvage.store(&archive, &kinds, &SimDisk::new(0).mount(), 0))?;

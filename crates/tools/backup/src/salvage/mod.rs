@@ -9,11 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use roundhouse_cluster_state::{ClusterState, Command, Entry, Fit, Remains, Salvageable};
+use roundhouse_cluster_state::{ClusterState, Command, Entry, Fit, Holder, Remains, Salvageable};
 use roundhouse_consensus::{JoinedLog, StoredLog};
+use roundhouse_environment::quarantine::{self, Lot};
 use roundhouse_environment::{Disk, is_damage};
 use roundhouse_model::{Batch, NodeId};
-use roundhouse_protocol::{Holding, KeptBookmark, Status};
+use roundhouse_protocol::{Holding, Inventory, KeptBookmark, Status};
 use roundhouse_rounds::Kinds;
 use roundhouse_store::inventory;
 
@@ -48,6 +49,24 @@ pub struct Salvage {
 impl Salvage {
     /// Checks all that the `disks` have. If they have files of several foundings, `history` must say which count.
     pub fn of(disks: &[StoppedDisk], history: Option<u64>) -> Result<Self> {
+        Self::helped_by(disks, &[], history)
+    }
+
+    /// The same for what they have in their quarantines. Their other files serve only where a log in there starts from them.
+    pub fn of_quarantines(disks: &[StoppedDisk], history: Option<u64>) -> Result<Self> {
+        let mut lots = Vec::new();
+        for stopped @ StoppedDisk { name, node, disk } in disks {
+            for lot in quarantine::lots(&**disk).with_context(|| unreadable(stopped))? {
+                let disk = Arc::new(Lot::new(disk.clone(), &lot));
+                lots.push(StoppedDisk { name: format!("{name}/{}{lot}", quarantine::PREFIX), node: *node, disk });
+            }
+        }
+        ensure!(!lots.is_empty(), "the folders have nothing in quarantine");
+        Self::helped_by(&lots, disks, history)
+    }
+
+    /// The `helpers` give only the stable checkpoints of the log that is on the `disks`.
+    fn helped_by(disks: &[StoppedDisk], helpers: &[StoppedDisk], history: Option<u64>) -> Result<Self> {
         let open = |it: &StoppedDisk| open_log(it).with_context(|| unreadable(it));
         let logs = disks.iter().map(open).collect::<Result<Vec<_>>>()?;
         let history = history.map_or_else(|| only_history(disks, &logs), Ok)?;
@@ -56,13 +75,34 @@ impl Salvage {
         let log = JoinedLog::of(logs.into_iter().map(|(_, log)| log).collect());
         let mut cluster_state = replay(&log).context("cannot replay the log")?;
 
-        let (mut remains, mut holders, mut witnesses) = (Remains::default(), BTreeMap::new(), Vec::new());
-        for stopped @ StoppedDisk { disk, .. } in disks {
-            if has_seen_more(stopped, &log, cluster_state.as_mut(), history).with_context(|| unreadable(stopped))? {
+        let (mut witnesses, mut findings) = (Vec::new(), Vec::new());
+        for stopped in disks {
+            let bookmark = StoredLog::note_on::<KeptBookmark>(&*stopped.disk, KeptBookmark::FILE)
+                .with_context(|| unreadable(stopped))?;
+            let is_ahead = log.is_behind_witness(&*stopped.disk, history).with_context(|| unreadable(stopped))?;
+            if is_ahead || has_seen_more(stopped.node, bookmark, cluster_state.as_mut()) {
                 witnesses.push(stopped.name.clone());
             }
-            let mut found = inventory::take(&**disk, history).with_context(|| unreadable(stopped))?;
+            let found = inventory::take(&*stopped.disk, history).with_context(|| unreadable(stopped))?;
             ensure!(found.layouts.is_some(), "{}: a read of layouts fails", unreadable(stopped));
+            findings.push((stopped, bookmark, found));
+        }
+        for (stopped, cluster_state) in helpers.iter().filter_map(|it| Some((it, cluster_state.as_ref()?))) {
+            let mut checkpoints = inventory::list(&*stopped.disk, history).with_context(|| unreadable(stopped))?;
+            let parts = &cluster_state.placement().measures;
+            checkpoints.retain(|it| parts.get(&it.measure).is_some_and(|part| part.stable.batch == it.batch));
+            findings.push((stopped, None, Inventory { checkpoints, ..Inventory::default() }));
+        }
+        let sides = Vec::from_iter(findings.iter().map(|&(stopped, bookmark, ref inventory)| Holder {
+            node: stopped.node,
+            bookmark,
+            inventory,
+        }));
+        let own_side = cluster_state.as_ref().and_then(|cluster_state| cluster_state.own_side(&sides));
+        findings.iter_mut().zip(own_side.into_iter().flatten()).for_each(|((.., found), own)| found.checkpoints = own);
+
+        let (mut remains, mut holders) = (Remains::default(), BTreeMap::new());
+        for (stopped @ StoppedDisk { disk, .. }, _, mut found) in findings {
             for &which in &found.checkpoints {
                 if holders.contains_key(&which) {
                     continue;
@@ -154,25 +194,13 @@ impl Salvage {
     }
 }
 
-/// Whether a witness has seen requests, creations or drops that `log` lacks. If that has others in their place, its `cluster_state` notes the rollback.
-fn has_seen_more(
-    stopped: &StoppedDisk,
-    log: &JoinedLog,
-    cluster_state: Option<&mut ClusterState>,
-    history: u64,
-) -> Result<bool> {
-    if log.is_behind_witness(&*stopped.disk, history)? {
-        return Ok(true);
-    }
-    let kept =
-        StoredLog::note_on::<KeptBookmark>(&*stopped.disk, KeptBookmark::FILE)?.filter(|it| it.history == history);
-    let Some((cluster_state, kept)) = cluster_state.zip(kept).filter(|(it, kept)| it.has_lost_any_of(kept)) else {
-        return Ok(false);
-    };
-    if let Some(witness) = stopped.node.filter(|_| cluster_state.has_replaced_any_of(&kept)) {
+/// Whether a `witness` has seen requests, creations or drops beyond the log's end. If that has others in their place, it notes the rollback.
+fn has_seen_more(witness: Option<NodeId>, kept: Option<KeptBookmark>, log: Option<&mut ClusterState>) -> bool {
+    let Some((cluster_state, kept)) = log.zip(kept).filter(|(it, kept)| it.has_lost_any_of(kept)) else { return false };
+    if let Some(witness) = witness.filter(|_| cluster_state.has_replaced_any_of(&kept)) {
         cluster_state.note_rollback(witness);
     }
-    Ok(cluster_state.rollback_witness().is_none())
+    cluster_state.rollback_witness().is_none()
 }
 
 fn open_log(stopped: &StoppedDisk) -> Result<StoredLog> {

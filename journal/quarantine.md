@@ -1,0 +1,46 @@
+# The quarantine
+
+**The problem.** Nodes deleted by rules that hold only within one history. A worker removed any checkpoint before the stable one, and any of a layout that the placement lacked. A log node
+removed its log when it was named as lost. After a forced recovery those may be the last copies: [returning workers deleted a whole graph](bugs/lost-workers-delete-the-only-copy.md) under a healthy status.
+
+The rule is now that a node deletes a file only if a later entry of that file's own history has made it needless.
+
+## How a worker knows
+
+| option | outcome |
+|---|---|
+| each file has a position, and one function compares it with the log's | That is the [design of timelines](facts-and-timelines.md), and not built. The files of released formats have none |
+| judge each file at its deletion, by the recovery that its provenance names | Not built. A quiet graph keeps a checkpoint from before a recovery for ever, so an ordinary drop of it would fill the quarantine. The notes that a salvage needs are also rewritten by then |
+| keep all checkpoints at every recovery | Not built. It doubles every worker's disk, also when nothing was lost |
+| **sort the files once, at the first placement after a recovery** | Built. It needs one small note, and the old rule for deleting is then sound again |
+
+A file is accounted for if it is its layout's pending checkpoint, or is not after the stable one and of the same generation. A worker that comes late finds later generations, cannot tell, and keeps all.
+
+Checkpoints are copied, and the originals are left to the usual rule. A second recovery can so still take a stranded graph on from them, and a chain that shares files with the stable checkpoint needs no special case.
+Each copy is one whole file. Only [after a run on old copies](bugs/checkpoints-of-two-histories-meet.md) are the originals removed at once. Logs are renamed.
+
+A cluster on old copies has forced no recovery, so nothing is sorted. There a witness removes nothing until a leader has accepted its bookmark.
+
+## Lots
+
+Each event has a subfolder, in which files keep their names. A salvage so reads it with the code for any disk. The former prefix `foreign-` let a second log replace the first that had been set aside.
+A lot is used again only if no name in it would be replaced, so a crash in the middle neither splits a log nor doubles the copies.
+
+A plain salvage leaves the quarantine out. A second log may have the highest term, and would overrule the cluster's there too.
+
+## The status
+
+Log nodes that are no workers send no heartbeats. So a node with a quarantine tells the leader every 5 s, and one without sends nothing.
+
+## What it costs
+
+One listing of the folder a minute on each node, and twelve in its first minute. After a recovery, a copy of the checkpoints that it has gone on without, before that worker starts its cells.
+Nothing is ever removed from the quarantine but by the operator, so it grows by at most one log and one set of checkpoints for each event.
+`drops_moves_restarts_and_a_recovery_that_loses_nothing_leave_no_quarantine` in the simulation checks that ordinary work adds nothing.
+
+## What is left
+
+- A worker that is no witness still deletes for a cluster that runs on old copies, until that stops. So does a witness that was only cut off, and not restarted.
+- Raft still overwrites the end of a log that was not named as lost.
+- The end of a lost log can be salvaged only while its checkpoint exists. If the recovery went on from that one, the next checkpoint replaces it.
+- With timelines, `is_accounted_for` becomes the comparison of two positions, and the placement's `fork` and the note `sorted` can go. The lots stay.
