@@ -179,13 +179,13 @@ def test_a_recovery_goes_on_above_a_restore_that_its_log_lacks(start: Start, tmp
         cluster.put_back(tmp_path / "copy")
 
 
-def recover_without(cluster: Cluster, *patterns: str) -> dict[Path, bytes]:
+def recover_without(cluster: Cluster, *patterns: str, flags: tuple[str, ...] = ()) -> dict[Path, bytes]:
     """Forces a recovery that sees none of these files of the lost nodes, and returns them."""
     paths = [path for pattern in patterns for path in cluster.folder.glob(f"node-[01]/files/{pattern}")]
     hidden = {path: path.read_bytes() for path in paths}
     for path in hidden:
         path.unlink()
-    cluster.run("force-recovery", "--lost", "0,1", "--accept-data-loss")
+    cluster.run("force-recovery", "--lost", "0,1", "--accept-data-loss", *flags)
     cluster.run("up")
     return hidden
 
@@ -199,6 +199,12 @@ def test_a_recovery_goes_on_above_a_restore_that_has_left_only_checkpoints(start
 def test_a_recovery_goes_on_above_a_restore_that_has_left_no_checkpoint(start: Start, tmp_path: Path) -> None:
     cluster, batch = restore_behind_a_nodes_back(start, tmp_path)
     recover_without(cluster, "*.checkpoint")
+    assert write(cluster, range(1))["batch"] > batch
+
+
+def test_a_recovery_goes_on_above_the_batch_that_the_operator_names(start: Start, tmp_path: Path) -> None:
+    cluster, batch = restore_behind_a_nodes_back(start, tmp_path)
+    recover_without(cluster, "*.checkpoint", "eras", flags=("--above", str(batch)))
     assert write(cluster, range(1))["batch"] > batch
 
 

@@ -16,8 +16,11 @@ const BATCHES_PER_GENERATION: u64 = 1_000_000_000_000;
 pub struct Generation {
     /// How many recoveries have been forced.
     pub number: u16,
-    /// The nodes that it begins without. If they return, they throw their logs of earlier generations away.
+    /// The nodes that it begins without. If they return, they give up their logs of earlier generations.
     pub lost: Vec<NodeId>,
+    /// A batch that its numbers must pass, although no disk may show that it was ever reached.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub above: Option<Batch>,
 }
 
 impl Generation {

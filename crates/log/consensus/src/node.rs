@@ -144,7 +144,7 @@ impl Node {
     /// The generation, in which the nodes that have left count as lost too.
     pub fn generation(&self) -> Generation {
         let Settings { generation, listing, .. } = &self.settings;
-        Generation { number: generation.number, lost: [&generation.lost[..], &listing.left].concat() }
+        Generation { lost: [&generation.lost[..], &listing.left].concat(), ..*generation }
     }
 
     /// Notes an answer from `peer`.

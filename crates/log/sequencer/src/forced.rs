@@ -166,6 +166,7 @@ impl LogNode {
         self.commit(Command::Tick).await.then_some(())?;
         let draft = self.read(|it| (it.stamp().committed == index + 1).then(|| Draft::of(it)))?;
         let (mut draft, number) = (self.merged(draft, &answers.remains, cut), self.plan.cluster().generation.number);
+        self.plan.cluster().generation.above.into_iter().for_each(|batch| draft.go_above(batch));
         answers.kept.clone().into_iter().for_each(|kept| draft.choose_side(Fork { recovery: number, kept }));
         let holders = |file| answers.holders.get(&file).cloned().unwrap_or_default();
         draft.fit(number, &adopted_room::measure(self, draft.cluster_state(), holders).await);

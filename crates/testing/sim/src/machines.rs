@@ -159,7 +159,7 @@ impl Machines {
     pub fn force_recovery(&mut self, lost: &[NodeId]) {
         let left = self.plan.cluster().nodes.iter().filter(|node| node.left).map(|node| node.id);
         let number = self.plan.cluster().generation.number + 1;
-        let generation = Generation { number, lost: lost.iter().copied().chain(left).collect() };
+        let generation = Generation { number, lost: lost.iter().copied().chain(left).collect(), above: None };
         let cluster = Cluster { generation, ..self.plan.cluster().clone() };
         self.plan = Arc::new(Plan::new(&cluster).expect("the configuration is sound"));
         self.nodes().into_iter().for_each(|node| self.world.kill(node));

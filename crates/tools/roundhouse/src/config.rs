@@ -33,7 +33,7 @@ mod tests {
     #[test]
     fn a_forced_recovery_changes_who_may_connect_and_not_whose_the_disks_are() {
         let plan = |number, lost| {
-            let generation = roundhouse_model::Generation { number, lost: vec![NodeId(lost)] };
+            let generation = roundhouse_model::Generation { number, lost: vec![NodeId(lost)], above: None };
             Plan::new(&Cluster { generation, ..Cluster::of_size(3) }).unwrap()
         };
         for other in [plan(2, 0), plan(1, 1)] {

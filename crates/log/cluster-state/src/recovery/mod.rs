@@ -147,6 +147,11 @@ impl Draft {
         self.unread = self.unread.or(provenance.is_none().then_some((noted.measure, batch)));
     }
 
+    /// Has the new generation's numbers pass `batch`, whatever traces the merge has found.
+    pub fn go_above(&mut self, batch: Batch) {
+        self.least_generation = self.least_generation.max(batch.generation());
+    }
+
     /// Has the nodes give up all checkpoints but those that the `fork` keeps.
     pub fn choose_side(&mut self, fork: Fork) {
         self.after.placement_state.edit_whole().fork = Some(fork.into());

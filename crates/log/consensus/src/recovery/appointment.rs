@@ -106,7 +106,7 @@ mod tests {
             let holds = Floor::of_barrier(EntryId::new(Term { term: 1, node_id: 0 }, (id == answering[0]).into()));
             (NodeId(id), Report { holds, voters: vec![logged.map(NodeId).into()], ..Report::default() })
         };
-        let generation = Generation { number: 1, lost: Vec::new() };
+        let generation = Generation { number: 1, lost: Vec::new(), above: None };
         let due = Appointment::due(&listing, &generation, &answering.iter().map(report).collect()).unwrap();
         due.voters.into_iter().map(|voter| voter.0).collect()
     }

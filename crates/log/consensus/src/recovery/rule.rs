@@ -232,7 +232,7 @@ mod tests {
             let (holds, members) = (Floor::of_barrier(last), (0..5).map(NodeId).collect());
             let report = Report { holds, members, can_lead: true, ..Report::default() };
             let reports = answering.iter().map(|&id| (NodeId(id), report.clone())).collect();
-            let generation = Generation { number: 1, lost: lost.iter().copied().map(NodeId).collect() };
+            let generation = Generation { number: 1, lost: lost.iter().copied().map(NodeId).collect(), above: None };
             Sweep::in_generation(&reports, &generation).ok().map(|sweep| sweep.0.term.term)
         };
         assert_eq!(sweep(&[0, 1, 2], &[3, 4], entry(7)), Some(1 << 32));

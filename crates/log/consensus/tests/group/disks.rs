@@ -39,7 +39,7 @@ fn an_old_disk_beside_a_stale_one_waits_for_the_third() {
 fn an_operator_can_end_the_wait() {
     let mut group = Group::start(1, 3);
     let [a, b, c] = old_disk_beside_a_stale_one(&mut group);
-    group.generation = Generation { number: 1, lost: vec![a] };
+    group.generation = Generation { number: 1, lost: vec![a], above: None };
     [b, c].into_iter().for_each(|node| group.world.kill(node));
     [b, c].into_iter().for_each(|node| group.boot(node));
     group.wait_for_leader();

@@ -1,9 +1,12 @@
 //! `roundhouse force-recovery`. It only writes the next generation into the configuration.
 
 use anyhow::{Context, Result, ensure};
-use roundhouse_model::{Generation, NodeId};
+use roundhouse_model::{Batch, Generation, NodeId};
 
 use super::{Membership, Target};
+
+/// Batches stay below 2⁵³, up to which every reader of JSON counts exactly.
+const ABOVE_END: u64 = 9_000_000_000_000_000;
 
 /// The flags of `roundhouse force-recovery`.
 #[derive(clap::Args)]
@@ -14,6 +17,9 @@ pub struct ForceRecovery {
     /// and workers that are gone, or their checkpoints may be waited for.
     #[arg(long, value_delimiter = ',')]
     lost: Vec<u32>,
+    /// The highest batch that any client has seen. The new numbers pass it, even if it follows a restore that no disk shows.
+    #[arg(long, value_name = "BATCH", value_parser = clap::value_parser!(u64).range(..ABOVE_END))]
+    above: Option<u64>,
     /// Confirms that updates which were acknowledged may be lost.
     // It gets a cluster going that has lost most of its log. It has to be given so that nobody gives up saved updates by a
     // slip. Give it only once those disks cannot be brought back. There is no gain to measure. See journal/forced-recovery.md.
@@ -35,7 +41,9 @@ impl ForceRecovery {
             let number = cluster.generation.number.checked_add(1).context("the cluster has had its last generation")?;
             // The log that is kept may be from before they left.
             let left = cluster.nodes.iter().filter(|node| node.left).map(|node| node.id);
-            cluster.generation = Generation { number, lost: lost.into_iter().chain(left).collect() };
+            // The last recovery may never have begun.
+            let above = self.above.map(Batch).max(cluster.generation.above);
+            cluster.generation = Generation { number, lost: lost.into_iter().chain(left).collect(), above };
             Ok(number)
         })?;
         say!("generation {number} is in {}: stop every node, copy it to all, and start them", members.path.display());
