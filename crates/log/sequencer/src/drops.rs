@@ -7,7 +7,7 @@ use roundhouse_cluster_state::leader::Survey;
 use roundhouse_cluster_state::{Answer, Command};
 use roundhouse_model::Batch;
 use roundhouse_protocol::{
-    CreateError, DropAndKeep, DropError, FromLeader, ListDropped, Purge, PurgeWithTicket, Undrop, UndropError,
+    CreateError, DropAndKeep, DropError, FromLeader, Life, ListDropped, Purge, PurgeWithTicket, Undrop, UndropError,
     VoidTicket,
 };
 use tokio::time::{Instant, sleep};
@@ -55,6 +55,10 @@ async fn drop_graph(log_node: Arc<LogNode>, command: Command) -> FromLeader<Resu
 async fn undrop(log_node: Arc<LogNode>, call: Undrop) -> FromLeader<Result<Batch, UndropError>> {
     let deadline = Instant::now() + LONG_ROOM_WAIT;
     log_node.confirm().await?;
+    // In an earlier format, a late write for the former name would reach the renamed graph.
+    if call.new_name != call.name && log_node.read(|cluster_state| cluster_state.format()) < Life::FORMAT {
+        return Ok(Err(UndropError::Busy));
+    }
     loop {
         match try_undrop(&log_node, &call).await? {
             Err(NO_ROOM | UndropError::Busy) if Instant::now() < deadline => sleep(ROOM_PAUSE).await,

@@ -122,6 +122,9 @@ pub(super) async fn undrop(
     };
     let batch = gateway.graphs.lender.with_ticket(ticket, ask).await?.map_err(|error| match error {
         UndropError::Missing => not_kept(name),
+        UndropError::Busy if new_name != name && gateway.host.format() < Life::FORMAT => {
+            Error::unavailable(format!("{name} can take a new name only once all nodes are upgraded"))
+        }
         UndropError::Busy => Error::unavailable(format!("{name} is waiting for room or for a batch: send it again")),
         UndropError::Refused(CreateError::Taken(_)) => {
             let message =

@@ -38,3 +38,23 @@ fn only_a_stuck_job_waits_for_the_last_upgrade_and_the_status_says_so() {
     upgrade(&mut sim, last);
     assert_eq!(edges_through(&mut sim, COMPAT, &batch), 2);
 }
+
+#[test]
+fn a_dropped_graph_takes_a_new_name_only_after_the_last_upgrade() {
+    let mut sim = Simulation::start(&Cluster::of_size(3), 1);
+    sim.machines.world.newest_format = FormatVersion(15);
+    restart_with(&mut sim, None);
+    sim.await_health();
+    let batch = insert(&mut sim, COMPAT.0, 1);
+    assert_eq!(edges_through(&mut sim, COMPAT, &batch), 1);
+    assert_eq!(ask(&mut sim, 0, Method::DELETE, "graphs/compat", "").0, 200);
+    let (status, refusal) = ask(&mut sim, 0, Method::POST, "graphs/compat/undrop?as=old", "");
+    assert!(status == 503 && refusal.to_string().contains("once all nodes are upgraded"), "{status} {refusal}");
+
+    sim.machines.world.newest_format = FormatVersion::NEWEST;
+    restart_with(&mut sim, None);
+    sim.await_health();
+    sim.run_for(5 * SECOND);
+    let (status, undropped) = ask(&mut sim, 0, Method::POST, "graphs/compat/undrop?as=old", "");
+    assert_eq!((status, edges_through(&mut sim, ("old", COMPAT.1), &undropped["batch"])), (200, 1.into()));
+}
