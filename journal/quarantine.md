@@ -15,6 +15,8 @@ The rule is now that a node deletes a file only if a later entry of that file's 
 | **sort the files once, at the first placement after a recovery** | Built. It needs one small note, and the old rule for deleting is then sound again |
 
 A file is accounted for if it is its layout's pending checkpoint, or is not after the stable one and of the same generation. A worker that comes late finds later generations, cannot tell, and keeps all.
+At first that also put files aside in an upgrade from 0.1.0, long after a recovery, as such folders note none and the conversion gives up pending checkpoints. There a file's own generation now counts too.
+That cannot tell after a restore, so such an upgrade may still leave a needless quarantine.
 
 Checkpoints are copied, and the originals are left to the usual rule. A second recovery can so still take a stranded graph on from them, and a chain that shares files with the stable checkpoint needs no special case.
 Each copy is one whole file. Only [after a run on old copies](bugs/checkpoints-of-two-histories-meet.md) are the originals removed at once. Logs are renamed.

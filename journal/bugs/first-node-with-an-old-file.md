@@ -12,6 +12,9 @@ interruption leaves a marked node with a vote.
 **What no fix can reach.** The same happens with the file from before the first `add`. That file and that disk are what the node had as a cluster
 of one, which must come up by itself, and it hears nothing from the others. No other file on its machine helps, as a snapshot puts back that too.
 
+Growing could instead retire the first node's id and address, so that no client of the grown cluster knows the old one. That is not built. `add` would then restart that node and change the address
+that every existing client has, and any client that kept it would still write to the second log. Those writes now stay in [the quarantine](../quarantine.md), from which a salvage gets them.
+
 **Cost.** At first, with `--config`, a first node whose file listed a node that never started waited for it after a restart. Now a lone node makes the new one a learner as soon as it is asked,
 and does without it if its log has that entry and its file does not call the addition finished. An old file or an old disk alone still waits. Both together now do harm if they are from any time before the second node's vote.
 

@@ -16,6 +16,9 @@ itself, and publish the open batch under the number that its receipts name. In t
 the outage may have been as long. Nor do inodes or files' ages: a snapshot keeps them, and an innocent move changes them. If the only nodes that know
 better are down, the two runs are alike too, until those return; waiting for them would let one lost worker stop the log for good.
 
+Every start without a leader could skip to a batch number that is taken from the clock. That is not built. It saves no write, and the batches that were open at the snapshot, and all manual ones, would still get second results.
+Ordinary restarts would leap by millions of numbers, which a forced recovery takes for a restore from 10⁸ on. A bookmark already tells a client exactly whether what it saw is gone.
+
 **Cost.** Two new kinds of message. While entries are committed, up to ten small notices a second to each witness, and two syncs a second on it. A log
 that starts without a leader waits 1 s if a witness is silent, and 10 s if most are. A witness lags by 0.1 s, and by 1 s if it restarts.
 

@@ -31,6 +31,9 @@ impl Generation {
 }
 
 impl Batch {
+    /// Within a generation, only a restore leads to this number or beyond.
+    pub const RESTORED_FROM: u64 = 100_000_000_000;
+
     /// The number of the generation that gave this batch its number.
     pub fn generation(self) -> u16 {
         (self.0 / BATCHES_PER_GENERATION) as u16

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use roundhouse_environment::quarantine::{Reason, put};
 use roundhouse_environment::{Disk, File, is_damage};
-use roundhouse_model::NodeId;
+use roundhouse_model::{Batch, NodeId};
 use roundhouse_protocol::{Holding, Placement};
 
 use crate::{inventory, layouts};
@@ -35,7 +35,8 @@ pub fn sort_after_recovery(disk: &dyn Disk, placement: &Placement, node: NodeId,
     let fork = placement.fork.as_ref().filter(|fork| fork.recovery > sorted);
     let is_kept = |file: Holding| match fork {
         Some(fork) => fork.kept.get(&node).into_iter().flatten().any(|&kept| may_build_on(kept, file)),
-        None => is_accounted_for(placement, file),
+        // Releases before 0.3.0 note nothing, so their files may be from long after the recovery.
+        None => is_accounted_for(placement, file) || (sorted == 0 && is_made_since(recovery, file.batch)),
     };
     let (mut copied, mut moved) = (Vec::new(), Vec::new());
     for which in inventory::list(disk, history)?.into_iter().filter(|&which| !is_kept(which)) {
@@ -64,6 +65,11 @@ fn is_accounted_for(placement: &Placement, which: Holding) -> bool {
         let stable = part.stable.batch;
         part.pending == Some(which.batch) || (which.batch <= stable && which.batch.generation() == stable.generation())
     })
+}
+
+/// Whether `batch` has the generation of `recovery`, and no restore can have given it that.
+fn is_made_since(recovery: u16, batch: Batch) -> bool {
+    batch.generation() == recovery && batch.in_generation(0).0 < Batch::RESTORED_FROM
 }
 
 fn may_build_on(checkpoint: Holding, file: Holding) -> bool {

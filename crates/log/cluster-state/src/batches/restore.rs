@@ -16,7 +16,7 @@ use roundhouse_model::{Batch, mix};
 use crate::{Closing, ClusterState, Obstacle};
 
 /// Where a cluster's first restore puts the offset. At 100 batches a second, counting up to there takes 30 years.
-const DRAWN_OFFSETS: Range<u64> = 100_000_000_000..500_000_000_000;
+const DRAWN_OFFSETS: Range<u64> = Batch::RESTORED_FROM..500_000_000_000;
 /// What a later one adds. A forced recovery from a log that lacks that restore comes to the same generation.
 const LATER_STEP: u64 = 100_000_000;
 /// The rest of a generation is left for its batches.

@@ -221,6 +221,8 @@ fn check_whole(mut cluster: Cluster, mut record: Record) {
     record.check(&cluster);
     cluster.await_health();
     cluster.down();
+    let quarantines = cluster.dir.path().read_dir().unwrap().map(|entry| entry.unwrap().path().join("quarantine"));
+    assert_eq!(quarantines.filter(|path| path.exists()).count(), 0, "an upgrade has put files aside");
 }
 
 fn opens_whole(story: &str) {
