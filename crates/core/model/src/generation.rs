@@ -16,8 +16,11 @@ const BATCHES_PER_GENERATION: u64 = 1_000_000_000_000;
 pub struct Generation {
     /// How many recoveries have been forced.
     pub number: u16,
-    /// The nodes that it begins without. If they return, they throw their logs of earlier generations away.
+    /// The nodes that it begins without. If they return, they give up their logs of earlier generations.
     pub lost: Vec<NodeId>,
+    /// A batch that its numbers must pass, although no disk may show that it was ever reached.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub above: Option<Batch>,
 }
 
 impl Generation {
@@ -28,6 +31,9 @@ impl Generation {
 }
 
 impl Batch {
+    /// Within a generation, only a restore leads to this number or beyond.
+    pub const RESTORED_FROM: u64 = 100_000_000_000;
+
     /// The number of the generation that gave this batch its number.
     pub fn generation(self) -> u16 {
         (self.0 / BATCHES_PER_GENERATION) as u16

@@ -91,6 +91,7 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
                 .chain(of_votes)
                 .chain(of_clocks)
                 .chain(rollback::warning(tenure))
+                .chain(crate::quarantine::warning(tenure))
                 .collect(),
             leader: log_node.host.id(),
             open_batch: cluster_state.open_batch(),

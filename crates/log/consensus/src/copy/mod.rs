@@ -20,6 +20,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use roundhouse_environment::quarantine::Reason;
 use roundhouse_environment::{Crew, Disk, Host, is_damage};
 use tokio::sync::{Notify, RwLock, Semaphore, mpsc, oneshot, watch};
 
@@ -279,12 +280,16 @@ impl LocalCopy {
 
     /// The record of the entry `id`, even if it lies beyond damage. It fails if a read does.
     pub async fn find(self: &Arc<Self>, id: EntryId) -> io::Result<Option<Record>> {
-        let _turn = self.reading.acquire().await;
-        let record = self.try_on_disk(move |disk, store| read_record(disk, store, id.index)).await;
-        match record {
+        match self.record_at(id.index).await {
             Err(error) if !is_damage(&error) => Err(error),
             record => Ok(record.ok().filter(|record| record.entry.log_id == id)),
         }
+    }
+
+    /// Whatever record the disk has at `index`.
+    pub async fn record_at(self: &Arc<Self>, index: u64) -> io::Result<Record> {
+        let _turn = self.reading.acquire().await;
+        self.try_on_disk(move |disk, store| read_record(disk, store, index)).await
     }
 
     /// Keeps `record` in place of a damaged one. It takes effect when the copy is next opened.
@@ -317,14 +322,9 @@ impl LocalCopy {
         drop(self.in_use.write().await);
     }
 
-    /// Removes this copy from the disk. It must be closed next.
-    pub async fn destroy(self: &Arc<Self>) -> io::Result<()> {
-        self.on_disk(|disk, _| files::remove_log(disk)).await
-    }
-
-    /// The same, but its files stay under other names.
-    pub async fn set_aside(self: &Arc<Self>) -> io::Result<()> {
-        self.on_disk(|disk, _| files::set_aside(disk)).await
+    /// Moves this copy into the quarantine. It must be closed next.
+    pub async fn set_aside(self: &Arc<Self>, reason: Reason) -> io::Result<()> {
+        self.on_disk(move |disk, _| files::set_aside(disk, reason)).await
     }
 
     /// Writes the term again, after the log has been set aside.

@@ -90,6 +90,11 @@ impl Report {
         self.voters.iter().any(|voters| 2 * voters.iter().filter(|voter| is_counted(voter)).count() > voters.len())
     }
 
+    /// Whether `node` is the only voter in its log, as far as that is sound.
+    pub(crate) fn is_alone(&self, node: NodeId) -> bool {
+        self.voters == [[node].into()]
+    }
+
     /// Whether it has no sign of ever having taken part.
     fn is_empty(&self) -> bool {
         self.holds == Floor::default() && self.held_before_damage.is_none()
@@ -227,7 +232,7 @@ mod tests {
             let (holds, members) = (Floor::of_barrier(last), (0..5).map(NodeId).collect());
             let report = Report { holds, members, can_lead: true, ..Report::default() };
             let reports = answering.iter().map(|&id| (NodeId(id), report.clone())).collect();
-            let generation = Generation { number: 1, lost: lost.iter().copied().map(NodeId).collect() };
+            let generation = Generation { number: 1, lost: lost.iter().copied().map(NodeId).collect(), above: None };
             Sweep::in_generation(&reports, &generation).ok().map(|sweep| sweep.0.term.term)
         };
         assert_eq!(sweep(&[0, 1, 2], &[3, 4], entry(7)), Some(1 << 32));
