@@ -35,6 +35,18 @@ At first that held for every file, so most wide tables needed `--ignore-rest`, a
 only those whose name or first value looks like a state are refused. A state in another language is then passed over, and named as ignored. NetworkX's attributes need nothing, as what a graph has is an edge.
 `--create` used to make its graph before such a refusal, with numbers for ids, so the corrected command failed too. It now reads the header first.
 
+## One list of words
+
+`load` and Python each had a copy of the words, and the copies had drifted: only Python knew `<NA>`, and only `load` knew `until_ms`.
+
+| option | outcome |
+|---|---|
+| Python calls the Rust code | The client would no longer be pure Python, and frames have types that a file lacks |
+| Regular expressions in a shared file | The program has no engine for them, and the two languages' dialects differ |
+| **A file of phrases, with four ways to fit a name** | Each side needs about twenty lines to read `words.txt`. The logic is still written twice, so both run the cases in `readings.txt` |
+
+A table with `oneway` could have been read both ways unasked. But OSMnx has that column and also a row for each direction, and `F` means "false" or "forward" by the exporter. So the user says which it is.
+
 ## What it costs
 
 `load --check` of ten million distinct weighted edges, on four busy cores, two runs each. The old program is a release build, and the new one has the dev profile.

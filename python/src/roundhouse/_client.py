@@ -225,6 +225,10 @@ class Client:
         repeats: Repeats | None = None,
         ignore: Ignored = False,
         create: str | None = None,
+        objective: Objective | None = None,
+        one_way: str | None = None,
+        reverse_weight: str | None = None,
+        verbatim_ids: bool = False,
     ) -> Receipt:
         """Adds edges, or sets their weights, and returns once they are saved.
 
@@ -244,8 +248,15 @@ class Client:
                 raises, since it may mark rows as deleted.
             create: A measure, with which the graph is created if there is none of its name. It gets the ids, weights,
                 decimals and directions that the edges need, and standard error is told which.
+            objective: What the weights are, whatever their name. It must be the graph's, and `create` gives it to a new
+                matching. Shortest paths have `min_cost`.
+            one_way: For a directed graph, the column that is true for a one-way edge, and false for a two-way one.
+            reverse_weight: For a directed graph, the column with the weight from `dst` back to `src`. A negative weight
+                then stands for no edge that way.
+            verbatim_ids: Lets names that look the same be two vertices.
         """
-        rows = read_edges("insert", edges, src, dst, weight, repeats, ignore)
+        rows = read_edges("insert", edges, src, dst, weight, repeats, ignore, one_way, reverse_weight)
+        rows = replace(rows, objective=objective, may_have_twins=verbatim_ids)
         return self._insert(graph, rows, create, is_network(edges))
 
     def _insert(self, graph: Graph, rows: Rows, create: str | None, is_of_network: bool) -> Receipt:
@@ -266,9 +277,18 @@ class Client:
                 raise
         return self._send_rows(graph, rows)
 
-    def delete(self, graph: Graph, edges: Edges, *, src: str | None = None, dst: str | None = None) -> Receipt:
+    def delete(
+        self,
+        graph: Graph,
+        edges: Edges,
+        *,
+        src: str | None = None,
+        dst: str | None = None,
+        ignore: Ignored = False,
+        one_way: str | None = None,
+    ) -> Receipt:
         """Removes edges, which are given as for `insert`."""
-        return self._send_rows(graph, read_edges("delete", edges, src, dst))
+        return self._send_rows(graph, read_edges("delete", edges, src, dst, ignore=ignore, one_way=one_way))
 
     def delete_vertices(
         self, kind: Literal["left", "right", "routes"], vertices: Iterable[Vertex], *, graph: Graph | None = None

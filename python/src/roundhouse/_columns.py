@@ -24,6 +24,8 @@ NO_END = {"op", "weight", "capacity", "owner"}
 class Triples(dict[str, Any]):
     """The columns of tuples whose third field can only be a weight."""
 
+    third_name: str | None = None
+
 
 def is_a(value: object, module: str, kind: str) -> bool:
     """Does not import the module: if nobody has, or another thread is still at it, the value cannot be from it."""
@@ -130,7 +132,19 @@ def _columns_of_rows(rows: list[Any], ends: Sequence[str | None]) -> dict[str, A
     if odd := [fields for fields in labels if len(fields) > 1 and belie_their_order(*fields)]:
         raise ValueError(f"the fields {odd[0]} do not seem to be in the order (src, dst, weight)")
     columns = {name: [row[at] for row in rows] for at, name in enumerate(["src", "dst", "weight"][: max(widths)])}
-    return Triples(columns) if widths == {3} else columns
+    if widths == {2}:
+        return columns
+    triples = Triples(columns)
+    triples.third_name = next((fields[2] for fields in labels if len(fields) == 3), None)
+    return triples
+
+
+def weights_name(columns: Mapping[str, Any], name: str) -> str:
+    """What the caller has called the column `name`, which for a tuple's third field may not be `weight`."""
+    if name != "weight":
+        return name
+    other_names = (other for other in columns if other != name and columns[other] is columns[name])
+    return getattr(columns, "third_name", None) or next(other_names, name)
 
 
 def _field_names(row: Any) -> tuple[str, ...]:

@@ -4,7 +4,7 @@ from typing import Literal, TypeAlias
 
 from ._results import Definition
 
-Doubt: TypeAlias = Literal["triangle", "matrix", "directed", "claims"]
+Doubt: TypeAlias = Literal["triangle", "matrix", "claims"]
 
 
 def ensure_no_doubt(doubt: Doubt, graph: Definition, is_new: bool) -> None:
@@ -17,7 +17,5 @@ def ensure_no_doubt(doubt: Doubt, graph: Definition, is_new: bool) -> None:
         )
     if doubt == "matrix" and (is_new or (is_matching and graph.weighted)):
         raise ValueError("an array of shape (2, 2) may be a matrix. If its rows are edges, add src='src', dst='dst'")
-    if doubt == "directed" and not (is_matching or graph.directed):
-        raise ValueError("a column says that the edges are directed, and the graph is not: add ignore=True to go on")
     if doubt == "claims" and is_matching and graph.weighted:
         raise ValueError("the rows may be claims, which `claim` makes. To give them the weight 1, add weight=False")

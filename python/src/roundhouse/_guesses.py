@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import numbers
-from collections.abc import Iterable, Mapping, Sized
+from collections.abc import Iterable, Mapping, Set, Sized
 from contextlib import suppress
 from datetime import date, timedelta
 from typing import Any, Literal
@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from ._arrays import own_copy, read_ids
-from ._columns import array_of, belie_their_order, is_a, sequence_of
+from ._columns import array_of, belie_their_order, is_a, sequence_of, weights_name
 from ._roles import (
     DELETES,
     INSERTS,
@@ -26,9 +26,10 @@ from ._roles import (
     role_of,
 )
 from ._weights import Weights
+from ._words import listed
 
-_CANCELLED = {"cancelled", "canceled"}
-_MISSING_TEXTS = {"", "-", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "\\n"}
+_CANCELLED = listed("cancellations")
+_MISSING_TEXTS = listed("missing") | {""}
 
 
 def name_for(names: Iterable[str], role: Role) -> str | None:
@@ -71,9 +72,9 @@ def ensure_harmless(unused: Mapping[str, Any]) -> None:
 
     def is_harmless(name: str, values: Any) -> bool:
         if (role := role_of(name)) in ("weight", "gain", "length", "capacity"):
-            first = _first(values)
+            first = first_of(values)
             return not isinstance(first, bool | str) or _has_digits(str(first)) or str(first).lower() in _MISSING_TEXTS
-        if role == "other" and not looks_like_a_state(name, str(_first(values))):
+        if role == "other" and not looks_like_a_state(name, str(first_of(values))):
             return True
         # A named tuple's third field is there twice, as it is also the weight.
         return role in ("src", "dst", "owner", "note", "index") or is_detail(name) or values is unused.get("weight")
@@ -93,14 +94,14 @@ def ensure_no_history(ends: pa.Table, unused: Mapping[str, Any]) -> None:
         return "0" if any(map(str.isdigit, text)) else text
 
     for name, values in unused.items():
-        first = _first(values)
+        first = first_of(values)
         may_have_words = isinstance(first, str | bool | date) or str(first).lower() in _MISSING_TEXTS
         if role_of(name) != "other" or is_detail(name) or not (isinstance(values, Sized) and may_have_words):
             continue
         if (edge_count := len(ends.group_by(["src", "dst"]).aggregate([]))) == len(ends):
             return
-        listed = unused[name].to_pylist() if hasattr(values, "to_pylist") else unused[name]
-        rows = ends.append_column("word", pa.array([word(str(value)) for value in listed]))
+        as_list = unused[name].to_pylist() if hasattr(values, "to_pylist") else unused[name]
+        rows = ends.append_column("word", pa.array([word(str(value)) for value in as_list]))
         if len(rows.group_by(rows.column_names).aggregate([])) > edge_count:
             raise ValueError(
                 f"an edge has rows that differ in {name!r}, which may mark rows as deleted. If every row counts, add "
@@ -109,7 +110,9 @@ def ensure_no_history(ends: pa.Table, unused: Mapping[str, Any]) -> None:
 
 
 def has_weight_and_cost(spare: Mapping[str, Any]) -> bool:
-    return any(role_of(name) == "length" for name in spare) and any(role_of(name) == "weight" for name in spare)
+    # A named tuple's third field is there twice, as it is also the weight.
+    has_cost = any(role_of(name) == "length" and spare[name] is not spare.get("weight") for name in spare)
+    return has_cost and any(role_of(name) == "weight" for name in spare)
 
 
 def read_weights(spare: Mapping[str, Any], weight: str | Literal[False] | None, may_be_null: bool = False) -> Weights:
@@ -119,13 +122,14 @@ def read_weights(spare: Mapping[str, Any], weight: str | Literal[False] | None, 
     names = (named,) if named else tuple(name for name in spare if _may_be_weights(name, spare[name]))
     if len(names) != 1:
         return Weights(names)
+    label = weights_name(spare, names[0]) if names[0] in spare else None
     try:
         # A generator can be gone through only once.
         spare = {names[0]: array_of(spare, names[0])}
-        return Weights(names, read_ids(spare, names[0], may_be_null), is_chosen=bool(weight))
+        return Weights(names, read_ids(spare, names[0], may_be_null), is_chosen=bool(weight), label=label)
     except (TypeError, ValueError, pa.ArrowException) as error:
         if isinstance(error, ValueError) and (fractions := _fractions(spare, names[0], may_be_null)) is not None:
-            return Weights(names, error, is_chosen=bool(weight), fractions=fractions)
+            return Weights(names, error, is_chosen=bool(weight), label=label, fractions=fractions)
         if weight:
             raise
         return Weights(names, error)
@@ -146,7 +150,7 @@ def _fractions(columns: Mapping[str, Any], name: str, may_be_null: bool) -> pa.A
 def _may_be_weights(name: str, values: Any) -> bool:
     if (role := role_of(name)) not in ("other", "capacity"):
         return role in ("gain", "length")
-    first = _first(values)
+    first = first_of(values)
     if isinstance(first, bool | date):
         return False
     if isinstance(first, numbers.Number | timedelta) or str(first).lower() in _MISSING_TEXTS:
@@ -154,7 +158,7 @@ def _may_be_weights(name: str, values: Any) -> bool:
     if not isinstance(first, str):
         return False
     # Numbers may follow a word such as "TBD".
-    return _has_digits(first) or any(_has_digits(it) for it in _texts(values) if not any(map(str.isalpha, it)))
+    return _has_digits(first) or any(_has_digits(it) for it in texts_of(values) if not any(map(str.isalpha, it)))
 
 
 def _has_digits(text: str) -> bool:
@@ -162,29 +166,29 @@ def _has_digits(text: str) -> bool:
     return any(map(str.isdigit, text)) and text.count("-") + text.count("/") < 2
 
 
-def _texts(values: Any) -> set[str]:
+def texts_of(values: Any) -> set[str]:
     """A column's values, as text in lower case."""
     if hasattr(values, "to_pylist"):
         values = [] if pa.types.is_nested(values.type) else pc.unique(values).to_pylist()
     return {str(value).lower() for value in values}
 
 
-def _first(values: Any) -> Any:
+def first_of(values: Any) -> Any:
     """A column's first value, unless it would be used up by being looked at."""
     first = next(iter(values), None) if isinstance(values, Iterable) and isinstance(values, Sized) else None
     return first.as_py() if isinstance(first, pa.Scalar) else first
 
 
-def has_other_ops(columns: Mapping[str, Any], name: str, own: set[str]) -> bool:
+def has_other_ops(columns: Mapping[str, Any], name: str, own: Set[str]) -> bool:
     """A column that neither is named nor begins like one of ops may still have a delete further down."""
-    values, first = columns[name], _first(columns[name])
+    values, first = columns[name], first_of(columns[name])
     holds_ops = role_of(name) == "op" or str(first).lower() in OPS
     is_blank = first is None or str(first).lower() in _MISSING_TEXTS
     if not holds_ops and not (
         role_of(name) in ("other", "note") and isinstance(values, Sized) and (is_blank or isinstance(first, str))
     ):
         return False
-    found = _texts(sequence_of(columns, name) if holds_ops else values)
+    found = texts_of(sequence_of(columns, name) if holds_ops else values)
     if found >= {"+", "-"} or (own == INSERTS and found & _CANCELLED):
         return True
     if (letters := found - _MISSING_TEXTS) <= OP_LETTERS and "d" in letters and role_of(name) != "note":
@@ -199,11 +203,6 @@ def ensure_none_cancelled(spare: Mapping[str, Any], ops: pa.Array) -> None:
         rows = zip(ops.to_pylist(), values, strict=False) if isinstance(values, Iterable) else ()
         if any(op == "insert" and str(value).lower() in _CANCELLED | DELETES for op, value in rows):
             raise ValueError(f"the column {name!r} marks an insert as deleted: leave such rows or that column out")
-
-
-def says_directed(spare: Mapping[str, Any]) -> bool:
-    """Whether a column says so, as Gephi writes it."""
-    return any(str(_first(values)).lower() == "directed" for values in spare.values())
 
 
 def ensure_no_matrix(edges: Any) -> None:

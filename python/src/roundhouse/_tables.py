@@ -34,13 +34,15 @@ from ._guesses import (
     has_weight_and_cost,
     name_for,
     read_weights,
-    says_directed,
 )
 from ._ids import Vertex
 from ._mixed import columns_of_lines
 from ._networks import graph_ends, node_ids
-from ._results import Definition
+from ._results import Definition, Objective
 from ._roles import DELETES, INSERTS, Role, are_vertices, role_of
+from ._sense import ensure_suits, may_not_suit
+from ._twins import ensure_no_twins
+from ._ways import IgnoredWays, Ways, ensure_none_ignored, ignored_ways
 from ._weights import Repeats, Weights, one_weight_each
 
 if TYPE_CHECKING:
@@ -93,6 +95,15 @@ class Rows:
     """What else the rows may be. Whether that matters depends on the graph."""
     with_zeros: Rows | None = None
     """The rows for a graph with costs, in which the zeros that a sparse array stores are edges too."""
+    objective: Objective | None = None
+    """The caller's word on what the weights are."""
+    may_have_twins: bool = False
+    """Whether names that look the same are meant to be two vertices."""
+    is_spread: bool = False
+    """Whether the caller's rows have said which ways they go, and there is now one for each direction."""
+    ignored_ways: tuple[IgnoredWays, ...] = ()
+    vertex_count: int = 0
+    """How many vertices its source has, if that lists those without edges too."""
 
 
 def read_edges(
@@ -103,17 +114,23 @@ def read_edges(
     weight: str | Literal[False] | None = False,
     repeats: Repeats | None = None,
     ignore: Ignored = False,
+    one_way: str | None = None,
+    reverse_weight: str | None = None,
 ) -> Rows:
     """The same `op` for every edge."""
     if repeats not in (None, *get_args(Repeats)):
         raise ValueError(f"repeats is one of {get_args(Repeats)}, not {repeats!r}")
+    if (one_way or reverse_weight) and (is_network(edges) or hasattr(edges, "tocoo")):
+        raise ValueError("one_way and reverse_weight name the columns of a table")
     if is_network(edges):
         network = cast("networkx.Graph[Any]", edges)
         given, sides = list(network.edges(data=True)), dict(network.nodes(data="bipartite"))
         pairs = [(one, other) for one, other, _ in given]
         ends = partial(graph_ends, pairs, sides, network.is_directed(), repeats is not None or op != "insert")
         weights, is_directed = read_weights(attributes_of(given, weight), weight), network.is_directed()
-        return Rows(op, ends, weights, repeats, is_two_way=not is_directed, has_directions=is_directed)
+        return Rows(
+            op, ends, weights, repeats, is_two_way=not is_directed, has_directions=is_directed, vertex_count=len(sides)
+        )
     if hasattr(edges, "tocoo"):
         matrix = summed(edges) if repeats is None else edges.tocoo(copy=True)
         nonzero = matrix.copy()
@@ -123,12 +140,14 @@ def read_edges(
         has_directions = len(set(matrix.shape)) == 1 and not is_symmetric(matrix)
         is_triangle = has_directions and ((matrix.row <= matrix.col).all() or (matrix.row >= matrix.col).all())
         rows = replace(read(columns_of_matrix(nonzero)), with_zeros=with_zeros, has_directions=has_directions)
-        return replace(rows, doubt="triangle" if is_triangle else None)
+        vertex_count = matrix.shape[0] if len(set(matrix.shape)) == 1 else 0
+        return replace(rows, doubt="triangle" if is_triangle else None, vertex_count=vertex_count)
     columns = columns_of(edges, ends=(src, dst))
     for name in [] if isinstance(ignore, bool) else [ignore] if isinstance(ignore, str) else ignore:
         if name not in columns or name in (src, dst, weight):
             raise ValueError(f"there is no spare column {name!r} to ignore among {list(columns)}")
         del columns[name]
+    ways = Ways.take_from(columns, weight, one_way, reverse_weight)
     if (src is None) != (dst is None):
         raise ValueError("give both src and dst, or neither")
     doubt: Doubt | None = None
@@ -154,20 +173,33 @@ def read_edges(
     ends = pa.table({"src": read_ends(columns, src), "dst": read_ends(columns, dst)})
     if may_have_states and repeats is None:
         ensure_no_history(ends, unused)
-    table = partial(with_graphs_ids, ends, {"src": src, "dst": dst})
     weights = read_weights(columns if weight else spare, weight)
+    if isinstance(columns, Triples) and weights.names:
+        weights = replace(weights, label=columns.third_name)
+    if ways:
+        ends, weights = ways.ends(ends), ways.weights(weights) if one_way else weights
+    table = partial(with_graphs_ids, ends, {"src": src, "dst": dst})
     weights = replace(weights, is_beside_costs=not weight and has_weight_and_cost(spare))
     weights = replace(weights, is_third_field=isinstance(columns, Triples))
-    if says_directed(unused):
-        return Rows(op, table, weights, repeats, has_directions=True, doubt="directed")
+    if ways:
+        return Rows(op, table, weights, repeats, has_directions=True, is_spread=True)
+    if not _is_view(edges) and (
+        ignored := ignored_ways({name: spare[name] for name in spare if name != weight}, ignore is True)
+    ):
+        has_directions = any(it.says_directed and not it.says_undirected for it in ignored)
+        return Rows(op, table, weights, repeats, has_directions=has_directions, ignored_ways=ignored)
     if weight is None and list(map(role_of, unused)) == ["owner"]:
         doubt = "claims"
     return _as_in_their_network(Rows(op, table, weights, repeats, doubt=doubt), edges, may_turn)
 
 
+def _is_view(edges: Any) -> bool:
+    return any(is_a(edges, "networkx.classes.reportviews", kind) for kind in ("OutEdgeView", "OutEdgeDataView"))
+
+
 def _as_in_their_network(rows: Rows, edges: Any, may_turn: bool) -> Rows:
     """Gives `rows` the sides and the directions of the NetworkX graph that their `edges` are a view of, if any."""
-    if not any(is_a(edges, "networkx.classes.reportviews", kind) for kind in ("OutEdgeView", "OutEdgeDataView")):
+    if not _is_view(edges):
         return rows
     network = getattr(edges, "_viewer", edges)._graph
     sides, is_directed = dict(network.nodes(data="bipartite")), network.is_directed()
@@ -208,9 +240,13 @@ def edge_updates(rows: Rows, definition: Callable[[], Definition]) -> tuple[pa.T
     """
     if rows.doubt and rows.op == "insert":
         ensure_no_doubt(rows.doubt, definition(), is_new=False)
+    _ensure_suits(rows, definition)
+    vertex_count, may_have_twins = rows.vertex_count, rows.may_have_twins
     if rows.with_zeros and definition().objective == "min_cost":
         rows = rows.with_zeros
     table = rows.table(definition)
+    if rows.op == "insert" and not may_have_twins and table["src"].type == pa.string():
+        ensure_no_twins(table, has_sides=definition().measure == "matching")
     if (weights := rows.weights.for_graph(definition)) is not None:
         is_narrowed = rows.op is None and weights.type != pa.float64()
         table = table.append_column("weight", weights.cast(pa.uint32()) if is_narrowed else weights)
@@ -228,13 +264,36 @@ def edge_updates(rows: Rows, definition: Callable[[], Definition]) -> tuple[pa.T
         warnings.warn(f"self-loops left out, as they are on no shortest path: {count}", stacklevel=4)
         table = table.filter(pc.invert(loops))
         lengths.add(len(table))
+    if rows.op == "insert" and vertex_count and definition().measure == "betweenness":
+        _warn_of_lone_vertices(table, vertex_count)
     if rows.is_two_way and definition().directed:
         back = table.rename_columns(["dst", "src", *table.column_names[2:]]).select(table.column_names)
         table = pa.concat_tables([table, back])
         lengths.add(len(table))
     if weights is not None and len(table) > 1:
         table = one_weight_each(table, rows.repeats, definition())
-    return table if rows.op == "insert" else _with_op(rows.op, table), lengths == {len(table)}
+    return table if rows.op == "insert" else _with_op(rows.op, table), lengths == {len(table)} and not rows.is_spread
+
+
+def _ensure_suits(rows: Rows, definition: Callable[[], Definition]) -> None:
+    """Raises if the graph would give the rows another meaning than they seem to have."""
+    if rows.is_spread and not definition().directed:
+        raise ValueError("one_way and reverse_weight need a graph that is created with directed=True")
+    if rows.ignored_ways:
+        ensure_none_ignored(rows.ignored_ways, definition())
+    label = rows.weights.label if rows.weights.label and may_not_suit(rows.weights.label) else None
+    if rows.objective or label:
+        ensure_suits(label if definition().weighted else None, definition(), rows.objective)
+
+
+def _warn_of_lone_vertices(edges: pa.Table, count: int) -> None:
+    kept = pc.count_distinct(pa.chunked_array([*edges["src"].chunks, *edges["dst"].chunks], edges["src"].type)).as_py()
+    if 0 < kept < count:
+        warnings.warn(
+            f"{count - kept} of {count} vertices have no edge, and a graph holds only those with one. The ranks are "
+            f"the same. For the scores of all {count}, multiply by {kept * (kept - 1) / (count * (count - 1)):.6g}",
+            stacklevel=6,
+        )
 
 
 def is_network(edges: Edges) -> bool:
@@ -245,20 +304,27 @@ def is_network(edges: Edges) -> bool:
 def fitting_definition(rows: Rows, measure: str) -> dict[str, Any]:
     """What a new graph needs for `rows`, as the arguments of `create_graph`."""
     weights = rows.weights
-    is_weighted = measure != "matching" or weights.is_chosen
+    is_weighted = measure != "matching" or weights.is_chosen or rows.objective == "min_cost"
     is_weighted |= any(role_of(name) in ("weight", "gain") for name in weights.names)
     if not is_weighted and (costs := [name for name in weights.names if role_of(name) == "length"]):
         raise ValueError(
-            f"{costs[0]!r} may hold costs. If so, first call create_graph with objective='min_cost'. "
-            "If it does not matter, add weight=False"
+            f"{costs[0]!r} may hold costs. If so, add objective='min_cost'. If it does not matter, add weight=False"
         )
     table = rows.table(lambda: Definition(measure, is_weighted, ids="text", directed=rows.has_directions))
     chosen: dict[str, Any] = {"ids": "text"} if table["src"].type == pa.string() else {}
     chosen |= {"weighted": True} if is_weighted and measure == "matching" else {}
     if measure == "betweenness" and rows.has_directions:
         chosen["directed"] = True
+    if measure == "matching" and rows.objective == "min_cost":
+        chosen["objective"] = "min_cost"
+    new = Definition(
+        measure, is_weighted, directed="directed" in chosen, objective=chosen.get("objective", "max_weight")
+    )
     if rows.doubt:
-        ensure_no_doubt(rows.doubt, Definition(measure, is_weighted, directed="directed" in chosen), is_new=True)
+        ensure_no_doubt(rows.doubt, new, is_new=True)
+    _ensure_suits(rows, lambda: new)
+    if not rows.may_have_twins:
+        ensure_no_twins(table, has_sides=measure == "matching")
     return chosen | ({"decimals": weights.decimals_needed()} if is_weighted and weights.fractions is not None else {})
 
 

@@ -25,6 +25,8 @@ class Weights:
     """Those of the only such column, or what is wrong with them."""
     is_chosen: bool = False
     """Weights that the caller asked for go to a graph without weights too, which refuses them."""
+    label: str | None = None
+    """The caller's name for those values."""
     is_third_field: bool = False
     is_beside_costs: bool = False
     """Whether they were taken for their name, though another column is named like a cost."""

@@ -97,9 +97,9 @@ pub struct Settings {
     /// What a new graph's vertices are: number, or text of up to 128 bytes. [default: number, unless `load` finds other ids]
     #[arg(long, value_parser = ids)]
     pub ids: Option<Ids>,
-    /// What a new matching strives for: max_weight, or min_cost, with which an edge's weight is its cost. [default: max_weight]
+    /// What a new matching strives for: max_weight, or min_cost, with which an edge's weight is its cost. `load` also takes it for your word on what the weights are, whatever their name. [default: max_weight]
     #[arg(long, value_parser = objective)]
-    objective: Option<Objective>,
+    pub objective: Option<Objective>,
     /// With min_cost, what a left vertex without a pair costs. Every edge costs less. [default: the most that fits]
     #[arg(long, value_name = "COST", value_parser = amount, requires = "objective")]
     unmatched_cost: Option<Decimal>,

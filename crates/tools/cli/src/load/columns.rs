@@ -7,12 +7,13 @@
 //! The header and the first row decide, so that a pipe is refused before anything is saved.
 
 use anyhow::{Context, Result, bail, ensure};
-use roundhouse_client::{Definition, Op};
+use roundhouse_client::{Definition, Objective, Op};
 use roundhouse_model::{Rules, Shape};
 
 use super::input::{Heading, Table};
 use super::layout::Layout;
 use super::names::{Role, are_surely_ends, are_vertices, is_detail, looks_like_a_state, may_be_number, op_spelt};
+use super::{sense, ways};
 
 /// The user's choice. A column is given by its name, or by its position from 1.
 #[derive(Clone, clap::Args)]
@@ -33,6 +34,12 @@ pub struct Choice {
     /// The column of weights or costs. [default: one named weight, or the only other numbers if their name is like price or minutes]
     #[arg(long, value_name = "COLUMN")]
     weight: Option<String>,
+    /// In a directed graph, the column with the weight from dst back to src. A negative weight then stands for no edge that way.
+    #[arg(long, value_name = "COLUMN", requires = "weight", conflicts_with = "op")]
+    reverse_weight: Option<String>,
+    /// In a directed graph, the column that says yes or true for a one-way edge, and no, false or nothing for one that goes both ways.
+    #[arg(long, value_name = "COLUMN", conflicts_with_all = ["op", "reverse_weight"])]
+    one_way: Option<String>,
     /// The column that says insert, delete, delete_left and so on. [default: one named op, operation or action]
     #[arg(long, value_name = "COLUMN")]
     op: Option<String>,
@@ -42,7 +49,7 @@ pub struct Choice {
     /// Columns that do not matter: they hold no weights, and mark no row as deleted.
     #[arg(long, value_name = "COLUMN,..", value_delimiter = ',')]
     ignore: Vec<String>,
-    /// The same for all columns that have no other use.
+    /// The same for all columns that have no other use, except those that may give a route its directions.
     // A wide table then needs no list of columns. It is off because a column such as `status` may mark rows as deleted. Turn it on
     // if every row counts. There is no gain to measure. See journal/reading-users-files.md.
     #[arg(long)]
@@ -71,10 +78,21 @@ impl Choice {
         self.src.as_ref().is_some_and(|column| column.parse::<usize>().is_err())
     }
 
-    pub fn layout(&self, table: &dyn Table, definition: &Definition) -> Result<Layout> {
+    /// The one mapping by which all rows are read. The user may have `stated` the graph's objective, and asked to create it.
+    pub fn layout(
+        &self,
+        table: &dyn Table,
+        definition: &Definition,
+        stated: Option<Objective>,
+        creates: bool,
+    ) -> Result<Layout> {
         let mut spare = Spare::of(table);
         let mut layout = self.take_columns(&mut spare, definition)?;
         spare.columns.retain(|&(column, _)| layout.columns().all(|taken| taken != column));
+        sense::ensure_suits(&layout, table.heading(), definition, stated)?;
+        if creates && !self.ignore_rest {
+            sense::ensure_none_dropped(&layout, table.heading(), spare.columns.iter().map(|it| it.0))?;
+        }
         let lacks_weights =
             layout.weight.is_none() && layout.shape != Shape::Bipartite && layout.usual_op == Op::Insert;
         if !self.delete && !self.ignore_rest && (layout.op.is_none() || lacks_weights) {
@@ -89,7 +107,6 @@ impl Choice {
             layout.padding = spare.columns.iter().map(|it| it.0).filter(|&at| spare.is_padding(at)).collect();
         }
         if !self.delete && !self.ignore_rest {
-            spare.ensure_no_directions(&layout)?;
             let is_unknown = |&&(_, role): &&(usize, Role)| matches!(role, Role::Other | Role::Note);
             layout.unknown = spare.columns.iter().filter(is_unknown).map(|it| it.0).collect();
         }
@@ -103,6 +120,7 @@ impl Choice {
         let [src, dst, capacity, owner, weight, op] =
             [&self.src, &self.dst, &self.capacity, &self.owner, &self.weight, &self.op]
                 .map(|flag| chosen(flag.as_ref()));
+        let [reverse_weight, one_way] = [&self.reverse_weight, &self.one_way].map(|flag| chosen(flag.as_ref()));
         self.ignore.iter().try_for_each(|name| chosen(Some(name)).map(drop))?;
         let mut layout = Layout {
             shape: definition.rules().shape,
@@ -118,6 +136,8 @@ impl Choice {
             ttl_ms: None,
             until_ms: None,
             weight: weight?,
+            reverse_weight: reverse_weight?,
+            one_way: one_way?,
             op: op?,
             padding: Vec::new(),
             unknown: Vec::new(),
@@ -141,6 +161,12 @@ impl Choice {
                 heading.name(end)
             );
         }
+        ways::ensure_none_ignored(
+            &layout,
+            spare.table,
+            &Vec::from_iter(spare.columns.iter().map(|it| it.0)),
+            self.ignore_rest,
+        )?;
         if layout.owner.is_some() {
             ensure!(layout.op.is_none(), "its rows name their own ops, so --owner cannot make claims of them");
             ensure!(definition.is_matching(), "only a matching has claims");
@@ -303,15 +329,6 @@ impl<'a> Spare<'a> {
             Vec::from_iter(unknown().map(|column| (column + 1).to_string())).join(",")
         );
         Ok(())
-    }
-
-    /// Fails if a column says `Directed`, as Gephi writes it, and the graph is not.
-    fn ensure_no_directions(&self, layout: &Layout) -> Result<()> {
-        let says_so = |&at: &usize| self.table.sample(at).is_some_and(|it| it.eq_ignore_ascii_case("directed"));
-        match self.columns.iter().map(|it| it.0).filter(|_| layout.is_undirected()).find(says_so) {
-            Some(at) => bail!("the edges are directed: create the graph with --directed, or add --ignore {}", at + 1),
-            None => Ok(()),
-        }
     }
 
     /// Whether a column may have ids, and has a name that says nothing of them.

@@ -34,11 +34,11 @@ pub struct Dialect {
     // journal/reading-users-files.md.
     #[arg(long)]
     pub decimal_point: bool,
-    /// Takes text ids such as NULL, #N/A and 17.0 as they stand. Without it, they are bad rows unless they are in quotes.
+    /// Takes text ids such as NULL, #N/A and 17.0 as they stand. Without it, they are bad rows unless they are in quotes. It also lets names that look alike be two vertices.
     // It is off because those are mostly what an export has left of a missing value or a number. Turn it on if they are names.
     // There is no gain to measure. See journal/bugs/load-loses-rows-of-names.md.
     #[arg(long)]
-    verbatim_ids: bool,
+    pub verbatim_ids: bool,
     /// Whether the graph has text ids, with which any words may be a row.
     #[arg(skip)]
     pub has_text_ids: bool,

@@ -18,7 +18,7 @@ const HEADROOM: f64 = 10.;
 ///
 /// Bad rows are left for the load itself to name.
 pub fn needed(table: &mut dyn Table, layout: &Layout, has_decimal_point: bool) -> Option<u8> {
-    let column = layout.weight?;
+    let columns = [Some(layout.weight?), layout.reverse_weight];
     let (mut places, mut largest, mut is_sure, mut count) = (0, 0f64, false, 0);
     let (mut has_point, mut has_comma) = (false, false);
     while (is_sure || count < WHOLE_ROWS_MAX) && table.advance().unwrap_or(false) {
@@ -26,19 +26,19 @@ pub fn needed(table: &mut dyn Table, layout: &Layout, has_decimal_point: bool) -
         if matches!(layout.op.and_then(|at| table.field(at)), Some(Field::Text(op)) if op_spelt(op) != Ok(Op::Insert)) {
             continue;
         }
-        let Some((field, weight)) = table.field(column).and_then(|field| Some((field, decimal(field)?))) else {
-            continue;
-        };
-        if let Field::Text(text) = field {
-            has_point |= text.contains(&b'.');
-            has_comma |= text.contains(&b',');
+        let fields = columns.into_iter().filter_map(|column| table.field(column?));
+        for (field, weight) in fields.filter_map(|field| Some((field, decimal(field)?))) {
+            if let Field::Text(text) = field {
+                has_point |= text.contains(&b'.');
+                has_comma |= text.contains(&b',');
+            }
+            if has_point && has_comma {
+                return None;
+            }
+            (places, largest) = (places.max(places_meant(weight)), largest.max(weight.to_f64()));
+            is_sure |= weight.places_needed() > 0 && (has_decimal_point || !may_be_thousands(field));
+            is_sure |= has_comma;
         }
-        if has_point && has_comma {
-            return None;
-        }
-        (places, largest) = (places.max(places_meant(weight)), largest.max(weight.to_f64()));
-        is_sure |= weight.places_needed() > 0 && (has_decimal_point || !may_be_thousands(field));
-        is_sure |= has_comma;
     }
     let fits = |places: u8, weight: f64| weight * 10f64.powi(places.into()) <= u32::MAX.into();
     let exact =

@@ -24,7 +24,8 @@ pub enum Format {
 /// What the start of such a file says.
 pub struct Opening {
     pub format: Format,
-    has_weights: bool,
+    /// What the format calls its weights, if it has any.
+    weights: Option<&'static str>,
     pub row_count: Option<u64>,
 }
 
@@ -43,8 +44,9 @@ impl Opening {
                         "of DIMACS's problems, sp, asn, edge and col are read, and not {problem}"
                     );
                     lines.skip(at + 1)?;
-                    let has_weights = matches!(problem, "sp" | "asn");
-                    return Ok(Some(Self { format: Format::Dimacs, has_weights, row_count: count.parse().ok() }));
+                    let weights =
+                        matches!(problem, "sp" | "asn").then_some(if problem == "sp" { "weight" } else { "cost" });
+                    return Ok(Some(Self { format: Format::Dimacs, weights, row_count: count.parse().ok() }));
                 }
                 ["c", ..] if !line.trim_end().ends_with('}') => {}
                 _ if is_no_row(line.as_bytes()) && !is_tagged_edge(line.as_bytes()) => {}
@@ -52,7 +54,7 @@ impl Opening {
                     let list = EdgeList::beginning_with(line.as_bytes(), has_costs);
                     return Ok(list.map(|(list, has_weights)| Self {
                         format: Format::EdgeList(list),
-                        has_weights,
+                        weights: has_weights.then_some("weight"),
                         row_count: None,
                     }));
                 }
@@ -75,18 +77,16 @@ impl Opening {
         let count = String::from_utf8_lossy(&sizes).split_whitespace().nth(2).and_then(|count| count.parse().ok());
         let count = count.with_context(|| format!("line {} should have the matrix's three sizes", lines.number))?;
         let format = Format::MatrixMarket { is_symmetric: symmetry == "symmetric" };
-        Ok(Self { format, has_weights: values != "pattern", row_count: Some(count) })
+        Ok(Self { format, weights: (values != "pattern").then_some("weight"), row_count: Some(count) })
     }
 
     /// Of DIMACS's problems, those with weights list arcs, and the others edges.
     pub fn has_arcs(&self) -> bool {
-        self.format == Format::Dimacs && self.has_weights
+        self.format == Format::Dimacs && self.weights.is_some()
     }
 
     pub fn heading(&self) -> Heading {
-        Heading::Names(
-            ["src", "dst", "weight"][..2 + usize::from(self.has_weights)].iter().map(|&name| name.into()).collect(),
-        )
+        Heading::Names(["src", "dst"].into_iter().chain(self.weights).map(String::from).collect())
     }
 }
 

@@ -8,8 +8,10 @@ use super::ids::{is_word, name_in};
 use super::input::{Field, Heading, Table};
 use super::names::{Seen, op_spelt};
 use super::numbers::{DecimalMark, Padding, weight, whole};
+use super::ways;
 
 /// The positions of the chosen columns, from 0.
+#[derive(Clone)]
 pub struct Layout {
     pub shape: Shape,
     pub decimals: Option<u8>,
@@ -22,6 +24,8 @@ pub struct Layout {
     pub src: usize,
     pub dst: Option<usize>,
     pub weight: Option<usize>,
+    pub reverse_weight: Option<usize>,
+    pub one_way: Option<usize>,
     pub capacity: Option<usize>,
     pub owner: Option<usize>,
     pub ttl_ms: Option<usize>,
@@ -60,6 +64,7 @@ impl Layout {
     pub fn columns(&self) -> impl Iterator<Item = usize> {
         [self.op, Some(self.src), self.dst, self.weight, self.capacity, self.owner, self.ttl_ms, self.until_ms]
             .into_iter()
+            .chain([self.reverse_weight, self.one_way])
             .flatten()
     }
 
@@ -67,8 +72,8 @@ impl Layout {
     pub fn describe(&self, heading: &Heading, graph: Graph) -> String {
         let (kind, [src, dst]) = match self.shape {
             Shape::Bipartite => ("a matching without weights", ["left", "right"]),
-            _ if self.unmatched_cost.is_some() => ("a matching with costs", ["left", "right"]),
-            Shape::WeightedBipartite => ("a matching with weights", ["left", "right"]),
+            _ if self.unmatched_cost.is_some() => ("a matching of the least cost", ["left", "right"]),
+            Shape::WeightedBipartite => ("a matching of the greatest weight", ["left", "right"]),
             Shape::Undirected => ("an undirected graph with weights", ["one end", "the other"]),
             Shape::Directed => ("a directed graph with weights", ["the start", "the end"]),
         };
@@ -82,6 +87,8 @@ impl Layout {
             (Some(self.src), src),
             (self.dst, dst),
             (self.weight, if self.unmatched_cost.is_some() { "the cost" } else { "the weight" }),
+            (self.reverse_weight, "the weight of the way back"),
+            (self.one_way, "whether it is one-way"),
             (self.capacity, "the capacity"),
             (self.owner, "the owner"),
             (self.ttl_ms, "the duration"),
@@ -116,6 +123,7 @@ impl Layout {
         sides: &mut [Padding; 2],
     ) -> Result<Option<NamedUpdate>> {
         table.check_width()?;
+        ways::of_row(self, table)?;
         if let Some(column) = self.padding.iter().find(|&&at| !matches!(table.field(at), None | Some(Field::Missing))) {
             bail!(
                 "column {at} is not empty, as in the first row: if it does not matter, add --ignore {at}",

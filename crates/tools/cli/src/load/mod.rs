@@ -24,9 +24,13 @@ mod report;
 mod requests;
 mod second_header;
 mod send;
+mod sense;
 mod source;
 mod states;
 mod timetable;
+mod twins;
+mod vocabulary;
+mod ways;
 
 use std::io::Write;
 use std::time::Duration;

@@ -1,21 +1,64 @@
-//! What people call columns and ops. `python/src/roundhouse/_roles.py` has the same words.
+//! What people call columns and ops. The words that Python's tables need too are in `words.txt`.
+
+use std::sync::LazyLock;
 
 use heck::ToSnakeCase;
 use roundhouse_client::Op;
 use roundhouse_model::op_named;
+use serde::Deserialize;
 
-/// Words that add nothing to a name: `FromNodeId` is `from`.
-const FILLERS: &[&str] = &["id", "node", "vertex", "stop", "station", "location", "edge"];
+use super::vocabulary::{self, List, list};
 
-/// Last words of names that stand for one vertex. A count of them would be in the plural.
-const VERTICES: &str = "id node vertex stop station location airport city zone start end head tail row col column \
-                        truck vehicle driver rider shipment order job task worker user item";
+static FILLERS: List = List::new(|| list("fillers"));
+static VERTICES: List = List::new(|| list("vertices"));
+static DETAILS: List = List::new(|| list("details"));
+static WHOLE_DETAILS: List = List::new(|| list("whole details"));
+static DELETES: List = List::new(|| [list("deletes"), list("cancellations")].concat());
+static OP_LETTERS: List = List::new(|| list("op letters"));
+static MISSING: List = List::new(|| list("missing"));
 
-/// Last words of names that describe an edge or its ends, and cannot say whether it exists.
-const DETAILS: &str = "name city country currency lat lon lng latitude longitude geometry";
+/// The lines that give names their roles, in order.
+static PATTERNS: LazyLock<Vec<Pattern>> = LazyLock::new(|| {
+    let pattern = |(key, phrases): (&str, Vec<&'static str>)| {
+        let (role, fit) = key.strip_prefix("role ")?.split_once(' ')?;
+        let may_be_id = list("roles of ids").contains(&role);
+        let (role, fit) = serde_json::from_value(serde_json::json!([role, fit])).expect("words.txt has known roles");
+        Some(Pattern { role, fit, phrases, may_be_id })
+    };
+    vocabulary::lines().filter_map(pattern).collect()
+});
 
-/// The same for whole names. After another word, as in `end_date` or `status_id`, these could say so.
-const WHOLE_DETAILS: &str = "id time timestamp date datetime day year created_at updated_at remark remarks";
+struct Pattern {
+    role: Role,
+    fit: Fit,
+    phrases: Vec<&'static str>,
+    /// Whether a name that ends in `id` can have this role.
+    may_be_id: bool,
+}
+
+/// Where a name must have a phrase.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Fit {
+    Is,
+    Starts,
+    Ends,
+    Has,
+}
+
+impl Fit {
+    /// Both have a space between their words.
+    fn holds(self, name: &str, phrase: &str) -> bool {
+        let starts =
+            |text: &str| text.strip_prefix(phrase).is_some_and(|rest| rest.is_empty() || rest.starts_with(' '));
+        match self {
+            Self::Is => name == phrase,
+            Self::Starts => starts(name),
+            Self::Ends => name.strip_suffix(phrase).is_some_and(|rest| rest.is_empty() || rest.ends_with(' ')),
+            Self::Has => starts(name) || name.match_indices(' ').any(|(at, _)| starts(&name[at + 1..])),
+        }
+    }
+}
 
 /// Words in names that may say how much a vertex takes.
 const AMOUNTS: &str = "seats slots spots places spaces space room rooms beds bays berths pallets loads units trucks vehicles \
@@ -27,34 +70,12 @@ const AMOUNTS: &str = "seats slots spots places spaces space room rooms beds bay
 /// Words with which a note on a whole file begins, as in `author,Ann`.
 const LABELS: &str = "source from by author creator title license licence version created generated exported format";
 
-/// Beginnings of words in the names of columns that may say whether a row counts.
-const STATES: &str = "stat phase stage activ inactiv valid invalid enabl disabl avail cancel void expir retir releas closed \
-                      archiv obsolet delet remov chang sign event end until";
-
-/// Values that such a column may begin with.
-const MARKS: &[&str] = &[
-    "upsert",
-    "update",
-    "i",
-    "u",
-    "d",
-    "c",
-    "r",
-    "+",
-    "-",
-    "open",
-    "active",
-    "cancelled",
-    "canceled",
-    "deleted",
-    "removed",
-];
-
 /// The rest of a longer name says nothing more, and its words could take many times its size.
 const NAME_BYTES_MAX: usize = 1024;
 
 /// What a column's name says that it holds.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Role {
     Src,
     Dst,
@@ -68,7 +89,9 @@ pub enum Role {
     Length,
     Capacity,
     Owner,
+    #[serde(rename = "ttl_ms")]
     Ttl,
+    #[serde(rename = "until_ms")]
     Until,
     /// The numbers of a table's rows.
     Index,
@@ -79,27 +102,11 @@ pub enum Role {
 impl Role {
     pub fn of(name: &str) -> Self {
         let name = in_snake_case(name);
-        let words = Vec::from_iter(name.split_terminator('_').filter(|word| !FILLERS.contains(word)));
-        match words[..] {
-            ["src" | "source" | "from" | "left" | "origin" | "load" | "pu"] => Self::Src,
-            ["dst" | "target" | "to" | "right" | "dest" | "destination" | "carrier" | "do"] => Self::Dst,
-            ["owner"] => Self::Owner,
-            ["ttl", "ms"] => Self::Ttl,
-            ["until", "ms"] => Self::Until,
-            // `operation_id` and `bid_id` may well be vertices.
-            _ if name.ends_with("_id") => Self::Other,
-            ["op" | "operation" | "action"] => Self::Op,
-            [.., "deleted" | "removed" | "delete" | "tombstone"]
-            | [.., "deleted" | "removed" | "delete", "at" | "on" | "flag"] => Self::Deleted,
-            ["weight" | "weights"] => Self::Weight,
-            ["price" | "value" | "score" | "profit" | "revenue", ..] => Self::Gain,
-            ["cost" | "length" | "distance" | "duration" | "minutes" | "seconds" | "km" | "miles", ..] => Self::Length,
-            _ if words.iter().any(|word| matches!(*word, "capacity" | "capacities" | "cap")) => Self::Capacity,
-            ["index"] | ["index", "level", _] | ["unnamed", _] => Self::Index,
-            [] if name.is_empty() => Self::Index,
-            ["note" | "notes" | "comment" | "comments" | "name" | "description"] => Self::Note,
-            _ => Self::Other,
-        }
+        let words = Vec::from_iter(name.split('_').filter(|word| !FILLERS.contains(word))).join(" ");
+        let fits = |it: &&Pattern| {
+            (it.may_be_id || !name.ends_with("_id")) && it.phrases.iter().any(|phrase| it.fit.holds(&words, phrase))
+        };
+        PATTERNS.iter().find(fits).map_or(if name.is_empty() { Self::Index } else { Self::Other }, |it| it.role)
     }
 }
 
@@ -107,8 +114,14 @@ fn in_snake_case(name: &str) -> String {
     name[..name.floor_char_boundary(NAME_BYTES_MAX)].to_snake_case()
 }
 
-fn ends_in(name: &str, words: &str) -> bool {
-    words.split(' ').any(|word| name.rsplit('_').next() == Some(word))
+fn ends_in(name: &str, words: &[&str]) -> bool {
+    name.rsplit('_').next().is_some_and(|last| words.contains(&last))
+}
+
+/// Whether one of `phrases` is among the words of a name.
+pub fn has_phrase(name: &str, phrases: &[&str]) -> bool {
+    let words = in_snake_case(name).replace('_', " ");
+    phrases.iter().any(|phrase| Fit::Has.holds(&words, phrase))
 }
 
 /// Whether two names say that both columns have vertices. So do `u,v` and `person1,person2`, which name two of a kind.
@@ -122,7 +135,7 @@ pub fn are_vertices(names: &[String; 2]) -> bool {
 
 /// Whether a name says that its column has vertices.
 pub fn is_vertex(name: &str) -> bool {
-    matches!(Role::of(name), Role::Src | Role::Dst) || ends_in(&in_snake_case(name), VERTICES)
+    matches!(Role::of(name), Role::Src | Role::Dst) || ends_in(&in_snake_case(name), &VERTICES)
 }
 
 /// Whether a word begins a note on the whole file, as in `source OSM` or `region: north`.
@@ -149,15 +162,15 @@ pub fn is_an_amount(name: &str) -> bool {
 /// Whether a name that has no [`Role`] is known to say nothing of whether its row counts.
 pub fn is_detail(name: &str) -> bool {
     let name = in_snake_case(name);
-    ends_in(&name, DETAILS) || WHOLE_DETAILS.split(' ').any(|whole| whole == name)
+    ends_in(&name, &DETAILS) || WHOLE_DETAILS.contains(&&*name.replace('_', " "))
 }
 
 /// Whether a column's `name` or its `first` value suggests that it says which rows count.
 pub fn looks_like_a_state(name: &str, first: &str) -> bool {
     in_snake_case(name)
         .split('_')
-        .any(|word| word != "station" && STATES.split(' ').any(|start| word.starts_with(start)))
-        || is_among(first.as_bytes(), MARKS)
+        .any(|word| word != "station" && list("states").iter().any(|start| word.starts_with(start)))
+        || is_among(first.as_bytes(), &[list("marks"), list("op letters")].concat())
         || op_spelt(first.as_bytes()).is_ok()
 }
 
@@ -177,13 +190,12 @@ impl Seen {
 
     /// Takes in the next value, and says whether it marks its row as deleted.
     pub fn is_delete(&mut self, text: &[u8]) -> bool {
-        self.has_other_values =
-            self.has_other_values || !(is_among(text, &["i", "u", "d", "c", "r"]) || is_missing(text));
+        self.has_other_values = self.has_other_values || !(is_among(text, &OP_LETTERS) || is_missing(text));
         self.has_plus |= text == b"+";
         match text {
             b"d" | b"D" => !self.has_other_values,
             b"-" => self.has_plus,
-            _ => is_among(text, &["delete", "deleted", "remove", "removed", "cancelled", "canceled"]),
+            _ => is_among(text, &DELETES),
         }
     }
 }
@@ -214,7 +226,7 @@ pub fn is_among(text: &[u8], words: &[&str]) -> bool {
 }
 
 pub fn is_missing(text: &[u8]) -> bool {
-    is_among(text, &["", "-", "na", "n/a", "#n/a", "nan", "null", "none", "\\n"])
+    text.is_empty() || is_among(text, &MISSING)
 }
 
 /// Whether `text` stands for a value that is not known.

@@ -78,8 +78,19 @@ pub fn decimal(field: Field) -> Option<Decimal> {
     }
 }
 
+/// Whether `field` is a number below 0.
+pub fn is_negative(field: Field) -> bool {
+    match field {
+        Field::Text([b'-', rest @ ..]) => decimal(Field::Text(rest)).is_some_and(|number| number.to_f64() > 0.),
+        Field::Missing | Field::Text(_) => false,
+        Field::Integer(integer) => integer < 0,
+        Field::Real(real) => real < 0.,
+        Field::Decimal(number) => number.to_f64() < 0.,
+    }
+}
+
 /// The point or the comma that a column's numbers have. Beside `12,50`, the point of `1.250` stands between thousands.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct DecimalMark {
     shown: Cell<Option<u8>>,
     /// Whether the user has said that this file has fractions.

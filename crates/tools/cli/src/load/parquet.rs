@@ -200,18 +200,24 @@ impl Table for ParquetTable {
     }
 
     fn select(&mut self, layout: &Layout) -> Result<()> {
-        for position in layout.columns() {
+        for position in layout.columns().filter(|&position| layout.one_way != Some(position)) {
             let descriptor = self.file.metadata().file_metadata().schema_descr().column(position);
             let refusal = || format!("the column {} does not hold plain integers, doubles or text", descriptor.path());
             // A narrow float may be what is left of an id.
-            ensure!(descriptor.physical_type() != Physical::FLOAT || layout.weight == Some(position), refusal());
+            ensure!(
+                descriptor.physical_type() != Physical::FLOAT
+                    || [layout.weight, layout.reverse_weight].contains(&Some(position)),
+                refusal()
+            );
             self.columns.insert(position, Column::of(&descriptor).with_context(refusal)?);
         }
-        for &position in &layout.unknown {
+        for &position in layout.unknown.iter().chain(&layout.one_way) {
             let descriptor = self.file.metadata().file_metadata().schema_descr().column(position);
             // Of a time, it only matters whether a row has one.
             if is_flat(&descriptor) {
                 self.columns.insert(position, Column::of(&descriptor).unwrap_or_default());
+            } else {
+                ensure!(layout.one_way != Some(position), "the column {} has nested values", descriptor.path());
             }
         }
         Ok(())

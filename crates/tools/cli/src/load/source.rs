@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::ProgressBar;
-use roundhouse_client::{Body, Definition, Graph, Ids, NamedUpdate, Op};
+use roundhouse_client::{Body, Definition, Graph, Ids, NamedUpdate, Objective, Op};
 use roundhouse_model::Shape;
 use tokio::sync::mpsc;
 
@@ -20,14 +20,19 @@ use super::repeats::{Key, Repeats, Rule};
 use super::second_header::{ensure_no_header, ensure_same_order};
 use super::states::States;
 use super::timetable::Timetable;
+use super::twins::Twins;
+use super::ways::{self, Ways};
 use crate::graphs::Settings;
 
 /// Further bad rows are only counted.
 const BAD_ROWS_NAMED_MAX: u64 = 20;
 
+/// The [`Settings`] that need `--create`.
+const ONLY_FOR_NEW_GRAPHS: [&str; 5] = ["ids", "unmatched_cost", "switch_cost", "directed", "refresh_ms"];
+
 /// Which updates to make of which file.
 #[derive(Clone, clap::Args)]
-#[command(mut_group("Settings", |group| group.requires("create")))]
+#[command(mut_args(|flag| if ONLY_FOR_NEW_GRAPHS.contains(&flag.get_id().as_str()) { flag.requires("create") } else { flag }))]
 pub struct Source {
     /// CSV, Matrix Market, DIMACS, GTFS or an edge list, plain, gzipped or zipped, or Parquet, told apart by their first bytes. `-` is standard input.
     file: PathBuf,
@@ -80,9 +85,10 @@ impl Row {
 impl Source {
     /// What the graph is to be, if the user has said so.
     pub fn asked_definition(&self) -> Option<Definition> {
-        self.create
-            .as_ref()
-            .map(|measure| self.settings.define(measure, self.weighted || self.choice.has_weight(), self.decimals))
+        let (measure, mut settings) = (self.create.as_ref()?, self.settings);
+        // Shortest paths have no other, so it is no part of their definition.
+        settings.objective.take_if(|objective| *objective == Objective::MinCost && measure == "betweenness");
+        Some(settings.define(measure, self.weighted || self.choice.has_weight(), self.decimals))
     }
 
     /// What the graph is, as far as that can be told without a cluster.
@@ -251,7 +257,7 @@ impl Source {
             );
             table = Box::new(Timetable::read(&mut *table, columns, shape == Shape::Undirected)?);
         }
-        let layout = self.choice.layout(&*table, definition);
+        let layout = self.choice.layout(&*table, definition, self.settings.objective, self.create.is_some());
         ensure!(
             layout.as_ref().is_ok_and(|layout| !layout.has_text_ids)
                 || self.dialect.header.is_some()
@@ -284,35 +290,37 @@ impl Source {
         // A pipe can be judged only at its end.
         let mut directions =
             Directions::new(table, layout).filter(|_| self.repeats.is_none() && !self.can_be_read_twice());
-        let mut update = |table: &dyn Table| {
+        let (mut ways, mut twins) = (Ways::new(layout), Twins::new(layout).filter(|_| !self.dialect.verbatim_ids));
+        let mut update = |table: &dyn Table, layout: &Layout| {
             if layout.has_text_ids {
                 ensure_no_header(table, layout)?;
             }
             let update = layout.update(table, self.dialect.decimal_point || table.is_graph_format(), &mut sides)?;
             directions.iter_mut().zip(&update).for_each(|(directions, insert)| directions.note(insert));
+            twins.iter_mut().zip(&update).try_for_each(|(twins, named)| twins.ensure_none(named, table))?;
             anyhow::Ok(update)
         };
-        let exact =
-            |table: &dyn Table| decimal(table.field(layout.weight.filter(|_| self.repeats == Some(Rule::Sum))?)?);
+        let exact = |table: &dyn Table, layout: &Layout| {
+            decimal(table.field(layout.weight.filter(|_| self.repeats == Some(Rule::Sum))?)?)
+        };
         let mut states = States::new(layout, table.heading()).filter(|_| self.repeats.is_none());
         for skipped in 0..self.skip {
-            ensure!(table.advance()?, "it has only {skipped} rows to skip");
+            let layout = ways.advance(table)?.with_context(|| format!("it has only {skipped} rows to skip"))?;
             // They still count as earlier rows, so that a load in two parts ends as one does.
-            let Ok(Some(mut insert)) = update(table) else { continue };
+            let Ok(Some(mut insert)) = update(table, layout) else { continue };
             states.iter_mut().for_each(|states| drop(states.ensure_same(table, &insert)));
             if let Some(repeats) = &mut repeats {
-                drop(repeats.settle(repeats.key(&insert), &mut insert, exact(table)));
+                drop(repeats.settle(repeats.key(&insert), &mut insert, exact(table, layout)));
             }
         }
         let mut seen = Vec::from_iter(layout.unknown.iter().map(|&at| Seen::of(table.heading().role(at))));
         let (mut count, mut bad_count) = (0, 0);
         let mut next_row = || {
-            if !table.advance()? {
-                return Ok(None);
-            }
+            let Some(way) = ways.advance(table)? else { return Ok(None) };
             count += 1;
             layout.ensure_not_deleted(table, &mut seen)?;
-            let outcome = update(table).with_context(|| table.place());
+            ways::ensure_not_belied(layout, table)?;
+            let outcome = update(table, way).with_context(|| table.place());
             match (&outcome, &mut states) {
                 (Err(_), _) => ensure_same_order(table, layout)?,
                 (Ok(Some(insert)), Some(states)) => states.ensure_same(table, insert)?,
@@ -329,7 +337,7 @@ impl Source {
                 }
                 Err(error) => return Err(error),
             };
-            Ok(Some((row, table.place(), exact(table))))
+            Ok(Some((row, table.place(), exact(table, way))))
         };
         let (bunch_len, mut bunch, mut end) = (self.bunch_len(), Vec::<(Row, Place, Key, _)>::new(), None);
         while end.is_none() {

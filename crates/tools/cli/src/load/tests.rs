@@ -1,6 +1,7 @@
 //! Files in, updates out. Parquet from real writers is loaded by the tests in `python/`.
 
 mod accounts;
+mod readings;
 
 use std::io::Write;
 
@@ -10,8 +11,8 @@ use roundhouse_client::Body;
 
 use super::*;
 
-/// The updates as the API's lines with spaces between them, and then the error, if any.
-fn read(flags: &str, bytes: &[u8]) -> String {
+/// A file with these `bytes`, and its load.
+fn command(flags: &str, bytes: &[u8]) -> (tempfile::NamedTempFile, Load) {
     #[derive(Parser)]
     struct Flags {
         #[command(flatten)]
@@ -20,8 +21,14 @@ fn read(flags: &str, bytes: &[u8]) -> String {
     let mut file = tempfile::NamedTempFile::new().unwrap();
     file.write_all(bytes).unwrap();
     let words = ["load", file.path().to_str().unwrap()].into_iter().chain(flags.split_whitespace());
-    let mut updates = Vec::new();
-    let outcome = Flags::parse_from(words).load.read(|update| updates.push(update));
+    let load = Flags::parse_from(words).load;
+    (file, load)
+}
+
+/// The updates as the API's lines with spaces between them, and then the error, if any.
+fn read(flags: &str, bytes: &[u8]) -> String {
+    let ((_file, load), mut updates) = (command(flags, bytes), Vec::new());
+    let outcome = load.read(|update| updates.push(update));
     let lines = str::from_utf8(Body::named(&updates).as_ref()).unwrap().replace('\n', " ");
     (lines + &outcome.err().map(|error| format!("! {error:#}")).unwrap_or_default()).trim().into()
 }

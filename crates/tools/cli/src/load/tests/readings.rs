@@ -1,0 +1,81 @@
+//! The tables in `readings.txt`, which Python must read in the same way.
+
+use std::collections::BTreeMap;
+
+use roundhouse_client::Op;
+
+use super::*;
+
+const READINGS: &str = include_str!("../../../../../../python/tests/readings.txt");
+
+/// The flags for options such as `weight=cost verbatim_ids`.
+fn flags_of(options: &str) -> String {
+    let flag = |option: &str| match option.split_once('=').unwrap_or((option, "")) {
+        ("ignore", "") => " --ignore-rest".into(),
+        ("measure", measure) => format!(" --create {measure}"),
+        (name, value) => format!(" --{} {value}", name.replace('_', "-")),
+    };
+    options.split_whitespace().map(flag).fold("--graph g".into(), |flags, flag: String| flags + &flag)
+}
+
+/// The edges that a graph has after the load, in order.
+fn edges_after(graph: &str, options: &str, text: &str) -> Result<String> {
+    let (_file, load) = command(&flags_of(options), text.as_bytes());
+    let definition = match graph {
+        "" => load.source.likely_definition()?,
+        _ => command(&flags_of(graph), b"").1.source.likely_definition()?,
+    };
+    let (rules, mut edges) = (definition.rules(), BTreeMap::new());
+    load.source.read(&definition, &ProgressBar::hidden(), drop, |row| {
+        if let Some(named) = row.update() {
+            let ([src, dst], weight) = (named.ends(), rules.decimal(rules.written(named.update.weight)).to_f64());
+            edges.insert(format!("{src}>{dst}"), (named.update.op == Op::Insert).then_some(weight));
+        }
+        true
+    })?;
+    Ok(Vec::from_iter(edges.iter().filter_map(|(ends, weight)| Some(format!("{ends}:{}", (*weight)?)))).join(" "))
+}
+
+fn unescaped(text: &str) -> String {
+    let mut parts = text.split("\\u");
+    let start = parts.next().unwrap().to_owned();
+    let character = |code| char::from_u32(u32::from_str_radix(code, 16).unwrap()).unwrap();
+    parts.fold(start, |text, part| format!("{text}{}{}", character(&part[..4]), &part[4..]))
+}
+
+#[test]
+fn load_reads_the_tables_that_python_is_tested_with() {
+    let cases = Vec::from_iter(READINGS.lines().filter(|line| !line.is_empty() && !line.starts_with('#')));
+    assert!(cases.len() > 30);
+    for case in cases.into_iter().map(unescaped) {
+        let [graph, options, table, expected] = Vec::from_iter(case.split('|').map(str::trim))[..] else {
+            panic!("{case} should have four parts")
+        };
+        let outcome = edges_after(graph, options, &(table.replace(" / ", "\n") + "\n")).map_err(|it| format!("{it:#}"));
+        match expected.strip_prefix("! ") {
+            Some(words) => {
+                let words =
+                    words.strip_suffix('=').map_or(words.into(), |name| format!("--{}", name.replace('_', "-")));
+                assert!(outcome.as_ref().is_err_and(|refusal| refusal.contains(&words)), "{case}: {outcome:?}");
+            }
+            None => assert_eq!(outcome.as_deref(), Ok(expected), "{case}"),
+        }
+    }
+}
+
+#[test]
+fn a_load_may_go_on_between_the_two_directions_of_a_row() {
+    let flags = "--graph g --create betweenness --directed --weight cost --reverse-weight 4 --skip 1";
+    check(&[(flags, "source,target,cost,reverse_cost\n1,2,4,6\n2,3,-1,5\n", "insert,2,1,6 insert,3,2,5")]);
+}
+
+#[test]
+fn a_new_matching_does_not_pass_over_weights_or_maximise_the_costs_of_dimacs() {
+    const NEW: &str = "--graph g --create matching";
+    let assignment = "p asn 4 1\nn 1\na 1 3 5\n";
+    check_starts(&[
+        (NEW, "load,carrier,price\n1,40,5\n", "! a matching without weights would pass over `price`"),
+        (BIDS, assignment, "! the graph has weights, which may be in `cost`"),
+        (&format!("{NEW} --objective min_cost --unmatched-cost 100"), assignment, "insert,1,3,95"),
+    ]);
+}

@@ -1,0 +1,17 @@
+# `load` and Python maximised costs, made streets one-way, and split one name into two
+
+**How it showed.** Each of these ended with status 0, and with a result that looked sound:
+
+- `--create matching --weight cost` gave each load its dearest carrier. Python did the same with `weight="cost"`, or with named tuples.
+- A table of pgRouting or GMNS lost its ways back, as `reverse_cost` and `directed` were among the ignored columns.
+- A name with an accent in its two Unicode forms became two carriers, so that one truck got two loads.
+
+**Cause.** The mapping was checked only for which column is which, and not for what the graph then does with it.
+
+**Fix.** The mapping is refused if a weight's name speaks against the graph's objective, or if a spare column may give directions. Each refusal names its flags.
+`--one-way` and `--reverse-weight` read such tables. Names are compared in the form NFKC. [The words are now written once](../reading-users-files.md#one-list-of-words).
+
+**What is left.** A weight whose name is in no list, or has no name, goes by the graph's objective, which `load` prints. A name is not compared with those of earlier loads.
+Letter case and punctuation still make two names, as they look different, and short codes differ in just that.
+
+**Tests.** The cases in `python/tests/readings.txt`, which both programs run, and the rest of `test_readings.py`.

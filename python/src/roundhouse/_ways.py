@@ -1,0 +1,118 @@
+"""Routes whose row says which ways they go, as those of pgRouting, GMNS and OpenStreetMap do."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
+from typing import Any, Literal
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from ._arrays import own_copy
+from ._columns import array_of
+from ._guesses import first_of, texts_of
+from ._results import Definition
+from ._roles import has_phrase
+from ._weights import Weights
+from ._words import listed
+
+
+@dataclass(frozen=True)
+class Ways:
+    """Which rows go from `src` to `dst`, and which go back."""
+
+    forth: pa.Array
+    back: pa.Array
+
+    @classmethod
+    def take_from(
+        cls,
+        columns: dict[str, Any],
+        weight: str | Literal[False] | None,
+        one_way: str | None,
+        reverse_weight: str | None,
+    ) -> Ways | None:
+        """Takes the chosen column out of `columns`. With `reverse_weight`, `weight` gets a value for each direction."""
+        if one_way and reverse_weight:
+            raise ValueError("give one_way or reverse_weight, not both")
+        if one_way:
+            ways = cls._of_marks(columns, one_way)
+            del columns[one_way]
+            return ways
+        if not reverse_weight:
+            return None
+        if not weight or weight == reverse_weight:
+            raise ValueError("reverse_weight needs weight=, for the way from src to dst")
+        weights = [array_of(columns, name) for name in (weight, reverse_weight)]
+        # A negative weight stands for no edge. A missing one is left to be refused.
+        ways = cls(*(pc.invert(pc.less(it.cast(pa.float64()), 0)).fill_null(True) for it in weights))
+        columns[weight] = ways._spread(*weights)
+        del columns[reverse_weight]
+        return ways
+
+    @classmethod
+    def _of_marks(cls, columns: Mapping[str, Any], name: str) -> Ways:
+        marks = pc.utf8_lower(array_of(columns, name).cast(pa.string())).fill_null("")
+        one, both, back = (
+            pc.is_in(marks, pa.array(list(words)))
+            for words in (listed("one way"), listed("both ways") | {""}, listed("way back"))
+        )
+        if (at := pc.index(pc.or_(pc.or_(one, both), back), False).as_py()) >= 0:
+            raise ValueError(
+                f"{name!r} is {marks[at].as_py()!r} at position {at}: "
+                "write yes for one way, no for both, or -1 for only the way back"
+            )
+        return cls(pc.or_(one, both), pc.or_(back, both))
+
+    def ends(self, ends: pa.Table) -> pa.Table:
+        """Those of each direction."""
+        if ends["src"].type != ends["dst"].type:
+            ends = ends.cast(pa.schema({"src": pa.string(), "dst": pa.string()}))
+        return pa.table({"src": self._spread(ends["src"], ends["dst"]), "dst": self._spread(ends["dst"], ends["src"])})
+
+    def weights(self, weights: Weights) -> Weights:
+        """Those of each direction, if both have the same."""
+        both = {"values": weights.values, "fractions": weights.fractions}
+        return replace(weights, **{name: self._spread(it, it) for name, it in both.items() if isinstance(it, pa.Array)})
+
+    def _spread(self, forth: Any, back: Any) -> pa.Array:
+        kind = forth.type if forth.type == back.type else pa.float64()
+        parts = [(forth, self.forth), (back, self.back)]
+        return pa.concat_arrays([own_copy(values.filter(goes).cast(kind)) for values, goes in parts])
+
+
+@dataclass(frozen=True)
+class IgnoredWays:
+    """A spare column that may say which ways the rows go."""
+
+    name: str
+    says_directed: bool
+    says_undirected: bool
+
+
+def ignored_ways(spare: Mapping[str, Any], ignores_rest: bool) -> tuple[IgnoredWays, ...]:
+    """Even `ignore=True` covers such a column only in a table of OSMnx."""
+    if ignores_rest and any(has_phrase(name, "lists each direction") for name in spare):
+        return ()
+    found = []
+    for name, values in spare.items():
+        if str(first_of(values)).lower() in listed("says directed") | listed("says undirected"):
+            words = texts_of(values)
+            found.append(
+                IgnoredWays(name, bool(words & listed("says directed")), bool(words & listed("says undirected")))
+            )
+        elif has_phrase(name, "directions"):
+            found.append(IgnoredWays(name, says_directed=True, says_undirected=True))
+    return tuple(found)
+
+
+def ensure_none_ignored(columns: tuple[IgnoredWays, ...], graph: Definition) -> None:
+    """Raises if one of them may differ from what the graph takes every row for."""
+    for column in columns if graph.measure != "matching" else ():
+        if column.says_undirected if graph.directed else column.says_directed:
+            raise ValueError(
+                f"{column.name!r} may say which ways an edge goes. In a directed graph, add one_way={column.name!r} "
+                f"if it marks one-way edges, or reverse_weight={column.name!r} if it has the weight of the way back. "
+                f"If every row goes {'one way' if graph.directed else 'both ways alike'}, add ignore={[column.name]}"
+            )

@@ -1,0 +1,104 @@
+"""Python reads the tables in `readings.txt` as `load` does, and input that only Python has by the same rules."""
+
+import io
+import re
+from pathlib import Path
+from typing import Any
+
+import networkx
+import pandas
+import pytest
+from conftest import Cluster
+
+from roundhouse import Client
+
+LINES = (Path(__file__).parent / "readings.txt").read_text().splitlines()
+CASES = [line.encode().decode("unicode_escape") for line in LINES if line and not line.startswith("#")]
+
+
+def options_of(words: str) -> dict[str, Any]:
+    options = (word.partition("=") for word in words.split())
+    return {name: int(value) if value.isdigit() else value or True for name, _, value in options}
+
+
+def edges_of(client: Client, graph: str, vertices: set[str]) -> str:
+    definition = client.graphs()[graph]
+    after = client.delete(graph, [(998, 999)])
+    kind: Any = "left" if definition.measure == "matching" else "routes"
+    ids = [vertex for vertex in vertices if vertex and (definition.ids == "text" or vertex.isdigit())]
+    edges = {edge for vertex in ids for edge in client.edges(kind, vertex, graph=graph, after=after)}
+    if kind == "routes" and not definition.directed:
+        edges = {edge for edge in edges if edge[0] < edge[1]}
+    return " ".join(sorted(f"{src}>{dst}:{weight:g}" for src, dst, weight in edges))
+
+
+def test_python_reads_the_tables_that_load_is_tested_with(client: Client) -> None:
+    assert len(CASES) > 30
+    for at, case in enumerate(CASES):
+        definition, options, lines, expected = (part.strip(" ") for part in case.split("|"))
+        graph, table = f"g{at}", pandas.read_csv(io.StringIO(lines.replace(" / ", "\n")))
+        if definition:
+            client.create_graph(graph, **options_of(definition))
+        if expected.startswith("! "):
+            seq = client.next_seq
+            with pytest.raises(ValueError, match=re.escape(expected[2:])):
+                client.insert(graph, table, **options_of(options))
+                pytest.fail(case)
+            assert client.next_seq == seq and (graph in client.graphs()) == bool(definition), case
+        else:
+            client.insert(graph, table, **options_of(options))
+            assert edges_of(client, graph, {"0", *re.split(",| / ", lines)}) == expected, case
+        client.drop_graph(graph)
+
+
+def test_costs_are_not_maximised_in_any_kind_of_input(client: Client) -> None:
+    offers = pandas.DataFrame({"load": [1, 1], "carrier": [40, 41], "cost": [5, 90]})
+    network = networkx.from_pandas_edgelist(offers, "load", "carrier", "cost", networkx.DiGraph)
+    inputs: list[tuple[Any, dict[str, Any]]] = [
+        (network, {"weight": "cost"}),
+        (list(offers.itertuples(index=False)), {}),
+        (list(offers.set_axis(["src", "dst", "cost"], axis=1).itertuples(index=False)), {}),
+    ]
+    for edges, options in inputs:
+        with pytest.raises(ValueError, match="objective='min_cost'"):
+            client.insert("g", edges, create="matching", **options)
+        receipt = client.insert("g", edges, create="matching", objective="min_cost", **options)
+        assert list(client.pairs(graph="g", after=receipt)) == [(1, 40)]
+        client.drop_graph("g")
+
+
+def test_two_way_streets_are_loaded_and_deleted_whole(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    streets = pandas.DataFrame({"src": [1, 2], "dst": [2, 3], "oneway": [True, False]})
+    streets.to_parquet(file := tmp_path / "streets")
+    cluster.run("load", file, "--graph", "g", "--create", "betweenness", "--directed", "--one-way", "oneway", "--wait")
+    assert client.betweenness(graph="g").edges == 3
+    with pytest.raises(ValueError, match="one_way="):
+        client.delete("g", streets)
+    assert client.betweenness(graph="g", after=client.delete("g", streets, one_way="oneway")).edges == 0
+
+    receipt = client.insert("new", streets, create="betweenness", one_way="oneway")
+    assert client.betweenness(graph="new", after=receipt).edges == 3
+    cluster.run("load", file, "--graph", "new", "--delete", fails=True)
+    cluster.run("load", file, "--graph", "new", "--delete", "--one-way", "oneway", "--wait")
+    assert client.betweenness(graph="new").edges == 0
+
+
+def path_and_lone_vertices() -> "networkx.Graph[int]":
+    network: networkx.Graph[int] = networkx.path_graph(5)
+    network.add_nodes_from(range(5, 10))
+    return network
+
+
+@pytest.mark.parametrize("is_sparse", [False, True])
+def test_the_factor_for_lone_vertices_gives_the_scores_of_the_whole_graph(client: Client, is_sparse: bool) -> None:
+    network = path_and_lone_vertices()
+    with pytest.warns(UserWarning, match="5 of 10 vertices have no edge") as said:
+        receipt = client.insert("routes", networkx.to_scipy_sparse_array(network) if is_sparse else network)
+    factor = float(str(said[0].message).split()[-1])
+    assert client.score(2, after=receipt).score * factor == pytest.approx(8 / 90, rel=1e-5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
+@pytest.mark.filterwarnings("ignore:.*have no edge")
+def test_lone_vertices_count_in_the_scores(client: Client) -> None:
+    assert client.score(2, after=client.insert("routes", path_and_lone_vertices())).score == pytest.approx(8 / 90)
