@@ -35,6 +35,8 @@ At first that held for every file, so most wide tables needed `--ignore-rest`, a
 only those whose name or first value looks like a state are refused. A state in another language is then passed over, and named as ignored. NetworkX's attributes need nothing, as what a graph has is an edge.
 `--create` used to make its graph before such a refusal, with numbers for ids, so the corrected command failed too. It now reads the header first.
 
+That left a known way to a wrong graph, so **the refusal of every unknown column is back**. A flag is the smaller cost, and more names are now known as harmless.
+
 ## One list of words
 
 `load` and Python each had a copy of the words, and the copies had drifted: only Python knew `<NA>`, and only `load` knew `until_ms`.

@@ -4,12 +4,12 @@
 
 **Cause.** Columns of states were known by English names and values alone.
 
-**Fix.** An edge that comes again with another word in an unknown column is refused. All values with a digit count as one word, so bids' numbers and dates pass.
-`load` keeps the edges in a table of 32 MiB, where a newer one may take an older one's slot. An exact table would grow without end on a pipe.
+**The first fix** refused an edge that came again with another word in an unknown column, by a table of 32 MiB. It missed a cancelled row that is listed once, and a state that is a number.
 
-**Cost.** A table of routes by two modes needs `--ignore` or `--repeats`.
+**Fix.** A spare column whose name is not known is refused before any row, until `--ignore` or `--ignore-rest` covers it. The table is gone.
 
-**What is left.** A cancelled row that is listed once looks like any other, and so does a state that is a number. Parquet's lists and nested optional columns are not read. At first its booleans, times and numbers were not either.
-An id without a digit counts as a word. A pandas column of times, empty for the live rows, was passed over at first, and is now refused as in CSV.
+**Cost.** Most wide tables need that flag once, and so do programs that load them.
 
-**Test.** `an_edge_that_comes_again_with_another_word_ends_the_load`, `test_parquet_and_csv_agree_on_an_edge_that_comes_again`, and `test_an_edge_that_comes_again_with_another_word_is_refused`.
+**What is left.** A state in another language, in a column that is called a note, a name or the like.
+
+**Test.** `a_history_in_any_language_is_refused_before_any_row`, `test_a_row_that_nothing_tells_from_an_edge_is_refused`, and the cases in `readings.txt`.

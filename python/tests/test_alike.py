@@ -103,9 +103,14 @@ def test_the_commands_take_dots_for_names(cluster: Cluster, client: Client) -> N
     assert cluster.json("top", "--vertex", ".", "--graph", "paths")["score"] > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
 @pytest.mark.parametrize("text", ["load,carrier,Zustand\n1,40,storniert\n", "3 2\n1 2\n2 3\n"], ids=["state", "counts"])
 def test_a_row_that_nothing_tells_from_an_edge_is_refused(cluster: Cluster, text: str) -> None:
+    cluster.run("load", "-", stdin=text.encode(), fails=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
+@pytest.mark.parametrize("text", ["3,2\n1,2\n2,3\n", "4,1\n2,7\n3,2\n5,5\n"], ids=["counts", "matrix"])
+def test_numbers_in_the_very_form_of_plain_edges_are_refused(cluster: Cluster, text: str) -> None:
     cluster.run("load", "-", stdin=text.encode(), fails=True)
 
 

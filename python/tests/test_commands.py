@@ -80,7 +80,7 @@ def test_self_loops_are_counted_and_keep_their_place_among_the_rows(cluster: Clu
 def test_whole_decimals_in_parquet_are_weights(cluster: Cluster, tmp_path: Path, kind: pa.DataType) -> None:
     table = pa.table({"Source": [1], "Target": [2], "Minutes": pa.array([Decimal(900)], kind), "line": ["red"]})
     pq.write_table(table, tmp_path / "trips", store_decimal_as_integer=True)
-    cluster.run("load", tmp_path / "trips", "--graph", "routes", "--wait")
+    cluster.run("load", tmp_path / "trips", "--graph", "routes", "--ignore", "line", "--wait")
     assert list(cluster.client().edges("routes", 1)) == [(1, 2, 900)]
 
 

@@ -268,7 +268,7 @@ def test_a_level_that_is_named_by_a_number_is_not_taken_for_the_one_in_that_plac
     frame = pd.DataFrame({0: [30], 1: [40], "src": [1], "dst": [2]})
     cases: list[Any] = [["src", 0], [1, "src"], ["src", "dst", 1]]
     for levels in cases:
-        receipt = client.insert("routes", frame.set_index(levels), weight=False)
+        receipt = client.insert("routes", frame.set_index(levels), weight=False, ignore=True)
         assert list(client.edges("routes", 1, after=receipt)) == [(1, 2, 1)]
         client.delete("routes", [(1, 2)])
 
@@ -310,7 +310,7 @@ def test_a_frame_that_would_be_misread_is_refused_with_its_cause(client: Client)
     with pytest.raises(ValueError, match="missing at position 1"):
         client.apply("routes", FRAME.assign(op="insert", weight=pd.Series([5, None])))
     assert client.next_seq == 1
-    assert list(client.edges("routes", 17, after=client.insert("routes", cases[0][0], weight=False))) == [(17, 44, 1)]
+    assert list(client.edges("routes", 17, after=client.insert("routes", cases[0][0], ignore="eur"))) == [(17, 44, 1)]
 
 
 def test_an_edge_with_two_weights_needs_a_rule(client: Client) -> None:
@@ -387,10 +387,11 @@ def test_an_edge_that_comes_again_with_another_word_is_refused(client: Client) -
     tables: list[Any] = [history, pd.DataFrame(history), pl.DataFrame(history), pa.table(history)]
     tables.append(pd.DataFrame(history | {"Zustand": [None, None, pd.Timestamp(10**18)]}))
     for table in tables:
-        with pytest.raises(ValueError, match="differ in 'Zustand'"):
+        with pytest.raises(ValueError, match="'Zustand' may mark rows as deleted"):
             client.insert("compat", table)
     assert client.next_seq == 1
-    client.insert("compat", history | {"Zustand": ["Lkw", "Bahn", "Lkw"], "Gebot": ["A1", "A2", "A3"]})
+    with pytest.raises(ValueError, match="'Zustand' or 'Gebot' may mark"):
+        client.insert("compat", history | {"Zustand": ["Lkw", "Bahn", "Lkw"], "Gebot": ["A1", "A2", "A3"]})
     assert client.matching(after=client.insert("compat", history, ignore=["Zustand"])).size == 2
 
 
@@ -400,9 +401,9 @@ def test_load_refuses_parquet_with_a_column_that_may_mark_deletes(cluster: Clust
         pd.DataFrame({"src": [1, 1], "dst": [2, 3], name: values}).to_parquet(tmp_path / "edges")
         done = subprocess.run(cluster.words("load", tmp_path / "edges", "--check"), capture_output=True, check=False)
         assert done.returncode == 1 and f"`{name}` may mark rows" in done.stderr.decode()
-    pd.DataFrame({"src": [1, 1], "dst": [2, 3], "kind": ["new", "cancelled"]}).to_parquet(tmp_path / "edges")
+    pd.DataFrame({"src": [1, 1], "dst": [2, 3], "note": ["new", "cancelled"]}).to_parquet(tmp_path / "edges")
     done = subprocess.run(cluster.words("load", tmp_path / "edges", "--check"), capture_output=True, check=False)
-    assert done.returncode == 1 and "row 2: `kind` marks the row" in done.stderr.decode()
+    assert done.returncode == 1 and "row 2: `note` marks the row" in done.stderr.decode()
 
 
 def test_parquet_and_csv_agree_on_an_edge_that_comes_again(cluster: Cluster, tmp_path: Path) -> None:
@@ -415,5 +416,6 @@ def test_parquet_and_csv_agree_on_an_edge_that_comes_again(cluster: Cluster, tmp
         frame.to_parquet(tmp_path / "parquet")
         frame.to_parquet(tmp_path / "spark", use_deprecated_int96_timestamps=True)
         for name in "csv", "parquet", "spark":
-            done = cluster.run("load", tmp_path / name, "--check", fails=values in marks)
-            assert (b"with another" in done.stderr) == (values in marks), (name, values)
+            done = cluster.run("load", tmp_path / name, "--check", fails=True)
+            assert b"`storniert` may mark" in done.stderr, (name, values)
+            cluster.run("load", tmp_path / name, "--check", "--ignore", "storniert")

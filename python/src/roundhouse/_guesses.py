@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import numbers
-from collections.abc import Iterable, Mapping, Set, Sized
+from collections.abc import Iterable, Mapping, Sequence, Set, Sized
 from contextlib import suppress
 from datetime import date, timedelta
 from typing import Any, Literal
@@ -67,8 +67,8 @@ def _as_ends(src: str, dst: str) -> tuple[str, str]:
     return src, dst
 
 
-def ensure_harmless(unused: Mapping[str, Any]) -> None:
-    """Raises if a column looks like a state, such as `active`."""
+def ensure_harmless(unused: Mapping[str, Any]) -> tuple[str, ...]:
+    """Raises if a column looks like a state, such as `active`, and returns those of which nothing is known."""
 
     def is_harmless(name: str, values: Any) -> bool:
         if (role := role_of(name)) in ("weight", "gain", "length", "capacity"):
@@ -79,34 +79,27 @@ def ensure_harmless(unused: Mapping[str, Any]) -> None:
         # A named tuple's third field is there twice, as it is also the weight.
         return role in ("src", "dst", "owner", "note", "index") or is_detail(name) or values is unused.get("weight")
 
-    if unknown := [name for name, values in unused.items() if role_of(name) != "op" and not is_harmless(name, values)]:
+    ensure_none_unknown(
+        [name for name, values in unused.items() if role_of(name) != "op" and not is_harmless(name, values)]
+    )
+    gephis = listed("says directed") | listed("says undirected")
+    return tuple(
+        name
+        for name, values in unused.items()
+        if role_of(name) == "other"
+        and not is_detail(name)
+        and values is not unused.get("weight")
+        and str(first_of(values)).lower() not in gephis
+    )
+
+
+def ensure_none_unknown(names: Sequence[str]) -> None:
+    if names:
         raise ValueError(
-            f"{' or '.join(map(repr, unknown))} may mark rows as deleted, or hold the weights, which weight= chooses. "
-            f"If every row counts as it is, add ignore={unknown}, or ignore=True. If not, leave such rows out, "
+            f"{' or '.join(map(repr, names))} may mark rows as deleted, or hold the weights, which weight= chooses. "
+            f"If every row counts as it is, add ignore={list(names)}, or ignore=True. If not, leave such rows out, "
             "or give the table to `apply`, with 'insert' or 'delete' in a column 'op'"
         )
-
-
-def ensure_no_history(ends: pa.Table, unused: Mapping[str, Any]) -> None:
-    """Raises if an edge comes again with another word in a column that is not known, as states do in any language."""
-
-    def word(text: str) -> str:
-        return "0" if any(map(str.isdigit, text)) else text
-
-    for name, values in unused.items():
-        first = first_of(values)
-        may_have_words = isinstance(first, str | bool | date) or str(first).lower() in _MISSING_TEXTS
-        if role_of(name) != "other" or is_detail(name) or not (isinstance(values, Sized) and may_have_words):
-            continue
-        if (edge_count := len(ends.group_by(["src", "dst"]).aggregate([]))) == len(ends):
-            return
-        as_list = unused[name].to_pylist() if hasattr(values, "to_pylist") else unused[name]
-        rows = ends.append_column("word", pa.array([word(str(value)) for value in as_list]))
-        if len(rows.group_by(rows.column_names).aggregate([])) > edge_count:
-            raise ValueError(
-                f"an edge has rows that differ in {name!r}, which may mark rows as deleted. If every row counts, add "
-                f"ignore={[name]}. If not, give the table to `apply`, with 'insert' or 'delete' in a column 'op'"
-            )
 
 
 def has_weight_and_cost(spare: Mapping[str, Any]) -> bool:

@@ -26,9 +26,9 @@ from ._columns import (
 from ._doubts import Doubt, ensure_no_doubt
 from ._guesses import (
     ensure_harmless,
-    ensure_no_history,
     ensure_no_matrix,
     ensure_none_cancelled,
+    ensure_none_unknown,
     guess_ends,
     has_other_ops,
     has_weight_and_cost,
@@ -102,6 +102,8 @@ class Rows:
     is_spread: bool = False
     """Whether the caller's rows have said which ways they go, and there is now one for each direction."""
     ignored_ways: tuple[IgnoredWays, ...] = ()
+    unknown: tuple[str, ...] = ()
+    """Spare columns of which nothing is known. They are refused last, as the graph may have better advice on them."""
     vertex_count: int = 0
     """How many vertices its source has, if that lists those without edges too."""
 
@@ -168,11 +170,8 @@ def read_edges(
             )
     # What a graph has is an edge, whatever its attributes are.
     may_have_states = op == "insert" and not is_a(edges, "networkx.classes.reportviews", "OutEdgeView")
-    if may_have_states:
-        ensure_harmless(unused)
+    unknown = ensure_harmless(unused) if may_have_states else ()
     ends = pa.table({"src": read_ends(columns, src), "dst": read_ends(columns, dst)})
-    if may_have_states and repeats is None:
-        ensure_no_history(ends, unused)
     weights = read_weights(columns if weight else spare, weight)
     if isinstance(columns, Triples) and weights.names:
         weights = replace(weights, label=columns.third_name)
@@ -181,16 +180,17 @@ def read_edges(
     table = partial(with_graphs_ids, ends, {"src": src, "dst": dst})
     weights = replace(weights, is_beside_costs=not weight and has_weight_and_cost(spare))
     weights = replace(weights, is_third_field=isinstance(columns, Triples))
+    rows = Rows(op, table, weights, repeats, unknown=() if _is_view(edges) else unknown)
     if ways:
-        return Rows(op, table, weights, repeats, has_directions=True, is_spread=True)
+        return replace(rows, has_directions=True, is_spread=True)
     if not _is_view(edges) and (
         ignored := ignored_ways({name: spare[name] for name in spare if name != weight}, ignore is True)
     ):
         has_directions = any(it.says_directed and not it.says_undirected for it in ignored)
-        return Rows(op, table, weights, repeats, has_directions=has_directions, ignored_ways=ignored)
+        return replace(rows, has_directions=has_directions, ignored_ways=ignored)
     if weight is None and list(map(role_of, unused)) == ["owner"]:
         doubt = "claims"
-    return _as_in_their_network(Rows(op, table, weights, repeats, doubt=doubt), edges, may_turn)
+    return _as_in_their_network(replace(rows, doubt=doubt), edges, may_turn)
 
 
 def _is_view(edges: Any) -> bool:
@@ -254,6 +254,7 @@ def edge_updates(rows: Rows, definition: Callable[[], Definition]) -> tuple[pa.T
             at = pc.index(pc.and_(pc.equal(table["op"], "insert"), pc.is_null(weights)), True).as_py()
             if at >= 0 and definition().weighted:
                 raise ValueError(f"{rows.weights.names[0]!r} is missing at position {at}, which is an insert")
+    ensure_none_unknown(rows.unknown)
     if rows.op is None:
         return table, True
     if rows.repeats == "sum" and weights is None and len(table) and definition().weighted:
@@ -323,6 +324,7 @@ def fitting_definition(rows: Rows, measure: str) -> dict[str, Any]:
     if rows.doubt:
         ensure_no_doubt(rows.doubt, new, is_new=True)
     _ensure_suits(rows, lambda: new)
+    ensure_none_unknown(rows.unknown)
     if not rows.may_have_twins:
         ensure_no_twins(table, has_sides=measure == "matching")
     return chosen | ({"decimals": weights.decimals_needed()} if is_weighted and weights.fractions is not None else {})

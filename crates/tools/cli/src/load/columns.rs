@@ -3,7 +3,7 @@
 //! Columns are chosen for the user only where one reading is possible. A table's index, loaded as `src`, would be a
 //! valid graph, and an acknowledged insert cannot be taken back.
 //!
-//! So a name that is not known is never taken for an end. It is passed over only if it does not look like a row's state.
+//! So a name that is not known is never taken for an end. Nor is it passed over unasked: it may say that rows are cancelled.
 //! The header and the first row decide, so that a pipe is refused before anything is saved.
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,7 +12,7 @@ use roundhouse_model::{Rules, Shape};
 
 use super::input::{Heading, Table};
 use super::layout::Layout;
-use super::names::{Role, are_surely_ends, are_vertices, is_detail, looks_like_a_state, may_be_number, op_spelt};
+use super::names::{Role, are_surely_ends, are_vertices, is_detail, may_be_number, op_spelt};
 use super::{sense, ways};
 
 /// The user's choice. A column is given by its name, or by its position from 1.
@@ -106,10 +106,11 @@ impl Choice {
             spare.ensure_harmless(lacks_weights)?;
             layout.padding = spare.columns.iter().map(|it| it.0).filter(|&at| spare.is_padding(at)).collect();
         }
-        if !self.delete && !self.ignore_rest {
-            let is_unknown = |&&(_, role): &&(usize, Role)| matches!(role, Role::Other | Role::Note);
-            layout.unknown = spare.columns.iter().filter(is_unknown).map(|it| it.0).collect();
-        }
+        let is_watched = |&&(at, role): &&(usize, Role)| match self.delete || self.ignore_rest {
+            true => ways::is_gephis(table, at),
+            false => matches!(role, Role::Other | Role::Note),
+        };
+        layout.unknown = spare.columns.iter().filter(is_watched).map(|it| it.0).collect();
         Ok(layout)
     }
 
@@ -303,7 +304,7 @@ impl<'a> Spare<'a> {
         !has_name && self.table.sample(column).is_none_or(|sample| sample.is_empty())
     }
 
-    /// Fails if a column looks like a state or like the missing weights, or has no name.
+    /// Fails unless every column is known to have neither a state nor the missing weights.
     fn ensure_harmless(&self, lacks_weights: bool) -> Result<()> {
         let heading = self.table.heading();
         let is_harmless = |column, role| match role {
@@ -312,11 +313,7 @@ impl<'a> Spare<'a> {
                 self.table.sample(column).is_none_or(|sample| may_be_number(&sample))
             }
             Role::Index if column == 0 || heading.name(column) != "``" => true,
-            Role::Other if is_detail(&heading.name(column)) => true,
-            Role::Other if matches!(heading, Heading::Names(_)) && !self.is_padding(column) => {
-                !lacks_weights
-                    && !looks_like_a_state(&heading.name(column), &self.table.sample(column).unwrap_or_default())
-            }
+            Role::Other if is_detail(&heading.name(column)) || ways::is_gephis(self.table, column) => true,
             _ => self.is_padding(column),
         };
         let unknown = || self.columns.iter().filter(|&&(column, role)| !is_harmless(column, role)).map(|it| it.0);

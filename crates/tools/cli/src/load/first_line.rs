@@ -76,10 +76,30 @@ pub fn ensure_one_delimiter(number: usize, line: &str) -> Result<()> {
     bail!("line {number} may be split in two ways: add --delimiter ',' or --delimiter '{other}'")
 }
 
-/// Fails if the rows after the next line, which has `fields`, suggest that it counts them.
-pub fn ensure_no_counts(lines: &mut Lines, fields: &[String], delimiter: Delimiter) -> Result<()> {
+/// Fails if the next line, which has `fields`, may count the rows after it.
+///
+/// Programs put a space between such counts. That form is refused even if the counts are a little wrong, or if the rows
+/// cannot be asked, as those of a pipe cannot.
+pub fn ensure_no_counts(
+    lines: &mut Lines,
+    fields: &[String],
+    delimiter: Delimiter,
+    may_look_ahead: bool,
+) -> Result<()> {
+    let has_their_form = |lines: &mut Lines| {
+        let Some((vertices, edges)) = counts_in(fields).filter(|_| delimiter == Delimiter::Spaces) else {
+            return false;
+        };
+        let fit = |lines: &mut Lines| {
+            let mut rows = rows_in(lines, delimiter, 1..COUNTED_LINES_MAX).peekable();
+            rows.peek().is_some() && rows.all(|row| row.iter().take(2).all(|&id| id <= vertices.into()))
+        };
+        // A comment comes with formats that have no counts.
+        let is_possible = lines.passed.is_empty() && (2..=u64::from(vertices).pow(2)).contains(&(edges as u64));
+        is_possible && (!may_look_ahead || fit(lines))
+    };
     ensure!(
-        !are_counts(lines, fields, delimiter),
+        !(has_their_form(lines) || may_look_ahead && are_counts(lines, fields, delimiter)),
         "line {} looks like the counts of vertices and edges. \
          If it is, add --header true. If it is an edge, add --header false",
         lines.number + 1
@@ -112,8 +132,7 @@ pub fn may_be_matrix(lines: &mut Lines, delimiter: Delimiter) -> bool {
 
 /// Whether the line is `n m`, and either m rows with ids up to n follow it, or rows with a third field.
 pub fn are_counts(lines: &mut Lines, fields: &[String], delimiter: Delimiter) -> bool {
-    let [vertices, edges] = fields else { return false };
-    let (Ok(vertices), Ok(edges)) = (vertices.parse::<u32>(), edges.parse::<usize>()) else { return false };
+    let Some((vertices, edges)) = counts_in(fields) else { return false };
     if rows_in(lines, delimiter, 1..SAMPLE_LINES).take(2).filter(|row| row.len() == 3).count() == 2 {
         return true;
     }
@@ -125,6 +144,11 @@ pub fn are_counts(lines: &mut Lines, fields: &[String], delimiter: Delimiter) ->
     edges >= 2
         && rows_in(lines, delimiter, 1..COUNTED_LINES_MAX).all(fits)
         && (count == edges || lines.look_ahead(COUNTED_LINES_MAX).is_some())
+}
+
+fn counts_in(fields: &[String]) -> Option<(u32, usize)> {
+    let [vertices, edges] = fields else { return None };
+    vertices.parse().ok().zip(edges.parse().ok())
 }
 
 /// The rows in these lines, of which the next is 0, with NaN for what is no number.

@@ -32,7 +32,7 @@ pub struct Layout {
     pub until_ms: Option<usize>,
     /// Columns without a name or a first value, as a delimiter at the end of each line makes.
     pub padding: Vec<usize>,
-    /// Notes, and columns with unknown names, that are passed over unasked.
+    /// Notes and details, which are passed over unasked, but watched.
     pub unknown: Vec<usize>,
 }
 

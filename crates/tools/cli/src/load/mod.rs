@@ -26,7 +26,6 @@ mod second_header;
 mod send;
 mod sense;
 mod source;
-mod states;
 mod timetable;
 mod twins;
 mod vocabulary;

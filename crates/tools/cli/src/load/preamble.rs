@@ -77,8 +77,8 @@ pub fn read(lines: &mut Lines, dialect: &Dialect) -> Result<(Heading, Delimiter)
     if dialect.header.is_none() && is_header(&fields) {
         first_line::ensure_names(lines.number + 1, &fields)?;
     }
-    if may_look_ahead(lines, dialect) {
-        first_line::ensure_no_counts(lines, &fields, delimiter)?;
+    if dialect.header.is_none() {
+        first_line::ensure_no_counts(lines, &fields, delimiter, may_look_ahead(lines, dialect))?;
     }
     if dialect.header == Some(true) && first_line::are_counts(lines, &fields, delimiter) {
         lines.skip(1)?;

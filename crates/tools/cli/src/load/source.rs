@@ -18,7 +18,6 @@ use super::names::Seen;
 use super::numbers::decimal;
 use super::repeats::{Key, Repeats, Rule};
 use super::second_header::{ensure_no_header, ensure_same_order};
-use super::states::States;
 use super::timetable::Timetable;
 use super::twins::Twins;
 use super::ways::{self, Ways};
@@ -303,12 +302,10 @@ impl Source {
         let exact = |table: &dyn Table, layout: &Layout| {
             decimal(table.field(layout.weight.filter(|_| self.repeats == Some(Rule::Sum))?)?)
         };
-        let mut states = States::new(layout, table.heading()).filter(|_| self.repeats.is_none());
         for skipped in 0..self.skip {
             let layout = ways.advance(table)?.with_context(|| format!("it has only {skipped} rows to skip"))?;
             // They still count as earlier rows, so that a load in two parts ends as one does.
             let Ok(Some(mut insert)) = update(table, layout) else { continue };
-            states.iter_mut().for_each(|states| drop(states.ensure_same(table, &insert)));
             if let Some(repeats) = &mut repeats {
                 drop(repeats.settle(repeats.key(&insert), &mut insert, exact(table, layout)));
             }
@@ -321,10 +318,8 @@ impl Source {
             layout.ensure_not_deleted(table, &mut seen)?;
             ways::ensure_not_belied(layout, table)?;
             let outcome = update(table, way).with_context(|| table.place());
-            match (&outcome, &mut states) {
-                (Err(_), _) => ensure_same_order(table, layout)?,
-                (Ok(Some(insert)), Some(states)) => states.ensure_same(table, insert)?,
-                _ => {}
+            if outcome.is_err() {
+                ensure_same_order(table, layout)?;
             }
             let row = match outcome {
                 Ok(update) => update.map_or(Row::SelfLoop, Row::Update),

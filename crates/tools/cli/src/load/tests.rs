@@ -437,17 +437,20 @@ fn a_column_that_may_mark_deleted_rows_is_refused_before_any_row() {
 }
 
 #[test]
-fn other_columns_are_passed_over_once_the_ends_are_certain() {
+fn other_columns_are_passed_over_only_if_they_are_known_or_named() {
     check(&[
         ("", "Load,Carrier,lane,tonnes\n1,2,north,9\n", "insert,1,2"),
-        ("--src a --dst b", "a,b,hazmat\n1,2,true\n", "insert,1,2"),
+        ("--src a --dst b --ignore hazmat", "a,b,hazmat\n1,2,true\n", "insert,1,2"),
     ]);
     check_starts(&[
         ("", "src,dst,op_name\n1,2,I\n1,2,D\n", "insert,1,2 ! line 3: `op_name` marks"),
-        ("", "src,dst,diff\n1,2,\n1,3,+\n1,2,-\n", "insert,1,2 insert,1,3 ! line 4: `diff` marks"),
+        ("--src a --dst b", "a,b,hazmat\n1,2,true\n", "! `hazmat` may mark"),
+        ("", "src,dst,diff\n1,2,\n1,3,+\n1,2,-\n", "! `diff` may mark"),
+        ("", "src,dst,remark\n1,2,\n1,3,+\n1,2,-\n", "insert,1,2 insert,1,3 ! line 4: `remark` marks"),
         ("", "src,dst,zone,dock\n1,2,B,x\n1,3,D,-\n", "insert,1,2 insert,1,3"),
         (BIDS, "src,dst,eur\n1,2,call\n1,3,900\n", "! `eur` may"),
-        ("--skip-bad-rows", "src,dst,kind\n1,2,new\n1,3,DELETED\n", "insert,1,2 ! line 3: `kind` marks the row"),
+        ("--skip-bad-rows", "src,dst,kind\n1,2,new\n1,3,DELETED\n", "! `kind` may mark"),
+        ("--skip-bad-rows", "src,dst,note\n1,2,new\n1,3,DELETED\n", "insert,1,2 ! line 3: `note` marks the row"),
     ]);
     check_starts(&[
         ("", "src,dst,status\n1,2,7\n", "! `status` may mark"),
@@ -616,16 +619,27 @@ fn a_new_graph_gets_text_ids_if_the_file_has_names() {
 }
 
 #[test]
-fn an_edge_that_comes_again_with_another_word_ends_the_load() {
+fn a_history_in_any_language_is_refused_before_any_row() {
     let history = "load,carrier,Zustand\n1,40,neu\n2,40,neu\n1,40,weg\n";
-    let refusal = "! line 4: an earlier row has this edge with another `Zustand`";
     check_starts(&[
-        ("", history, &format!("insert,1,40 insert,2,40 {refusal}")),
-        ("--skip 2 --skip-bad-rows", history, refusal),
-        ("", "load,carrier,storniert\n1,40,\n1,40,2024-05-01\n", "insert,1,40 ! line 3: an earlier row"),
+        ("", history, "! `Zustand` may mark"),
+        ("--skip 2 --skip-bad-rows", history, "! `Zustand` may mark"),
+        ("--repeats last", history, "! `Zustand` may mark"),
+        ("", "load,carrier,storniert\n1,40,\n1,40,2024-05-01\n", "! `storniert` may mark"),
     ]);
-    check(&[
-        ("--ignore 3", history, "insert,1,40 insert,2,40 insert,1,40"),
-        ("", "load,carrier,Art,Gebot\n1,40,Lkw,A1\n2,40,Bahn,A2\n1,40,Lkw,A3\n", "insert,1,40 insert,2,40 insert,1,40"),
-    ]);
+    check(&[("--ignore 3", history, "insert,1,40 insert,2,40 insert,1,40")]);
+}
+
+#[test]
+fn counts_are_noticed_although_they_are_wrong_or_cannot_be_checked() {
+    let (wrong, unchecked) = ("4 5\n1 2\n2 3\n", "--no-final-newline");
+    for flags in ["", unchecked] {
+        check_starts(&[(flags, wrong, "! line 1 looks like the counts")]);
+        check(&[
+            (&format!("{flags} --header true"), wrong, "insert,1,2 insert,2,3"),
+            (&format!("{flags} --header false"), wrong, "insert,4,5 insert,1,2 insert,2,3"),
+            (flags, "2 40\n1 2\n", "insert,2,40 insert,1,2"),
+            (flags, "# Edges\n4 5\n1 2\n", "insert,4,5 insert,1,2"),
+        ]);
+    }
 }

@@ -88,12 +88,17 @@ pub fn ensure_none_ignored(layout: &Layout, table: &dyn Table, spare: &[usize], 
     }
     for &at in spare {
         let sample = table.sample(at).unwrap_or_default();
-        let is_gephis = is_among(sample.as_bytes(), &SAYS_DIRECTED) || is_among(sample.as_bytes(), &SAYS_UNDIRECTED);
-        if belies_graph(layout, sample.as_bytes()) || !is_gephis && is_named(at, "directions") {
+        if belies_graph(layout, sample.as_bytes()) || !is_gephis(table, at) && is_named(at, "directions") {
             bail!(refusal(layout, table, at));
         }
     }
     Ok(())
+}
+
+/// Whether a column begins by calling its edge directed or undirected.
+pub fn is_gephis(table: &dyn Table, column: usize) -> bool {
+    let sample = table.sample(column).unwrap_or_default();
+    is_among(sample.as_bytes(), &SAYS_DIRECTED) || is_among(sample.as_bytes(), &SAYS_UNDIRECTED)
 }
 
 /// Fails if a column that is passed over calls the current row directed in an undirected graph, or the other way round.
