@@ -45,8 +45,8 @@ def test_weights_are_taken_by_the_graph_and_not_by_its_name(client: Client) -> N
     client.drop_graph("compat")
     client.create_graph("compat", weighted=True)
     for weightless in (edges, nx.DiGraph([(1, 10, {"weight": 0})]), [(1, 10, 0)]):
-        with pytest.raises(Refused, match="a weight is from 1"):
-            client.insert("compat", weightless)
+        assert client.matching(after=client.insert("compat", [(1, 10, 5)])).edges == 1
+        assert client.matching(after=client.insert("compat", weightless)).edges == 0
     assert client.matching(after=client.insert("compat", [(1, 10, 950)])).size == 1
 
 

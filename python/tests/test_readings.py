@@ -6,9 +6,11 @@ from pathlib import Path
 from typing import Any
 
 import networkx
+import numpy
 import pandas
 import pytest
 from conftest import Cluster
+from scipy.optimize import linear_sum_assignment
 
 from roundhouse import Client
 
@@ -81,6 +83,56 @@ def test_two_way_streets_are_loaded_and_deleted_whole(cluster: Cluster, client: 
     cluster.run("load", file, "--graph", "new", "--delete", fails=True)
     cluster.run("load", file, "--graph", "new", "--delete", "--one-way", "oneway", "--wait")
     assert client.betweenness(graph="new").edges == 0
+
+
+def test_a_matrix_of_costs_is_solved_as_scipy_solves_it(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    costs = numpy.random.default_rng(5).integers(0, 40, (6, 9)) / 4
+    costs[0, 0], costs[1, :5] = 0, numpy.inf
+    least = costs[linear_sum_assignment(costs)].sum()
+    table = pandas.DataFrame(costs, index=list("abcdef"), columns=[f"truck {at}" for at in range(9)])
+    numpy.savetxt(tmp_path / "bare", costs)
+    table.replace(numpy.inf, numpy.nan).to_csv(tmp_path / "named")
+    for name in ("bare", "named"):
+        flags = ("--create", "matching", "--matrix", "--objective", "min_cost", "--wait")
+        cluster.run("load", tmp_path / name, "--graph", name, *flags)
+    with pytest.raises(ValueError, match="objective="):
+        client.insert("array", costs, create="matching")
+    inputs: dict[str, Any] = {"array": costs, "lists": costs.tolist(), "table": table}
+    for name, matrix in inputs.items():
+        receipt = client.insert(name, matrix, create="matching", objective="min_cost", matrix=name != "array")
+        client.matching(graph=name, after=receipt)
+    results = {name: client.matching(graph=name) for name in ("bare", "named", *inputs)}
+    assert {(result.size, result.edges, result.cost) for result in results.values()} == {(6, 49, least)}
+    assert results["bare"].graph_digest == results["array"].graph_digest
+    assert results["named"].graph_digest == results["table"].graph_digest
+
+
+def test_a_weight_of_zero_replaces_an_older_one_and_ends_no_claim(cluster: Cluster, client: Client) -> None:
+    client.insert("g", [(1, 40, 5), (2, 41, 6), (3, 42, 7)], create="matching")
+    assert client.matching(graph="g", after=client.insert("g", [(1, 40, 0)])).weight == 13
+    cluster.run("load", "-", "--graph", "g", "--wait", stdin=b"2,41,0\n")
+    assert client.matching(graph="g").weight == 7 and client.claim(3, 42, 9, graph="g")
+    with pytest.raises(ValueError, match="has claims"):
+        client.insert("g", [(3, 42, 0)])
+    assert b"has claims" in cluster.run("load", "-", "--graph", "g", stdin=b"3,42,0\n", fails=True).stderr
+    assert client.matching(graph="g", after=client.delete("g", [(8, 9)])).claimed == 1
+
+
+@pytest.mark.parametrize("text", [b"", b"load,carrier\n", b"load,carrier,status\n1,40,open\n"])
+def test_a_file_without_a_good_row_creates_nothing(
+    cluster: Cluster, client: Client, tmp_path: Path, text: bytes
+) -> None:
+    (tmp_path / "file").write_bytes(text)
+    for file in (tmp_path / "file", "-"):
+        cluster.run("load", file, "--graph", "g", "--create", "matching", stdin=text, fails=True)
+        assert "g" not in client.graphs()
+    cluster.run("load", "-", "--graph", "compat", "--create", "matching", stdin=text, fails=b"open" in text)
+
+
+def test_a_table_without_rows_creates_nothing(client: Client) -> None:
+    with pytest.raises(ValueError, match="no rows"):
+        client.insert("g", [], create="matching")
+    assert "g" not in client.graphs()
 
 
 def path_and_lone_vertices() -> "networkx.Graph[int]":

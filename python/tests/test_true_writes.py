@@ -1,6 +1,5 @@
 """A write saves what it was given, and says truly what it saved."""
 
-import re
 import signal
 from concurrent.futures import ThreadPoolExecutor, wait
 from copy import copy
@@ -163,10 +162,10 @@ def test_a_resumed_load_waits_for_the_rows_that_it_skips(start: Start) -> None:
 def test_the_advice_for_a_matrix_keeps_its_costs_of_zero(client: Client) -> None:
     client.create_graph("new", objective="min_cost")
     matrix = 5 - 5 * numpy.eye(3, dtype=int)
-    with pytest.raises(ValueError, match="may be a matrix") as caught:
+    with pytest.raises(ValueError, match=r"may be a matrix.*add matrix=True"):
         client.insert("new", matrix)
-    edges = eval(re.findall(r"\[.*\]", str(caught.value))[0], {"numpy": numpy, "matrix": matrix})
-    assert sorted(client.pairs(graph="new", after=client.insert("new", edges))) == [(0, 0), (1, 1), (2, 2)]
+    receipt = client.insert("new", matrix, matrix=True)
+    assert sorted(client.pairs(graph="new", after=receipt)) == [(0, 0), (1, 1), (2, 2)]
 
 
 def test_arrays_with_two_readings_are_refused(client: Client) -> None:

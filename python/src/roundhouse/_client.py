@@ -27,6 +27,7 @@ from ._events import changes_of, claims_of, whole_batches
 from ._folders import gateways_in
 from ._gateways import FIRST_TIMEOUT_S, Gateways, after_header, graph_path
 from ._ids import Ids, Vertex, id_type, text_of
+from ._matrices import is_surely_matrix
 from ._producer import Claim, Producer
 from ._requests import ARROW
 from ._results import (
@@ -56,6 +57,7 @@ from ._tables import (
     fitting_definition,
     is_network,
     read_edges,
+    read_matrix,
     read_mixed,
     release_update,
     vertex_updates,
@@ -229,6 +231,7 @@ class Client:
         one_way: str | None = None,
         reverse_weight: str | None = None,
         verbatim_ids: bool = False,
+        matrix: bool = False,
     ) -> Receipt:
         """Adds edges, or sets their weights, and returns once they are saved.
 
@@ -253,9 +256,16 @@ class Client:
             one_way: For a directed graph, the column that is true for a one-way edge, and false for a two-way one.
             reverse_weight: For a directed graph, the column with the weight from `dst` back to `src`. A negative weight
                 then stands for no edge that way.
-            verbatim_ids: Lets names that look the same be two vertices.
+            verbatim_ids: Lets names that look the same be two vertices, and `Total` be one.
+            matrix: Whether `edges` is a dense matrix, with a row for each left vertex. That is assumed of a NumPy array
+                with at least four rows, and at least as many columns.
         """
-        rows = read_edges("insert", edges, src, dst, weight, repeats, ignore, one_way, reverse_weight)
+        if matrix or is_surely_matrix(edges):
+            if any([src, dst, weight is not None, repeats, ignore, one_way, reverse_weight]):
+                raise ValueError("a matrix has no columns to choose among")
+            rows = read_matrix(edges, verbatim_ids)
+        else:
+            rows = read_edges("insert", edges, src, dst, weight, repeats, ignore, one_way, reverse_weight, verbatim_ids)
         rows = replace(rows, objective=objective, may_have_twins=verbatim_ids)
         return self._insert(graph, rows, create, is_network(edges))
 
@@ -632,7 +642,11 @@ class Client:
                     state.update(self._state(graph))
             return Definition._of(state)
 
-        updates, are_callers_rows = edge_updates(rows, definition)
+        def has_claims() -> bool:
+            with self._producer.owing(partial(self._send_rows, graph, rows)):
+                return self.matching(graph=graph).claimed > 0
+
+        updates, are_callers_rows = edge_updates(rows, definition, has_claims)
         return self._producer.send(graph, updates, state.get("id"), are_callers_rows=are_callers_rows)
 
     def _read(

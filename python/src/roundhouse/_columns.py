@@ -124,7 +124,9 @@ def _columns_of_rows(rows: list[Any], ends: Sequence[str | None]) -> dict[str, A
         return columns
     widths = {len(row) for row in rows} or {2}
     if widths not in ({2}, {3}):
-        raise ValueError("the edges must all be (src, dst), or all be (src, dst, weight)")
+        raise ValueError(
+            "the edges must all be (src, dst), or all be (src, dst, weight). For a matrix, add matrix=True"
+        )
     if widths == {3} and all(isinstance(row[2], Mapping) for row in rows):
         return attributes_of(rows) | {"src": [row[0] for row in rows], "dst": [row[1] for row in rows]}
     if widths == {3} and any(fields[:1] in (("Index",), ("index",)) for fields in labels):

@@ -16,6 +16,6 @@ def ensure_no_doubt(doubt: Doubt, graph: Definition, is_new: bool) -> None:
             "first call create_graph, with directed=True or False"
         )
     if doubt == "matrix" and (is_new or (is_matching and graph.weighted)):
-        raise ValueError("an array of shape (2, 2) may be a matrix. If its rows are edges, add src='src', dst='dst'")
+        raise ValueError("an array of shape (2, 2) may be a matrix: add matrix=True, or for edges src='src', dst='dst'")
     if doubt == "claims" and is_matching and graph.weighted:
         raise ValueError("the rows may be claims, which `claim` makes. To give them the weight 1, add weight=False")

@@ -25,7 +25,7 @@ from ._roles import (
     looks_like_a_state,
     role_of,
 )
-from ._weights import Weights
+from ._weights import Negative, Weights
 from ._words import listed
 
 _CANCELLED = listed("cancellations")
@@ -123,9 +123,34 @@ def read_weights(spare: Mapping[str, Any], weight: str | Literal[False] | None, 
     except (TypeError, ValueError, pa.ArrowException) as error:
         if isinstance(error, ValueError) and (fractions := _fractions(spare, names[0], may_be_null)) is not None:
             return Weights(names, error, is_chosen=bool(weight), label=label, fractions=fractions)
+        if fault := _odd_number(spare, names[0]):
+            return Weights(names, fault, is_chosen=bool(weight), label=label)
         if weight:
             raise
         return Weights(names, error)
+
+
+def _odd_number(columns: Mapping[str, Any], name: str) -> ValueError | None:
+    """The error for a column with one of the usual numbers that no graph takes."""
+    with suppress(TypeError, ValueError, pa.ArrowException):
+        texts = array_of(columns, name).cast(pa.string())
+        if (at := pc.index(pc.match_substring_regex(texts, r"^-[0.]*[1-9][0-9.e+-]*$"), True).as_py()) >= 0:
+            return Negative(f"{name!r} is {texts[at]} at position {at}, and none may be negative")
+        for sign in sorted(listed("signs")):
+            if (at := pc.index(pc.match_substring(texts, sign), True).as_py()) >= 0:
+                found = f"{name!r} is {texts[at].as_py()!r} at position {at}"
+                return ValueError(f"{found}, with the sign {sign}: write only the number, as in 1234.5")
+    return None
+
+
+def ensure_no_totals(ends: pa.Array) -> None:
+    if ends.type == pa.string():
+        words = pa.array([word + end for word in listed("totals") for end in ("", ":")])
+        if (at := pc.index(pc.is_in(pc.ascii_lower(ends), words), True).as_py()) >= 0:
+            raise ValueError(
+                f"position {at} looks like a row of totals: leave it out. "
+                f"If {ends[at].as_py()!r} is a name, add verbatim_ids=True"
+            )
 
 
 def _fractions(columns: Mapping[str, Any], name: str, may_be_null: bool) -> pa.Array | None:
@@ -204,14 +229,13 @@ def ensure_no_matrix(edges: Any) -> None:
     if is_square or (is_a(edges, "numpy", "ndarray") and edges.shape in ((2, 3), (3, 3))):
         raise ValueError(
             f"an array of shape {(len(edges), 3)} may be a matrix. If its rows are edges, add src='src', dst='dst'. "
-            "Give a matrix of weights as [(*ends, value) for ends, value in numpy.ndenumerate(matrix)], "
-            "without the zeros that stand for no edge. Give an edge_index transposed"
+            "If it is a matrix, add matrix=True. Give an edge_index transposed"
         )
     if is_a(edges, "pandas", "DataFrame") and [role_of(str(label)) for label in edges.columns] == ["other"] * 2:
         labels = list(map(str, edges.columns))
         are_ids = all(map(str.isdecimal, labels)) and labels != ["0", "1"]
         if edges.columns.name is not None or (are_ids and not is_a(edges.index, "pandas", "RangeIndex")):
             raise ValueError(
-                "the table may be a matrix, as `pivot` makes it: then give table.stack().reset_index(name='weight'). "
+                "the table may be a matrix, as `pivot` makes it: then add matrix=True. "
                 f"If its rows are edges, add src={labels[0]!r}, dst={labels[1]!r}"
             )

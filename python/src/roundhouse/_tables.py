@@ -5,7 +5,7 @@ from __future__ import annotations
 import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import partial, reduce
 from typing import TYPE_CHECKING, Any, Literal, Protocol, TypeAlias, cast, get_args
 
 import pyarrow as pa
@@ -27,6 +27,7 @@ from ._doubts import Doubt, ensure_no_doubt
 from ._guesses import (
     ensure_harmless,
     ensure_no_matrix,
+    ensure_no_totals,
     ensure_none_cancelled,
     ensure_none_unknown,
     guess_ends,
@@ -36,6 +37,7 @@ from ._guesses import (
     read_weights,
 )
 from ._ids import Vertex
+from ._matrices import cells_of
 from ._mixed import columns_of_lines
 from ._networks import graph_ends, node_ids
 from ._results import Definition, Objective
@@ -43,7 +45,7 @@ from ._roles import DELETES, INSERTS, Role, are_vertices, role_of
 from ._sense import ensure_suits, may_not_suit
 from ._twins import ensure_no_twins
 from ._ways import IgnoredWays, Ways, ensure_none_ignored, ignored_ways
-from ._weights import Repeats, Weights, one_weight_each
+from ._weights import Repeats, Weights, one_weight_each, worthless
 
 if TYPE_CHECKING:
     import networkx
@@ -104,6 +106,8 @@ class Rows:
     ignored_ways: tuple[IgnoredWays, ...] = ()
     unknown: tuple[str, ...] = ()
     """Spare columns of which nothing is known. They are refused last, as the graph may have better advice on them."""
+    is_absent: pa.Array | None = None
+    """If they are the cells of a matrix: which of them have no edge."""
     vertex_count: int = 0
     """How many vertices its source has, if that lists those without edges too."""
 
@@ -118,6 +122,7 @@ def read_edges(
     ignore: Ignored = False,
     one_way: str | None = None,
     reverse_weight: str | None = None,
+    may_have_totals: bool = True,
 ) -> Rows:
     """The same `op` for every edge."""
     if repeats not in (None, *get_args(Repeats)):
@@ -171,7 +176,10 @@ def read_edges(
     # What a graph has is an edge, whatever its attributes are.
     may_have_states = op == "insert" and not is_a(edges, "networkx.classes.reportviews", "OutEdgeView")
     unknown = ensure_harmless(unused) if may_have_states else ()
-    ends = pa.table({"src": read_ends(columns, src), "dst": read_ends(columns, dst)})
+    starts = read_ends(columns, src)
+    if not may_have_totals:
+        ensure_no_totals(starts)
+    ends = pa.table({"src": starts, "dst": read_ends(columns, dst)})
     weights = read_weights(columns if weight else spare, weight)
     if isinstance(columns, Triples) and weights.names:
         weights = replace(weights, label=columns.third_name)
@@ -191,6 +199,13 @@ def read_edges(
     if weight is None and list(map(role_of, unused)) == ["owner"]:
         doubt = "claims"
     return _as_in_their_network(replace(rows, doubt=doubt), edges, may_turn)
+
+
+def read_matrix(matrix: Any, may_have_totals: bool) -> Rows:
+    """The inserts for a dense matrix."""
+    cells, is_absent = cells_of(matrix)
+    rows = read_edges("insert", cells, "src", "dst", "weight", "last", may_have_totals=may_have_totals)
+    return replace(rows, is_absent=is_absent)
 
 
 def _is_view(edges: Any) -> bool:
@@ -233,10 +248,12 @@ def read_mixed(updates: Updates) -> Rows:
     return Rows(None, table, replace(weights, is_beside_costs=has_weight_and_cost(spare)), "last")
 
 
-def edge_updates(rows: Rows, definition: Callable[[], Definition]) -> tuple[pa.Table, bool]:
+def edge_updates(
+    rows: Rows, definition: Callable[[], Definition], has_claims: Callable[[], bool] = lambda: True
+) -> tuple[pa.Table, bool]:
     """The updates that `rows` are for one graph, and whether each row is one of them, in order.
 
-    The graph's `definition` is asked for only if it matters.
+    The graph's `definition`, and whether it `has_claims`, are asked for only if they matter.
     """
     if rows.doubt and rows.op == "insert":
         ensure_no_doubt(rows.doubt, definition(), is_new=False)
@@ -247,7 +264,7 @@ def edge_updates(rows: Rows, definition: Callable[[], Definition]) -> tuple[pa.T
     table = rows.table(definition)
     if rows.op == "insert" and not may_have_twins and table["src"].type == pa.string():
         ensure_no_twins(table, has_sides=definition().measure == "matching")
-    if (weights := rows.weights.for_graph(definition)) is not None:
+    if (weights := rows.weights.for_graph(definition, rows.op == "insert")) is not None:
         is_narrowed = rows.op is None and weights.type != pa.float64()
         table = table.append_column("weight", weights.cast(pa.uint32()) if is_narrowed else weights)
         if weights.null_count:
@@ -273,11 +290,29 @@ def edge_updates(rows: Rows, definition: Callable[[], Definition]) -> tuple[pa.T
         lengths.add(len(table))
     if weights is not None and len(table) > 1:
         table = one_weight_each(table, rows.repeats, definition())
+    if weights is not None:
+        masks = [it for it in (rows.is_absent, worthless(table["weight"], definition)) if it is not None]
+        table = _without_edges(table, reduce(pc.or_, masks), has_claims) if masks else table
     return table if rows.op == "insert" else _with_op(rows.op, table), lengths == {len(table)} and not rows.is_spread
+
+
+def _without_edges(inserts: pa.Table, is_no_edge: Any, has_claims: Callable[[], bool]) -> pa.Table:
+    """Turns those inserts into deletes, since an earlier write may have given their pairs a weight."""
+    if not pc.any(is_no_edge).as_py():
+        return inserts
+    if has_claims():
+        raise ValueError(
+            "a weight of 0 or a cell without one removes its edge, which would end its claim, and the graph has "
+            "claims. Insert only the other pairs, and delete those that are to go"
+        )
+    weights = pc.if_else(is_no_edge, None, inserts["weight"])
+    return inserts.set_column(2, "weight", weights).append_column("op", pc.if_else(is_no_edge, "delete", "insert"))
 
 
 def _ensure_suits(rows: Rows, definition: Callable[[], Definition]) -> None:
     """Raises if the graph would give the rows another meaning than they seem to have."""
+    if rows.is_absent is not None and not (definition().measure == "matching" and definition().weighted):
+        raise ValueError("a dense matrix needs a matching with weights or costs. For routes, give a sparse array")
     if rows.is_spread and not definition().directed:
         raise ValueError("one_way and reverse_weight need a graph that is created with directed=True")
     if rows.ignored_ways:
@@ -312,6 +347,10 @@ def fitting_definition(rows: Rows, measure: str) -> dict[str, Any]:
             f"{costs[0]!r} may hold costs. If so, add objective='min_cost'. If it does not matter, add weight=False"
         )
     table = rows.table(lambda: Definition(measure, is_weighted, ids="text", directed=rows.has_directions))
+    if not (len(table) or rows.with_zeros):
+        raise ValueError("there are no rows to show what the graph needs, so it is not created: call `create_graph`")
+    if rows.is_absent is not None and measure == "matching" and rows.objective is None:
+        raise ValueError("a matrix may hold costs or gains: add objective='min_cost' or objective='max_weight'")
     chosen: dict[str, Any] = {"ids": "text"} if table["src"].type == pa.string() else {}
     chosen |= {"weighted": True} if is_weighted and measure == "matching" else {}
     if measure == "betweenness" and rows.has_directions:
@@ -324,6 +363,8 @@ def fitting_definition(rows: Rows, measure: str) -> dict[str, Any]:
     if rows.doubt:
         ensure_no_doubt(rows.doubt, new, is_new=True)
     _ensure_suits(rows, lambda: new)
+    if weights.fractions is None and isinstance(weights.values, Exception):
+        weights.for_graph(lambda: new, may_be_worthless=True)
     ensure_none_unknown(rows.unknown)
     if not rows.may_have_twins:
         ensure_no_twins(table, has_sides=measure == "matching")

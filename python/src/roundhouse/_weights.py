@@ -3,7 +3,7 @@
 import itertools
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Literal, TypeAlias
+from typing import Any, Literal, TypeAlias
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -13,6 +13,17 @@ from ._roles import role_of
 
 Repeats: TypeAlias = Literal["min", "max", "sum", "first", "last"]
 """Which weight counts if several rows have one edge."""
+
+
+class Negative(ValueError):
+    """A weight is below 0. What to do about that depends on the graph."""
+
+    def remedy(self, graph: Definition) -> str:
+        if graph.objective == "min_cost":
+            return "Add one amount to every cost, and to unmatched_cost if you give it. That changes no pair"
+        if graph.measure == "matching":
+            return "Write 0 for a pair that is not wanted, or insert costs with objective='min_cost'"
+        return "If it stands for no edge, leave such rows out"
 
 
 @dataclass(frozen=True)
@@ -42,8 +53,11 @@ class Weights:
         rounded = max((places for places in fitting if 10 * largest * 10**places < 2**32), default=2)
         return next(itertools.compress(fitting, is_exact), rounded)
 
-    def for_graph(self, definition: Callable[[], Definition]) -> pa.Array | None:
-        """The weights to send. It raises where the alternative is to make them all 1 unasked."""
+    def for_graph(self, definition: Callable[[], Definition], may_be_worthless: bool) -> pa.Array | None:
+        """The weights to send. It raises where the alternative is to make them all 1 unasked.
+
+        If they `may_be_worthless`, a matching's may be 0.
+        """
         if not self.names:
             return None
         if not self.is_chosen and not definition().weighted:
@@ -71,10 +85,16 @@ class Weights:
             units = _in_smallest_units(self.fractions, decimals)
             unmatched = definition().unmatched_cost
             least, most = (1, 2**32 - 1) if unmatched is None else (0, round(unmatched * 10**decimals) - 1)
-            if (at := pc.index(pc.or_(pc.less(units, least), pc.greater(units, most)), True).as_py()) >= 0:
+            is_small = pc.less(units, least)
+            if may_be_worthless and definition().measure == "matching":
+                # More decimals would keep any other.
+                is_small = pc.and_(is_small, pc.greater(_in_smallest_units(self.fractions, 6), 0))
+            if (at := pc.index(pc.or_(is_small, pc.greater(units, most)), True).as_py()) >= 0:
                 limits = f"from {least / 10**decimals} to {most / 10**decimals}"
                 raise ValueError(f"{self.names[0]!r} is {self.fractions[at]} at position {at}, and not {limits}")
             return self.fractions
+        if isinstance(self.values, Negative):
+            raise ValueError(f"{self.values}. {self.values.remedy(definition())}")
         if isinstance(self.values, Exception):
             raise self.values
         return self.values
@@ -87,6 +107,16 @@ def _in_smallest_units(weights: pa.Array, decimals: int) -> pa.Array:
     half = pc.add(below, 0.5)
     side = pc.sign(pc.subtract(weights, pc.divide(half, scale)))
     return pc.round(pc.add(half, pc.multiply(side, 0.5)), round_mode="half_to_even")
+
+
+def worthless(weights: Any, definition: Callable[[], Definition]) -> Any:
+    """Which of a matching's weights add nothing to its total once they are rounded, or None if none is such."""
+    if not len(weights) or pc.min(weights).as_py() >= 1:
+        return None
+    graph = definition()
+    if graph.measure != "matching" or graph.objective == "min_cost" or not graph.weighted:
+        return None
+    return pc.equal(_in_smallest_units(weights, graph.decimals or 0) if weights.type == pa.float64() else weights, 0)
 
 
 def one_weight_each(edges: pa.Table, rule: Repeats | None, definition: Definition) -> pa.Table:

@@ -63,6 +63,11 @@ struct Spare<'a> {
 }
 
 impl Choice {
+    /// The choice for a [`Matrix`](super::matrix::Matrix).
+    pub fn of_cells(&self) -> Self {
+        Self { src: Some("1".into()), dst: Some("2".into()), weight: Some("3".into()), ..self.clone() }
+    }
+
     /// Whether the user has named a column of weights.
     pub fn has_weight(&self) -> bool {
         self.weight.is_some()
@@ -198,7 +203,7 @@ impl Choice {
         let heading = spare.table.heading();
         ensure!(
             !spare.table.may_be_matrix(),
-            "it may be a matrix. If its rows are edges, add --header false. Write a matrix as one row for each edge, or in Matrix Market's coordinate form"
+            "it may be a matrix. If its rows are edges, add --header false. If not, add --matrix"
         );
         let is_plain = layout.op.is_none() && layout.weight.is_none() && !self.delete;
         // Every line may end in a delimiter.
@@ -280,7 +285,14 @@ impl Choice {
         let Some((src, dst)) = ends else {
             let has = |role| (0..heading.width()).any(|column| heading.role(column) == role);
             let or = if has(Capacity) || has(Dst) && !has(Src) { ", or --src and --capacity" } else { "" };
-            bail!("choose columns with --src and --dst{or}: {}", offer(heading))
+            let is_number = |at| spare.table.sample(at).is_some_and(|it| may_be_number(&it));
+            let may_be_matrix = layout.shape.has_sides() && heading.width() > 3 && (1..heading.width()).all(is_number);
+            let matrix = match heading.width() {
+                1 if is_number(0) => ". If it is a matrix, give each row one line, remove its size, and add --matrix",
+                _ if may_be_matrix => ". If it is a matrix, add --matrix",
+                _ => "",
+            };
+            bail!("choose columns with --src and --dst{or}: {}{matrix}", offer(heading))
         };
         (layout.src, layout.dst) = (spare.take(src), Some(spare.take(dst)));
         Ok(())

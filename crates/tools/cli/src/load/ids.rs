@@ -8,7 +8,7 @@ use roundhouse_model::checked_name;
 
 use super::input::{Field, Table};
 use super::layout::Layout;
-use super::names::{Role, is_no_id_among_numbers, is_placeholder};
+use super::names::{Role, is_no_id_among_numbers, is_placeholder, is_total};
 use super::numbers::{Padding, whole};
 use super::preamble::is_numeric;
 use super::second_header::{ensure_no_header, is_underline};
@@ -41,6 +41,10 @@ pub fn name_in<'a>(
     ensure!(
         quoted.is_some() || !is_arrow(&name),
         "{role} is {field}, which may stand between an edge's ends. Leave it out. If it is a name, put it in quotes, or add --verbatim-ids"
+    );
+    ensure!(
+        quoted.is_some() || column != Some(0) || !is_total(name.as_bytes()),
+        "{role} is {field}. If it is a name, put it in quotes, or add --verbatim-ids"
     );
     if quoted.is_none()
         && (is_doubtful(&name) || *has_only_numbers == Some(true) && is_no_id_among_numbers(name.as_bytes()))

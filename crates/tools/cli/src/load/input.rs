@@ -32,6 +32,10 @@ pub trait Table {
     fn may_be_matrix(&self) -> bool {
         false
     }
+    /// Whether it is read as a matrix, in which a cell without a weight stands for no edge.
+    fn is_matrix(&self) -> bool {
+        false
+    }
     /// Whether its header would pass for a row of texts, since no name says what a column holds.
     fn may_lack_header(&self) -> bool {
         false

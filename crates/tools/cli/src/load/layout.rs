@@ -6,8 +6,9 @@ use roundhouse_model::{Fields, Rules, Shape};
 
 use super::ids::{is_word, name_in};
 use super::input::{Field, Heading, Table};
-use super::names::{Seen, op_spelt};
-use super::numbers::{DecimalMark, Padding, weight, whole};
+use super::names::{Seen, is_total, op_spelt};
+use super::numbers::{DecimalMark, Padding, is_worthless, weight, whole};
+use super::report::StartOver;
 use super::ways;
 
 /// The positions of the chosen columns, from 0.
@@ -50,6 +51,15 @@ impl Layout {
         let Some(at) = self.unknown.iter().zip(seen).find_map(says_so) else { return Ok(()) };
         let (place, name) = (table.place(), table.heading().name(at));
         bail!("{place}: {name} marks the row as deleted: leave such rows out, or add --ignore {}", at + 1)
+    }
+
+    /// The `fault` of the current row, and what to do if that is one of totals.
+    pub fn with_remedy(&self, fault: anyhow::Error, table: &dyn Table) -> anyhow::Error {
+        let says_total = |at| matches!(table.field(at), Some(Field::Text(text)) if is_total(text));
+        match (0..table.heading().width()).any(says_total) && !fault.is::<StartOver>() {
+            true => anyhow!("it looks like a row of totals: remove it, or add --skip-bad-rows. As an edge, {fault:#}"),
+            false => fault,
+        }
     }
 
     pub fn rules(&self) -> Rules {
@@ -116,6 +126,7 @@ impl Layout {
     }
 
     /// The update in the table's current row, if the cluster would take it. A self-loop is on no shortest path, and has none.
+    /// An insert has the weight 0 if its row stands for no edge.
     pub fn update(
         &self,
         table: &dyn Table,
@@ -180,11 +191,21 @@ impl Layout {
         if self.decimals.is_some() {
             self.mark.check(written)?;
         }
+        let is_no_edge = op == Op::Insert
+            && self.op.is_none()
+            && self.shape == Shape::WeightedBipartite
+            && written.map_or(table.is_matrix(), |field| is_worthless(self.rules(), field));
         let weight = match op {
+            _ if is_no_edge => None,
             Op::Insert => weight(self.rules(), written, has_decimal_point || self.mark.is_point_in(written))?,
             _ => number("weight", weight_column)?,
         };
-        if op == Op::Insert && written.is_none() && self.weight.is_some() && self.shape != Shape::Bipartite {
+        if op == Op::Insert
+            && written.is_none()
+            && !is_no_edge
+            && self.weight.is_some()
+            && self.shape != Shape::Bipartite
+        {
             // In the API's lines, `insert,1,2` has the weight 1.
             ensure!(matches!(table.heading(), Heading::Updates) && field(self.weight).is_none(), "weight is missing");
         }
@@ -199,7 +220,10 @@ impl Layout {
             }
             _ => self.shape.update_of(op, src, Fields { dst, weight, capacity, owner, ttl_ms, until_ms }),
         };
-        let update = update.map_err(|fault| anyhow!(fault))?;
+        let mut update = update.map_err(|fault| anyhow!(fault))?;
+        if is_no_edge {
+            update.weight = 0;
+        }
         Ok(Some(names.map_or(update.into(), |[src, dst]| NamedUpdate::new(update, &src, &dst))))
     }
 }

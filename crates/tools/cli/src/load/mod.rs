@@ -14,6 +14,7 @@ mod ids;
 mod input;
 mod layout;
 mod lines;
+mod matrix;
 mod names;
 mod numbers;
 mod parquet;
@@ -97,15 +98,21 @@ impl Load {
         let report = Report::new(graph, self.source.skip, self.settle);
         let mut sender = Sender::new(&client, graph, report, progress.clone())?;
         let outcome = async {
-            let definition = sender.stop.unless(prepare(&client, &self.source)).await??;
+            let (definition, is_new) = sender.stop.unless(prepare(&client, &self.source)).await??;
+            let (reader, runtime) = (client.on(graph), tokio::runtime::Handle::current());
+            let has_claims = move || Ok(!is_new && runtime.block_on(reader.matching(At::Latest))?.claimed > 0);
+            let is_file = self.source.can_be_read_twice();
+            let mut rows = self.source.start(definition.clone(), progress.clone(), has_claims);
+            // A file without a good row has shown neither its ids nor its weights, so its graph might not suit the next one.
+            if is_new {
+                let first = sender.stop.unless(rows.recv()).await?;
+                first.with_context(|| format!("the file has no rows, so the graph {graph} is not created"))??;
+                sender.stop.unless(client.create_graph(graph, &definition)).await??;
+            }
             let state = sender.stop.unless(client.graph_state(graph)).await??;
             let state = state.filter(|state| state.definition.rules() == definition.rules());
             sender.producer.keep_to(graph, state.context("the graph has been dropped")?.id);
-            let is_file = self.source.can_be_read_twice();
-            sender
-                .send_all(self.source.start(definition.clone(), progress.clone()), definition.rules(), is_file)
-                .await
-                .map(|()| definition)
+            sender.send_all(rows, definition.rules(), is_file).await.map(|()| definition)
         };
         let outcome = outcome.await;
         progress.finish_and_clear();
@@ -146,11 +153,12 @@ async fn all_shown(client: &Client, graph: Graph) -> Result<()> {
     }
 }
 
-/// Creates the graph if that is asked for, and says what it is.
-async fn prepare(client: &Client, source: &Source) -> Result<Definition> {
+/// What the graph is, and whether it is yet to be created.
+async fn prepare(client: &Client, source: &Source) -> Result<(Definition, bool)> {
     let graph = source.graph;
     if let Some(mut definition) = source.asked_definition() {
         let existing = client.definition(graph).await?;
+        let is_new = existing.is_none();
         definition.max_bytes = existing.as_ref().and_then(|existing| existing.max_bytes);
         if source.may_choose_ids() {
             definition.ids = match &existing {
@@ -164,13 +172,14 @@ async fn prepare(client: &Client, source: &Source) -> Result<Definition> {
                 None => definition.decimals = choose_decimals(source.clone(), definition.clone()).await?,
             }
         }
-        // A file that is refused has shown neither its ids nor its weights, so its graph might not suit the next attempt.
-        let new = definition.clone();
-        source.clone().work_out(move |source| source.ensure_readable(&new)).await?;
-        return Ok(client.create_graph(graph, &definition).await.map(|_| definition)?);
+        if !is_new {
+            // That fails if it has another definition.
+            client.create_graph(graph, &definition).await?;
+        }
+        return Ok((definition, is_new));
     }
     let advice = || format!("there is no graph {graph}: add --create matching or --create betweenness to make it");
-    client.definition(graph).await?.with_context(advice)
+    client.definition(graph).await?.with_context(advice).map(|definition| (definition, false))
 }
 
 /// Looks through the file, and says what it has found.

@@ -15,6 +15,7 @@ static DETAILS: List = List::new(|| list("details"));
 static WHOLE_DETAILS: List = List::new(|| list("whole details"));
 static DELETES: List = List::new(|| [list("deletes"), list("cancellations")].concat());
 static OP_LETTERS: List = List::new(|| list("op letters"));
+static TOTALS: List = List::new(|| list("totals"));
 static MISSING: List = List::new(|| list("missing"));
 
 /// The lines that give names their roles, in order.
@@ -239,7 +240,12 @@ pub fn is_placeholder(text: &[u8]) -> bool {
 
 /// Whether `text` is such a one, or begins a row of totals.
 pub fn is_no_id_among_numbers(text: &[u8]) -> bool {
-    is_placeholder(text) || is_among(text, &["total", "totals", "subtotal", "grand total", "sum"])
+    is_placeholder(text) || is_total(text) || is_among(text, &["sum"])
+}
+
+/// Whether `text` begins a row of totals.
+pub fn is_total(text: &[u8]) -> bool {
+    is_among(text.strip_suffix(b":").unwrap_or(text), &TOTALS)
 }
 
 /// Whether a column that has `sample` may hold numbers: it has a digit and is no date, or it stands for a missing value.

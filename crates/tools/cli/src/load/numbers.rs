@@ -9,6 +9,9 @@ use roundhouse_model::Rules;
 use super::decimals::may_be_thousands;
 use super::input::Field;
 use super::report::StartOver;
+use super::vocabulary::{List, list};
+
+static SIGNS: List = List::new(|| list("signs"));
 
 /// From here on, a spreadsheet rounds a number when it writes it with an exponent.
 const SPREADSHEET_EXACT_BELOW: u64 = 100_000_000_000;
@@ -123,9 +126,44 @@ impl DecimalMark {
     }
 }
 
+/// Whether `field` is a weight that adds nothing to a matching's total. One that more decimals would keep is not.
+pub fn is_worthless(rules: Rules, field: Field) -> bool {
+    let may_be = !matches!(field, Field::Text([b'1'..=b'9', rest @ ..]) if !rest.contains(&b'-'));
+    let finest = Rules { decimals: rules.decimals.and(Some(Rules::DECIMALS_MAX)), ..rules };
+    may_be && rules.unmatched_cost.is_none() && decimal(field).and_then(|number| finest.amount(number)) == Some(0)
+}
+
+/// Fails, with the remedy, for the usual numbers that no graph takes.
+fn ensure_plain(rules: Rules, field: Field) -> Result<()> {
+    if matches!(field, Field::Text([b'1'..=b'9', .., b'0'..=b'9'] | [b'1'..=b'9'])) {
+        return Ok(());
+    }
+    let remedy = match rules.unmatched_cost {
+        Some(_) => "Add one amount to every cost, and to --unmatched-cost if you give it. That changes no pair",
+        None if rules.shape.has_sides() => {
+            "Write 0 for a pair that is not wanted, or load costs with --objective min_cost"
+        }
+        None => "If it stands for no edge, leave such rows out with --skip-bad-rows",
+    };
+    ensure!(!is_negative(field), "weight is {field}, and none may be negative. {remedy}");
+    ensure!(
+        rules.shape.has_sides() || decimal(field).is_none_or(|number| number.to_f64() > 0.),
+        "weight is {field}, and a route's must be above 0. Give it the least length that the graph has, or join its two ends"
+    );
+    if let Field::Text(text) = field
+        && let text = String::from_utf8_lossy(text)
+        && text.contains(|c: char| c.is_ascii_digit())
+        && let Some(sign) = SIGNS.iter().find(|sign| text.contains(**sign))
+    {
+        bail!("weight is `{text}`, with the sign {sign}: write only the number, as in 1234.5");
+    }
+    Ok(())
+}
+
 /// An insert's weight, in its graph's smallest unit.
 pub fn weight(rules: Rules, field: Option<Field>, has_decimal_point: bool) -> Result<Option<u64>> {
     let Some(field) = field else { return rules.weight(Op::Insert, None).map_err(|fault| anyhow!(fault)) };
+    ensure_plain(rules, field)?;
     if rules.decimals.is_none() {
         return match whole("weight", field, has_decimal_point) {
             Err(error) if decimal(field).is_some_and(|number| number.places_needed() > 0) => {

@@ -159,7 +159,7 @@ impl Cutter {
         }
         self.size += size;
         match row {
-            Row::Update(update) => {
+            Row::Update(update) | Row::NoEdge(update) => {
                 self.counts_before.extend((update.update.op == Op::Claim).then_some(self.counts));
                 self.counts.updates += 1;
                 self.updates.push(update);

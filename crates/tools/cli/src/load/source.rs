@@ -14,6 +14,7 @@ use super::csv::Dialect;
 use super::directions::Directions;
 use super::input::{self, Place, Table};
 use super::layout::Layout;
+use super::matrix::Matrix;
 use super::names::Seen;
 use super::numbers::decimal;
 use super::repeats::{Key, Repeats, Rule};
@@ -48,6 +49,9 @@ pub struct Source {
     /// To how many places the graph that is created rounds its weights. [default: as many as the file needs]
     #[arg(long, value_name = "PLACES", requires = "create")]
     decimals: Option<u8>,
+    /// Reads a dense matrix of weights or costs, with a row for each left vertex and a column for each right one.
+    #[arg(long, conflicts_with_all = ["src", "weight", "op", "delete", "one_way", "ignore"])]
+    matrix: bool,
     #[command(flatten)]
     settings: Settings,
     #[command(flatten)]
@@ -71,13 +75,15 @@ pub struct Source {
 #[derive(PartialEq)]
 pub enum Row {
     Update(NamedUpdate),
+    /// The delete of a pair that is worth nothing, or that a matrix forbids. An earlier load may have given it a weight.
+    NoEdge(NamedUpdate),
     Bad,
     SelfLoop,
 }
 
 impl Row {
     pub fn update(&self) -> Option<&NamedUpdate> {
-        if let Self::Update(update) = self { Some(update) } else { None }
+        if let Self::Update(update) | Self::NoEdge(update) = self { Some(update) } else { None }
     }
 }
 
@@ -87,7 +93,7 @@ impl Source {
         let (measure, mut settings) = (self.create.as_ref()?, self.settings);
         // Shortest paths have no other, so it is no part of their definition.
         settings.objective.take_if(|objective| *objective == Objective::MinCost && measure == "betweenness");
-        Some(settings.define(measure, self.weighted || self.choice.has_weight(), self.decimals))
+        Some(settings.define(measure, self.weighted || self.matrix || self.choice.has_weight(), self.decimals))
     }
 
     /// What the graph is, as far as that can be told without a cluster.
@@ -123,17 +129,36 @@ impl Source {
         self.can_be_read_twice().then(|| self.open(definition, &ProgressBar::hidden(), drop).ok()?)?
     }
 
-    /// Reads the rows as they come.
-    pub fn start(self, definition: Definition, progress: ProgressBar) -> mpsc::Receiver<Result<Vec<Row>>> {
+    /// Reads the rows as they come. The first bunch is empty, and only says that there is a row.
+    ///
+    /// A delete would end its pair's claim, so a row that stands for no edge ends the load if the graph `has_claims`.
+    pub fn start(
+        self,
+        definition: Definition,
+        progress: ProgressBar,
+        has_claims: impl FnOnce() -> Result<bool> + Send + 'static,
+    ) -> mpsc::Receiver<Result<Vec<Row>>> {
         let bunch_len = self.bunch_len();
         self.on_a_thread(2 * Body::UPDATES_MAX / bunch_len, move |source, queue| {
             let (say, mut bunch) = (|words| progress.suspend(|| remark!("{words}")), Vec::with_capacity(bunch_len));
+            let (mut has_begun, mut unasked, mut claims) = (false, Some(has_claims), Ok(false));
             let outcome = source.read(&definition, &progress, say, |row| {
+                if let Some(has_claims) = unasked.take_if(|_| matches!(row, Row::NoEdge(_))) {
+                    claims = has_claims();
+                }
+                if !matches!(claims, Ok(false)) || !replace(&mut has_begun, true) && queue.blocking_send(Ok(Vec::new())).is_err() {
+                    return false;
+                }
                 bunch.push(row);
                 bunch.len() < bunch_len
                     || queue.blocking_send(Ok(replace(&mut bunch, Vec::with_capacity(bunch_len)))).is_ok()
             });
-            let _or_stopped = queue.blocking_send(Ok(bunch));
+            let _or_stopped = has_begun.then(|| queue.blocking_send(Ok(bunch)));
+            ensure!(
+                !claims?,
+                "a weight of 0 or a cell without one removes its edge, which would end its claim, and the graph has claims. \
+                 Load only the other pairs, and delete those that are to go"
+            );
             outcome
         })
     }
@@ -204,12 +229,6 @@ impl Source {
         outcome
     }
 
-    /// Fails if the file would be refused before its first row. A pipe cannot be asked.
-    pub fn ensure_readable(&self, definition: &Definition) -> Result<()> {
-        self.ensure_no_direction_lost(definition)?;
-        if self.can_be_read_twice() { self.open(definition, &ProgressBar::hidden(), drop).map(drop) } else { Ok(()) }
-    }
-
     /// Fails if the file has one-way edges that the graph would take both ways. A bad row is left for the load itself to name.
     fn ensure_no_direction_lost(&self, definition: &Definition) -> Result<()> {
         if definition.rules().shape == Shape::Undirected
@@ -241,12 +260,23 @@ impl Source {
         dialect.has_text_ids = definition.ids == Ids::Text;
         dialect.has_costs = definition.rules().unmatched_cost.is_some();
         dialect.has_sides = definition.rules().shape.has_sides();
+        dialect.header = if self.matrix { Some(false) } else { dialect.header };
         let mut table = input::open(&self.file, &dialect, progress)?;
         if table.heading().is_empty() && self.skip == 0 {
             table.passed_over().into_iter().for_each(say);
             return Ok(None);
         }
         let shape = definition.rules().shape;
+        if self.matrix {
+            ensure!(shape == Shape::WeightedBipartite, "a matrix needs a matching with weights or costs");
+            ensure!(
+                self.create.is_none() || self.settings.objective.is_some(),
+                "a matrix may hold costs or gains: add --objective min_cost or --objective max_weight"
+            );
+            let matrix = Matrix::open(table, self.dialect.header)?;
+            let layout = self.choice.of_cells().layout(&matrix, definition, self.settings.objective, false)?;
+            return Ok(Some((Box::new(matrix), layout)));
+        }
         if let Some(columns) =
             Timetable::columns_in(table.heading()).filter(|_| !shape.has_sides() && !self.choice.has_ends())
         {
@@ -317,7 +347,8 @@ impl Source {
             count += 1;
             layout.ensure_not_deleted(table, &mut seen)?;
             ways::ensure_not_belied(layout, table)?;
-            let outcome = update(table, way).with_context(|| table.place());
+            let outcome =
+                update(table, way).map_err(|fault| layout.with_remedy(fault, table)).with_context(|| table.place());
             if outcome.is_err() {
                 ensure_same_order(table, layout)?;
             }
@@ -335,6 +366,7 @@ impl Source {
             Ok(Some((row, table.place(), exact(table, way))))
         };
         let (bunch_len, mut bunch, mut end) = (self.bunch_len(), Vec::<(Row, Place, Key, _)>::new(), None);
+        let mut no_edge_count = 0;
         while end.is_none() {
             match next_row() {
                 Ok(Some((row, place, exact))) => {
@@ -351,12 +383,25 @@ impl Source {
                 if let (Row::Update(update), Some(repeats)) = (&mut row, &mut repeats) {
                     repeats.settle(key, update, exact).context(place)?;
                 }
+                let row = match row {
+                    Row::Update(mut named) if named.update.op == Op::Insert && named.update.weight == 0 => {
+                        (named.update.op, named.update.weight) = (Op::Delete, 1);
+                        no_edge_count += 1;
+                        Row::NoEdge(named)
+                    }
+                    row => row,
+                };
                 if !take(row) {
                     return Ok(());
                 }
             }
         }
         end.transpose()?;
+        if no_edge_count > 0 {
+            progress.suspend(|| {
+                remark!("Pairs that get no edge, as their weight is 0 or their cell has none: {no_edge_count}.")
+            });
+        }
         ensure!(bad_count == 0 || bad_count < self.skip + count, "every row is bad");
         directions.map_or(Ok(()), Directions::ensure_both_ways)
     }

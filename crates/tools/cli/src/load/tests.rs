@@ -188,7 +188,11 @@ fn a_bad_row_is_reported_with_its_line() {
             "! line 1: weight is `3,5`, which is not a whole number from 1 to 4294967295. For fractions, create the graph with --decimals",
         ),
         ("--graph routes", "1 2 3\n4  6\n", "insert,1,2,3 ! line 2: it should have 3 fields, not 2"),
-        ("--graph routes", "1,2,5\n3,4,0\n", "insert,1,2,5 ! line 2: a weight is from 1 to 4294967295"),
+        (
+            "--graph routes",
+            "1,2,5\n3,4,0\n",
+            "insert,1,2,5 ! line 2: weight is `0`, and a route's must be above 0. Give it the least length that the graph has, or join its two ends",
+        ),
     ]);
 }
 

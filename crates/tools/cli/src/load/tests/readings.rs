@@ -79,3 +79,25 @@ fn a_new_matching_does_not_pass_over_weights_or_maximise_the_costs_of_dimacs() {
         (&format!("{NEW} --objective min_cost --unmatched-cost 100"), assignment, "insert,1,3,95"),
     ]);
 }
+
+#[test]
+fn a_matrix_is_read_by_its_ids_or_by_its_places() {
+    let costs = "--graph g --create matching --matrix --objective min_cost --unmatched-cost 100";
+    let gains = "--graph g --create matching --matrix --objective max_weight";
+    check(&[
+        (costs, "5 0\ninf 7\n", "insert,0,0,95 insert,0,1,100 delete,1,0 insert,1,1,93"),
+        (&format!("{costs} --skip 3"), "5,0\n6,7\n", "insert,1,1,93"),
+        (gains, "load;Acme;Baltic\nsteel;0;9,5\n", "delete,steel,Acme insert,steel,Baltic,950"),
+        (&format!("{gains} --header true"), "0,40,41\n7,5,\n", "insert,7,40,5 delete,7,41"),
+    ]);
+    check_starts(&[
+        (costs, "Acme,Baltic\n5,7\n", "! the matrix's first line may hold ids"),
+        (costs, "0,1,2\n5,7,9\n", "! the matrix's first line may hold ids"),
+        (costs, "5,7\n5,\n", "insert,0,0,95 insert,0,1,93 insert,1,0,95 ! line 2: a cell is empty"),
+        (costs, "5,7\n5\n", "insert,0,0,95 insert,0,1,93 ! line 2: it should have 2 fields"),
+        ("--graph g --create matching --matrix", "5,7\n", "! a matrix may hold costs or gains"),
+    ]);
+    for text in ["5,7,1,2\n", ",40,41,42\n1,5,6,7\n", "2\n5 7 1 2\n"] {
+        assert!(read(BIDS, text.as_bytes()).ends_with("add --matrix"), "{text}");
+    }
+}

@@ -1,0 +1,44 @@
+"""A dense matrix as a table of edges: each cell is a row, from its row's vertex to its column's."""
+
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from ._columns import array_of, is_a
+
+_SURE_SIZE = 4
+"""An array with fewer rows may be an `edge_index`, and one with fewer columns a list of edges."""
+
+
+def is_surely_matrix(edges: Any) -> bool:
+    """Whether it is an array of numbers in a shape that no list of edges has. A tall one may be a wide list."""
+    is_array = is_a(edges, "numpy", "ndarray") and edges.ndim == 2 and edges.dtype.kind in "iuf"
+    return is_array and bool(_SURE_SIZE <= edges.shape[0] <= edges.shape[1])
+
+
+def cells_of(matrix: Any) -> tuple[dict[str, Any], pa.Array]:
+    """The columns of all cells, and which of those have no edge."""
+    import numpy
+
+    if is_a(matrix, "pandas", "DataFrame"):
+        if not (matrix.index.is_unique and matrix.columns.is_unique):
+            raise ValueError("the matrix has an id twice, in its index or its columns")
+        rows, columns = matrix.index.to_numpy(), matrix.columns.to_numpy()
+        values = matrix.to_numpy() if all(kind.kind in "iuf" for kind in matrix.dtypes) else None
+    elif is_a(matrix, "numpy", "ndarray") or isinstance(matrix, list | tuple):
+        values = numpy.asarray(matrix)
+        rows, columns = map(numpy.arange, values.shape if values.ndim == 2 else (0, 0))
+    else:
+        values = None
+    if values is None or values.ndim != 2 or values.dtype.kind not in "iufO":
+        raise ValueError(
+            "a matrix has only numbers. It is a NumPy array, lists, or a pandas table with ids as its index"
+        )
+    entries = values.ravel().tolist() if values.dtype == object else values.ravel()
+    if is_a(matrix, "numpy.ma", "MaskedArray"):
+        entries = pa.array(entries, mask=numpy.ma.getmaskarray(matrix).ravel())
+    entries = array_of({"weight": pa.array(entries, from_pandas=True)}, "weight")
+    is_absent = pc.invert(pc.is_finite(entries)).fill_null(True)
+    weights = pc.if_else(is_absent, pa.scalar(0).cast(entries.type), entries)
+    return {"src": rows.repeat(len(columns)), "dst": numpy.tile(columns, len(rows)), "weight": weights}, is_absent
