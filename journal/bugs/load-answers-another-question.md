@@ -12,6 +12,6 @@
 `--one-way` and `--reverse-weight` read such tables. Names are compared in the form NFKC. [The words are now written once](../reading-users-files.md#one-list-of-words).
 
 **What is left.** A weight whose name is in no list, or has no name, goes by the graph's objective, which `load` prints. A name is not compared with those of earlier loads.
-Letter case and punctuation still make two names, as they look different, and short codes differ in just that.
+Case and a last full stop are overlooked only in names with four ASCII letters in a row and no capital after a small letter, since codes differ in just their case.
 
 **Tests.** The cases in `python/tests/readings.txt`, which both programs run, and the rest of `test_readings.py`.

@@ -15,22 +15,28 @@ def ensure_no_twins(edges: pa.Table, has_sides: bool) -> None:
     ends = [edges[end] for end in ("src", "dst") if edges[end].type == pa.string()]
     for side in ends if has_sides else [pa.chunked_array([it for end in ends for it in end.chunks], pa.string())]:
         names = pc.unique(side)
-        is_unusual = pc.match_substring_regex(names, "[^ -~]|^ | $")
+        looks = _without_case(_looks_of(names))
+        if pc.count_distinct(looks).as_py() == len(names):
+            continue
         first: dict[str, str] = {}
-        for name in names.filter(is_unusual).to_pylist():
-            _ensure_same(name, first.setdefault(_look_of(name), name))
-        plain = names.filter(pc.invert(is_unusual))
-        for name in plain.filter(pc.is_in(plain, pa.array(list(first), pa.string()))).to_pylist():
-            _ensure_same(name, first[name])
+        for name, look in zip(names.to_pylist(), looks.to_pylist(), strict=True):
+            if (other := first.setdefault(look, name)) != name:
+                raise ValueError(
+                    f"{name!a} looks like {other!a}, but would be another vertex. "
+                    "Spell them alike. If they are two, add verbatim_ids=True"
+                )
 
 
-def _look_of(name: str) -> str:
-    return unicodedata.normalize("NFKC", name.translate(_INVISIBLE)).strip()
+def _looks_of(names: pa.Array) -> pa.Array:
+    """Each in Unicode's form NFKC, without invisible characters and the spaces around it."""
+    is_unusual = pc.match_substring_regex(names, "[^ -~]|^ | $")
+    looks = [
+        unicodedata.normalize("NFKC", it.translate(_INVISIBLE)).strip() for it in names.filter(is_unusual).to_pylist()
+    ]
+    return pc.replace_with_mask(names, is_unusual, pa.array(looks, pa.string())) if looks else names
 
 
-def _ensure_same(name: str, other: str) -> None:
-    if name != other:
-        raise ValueError(
-            f"{name!a} looks like {other!a}, but would be another vertex. Spell them alike, as "
-            "unicodedata.normalize('NFKC', name).strip() mostly does. If they are two, add verbatim_ids=True"
-        )
+def _without_case(names: pa.Array) -> pa.Array:
+    """Those that have a word, in lower case and without a full stop. Codes such as `xQzt` differ in just their case."""
+    has_word, is_code = (pc.match_substring_regex(names, pattern) for pattern in ("[A-Za-z]{4}", "[a-z][A-Z]"))
+    return pc.if_else(pc.and_not(has_word, is_code), pc.utf8_lower(pc.utf8_rtrim(names, ".")), names)

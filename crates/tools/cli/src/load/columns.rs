@@ -288,7 +288,9 @@ impl Choice {
             let is_number = |at| spare.table.sample(at).is_some_and(|it| may_be_number(&it));
             let may_be_matrix = layout.shape.has_sides() && heading.width() > 3 && (1..heading.width()).all(is_number);
             let matrix = match heading.width() {
-                1 if is_number(0) => ". If it is a matrix, give each row one line, remove its size, and add --matrix",
+                1 if matches!(heading, Heading::Bare(_)) => {
+                    ". If it is a matrix, give each row one line, remove its size, and add --matrix"
+                }
                 _ if may_be_matrix => ". If it is a matrix, add --matrix",
                 _ => "",
             };

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use anyhow::{Result, anyhow, bail, ensure};
 use roundhouse_client::{Id, VertexId};
 use roundhouse_model::checked_name;
+use unicode_normalization::UnicodeNormalization;
 
 use super::input::{Field, Table};
 use super::layout::Layout;
@@ -110,11 +111,14 @@ pub fn is_word(field: Option<Field>) -> bool {
     matches!(field, Some(Field::Text(text)) if checked_name(text).is_ok_and(|it| !is_amount(it)) && !is_placeholder(text))
 }
 
-/// Whether a word is likelier a slip if it stands among numbers, as `40*` and `Total:` are, and `#40` and `@40` are not.
+/// Whether a word is likelier a slip if it stands among numbers, as `40*`, `about 40`, `４０` and `Total:` are, and `#40` and `@40` are not.
 fn is_stray(word: &str) -> bool {
+    let word = String::from_iter(word.nfkc());
     let is_mark = |c: char| !c.is_alphanumeric();
     let bare = word.trim_end_matches(is_mark).trim_start_matches(|c| is_mark(c) && !"#@".contains(c));
-    is_amount(bare) || !bare.is_empty() && is_no_id_among_numbers(bare.as_bytes())
+    is_amount(bare)
+        || bare.rsplit_once(' ').is_some_and(|(_, last)| is_amount(last))
+        || !bare.is_empty() && is_no_id_among_numbers(bare.as_bytes())
 }
 
 /// One of the file's ids that a graph of numbers would not take, or would not keep apart from another.

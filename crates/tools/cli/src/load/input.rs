@@ -142,7 +142,10 @@ impl fmt::Display for Field<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Missing => write!(f, "missing"),
-            Self::Text(text) => write!(f, "`{}`", text[..text.len().min(QUOTE_BYTES_MAX)].escape_ascii()),
+            Self::Text(text) => match str::from_utf8(text).ok().filter(|text| !text.is_ascii()) {
+                Some(text) => write!(f, "`{}`", text[..text.floor_char_boundary(QUOTE_BYTES_MAX)].escape_debug()),
+                None => write!(f, "`{}`", text[..text.len().min(QUOTE_BYTES_MAX)].escape_ascii()),
+            },
             Self::Integer(integer) => write!(f, "{integer}"),
             Self::Decimal(number) => write!(f, "`{number}`"),
             Self::Real(real) => write!(f, "{real:?}"),

@@ -52,7 +52,7 @@ impl Twins {
         for (at, name) in named.names().into_iter().flatten().enumerate().filter(|end| !end.1.is_empty()) {
             let side = u64::from(self.has_sides && at == 1);
             let hash = xxh3_64_with_seed(name.as_bytes(), side);
-            let key = match look_of(name, table) {
+            let key = match without_case(look_of(name, table)) {
                 Cow::Borrowed(_) => hash,
                 Cow::Owned(look) => xxh3_64_with_seed(look.as_bytes(), side),
             };
@@ -60,7 +60,7 @@ impl Twins {
                 Some(&(first, first_number)) => ensure!(
                     first == hash as u32,
                     "`{name}` looks like a name in {unit} {first_number}, but would be another vertex: they differ in how an \
-                     accent is stored, in a character's width, or in spaces. Spell them alike. If they are two, add --verbatim-ids"
+                     accent is stored, in a character's width, in case, in spaces or in a full stop. Spell them alike. If they are two, add --verbatim-ids"
                 ),
                 None if self.first.len() < NAMES_MAX => drop(self.first.insert(key, (hash as u32, number as u32))),
                 None => {}
@@ -78,4 +78,13 @@ fn look_of<'a>(name: &'a str, table: &dyn Table) -> Cow<'a, str> {
         return name.into();
     }
     String::from_iter(name.chars().filter(|&c| !INVISIBLE.contains(&c.into())).nfkc()).trim().to_owned().into()
+}
+
+/// A name that has a word, in lower case and without a full stop. Codes such as `aB` and `xQzt` differ in just their case.
+fn without_case(name: Cow<'_, str>) -> Cow<'_, str> {
+    let bytes = name.as_bytes();
+    let is_folded = (name.ends_with('.') || bytes.iter().any(|byte| byte.is_ascii_uppercase() || !byte.is_ascii()))
+        && bytes.windows(4).any(|four| four.iter().all(u8::is_ascii_alphabetic))
+        && !bytes.windows(2).any(|two| two[0].is_ascii_lowercase() && two[1].is_ascii_uppercase());
+    if is_folded { name.trim_end_matches('.').to_lowercase().into() } else { name }
 }

@@ -101,3 +101,11 @@ fn a_matrix_is_read_by_its_ids_or_by_its_places() {
         assert!(read(BIDS, text.as_bytes()).ends_with("add --matrix"), "{text}");
     }
 }
+
+#[test]
+fn a_number_in_another_spelling_gives_no_graph_text_ids() {
+    for id in ["１２", "about 12"] {
+        let text = format!("load,carrier\n13,40\n{id},41\n");
+        check_starts(&[("--graph g --create matching", &text, &format!("insert,13,40 ! line 3: src is `{id}`"))]);
+    }
+}
