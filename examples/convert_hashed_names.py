@@ -64,7 +64,8 @@ def convert(client: Client, backup: Path, old: str, new: str, texts: Mapping[int
         edges = [(text(row[1]), text(row[2]), float([*row, 1][3])) for row in rows if row[0] == "insert"]
         table = pa.table({name: [edge[at] for edge in edges] for at, name in enumerate(["src", "dst", "weight"])})
         if edges:
-            client.insert(new, table, src="src", dst="dst", weight="weight" if definition["weighted"] else False)
+            weight = "weight" if definition["weighted"] else False
+            client.insert(new, table, src="src", dst="dst", weight=weight, verbatim_ids=True)
         capacities |= {text(row[1]): int(row[2]) for row in rows if row[0] == "capacity"}
 
     # A vertex keeps its claims when its capacity is lowered, so it may need a higher one until they are made.

@@ -11,6 +11,9 @@
 **Fix.** The mapping is refused if a weight's name speaks against the graph's objective, or if a spare column may give directions. Each refusal names its flags.
 `--one-way` and `--reverse-weight` read such tables. Names are compared in the form NFKC. [The words are now written once](../reading-users-files.md#one-list-of-words).
 
+**Cost.** `load --check` of two million rows of names took 3.1 s of CPU with the comparison, and 2.2 to 2.3 s once the latest names were known by their hash. 0.3.0 took 1.0 to 1.5 s.
+That compares a dev build with a release build on busy cores, where rows of numbers took 1.4 s against 1.2 s. `--verbatim-ids` leaves the comparison out.
+
 **What is left.** A weight whose name is in no list, or has no name, goes by the graph's objective, which `load` prints. A name is not compared with those of earlier loads.
 Case and a last full stop are overlooked only in names with four ASCII letters in a row and no capital after a small letter, since codes differ in just their case.
 

@@ -15,6 +15,8 @@ use super::vocabulary::list;
 
 /// Further names are compared with these, and not remembered. So many fit a table of 68 MiB.
 const NAMES_MAX: usize = 3_600_000;
+/// So many of the latest names are known by their hash alone, which spares working out their look.
+const RECENT_COUNT: u64 = 1 << 18;
 
 static INVISIBLE: LazyLock<Vec<u32>> =
     LazyLock::new(|| list("invisible").iter().filter_map(|code| u32::from_str_radix(code, 16).ok()).collect());
@@ -23,6 +25,7 @@ pub struct Twins {
     has_sides: bool,
     /// By the hash of a side and a look: a hash of the first name that has it, and its line or row.
     first: HashMap<u64, (u32, u32), std::hash::BuildHasherDefault<Hashed>>,
+    recent: Vec<u64>,
 }
 
 /// For keys that are hashes already.
@@ -42,8 +45,11 @@ impl std::hash::Hasher for Hashed {
 impl Twins {
     /// None for rows that may delete, since that is how a twin is removed.
     pub fn new(layout: &Layout) -> Option<Self> {
-        (layout.has_text_ids && layout.op.is_none() && layout.usual_op != Op::Delete)
-            .then(|| Self { has_sides: layout.shape.has_sides(), first: HashMap::default() })
+        (layout.has_text_ids && layout.op.is_none() && layout.usual_op != Op::Delete).then(|| Self {
+            has_sides: layout.shape.has_sides(),
+            first: HashMap::default(),
+            recent: vec![0; RECENT_COUNT as usize],
+        })
     }
 
     /// Fails if an end of `named`, which is the table's current row, looks like an earlier name of its side and is another.
@@ -52,6 +58,10 @@ impl Twins {
         for (at, name) in named.names().into_iter().flatten().enumerate().filter(|end| !end.1.is_empty()) {
             let side = u64::from(self.has_sides && at == 1);
             let hash = xxh3_64_with_seed(name.as_bytes(), side);
+            let recent = &mut self.recent[(hash % RECENT_COUNT) as usize];
+            if *recent == hash {
+                continue;
+            }
             let key = match without_case(look_of(name, table)) {
                 Cow::Borrowed(_) => hash,
                 Cow::Owned(look) => xxh3_64_with_seed(look.as_bytes(), side),
@@ -65,6 +75,7 @@ impl Twins {
                 None if self.first.len() < NAMES_MAX => drop(self.first.insert(key, (hash as u32, number as u32))),
                 None => {}
             }
+            *recent = hash;
         }
         Ok(())
     }
