@@ -27,6 +27,7 @@ from ._events import changes_of, claims_of, whole_batches
 from ._folders import gateways_in
 from ._gateways import FIRST_TIMEOUT_S, Gateways, after_header, graph_path
 from ._ids import Ids, Vertex, id_type, text_of
+from ._matrices import is_surely_matrix
 from ._producer import Claim, Producer
 from ._requests import ARROW
 from ._results import (
@@ -56,6 +57,7 @@ from ._tables import (
     fitting_definition,
     is_network,
     read_edges,
+    read_matrix,
     read_mixed,
     release_update,
     vertex_updates,
@@ -225,6 +227,11 @@ class Client:
         repeats: Repeats | None = None,
         ignore: Ignored = False,
         create: str | None = None,
+        objective: Objective | None = None,
+        one_way: str | None = None,
+        reverse_weight: str | None = None,
+        verbatim_ids: bool = False,
+        matrix: bool = False,
     ) -> Receipt:
         """Adds edges, or sets their weights, and returns once they are saved.
 
@@ -244,8 +251,22 @@ class Client:
                 raises, since it may mark rows as deleted.
             create: A measure, with which the graph is created if there is none of its name. It gets the ids, weights,
                 decimals and directions that the edges need, and standard error is told which.
+            objective: What the weights are, whatever their name. It must be the graph's, and `create` gives it to a new
+                matching. Shortest paths have `min_cost`.
+            one_way: For a directed graph, the column that is true for a one-way edge, and false for a two-way one.
+            reverse_weight: For a directed graph, the column with the weight from `dst` back to `src`. A negative weight
+                then stands for no edge that way.
+            verbatim_ids: Lets names that look the same be two vertices, and `Total` be one.
+            matrix: Whether `edges` is a dense matrix, with a row for each left vertex. That is assumed of a NumPy array
+                with at least four rows, and at least as many columns.
         """
-        rows = read_edges("insert", edges, src, dst, weight, repeats, ignore)
+        if matrix or is_surely_matrix(edges):
+            if any([src, dst, weight is not None, repeats, ignore, one_way, reverse_weight]):
+                raise ValueError("a matrix has no columns to choose among")
+            rows = read_matrix(edges, verbatim_ids)
+        else:
+            rows = read_edges("insert", edges, src, dst, weight, repeats, ignore, one_way, reverse_weight, verbatim_ids)
+        rows = replace(rows, objective=objective, may_have_twins=verbatim_ids)
         return self._insert(graph, rows, create, is_network(edges))
 
     def _insert(self, graph: Graph, rows: Rows, create: str | None, is_of_network: bool) -> Receipt:
@@ -266,9 +287,18 @@ class Client:
                 raise
         return self._send_rows(graph, rows)
 
-    def delete(self, graph: Graph, edges: Edges, *, src: str | None = None, dst: str | None = None) -> Receipt:
+    def delete(
+        self,
+        graph: Graph,
+        edges: Edges,
+        *,
+        src: str | None = None,
+        dst: str | None = None,
+        ignore: Ignored = False,
+        one_way: str | None = None,
+    ) -> Receipt:
         """Removes edges, which are given as for `insert`."""
-        return self._send_rows(graph, read_edges("delete", edges, src, dst))
+        return self._send_rows(graph, read_edges("delete", edges, src, dst, ignore=ignore, one_way=one_way))
 
     def delete_vertices(
         self, kind: Literal["left", "right", "routes"], vertices: Iterable[Vertex], *, graph: Graph | None = None
@@ -612,7 +642,11 @@ class Client:
                     state.update(self._state(graph))
             return Definition._of(state)
 
-        updates, are_callers_rows = edge_updates(rows, definition)
+        def has_claims() -> bool:
+            with self._producer.owing(partial(self._send_rows, graph, rows)):
+                return self.matching(graph=graph).claimed > 0
+
+        updates, are_callers_rows = edge_updates(rows, definition, has_claims)
         return self._producer.send(graph, updates, state.get("id"), are_callers_rows=are_callers_rows)
 
     def _read(

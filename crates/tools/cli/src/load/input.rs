@@ -32,6 +32,10 @@ pub trait Table {
     fn may_be_matrix(&self) -> bool {
         false
     }
+    /// Whether it is read as a matrix, in which a cell without a weight stands for no edge.
+    fn is_matrix(&self) -> bool {
+        false
+    }
     /// Whether its header would pass for a row of texts, since no name says what a column holds.
     fn may_lack_header(&self) -> bool {
         false
@@ -138,7 +142,10 @@ impl fmt::Display for Field<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Missing => write!(f, "missing"),
-            Self::Text(text) => write!(f, "`{}`", text[..text.len().min(QUOTE_BYTES_MAX)].escape_ascii()),
+            Self::Text(text) => match str::from_utf8(text).ok().filter(|text| !text.is_ascii()) {
+                Some(text) => write!(f, "`{}`", text[..text.floor_char_boundary(QUOTE_BYTES_MAX)].escape_debug()),
+                None => write!(f, "`{}`", text[..text.len().min(QUOTE_BYTES_MAX)].escape_ascii()),
+            },
             Self::Integer(integer) => write!(f, "{integer}"),
             Self::Decimal(number) => write!(f, "`{number}`"),
             Self::Real(real) => write!(f, "{real:?}"),

@@ -6,10 +6,13 @@ use roundhouse_model::{Fields, Rules, Shape};
 
 use super::ids::{is_word, name_in};
 use super::input::{Field, Heading, Table};
-use super::names::{Seen, op_spelt};
-use super::numbers::{DecimalMark, Padding, weight, whole};
+use super::names::{Seen, is_total, op_spelt};
+use super::numbers::{DecimalMark, Padding, is_worthless, weight, whole};
+use super::report::StartOver;
+use super::ways;
 
 /// The positions of the chosen columns, from 0.
+#[derive(Clone)]
 pub struct Layout {
     pub shape: Shape,
     pub decimals: Option<u8>,
@@ -22,13 +25,15 @@ pub struct Layout {
     pub src: usize,
     pub dst: Option<usize>,
     pub weight: Option<usize>,
+    pub reverse_weight: Option<usize>,
+    pub one_way: Option<usize>,
     pub capacity: Option<usize>,
     pub owner: Option<usize>,
     pub ttl_ms: Option<usize>,
     pub until_ms: Option<usize>,
     /// Columns without a name or a first value, as a delimiter at the end of each line makes.
     pub padding: Vec<usize>,
-    /// Notes, and columns with unknown names, that are passed over unasked.
+    /// Notes and details, which are passed over unasked, but watched.
     pub unknown: Vec<usize>,
 }
 
@@ -48,6 +53,15 @@ impl Layout {
         bail!("{place}: {name} marks the row as deleted: leave such rows out, or add --ignore {}", at + 1)
     }
 
+    /// The `fault` of the current row, and what to do if that is one of totals.
+    pub fn with_remedy(&self, fault: anyhow::Error, table: &dyn Table) -> anyhow::Error {
+        let says_total = |at| matches!(table.field(at), Some(Field::Text(text)) if is_total(text));
+        match (0..table.heading().width()).any(says_total) && !fault.is::<StartOver>() {
+            true => anyhow!("it looks like a row of totals: remove it, or add --skip-bad-rows. As an edge, {fault:#}"),
+            false => fault,
+        }
+    }
+
     pub fn rules(&self) -> Rules {
         Rules {
             shape: self.shape,
@@ -60,6 +74,7 @@ impl Layout {
     pub fn columns(&self) -> impl Iterator<Item = usize> {
         [self.op, Some(self.src), self.dst, self.weight, self.capacity, self.owner, self.ttl_ms, self.until_ms]
             .into_iter()
+            .chain([self.reverse_weight, self.one_way])
             .flatten()
     }
 
@@ -67,8 +82,8 @@ impl Layout {
     pub fn describe(&self, heading: &Heading, graph: Graph) -> String {
         let (kind, [src, dst]) = match self.shape {
             Shape::Bipartite => ("a matching without weights", ["left", "right"]),
-            _ if self.unmatched_cost.is_some() => ("a matching with costs", ["left", "right"]),
-            Shape::WeightedBipartite => ("a matching with weights", ["left", "right"]),
+            _ if self.unmatched_cost.is_some() => ("a matching of the least cost", ["left", "right"]),
+            Shape::WeightedBipartite => ("a matching of the greatest weight", ["left", "right"]),
             Shape::Undirected => ("an undirected graph with weights", ["one end", "the other"]),
             Shape::Directed => ("a directed graph with weights", ["the start", "the end"]),
         };
@@ -82,6 +97,8 @@ impl Layout {
             (Some(self.src), src),
             (self.dst, dst),
             (self.weight, if self.unmatched_cost.is_some() { "the cost" } else { "the weight" }),
+            (self.reverse_weight, "the weight of the way back"),
+            (self.one_way, "whether it is one-way"),
             (self.capacity, "the capacity"),
             (self.owner, "the owner"),
             (self.ttl_ms, "the duration"),
@@ -109,6 +126,7 @@ impl Layout {
     }
 
     /// The update in the table's current row, if the cluster would take it. A self-loop is on no shortest path, and has none.
+    /// An insert has the weight 0 if its row stands for no edge.
     pub fn update(
         &self,
         table: &dyn Table,
@@ -116,6 +134,7 @@ impl Layout {
         sides: &mut [Padding; 2],
     ) -> Result<Option<NamedUpdate>> {
         table.check_width()?;
+        ways::of_row(self, table)?;
         if let Some(column) = self.padding.iter().find(|&&at| !matches!(table.field(at), None | Some(Field::Missing))) {
             bail!(
                 "column {at} is not empty, as in the first row: if it does not matter, add --ignore {at}",
@@ -172,11 +191,21 @@ impl Layout {
         if self.decimals.is_some() {
             self.mark.check(written)?;
         }
+        let is_no_edge = op == Op::Insert
+            && self.op.is_none()
+            && self.shape == Shape::WeightedBipartite
+            && written.map_or(table.is_matrix(), |field| is_worthless(self.rules(), field));
         let weight = match op {
+            _ if is_no_edge => None,
             Op::Insert => weight(self.rules(), written, has_decimal_point || self.mark.is_point_in(written))?,
             _ => number("weight", weight_column)?,
         };
-        if op == Op::Insert && written.is_none() && self.weight.is_some() && self.shape != Shape::Bipartite {
+        if op == Op::Insert
+            && written.is_none()
+            && !is_no_edge
+            && self.weight.is_some()
+            && self.shape != Shape::Bipartite
+        {
             // In the API's lines, `insert,1,2` has the weight 1.
             ensure!(matches!(table.heading(), Heading::Updates) && field(self.weight).is_none(), "weight is missing");
         }
@@ -191,7 +220,10 @@ impl Layout {
             }
             _ => self.shape.update_of(op, src, Fields { dst, weight, capacity, owner, ttl_ms, until_ms }),
         };
-        let update = update.map_err(|fault| anyhow!(fault))?;
+        let mut update = update.map_err(|fault| anyhow!(fault))?;
+        if is_no_edge {
+            update.weight = 0;
+        }
         Ok(Some(names.map_or(update.into(), |[src, dst]| NamedUpdate::new(update, &src, &dst))))
     }
 }
