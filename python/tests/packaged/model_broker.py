@@ -21,7 +21,7 @@ from typing import Any
 from services import Kafka
 
 _OUT_OF_RANGE, _UNKNOWN_TOPIC, _UNSUPPORTED_VERSION, _FENCED, _CONCURRENT_TRANSACTIONS = 1, 3, 35, 47, 51
-_NOT_LEADER = 6
+_NOT_LEADER, _GROUP_DENIED = 6, 30
 _PRODUCE, _FETCH, _VERSIONS, _END_TRANSACTION, _PRODUCER_ID = 0, 1, 18, 26, 1
 _TRANSACTIONAL, _CONTROL = 16, 32
 
@@ -102,6 +102,8 @@ class ModelBroker(Kafka):
         """While it is set, requests to append wait, and are counted."""
         self.committed_look_count = 0
         """How often a consumer with `read_committed` has asked for records or offsets."""
+        self.denies_groups = False
+        """Whether clients lack the right to describe any consumer group."""
         self._epoch, self._is_ending = -1, False
         serve = self._serve
 
@@ -145,7 +147,7 @@ class ModelBroker(Kafka):
             _FETCH: (4, self._fetch),
             2: (2, self._list_offsets),
             3: (4, self._metadata),
-            10: (1, lambda _: _pack("ih", 0, 0) + _text(None) + self._node()),
+            10: (1, self._find_coordinator),
             22: (0, self._init_producer),
             24: (0, self._add_partitions),
             _END_TRANSACTION: (0, self._end_transaction),
@@ -169,6 +171,11 @@ class ModelBroker(Kafka):
 
     def _node(self) -> bytes:
         return _pack("i", 1) + _text("127.0.0.1") + _pack("i", self.port)
+
+    def _find_coordinator(self, request: _Request) -> bytes:
+        request.text()
+        is_of_group = request.get("b") == (0,)
+        return _pack("ih", 0, _GROUP_DENIED * (is_of_group and self.denies_groups)) + _text(None) + self._node()
 
     def _each(self, request: _Request, answer: Callable[[Partition], bytes]) -> bytes:
         """Goes through a request's topics and their partitions."""

@@ -91,12 +91,15 @@ def openssl(postgres: Postgres, *commands: str) -> None:
         subprocess.run(["openssl", *command.split()], cwd=postgres.folder, check=True, capture_output=True)
 
 
+@pytest.mark.parametrize("version", ["TLSv1.2", "TLSv1.3"])
+@pytest.mark.parametrize("key", ["rsa:2048", "ec -pkeyopt ec_paramgen_curve:P-384"])
 def test_a_login_is_bound_to_a_certificate_as_the_manual_of_postgres_makes_it(
-    cluster: Cluster, postgres: Postgres, connect: Connect
+    cluster: Cluster, postgres: Postgres, connect: Connect, version: str, key: str
 ) -> None:
+    postgres.administer(f"ALTER SYSTEM SET ssl_max_protocol_version = '{version}'")
     openssl(
         postgres,
-        "req -new -nodes -out server.csr -keyout server.key -subj /CN=localhost",
+        f"req -new -nodes -out server.csr -keyout server.key -subj /CN=localhost -newkey {key}",
         "x509 -req -in server.csr -sha384 -CA ca.pem -CAkey ca.key -out server.crt",
     )
     shutil.chown(postgres.folder / "server.key", postgres.folder.owner())

@@ -6,8 +6,9 @@
 use std::collections::HashMap;
 use std::io::{Read, Write};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use anyhow::{Context, Error, Result, anyhow, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
@@ -23,6 +24,7 @@ use roundhouse_model::{Rules, Shape, Update};
 use roundhouse_protocol::GraphEntry;
 use serde::{Deserialize, Serialize};
 use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::sleep;
 
 use crate::turn::{Lost, in_turn};
 
@@ -39,6 +41,8 @@ const PART_BYTES_MAX: u64 = 1 << 20;
 pub(crate) const PARTS_AT_ONCE: usize = 16;
 /// Over twice what the most graphs take, with the longest names. Parsing may take a dozen times as much memory.
 const MANIFEST_BYTES_MAX: u64 = 256 << 10;
+/// The pause before a manifest is written again doubles from the first of these until it passes the second.
+const CONFLICT_PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(10)];
 
 /// What a backup holds. It is written last, so a backup that has one is whole.
 #[derive(Debug, Serialize, Deserialize)]
@@ -234,11 +238,15 @@ impl Archive {
     ///
     /// If it answers so for one that is there, [`Self::begin`] names the parts apart, and the manifest is not written over.
     pub(crate) async fn is_taken(&self) -> Result<bool> {
+        Ok(self.seen_manifest().await?.is_some())
+    }
+
+    async fn seen_manifest(&self) -> Result<Option<Manifest>> {
         match self.manifest().await {
             Err(error) if matches!(error.downcast_ref(), Some(object_store::Error::PermissionDenied { .. })) => {
-                Ok(false)
+                Ok(None)
             }
-            found => Ok(found?.is_some()),
+            found => found,
         }
     }
 
@@ -258,7 +266,12 @@ impl Archive {
             is_first = false;
         }
         let archive = Self { run: (!is_first).then_some(run as u32), ..self.clone() };
-        let draft = Draft { archive, part_counts: Mutex::default(), unguarded_run: (!heeds_conditions).then_some(run) };
+        let draft = Draft {
+            archive,
+            part_counts: Mutex::default(),
+            unguarded_run: (!heeds_conditions).then_some(run),
+            refuses_conditions: again.is_err() && !heeds_conditions,
+        };
         // Only now: the last to have made that file removes it once its manifest is there.
         if self.is_taken().await? { Err(draft.abandon(anyhow!(TAKEN)).await) } else { Ok(draft) }
     }
@@ -276,13 +289,25 @@ impl Archive {
         self.store.put_opts(&path, bytes.into(), PutMode::Create.into()).await.map(drop)
     }
 
-    async fn put_manifest(&self, bytes: Vec<u8>) -> Result<()> {
-        // The failure may be of a repeat of this very write, or of a store that knows no conditions.
-        if self.put_new(MANIFEST, bytes.clone()).await.is_err() {
-            match self.manifest().await? {
-                None => drop(self.store.put(&self.path(MANIFEST), bytes.into()).await?),
-                Some(found) => ensure!(serde_json::to_vec_pretty(&found)? == bytes, Lost(TAKEN.into())),
+    /// It leaves the condition out only for a store that `refuses_conditions`, and does so again.
+    async fn put_manifest(&self, bytes: Vec<u8>, refuses_conditions: bool) -> Result<()> {
+        let [mut pause, pause_max] = CONFLICT_PAUSES;
+        while let Err(error) = self.put_new(MANIFEST, bytes.clone()).await {
+            // The failure may be of a repeat of this very write.
+            if let Some(found) = self.seen_manifest().await? {
+                ensure!(serde_json::to_vec_pretty(&found)? == bytes, Lost(TAKEN.into()));
+                break;
             }
+            match error {
+                // S3 says so, with 409, while another write of the file is under way. That one may still fail.
+                object_store::Error::AlreadyExists { .. } if pause <= pause_max => sleep(pause).await,
+                object_store::Error::AlreadyExists { .. } => bail!("another backup is ending there at the same time"),
+                _ if refuses_conditions => {
+                    return Ok(self.store.put(&self.path(MANIFEST), bytes.into()).await.map(drop)?);
+                }
+                _ => return Err(error.into()),
+            }
+            pause *= 2;
         }
         Ok(())
     }
@@ -349,6 +374,8 @@ pub(crate) struct Draft {
     part_counts: Mutex<HashMap<Series, u64>>,
     /// Its random number, if the store may let one manifest be written over another.
     unguarded_run: Option<u64>,
+    /// Whether the store has failed a write with a condition, and not for that condition.
+    refuses_conditions: bool,
 }
 
 impl Draft {
@@ -373,7 +400,7 @@ impl Draft {
         let format = FORMATS[if needs_third { 2 } else { usize::from(run.is_some()) }];
         let manifest = Manifest { format, run, batch, is_unordered: true, has_layouts, graphs };
         let bytes = serde_json::to_vec_pretty(&manifest)?;
-        let writing = archive.put_manifest(bytes);
+        let writing = archive.put_manifest(bytes, self.refuses_conditions);
         let written = match self.unguarded_run {
             Some(run) => in_turn(&*archive.store, &archive.prefix, run, writing).await,
             None => writing.await,

@@ -99,7 +99,7 @@ impl BrokerFlags {
         let consumer = self.consumer(&[("enable.partition.eof", "true"), isolation])?;
         consumer.assign(&list)?;
         while !unfinished.is_empty() {
-            let finished = match consumer.poll(3 * TIMEOUT).with_context(|| format!("cannot read {}", self.topic))? {
+            let finished = match poll(&consumer, 3 * TIMEOUT).with_context(|| format!("cannot read {}", self.topic))? {
                 Ok(record) if !unfinished.contains(&record.partition()) || take(&record)? => continue,
                 Ok(record) => record.partition(),
                 Err(KafkaError::PartitionEOF(partition)) => partition,
@@ -195,6 +195,32 @@ impl BrokerFlags {
             Some((name.to_lowercase().replace('_', "."), value.into_string().ok()?))
         }));
         Ok(settings)
+    }
+}
+
+/// Whether the library goes on reading after it has reported this.
+///
+/// It reports each broker that it cannot reach, needed or not. It also looks for its group's coordinator, which it never needs.
+pub fn is_harmless(error: &KafkaError) -> bool {
+    use RDKafkaErrorCode::{
+        AllBrokersDown, BrokerTransportFailure, GroupAuthorizationFailed, OperationTimedOut, Resolve,
+    };
+    matches!(
+        error,
+        KafkaError::MessageConsumption(
+            AllBrokersDown | BrokerTransportFailure | GroupAuthorizationFailed | OperationTimedOut | Resolve
+        )
+    )
+}
+
+/// The next record or error that comes within `patience`, of those that are not [harmless](is_harmless).
+pub fn poll(consumer: &Consumer, patience: Duration) -> Option<KafkaResult<BorrowedMessage<'_>>> {
+    let deadline = Instant::now() + patience;
+    loop {
+        match consumer.poll(deadline.saturating_duration_since(Instant::now())) {
+            Some(Err(error)) if is_harmless(&error) => {}
+            polled => return polled,
+        }
     }
 }
 
@@ -305,8 +331,8 @@ impl ClientContext for Listener {
     fn log(&self, _: RDKafkaLogLevel, _: &str, _: &str) {}
 
     fn error(&self, error: KafkaError, reason: &str) {
-        use RDKafkaErrorCode::{AllBrokersDown, PartitionEOF};
-        if !matches!(error.rdkafka_error_code(), Some(AllBrokersDown | PartitionEOF)) {
+        use RDKafkaErrorCode::{AllBrokersDown, GroupAuthorizationFailed, PartitionEOF};
+        if !matches!(error.rdkafka_error_code(), Some(AllBrokersDown | GroupAuthorizationFailed | PartitionEOF)) {
             // What follows in brackets is a timing, which differs each time.
             let reason = reason.split(" (after ").next().unwrap_or_default();
             let earlier = self.trouble.lock().expect("nobody panics with it").replace(reason.into());

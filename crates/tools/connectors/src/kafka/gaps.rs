@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use rdkafka::consumer::Consumer as _;
 use rdkafka::{Message, Offset, TopicPartitionList};
 
-use super::brokers::{BrokerFlags, Consumer, TIMEOUT, UNCOMMITTED, positions};
+use super::brokers::{BrokerFlags, Consumer, TIMEOUT, UNCOMMITTED, poll, positions};
 use super::witness::Probe;
 
 const BATCH_BY_BATCH: &[(&str, &str)] =
@@ -65,7 +65,7 @@ fn walk(consumer: &Consumer, topic: &str, partition: usize, gap: Range<i64>) -> 
         let deadline = Instant::now() + TIMEOUT;
         let met = loop {
             // A poll that waits would go on to the next batch.
-            if let Some(record) = consumer.poll(Duration::ZERO).transpose()? {
+            if let Some(record) = poll(consumer, Duration::ZERO).transpose()? {
                 filling = Filling::Records;
                 break record.offset();
             }

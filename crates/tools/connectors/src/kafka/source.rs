@@ -23,7 +23,7 @@ use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::timeout;
 
 use super::brokers::{
-    BrokerFlags, COMMITTED, Consumer, first_contact, partition_count, partitions_at, positions, watermarks,
+    BrokerFlags, COMMITTED, Consumer, first_contact, is_harmless, partition_count, partitions_at, positions, watermarks,
 };
 use super::expiries::{Due, Expiries};
 use super::guard::{Guard, Reach, UNSOUND_KEYS, recall_table};
@@ -675,9 +675,9 @@ fn lacks_next(topic: &str) -> String {
 
 /// Lets the library deal with a lost connection. Any other error ends the session.
 fn outlast(error: &KafkaError, topic: &str) -> Result<()> {
-    use RDKafkaErrorCode::{AllBrokersDown, AutoOffsetReset, BrokerTransportFailure, OffsetOutOfRange};
+    use RDKafkaErrorCode::{AutoOffsetReset, OffsetOutOfRange};
     match error.rdkafka_error_code() {
-        Some(AllBrokersDown | BrokerTransportFailure) => Ok(()),
+        _ if is_harmless(error) => Ok(()),
         Some(AutoOffsetReset | OffsetOutOfRange) => lost!("{}", lacks_next(topic)),
         _ => Err(error.clone().into()),
     }

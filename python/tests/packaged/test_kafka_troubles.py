@@ -1,0 +1,53 @@
+"""The connectors from and to Kafka go on through troubles that do not keep them from their topic."""
+
+from collections.abc import Callable
+
+import pytest
+from conftest import Cluster, eventually
+from model_broker import ModelBroker
+from services import Connect, Connector, free_port
+from services import connect as connect
+from test_kafka_model import broker as broker
+from test_kafka_model import pairs
+
+from roundhouse import Client
+
+STARTS = 6
+"""The library may try the live broker first, so one start would not show much."""
+
+
+@pytest.fixture(params=["no right to a group", "a dead broker"])
+def brokers(request: pytest.FixtureRequest, broker: ModelBroker) -> str:
+    broker.denies_groups = request.param == "no right to a group"
+    dead = [] if broker.denies_groups else [f"127.0.0.1:{free_port()}" for _ in range(4)]
+    return ",".join([*dead, broker.address])
+
+
+def assert_it_gets_there_at_once(connector: Connector, is_there: Callable[[], bool]) -> None:
+    def has_failed() -> bool:
+        return not connector.is_running or bool(connector.metric("retries_total"))
+
+    eventually("its work", lambda: is_there() or has_failed())
+    assert not has_failed() and "authorization" not in connector.output
+    connector.kill()
+
+
+def test_from_kafka_reads(cluster: Cluster, broker: ModelBroker, brokers: str, connect: Connect) -> None:
+    broker.create("offers")
+    for count in range(1, STARTS + 1):
+        # A transaction's marker leaves a gap, which is read by a consumer of its own.
+        broker.write("offers", [(None, f"insert,{count},40")])
+        broker.topics["offers"][0].open_from = broker.topics["offers"][0].end
+        broker.write_markers()
+        connector = connect(cluster, "from-kafka", "--brokers", brokers, "--topic", "offers", "--format", "csv")
+        assert_it_gets_there_at_once(connector, lambda: cluster.saved_updates() == count)  # noqa: B023
+
+
+def test_to_kafka_writes(cluster: Cluster, client: Client, broker: ModelBroker, brokers: str, connect: Connect) -> None:
+    broker.create("pairs")
+    for load in range(STARTS):
+        client.matching(after=client.insert("compat", [(load, load)]))
+        connector = connect(cluster, "to-kafka", "--brokers", brokers, "--topic", "pairs")
+        assert_it_gets_there_at_once(connector, lambda: bool(connector.metric("batch")))  # noqa: B023
+    broker.denies_groups = False
+    assert pairs(broker) == {load: load for load in range(STARTS)}
