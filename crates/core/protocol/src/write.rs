@@ -52,7 +52,7 @@ pub struct Request {
     /// The life in which the graph had the name that the client gave. In any other, the request is refused.
     #[serde(with = "Since::<16>")]
     pub life: Life,
-    /// Whether its client's token is less than the admin's, so that it gets no room that is kept for restores.
+    /// Whether it gets no room that is kept for restores, as its client is no admin or has not asked for that.
     #[serde(with = "Since::<16>")]
     pub is_restricted: bool,
 }
@@ -146,7 +146,7 @@ pub enum Ticket {
     Lent(u64),
 }
 
-/// A producer whose name begins so asks for the room that is kept for restores. Only the admin's token gets it.
+/// A producer whose name begins so may be a restore's. It gets the room that is kept for those unless it is [restricted](Request::is_restricted).
 pub const RESTORE_PREFIX: &str = "restore.";
 
 /// Which of a producer's requests this is.

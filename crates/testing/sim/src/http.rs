@@ -11,7 +11,7 @@ use tower::ServiceExt;
 use crate::{Answer, Ask, Content, Receipt, Record, Vertex, What, When};
 
 const WAIT_MS: u32 = 700;
-const TICKET: &str = "roundhouse-ticket";
+pub(crate) const TICKET: &str = "roundhouse-ticket";
 
 pub(crate) fn request(ask: Ask, record: &Record) -> Request<Body> {
     let request = match ask {
@@ -129,12 +129,13 @@ pub(crate) async fn call_plain(
     routes: Router,
     method: Method,
     url: String,
-    ticket: Option<String>,
+    headers: Vec<(&'static str, String)>,
     body: String,
 ) -> WholeReply {
     let kind = if body.starts_with('{') { "application/json" } else { "text/csv" };
     let request = Request::builder().method(method).uri(url).header("content-type", kind);
-    let request = ticket.into_iter().fold(request, |request, it| request.header(TICKET, it)).body(Body::from(body));
+    let request =
+        headers.into_iter().fold(request, |request, (name, value)| request.header(name, value)).body(Body::from(body));
     let Ok(response) = routes.oneshot(request.expect("the request is well formed")).await;
     let (head, body) = response.into_parts();
     Some((head.status.as_u16(), head.headers, String::from_utf8(to_bytes(body, usize::MAX).await.ok()?.into()).ok()?))

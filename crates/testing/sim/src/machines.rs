@@ -32,6 +32,8 @@ pub struct Machines {
     pub(crate) slowness_ms: u64,
     /// What the nodes' betweenness may spend.
     effort: Effort,
+    /// Whether plain requests say that they are a restore's.
+    pub says_restore: bool,
     routes: BTreeMap<NodeId, Router>,
     sequencers: BTreeMap<NodeId, Sequencer>,
     departures: BTreeMap<NodeId, Departure>,
@@ -56,6 +58,7 @@ impl Machines {
             kinds: None,
             slowness_ms: 1,
             effort,
+            says_restore: false,
             routes: BTreeMap::new(),
             sequencers: BTreeMap::new(),
             departures: BTreeMap::new(),
@@ -225,7 +228,9 @@ impl Machines {
         body: String,
     ) -> Option<Task<Reply>> {
         let call = |_| {
-            let reply = http::call_plain(self.routes[&gateway].clone(), method, url.into(), ticket, body);
+            let restore = self.says_restore.then(|| ("roundhouse-restore", "true".into()));
+            let headers = Vec::from_iter(ticket.map(|it| (http::TICKET, it)).into_iter().chain(restore));
+            let reply = http::call_plain(self.routes[&gateway].clone(), method, url.into(), headers, body);
             async { http::abridged(reply.await) }
         };
         self.world.is_up(gateway).then(|| self.world.spawn(gateway, call))
@@ -233,7 +238,8 @@ impl Machines {
 
     /// The same for a read whose headers matter.
     pub fn read_whole(&self, gateway: NodeId, url: &str) -> Option<Task<http::WholeReply>> {
-        let call = |_| http::call_plain(self.routes[&gateway].clone(), Method::GET, url.into(), None, String::new());
+        let call =
+            |_| http::call_plain(self.routes[&gateway].clone(), Method::GET, url.into(), Vec::new(), String::new());
         self.world.is_up(gateway).then(|| self.world.spawn(gateway, call))
     }
 

@@ -140,6 +140,8 @@ pub struct Producer {
     sending: Sending,
     /// A name, and the id of the only graph that its updates may go to.
     kept_to: Option<(Graph, u64)>,
+    /// What each of its requests has besides.
+    headers: &'static [(&'static str, &'static str)],
 }
 
 impl<I: VertexId> Client<I> {
@@ -177,6 +179,7 @@ impl Producer {
             early,
             sending,
             kept_to: None,
+            headers: &[],
         }
     }
 
@@ -190,6 +193,12 @@ impl Producer {
     #[must_use]
     pub fn taking_over(self) -> Self {
         Self { taken_over: Some(BTreeSet::new()), ..self }
+    }
+
+    /// The same producer, for a restore. With the admin's token and a name that begins with `restore.`, it may pass a quota.
+    #[must_use]
+    pub fn restoring(self) -> Self {
+        Self { headers: &[("roundhouse-restore", "true")], ..self }
     }
 
     /// The same producer, whose next request repeats one that an earlier run has left in doubt, with that run's [`Self::sent_at`].
@@ -288,6 +297,7 @@ impl Producer {
             floor: self.floor,
             last_batch: self.last_batch,
             kept_to: self.kept_to,
+            headers: self.headers,
             ..Self::new(self.client.clone(), self.name.clone(), next_seq)
         }
     }
@@ -384,7 +394,8 @@ impl Producer {
         let numbered = Some((self.next_seq, *self.sent_at.get_or_insert_with(Moment::now)));
         // Under a new name, no gap in `seq` can show that the last request was lost.
         let after = self.last_batch.filter(|_| self.next_seq == 1);
-        let call = Call { numbered, after, shows_bookmark: true, ..Call::post(target, body, repeat) };
+        let call =
+            Call { numbered, after, headers: self.headers, shows_bookmark: true, ..Call::post(target, body, repeat) };
         let read = |mut response: reqwest::Response| async move {
             Ok((std::mem::take(response.headers_mut()), response.bytes().await?))
         };

@@ -369,10 +369,11 @@ async fn only_the_admins_restore_passes_a_quota() {
     site.client(Some(site.token("admin"))).set_quota(Graph::Compat, Some(1 << 20)).await.unwrap();
     let url = format!("https://{}/v1/graphs/compat/updates?producer=restore.x&seq=1", site.gateway());
     let lines = String::from_iter((0..40_000).map(|id| format!("insert,{id},{id}\n")));
-    for (token, expected) in
-        [(writer, 507), (limited_admin, 507), (site.token("write"), 507), (site.token("admin"), 200)]
-    {
-        let request = || http.post(&url).bearer_auth(&token).header("content-type", "text/csv").body(lines.clone());
+    let refused = [writer, limited_admin, site.token("write")].map(|token| (token, true, 507));
+    let of_admin = [(site.token("admin"), false, 507), (site.token("admin"), true, 200)];
+    for (token, says_restore, expected) in refused.into_iter().chain(of_admin) {
+        let plain = || http.post(&url).bearer_auth(&token).header("content-type", "text/csv").body(lines.clone());
+        let request = || if says_restore { plain().header("roundhouse-restore", "true") } else { plain() };
         let mut status = 503;
         while status == 503 {
             status = request().send().await.unwrap().status().as_u16();

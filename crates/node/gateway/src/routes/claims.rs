@@ -22,7 +22,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 use utoipa::ToSchema;
 
-use super::extract::{GraphName, OfMeasure, Params, Restricted, Segment, Shown};
+use super::extract::{GraphName, OfMeasure, Ordinary, Params, Segment, Shown};
 use super::fingerprints::stamp;
 use super::graphs::LOG_TIMEOUT;
 use super::partners::first_entry;
@@ -419,7 +419,7 @@ pub(super) async fn import(
     Params(sender): Params<Sender>,
     Shown(ticket): Shown,
     format: Declared,
-    Restricted(is_restricted): Restricted,
+    Ordinary(is_restricted): Ordinary,
     body: Body,
 ) -> Result<Json<Receipt>, Error> {
     let sender = sender.checked()?;

@@ -7,7 +7,7 @@ use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::Method;
 use axum::http::request::Parts;
 use percent_encoding::percent_decode_str;
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, FormatVersion};
 use roundhouse_protocol::Ticket;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -192,6 +192,24 @@ impl<S: Sync> FromRequestParts<S> for Restricted {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Error> {
         Ok(Self(parts.extensions.get::<roundhouse_keys::Grant>().is_some_and(|grant| !grant.is_unrestricted())))
+    }
+}
+
+/// Whether a write gets none of the room that is kept for restores. A producer's name alone might ask for that by chance.
+pub(super) struct Ordinary(pub bool);
+
+impl FromRequestParts<Arc<Gateway>> for Ordinary {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Error> {
+        let Restricted(is_restricted) = Restricted::from_request_parts(parts, gateway).await?;
+        let says_restore = match parts.headers.get("roundhouse-restore").map(|value| value.as_bytes()) {
+            Some(b"true") => true,
+            Some(_) => return Err(Error::bad_request("Roundhouse-Restore is true, or is left out")),
+            // Until the last node is upgraded, the name is enough, as it is at the old gateways.
+            None => gateway.writer.format() < FormatVersion(17),
+        };
+        Ok(Self(is_restricted || !says_restore))
     }
 }
 

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{GraphName, Meant, Params, Restricted, Segment, Shown};
+use super::extract::{GraphName, Meant, Ordinary, Params, Segment, Shown};
 use super::sources::Step;
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graph;
@@ -126,7 +126,7 @@ pub(super) async fn post_updates(
     Params(step): Params<Step>,
     Shown(ticket): Shown,
     Declared(format): Declared,
-    Restricted(is_restricted): Restricted,
+    Ordinary(is_restricted): Ordinary,
     body: Body,
 ) -> Result<Json<Receipt>, Error> {
     let (sender, source) = (sender.checked()?, step.checked()?);

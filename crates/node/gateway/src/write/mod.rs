@@ -55,7 +55,7 @@ pub(crate) struct Marks {
     /// The step that its source takes.
     pub source: Option<SourceStep>,
     pub ticket: Option<Ticket>,
-    /// Whether its token is less than the admin's.
+    /// Whether it gets none of the room that is kept for restores.
     pub is_restricted: bool,
 }
 
@@ -199,6 +199,11 @@ impl Writer {
             }
         }
         self.log.ask_once(submit, deadline - Instant::now()).await
+    }
+
+    /// The format that the cluster runs in.
+    pub fn format(&self) -> FormatVersion {
+        self.host.format()
     }
 
     /// Has the log save a request that is packed already.

@@ -56,6 +56,12 @@ impl Story {
         story
     }
 
+    /// From now on it writes as a restore does.
+    fn restoring(mut self) -> Self {
+        self.sim.machines.says_restore = true;
+        Self { producer: "restore.story", seq: 1, ..self }
+    }
+
     /// Asks until the answer is not one that says to ask again.
     fn insist(&mut self, method: Method, path: &str, body: &str) -> (u16, Value) {
         let deadline = self.sim.machines.world.now() + PATIENCE;

@@ -14,6 +14,7 @@ impl Story {
     /// A cluster without graphs, to which `producer` writes.
     fn bare(cluster: &Cluster, producer: &'static str) -> Self {
         let mut story = Self { producer, ..Self::new(cluster, 1, "matching") };
+        story.sim.machines.says_restore = producer.starts_with("restore.");
         assert_eq!(story.insist(Method::DELETE, "graphs/g", "").0, 200);
         story
     }

@@ -136,8 +136,7 @@ fn a_restore_gets_another_hash_if_its_hubs_meet_in_an_equal_cluster() {
     let count = source.fill(hubs) / 5 * 4;
     // Most other seeds put two of those hubs together.
     for seed in 2..=4 {
-        let mut target = Story::new(&small(3, seed), seed, "matching");
-        target.producer = "restore.story";
+        let mut target = Story::new(&small(3, seed), seed, "matching").restoring();
         let edges = source.edges.iter().map(|(&ends, &weight)| (ends, weight));
         assert_eq!(target.fill(edges.take(count)), count, "the hubs do not fit an equal cluster with the seed {seed}");
     }
@@ -152,7 +151,7 @@ fn a_restore_gets_another_hash_even_if_its_hubs_are_so_small_that_it_gains_littl
     // Another graph leaves it 2% more than it had.
     let other = Placing { memory_bytes: 3 * 4 * MIB - placing.memory_bytes / 100 * 102, ..placing };
     for seed in 2..=4 {
-        let mut target = Story { producer: "restore.story", ..Story::new(&small(3, seed), seed, "matching") };
+        let mut target = Story::new(&small(3, seed), seed, "matching").restoring();
         let body = json!({ "measure": "matching", "placing": other }).to_string();
         assert_eq!(target.insist(axum::http::Method::PUT, "graphs/other", &body).0, 201);
         let (mut unsent, mut count_max) = (&edges[..], 1000);
@@ -224,7 +223,7 @@ fn restore_full_clusters(is_laid_out: bool, keeps_spare_room: bool) {
                 fits
             });
         }
-        let mut target = Story { producer: "restore.story", ..start(2) };
+        let mut target = start(2).restoring();
         let placings = source.placings();
         // Both clusters have the graph `g` already, but the source may have moved it.
         if is_laid_out {

@@ -130,10 +130,18 @@ fn a_cluster_that_was_filled_without_spare_room_keeps_everything_and_warns_until
 }
 
 #[test]
+fn a_producers_name_gives_it_no_room() {
+    let mut story = Story::new(&small(3), 1, "matching");
+    story.producer = "restore.x";
+    story.fill_up();
+    assert!(!story.is_warned());
+}
+
+#[test]
 fn a_restore_may_take_the_spare_room_and_is_warned_of() {
     let mut story = Story::new(&small(3), 1, "matching");
     let sparing = story.fill_up();
-    (story.producer, story.seq) = (roundhouse_protocol::RESTORE_PREFIX, 1);
+    let mut story = story.restoring();
     assert!(story.fill_up() > sparing * 5 / 4 && story.is_warned());
 }
 
