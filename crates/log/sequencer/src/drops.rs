@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::TryFutureExt;
 use roundhouse_cluster_state::leader::Survey;
-use roundhouse_cluster_state::{Answer, Command};
+use roundhouse_cluster_state::{Answer, ClusterState, Command};
 use roundhouse_model::Batch;
 use roundhouse_protocol::{
     CreateError, DropAndKeep, DropError, FromLeader, ListDropped, Purge, PurgeWithTicket, Undrop, UndropError,
@@ -56,6 +56,11 @@ async fn undrop(log_node: Arc<LogNode>, call: Undrop) -> FromLeader<Result<Batch
     let deadline = Instant::now() + LONG_ROOM_WAIT;
     log_node.confirm().await?;
     loop {
+        // It goes at once when the client closes, before the next batch has updates too.
+        let may_go = |it: &ClusterState, _: &mut _| !it.awaits_clients_close() || it.to_undrop(&call).is_err();
+        if !log_node.lead_until(deadline, may_go).await? {
+            return Ok(Err(UndropError::Busy));
+        }
         match try_undrop(&log_node, &call).await? {
             Err(NO_ROOM | UndropError::Busy) if Instant::now() < deadline => sleep(ROOM_PAUSE).await,
             Err(NO_ROOM) if log_node.lead(may_get_room)? => return Ok(Err(UndropError::Busy)),

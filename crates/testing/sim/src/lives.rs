@@ -131,6 +131,10 @@ impl Run {
         if let Some(graph) = self.rng.choice(dropped).filter(|_| self.rng.u8(..4) > 0) {
             let path = format!("graphs/{}/undrop?graph_id={}&as={name}", graph.name, graph.id);
             (graph.name, graph.is_dropped) = (name, false);
+            // It would wait for that.
+            if self.sim.machines.plan.cluster().manual_batches {
+                self.insist(Method::POST, "batches", "")?;
+            }
             self.insist(Method::POST, &path, "")?;
             if self.rng.bool() {
                 return Ok(());

@@ -54,6 +54,9 @@ impl Restore {
         let all_graphs = Vec::from_iter(manifest.graphs.iter().map(|contents| contents.graph));
         manifest.graphs.retain(|contents| self.only.is_empty() || self.only.contains(&contents.graph));
         self.make_way(archive, &manifest, client).await?;
+        if self.closes_batches {
+            close_batch(client).await?;
+        }
         client.skip_batches_past(manifest.batch).await.context("cannot go on above the backup's batch")?;
         if self.closes_batches {
             close_batch(client).await?;

@@ -56,6 +56,8 @@ pub enum Obstacle {
     Crowded,
     #[error("too many batches were published in the last minute")]
     Results,
+    #[error("the open manual batch has updates: close it first, with POST /v1/batches")]
+    Unclosed,
     #[error("too many producers were seen in the last hour: use an existing name")]
     Producers,
     #[error("a forced recovery has found no checkpoint of the graph, so it could publish no update: see the status")]

@@ -8,7 +8,7 @@ pub(crate) mod deadlines;
 mod restore;
 pub(crate) mod results;
 
-use roundhouse_model::{Batch, LayoutId};
+use roundhouse_model::{Batch, FormatVersion, LayoutId};
 use roundhouse_protocol::{Checkpoint, LogIndex, Positions};
 
 use crate::graphs::graph_state::Tally;
@@ -24,6 +24,12 @@ impl ClusterState {
     pub fn closing_obstacle(&self) -> Option<Obstacle> {
         let of_all = (self.result_counts().sum::<usize>() >= self.all_results_max()).then_some(Obstacle::Results);
         self.bound().into_iter().filter_map(|measure| self.job_obstacle(measure)).chain(of_all).max()
+    }
+
+    /// Whether the open batch is a manual one with updates. Only its client knows when those are complete.
+    pub fn awaits_clients_close(&self) -> bool {
+        let has_updates = || self.bound().into_iter().any(|measure| self.graph(measure).has_updates);
+        self.is_manual && self.format() >= FormatVersion(17) && has_updates()
     }
 
     /// Whether some graph has too much work queued for another manual batch, if no job takes under `job_ms_min`.

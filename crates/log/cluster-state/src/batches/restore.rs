@@ -53,6 +53,9 @@ impl ClusterState {
         if is_drawn && self.generation() > old.generation() {
             return Ok(self.open_batch);
         }
+        if self.awaits_clients_close() {
+            return Err(Obstacle::Unclosed);
+        }
         // Receipts may name the open batch, so it ends under its present number.
         if !self.is_manual {
             self.end_batch(&[], &Closing::default());

@@ -293,6 +293,7 @@ impl ClusterState {
                 return Err(UndropError::Busy);
             }
             Ok(_) if self.is_manual && self.closing_obstacle().is_some() => return Err(UndropError::Busy),
+            Ok(_) if self.awaits_clients_close() => return Err(UndropError::Busy),
             Ok(_) => {}
         }
         let mut bound = if self.is_manual { self.bound() } else { Vec::new() };

@@ -37,6 +37,17 @@ fn a_skip_gives_an_open_manual_batch_the_job_that_its_receipts_name() {
 }
 
 #[test]
+fn a_skip_leaves_a_manual_batch_with_updates_to_its_client() {
+    let mut bench = Bench::upgraded(Cluster { manual_batches: true, ..Cluster::of_size(3) });
+    let receipt = bench.save(delete(MATCHING)).unwrap();
+    let Answer::Closed(Err(refusal)) = bench.commit(Command::SkipPast(Batch(40), 1)) else { panic!("it has skipped") };
+    assert!(refusal.to_string().contains("close it first"));
+    assert_eq!(bench.try_close(false), Ok(receipt.batch));
+    assert!(skip(&mut bench, Batch(40), 1) > Batch(40));
+    assert_eq!(bench.cluster_state.newest_job(MATCHING), receipt.batch);
+}
+
+#[test]
 fn the_first_forced_recovery_of_a_restored_cluster_goes_on_above_all_its_batches() {
     let (mut bench, old) = (Bench::new(Cluster::of_size(3)), Batch(40).in_generation(3));
     assert!(skip(&mut bench, old, 1) > old);

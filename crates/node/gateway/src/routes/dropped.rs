@@ -122,6 +122,9 @@ pub(super) async fn undrop(
     };
     let batch = gateway.graphs.lender.with_ticket(ticket, ask).await?.map_err(|error| match error {
         UndropError::Missing => not_kept(name),
+        UndropError::Busy if gateway.plan.cluster().manual_batches => Error::unavailable(format!(
+            "{name} is waiting for room, or for the open batch to be closed with POST /v1/batches: send it again"
+        )),
         UndropError::Busy => Error::unavailable(format!("{name} is waiting for room or for a batch: send it again")),
         UndropError::Refused(CreateError::Taken(_)) => {
             let message =

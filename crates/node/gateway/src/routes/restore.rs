@@ -42,7 +42,7 @@ pub(super) struct Skipped {
     responses(
         (status = 200, description = "They are skipped. A repeat skips no more.", body = Skipped),
         (status = 400, description = "No cluster has such a batch.", body = ErrorBody),
-        (status = 429, description = "The open manual batch cannot be closed yet.", body = ErrorBody),
+        (status = 429, description = "The open manual batch has updates, so close it first.", body = ErrorBody),
         (status = 503, description = "The outcome is unknown: send it again.", body = ErrorBody),
     ),
 )]

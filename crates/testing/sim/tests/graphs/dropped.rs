@@ -95,6 +95,28 @@ fn a_dropped_graph_comes_back_however_far_its_last_checkpoint_has_come() {
 }
 
 #[test]
+fn an_undrop_publishes_no_half_of_a_manual_batch_and_goes_at_its_close() {
+    let mut story = Story::with_berlin_dropped(3, true);
+    let batch = story.write("graphs/compat/updates", "insert,1,1")["batch"].clone();
+    let send =
+        |story: &Story| story.sim.machines.send_plain(NodeId(0), Method::POST, "/v1/graphs/berlin/undrop", "".into());
+    let mut early = send(&story).unwrap();
+    story.sim.run_for(30 * SECOND);
+    let (status, _, why) = early.poll().flatten().flatten().unwrap();
+    assert!(status == 503 && why.contains("POST /v1/batches"), "{status}: {why}");
+    assert_eq!(story.read("graphs/compat/matching")["edges"], 0);
+
+    let mut waiting = send(&story).unwrap();
+    story.sim.run_for(SECOND);
+    assert_eq!(story.write("graphs/compat/updates", "insert,2,2")["batch"], batch);
+    assert_eq!(story.write("batches", "")["batch"], batch);
+    story.sim.run_for(5 * SECOND);
+    assert_eq!(waiting.poll().flatten().flatten().unwrap().0, 200);
+    assert_eq!(story.read(&format!("graphs/compat/matching?batch={batch}"))["edges"], 2);
+    story.assert_whole("berlin");
+}
+
+#[test]
 fn a_dropped_graph_outlives_a_power_cut_and_the_loss_of_every_disk_in_turn() {
     for (node_count, is_manual) in [(3, true), (5, false)] {
         let mut story = Story::with_berlin_dropped(node_count, is_manual);
