@@ -8,7 +8,7 @@ consumer, which is Java's default, was left with both.
 **Fix.** It reads the topic back both ways, and writes every key on which the two differ.
 
 **Cost.** The topic is read twice at each start. After a result was broken off, a consumer with `read_committed` may see a pair or a
-withdrawal that it already has. Aborted records that are compacted away before the next session cannot be made good.
+withdrawal that it already has.
 
 That repeat cannot be avoided. Take a consumer without `read_committed` that reads the aborted records and then pauses. Compaction removes
 every aborted record, so what it reads afterwards is just what a consumer with `read_committed` reads. Corrections in a transaction that is
@@ -16,20 +16,27 @@ aborted would be gone, and it would keep the false pair for good. So they must b
 
 **Test.** `test_nothing_stays_of_a_result_that_was_broken_off` in `python/tests/packaged/test_kafka_model.py`.
 
-**What is left.** Once the aborted records are compacted away, their keys are nowhere. `test_an_aborted_pair_is_withdrawn_although_it_has_been_compacted_away`
-is expected to fail.
+## After compaction
 
-No fix can come afterwards. Two aborted results with different keys leave the same topic, and the same cluster once their loads have gone. So the keys must be stored before they are sent.
-The connector has no disk and only the read token, which leaves the topic's committed records, and every consumer gets those.
+Once the aborted records are compacted away, their keys are nowhere. Two aborted results with different keys leave the same topic, and the same cluster once their loads have gone. So the keys must be stored before they are sent.
 
-That was built in its least visible form. A first transaction set each key that was about to change to the value it had, and a new session wrote again all keys that followed the last summary.
-It doubles the records and the transactions, and breaks the promise that a pair comes only once. A consumer with `read_committed` got withdrawals of pairs that it never had, and the one in
-`test_the_topic_has_a_whole_matching_at_every_summary` crashed at the first. So it was dropped: it harms all sound consumers, for the sake of one that a setting mends. These were not built:
+**Fix.** They go to a second topic first, outside the transaction (`kafka/doubts.rs`). A note names the last committed summary, and counts while that is the last. So a clean restart repeats no pair, and a commit needs no second write.
+A note's own key is its run and a number that starts again at each commit. So no note replaces one that counts, even after several crashes in a row or from a fenced connector.
+Notes are heeded only if the topic has a hole after that summary. At first they always were, and a connector that was fenced between its note and its records
+made the next withdraw pairs that the topic never had. `test_the_topic_has_a_whole_matching_at_every_summary` caught that.
+
+**Cost.** One more round trip before each result that changes a pair, and its keys once more. It was not timed on a real broker.
+
+**Test.** `python/tests/packaged/test_kafka_doubts.py`.
+
+**What is left.** A connector that has no right to the second topic warns and goes on, as it was promised that one topic and the read token are enough. With only those, it can store nothing but records that every consumer gets.
+That case of `test_an_aborted_pair_is_withdrawn_although_it_has_been_compacted_away` is expected to fail.
 
 | option | why not |
 |---|---|
-| Save the keys in the cluster first | The connector has only the read token. |
+| A first transaction that sets each key to the value it has (built) | It doubles the records, and breaks the promise that a pair comes only once. A consumer with `read_committed` got withdrawals of pairs that it never had, and crashed at the first. |
+| A second topic that is required (built) | It stopped every connector whose broker lets it create none. |
+| A source's position in the cluster | It takes the write token, which a writer of results is not given. It has 4,096 bytes, or about 100 UUIDs, and a result has any number of keys. |
 | Commit them to the topic first, under a key of their own | Every consumer would meet a kind of record that it does not know. |
-| The same in a header of the last summary | It doubles the transactions. A large result does not fit, and the first has no summary before it. |
-| Write them to a second topic | It needs rights that no present connector has, and a further round trip before each result. |
+| The same in a header of the last summary | It doubles the transactions and the summaries. A large result does not fit, and the first has no summary before it. |
 | Withdraw every unpaired vertex at each start | The vertex may have left the graph. |

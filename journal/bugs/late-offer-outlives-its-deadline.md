@@ -7,8 +7,15 @@ Likewise, an insert from the time of a block or a retirement is not barred once 
 
 **Cause.** An update takes effect when it is saved, as over HTTP. The cluster forgets a deadline when it runs out.
 
-**Why no safe fix exists.** The connector could drop such an offer, or send the expiry again after it. But any other writer may have replaced the deadline in time, as when a dispatcher gives a load another hour.
+**Why the connector cannot mend it.** The connector could drop such an offer, or send the expiry again after it. But any other writer may have replaced the deadline in time, as when a dispatcher gives a load another hour.
 The topic is the same either way, and the cluster keeps no history of deadlines to ask. Dropping would then lose a live offer, and the repeat would clear all of the load's offers.
 Only the producer knows that nobody else sets its deadlines. If it repeats the expiry in each offer's record, the offer goes however late it is saved.
+
+Take two histories with the same topic: `expire_left,3,@T`, and then an offer of load 3 from before T, which is read after T. In one, nobody else writes. In the other, a dispatcher moves the deadline an hour on, just before T.
+The offer must go in the first, and stay in the second. If the load has no other edge, every route answers the same in both, as none reads a deadline. The log's state knows only a graph's earliest deadline, and the log itself may be cut by then.
+The deadline need not even be in the topic: a block that was set over HTTP is missed in the same way. So only the cells can tell.
+
+**What a fix in the cells takes.** A run of inserts carries the time of its records, as `Op::Time` does for a batch. A deadline that runs out leaves its vertex or edge and its time behind, and an insert from before that time does nothing.
+Those remains need room, a place in checkpoints, moves and backups, and an end: say a week, which is the longest duration. A connector that lags more must then stop. It has not been built.
 
 **Test.** `test_an_offer_from_before_a_deadline_goes_although_it_is_saved_after` passes with that repeat, and is expected to fail without.

@@ -52,7 +52,11 @@ def store(monkeypatch: pytest.MonkeyPatch) -> Iterator[Store]:
             else:
                 status = model.missing_status
             self.send_response_only(status)
-            for name, value in {"Content-Length": len(answer), "ETag": 1, "Last-Modified": self.date_time_string()}.items():
+            for name, value in {
+                "Content-Length": len(answer),
+                "ETag": 1,
+                "Last-Modified": self.date_time_string(),
+            }.items():
                 self.send_header(name, str(value))
             self.end_headers()
             self.wfile.write(b"" if self.command == "HEAD" else answer)

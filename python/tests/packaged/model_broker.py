@@ -21,7 +21,7 @@ from typing import Any
 from services import Kafka
 
 _OUT_OF_RANGE, _UNKNOWN_TOPIC, _UNSUPPORTED_VERSION, _FENCED, _CONCURRENT_TRANSACTIONS = 1, 3, 35, 47, 51
-_NOT_LEADER, _GROUP_DENIED = 6, 30
+_NOT_LEADER, _TOPIC_DENIED, _GROUP_DENIED = 6, 29, 30
 _PRODUCE, _FETCH, _VERSIONS, _END_TRANSACTION, _PRODUCER_ID = 0, 1, 18, 26, 1
 _TRANSACTIONAL, _CONTROL = 16, 32
 
@@ -104,6 +104,9 @@ class ModelBroker(Kafka):
         """How often a consumer with `read_committed` has asked for records or offsets."""
         self.denies_groups = False
         """Whether clients lack the right to describe any consumer group."""
+        self.creates_topics = False
+        self.denied: set[tuple[str, str]] = set()
+        """The rights that clients lack, each as a topic and `describe`, `read` or `write`."""
         self._epoch, self._is_ending = -1, False
         serve = self._serve
 
@@ -148,6 +151,7 @@ class ModelBroker(Kafka):
             2: (2, self._list_offsets),
             3: (4, self._metadata),
             10: (1, self._find_coordinator),
+            19: (4, self._create_topic),
             22: (0, self._init_producer),
             24: (0, self._add_partitions),
             _END_TRANSACTION: (0, self._end_transaction),
@@ -177,6 +181,16 @@ class ModelBroker(Kafka):
         is_of_group = request.get("b") == (0,)
         return _pack("ih", 0, _GROUP_DENIED * (is_of_group and self.denies_groups)) + _text(None) + self._node()
 
+    def _create_topic(self, request: _Request) -> bytes:
+        request.items()
+        name = request.text()
+        if self.creates_topics:
+            self.create(name)
+        return _pack("ii", 0, 1) + _text(name) + _pack("h", 0 if self.creates_topics else _TOPIC_DENIED) + _text(None)
+
+    def _is_denied(self, partition: Partition, right: str) -> bool:
+        return any(denied == right and partition is self.topics[name][0] for name, denied in self.denied)
+
     def _each(self, request: _Request, answer: Callable[[Partition], bytes]) -> bytes:
         """Goes through a request's topics and their partitions."""
 
@@ -188,6 +202,8 @@ class ModelBroker(Kafka):
 
     def _metadata(self, request: _Request) -> bytes:
         def topic(name: str) -> bytes:
+            if (name, "describe") in self.denied:
+                return _pack("h", _TOPIC_DENIED) + _text(name) + b"\0" + _array([])
             numbers = range(len(self.topics.get(name, [])))
             partitions = _array(_pack("hiiiiii", 0, number, 1, 1, 1, 1, 1) for number in numbers)
             return _pack("h", 0 if numbers else _UNKNOWN_TOPIC) + _text(name) + b"\0" + partitions
@@ -203,6 +219,8 @@ class ModelBroker(Kafka):
     def _produce(self, request: _Request) -> bytes:
         def append(partition: Partition) -> bytes:
             batch = request.take(request.get("i")[0])
+            if self._is_denied(partition, "write"):
+                return _pack("hqq", _TOPIC_DENIED, -1, -1)
             if batch[22] & _TRANSACTIONAL:
                 if int.from_bytes(batch[51:53]) != self._epoch:
                     return _pack("hqq", _FENCED, -1, -1)
@@ -218,6 +236,8 @@ class ModelBroker(Kafka):
             (start, bytes_max), end = request.get("qi"), partition.visible_end(is_committed)
             if not partition.has_leader:
                 return _pack("hqqii", _NOT_LEADER, -1, -1, 0, 0)
+            if self._is_denied(partition, "read"):
+                return _pack("hqqii", _TOPIC_DENIED, -1, -1, 0, 0)
             if not partition.start <= start <= partition.end:
                 return _pack("hqqii", _OUT_OF_RANGE, -1, -1, 0, 0)
             batches = [batch for offsets, batch in partition.batches if start < offsets.stop <= end]

@@ -716,27 +716,6 @@ def test_nothing_stays_of_a_result_that_was_broken_off(
     )
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/aborted-result-stays.md")
-def test_an_aborted_pair_is_withdrawn_although_it_has_been_compacted_away(
-    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
-) -> None:
-    broker.create("pairs")
-    broker.loses_commits = True
-    client.matching(after=client.insert("compat", [(2, 40)]))
-    first = connect(cluster, "to-kafka", *on(broker, "pairs"))
-    eventually("its records", lambda: len(broker.read("pairs", isolation="read_uncommitted")) == 2)
-    first.kill()
-    seen = broker.read("pairs", isolation="read_uncommitted")
-    broker.write_markers(is_commit=False)
-    del broker.topics["pairs"][0].batches[:-1]
-    client.matching(after=client.delete("compat", [(2, 40)]))
-    broker.loses_commits = False
-    second = connect(cluster, "to-kafka", *on(broker, "pairs"))
-    eventually("a result", lambda: second.metric("batch"))
-    if stray := paired(seen + broker.read("pairs")):
-        raise LookupError(stray)
-
-
 def test_it_reads_back_only_once_its_own_commit_shows(
     cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
 ) -> None:

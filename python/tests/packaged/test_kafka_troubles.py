@@ -28,7 +28,7 @@ def assert_it_gets_there_at_once(connector: Connector, is_there: Callable[[], bo
         return not connector.is_running or bool(connector.metric("retries_total"))
 
     eventually("its work", lambda: is_there() or has_failed())
-    assert not has_failed() and "authorization" not in connector.output
+    assert not has_failed() and "Group authorization" not in connector.output
     connector.kill()
 
 

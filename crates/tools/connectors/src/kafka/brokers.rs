@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use std::{env, fs};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow};
 use rdkafka::client::ClientContext;
 use rdkafka::config::{ClientConfig, FromClientConfigAndContext, RDKafkaLogLevel};
 use rdkafka::consumer::{BaseConsumer, Consumer as _, ConsumerContext};
@@ -103,7 +103,7 @@ impl BrokerFlags {
                 Ok(record) if !unfinished.contains(&record.partition()) || take(&record)? => continue,
                 Ok(record) => record.partition(),
                 Err(KafkaError::PartitionEOF(partition)) => partition,
-                Err(error) => bail!("cannot read {}: {error}", self.topic),
+                Err(error) => return Err(error).context(format!("cannot read {}", self.topic)),
             };
             if unfinished.remove(&finished) {
                 let mut list = TopicPartitionList::new();
@@ -153,7 +153,7 @@ impl BrokerFlags {
         self.read_between(starts, ends, take)
     }
 
-    /// A client of any kind. The user's settings override the `usual` ones, and not the `fixed` ones.
+    /// A client of any kind. The user's settings override the `usual` ones, and not the `fixed` ones, of which an empty one stays unset.
     pub fn client<C>(&self, usual: &[(&str, &str)], fixed: &[(&str, &str)]) -> Result<C>
     where
         C: FromClientConfigAndContext<Listener>,
@@ -161,6 +161,7 @@ impl BrokerFlags {
         let owned = |&(name, value): &(&str, &str)| (name.to_owned(), value.to_owned());
         let settings = USUAL.iter().chain(usual).map(owned).chain(self.settings()?).chain(fixed.iter().map(owned));
         let mut config = ClientConfig::from_iter(settings);
+        fixed.iter().filter(|(_, value)| value.is_empty()).for_each(|(name, _)| _ = config.remove(name));
         // The brokers would make it with their own defaults, and so without compaction.
         config.set("allow.auto.create.topics", "false");
         config.set("bootstrap.servers", &self.brokers).set_log_level(RDKafkaLogLevel::Error);
@@ -243,7 +244,7 @@ pub fn partition_count(consumer: &Consumer, topic: &str) -> Result<Option<usize>
     match found.error().map(RDKafkaErrorCode::from) {
         None => Ok(Some(found.partitions().len()).filter(|&count| count > 0)),
         Some(RDKafkaErrorCode::UnknownTopicOrPartition) => Ok(None),
-        Some(code) => bail!("cannot use the topic {topic}: {code}"),
+        Some(code) => Err(code).context(format!("cannot use the topic {topic}")),
     }
 }
 
@@ -301,6 +302,8 @@ pub struct Listener {
     taken: Mutex<BTreeMap<i32, i64>>,
     has_gone_back: AtomicBool,
     was_too_large: AtomicBool,
+    /// Why a record was first given up.
+    failure: Mutex<Option<KafkaError>>,
 }
 
 impl Listener {
@@ -314,6 +317,11 @@ impl Listener {
     /// For each partition, the greatest offset that was noted.
     pub fn taken(&self) -> BTreeMap<i32, i64> {
         self.taken.lock().expect("nobody panics with it").clone()
+    }
+
+    /// Fails if a producer has given up any record.
+    pub fn delivered(&self) -> KafkaResult<()> {
+        self.failure.lock().expect("nobody panics with it").clone().map_or(Ok(()), Err)
     }
 
     /// Whether the brokers have refused a record for its size.
@@ -352,6 +360,9 @@ impl ProducerContext for Listener {
     fn delivery(&self, outcome: &DeliveryResult<'_>, (): ()) {
         if let Err((KafkaError::MessageProduction(RDKafkaErrorCode::MessageSizeTooLarge), _)) = outcome {
             self.was_too_large.store(true, SeqCst);
+        }
+        if let Err((error, _)) = outcome {
+            self.failure.lock().expect("nobody panics with it").get_or_insert_with(|| error.clone());
         }
         // One that was sent twice may not be told its offset.
         if outcome.as_ref().is_ok_and(|record| record.offset() >= 0 && !self.note(record)) {

@@ -1,6 +1,7 @@
 //! The connectors from and to Kafka.
 
 mod brokers;
+mod doubts;
 mod expiries;
 mod gaps;
 mod guard;
@@ -13,6 +14,7 @@ mod source;
 mod tails;
 mod tombstones;
 mod witness;
+mod writing;
 
 pub use sink::ToKafka;
 pub use source::FromKafka;

@@ -9,11 +9,10 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::RandomState;
 use std::mem::take;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
-use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::consumer::Consumer as _;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::{Header, Headers, OwnedHeaders};
@@ -28,7 +27,9 @@ use super::brokers::{
     BrokerFlags, COMMITTED, Consumer, Listener, TIMEOUT, UNCOMMITTED, any_watermarks, first_contact, insist,
     partition_count,
 };
+use super::doubts::{Commit, Doubts, has_lost_records_from};
 use super::partitioner::partition_of;
+use super::writing::{create_topic, enqueue, flush};
 use crate::Context;
 use crate::outward::{Betweenness, Change, Pair, ResultFlags, Sink};
 use crate::sessions::fatal;
@@ -60,9 +61,14 @@ struct Run {
     written: Mutex<BTreeMap<i32, i64>>,
     /// The last session's, unless a transaction of it has failed.
     producer: Mutex<Option<ThreadedProducer<Listener>>>,
+    doubts: Mutex<Doubts>,
 }
 
 impl Run {
+    fn doubts(&self) -> MutexGuard<'_, Doubts> {
+        self.doubts.lock().expect("nobody panics with it")
+    }
+
     /// The last session's producer, if the topic still reaches as far as that knows. A new one would fence another connector
     /// that has taken over and has yet to write, whereas this one learns of it.
     fn sound_producer(&self, topic: &str, watermarks: &[(i64, i64)]) -> Result<Option<ThreadedProducer<Listener>>> {
@@ -112,6 +118,16 @@ fn header<'a>(record: &'a impl Message, name: &str) -> Option<&'a str> {
     str::from_utf8(record.headers()?.iter().find(|header| header.key == name)?.value?).ok()
 }
 
+/// What a consumer has that sets each key to its latest value.
+struct Latest {
+    partners: HashMap<Id, Id>,
+    /// How many partitions those are kept in.
+    keyed_count: usize,
+    last_commit: Option<Commit>,
+    /// For each partition, the offset after its last summary.
+    after_summaries: Vec<i64>,
+}
+
 #[derive(Clone)]
 struct TopicSink {
     run: Arc<Run>,
@@ -135,8 +151,10 @@ struct TopicSink {
 
 impl ToKafka {
     pub(crate) async fn run(self, context: Context) -> Result<()> {
+        let id = format!("{:x}", fastrand::u64(..));
         let run = Arc::new(Run {
-            id: format!("{:x}", fastrand::u64(..)),
+            doubts: Mutex::new(Doubts::new(&self.brokers, &id)),
+            id,
             written: Mutex::default(),
             producer: Mutex::default(),
         });
@@ -152,7 +170,7 @@ impl ToKafka {
                     run.ensure_no_successor(&brokers, &consumer, count)?;
                     run.sound_producer(topic, &any_watermarks(&consumer, topic, count)?)?
                 }
-                None => create_topic(&brokers).map(|()| None)?,
+                None => create_topic(&brokers, ("max.message.bytes", RECORD_BYTES_MAX)).map(|()| None)?,
             };
             let is_resumed = earlier.is_some();
             let producer = earlier.map_or_else(|| run.new_producer(&brokers), Ok)?;
@@ -177,34 +195,6 @@ impl ToKafka {
             })
         })
         .await?
-    }
-}
-
-/// With one partition, a consumer sees all changes in one order.
-fn create_topic(brokers: &BrokerFlags) -> Result<()> {
-    let admin: AdminClient<Listener> = brokers.client(&[], &[])?;
-    let topic = NewTopic::new(&brokers.topic, 1, TopicReplication::Fixed(-1))
-        .set("cleanup.policy", "compact")
-        .set("max.message.bytes", RECORD_BYTES_MAX);
-    let options = AdminOptions::new().operation_timeout(Some(TIMEOUT));
-    match futures::executor::block_on(admin.create_topics([&topic], &options))?.pop() {
-        Some(Err((name, code))) if code != RDKafkaErrorCode::TopicAlreadyExists => {
-            bail!("cannot create {name}: {code}")
-        }
-        _ => Ok(()),
-    }
-}
-
-/// Waits for the brokers to have all records. The library's own wait looks only every 100 ms whether they do.
-fn flush(producer: &ThreadedProducer<Listener>) -> Result<(), KafkaError> {
-    let deadline = Instant::now() + 6 * TIMEOUT;
-    loop {
-        match producer.flush(Duration::ZERO) {
-            Err(KafkaError::Flush(RDKafkaErrorCode::OperationTimedOut)) if Instant::now() < deadline => {
-                std::thread::sleep(Duration::from_millis(1));
-            }
-            outcome => return outcome,
-        }
     }
 }
 
@@ -251,6 +241,8 @@ impl Sink for TopicSink {
                 Change::Added((left, right)) => partners.insert(left, Some(right)),
             };
         }
+        let (run, keys) = (self.run.clone(), Vec::from_iter(partners.keys().cloned()));
+        spawn_blocking(move || run.doubts().note(&keys)).await??;
         self.transact(move |sink| {
             // Removals go first, so that no right vertex seems to be in too many pairs meanwhile.
             let (added, removed): (Vec<_>, Vec<_>) = partners.into_iter().partition(|(_, right)| right.is_some());
@@ -262,7 +254,9 @@ impl Sink for TopicSink {
             }
             (0..sink.partition_count as i32).try_for_each(|at| sink.send(batch, "summary", Some(&summary), Some(at)))
         })
-        .await
+        .await?;
+        self.run.doubts().settle(batch.to_string());
+        Ok(())
     }
 
     async fn write_top(&mut self, top: &Betweenness) -> Result<()> {
@@ -315,20 +309,24 @@ impl TopicSink {
         }
         // Maps with one hasher have one order, so comparing them seldom misses the cache.
         let hasher = RandomState::new();
-        let ((committed, _), (mut all, keyed_count)) = std::thread::scope(|scope| {
+        let (committed, Latest { partners: mut all, keyed_count, .. }) = std::thread::scope(|scope| {
             let all = scope.spawn(|| self.latest(UNCOMMITTED, &hasher));
             anyhow::Ok((self.latest(COMMITTED, &hasher)?, all.join().expect("it does not panic")?))
         })?;
         self.keyed_count = keyed_count;
-        let mut pairs = HashSet::with_capacity(committed.len());
-        self.strays.clear();
-        for (left, right) in committed {
-            match all.remove(&left).as_ref() == Some(&right) {
-                true => drop(pairs.insert((left, right))),
-                false => self.strays.push(left),
-            }
+        let mut strays = self.run.doubts().recall(&self.consumer, committed.last_commit)?;
+        // A note does not say that anything was sent. Unless the topic has lost records, it knows better.
+        if !strays.is_empty() && !has_lost_records_from(&self.brokers, &self.consumer, committed.after_summaries)? {
+            strays.clear();
         }
-        self.strays.extend(all.into_keys());
+        let mut pairs = HashSet::with_capacity(committed.partners.len());
+        for (left, right) in committed.partners {
+            match all.remove(&left).as_ref() == Some(&right) && !strays.contains(&left) {
+                true => pairs.insert((left, right)),
+                false => strays.insert(left),
+            };
+        }
+        self.strays = strays.into_iter().chain(all.into_keys()).collect();
         Ok(pairs)
     }
 
@@ -359,15 +357,22 @@ impl TopicSink {
         Ok(())
     }
 
-    /// The pairs of a consumer that sets each key to its latest value, and how many partitions they are kept in.
-    fn latest(&self, isolation: (&str, &str), hasher: &RandomState) -> Result<(HashMap<Id, Id>, usize)> {
+    fn latest(&self, isolation: (&str, &str), hasher: &RandomState) -> Result<Latest> {
         #[derive(Deserialize)]
         struct Value {
             right: Id,
         }
         let (mut partners, mut keyed_count) = (HashMap::with_hasher(hasher.clone()), self.keyed_count);
+        let (mut last_commit, mut after_summaries) = (None, vec![0; self.partition_count]);
         self.brokers.read_to_end(isolation, vec![Offset::Beginning; self.partition_count], |record| {
             self.listener().note(record);
+            if record.key() == Some(b"summary") {
+                after_summaries[record.partition() as usize] = record.offset() + 1;
+            }
+            if record.partition() == 0 && record.key() == Some(b"summary") {
+                last_commit =
+                    Some([RUN_HEADER, "batch"].map(|name| header(record, name).unwrap_or_default().into()).into());
+            }
             if let Some(count) = header(record, KEYED_HEADER).and_then(|text| text.parse::<usize>().ok()) {
                 keyed_count = count.clamp(1, keyed_count);
             }
@@ -380,7 +385,7 @@ impl TopicSink {
             }
             Ok(())
         })?;
-        Ok((partners, keyed_count))
+        Ok(Latest { partners, keyed_count, last_commit, after_summaries })
     }
 
     /// Sends records in one transaction. If a failure leaves that open, the next session aborts it.
@@ -428,12 +433,6 @@ impl TopicSink {
         }
         let mut record = BaseRecord::<str, str>::to(&self.brokers.topic).key(key).headers(headers);
         (record.payload, record.partition) = (value, partition.or_else(|| Some(partition_of(key, self.keyed_count))));
-        loop {
-            match self.producer.send(record) {
-                Err((KafkaError::MessageProduction(RDKafkaErrorCode::QueueFull), again)) => record = again,
-                outcome => return outcome.map_err(|(error, _)| error),
-            }
-            std::thread::sleep(Duration::from_millis(10));
-        }
+        enqueue(&self.producer, record)
     }
 }

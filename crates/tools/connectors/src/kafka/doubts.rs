@@ -1,0 +1,169 @@
+//! Noting a result's keys in a second topic before any of its records is sent.
+//!
+//! A consumer without `read_committed` sees the records of an aborted result, so the next result must set those keys again. But
+//! compaction removes aborted records, and with them the only trace of their keys.
+//!
+//! A note names the last committed summary. It counts for as long as that is the last, so nothing has to take it back. Its own key
+//! is its writer's run and a number that starts again at each commit, so compaction removes only notes that no longer count.
+
+use std::collections::HashSet;
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::producer::{BaseRecord, Producer as _, ThreadedProducer};
+use rdkafka::{Message, Offset};
+use roundhouse_client::Id;
+use serde::{Deserialize, Serialize};
+
+use super::brokers::{BrokerFlags, Consumer, Listener, UNCOMMITTED, any_watermarks, partition_count};
+use super::gaps::Gaps;
+use super::writing::{create_topic, enqueue, flush};
+
+/// With the longest ids, so many are still far below the megabyte that a broker takes by default.
+const KEYS_A_NOTE: usize = 1000;
+/// Each start reads the whole topic, and its last segment is never compacted.
+const SEGMENT_BYTES: (&str, &str) = ("segment.bytes", "16777216");
+/// A note must outlast an abort, so it is in no transaction.
+const FIXED: &[(&str, &str)] = &[("transactional.id", ""), ("acks", "all"), ("linger.ms", "0")];
+
+/// Tells one committed summary from another: its run and its batch.
+pub type Commit = (String, String);
+
+#[derive(Serialize, Deserialize)]
+struct Note {
+    after: Option<Commit>,
+    keys: Vec<Id>,
+}
+
+/// One process's dealings with the second topic.
+pub struct Doubts {
+    /// Their topic is that one.
+    brokers: BrokerFlags,
+    run: String,
+    /// There is none while the topic cannot be used.
+    producer: Option<ThreadedProducer<Listener>>,
+    last_commit: Option<Commit>,
+    /// How many notes this process has sent since it last committed.
+    note_count: u64,
+    /// The keys of other runs' notes, which no later note would replace.
+    leftovers: HashSet<Vec<u8>>,
+}
+
+impl Doubts {
+    /// For the results that `run` writes to the topic of `brokers`.
+    pub fn new(brokers: &BrokerFlags, run: &str) -> Self {
+        let mut brokers = brokers.clone();
+        brokers.topic = format!("roundhouse-{}-doubts", brokers.topic);
+        Self { brokers, run: run.into(), producer: None, last_commit: None, note_count: 0, leftovers: HashSet::new() }
+    }
+
+    /// The keys that may have been sent since `last_commit`. All earlier writers must have been fenced.
+    pub fn recall(&mut self, consumer: &Consumer, last_commit: Option<Commit>) -> Result<HashSet<Id>> {
+        (self.last_commit, self.producer) = (last_commit, None);
+        let keys = match partition_count(consumer, &self.brokers.topic) {
+            Ok(Some(_)) => self.read(),
+            Ok(None) => match create_topic(&self.brokers, SEGMENT_BYTES) {
+                Ok(()) => Ok(HashSet::new()),
+                Err(error) => return Ok(self.do_without(&error)),
+            },
+            Err(error) => Err(error),
+        };
+        match keys {
+            Err(error) if is_refusal(&error) => Ok(self.do_without(&error)),
+            Err(error) => Err(error),
+            Ok(keys) => {
+                self.producer = Some(self.brokers.client(&[], FIXED)?);
+                Ok(keys)
+            }
+        }
+    }
+
+    fn read(&mut self) -> Result<HashSet<Id>> {
+        let mut keys = HashSet::new();
+        self.brokers.read_to_end(UNCOMMITTED, vec![Offset::Beginning], |record| {
+            let key = record.key().unwrap_or_default();
+            match record.payload().and_then(|value| serde_json::from_slice::<Note>(value).ok()) {
+                Some(note) => {
+                    // Without a summary, as when that has aged out, any note may count.
+                    if self.last_commit.is_none() || note.after == self.last_commit {
+                        keys.extend(note.keys);
+                    }
+                    if !key.starts_with(format!("{}.", self.run).as_bytes()) {
+                        self.leftovers.insert(key.into());
+                    }
+                }
+                None => drop(self.leftovers.remove(key)),
+            }
+            Ok(())
+        })?;
+        Ok(keys)
+    }
+
+    /// Returns once the brokers have these keys, which are about to be sent.
+    pub fn note(&mut self, keys: &[Id]) -> Result<()> {
+        let Some(producer) = &self.producer else { return Ok(()) };
+        let sent = keys.chunks(KEYS_A_NOTE).try_for_each(|keys| {
+            self.note_count += 1;
+            let note = Note { after: self.last_commit.clone(), keys: keys.into() };
+            let (key, value) = (format!("{}.{}", self.run, self.note_count), serde_json::json!(note).to_string());
+            enqueue(producer, BaseRecord::<str, str>::to(&self.brokers.topic).partition(0).key(&key).payload(&value))
+        });
+        let saved = sent.and_then(|()| flush(producer)).and_then(|()| producer.client().context().delivered());
+        match saved.with_context(|| format!("cannot write to {}", self.brokers.topic)) {
+            Err(error) if is_refusal(&error) => drop(self.do_without(&error)),
+            saved => saved?,
+        }
+        Ok(())
+    }
+
+    /// A result of `batch` has been committed, with all keys that were in doubt.
+    pub fn settle(&mut self, batch: String) {
+        (self.last_commit, self.note_count) = (Some((self.run.clone(), batch)), 0);
+        let Some(producer) = &self.producer else { return };
+        for key in self.leftovers.drain() {
+            let _or_the_next_run_will =
+                producer.send(BaseRecord::<[u8], ()>::to(&self.brokers.topic).partition(0).key(&key));
+        }
+    }
+
+    /// The topic is a safeguard for some consumers, and no reason to leave all without results.
+    fn do_without(&mut self, why: &anyhow::Error) -> HashSet<Id> {
+        self.producer = None;
+        tracing::warn!(
+            "{why:#}. Without that topic, a consumer that lacks isolation.level=read_committed may keep a false pair after a crash"
+        );
+        HashSet::new()
+    }
+}
+
+/// Whether the topic of results may lack records that came at each partition's offset in `starts`, or just after its marker.
+///
+/// Compaction works from the oldest record on, so only the gap before the first that is left can have had any.
+pub fn has_lost_records_from(brokers: &BrokerFlags, consumer: &Consumer, starts: Vec<i64>) -> Result<bool> {
+    let watermarks = any_watermarks(consumer, &brokers.topic, starts.len())?;
+    if starts.iter().zip(&watermarks).any(|(start, (low, _))| start < low) {
+        return Ok(true);
+    }
+    let mut gaps = Vec::from_iter(starts.into_iter().zip(watermarks).map(|(start, (_, high))| start..high));
+    let tails = gaps.clone().into_iter().enumerate().filter(|(_, gap)| !gap.is_empty());
+    brokers.read_while(UNCOMMITTED, tails.map(|(at, gap)| (at, Offset::Offset(gap.start))), |record| {
+        let gap = &mut gaps[record.partition() as usize];
+        if record.offset() >= gap.start {
+            gap.end = record.offset();
+        }
+        Ok(record.offset() < gap.start)
+    })?;
+    let mut walker = Gaps::default();
+    // One offset after a summary is its own marker. To set too many keys again does no harm.
+    let is_long = |gap: &Range<i64>| gap.end - gap.start > i64::from(gap.start > 0);
+    let mut long = gaps.into_iter().enumerate().filter(|(_, gap)| is_long(gap));
+    Ok(long.any(|(at, gap)| walker.has_lost_records(brokers, at, gap).unwrap_or(true)))
+}
+
+/// Whether it would not help to try again.
+fn is_refusal(error: &anyhow::Error) -> bool {
+    use RDKafkaErrorCode::{InvalidTopic, TopicAuthorizationFailed};
+    let code = error.downcast_ref().copied().or_else(|| error.downcast_ref().and_then(KafkaError::rdkafka_error_code));
+    matches!(code, Some(InvalidTopic | TopicAuthorizationFailed))
+}

@@ -1,0 +1,141 @@
+"""`to-kafka` makes good an aborted result whose records compaction has removed."""
+
+import pytest
+from confluent_kafka import Message
+from conftest import Cluster, eventually
+from model_broker import ModelBroker
+from services import Connect, Connector
+from services import connect as connect
+from test_kafka import on
+from test_kafka_model import broker as broker
+from test_kafka_model import paired
+
+from roundhouse import Client
+
+DOUBTS = "roundhouse-pairs-doubts"
+STAYS = pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/aborted-result-stays.md")
+
+
+class Story:
+    """A topic of results, and a consumer without `read_committed` that reads each aborted one just before it goes."""
+
+    def __init__(self, cluster: Cluster, broker: ModelBroker, connect: Connect) -> None:
+        self.cluster, self.broker, self.connect = cluster, broker, connect
+        self.seen: list[Message] = []
+        broker.create("pairs")
+        broker.creates_topics = True
+
+    def start(self) -> Connector:
+        # Notes must stay out of transactions, also if the user names those.
+        words = ("to-kafka", *on(self.broker, "pairs"))
+        return self.connect(self.cluster, *words, ROUNDHOUSE_KAFKA_TRANSACTIONAL_ID="mine")
+
+    def read_on(self) -> list[Message]:
+        last = (self.seen[-1].offset() or 0) if self.seen else -1
+        fresh = [it for it in self.broker.read("pairs", isolation="read_uncommitted") if (it.offset() or 0) > last]
+        self.seen += fresh
+        return fresh
+
+    def write_result(self) -> Connector:
+        connector = self.start()
+        eventually("a result", lambda: connector.metric("batch"))
+        return connector
+
+    def break_off(self, connector: Connector | None = None) -> None:
+        self.broker.loses_commits = True
+        connector, partition = connector or self.start(), self.broker.topics["pairs"][0]
+        eventually("its records", lambda: partition.open_from is not None and self.has_summary(partition.open_from))
+        connector.kill()
+        self.broker.write_markers(is_commit=False)
+        aborted = partition.aborted[-1][:-1]
+        partition.batches = [batch for batch in partition.batches if batch[0].start not in aborted]
+        self.broker.loses_commits = False
+        self.compact_notes()
+
+    def has_summary(self, start: int) -> bool:
+        self.read_on()
+        return any(it.key() == b"summary" and (it.offset() or 0) >= start for it in self.seen)
+
+    def compact_notes(self) -> None:
+        if DOUBTS in self.broker.topics:
+            kept = {record.key(): record.offset() for record in self.broker.read(DOUBTS)}.values()
+            notes = self.broker.topics[DOUBTS][0]
+            notes.batches = [batch for batch in notes.batches if any(offset in batch[0] for offset in kept)]
+
+
+@pytest.fixture
+def story(cluster: Cluster, broker: ModelBroker, connect: Connect) -> Story:
+    return Story(cluster, broker, connect)
+
+
+@pytest.mark.parametrize("creates_topics", [True, pytest.param(False, marks=STAYS)])
+def test_an_aborted_pair_is_withdrawn_although_it_has_been_compacted_away(
+    client: Client, story: Story, creates_topics: bool
+) -> None:
+    story.broker.creates_topics = creates_topics
+    client.matching(after=client.insert("compat", [(2, 40)]))
+    story.break_off()
+    assert paired(story.seen) == {2: 40}
+    client.matching(after=client.delete("compat", [(2, 40)]))
+    story.write_result()
+    if stray := paired(story.seen + story.broker.read("pairs")):
+        raise LookupError(stray)
+
+
+def test_nothing_stays_of_several_large_results_that_were_broken_off_in_a_row(client: Client, story: Story) -> None:
+    client.matching(after=client.insert("compat", [(1, 1), (2, 2)]))
+    running: Connector | None = story.write_result()
+    story.broker.loses_commits = True
+    client.matching(after=client.delete("compat", [(1, 1)]))
+    story.break_off(running)
+    client.insert("compat", [(1, 1)])
+    for first in (10_000, 20_000):
+        edges = [(load, load) for load in range(first, first + 2_500)]
+        client.matching(after=client.insert("compat", edges))
+        story.break_off()
+        assert len(paired(story.seen)) == 2_502
+        client.matching(after=client.delete("compat", edges))
+    story.write_result()
+    story.read_on()
+    assert paired(story.seen) == paired(story.broker.read("pairs")) == {1: 1, 2: 2}
+
+
+def test_a_result_of_which_nothing_was_sent_withdraws_nothing(client: Client, story: Story) -> None:
+    client.matching(after=client.insert("compat", [(1, 1)]))
+    connector = story.write_result()
+    story.broker.denied.add(("pairs", "write"))
+    client.insert("compat", [(2, 2)])
+    eventually("its note", lambda: len(story.broker.read(DOUBTS)) > 1)
+    connector.kill()
+    client.matching(after=client.delete("compat", [(2, 2)]))
+    story.broker.denied.clear()
+    story.write_result()
+    assert {record.key() for record in story.broker.read("pairs")} == {b"1", b"summary"}
+
+
+def test_a_committed_result_is_not_repeated_and_its_notes_do_not_pile_up(client: Client, story: Story) -> None:
+    def live_note_count() -> int:
+        return sum(map(bool, {record.key(): record.value() for record in story.broker.read(DOUBTS)}.values()))
+
+    connector = story.start()
+    for load in range(3):
+        client.insert("compat", [(load, load)])
+        eventually("the pair", lambda: load in paired(story.broker.read("pairs")))  # noqa: B023
+    assert live_note_count() == 1
+    connector.kill()
+    story.read_on()
+    story.write_result()
+    assert {record.key() for record in story.read_on()} == {b"summary"}
+    eventually("the old run's note to go", lambda: live_note_count() == 0)
+
+
+@pytest.mark.parametrize("right", ["create", "describe", "read", "write"])
+def test_it_warns_and_goes_on_without_a_right_to_the_second_topic(client: Client, story: Story, right: str) -> None:
+    story.broker.creates_topics = False
+    if right != "create":
+        story.broker.create(DOUBTS)
+        story.broker.denied.add((DOUBTS, right))
+    client.matching(after=client.insert("compat", [(2, 40)]))
+    connector = story.write_result()
+    assert paired(story.broker.read("pairs")) == {2: 40}
+    assert connector.output.count("read_committed") == 1 and connector.metric("retries_total") == 0
