@@ -47,6 +47,16 @@ fn can_lose(group: Group) -> bool {
     way.is_some()
 }
 
+/// Whether a group with many millions of states loses nothing. Going depth first takes far less memory.
+fn is_safe(group: Group) -> bool {
+    let name = format!("{:?} with {:?}", group.members, group.budget);
+    let checker =
+        group.checker().threads(std::thread::available_parallelism().map_or(1, usize::from)).spawn_dfs().join();
+    let way = checker.discoveries().into_values().next();
+    println!("{name}: {} states, {:?}", checker.unique_state_count(), way.clone().map(|way| way.into_actions()));
+    way.is_none()
+}
+
 #[test]
 fn three_nodes_lose_nothing() {
     let budgets = [
@@ -77,19 +87,29 @@ fn lending(changes: u8, campaigning: &'static [u8], asked: &'static [u8]) -> Gro
 }
 
 #[test]
-#[ignore = "takes some minutes and gigabytes"]
+#[ignore = "takes minutes of CPU; CI runs it"]
 fn a_vote_can_be_lent_and_returned() {
     let standby_campaigns = |changes| lending(changes, &[2], &[0b1001, 0b1101]);
     assert!(can_lose(standby_campaigns(2)));
-    assert!(!can_lose(standby_campaigns(3)));
-    assert!(!can_lose(lending(3, &[3], &[0b0101, 0b1101])));
+    assert!(is_safe(standby_campaigns(3)));
+    assert!(is_safe(lending(3, &[3], &[0b0101, 0b1101])));
+}
+
+/// Node 2 joins five voters, and node 3 leaves in so many `changes`. Those are entries enough.
+fn replacing_one_of_five(changes: u8) -> Group {
+    let group = Group { budget: Budget { appends: 0, ..LITTLE }, ..replacing(3, changes, &[3]) };
+    Group { members: Members { size: 6, ..group.members }, asked: &[0b110101, 0b111101], ..group }
 }
 
 #[test]
-#[ignore = "takes some minutes and gigabytes"]
+#[ignore = "takes minutes of CPU; CI runs it"]
 fn one_of_five_voters_can_leave() {
-    let group = Group { budget: Budget { appends: 0, ..LITTLE }, ..replacing(3, 3, &[3]) };
-    assert!(!can_lose(Group { members: Members { size: 6, ..group.members }, asked: &[0b110101, 0b111101], ..group }));
+    assert!(is_safe(replacing_one_of_five(3)));
+}
+
+#[test]
+fn one_of_five_voters_cannot_leave_in_one_entry() {
+    assert!(can_lose(replacing_one_of_five(1)));
 }
 
 #[test]
@@ -100,24 +120,24 @@ fn the_log_of_a_leader_that_is_leaving_must_count() {
 }
 
 #[test]
-#[ignore = "takes some minutes and gigabytes"]
+#[ignore = "takes minutes of CPU; CI runs it"]
 fn a_leader_can_leave_whoever_campaigns() {
-    assert!(!can_lose(replacing(0, 3, &[0, 1, 2, 3])));
+    assert!(is_safe(replacing(0, 3, &[0, 1, 2, 3])));
 }
 
 #[test]
-#[ignore = "takes some minutes and gigabytes"]
+#[ignore = "takes minutes of CPU; CI runs it"]
 fn a_follower_can_leave_whoever_campaigns() {
-    assert!(!can_lose(replacing(3, 3, &[0, 1, 2, 3])));
+    assert!(is_safe(replacing(3, 3, &[0, 1, 2, 3])));
 }
 
 #[test]
-#[ignore = "takes some minutes and gigabytes"]
+#[ignore = "takes minutes of CPU; CI runs it"]
 fn groups_of_three_and_five_lose_nothing_with_more_faults() {
-    assert!(!can_lose(Group { budget: Budget { restarts: 2, ..LITTLE }, ..FIVE }));
-    assert!(!can_lose(Group { budget: Budget { restarts: 3, ..LITTLE }, ..THREE }));
-    assert!(!can_lose(Group { budget: Budget { restarts: 2, campaigns: 2, ..LITTLE }, ..THREE }));
-    assert!(!can_lose(Group { budget: Budget { restarts: 2, later_floors: 1, late_entries: 1, ..LITTLE }, ..THREE }));
+    assert!(is_safe(Group { budget: Budget { restarts: 2, ..LITTLE }, ..FIVE }));
+    assert!(is_safe(Group { budget: Budget { restarts: 3, ..LITTLE }, ..THREE }));
+    assert!(is_safe(Group { budget: Budget { restarts: 2, campaigns: 2, ..LITTLE }, ..THREE }));
+    assert!(is_safe(Group { budget: Budget { restarts: 2, later_floors: 1, late_entries: 1, ..LITTLE }, ..THREE }));
 }
 
 #[test]

@@ -3,6 +3,8 @@
 //! A call and its answer are one step, and acting on the answer is a later one. So a vote or an acknowledgement that a
 //! node remembers also stands for one that is still on its way, from a life that has ended since.
 
+use std::hash::{Hash, Hasher};
+
 use roundhouse_consensus::rule::{EntryId, Floor, Term};
 
 pub const NODES_MAX: usize = 6;
@@ -46,12 +48,20 @@ impl From<Floor> for Bound {
 }
 
 /// The terms of a log's entries. A leader writes each index once, so the term says which entry it is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Log {
     terms: [Ballot; ENTRIES_MAX],
     pub len: u8,
     /// Which entries change the members, as bits.
     changes: u16,
+}
+
+/// Hashing each term by itself took a third of the time.
+impl Hash for Log {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        hasher.write(self.terms.map(|Ballot(number, node)| [number, node]).as_flattened());
+        hasher.write_u32(u32::from(self.len) << 16 | u32::from(self.changes));
+    }
 }
 
 impl Log {

@@ -152,7 +152,8 @@ impl Model for Group {
                 (node.standing, node.inquiry) = Default::default();
             }
         }
-        Some(next)
+        // Many steps repeat an earlier one, and comparing is far cheaper than looking the state up.
+        (next != *state).then_some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
