@@ -7,7 +7,16 @@
 **Cause.** Every result stays readable for a minute, in the views, which are temporary files. A few new weights change nearly every score, so each result is stored whole.
 
 **Fix.** None. No packing can keep both promises. Each of those results has 24,400 scores of 42 significant bits, which is 128 kB without any id, and 4.7 MB for all 37.
-A smaller graph has more results in a minute, and less room. It would take fewer results, which breaks the promise to readers that wait, or computing an old result again for each reader.
+A smaller graph has more results in a minute, and less room.
+So three promises cannot hold together by storing: 150 bytes an edge, a minute for each result, and no delay for a reader that waits.
+
+| option | why not |
+|---|---|
+| Pack the views better | On paper. It could gain up to tenfold of the 1.3 MB that a result takes, and would still be over the promise |
+| Round the scores | On paper. Those 37 results would fit with 24 bits each, but scores of small graphs are promised exact, and a graph of half the size has more results in half the room |
+| Put results off while the files are over their share | On paper. This map would have two results a minute, or 21 with perfect packing, also for a reader that waits |
+| Keep the views in files that have names | They would no longer count as temporary, and take the same disk |
+| Keep the changes of the graph, and compute an old result again when it is read | It is the only way to keep all three. A result depends on the regions and pairs that earlier jobs have kept, so it takes a second set of cells that replays from a checkpoint, with memory of its own. It has not been built |
 
 **Cost.** None.
 
