@@ -130,7 +130,7 @@ Labels such as K3 in the last column are [promises](../docs/promises.md), unless
 | D55 | `tiered` with 3 million depots at 150 ms had not ended in 260 s | speed | earlier-figures.md. Not run again |
 | D56 | three slow outliers | speed | Each is one slow but right answer. Not run again |
 | D57 | tests that run only without spare room | fixed | all of review 1.4 also run with it and reach their case; `slots_run_out` holds with spare room on nodes of 400 MiB |
-| D58 | the story that was replaced after it failed | fixed | `roundhouse-check run full --nodes 3 --loads 3000 --rides` passed (one run, seed 1), with 456,689 edges for a floor of 400,000 |
+| D58 | the story that was replaced after it failed | open | It passed with 456,689 edges only as its floor was lowered to 400,000. Mended after 0.3.0: bugs/small-graphs-crowd-a-large-one.md |
 | D59 | runs passed at a second try | fixed | Each run states its cores first, and every failure counts: `every_run_is_told_and_has_its_cores_or_else_the_whole_machine` |
 | D60 | one seed for property tests; `throng`'s 429 | open | A gap in testing. CI keeps one seed so that it fails for everyone alike. `throng` judges a 429 only at its end, as "behind" may come at any time |
 | D61 | limits that were fitted to the auction | fixed in part | Lone edges have their old limits again, and a move must keep all pairs. Manual batches still take more exchanges than in 0.1.0, and bulk loads have no limit |

@@ -59,7 +59,7 @@ Betweenness gets 76% of its memory, as counting a whole load's degrees takes 66 
 The route graph now loads, and ranks its port 58th in all of eight results, as it did on three cells. We have not measured what being lean costs other graphs in accuracy, or a matching in a storm.
 
 **Wrong guesses.** At first only what betweenness *needs* was cut. On eight nodes its optional memory is the larger figure, so the lean layout gained nothing and was never taken. And at first small matchings became
-lean too. Sixteen of them then held so much that their backup did not fit an equal cluster, in which each starts with all its working memory. Now a graph must have a quarter of a node.
+lean too. Sixteen of them then held so much that their backup did not fit an equal cluster, in which each starts with all its working memory. Now a graph must have a quarter of a node, unless it [makes way for one that has](bugs/small-graphs-crowd-a-large-one.md).
 
 **Why tests turn the rule off.** Six fail with it on. Five set up a state that it forbids or undoes, such as a full graph on every worker, or show a known issue that it hides. The sixth, with 960,000 routes on eight
 nodes, showed a real loss of nearly half. The matching's replicas are on every node there, so a stand-in has less room than the graph's own nodes. And the next smaller grid has six cells, some of them on log nodes, and holds no more.

@@ -260,10 +260,16 @@ impl<'a> Layouts<'a> {
             true => cluster_state.takes_spare_room(&grown),
             false => cluster_state.fullness() > 0.75,
         };
-        // Small graphs stay as they are. A restore makes them anew and not lean, so a cluster that was full of lean
-        // ones might not fit its equal.
+        let is_large = |id: &LayoutId| reservations.of(*id) > quarter_bytes;
         let all = [full].into_iter().chain(cluster_state.graphs().filter(|&id| id != full));
-        all.filter(|&id| is_short && reservations.of(id) > quarter_bytes).filter_map(|id| self.lean(id)).collect()
+        let (large, mut small): (Vec<_>, Vec<_>) = all.filter(|_| is_short).partition(is_large);
+        // Small graphs are mostly working memory, and give it up last. With costs, their results would be worse for it.
+        // They do not for each other: a restore may make them anew, and many lean ones would then not fit an equal cluster.
+        let has_costs =
+            |id: &LayoutId| cluster_state.placement().measures[id].graph.definition.unmatched_cost.is_some();
+        let is_worth_it = |id: &LayoutId| reservations.of(*id) > quarter_bytes / 4;
+        small.retain(|id| self.keeps_spare_room && is_large(&full) && is_worth_it(id) && !has_costs(id));
+        large.into_iter().chain(small).filter_map(|id| self.lean(id)).collect()
     }
 
     /// A graph with peer replicas gives up no spare room, and so has none to win back.

@@ -18,8 +18,6 @@ pub const UPDATES_A_WRITE: u64 = 20_000;
 const FIRST_INDEX: u64 = 1 << 40;
 /// Three nodes hold at least this many edges.
 const CAPACITY_MIN: u64 = 500_000;
-/// The same beside graphs of over a thousand loads, and of their rides.
-const SHARED_CAPACITY_MIN: u64 = 400_000;
 /// A cluster may use its disk and so never be full. The story then ends here, with no 507 among its figures.
 const FILL_EDGES_MAX: u64 = 5_000_000;
 const HUB_EDGES: u64 = 250_000;
@@ -87,9 +85,8 @@ pub fn full(stage: &mut Stage, graph: Graph, edge: fn(u64) -> Pair) -> Result<()
     let (session, layout) = (stage.session, stage.cluster.layout());
     let [mut filler, mut emptier] = [(); 2].map(|()| Producer::new(session, &mut stage.rng));
     let edges = send_range(&mut filler, graph, 0..FILL_EDGES_MAX, |index| insert(edge(index)))?;
-    let capacity_min = if session.has_rides && session.loads > 1_000 { SHARED_CAPACITY_MIN } else { CAPACITY_MIN };
     session
-        .insist(Goal::Capacity, Duration::ZERO, || layout.nodes < 3 || graph == Graph::Routes || edges >= capacity_min);
+        .insist(Goal::Capacity, Duration::ZERO, || layout.nodes < 3 || graph == Graph::Routes || edges >= CAPACITY_MIN);
     ensure!(await_published(session), "the full graph was not published");
     let loss = if layout.nodes > 1 { plan::lose_disk(&layout, &mut stage.rng) } else { Vec::new() };
     let steps = [loss, vec![Step::AwaitHealthy], plan::crash_all(&layout, &mut stage.rng)].concat();

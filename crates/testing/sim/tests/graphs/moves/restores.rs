@@ -80,3 +80,22 @@ fn no_cell_is_shifted_for_a_restores_request_whose_halves_fit() {
     assert_eq!([1, 2].map(|seq| send(&lines, seq)), [200, 507]);
     assert!(lines.chunks(6_000).zip(2..).all(|(piece, seq)| send(piece, seq) == 200));
 }
+
+#[test]
+fn three_nodes_hold_half_a_million_edges_beside_small_graphs_and_their_backup_fits_an_equal_cluster() {
+    let cluster = Cluster { memory_bytes: 64 * MIB, quota_bytes_max: Some(u64::MAX), ..Cluster::of_size(3) };
+    let (mut source, mut counts) = (Story::bare(&cluster, "story"), vec![8_000; 6]);
+    assert!((0..=6).all(|graph| source.creates(graph, "number", Value::Null)));
+    assert!((0..6).all(|graph| insert_all(&mut source, graph, 0..counts[graph], 8_000)));
+    let is_refused = |&first: &u64| !insert_all(&mut source, 6, first..first + 10_000, 10_000);
+    counts.extend((0..).step_by(10_000).find(is_refused));
+    assert!(counts[6] >= 500_000, "it is full with {counts:?}");
+
+    let placings = source.placings();
+    for is_laid_out in [true, false] {
+        let mut target = Story::bare(&cluster, "restore.story");
+        let placing = |graph| json!(placings.get(&format!("g{graph}")).filter(|_| is_laid_out));
+        assert!((0..=6).all(|graph| target.creates(graph, "number", placing(graph))));
+        assert!((0..=6).all(|graph| insert_all(&mut target, graph, 0..counts[graph], 8_000)), "{is_laid_out}");
+    }
+}
