@@ -29,7 +29,7 @@ made the next withdraw pairs that the topic never had. `test_the_topic_has_a_who
 
 **Test.** `python/tests/packaged/test_kafka_doubts.py`.
 
-**What is left.** A connector that has no right to the second topic warns and goes on, as it was promised that one topic and the read token are enough. With only those, it can store nothing but records that every consumer gets.
+**What is left.** A connector that has no right to the second topic, or whose notes are refused, warns and goes on, as it was promised that one topic and the read token are enough. With only those, it can store nothing but records that every consumer gets.
 That case of `test_an_aborted_pair_is_withdrawn_although_it_has_been_compacted_away` is expected to fail.
 
 | option | why not |

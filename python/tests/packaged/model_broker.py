@@ -21,7 +21,7 @@ from typing import Any
 from services import Kafka
 
 _OUT_OF_RANGE, _UNKNOWN_TOPIC, _UNSUPPORTED_VERSION, _FENCED, _CONCURRENT_TRANSACTIONS = 1, 3, 35, 47, 51
-_NOT_LEADER, _TOPIC_DENIED, _GROUP_DENIED = 6, 29, 30
+_NOT_LEADER, _TOPIC_DENIED, _GROUP_DENIED, _INVALID_RECORD = 6, 29, 30, 87
 _PRODUCE, _FETCH, _VERSIONS, _END_TRANSACTION, _PRODUCER_ID = 0, 1, 18, 26, 1
 _TRANSACTIONAL, _CONTROL = 16, 32
 
@@ -106,7 +106,7 @@ class ModelBroker(Kafka):
         """Whether clients lack the right to describe any consumer group."""
         self.creates_topics = False
         self.denied: set[tuple[str, str]] = set()
-        """The rights that clients lack, each as a topic and `describe`, `read` or `write`."""
+        """The rights that clients lack, each as a topic and `describe`, `read`, `write` or `pass validation`."""
         self._epoch, self._is_ending = -1, False
         serve = self._serve
 
@@ -221,6 +221,8 @@ class ModelBroker(Kafka):
             batch = request.take(request.get("i")[0])
             if self._is_denied(partition, "write"):
                 return _pack("hqq", _TOPIC_DENIED, -1, -1)
+            if self._is_denied(partition, "pass validation"):
+                return _pack("hqq", _INVALID_RECORD, -1, -1)
             if batch[22] & _TRANSACTIONAL:
                 if int.from_bytes(batch[51:53]) != self._epoch:
                     return _pack("hqq", _FENCED, -1, -1)

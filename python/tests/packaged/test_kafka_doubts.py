@@ -129,7 +129,7 @@ def test_a_committed_result_is_not_repeated_and_its_notes_do_not_pile_up(client:
     eventually("the old run's note to go", lambda: live_note_count() == 0)
 
 
-@pytest.mark.parametrize("right", ["create", "describe", "read", "write"])
+@pytest.mark.parametrize("right", ["create", "describe", "read", "write", "pass validation"])
 def test_it_warns_and_goes_on_without_a_right_to_the_second_topic(client: Client, story: Story, right: str) -> None:
     story.broker.creates_topics = False
     if right != "create":

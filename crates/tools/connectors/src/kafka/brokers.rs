@@ -103,7 +103,7 @@ impl BrokerFlags {
                 Ok(record) if !unfinished.contains(&record.partition()) || take(&record)? => continue,
                 Ok(record) => record.partition(),
                 Err(KafkaError::PartitionEOF(partition)) => partition,
-                Err(error) => return Err(error).context(format!("cannot read {}", self.topic)),
+                Err(error) => return Err(by_code(error).context(format!("cannot read {}", self.topic))),
             };
             if unfinished.remove(&finished) {
                 let mut list = TopicPartitionList::new();
@@ -223,6 +223,11 @@ pub fn poll(consumer: &Consumer, patience: Duration) -> Option<KafkaResult<Borro
             polled => return polled,
         }
     }
+}
+
+/// An error that is only its code, if it has one. The library's own would say that twice.
+pub fn by_code(error: KafkaError) -> anyhow::Error {
+    error.rdkafka_error_code().map_or_else(|| error.into(), anyhow::Error::from)
 }
 
 /// Asks again if the question's connection was lost. The library itself closes the first one, once it has learned of the brokers.

@@ -10,13 +10,13 @@ use std::collections::HashSet;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
-use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::error::RDKafkaErrorCode;
 use rdkafka::producer::{BaseRecord, Producer as _, ThreadedProducer};
 use rdkafka::{Message, Offset};
 use roundhouse_client::Id;
 use serde::{Deserialize, Serialize};
 
-use super::brokers::{BrokerFlags, Consumer, Listener, UNCOMMITTED, any_watermarks, partition_count};
+use super::brokers::{BrokerFlags, Consumer, Listener, UNCOMMITTED, any_watermarks, by_code, partition_count};
 use super::gaps::Gaps;
 use super::writing::{create_topic, enqueue, flush};
 
@@ -110,8 +110,8 @@ impl Doubts {
             enqueue(producer, BaseRecord::<str, str>::to(&self.brokers.topic).partition(0).key(&key).payload(&value))
         });
         let saved = sent.and_then(|()| flush(producer)).and_then(|()| producer.client().context().delivered());
-        match saved.with_context(|| format!("cannot write to {}", self.brokers.topic)) {
-            Err(error) if is_refusal(&error) => drop(self.do_without(&error)),
+        match saved.map_err(by_code).with_context(|| format!("cannot write to {}", self.brokers.topic)) {
+            Err(error) if is_refusal_of_write(&error) => drop(self.do_without(&error)),
             saved => saved?,
         }
         Ok(())
@@ -161,9 +161,15 @@ pub fn has_lost_records_from(brokers: &BrokerFlags, consumer: &Consumer, starts:
     Ok(long.any(|(at, gap)| walker.has_lost_records(brokers, at, gap).unwrap_or(true)))
 }
 
-/// Whether it would not help to try again.
+/// Whether it would not help to read again.
 fn is_refusal(error: &anyhow::Error) -> bool {
-    use RDKafkaErrorCode::{InvalidTopic, TopicAuthorizationFailed};
-    let code = error.downcast_ref().copied().or_else(|| error.downcast_ref().and_then(KafkaError::rdkafka_error_code));
-    matches!(code, Some(InvalidTopic | TopicAuthorizationFailed))
+    matches!(error.downcast_ref(), Some(RDKafkaErrorCode::InvalidTopic | RDKafkaErrorCode::TopicAuthorizationFailed))
+}
+
+/// Whether it would not help to write again. A broker's codes are positive, and the library waits out those that pass.
+fn is_refusal_of_write(error: &anyhow::Error) -> bool {
+    // The next session makes a missing topic again.
+    error
+        .downcast_ref()
+        .is_some_and(|&code: &RDKafkaErrorCode| code as i32 > 0 && code != RDKafkaErrorCode::UnknownTopicOrPartition)
 }
