@@ -32,6 +32,8 @@ pub struct Machines {
     pub(crate) slowness_ms: u64,
     /// What the nodes' betweenness may spend.
     effort: Effort,
+    /// Whether plain requests say that they are a restore's.
+    pub says_restore: bool,
     routes: BTreeMap<NodeId, Router>,
     sequencers: BTreeMap<NodeId, Sequencer>,
     departures: BTreeMap<NodeId, Departure>,
@@ -56,6 +58,7 @@ impl Machines {
             kinds: None,
             slowness_ms: 1,
             effort,
+            says_restore: false,
             routes: BTreeMap::new(),
             sequencers: BTreeMap::new(),
             departures: BTreeMap::new(),
@@ -225,7 +228,9 @@ impl Machines {
         body: String,
     ) -> Option<Task<Reply>> {
         let call = |_| {
-            let reply = http::call_plain(self.routes[&gateway].clone(), method, url.into(), ticket, body);
+            let restore = self.says_restore.then(|| ("roundhouse-restore", "true".into()));
+            let headers = Vec::from_iter(ticket.map(|it| (http::TICKET, it)).into_iter().chain(restore));
+            let reply = http::call_plain(self.routes[&gateway].clone(), method, url.into(), headers, body);
             async { http::abridged(reply.await) }
         };
         self.world.is_up(gateway).then(|| self.world.spawn(gateway, call))
@@ -245,7 +250,8 @@ impl Machines {
         url: &str,
         body: String,
     ) -> Option<Task<http::WholeReply>> {
-        let call = |_| http::call_plain(self.routes[&gateway].clone(), method, url.into(), ticket, body);
+        let headers = Vec::from_iter(ticket.map(|it| (http::TICKET, it)));
+        let call = |_| http::call_plain(self.routes[&gateway].clone(), method, url.into(), headers, body);
         self.world.is_up(gateway).then(|| self.world.spawn(gateway, call))
     }
 

@@ -125,6 +125,9 @@ pub(super) async fn undrop(
         UndropError::Busy if new_name != name && gateway.host.format() < Life::FORMAT => {
             Error::unavailable(format!("{name} can take a new name only once all nodes are upgraded"))
         }
+        UndropError::Busy if gateway.plan.cluster().manual_batches => Error::unavailable(format!(
+            "{name} is waiting for room, or for the open batch to be closed with POST /v1/batches: send it again"
+        )),
         UndropError::Busy => Error::unavailable(format!("{name} is waiting for room or for a batch: send it again")),
         UndropError::Refused(CreateError::Taken(_)) => {
             let message =
