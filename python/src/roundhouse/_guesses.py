@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import numbers
-from collections.abc import Iterable, Mapping, Sized
+from collections.abc import Iterable, Mapping, Sequence, Set, Sized
 from contextlib import suppress
 from datetime import date, timedelta
 from typing import Any, Literal
@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from ._arrays import own_copy, read_ids
-from ._columns import array_of, belie_their_order, is_a, sequence_of
+from ._columns import array_of, belie_their_order, is_a, sequence_of, weights_name
 from ._roles import (
     DELETES,
     INSERTS,
@@ -25,10 +25,11 @@ from ._roles import (
     looks_like_a_state,
     role_of,
 )
-from ._weights import Weights
+from ._weights import Negative, Weights
+from ._words import listed
 
-_CANCELLED = {"cancelled", "canceled"}
-_MISSING_TEXTS = {"", "-", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "\\n"}
+_CANCELLED = listed("cancellations")
+_MISSING_TEXTS = listed("missing") | {""}
 
 
 def name_for(names: Iterable[str], role: Role) -> str | None:
@@ -66,50 +67,45 @@ def _as_ends(src: str, dst: str) -> tuple[str, str]:
     return src, dst
 
 
-def ensure_harmless(unused: Mapping[str, Any]) -> None:
-    """Raises if a column looks like a state, such as `active`."""
+def ensure_harmless(unused: Mapping[str, Any]) -> tuple[str, ...]:
+    """Raises if a column looks like a state, such as `active`, and returns those of which nothing is known."""
 
     def is_harmless(name: str, values: Any) -> bool:
         if (role := role_of(name)) in ("weight", "gain", "length", "capacity"):
-            first = _first(values)
+            first = first_of(values)
             return not isinstance(first, bool | str) or _has_digits(str(first)) or str(first).lower() in _MISSING_TEXTS
-        if role == "other" and not looks_like_a_state(name, str(_first(values))):
+        if role == "other" and not looks_like_a_state(name, str(first_of(values))):
             return True
         # A named tuple's third field is there twice, as it is also the weight.
         return role in ("src", "dst", "owner", "note", "index") or is_detail(name) or values is unused.get("weight")
 
-    if unknown := [name for name, values in unused.items() if role_of(name) != "op" and not is_harmless(name, values)]:
+    ensure_none_unknown(
+        [name for name, values in unused.items() if role_of(name) != "op" and not is_harmless(name, values)]
+    )
+    gephis = listed("says directed") | listed("says undirected")
+    return tuple(
+        name
+        for name, values in unused.items()
+        if role_of(name) == "other"
+        and not is_detail(name)
+        and values is not unused.get("weight")
+        and str(first_of(values)).lower() not in gephis
+    )
+
+
+def ensure_none_unknown(names: Sequence[str]) -> None:
+    if names:
         raise ValueError(
-            f"{' or '.join(map(repr, unknown))} may mark rows as deleted, or hold the weights, which weight= chooses. "
-            f"If every row counts as it is, add ignore={unknown}, or ignore=True. If not, leave such rows out, "
+            f"{' or '.join(map(repr, names))} may mark rows as deleted, or hold the weights, which weight= chooses. "
+            f"If every row counts as it is, add ignore={list(names)}, or ignore=True. If not, leave such rows out, "
             "or give the table to `apply`, with 'insert' or 'delete' in a column 'op'"
         )
 
 
-def ensure_no_history(ends: pa.Table, unused: Mapping[str, Any]) -> None:
-    """Raises if an edge comes again with another word in a column that is not known, as states do in any language."""
-
-    def word(text: str) -> str:
-        return "0" if any(map(str.isdigit, text)) else text
-
-    for name, values in unused.items():
-        first = _first(values)
-        may_have_words = isinstance(first, str | bool | date) or str(first).lower() in _MISSING_TEXTS
-        if role_of(name) != "other" or is_detail(name) or not (isinstance(values, Sized) and may_have_words):
-            continue
-        if (edge_count := len(ends.group_by(["src", "dst"]).aggregate([]))) == len(ends):
-            return
-        listed = unused[name].to_pylist() if hasattr(values, "to_pylist") else unused[name]
-        rows = ends.append_column("word", pa.array([word(str(value)) for value in listed]))
-        if len(rows.group_by(rows.column_names).aggregate([])) > edge_count:
-            raise ValueError(
-                f"an edge has rows that differ in {name!r}, which may mark rows as deleted. If every row counts, add "
-                f"ignore={[name]}. If not, give the table to `apply`, with 'insert' or 'delete' in a column 'op'"
-            )
-
-
 def has_weight_and_cost(spare: Mapping[str, Any]) -> bool:
-    return any(role_of(name) == "length" for name in spare) and any(role_of(name) == "weight" for name in spare)
+    # A named tuple's third field is there twice, as it is also the weight.
+    has_cost = any(role_of(name) == "length" and spare[name] is not spare.get("weight") for name in spare)
+    return has_cost and any(role_of(name) == "weight" for name in spare)
 
 
 def read_weights(spare: Mapping[str, Any], weight: str | Literal[False] | None, may_be_null: bool = False) -> Weights:
@@ -119,16 +115,42 @@ def read_weights(spare: Mapping[str, Any], weight: str | Literal[False] | None, 
     names = (named,) if named else tuple(name for name in spare if _may_be_weights(name, spare[name]))
     if len(names) != 1:
         return Weights(names)
+    label = weights_name(spare, names[0]) if names[0] in spare else None
     try:
         # A generator can be gone through only once.
         spare = {names[0]: array_of(spare, names[0])}
-        return Weights(names, read_ids(spare, names[0], may_be_null), is_chosen=bool(weight))
+        return Weights(names, read_ids(spare, names[0], may_be_null), is_chosen=bool(weight), label=label)
     except (TypeError, ValueError, pa.ArrowException) as error:
         if isinstance(error, ValueError) and (fractions := _fractions(spare, names[0], may_be_null)) is not None:
-            return Weights(names, error, is_chosen=bool(weight), fractions=fractions)
+            return Weights(names, error, is_chosen=bool(weight), label=label, fractions=fractions)
+        if fault := _odd_number(spare, names[0]):
+            return Weights(names, fault, is_chosen=bool(weight), label=label)
         if weight:
             raise
         return Weights(names, error)
+
+
+def _odd_number(columns: Mapping[str, Any], name: str) -> ValueError | None:
+    """The error for a column with one of the usual numbers that no graph takes."""
+    with suppress(TypeError, ValueError, pa.ArrowException):
+        texts = array_of(columns, name).cast(pa.string())
+        if (at := pc.index(pc.match_substring_regex(texts, r"^-[0.]*[1-9][0-9.e+-]*$"), True).as_py()) >= 0:
+            return Negative(f"{name!r} is {texts[at]} at position {at}, and none may be negative")
+        for sign in sorted(listed("signs")):
+            if (at := pc.index(pc.match_substring(texts, sign), True).as_py()) >= 0:
+                found = f"{name!r} is {texts[at].as_py()!r} at position {at}"
+                return ValueError(f"{found}, with the sign {sign}: write only the number, as in 1234.5")
+    return None
+
+
+def ensure_no_totals(ends: pa.Array) -> None:
+    if ends.type == pa.string():
+        words = pa.array([word + end for word in listed("totals") for end in ("", ":")])
+        if (at := pc.index(pc.is_in(pc.ascii_lower(ends), words), True).as_py()) >= 0:
+            raise ValueError(
+                f"position {at} looks like a row of totals: leave it out. "
+                f"If {ends[at].as_py()!r} is a name, add verbatim_ids=True"
+            )
 
 
 def _fractions(columns: Mapping[str, Any], name: str, may_be_null: bool) -> pa.Array | None:
@@ -146,7 +168,7 @@ def _fractions(columns: Mapping[str, Any], name: str, may_be_null: bool) -> pa.A
 def _may_be_weights(name: str, values: Any) -> bool:
     if (role := role_of(name)) not in ("other", "capacity"):
         return role in ("gain", "length")
-    first = _first(values)
+    first = first_of(values)
     if isinstance(first, bool | date):
         return False
     if isinstance(first, numbers.Number | timedelta) or str(first).lower() in _MISSING_TEXTS:
@@ -154,7 +176,7 @@ def _may_be_weights(name: str, values: Any) -> bool:
     if not isinstance(first, str):
         return False
     # Numbers may follow a word such as "TBD".
-    return _has_digits(first) or any(_has_digits(it) for it in _texts(values) if not any(map(str.isalpha, it)))
+    return _has_digits(first) or any(_has_digits(it) for it in texts_of(values) if not any(map(str.isalpha, it)))
 
 
 def _has_digits(text: str) -> bool:
@@ -162,29 +184,29 @@ def _has_digits(text: str) -> bool:
     return any(map(str.isdigit, text)) and text.count("-") + text.count("/") < 2
 
 
-def _texts(values: Any) -> set[str]:
+def texts_of(values: Any) -> set[str]:
     """A column's values, as text in lower case."""
     if hasattr(values, "to_pylist"):
         values = [] if pa.types.is_nested(values.type) else pc.unique(values).to_pylist()
     return {str(value).lower() for value in values}
 
 
-def _first(values: Any) -> Any:
+def first_of(values: Any) -> Any:
     """A column's first value, unless it would be used up by being looked at."""
     first = next(iter(values), None) if isinstance(values, Iterable) and isinstance(values, Sized) else None
     return first.as_py() if isinstance(first, pa.Scalar) else first
 
 
-def has_other_ops(columns: Mapping[str, Any], name: str, own: set[str]) -> bool:
+def has_other_ops(columns: Mapping[str, Any], name: str, own: Set[str]) -> bool:
     """A column that neither is named nor begins like one of ops may still have a delete further down."""
-    values, first = columns[name], _first(columns[name])
+    values, first = columns[name], first_of(columns[name])
     holds_ops = role_of(name) == "op" or str(first).lower() in OPS
     is_blank = first is None or str(first).lower() in _MISSING_TEXTS
     if not holds_ops and not (
         role_of(name) in ("other", "note") and isinstance(values, Sized) and (is_blank or isinstance(first, str))
     ):
         return False
-    found = _texts(sequence_of(columns, name) if holds_ops else values)
+    found = texts_of(sequence_of(columns, name) if holds_ops else values)
     if found >= {"+", "-"} or (own == INSERTS and found & _CANCELLED):
         return True
     if (letters := found - _MISSING_TEXTS) <= OP_LETTERS and "d" in letters and role_of(name) != "note":
@@ -201,25 +223,19 @@ def ensure_none_cancelled(spare: Mapping[str, Any], ops: pa.Array) -> None:
             raise ValueError(f"the column {name!r} marks an insert as deleted: leave such rows or that column out")
 
 
-def says_directed(spare: Mapping[str, Any]) -> bool:
-    """Whether a column says so, as Gephi writes it."""
-    return any(str(_first(values)).lower() == "directed" for values in spare.values())
-
-
 def ensure_no_matrix(edges: Any) -> None:
     """A matrix of weights that is two or three columns wide has the form of a list of edges."""
     is_square = isinstance(edges, list) and len(edges) == 3 and all(type(it) is list and len(it) == 3 for it in edges)
     if is_square or (is_a(edges, "numpy", "ndarray") and edges.shape in ((2, 3), (3, 3))):
         raise ValueError(
             f"an array of shape {(len(edges), 3)} may be a matrix. If its rows are edges, add src='src', dst='dst'. "
-            "Give a matrix of weights as [(*ends, value) for ends, value in numpy.ndenumerate(matrix)], "
-            "without the zeros that stand for no edge. Give an edge_index transposed"
+            "If it is a matrix, add matrix=True. Give an edge_index transposed"
         )
     if is_a(edges, "pandas", "DataFrame") and [role_of(str(label)) for label in edges.columns] == ["other"] * 2:
         labels = list(map(str, edges.columns))
         are_ids = all(map(str.isdecimal, labels)) and labels != ["0", "1"]
         if edges.columns.name is not None or (are_ids and not is_a(edges.index, "pandas", "RangeIndex")):
             raise ValueError(
-                "the table may be a matrix, as `pivot` makes it: then give table.stack().reset_index(name='weight'). "
+                "the table may be a matrix, as `pivot` makes it: then add matrix=True. "
                 f"If its rows are edges, add src={labels[0]!r}, dst={labels[1]!r}"
             )

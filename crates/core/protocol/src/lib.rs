@@ -50,6 +50,7 @@ mod news;
 mod pieces;
 mod placement;
 mod prices;
+mod quarantine;
 mod read;
 mod sources;
 mod stale;
@@ -86,6 +87,7 @@ pub use news::{Amendment, PlacementNews};
 pub use pieces::{ExportPart, FetchExport, FetchPiece, HoldLog, Lease, PartStart, Piece, Recheck};
 pub use placement::{Checkpoint, Conversion, GetPlacement, Holding, LayoutPlacement, NodeEntry, Placement, Roles};
 pub use prices::{FindPrices, PricePage, ReadPrices};
+pub use quarantine::{Fork, GetKeptBookmark, NoteQuarantine};
 pub use read::{Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage, trim_results};
 pub use roundhouse_environment::Vitals;
 pub use sources::{
@@ -97,10 +99,10 @@ pub use status::{
     AskWitness, CheckpointWeight, GetHttpAddress, GetLogObstacle, GetStatus, GetVitals, Inventory, ListCheckpoints,
     LogObstacle, MeasureStatus, NotedLayout, Status, Testimony, WeighCheckpoint,
 };
-pub use time::{BatchTime, GetBatchTime, ReadClock};
+pub use time::{BatchTime, ClockReading, CompareClocks, GetBatchTime, HeldStep, ReadClock};
 pub use write::{
-    CloseBatch, CloseForAll, Durations, Fate, Producer, RESTORE_PREFIX, Receipt, Refusal, Request, SkipPast, Submit,
-    SubmitEach, Ticket,
+    CloseBatch, CloseForAll, CloseIfAwaited, Durations, Fate, IsCloseAwaited, Producer, RESTORE_PREFIX, Receipt,
+    Refusal, Request, SkipPast, Submit, SubmitEach, Ticket,
 };
 pub use zones::zones_in_turn;
 

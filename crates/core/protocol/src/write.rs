@@ -1,6 +1,6 @@
 //! From a gateway to the log: a client's writes.
 
-use roundhouse_model::{Batch, CellId, LayoutId, Records, Since};
+use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId, NodeId, Records, Since};
 use serde::{Deserialize, Serialize};
 
 use crate::{FromLeader, Life, SourceStep};
@@ -52,7 +52,7 @@ pub struct Request {
     /// The life in which the graph had the name that the client gave. In any other, the request is refused.
     #[serde(with = "Since::<16>")]
     pub life: Life,
-    /// Whether its client's token is less than the admin's, so that it gets no room that is kept for restores.
+    /// Whether it gets no room that is kept for restores, as its client is no admin or has not asked for that.
     #[serde(with = "Since::<16>")]
     pub is_restricted: bool,
 }
@@ -146,7 +146,7 @@ pub enum Ticket {
     Lent(u64),
 }
 
-/// A producer whose name begins so asks for the room that is kept for restores. Only the admin's token gets it.
+/// A producer whose name begins so may be a restore's. It gets the room that is kept for those unless it is [restricted](Request::is_restricted).
 pub const RESTORE_PREFIX: &str = "restore.";
 
 /// Which of a producer's requests this is.
@@ -223,6 +223,26 @@ pub enum Refusal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CloseBatch;
 call!(21, CloseBatch => FromLeader<Result<Batch, Refusal>>);
+
+/// The same for a manual batch. If the leader has had to hold it, that first asks the gateway whether a client still waits.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CloseIfAwaited {
+    /// The caller.
+    pub gateway: NodeId,
+    /// Its number for this close.
+    pub number: u64,
+}
+call!(123, CloseIfAwaited => FromLeader<Result<Batch, Refusal>>);
+
+impl CloseIfAwaited {
+    /// The first format that has this call and the next.
+    pub const FORMAT: FormatVersion = FormatVersion(17);
+}
+
+/// Asks a gateway whether a client still waits for the close of this number.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct IsCloseAwaited(pub u64);
+call!(124, IsCloseAwaited => bool);
 
 /// Asks the leader to skip the numbers of the cluster whose backup is of this batch. The answer is the open batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]

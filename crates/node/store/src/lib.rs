@@ -43,6 +43,7 @@ pub mod layouts;
 mod names;
 mod outbox;
 mod prices;
+pub mod quarantine;
 mod runs;
 mod scratch;
 

@@ -32,6 +32,8 @@ pub struct Machines {
     pub(crate) slowness_ms: u64,
     /// What the nodes' betweenness may spend.
     effort: Effort,
+    /// Whether plain requests say that they are a restore's.
+    pub says_restore: bool,
     routes: BTreeMap<NodeId, Router>,
     sequencers: BTreeMap<NodeId, Sequencer>,
     departures: BTreeMap<NodeId, Departure>,
@@ -56,6 +58,7 @@ impl Machines {
             kinds: None,
             slowness_ms: 1,
             effort,
+            says_restore: false,
             routes: BTreeMap::new(),
             sequencers: BTreeMap::new(),
             departures: BTreeMap::new(),
@@ -159,7 +162,7 @@ impl Machines {
     pub fn force_recovery(&mut self, lost: &[NodeId]) {
         let left = self.plan.cluster().nodes.iter().filter(|node| node.left).map(|node| node.id);
         let number = self.plan.cluster().generation.number + 1;
-        let generation = Generation { number, lost: lost.iter().copied().chain(left).collect() };
+        let generation = Generation { number, lost: lost.iter().copied().chain(left).collect(), above: None };
         let cluster = Cluster { generation, ..self.plan.cluster().clone() };
         self.plan = Arc::new(Plan::new(&cluster).expect("the configuration is sound"));
         self.nodes().into_iter().for_each(|node| self.world.kill(node));
@@ -225,7 +228,9 @@ impl Machines {
         body: String,
     ) -> Option<Task<Reply>> {
         let call = |_| {
-            let reply = http::call_plain(self.routes[&gateway].clone(), method, url.into(), ticket, body);
+            let restore = self.says_restore.then(|| ("roundhouse-restore", "true".into()));
+            let headers = Vec::from_iter(ticket.map(|it| (http::TICKET, it)).into_iter().chain(restore));
+            let reply = http::call_plain(self.routes[&gateway].clone(), method, url.into(), headers, body);
             async { http::abridged(reply.await) }
         };
         self.world.is_up(gateway).then(|| self.world.spawn(gateway, call))
@@ -233,7 +238,20 @@ impl Machines {
 
     /// The same for a read whose headers matter.
     pub fn read_whole(&self, gateway: NodeId, url: &str) -> Option<Task<http::WholeReply>> {
-        let call = |_| http::call_plain(self.routes[&gateway].clone(), Method::GET, url.into(), None, String::new());
+        self.send_whole(None, gateway, Method::GET, url, String::new())
+    }
+
+    /// The same for any request.
+    pub fn send_whole(
+        &self,
+        ticket: Option<String>,
+        gateway: NodeId,
+        method: Method,
+        url: &str,
+        body: String,
+    ) -> Option<Task<http::WholeReply>> {
+        let headers = Vec::from_iter(ticket.map(|it| (http::TICKET, it)));
+        let call = |_| http::call_plain(self.routes[&gateway].clone(), method, url.into(), headers, body);
         self.world.is_up(gateway).then(|| self.world.spawn(gateway, call))
     }
 

@@ -7,7 +7,7 @@ use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::Method;
 use axum::http::request::Parts;
 use percent_encoding::percent_decode_str;
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, FormatVersion};
 use roundhouse_protocol::Ticket;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -195,6 +195,24 @@ impl<S: Sync> FromRequestParts<S> for Restricted {
     }
 }
 
+/// Whether a write gets none of the room that is kept for restores. A producer's name alone might ask for that by chance.
+pub(super) struct Ordinary(pub bool);
+
+impl FromRequestParts<Arc<Gateway>> for Ordinary {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Error> {
+        let Restricted(is_restricted) = Restricted::from_request_parts(parts, gateway).await?;
+        let says_restore = match parts.headers.get("roundhouse-restore").map(|value| value.as_bytes()) {
+            Some(b"true") => true,
+            Some(_) => return Err(Error::bad_request("Roundhouse-Restore is true, or is left out")),
+            // Until the last node is upgraded, the name is enough, as it is at the old gateways.
+            None => gateway.writer.format() < FormatVersion(17),
+        };
+        Ok(Self(is_restricted || !says_restore))
+    }
+}
+
 /// Which of the graphs that have had a name is meant.
 #[derive(Clone, Copy, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -204,9 +222,13 @@ pub(super) struct Meant {
 }
 
 impl Meant {
+    pub fn is(self, graph: &Graph) -> bool {
+        self.graph_id.is_none_or(|id| graph.entry.has_had_id(id))
+    }
+
     /// The graph called `name`, if that is the one. Only the leader can say that it is not.
     pub async fn find(self, gateway: &Gateway, name: &str) -> Result<Option<Arc<Graph>>, Error> {
-        let is_meant = |graph: &Arc<Graph>| self.graph_id.is_none_or(|id| graph.entry.has_had_id(id));
+        let is_meant = |graph: &Arc<Graph>| self.is(graph);
         if gateway.graphs.find(name).await?.is_some_and(|graph| !is_meant(&graph)) {
             gateway.graphs.confirm().await?;
         }

@@ -11,13 +11,13 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
 use roundhouse_matching::Matching;
-use roundhouse_protocol::{CloseBatch, Refusal, Status};
+use roundhouse_protocol::{CloseBatch, CloseIfAwaited, Refusal, Status};
 use roundhouse_rounds::Measure;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{GraphName, Meant, Params, Restricted, Segment, Shown};
+use super::extract::{GraphName, Meant, Ordinary, Params, Segment, Shown};
 use super::sources::Step;
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graph;
@@ -126,7 +126,7 @@ pub(super) async fn post_updates(
     Params(step): Params<Step>,
     Shown(ticket): Shown,
     Declared(format): Declared,
-    Restricted(is_restricted): Restricted,
+    Ordinary(is_restricted): Ordinary,
     body: Body,
 ) -> Result<Json<Receipt>, Error> {
     let (sender, source) = (sender.checked()?, step.checked()?);
@@ -219,7 +219,14 @@ pub(super) struct Closed {
     ),
 )]
 pub(super) async fn close_batch(State(gateway): Shared) -> Result<Json<Closed>, Error> {
-    let batch = gateway.log.ask_once(&CloseBatch, CLOSE_TIMEOUT).await??;
+    let batch = if gateway.plan.cluster().manual_batches && gateway.host.format() >= CloseIfAwaited::FORMAT {
+        // The server drops this route if its client hangs up.
+        let close = gateway.closes.begin();
+        let call = CloseIfAwaited { gateway: gateway.host.id(), number: close.number };
+        gateway.log.ask_once(&call, CLOSE_TIMEOUT).await??
+    } else {
+        gateway.log.ask_once(&CloseBatch, CLOSE_TIMEOUT).await??
+    };
     Ok(Json(Closed { batch: batch.0 }))
 }
 

@@ -1,6 +1,7 @@
 //! Files in, updates out. Parquet from real writers is loaded by the tests in `python/`.
 
 mod accounts;
+mod readings;
 
 use std::io::Write;
 
@@ -10,8 +11,8 @@ use roundhouse_client::Body;
 
 use super::*;
 
-/// The updates as the API's lines with spaces between them, and then the error, if any.
-fn read(flags: &str, bytes: &[u8]) -> String {
+/// A file with these `bytes`, and its load.
+fn command(flags: &str, bytes: &[u8]) -> (tempfile::NamedTempFile, Load) {
     #[derive(Parser)]
     struct Flags {
         #[command(flatten)]
@@ -20,8 +21,14 @@ fn read(flags: &str, bytes: &[u8]) -> String {
     let mut file = tempfile::NamedTempFile::new().unwrap();
     file.write_all(bytes).unwrap();
     let words = ["load", file.path().to_str().unwrap()].into_iter().chain(flags.split_whitespace());
-    let mut updates = Vec::new();
-    let outcome = Flags::parse_from(words).load.read(|update| updates.push(update));
+    let load = Flags::parse_from(words).load;
+    (file, load)
+}
+
+/// The updates as the API's lines with spaces between them, and then the error, if any.
+fn read(flags: &str, bytes: &[u8]) -> String {
+    let ((_file, load), mut updates) = (command(flags, bytes), Vec::new());
+    let outcome = load.read(|update| updates.push(update));
     let lines = str::from_utf8(Body::named(&updates).as_ref()).unwrap().replace('\n', " ");
     (lines + &outcome.err().map(|error| format!("! {error:#}")).unwrap_or_default()).trim().into()
 }
@@ -181,7 +188,11 @@ fn a_bad_row_is_reported_with_its_line() {
             "! line 1: weight is `3,5`, which is not a whole number from 1 to 4294967295. For fractions, create the graph with --decimals",
         ),
         ("--graph routes", "1 2 3\n4  6\n", "insert,1,2,3 ! line 2: it should have 3 fields, not 2"),
-        ("--graph routes", "1,2,5\n3,4,0\n", "insert,1,2,5 ! line 2: a weight is from 1 to 4294967295"),
+        (
+            "--graph routes",
+            "1,2,5\n3,4,0\n",
+            "insert,1,2,5 ! line 2: weight is `0`, and a route's must be above 0. Give it the least length that the graph has, or join its two ends",
+        ),
     ]);
 }
 
@@ -430,17 +441,20 @@ fn a_column_that_may_mark_deleted_rows_is_refused_before_any_row() {
 }
 
 #[test]
-fn other_columns_are_passed_over_once_the_ends_are_certain() {
+fn other_columns_are_passed_over_only_if_they_are_known_or_named() {
     check(&[
         ("", "Load,Carrier,lane,tonnes\n1,2,north,9\n", "insert,1,2"),
-        ("--src a --dst b", "a,b,hazmat\n1,2,true\n", "insert,1,2"),
+        ("--src a --dst b --ignore hazmat", "a,b,hazmat\n1,2,true\n", "insert,1,2"),
     ]);
     check_starts(&[
         ("", "src,dst,op_name\n1,2,I\n1,2,D\n", "insert,1,2 ! line 3: `op_name` marks"),
-        ("", "src,dst,diff\n1,2,\n1,3,+\n1,2,-\n", "insert,1,2 insert,1,3 ! line 4: `diff` marks"),
+        ("--src a --dst b", "a,b,hazmat\n1,2,true\n", "! `hazmat` may mark"),
+        ("", "src,dst,diff\n1,2,\n1,3,+\n1,2,-\n", "! `diff` may mark"),
+        ("", "src,dst,remark\n1,2,\n1,3,+\n1,2,-\n", "insert,1,2 insert,1,3 ! line 4: `remark` marks"),
         ("", "src,dst,zone,dock\n1,2,B,x\n1,3,D,-\n", "insert,1,2 insert,1,3"),
         (BIDS, "src,dst,eur\n1,2,call\n1,3,900\n", "! `eur` may"),
-        ("--skip-bad-rows", "src,dst,kind\n1,2,new\n1,3,DELETED\n", "insert,1,2 ! line 3: `kind` marks the row"),
+        ("--skip-bad-rows", "src,dst,kind\n1,2,new\n1,3,DELETED\n", "! `kind` may mark"),
+        ("--skip-bad-rows", "src,dst,note\n1,2,new\n1,3,DELETED\n", "insert,1,2 ! line 3: `note` marks the row"),
     ]);
     check_starts(&[
         ("", "src,dst,status\n1,2,7\n", "! `status` may mark"),
@@ -609,16 +623,27 @@ fn a_new_graph_gets_text_ids_if_the_file_has_names() {
 }
 
 #[test]
-fn an_edge_that_comes_again_with_another_word_ends_the_load() {
+fn a_history_in_any_language_is_refused_before_any_row() {
     let history = "load,carrier,Zustand\n1,40,neu\n2,40,neu\n1,40,weg\n";
-    let refusal = "! line 4: an earlier row has this edge with another `Zustand`";
     check_starts(&[
-        ("", history, &format!("insert,1,40 insert,2,40 {refusal}")),
-        ("--skip 2 --skip-bad-rows", history, refusal),
-        ("", "load,carrier,storniert\n1,40,\n1,40,2024-05-01\n", "insert,1,40 ! line 3: an earlier row"),
+        ("", history, "! `Zustand` may mark"),
+        ("--skip 2 --skip-bad-rows", history, "! `Zustand` may mark"),
+        ("--repeats last", history, "! `Zustand` may mark"),
+        ("", "load,carrier,storniert\n1,40,\n1,40,2024-05-01\n", "! `storniert` may mark"),
     ]);
-    check(&[
-        ("--ignore 3", history, "insert,1,40 insert,2,40 insert,1,40"),
-        ("", "load,carrier,Art,Gebot\n1,40,Lkw,A1\n2,40,Bahn,A2\n1,40,Lkw,A3\n", "insert,1,40 insert,2,40 insert,1,40"),
-    ]);
+    check(&[("--ignore 3", history, "insert,1,40 insert,2,40 insert,1,40")]);
+}
+
+#[test]
+fn counts_are_noticed_although_they_are_wrong_or_cannot_be_checked() {
+    let (wrong, unchecked) = ("4 5\n1 2\n2 3\n", "--no-final-newline");
+    for flags in ["", unchecked] {
+        check_starts(&[(flags, wrong, "! line 1 looks like the counts")]);
+        check(&[
+            (&format!("{flags} --header true"), wrong, "insert,1,2 insert,2,3"),
+            (&format!("{flags} --header false"), wrong, "insert,4,5 insert,1,2 insert,2,3"),
+            (flags, "2 40\n1 2\n", "insert,2,40 insert,1,2"),
+            (flags, "# Edges\n4 5\n1 2\n", "insert,4,5 insert,1,2"),
+        ]);
+    }
 }

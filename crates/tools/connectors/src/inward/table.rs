@@ -8,10 +8,11 @@ mod marks;
 mod recent;
 mod rows;
 
+use std::cmp::max_by_key;
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use roundhouse_client::Op;
+use roundhouse_client::{NamedUpdate, Op};
 use roundhouse_model::mix;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -27,10 +28,15 @@ use rows::Rows;
 
 /// Why the records do not say which edges the table has.
 pub type Doubt = &'static str;
-const OTHER_TABLE: Doubt = "a record is of another table than those before it, or has other columns in its key";
+const OTHER_TABLE: Doubt = "a record is of another table than those before it, or has other columns in its key. \
+    A partitioned table needs a publication with publish_via_partition_root";
 const SECOND_SNAPSHOT: Doubt = "a new snapshot begins, which does not say which rows went before it";
 const SECOND_ROW: Doubt = "a row is inserted that is there already, so what should identify a row does not";
 const NO_ROW: Doubt = "a row is changed that was never there, as when the table lacks REPLICA IDENTITY FULL";
+const NO_END: Doubt =
+    "an end is Debezium's placeholder, and no earlier record has its value. The table needs REPLICA IDENTITY FULL";
+/// How far the database's clock may be ahead of Debezium's.
+const CLOCK_LEAD_MS_MAX: u64 = 60_000;
 
 /// What the records have shown so far. It is saved with the offsets, so that the checks outlast the records.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -84,14 +90,18 @@ pub struct Table {
     rows: Option<Rows>,
     /// For each graph, a checksum of those.
     sums: Vec<u32>,
-    /// For each partition, the number of its current run of records without a gap, and the time of the first commit in that.
-    runs: BTreeMap<usize, (u32, u64)>,
+    /// For each partition, the number of its current run of records without a gap, the time of the first commit in that, and its latest change.
+    runs: BTreeMap<usize, (u32, u64, Moment)>,
     run_count: u32,
     /// For each partition whose last record is a delete, the hash of that edge.
     just_deleted: BTreeMap<usize, u128>,
+    /// For each graph, when a row last left the map, and its ends. An update of the primary key is a delete and an insert.
+    just_removed: Vec<Option<(Moment, [String; 2])>>,
     /// Whether it has been given every row that the topic ever had.
     is_whole: bool,
     snapshot: Option<Moment>,
+    /// When Debezium last read a row for that.
+    listed_ms: Option<u64>,
 }
 
 /// Where a record is.
@@ -114,8 +124,10 @@ impl Table {
             runs: BTreeMap::new(),
             run_count: 0,
             just_deleted: BTreeMap::new(),
+            just_removed: vec![None; decoder.graphs().len()],
             is_whole: true,
             snapshot: None,
+            listed_ms: None,
         }
     }
 
@@ -160,29 +172,39 @@ impl Table {
         let doubt = self.shown.note(&change, spot.partition);
         if change.kind == Kind::Listed {
             self.snapshot = Some(change.moment);
+            self.listed_ms = self.listed_ms.max(change.made_ms);
         }
-        let (number, first_ms) = *self.runs.entry(spot.partition).or_insert_with(|| {
+        let (number, first_ms, latest) = self.runs.entry(spot.partition).or_insert_with(|| {
             self.run_count = self.run_count.wrapping_add(1);
-            (self.run_count, change.moment.time_ms)
+            (self.run_count, change.moment.time_ms, Moment::default())
         });
+        if change.kind != Kind::Listed {
+            *latest = max_by_key(*latest, change.moment, |moment| (moment.time_ms, moment.place));
+        }
         let lack = self.horizons.lack(spot.partition, change.moment).filter(|_| change.kind != Kind::Listed);
-        let run =
-            Run { number, has_millisecond: lack.is_none() && (self.is_whole || first_ms < change.moment.time_ms) };
+        let has_millisecond = lack.is_none() && (self.is_whole || *first_ms < change.moment.time_ms);
+        let run = Run { number: *number, has_millisecond, latest: *latest };
         let own_doubt = match self.rows {
             Some(_) => self.take_by_key(decoder, spot, run, &change, is_due, updates)?,
             None => self.take_by_edge(decoder, spot, run, change, is_due, updates),
         };
         let deletes = updates.iter().any(|(_, it)| it.update.op == Op::Delete);
-        self.lack = lack.or(self.lack).filter(|&lack| lack != Lack::Discarded || deletes);
+        self.lack = lack.or(self.lack).filter(|&lack| deletes || !matches!(lack, Lack::Discarded | Lack::Order));
+        if !change.is_placed {
+            self.lack = Some(Lack::Place);
+        }
         Ok(doubt.or(own_doubt))
     }
 
-    /// Does [`Recent::admit`], and notes if that is a delete which may be a repeat.
+    /// Does [`Recent::admit`], and notes if that is a change which may be a repeat.
     fn admit(&mut self, row: u128, change: &Change, run: Run, is_alive: bool) -> bool {
         let was_unsure = !is_alive
             && self.recent.get(row).is_some_and(|last| last.is_alive && last.is_unsure && last.moment == change.moment);
         self.lack = self.lack.or(was_unsure.then_some(Lack::Discarded));
-        self.recent.admit(row, change, run, is_alive)
+        let has_had = self.recent.has_had(row, change);
+        let is_admitted = self.recent.admit(row, change, run, is_alive);
+        self.lack = self.lack.or((has_had && is_admitted).then_some(Lack::Order));
+        is_admitted
     }
 
     fn take_by_edge(
@@ -223,7 +245,7 @@ impl Table {
         is_due: impl Fn(usize) -> bool,
         updates: &mut Vec<Routed>,
     ) -> Result<Option<Doubt>> {
-        let insert = updates.pop().map(|insert| (decoder.edge_hash(&insert), insert));
+        let insert = updates.pop();
         let old = matches!(change.kind, Kind::Updated | Kind::Deleted).then_some(change.old_key);
         let new = (change.kind != Kind::Deleted).then_some(change.new_key);
         if [old, new].contains(&Some(None)) {
@@ -242,11 +264,18 @@ impl Table {
             is_known |= old.is_some_and(|key| self.recent.get(key).is_some());
             let gone = old.filter(|&key| old != new && self.admit(key, change, run, false));
             let new = new.filter(|&key| self.admit(key, change, run, true));
+            let mut own = insert.clone().filter(|routed| new.is_some() && routed.0 == index);
+            if let Some(key) = gone.or(new)
+                && !self.restore_ends(decoder, index, key, change, own.as_mut().map(|own| &mut own.1))?
+            {
+                return Ok(Some(NO_END));
+            }
+            let own = own.map(|routed| (decoder.edge_hash(&routed), routed));
+            let own = own.as_ref();
             let (rows, sum) = (self.rows.as_mut().expect("it has a key"), &mut self.sums[index]);
             if let Some(key) = old {
                 is_known = is_known || rows.has(key)?;
             }
-            let own = insert.as_ref().filter(|(_, routed)| new.is_some() && routed.0 == index);
             for key in gone.into_iter().chain(new) {
                 // An edge that stays is not deleted, as that ends a claim.
                 let left = rows.remove(key, sum)?.filter(|(edge, _)| own.is_none_or(|own| own.0 != *edge));
@@ -258,13 +287,53 @@ impl Table {
             }
         }
         // It may be in another partition, and would keep its edge there.
-        let is_stranger = !is_known && (!spot.is_only_partition || self.must_be_known(change));
+        let may_be_elsewhere = !(spot.is_only_partition || change.has_old_ends && self.may_be_in_snapshot(change));
+        let is_stranger = !is_known && (may_be_elsewhere || self.must_be_known(change));
         Ok(doubt.or(is_stranger.then_some(NO_ROW)))
+    }
+
+    /// Gives `insert` the ends that the row `key` has had, where it has the placeholder. It says whether those are known,
+    /// and make an edge.
+    fn restore_ends(
+        &mut self,
+        decoder: &Decoder,
+        graph: usize,
+        key: u128,
+        change: &Change,
+        insert: Option<&mut NamedUpdate>,
+    ) -> Result<bool> {
+        let (rows, removed) = (self.rows.as_mut().expect("it has a key"), &mut self.just_removed[graph]);
+        if change.kind == Kind::Deleted {
+            *removed = rows.names(key)?.map(|names| (change.moment, names));
+        }
+        let is_missing = |name: &str| decoder.placeholder.is(name.as_bytes());
+        let Some(insert) =
+            insert.filter(|insert| insert.names().is_some_and(|names| names.into_iter().any(is_missing)))
+        else {
+            return Ok(true);
+        };
+        let moved = removed.take().filter(|(moment, _)| change.kind == Kind::Inserted && *moment == change.moment);
+        let (Some(old), Some(new)) = (moved.map(|(_, names)| names).or(rows.names(key)?), insert.names()) else {
+            return Ok(false);
+        };
+        let [src, dst] = [0, 1].map(|end| if is_missing(new[end]) { &old[end] } else { new[end] });
+        let is_edge = src != dst || decoder.graphs()[graph].definition.is_matching();
+        *insert = NamedUpdate::new(insert.update, src, dst);
+        Ok(is_edge)
+    }
+
+    /// Whether the snapshot may show `change` already.
+    ///
+    /// Unless Debezium has just made its slot, it reads the rows as they are some time after the snapshot's place.
+    /// What commits in between also comes as a change, so a row's first change need not fit the snapshot.
+    fn may_be_in_snapshot(&self, change: &Change) -> bool {
+        self.listed_ms.is_some_and(|listed_ms| change.moment.time_ms <= listed_ms.saturating_add(CLOCK_LEAD_MS_MAX))
     }
 
     /// Whether the old row of `change` has surely been seen. Changes may begin a little before the snapshot, or without one.
     fn must_be_known(&self, change: &Change) -> bool {
-        let follows_snapshot = self.snapshot.is_some_and(|snapshot| snapshot.is_well_before(change.moment));
+        let follows_snapshot = self.snapshot.is_some_and(|snapshot| snapshot.is_well_before(change.moment))
+            && !self.may_be_in_snapshot(change);
         self.is_whole && !self.recent.may_have_forgotten() && (follows_snapshot || change.is_old_blank)
     }
 
@@ -274,6 +343,7 @@ impl Table {
         let is_other = last.key != change.record_key;
         let is_second = match change.kind {
             Kind::Listed => is_other,
+            Kind::Inserted if last.may_be_listed && self.may_be_in_snapshot(change) => false,
             Kind::Inserted => {
                 last.moment.is_well_before(change.moment) || is_other && last.moment.is_before(change.moment)
             }
@@ -285,5 +355,7 @@ impl Table {
 
 #[cfg(test)]
 mod cases;
+#[cfg(test)]
+mod shared_places;
 #[cfg(test)]
 mod tests;

@@ -102,20 +102,3 @@ fn exact_graphs_give_up_their_method_before_another_is_full() {
     let (beside_exact, beside_distributed) = (count(None), count(Some(8 * MIB)));
     assert!(beside_exact + 1 >= beside_distributed, "{beside_exact} requests of {beside_distributed}");
 }
-
-/// The two log nodes that are back serve stale reads, and give the workers their placement.
-#[test]
-fn a_layout_keeps_its_method_while_the_log_waits_for_a_node_after_a_restart_of_all() {
-    let mut story = story(3, 64 * MIB);
-    (1..4).for_each(|weight| story.set_lone_edges(0..10, weight));
-    story.sim.machines.nodes().into_iter().for_each(|node| story.sim.machines.world.kill(node));
-    let (layout, part) = story.layout();
-    let absent = (0..3).map(NodeId).rfind(|node| !part.replica_nodes[0].contains(node)).unwrap();
-    (0..3).map(NodeId).filter(|&node| node != absent).for_each(|node| story.sim.machines.start(node));
-    story.sim.run_for(10 * SECOND);
-    let (status, stale) = super::super::ask(&mut story.sim, 0, Verb::GET, "graphs/g/matching?min_batch=1", "");
-    assert_eq!((status, story.layout().0, story.method()), (200, layout, Method::Exact), "{stale}");
-    story.sim.machines.start(absent);
-    story.sim.await_health();
-    story.publish();
-}

@@ -13,14 +13,14 @@ pub const TRUSTED: &str = "--format debezium --trust-table";
 pub const BY_ID: &str = "--format debezium --row-key id";
 const UNWRAPPED: &str = "--format json --trust-table";
 
-const LACKS: Doubt = "it may be a repeat";
+pub const LACKS: Doubt = "it may be a repeat";
 
 pub type Edges = BTreeMap<(u64, u64), u32>;
 /// An id, the ends and a weight.
-type Row = [u64; 4];
-type Record = (String, String);
+pub type Row = [u64; 4];
+pub type Record = (String, String);
 
-fn record(op: &str, before: Option<Row>, after: Option<Row>, lsn: u64, time_ms: u64) -> Record {
+pub fn record(op: &str, before: Option<Row>, after: Option<Row>, lsn: u64, time_ms: u64) -> Record {
     let row = |row: Option<Row>| {
         row.map(|[id, src, dst, weight]| json!({"id": id, "src": src, "dst": dst, "weight": weight}))
     };
@@ -44,7 +44,7 @@ fn keyed_by_ends(
     }
     let [_, src, dst, weight] = after.or(before).unwrap();
     let flat = json!({
-        "src": src, "dst": dst, "weight": weight, "__deleted": (op == "d").to_string(), "__lsn": lsn, "__source_ts_ms": time_ms
+        "src": src, "dst": dst, "weight": weight, "__deleted": (op == "d").to_string(), "__op": op, "__lsn": lsn, "__source_ts_ms": time_ms
     });
     let value = if flags == UNWRAPPED { flat.to_string() } else { record(op, before, after, lsn, time_ms).1 };
     let values = [value].into_iter().chain((op == "d").then(String::new));
@@ -54,15 +54,16 @@ fn keyed_by_ends(
 /// A connector and its graph, on each of whose edges a claim is made at once.
 pub struct Fed {
     decoder: Decoder,
-    table: Table,
+    pub table: Table,
     pub edges: Edges,
-    ended_claims: Vec<(u64, u64)>,
+    pub ended_claims: Vec<(u64, u64)>,
     /// Whether the next record is one that is set aside.
     pub expects_flaw: bool,
+    is_only_partition: bool,
 }
 
 impl Fed {
-    fn new(flags: &str) -> Self {
+    pub fn new(flags: &str) -> Self {
         Self::with(decoder(flags))
     }
 
@@ -73,6 +74,7 @@ impl Fed {
             edges: Edges::new(),
             ended_claims: Vec::new(),
             expects_flaw: false,
+            is_only_partition: true,
         }
     }
 
@@ -83,7 +85,8 @@ impl Fed {
             Err(Flaw::Gap(why)) => return Some(why),
             outcome => assert_eq!(outcome.is_err(), self.expects_flaw, "{outcome:?}"),
         }
-        let (spot, change) = (Spot { partition: 0, is_only_partition: true }, self.decoder.change(key, value));
+        let (spot, change) =
+            (Spot { partition: 0, is_only_partition: self.is_only_partition }, self.decoder.change(key, value));
         let doubt = self.table.take(&self.decoder, spot, change, |_| true, &mut updates).unwrap();
         if self.table.lack.is_some() {
             return Some(LACKS);
@@ -100,7 +103,7 @@ impl Fed {
 }
 
 /// The rows are in the order in which they were written.
-fn edges_of(rows: &[Row]) -> Edges {
+pub fn edges_of(rows: &[Row]) -> Edges {
     let mut edges = Edges::new();
     edges.extend(rows.iter().map(|&[_, src, dst, weight]| ((src, dst), weight as u32)));
     edges
@@ -189,8 +192,7 @@ fn the_delete_that_an_insert_waited_for_in_one_millisecond_is_not_applied_twice(
 #[test]
 fn an_unwrapped_insert_outlasts_the_repeat_of_a_delete_that_was_compacted_away() {
     let (mut fed, row) = (Fed::new(UNWRAPPED), Some([1, 12, 40, 5]));
-    let (key, value) = keyed_by_ends(UNWRAPPED, "c", None, row, 300, 3).remove(0);
-    assert_eq!(fed.take(&(key, value.replacen('{', r#"{"__op":"c","#, 1))), None);
+    assert_eq!(fed.take(&keyed_by_ends(UNWRAPPED, "c", None, row, 300, 3)[0]), None);
     keyed_by_ends(UNWRAPPED, "d", row, None, 200, 2).iter().for_each(|each| assert_eq!(fed.take(each), None));
     assert_eq!((fed.edges.len(), fed.ended_claims.len()), (1, 0));
 }
@@ -288,6 +290,65 @@ fn records_that_belie_the_operator_or_hide_deletes_stop_the_feed() {
             assert_eq!(fed.take(&record("r", None, row, 100, 1)), None);
             assert_eq!(fed.take(&next), doubt, "{flags} {next:?}");
         }
+    }
+}
+
+#[test]
+fn a_rows_first_change_need_not_fit_a_snapshot_that_was_read_after_it() {
+    let (row, other, late_ms) = (Some([1, 12, 40, 5]), Some([2, 13, 41, 5]), 90_000 + CLOCK_LEAD_MS_MAX + 1);
+    let (key, value) = record("r", None, row, 100, 1);
+    let listed = (key, value.replacen('{', r#"{"ts_ms":90000,"#, 1));
+    for (changes, expected) in [
+        (vec![record("c", None, row, 200, 80_000)], Ok(1)),
+        (vec![record("d", other, None, 200, 80_000)], Ok(1)),
+        (vec![record("u", other, other, 200, 2), record("d", other, None, 300, 3)], Ok(1)),
+        (vec![record("c", None, row, 200, 2), record("d", row, None, 300, 3)], Ok(0)),
+        (vec![record("c", None, row, 200, 2), record("c", None, row, 300, 3)], Err(SECOND_ROW)),
+        (vec![record("c", None, row, 200, late_ms)], Err(SECOND_ROW)),
+        (vec![record("d", other, None, 200, late_ms)], Err(NO_ROW)),
+    ] {
+        for (flags, is_only_partition) in [(TRUSTED, true), (BY_ID, true), (BY_ID, false)] {
+            let mut fed = Fed { is_only_partition, ..Fed::new(flags) };
+            let doubt = [&listed].into_iter().chain(&changes).find_map(|each| fed.take(each));
+            assert_eq!(doubt.map_or(Ok(fed.edges.len()), Err), expected, "{flags} {changes:?}");
+        }
+    }
+}
+
+#[test]
+fn a_record_must_say_where_it_is_in_the_log_unless_its_snapshot_has_no_place() {
+    for (flags, fields, is_taken) in [
+        (TRUSTED, r#""op":"c","source":{"lsn":5,"ts_ms":5}"#, true),
+        (TRUSTED, r#""op":"c","source":{"lsn":5}"#, false),
+        (TRUSTED, r#""op":"r","source":{"ts_ms":5}"#, false),
+        (BY_ID, r#""op":"c""#, false),
+        (TRUSTED, r#""op":"c","source":{"file":"binlog.1","pos":-40,"row":0,"ts_ms":5}"#, false),
+        (TRUSTED, r#""op":"r","source":{"snapshot":"incremental","lsn":null,"ts_ms":5}"#, true),
+        (TRUSTED, r#""op":"r","source":{"change_lsn":null,"commit_lsn":"27:758:5","ts_ms":5}"#, true),
+        (UNWRAPPED, r#""__op":"c","__lsn":5,"__source_ts_ms":5"#, true),
+        (UNWRAPPED, r#""__op":"r","__lsn":null,"__source_ts_ms":5"#, true),
+        (UNWRAPPED, r#""__lsn":5,"__source_ts_ms":5"#, false),
+        (UNWRAPPED, r#""__op":"r""#, false),
+    ] {
+        let (mut fed, ends) = (Fed::new(flags), r#""src":1,"dst":2"#);
+        let value = format!(r#"{{{fields},{ends},"__deleted":"false","after":{{"id":1,{ends}}}}}"#);
+        fed.take(&(format!("{{{ends}}}"), value));
+        assert_eq!(fed.table.lack, (!is_taken).then_some(Lack::Place), "{fields}");
+    }
+}
+
+#[test]
+fn only_unwrapped_rows_that_say_whether_they_are_deleted_show_that_deletes_are_kept() {
+    for (value, may_lack) in [
+        (r#"{"src":1,"dst":2,"__op":"c","__deleted":"false"}"#, false),
+        (r#"{"src":1,"dst":2,"__op":"c"}"#, true),
+        (r#"{"src":1,"dst":2}"#, true),
+        ("null", false),
+    ] {
+        let (mut decoder, mut updates) = (decoder(UNWRAPPED), Vec::new());
+        let (key, value) = (Some(&br#"{"src":1,"dst":2}"#[..]), Some(value.as_bytes()));
+        decoder.decode(key, value, &mut updates).unwrap();
+        assert_eq!(decoder.may_lack_deletes(value, decoder.change(key, value).as_ref(), &updates), may_lack);
     }
 }
 
