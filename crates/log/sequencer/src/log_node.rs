@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roundhouse_cluster_state::leader::{FreeingWaits, Roll, Waiters, Waits};
+use roundhouse_cluster_state::leader::{FreeingWaits, Intake, Roll, Waiters, Waits};
 use roundhouse_cluster_state::{Answer, ClusterState, Command, Entry, Obstacle, Timestamp};
 use roundhouse_consensus::{Failure, Log, StateMachine, Status};
 use roundhouse_environment::{Call, Host};
@@ -97,6 +97,7 @@ pub(crate) struct Tenure {
     began_ms: u64,
     looked_at: Instant,
     pub roll: Roll,
+    pub intake: Intake,
     pub waiters: Waiters,
     pub freeing_waits: FreeingWaits,
     /// The version of the catalogue that each gateway last had, and when it said so.
@@ -131,6 +132,7 @@ impl Tenure {
             began_ms: now_ms,
             looked_at,
             roll,
+            intake: Intake::default(),
             waiters: Waiters::default(),
             freeing_waits: FreeingWaits::default(),
             watchers: BTreeMap::new(),

@@ -55,7 +55,11 @@ async fn publish(log_node: Arc<LogNode>, turns: Arc<Turns>, report: Finished) ->
         log_node.propose(Command::Reimport(report.measure)).await?;
         growth::tell_all(&log_node);
     } else if standing == Standing::Next {
+        let round_delay_ms = log_node.plan.cluster().round_delay_ms;
+        log_node.lead(|cluster_state, tenure| tenure.intake.time_job(cluster_state, &report, round_delay_ms))?;
+        let began = Instant::now();
         log_node.propose(Command::Publish(report.clone())).await?;
+        log_node.lead(|_, tenure| tenure.intake.time_commit(began.elapsed().as_millis() as u64))?;
     }
     log_node.lead(|cluster_state, tenure| match cluster_state.standing(&report) {
         Standing::Early | Standing::Next => false,

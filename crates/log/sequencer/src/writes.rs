@@ -1,17 +1,18 @@
 //! The leader's side of a client's write.
 //!
 //! The leader first asks its cluster state what would become of the request. If the obstacle is about to pass, as a full open batch
-//! is, it holds the request for a moment. A refusal or a repeat is answered without an entry where that is safe. Any other request goes
+//! is, it holds the request for a moment. So it does while the graph has enough work waiting, as the `Intake` says.
+//! A refusal or a repeat is answered without an entry where that is safe. Any other request goes
 //! to the `bundler`, and is judged for good when its entry is applied.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use roundhouse_cluster_state::leader::Refused;
+use roundhouse_cluster_state::leader::{Intake, Passage, Refused};
 use roundhouse_cluster_state::{ClusterState, Command, Obstacle, Verdict, retry_key};
-use roundhouse_model::Records;
+use roundhouse_model::{LayoutId, Records};
 use roundhouse_protocol::{Fate, FromLeader, HasLost, Refusal, Request, Submit, SubmitEach, Ticket};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
@@ -23,6 +24,12 @@ use crate::{growth, repacking};
 
 /// How long a request may wait for a job to end. A refusal would cost its writer a whole second.
 const HOLD: Duration = Duration::from_millis(700);
+/// The same for one that waits in its graph's line, behind others. Its gateway waits for five seconds.
+const QUEUE_HOLD: Duration = Duration::from_secs(3);
+/// Such a request looks again after this long, as a job that is late makes room without any entry.
+const QUEUE_LOOK_PAUSE: Duration = Duration::from_millis(50);
+/// Bulk writes leave one part in so many of the memory to claims and small writes.
+const SMALL_PARTS: u64 = 8;
 /// The most bytes of requests in hand, however much memory there is. With four followers each byte is held several times.
 const IN_FLIGHT_BYTES_MAX: u64 = 8 << 20;
 /// The most requests in hand that came several to a call.
@@ -33,6 +40,9 @@ struct Writes {
     /// The bytes of all requests that are held, queued or being committed. Beyond it they are refused.
     memory: Arc<Semaphore>,
     memory_bytes: u64,
+    /// More of that, which no bulk write gets.
+    small_memory: Arc<Semaphore>,
+    next_number: AtomicU64,
     bundler: Bundler,
     calm: Calm,
 }
@@ -40,9 +50,19 @@ struct Writes {
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
     // A third of the log's memory, as a request is also in the log's buffers and in a frame for each follower.
     let memory_bytes = (log_node.plan.budget(log_node.host.id()).log_bytes / 3).clamp(1, IN_FLIGHT_BYTES_MAX);
-    let memory = Arc::new(Semaphore::new(memory_bytes as usize));
+    let small_bytes = memory_bytes / SMALL_PARTS;
+    let memory_bytes = memory_bytes - small_bytes;
+    let [memory, small_memory] = [memory_bytes, small_bytes].map(|bytes| Arc::new(Semaphore::new(bytes as usize)));
     let bundler = Bundler::start(log_node.clone());
-    let writes = Arc::new(Writes { log_node: log_node.clone(), memory, memory_bytes, bundler, calm: Calm::new() });
+    let writes = Arc::new(Writes {
+        log_node: log_node.clone(),
+        memory,
+        memory_bytes,
+        small_memory,
+        next_number: AtomicU64::new(0),
+        bundler,
+        calm: Calm::new(),
+    });
     let served = writes.clone();
     log_node.serve(ask_again, move |Submit(request)| served.take(request));
     // The calls that are served at once must not have many times as many requests.
@@ -73,7 +93,8 @@ impl Writes {
         }
         // Taken before the call's task runs, or a burst of bodies would all be in memory by then.
         let weight_bytes = request.weight_bytes().min(self.memory_bytes);
-        let memory = self.memory.clone().try_acquire_many_owned(weight_bytes as u32).ok();
+        let take = |memory: &Arc<Semaphore>| memory.clone().try_acquire_many_owned(weight_bytes as u32).ok();
+        let memory = take(&self.memory).or_else(|| Intake::is_small(&request).then(|| take(&self.small_memory))?);
         if memory.is_none() {
             request.records = Records::default();
         }
@@ -116,40 +137,109 @@ impl Writes {
     }
 
     async fn save(&self, request: &mut Request, memory: Option<OwnedSemaphorePermit>) -> Saved {
-        let deadline = Instant::now() + HOLD;
-        while memory.is_some() && is_for_the_log(&self.log_node, request, deadline).await? {
+        let (number, came_at) = (self.next_number.fetch_add(1, Ordering::Relaxed), Instant::now());
+        let mut place =
+            Place { log_node: &self.log_node, measure: request.measure, number, came_at, is_in_line: false };
+        let mut look = Look::Answer;
+        while memory.is_some() {
+            look = self.wait_out_obstacles(request, &mut place).await?;
+            if !matches!(look, Look::Commit | Look::Held { needs_entry: true }) {
+                break;
+            }
             let fate = self.bundler.save(request.clone()).await?;
             // Requests that were let in together may be too many for the open batch. The rest are held for the next.
-            if fate != Err(Obstacle::OpenBatch.into()) || Instant::now() >= deadline {
+            if fate != Err(Obstacle::OpenBatch.into()) || came_at.elapsed() >= HOLD {
                 return Ok(fate);
             }
         }
         request.records = Records::default();
-        drop(memory);
+        drop((memory, place));
         // Even a request that has found no memory starts its producer's hour again.
         if self.log_node.lead(|cluster_state, tenure| cluster_state.needs_refresh(request, tenure.now_ms()))? {
             let _judged_below = self.bundler.save(Request::of_producer(request.producer.clone())).await?;
         }
-        Box::pin(answer_without_the_log(&self.log_node, request)).await
+        let fate = Box::pin(answer_without_the_log(&self.log_node, request)).await?;
+        Ok(if look == Look::Queued && fate == Err(Refusal::Busy) { Err(Obstacle::Queue.into()) } else { fate })
     }
-}
 
-/// Whether `request` is worth an entry, after waiting out an obstacle that is about to pass.
-async fn is_for_the_log(log_node: &LogNode, request: &Request, deadline: Instant) -> FromLeader<bool> {
-    let is_wanted = AtomicBool::new(false);
-    let has_passed = |cluster_state: &ClusterState, tenure: &mut Tenure| {
-        let verdict = judge(log_node, cluster_state, tenure, request);
-        let needs_entry = verdict == Verdict::Accept
-            || is_renewal(request, verdict)
-            || cluster_state.needs_refresh(request, tenure.now_ms());
-        is_wanted.store(needs_entry, Ordering::Relaxed);
+    /// The last look at `request`, once there is nothing to wait for or it has waited long enough.
+    async fn wait_out_obstacles(&self, request: &Request, place: &mut Place<'_>) -> FromLeader<Look> {
+        let (mut news, mut held_until) = (self.log_node.news(), place.came_at + HOLD);
+        loop {
+            let look = self.log_node.lead(|cluster_state, tenure| self.look(cluster_state, tenure, request, place))?;
+            let (now, last) = (Instant::now(), place.came_at + QUEUE_HOLD);
+            let until = match look {
+                Look::Commit | Look::Answer => return Ok(look),
+                Look::Held { .. } => held_until,
+                Look::Queued => {
+                    held_until = last.min(now + HOLD);
+                    last.min(now + QUEUE_LOOK_PAUSE)
+                }
+            };
+            if until <= now {
+                return Ok(look);
+            }
+            news.wait(until).await;
+        }
+    }
+
+    fn look(&self, cluster_state: &ClusterState, tenure: &mut Tenure, request: &Request, place: &mut Place) -> Look {
+        let (verdict, now_ms) = (judge(&self.log_node, cluster_state, tenure, request), tenure.now_ms());
+        if verdict == Verdict::Accept {
+            place.is_in_line = !Intake::is_small(request);
+            return match tenure.intake.ask(cluster_state, (place.number, request), self.memory_bytes / 2, now_ms) {
+                Passage::Now => Look::Commit,
+                Passage::Later => Look::Queued,
+                Passage::Crowded => Look::Answer,
+            };
+        }
+        if std::mem::take(&mut place.is_in_line) {
+            tenure.intake.leave(place.measure, place.number);
+        }
+        let needs_entry = is_renewal(request, verdict) || cluster_state.needs_refresh(request, now_ms);
         // A graph is split while it is small, and so is soon counted.
         let awaits_split =
             verdict == Verdict::Refuse(Obstacle::Moving) && tenure.growth.splitting == Some(request.measure);
-        !is_early(request, verdict) && !awaits_split && !is_passing(cluster_state, request, verdict)
-    };
-    log_node.lead_until(deadline, has_passed).await?;
-    Ok(is_wanted.into_inner())
+        match is_early(request, verdict) {
+            // The request before it may be in that line.
+            true if tenure.intake.has_line(request.measure) => Look::Queued,
+            is_early if is_early || awaits_split || is_passing(cluster_state, request, verdict) => {
+                Look::Held { needs_entry }
+            }
+            _ if needs_entry => Look::Commit,
+            _ => Look::Answer,
+        }
+    }
+}
+
+/// A request's place in the order in which the leader took them. It leaves its graph's line when this is dropped.
+struct Place<'a> {
+    log_node: &'a LogNode,
+    measure: LayoutId,
+    number: u64,
+    came_at: Instant,
+    is_in_line: bool,
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        if self.is_in_line {
+            let _or_the_line_is_gone = self.log_node.lead(|_, tenure| tenure.intake.leave(self.measure, self.number));
+        }
+    }
+}
+
+/// What the leader makes of a request at one moment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Look {
+    /// It is worth an entry.
+    Commit,
+    /// It can be answered without one.
+    Answer,
+    /// Its obstacle is about to pass. If that takes too long, it may still need an entry.
+    Held { needs_entry: bool },
+    /// It waits until the cells have done more.
+    Queued,
 }
 
 /// Whether `request` is to void the earlier tickets, which takes an entry.

@@ -1,14 +1,21 @@
-//! More updates at once than a batch takes.
+//! More updates at once than a batch takes, or than the cells can do.
 
 use std::collections::BTreeSet;
 use std::num::NonZero;
+use std::time::Duration;
 
 use axum::http::Method;
 use roundhouse_cluster_state::DIAGONAL_UPDATES_MAX;
-use roundhouse_model::NodeId;
+use roundhouse_model::{NodeId, mix};
 use roundhouse_plan::Cluster;
-use roundhouse_sim::Simulation;
+use roundhouse_sim::{Reply, Simulation};
+use roundhouse_sim_machine::Task;
 use serde_json::Value;
+
+use crate::cases::side_by_side;
+use crate::graphs::ask;
+
+const SECOND: Duration = Duration::from_secs(1);
 
 #[test]
 fn requests_that_overfill_a_batch_together_wait_for_the_next_and_get_no_429() {
@@ -60,4 +67,66 @@ fn a_load_that_outruns_the_count_for_a_split_waits_for_it_and_gets_no_429() {
         });
     }
     assert!(is_split(&sim));
+}
+
+/// Clients that each send one request after another.
+struct Senders<'a> {
+    path: &'a str,
+    body: String,
+    sent: Vec<Option<(Duration, Task<Reply>)>>,
+    /// The status of each answer, and how long it took.
+    answers: Vec<(u16, Duration)>,
+}
+
+impl<'a> Senders<'a> {
+    fn new(count: usize, path: &'a str, body: String) -> Self {
+        Self { path, body, sent: Vec::from_iter((0..count).map(|_| None)), answers: Vec::new() }
+    }
+
+    fn look(&mut self, sim: &Simulation) {
+        let now = sim.machines.world.now();
+        for (gateway, slot) in (0..3).cycle().zip(&mut self.sent) {
+            let send = || sim.machines.send_plain(NodeId(gateway), Method::POST, self.path, self.body.clone());
+            let (sent_at, task) = slot.get_or_insert_with(|| (now, send().unwrap()));
+            if let Some(reply) = task.poll() {
+                self.answers.push((reply.flatten().unwrap().0, now - *sent_at));
+                *slot = None;
+            }
+        }
+    }
+
+    fn longest_wait(&self) -> Duration {
+        assert!(self.answers.len() >= 10 && self.answers.iter().all(|it| it.0 == 200), "{:?}", self.answers);
+        self.answers.iter().map(|it| it.1).max().unwrap()
+    }
+}
+
+#[test]
+fn claims_and_small_writes_go_before_a_load_that_outruns_the_cells_and_results_stay_fresh() {
+    side_by_side([(64 << 20, 2), (1 << 30, 2), (1 << 30, 24)], |(memory_bytes, loader_count)| {
+        let mut sim = Simulation::start(&Cluster { memory_bytes, ..Cluster::of_size(3) }, 1);
+        sim.await_health();
+        assert_eq!(ask(&mut sim, 0, Method::PUT, "graphs/g", r#"{"measure": "matching"}"#).0, 201);
+        assert_eq!(ask(&mut sim, 0, Method::POST, "graphs/g/updates", "insert,0,0").0, 200);
+        (0..3).for_each(|node| sim.machines.world.set_slowness(NodeId(node), 4));
+        let deletes = String::from_iter((1..=5_000).map(|id| format!("delete,{},{}\n", mix(id), mix(!id))));
+        let mut load = Senders::new(loader_count, "/v1/graphs/g/updates", deletes);
+        let mut small = Senders::new(1, "/v1/graphs/g/updates", "insert,1,1".into());
+        let mut claims = Senders::new(1, "/v1/graphs/g/matching/claims", r#"{"left":0,"right":0,"owner":1}"#.into());
+        let (began, mut freshness_ms) = (sim.machines.world.now(), 0);
+        while sim.machines.world.now() < began + 20 * SECOND {
+            load.look(&sim);
+            small.look(&sim);
+            claims.look(&sim);
+            if sim.machines.world.now().subsec_millis().is_multiple_of(250) {
+                let status = ask(&mut sim, 0, Method::GET, "status", "").1;
+                freshness_ms = freshness_ms.max(status["freshness_ms"]["g"].as_u64().unwrap());
+            }
+            sim.step();
+        }
+        let waits = [claims.longest_wait(), small.longest_wait()];
+        assert!(waits[0] < 2 * SECOND && waits[1] < SECOND / 3 && freshness_ms < 2_000, "{waits:?}, {freshness_ms} ms");
+        // A simulated node has no CPU time, so a busy one seems starved. Its cell moves once, which holds up two claims.
+        assert!(claims.answers.iter().filter(|it| it.1 >= SECOND).count() <= 2, "{:?}", claims.answers);
+    });
 }

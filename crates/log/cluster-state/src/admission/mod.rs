@@ -36,6 +36,8 @@ pub enum Verdict {
 pub enum Obstacle {
     #[error("the open batch is full")]
     OpenBatch,
+    #[error("the graph is offered more updates than its cells can take")]
+    Queue,
     #[error("too many batches are waiting for their results")]
     Jobs,
     #[error("the remaining room is reserved for inserts that are not published yet")]

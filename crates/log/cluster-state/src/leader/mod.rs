@@ -2,13 +2,14 @@
 //!
 //! The [`Roll`] remembers what each node last said, and who has been behind for long. A [`Survey`] lays that beside
 //! the cluster state at one moment. From it follow the cluster's health, the checkpoints that are stable, and the moves of work
-//! between nodes. Apart from those, [`Pace`] says when a batch closes, and [`Waiters`] which refused request goes first.
-//! [`Waits`] knows how long updates have waited for their results.
+//! between nodes. Apart from those, [`Pace`] says when a batch closes, [`Intake`] how much it takes, and [`Waiters`] which refused
+//! request goes first. [`Waits`] knows how long updates have waited for their results.
 
 mod demand;
 mod freeing;
 mod growth;
 mod health;
+mod intake;
 mod pace;
 mod placement;
 mod prospects;
@@ -22,6 +23,7 @@ mod waits;
 
 pub use freeing::FreeingWaits;
 pub use growth::{Candidate, Layouts, Reason, Refused};
+pub use intake::{Intake, Passage};
 pub use pace::{Pace, Turn};
 pub use placement::repacking::Shift;
 pub use prospects::{Finding, Hindrance, Prospect, Question, Setbacks};

@@ -23,10 +23,11 @@ use roundhouse_model::{Batch, LayoutId};
 use roundhouse_plan::budget::MIB;
 
 use super::Roll;
+use super::intake::{FOR_CLAIMS, JOB_MS};
 use crate::batches::results::READABLE_MS;
 use crate::graphs::graph_state::GraphState;
 use crate::graphs::layout_state::Wear;
-use crate::limits::{CHECKPOINT_EVERY_JOBS, checkpoint_every_work_ms};
+use crate::limits::{CHECKPOINT_EVERY_JOBS, JOBS_IN_FLIGHT_MAX, checkpoint_every_work_ms};
 use crate::{Closing, ClusterState, DIAGONAL_UPDATES_MAX};
 
 /// The least time between two closes is this many times a job's, up to the second figure. Longer jobs follow each other at once.
@@ -278,7 +279,7 @@ impl Pace<'_> {
         let since_ms = if graph.has_updates { graph.closed_updates_ms } else { graph.closed_ms };
         match since_ms {
             _ if cluster_state.job_obstacle(measure).is_some() => None,
-            _ if is_filling(graph) => Some(0),
+            _ if closes_early(cluster_state, measure) => Some(0),
             _ if layout_state.policy.every_batch && has_work => Some(self.free_ms(cluster_state, measure, pause_ms)),
             _ if !layout_state.in_flight.is_empty() || !(has_work || is_behind) => None,
             since_ms => {
@@ -330,7 +331,7 @@ fn free_ms(cluster_state: &ClusterState, measure: LayoutId, pause_ms: u64) -> u6
     let (graph, layout_state) = (cluster_state.graph(measure), cluster_state.layout_state(measure));
     let paced_ms = graph.closed_ms.map_or(0, |closed_ms| closed_ms + pause_ms);
     match (layout_state.in_flight.front(), layout_state.in_flight.len()) {
-        _ if is_filling(graph) => 0,
+        _ if closes_early(cluster_state, measure) => 0,
         (None, _) => paced_ms,
         (Some(running), 1) if !graph.timings.is_empty() => {
             let unhindered_ms = running.closed_ms.max(graph.results.newest_ms().saturating_sub(graph.travel_ms));
@@ -355,7 +356,18 @@ fn checkpoint_awaited_ms(cluster_state: &ClusterState, measure: LayoutId, redone
     if is_long { ended_ms + ran_ms.min(CHECKPOINT_WAIT_MS_MAX) } else { 0 }
 }
 
-/// Whether the open batch is about to turn requests away. Only then is a job that has to queue the lesser evil.
+/// Whether `measure` should get a job that has to queue, as that is better than to turn requests away.
+///
+/// An urgent graph keeps its last place for claims, and queues no more work than they should wait for.
+fn closes_early(cluster_state: &ClusterState, measure: LayoutId) -> bool {
+    let (graph, layout_state) = (cluster_state.graph(measure), cluster_state.layout_state(measure));
+    let count = layout_state.in_flight.len();
+    let is_short =
+        || count + 1 < JOBS_IN_FLIGHT_MAX && count as u64 * graph.typical(|it| it.busy_ms) < JOB_MS[FOR_CLAIMS];
+    is_filling(graph) && (!layout_state.policy.every_batch || is_short())
+}
+
+/// Whether the open batch is about to turn requests away.
 ///
 /// Claims do not count. A job can judge only so many, and takes no less time for having fewer updates, so closing early would
 /// judge no more of them and make every update wait behind the queue.

@@ -147,7 +147,7 @@ pub(super) async fn claim(
     format.must_be(Format::Json, "application/json")?;
     // Its names are short, however long the body is.
     let made_bytes = |body_bytes: usize| MADE_BYTES_PER_BYTE * body_bytes.min(2 * NAME_BYTES_MAX);
-    let (body, memory) = gateway.writer.read(body, RESERVATION_BYTES_MAX, made_bytes, sender.is_some()).await?;
+    let (body, memory) = gateway.writer.read(None, body, RESERVATION_BYTES_MAX, made_bytes, sender.is_some()).await?;
     let parse = |has_text_ids| parse_claim(&body, has_text_ids);
     let saved = async {
         let (graph, (updates, ends)) = parsed_for(&gateway, graph, &name, parse).await?;
@@ -426,7 +426,7 @@ pub(super) async fn import(
     format.must_be(Format::Csv, "text/csv")?;
     let made_bytes =
         |body_bytes: usize| MADE_BYTES_PER_BYTE * body_bytes + MADE_BYTES_PER_LINE * body_bytes.min(IMPORTED_MAX);
-    let (body, memory) = gateway.writer.read(body, IMPORT_BYTES_MAX, made_bytes, sender.is_some()).await?;
+    let (body, memory) = gateway.writer.read(None, body, IMPORT_BYTES_MAX, made_bytes, sender.is_some()).await?;
     let parse = |has_text_ids| parse_lines(&body, has_text_ids);
     let saved = async {
         let (graph, claims) = parsed_for(&gateway, graph, &name, parse).await?;

@@ -10,6 +10,7 @@ mod json;
 mod json_bounds;
 mod pack;
 mod parse;
+mod queue;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,9 +23,10 @@ use roundhouse_model::{FormatVersion, LayoutId};
 use roundhouse_protocol::{
     Fate, LogClient, NotServed, Producer, Receipt, Refusal, Request, SourceStep, Submit, SubmitEach, Ticket,
 };
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use self::queue::Queue;
 use crate::BODY_BYTES_MAX;
 use crate::error::Error;
 use crate::graphs::Graphs;
@@ -77,15 +79,14 @@ pub(crate) struct Writer {
     host: Host,
     log: LogClient,
     graphs: Arc<Graphs>,
-    memory: Semaphore,
-    memory_bytes: usize,
+    queue: Queue,
     claims: Pool<LayoutId, Request, Fate>,
 }
 
 impl Writer {
     pub fn new(host: Host, log: LogClient, graphs: Arc<Graphs>, memory_bytes: usize) -> Self {
         let claims = Pool::new(SubmitEach::COUNT_MAX, CLAIMS_PAUSE);
-        Self { host, log, graphs, memory: Semaphore::new(memory_bytes), memory_bytes, claims }
+        Self { host, log, graphs, queue: Queue::new(memory_bytes), claims }
     }
 
     /// Waits for the memory for `body`, and for the `made_bytes` that one of its length becomes. Only then is it read.
@@ -93,6 +94,7 @@ impl Writer {
     /// The server has all of the body, so this is never held while a client dawdles.
     pub async fn read(
         &self,
+        graph: Option<LayoutId>,
         body: Body,
         bytes_max: usize,
         made_bytes: impl FnOnce(usize) -> usize,
@@ -103,9 +105,9 @@ impl Writer {
             return Err(Error::larger_than(bytes_max));
         }
         let mut charge = Charge::WITHIN_TURN;
-        let charge_bytes = (body_bytes + made_bytes(body_bytes)).min(self.memory_bytes);
+        let charge_bytes = body_bytes + made_bytes(body_bytes);
         if charge_bytes > Charge::TURN_BYTES {
-            let Ok(Ok(memory)) = timeout(TURN_TIMEOUT, self.memory.acquire_many(charge_bytes as u32)).await else {
+            let Ok(memory) = timeout(TURN_TIMEOUT, Box::pin(self.queue.take(graph, charge_bytes))).await else {
                 let busy = "this gateway has too many requests in hand";
                 // Only the log knows whether this repeats an applied request, and a repeat is never refused.
                 return Err(if may_repeat { Error::unavailable(busy) } else { Refusal::Behind(busy.into()).into() });
@@ -125,7 +127,7 @@ impl Writer {
     ) -> Result<Receipt, Error> {
         let (overhead_bytes, may_repeat) = (packer.overhead_bytes(), sender.is_some() || source.is_some());
         let made_bytes = |body_bytes| packer.packing_bytes(body_bytes) + overhead_bytes;
-        let (body, mut memory) = self.read(body, BODY_BYTES_MAX, made_bytes, may_repeat).await?;
+        let (body, mut memory) = self.read(Some(packer.id), body, BODY_BYTES_MAX, made_bytes, may_repeat).await?;
         let (body_bytes, packer) = (body.len(), packer.clone());
         let pack = move || {
             let producer = sender.map(|(name, seq)| Producer { name, seq, fingerprint: packer.fingerprint(&body) });
@@ -161,7 +163,7 @@ impl Writer {
         (producer, seq): (String, u64),
         body: Body,
     ) -> Result<Option<Receipt>, Error> {
-        let fingerprint = pack::fingerprint(name, &self.read(body, BODY_BYTES_MAX, |_| 0, true).await?.0);
+        let fingerprint = pack::fingerprint(name, &self.read(None, body, BODY_BYTES_MAX, |_| 0, true).await?.0);
         self.receipt_of(Some(Producer { name: producer, seq, fingerprint })).await
     }
 

@@ -49,7 +49,7 @@ fn durations_of(update: &Update) -> Durations {
 /// Packs one graph's updates.
 #[derive(Clone)]
 pub(crate) struct Packer {
-    id: LayoutId,
+    pub(super) id: LayoutId,
     name: Arc<str>,
     life: Life,
     rules: Rules,

@@ -106,10 +106,12 @@ fn betweenness_has_a_result_although_no_worker_lives_for_a_whole_job() {
     }
     let (job, second) = (sim.machines.world.now() - began, weigh_roads(&mut sim, 2));
     for _ in 0..12 {
-        let worker = sim.machines.layouts.placement().unwrap().measures[&BETWEENNESS].replica_nodes[0][0];
-        sim.machines.world.kill(worker);
-        sim.machines.start(worker);
-        slow_down(&mut sim, worker);
+        // A worker that stands in for another must not live for a whole job either.
+        for worker in sim.machines.layouts.placement().unwrap().measures[&BETWEENNESS].replica_nodes[0].clone() {
+            sim.machines.world.kill(worker);
+            sim.machines.start(worker);
+            slow_down(&mut sim, worker);
+        }
         sim.run_for(job / 2);
     }
     let was_published = is_published(&mut sim, &second);

@@ -1,0 +1,37 @@
+# Bounding a graph's queue by time
+
+**The problem.** A batch took 262,144 updates for each diagonal, and four could queue. Where that is more than a second's work, a load [kept all claims out](bugs/load-starves-claims.md), and results were up to 16 s old.
+
+| option | |
+|---|---|
+| keep the last place in the queue for claims | done, but a claim would still wait for three full jobs |
+| judge claims before the queued updates | a claim must see the updates that were saved before it |
+| a smaller cap on a batch | it is ten times too large for one workload, and too small for another |
+| **a window that the leader learns from the jobs' times** | chosen. It only delays requests, so it needs no entry and no new format |
+
+The window is the number of updates that fit the time of one job. Large writes wait for it at the leader, in order, and not in a refusal's second of sleep.
+Small writes and claims have their own memory at the leader and the gateway, and a quarter of the gateway's turns. At a gateway the graphs take turns.
+
+Three nodes of 1 GiB on two cores of a busy machine, with one `load`, for 20 s. Each cell has the range of three runs, in a debug build.
+Rates count published updates, in thousands a second. Freshness is the median and the worst sample, in seconds.
+
+| the load | | rate | freshness | claims: median; worst |
+|---|---|--:|--:|--:|
+| sets 150,000 weights again and again | before | 559 to 642 | 2.0 to 2.3; 2.6 | none in 25 s |
+| | now, alone | 590 to 653 | 0.8 to 0.9; 1.5 | |
+| | now, with claims | 377 to 528 | 0.7 to 0.9; 1.3 | 0.6 to 0.7; 1.4 |
+| adds new edges | before | 225 to 291 | 7.4 to 8.9; 16.1 | 6 to 19 |
+| | now, alone | 381 to 434 | 1.4 to 1.7; 6.3 | |
+| | now, with claims | 292 to 324 | 0.7 to 1.0; 1.8 | 0.6 to 0.7; 2.0 |
+
+The old rate for new edges is too low for a fair comparison, as draining the queue doubled the run, and so grew the graph.
+
+**What failed.**
+
+- One time of 300 ms for all graphs cost the first load 37%. A job there spends about 170 ms on the auction, whatever its size. So only a graph with claims gets short jobs, and it pays that price.
+- On a far network a job is mostly waiting, and a smaller one is no shorter. The time of a round was first taken from small jobs, and then from the time of a close's travel. Both grow under load, which made the window grow too. It is now the quickest commit.
+- A job that is late opens the window, so that a stream is still saved during a fault. At first "late" was judged by the usual job. A large job then let in a larger one, and freshness reached 7 s. It is now judged by the job's own size.
+- A first window of 65,536 updates made results 3.8 s old on slow simulated cells, before any job had been timed.
+
+**What it leaves.** A checkpoint or a long repair still makes single jobs much longer than the rest, and the worst figures above miss the aims of 1 s and 2 s.
+Graphs share a worker's cores and a gateway's downloads in no fair way.
