@@ -29,4 +29,19 @@ Few simulated jobs last 30 s. So the sweeps were also run with a throwaway build
 All 152 seeds passed, with moves, deadlines, lost nodes and failing disks.
 
 **What it leaves.** A job counts as long only after 30 s, so a graph that fills most of a small log before that still holds the others up.
-A matching that has stopped is not carried: it is usually the one that fills the log. The cost of a pass on real disks has not been measured.
+The cost of a pass on real disks has not been measured.
+
+## Any graph, for any reason
+
+At first a matching was never carried, as it is usually the one that fills the log. Then one that had lost its workers [stopped all others](bugs/lost-graph-stops-all.md).
+A list of reasons would have missed the next one, so the rule now asks for none. At five eighths of the log's limit, whichever graph keeps the log from being cut is carried.
+
+| how much a stuck graph may have, weighed on paper | |
+|---|---|
+| a quarter, once its job is 30 s old | a checkpoint can be stuck while jobs end, and a small log fills sooner |
+| a fixed half | two stuck graphs leave nothing |
+| all of it, with the others on top | the disk would need 2.5 times the limit |
+| **two thirds of what the others leave** | chosen: some is always left. At worst a pass copies four times what it frees |
+
+Carriers no longer count against the limit, or the others would be refused during each pass. So the disk may hold the limit and the carriers.
+Two smaller ways to hold others up went too. The only matching no longer keeps batches from closing once its job is 30 s old, and a graph with many jobs behind its checkpoint spaces out only its own.

@@ -62,8 +62,26 @@ Three things that were sized for two graphs showed only with dozens:
 - The simulation's `--tenants` drops and creates a name while gateways are cut off. A gateway then refused good lines with 400, or a read with 404,
   by the rules of the graph that was gone. It now asks the leader before either, and answers 503 if it cannot.
 
+## What a write costs beside many
+
+Each insert packed all cells onto the nodes anew, on every log node, and each entry aged all results, looked for idle graphs and sought the log's head.
+The leader also planned the next close, and checked each gateway's news, over all graphs after every entry.
+
+| idle graphs, on five nodes and four busy cores | 0 | 50 | 250 |
+|---|--:|--:|--:|
+| before: µs of the leader for a write; writes a second | 42; 19,500 | 85; 11,600 | 384; 2,600 |
+| now | 42; 14,400 | 50; 11,300 | 60; 12,100 |
+
+Those are single runs, and the rates vary with the machine's other work. The changes were not measured one by one.
+
+The sums are now kept in `totals.rs` until an entry that is no request. Inserts are judged against a *headroom*. Remembering that the packing succeeded with more
+would have been wrong, since a greedy packing can fail with less. So the headroom comes from a bound under which it must succeed: the emptiest of some hosts has at least their mean.
+An insert that needs more gets the exact verdict, so old logs replay as they did. Tests apply each entry both ways, and compare the answers and the bytes of the states.
+
+Closes and results still look at all graphs, and so does an insert in a cluster that is nearly full, or to a graph that was idle.
+
 ## What is left
 
-- Memory is shared without quotas, and so is a gateway's queue of writes. Beside 24 writers that flooded another graph on three nodes, a small
+- Memory is shared without quotas. Before a gateway's [graphs took turns](intake.md), and beside 24 writers that flooded another graph on three nodes, a small
   graph's insert was readable after 0.5 s in the median, and 1.25 s at worst.
 - `compat` and `routes` are never called idle: their clients may wait in either for any receipt's batch, so they follow the others about once a second.

@@ -21,6 +21,7 @@ use crate::memory::when_full::WhenFull;
 use crate::placement::PlacementState;
 use crate::retention::cuts::{Cuts, Point};
 use crate::retention::skips::Skips;
+use crate::totals::Memo;
 use crate::{Answer, Assignment, Carriers, Command, Entry, Fences, Limits, Membership, Precedence, Stretch, Timestamp};
 
 /// Everything that the log's nodes agree on.
@@ -77,6 +78,8 @@ pub struct ClusterState {
     pub(crate) strays: BTreeMap<Assignment, NodeId>,
     #[serde(with = "Since::<16>")]
     pub(crate) when_full: WhenFull,
+    #[serde(skip)]
+    pub(crate) memo: Memo,
 }
 
 /// How a report of a finished job stands to the cluster state.
@@ -124,6 +127,7 @@ impl ClusterState {
             keeps_spare_room: false,
             strays: BTreeMap::new(),
             when_full: WhenFull::default(),
+            memo: Memo::default(),
             clock: Clock::default(),
             lineage: Lineage::default(),
             carriers: Carriers::default(),
@@ -174,6 +178,7 @@ impl ClusterState {
             placement_state: self.placement_state.clone(),
             strays: self.strays.clone(),
             when_full: self.when_full.clone(),
+            memo: Memo::default(),
             skips: self.skips.clone(),
             producers: Producers::default(),
             tickets: self.tickets.clone(),
@@ -196,6 +201,16 @@ impl ClusterState {
 
     /// Applies the entry at `index`.
     pub fn apply(&mut self, index: u64, entry: &Entry) -> Answer {
+        let is_quick =
+            matches!(&entry.command, Command::Save(requests) if self.leaves_others_alone(requests, entry.stamp));
+        if !matches!(entry.command, Command::Save(_)) {
+            self.forget_totals();
+        }
+        self.apply_with(index, entry, is_quick)
+    }
+
+    /// The same. An entry that `is_quick` need not look at the graphs that it does not name.
+    pub(crate) fn apply_with(&mut self, index: u64, entry: &Entry, is_quick: bool) -> Answer {
         assert!(index > self.end.index, "entry {index} comes after entry {}", self.end.index);
         if entry.stamp.at_ms / MINUTE_MS > self.now_ms / MINUTE_MS {
             self.states.graphs.values_mut().for_each(|graph| graph.writers.sweep(entry.stamp.at_ms));
@@ -206,7 +221,9 @@ impl ClusterState {
             self.tickets.void_all();
         }
         let stamp = Timestamp { at_ms: self.now_ms, ..entry.stamp };
-        self.states.graphs.values_mut().for_each(|graph| graph.results.age(stamp, index));
+        if !is_quick {
+            self.states.graphs.values_mut().for_each(|graph| graph.results.age(stamp, index));
+        }
 
         // Requests are judged by the log before their entry, or one larger than the log's cap could never be saved.
         let mut answer = Answer::Noted;
@@ -294,8 +311,14 @@ impl ClusterState {
         if self.tickets.newest > last_ticket && self.has_format_16() {
             self.ticket_lineage.note(last_ticket + 1, stamp.mark);
         }
-        self.note_idle();
-        self.cut_what_is_done();
+        match self.memo.totals.get().filter(|_| is_quick) {
+            Some(totals) => self.cut_before(totals.first_read, totals.state_bytes),
+            None => {
+                self.note_idle();
+                self.cut_what_is_done();
+                self.forget_totals();
+            }
+        }
         answer
     }
 

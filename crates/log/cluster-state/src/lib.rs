@@ -32,6 +32,7 @@ mod memory;
 mod placement;
 mod recovery;
 mod retention;
+mod totals;
 mod upgrade;
 
 pub use admission::precedence::{Precedence, key as retry_key};

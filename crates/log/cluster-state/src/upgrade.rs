@@ -20,6 +20,11 @@ impl ClusterState {
         self.format() >= FormatVersion(16)
     }
 
+    /// Whether they are applied by those that came after release 0.3.0.
+    pub(crate) fn has_format_17(&self) -> bool {
+        self.format() >= FormatVersion(17)
+    }
+
     /// The last job of the graph under `measure` that release 0.1.0 has published, while that is known.
     pub fn published_by_first_release(&self, measure: LayoutId) -> Option<Batch> {
         let through = |layout| Some(self.placement().conversions.get(&layout)?.through);

@@ -20,6 +20,8 @@ const LOOK_PAUSE: Duration = Duration::from_millis(100);
 /// The same in a leader's first second, when results may be waiting for it to move the last leader's cells.
 const FIRST_LOOK_PAUSE: Duration = Duration::from_millis(20);
 const FIRST_LOOKS_MS: u64 = 1_000;
+/// The longest that other news than a [stir](ClusterState::last_stir) waits to be heeded for the next close.
+const UNSTIRRED_PAUSE: Duration = Duration::from_millis(20);
 /// The time between two rounds of moves that can wait. Every node is told of each.
 const UPKEEP_PAUSE_MS: u64 = 500;
 /// For this long after an insert needed a checkpoint, jobs get one. It spans the pause of a measure that skips batches.
@@ -73,7 +75,7 @@ fn hold_log(log_node: &LogNode, HoldLog(measures): HoldLog) -> FromLeader<()> {
 async fn close_batches(log_node: Arc<LogNode>) {
     let (mut news, has_own_cores) = (log_node.news(), log_node.plan.cluster().has_computer_for_each_node());
     loop {
-        let wall_ms = log_node.wall_ms();
+        let (wall_ms, stir) = (log_node.wall_ms(), log_node.read(ClusterState::last_stir));
         let turn = log_node.lead(|cluster_state, tenure| {
             let now_ms = tenure.now_ms();
             let wants_room = tenure.wanted_room_ms.is_some_and(|at_ms| now_ms < at_ms + WANTS_ROOM_MS);
@@ -109,9 +111,16 @@ async fn close_batches(log_node: Arc<LogNode>) {
             Ok((Turn::WaitUntil(at_ms), now_ms)) => Duration::from_millis(at_ms - now_ms),
             Ok((Turn::Rest, _)) | Err(_) => Duration::from_millis(WANTS_ROOM_MS / 4),
         };
+        // The turn looks at all graphs, so it is not worked out again for each entry of a busy one.
+        let stirred = async {
+            let (now, mut until) = (Instant::now(), Instant::now() + pause);
+            while news.wait(until).await && log_node.read(ClusterState::last_stir) == stir {
+                until = until.min(now + UNSTIRRED_PAUSE);
+            }
+        };
         tokio::select! {
             biased;
-            _ = news.wait(Instant::now() + pause) => {}
+            () = stirred => {}
             () = log_node.close_asked.notified() => {}
         }
     }

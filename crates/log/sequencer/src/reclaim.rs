@@ -45,6 +45,9 @@ async fn finish_usage_probes(log_node: Arc<LogNode>) {
     let (mut news, mut attempts, mut attempted) = (log_node.news(), FuturesUnordered::new(), BTreeSet::new());
     loop {
         let usage_probes = |cluster_state: &ClusterState| {
+            if !cluster_state.has_usage_probe() {
+                return Vec::new();
+            }
             let unattended = cluster_state.placement().measures.iter().filter(|(id, _)| !attempted.contains(*id));
             Vec::from_iter(
                 unattended.filter_map(|(&id, part)| Some((id, cluster_state.usage_probe(id)?, part.clone()))),

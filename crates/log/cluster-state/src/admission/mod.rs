@@ -16,6 +16,8 @@ use roundhouse_model::{FormatVersion, LayoutId};
 use roundhouse_protocol::{Receipt, Refusal, Request, Ticket};
 
 use crate::admission::precedence::key;
+use crate::graphs::graph_state::GraphState;
+use crate::leader::pace::is_filling;
 use crate::limits::{ENTRIES_MAX, MANUAL_UPDATES_MIN};
 use crate::{ClusterState, DIAGONAL_UPDATES_MAX, REQUESTS_PER_ENTRY_MAX};
 
@@ -52,6 +54,8 @@ pub enum Obstacle {
     Unweighed,
     #[error("the graph's job takes long, and the updates that wait for it have filled their part of the log")]
     LogShare,
+    #[error("the graph's updates have filled their part of the log, and wait for its checkpoint")]
+    OwnLog,
     #[error("the log is waiting for a checkpoint")]
     Log,
     #[error("a node is short of room while it stands in for another")]
@@ -192,24 +196,34 @@ impl ClusterState {
             // There is no room to note that this entry's requests were refused. A relay would apply them if a run of
             // its trail spanned the entry, so all runs end here.
             self.states.layouts.values_mut().for_each(|layout_state| layout_state.trail.end_run());
+            self.memo.totals.take();
         } else if skipped != 0 {
             self.skips.note(index, skipped);
         }
-        let all_bytes: usize = self.states.layouts.values().map(|layout_state| layout_state.trail.len_bytes()).sum();
-        let excess_bytes = all_bytes.saturating_sub(self.exact_trails_bytes_max());
+        let excess_bytes = self.totals().trail_bytes.saturating_sub(self.exact_trails_bytes_max());
         changed.dedup();
-        changed.into_iter().for_each(|measure| self.layout_state_mut(measure).trail.save(index, excess_bytes));
+        for measure in changed {
+            let trail = &mut self.layout_state_mut(measure).trail;
+            let before_bytes = trail.len_bytes();
+            trail.save(index, excess_bytes);
+            let more_bytes = trail.len_bytes() - before_bytes;
+            self.edit_totals(|totals| totals.trail_bytes += more_bytes);
+        }
     }
 
     fn accept(&mut self, request: &Request, index: u64) -> Receipt {
         (self.position, self.is_job_owed) = (self.position + 1, false);
         self.end_promises(request);
+        self.spend_headroom(request);
         self.fix_reserve(request);
         self.precedence.take_if(|first| first.key == key(request));
         let receipt = Receipt { batch: self.open_batch, position: self.position };
         let has_format_16 = self.has_format_16();
         // A saved state of 0.1.0's format has no such count, and all log nodes must agree on it.
         let counted_bytes = if self.format() > FormatVersion::FIRST { request.weight_bytes() } else { 0 };
+        let state_bytes = self.layout_state(request.measure).state_bytes();
+        let wishes = |graph: &GraphState| (graph.has_updates, graph.has_claims(), is_filling(graph));
+        let old_wishes = wishes(self.graph(request.measure));
         let deletes = has_format_16 && request.has_deletes && request.job_share == 0;
         let (end, now_ms, (graph, layout_state)) = (self.end, self.now_ms, self.states_mut(request.measure));
         if !request.only_moves_source() {
@@ -230,6 +244,17 @@ impl ClusterState {
             graph.sources.take(step, receipt);
             // A restore only creates sources. Taken up again, it would put this one back.
             graph.restore_mark.take_if(|_| step.version != 0);
+        }
+        if request.has_deletes || request.is_restore() {
+            // That may have ended the floor under what its cells need.
+            let less_bytes = state_bytes.saturating_sub(self.layout_state(request.measure).state_bytes());
+            self.edit_totals(|totals| totals.state_bytes -= less_bytes);
+        }
+        if !request.only_moves_source() {
+            self.edit_totals(|totals| totals.saved_log_bytes += counted_bytes);
+        }
+        if wishes(self.graph(request.measure)) != old_wishes {
+            self.edit_totals(|totals| totals.stirred_index = index);
         }
         if request.is_restore() {
             self.yield_spare_room();
@@ -293,18 +318,21 @@ impl ClusterState {
             || (request.job_share > 0 && graph.open_share.saturating_add(request.job_share) > Request::WHOLE_JOB);
         // Under manual batches only a client can start a checkpoint, and it is promised a whole batch first.
         let can_wait = !self.is_manual || self.is_checkpointing();
-        let is_long = self.log_bytes() >= self.log_bytes_max() || self.has_too_many_jobs(layout_state);
+        let awaits_checkpoint = !self.is_manual || self.pending(request.measure).is_some();
+        let is_long = self.passes_log_limit(|bytes_max| self.loose_log_bytes() >= bytes_max)
+            || self.has_too_many_jobs(layout_state);
         let is_out_of_memory =
             self.log_entries() + self.entries_kept_from(request) >= ENTRIES_MAX || self.skips.is_full();
         [
             (!request.reserve_bytes.is_empty() && self.is_room_unknown(request.measure)).then_some(Obstacle::Unweighed),
-            self.room_obstacle(request, self.is_freeing_for(request.measure), now_ms),
+            self.room_obstacle(request, || self.is_freeing_for(request.measure), now_ms),
             self.quota_obstacle(request, self.is_freeing(request.measure)),
             self.edge_count_obstacle(request),
             ahead.is_some_and(|first| self.is_in_the_way(request, first)).then_some(Obstacle::Reservations),
             (overfills && graph.has_updates).then_some(Obstacle::OpenBatch),
             (request.job_share > 0 && !self.has_place_for_claims(request.measure)).then_some(Obstacle::Jobs),
             (can_wait && self.has_filled_its_log(request.measure)).then_some(Obstacle::LogShare),
+            (awaits_checkpoint && self.has_taken_of_its_share(request.measure, 1)).then_some(Obstacle::OwnLog),
             ((is_long && can_wait) || is_out_of_memory).then_some(Obstacle::Log),
         ]
         .into_iter()

@@ -39,11 +39,12 @@ impl ClusterState {
     ///
     /// With several urgent graphs none is bound, unless batches are manual. Otherwise the slowest would set the pace of
     /// all, and an idle one would have as many jobs as the busiest. A graph that has halted is never bound, as it would
-    /// stop all the others.
+    /// stop all the others. Nor is one whose job has long been stuck, unless batches are manual.
     pub(crate) fn bound(&self) -> Vec<LayoutId> {
         let mut urgent = Vec::from_iter(self.graphs().filter(|&measure| self.is_urgent(measure)));
         let is_binding = self.is_manual || urgent.len() == 1;
-        urgent.retain(|&measure| is_binding && !self.layout_state(measure).is_halted);
+        let is_stuck = |measure| !self.is_manual && self.has_format_17() && self.has_long_job(measure);
+        urgent.retain(|&measure| is_binding && !self.layout_state(measure).is_halted && !is_stuck(measure));
         urgent
     }
 
@@ -107,6 +108,7 @@ impl ClusterState {
     /// Opens the next batch, and returns the one that has ended. Those measures get a job for it that are `bound` to or
     /// have claims, and if they can take one, those that are joining.
     pub(crate) fn end_batch(&mut self, bound: &[LayoutId], closing: &Closing) -> Batch {
+        self.forget_totals();
         let batch = self.open_batch;
         self.open_batch = batch.next();
         let time_ms = self.clock.close(batch, self.now_ms);
@@ -138,6 +140,7 @@ impl ClusterState {
             }
         }
         self.states.layouts.values_mut().for_each(|layout_state| layout_state.batch_times.release(time_ms));
+        self.forget_totals();
         self.is_job_owed = self.is_manual && self.graphs().any(|measure| self.lacks_job(measure));
         batch
     }
@@ -176,12 +179,13 @@ impl ClusterState {
     /// As [`Self::is_checkpoint_due`], if the layout had that `wear`.
     pub(crate) fn is_checkpoint_due_after(&self, wear: Wear, measure: LayoutId, expected_ms: u64) -> bool {
         let layout_state = self.layout_state(measure);
-        let state_bytes = self.state_bytes();
+        let state_bytes = self.totals().state_bytes;
         // The whole log counts, not the measure's share: one update of a quiet measure would otherwise pin it for ever.
         let pins_log = wear.first_update.is_some_and(|first| {
             self.end.bytes - first.bytes >= self.limits.checkpoint_every_bytes(state_bytes)
                 || self.end.index - first.index >= CHECKPOINT_EVERY_ENTRIES
-                || self.log_bytes() >= self.limits.log_bytes_max(state_bytes) / 2
+                || self.loose_log_bytes() >= self.limits.log_bytes_max(state_bytes) / 2
+                || self.has_taken_of_its_share(measure, 2)
                 || self.log_entries() >= ENTRIES_MAX / 2
         });
         let work_ms_max = checkpoint_every_work_ms(layout_state.needs.settled_bytes(), layout_state.policy);
@@ -231,10 +235,15 @@ impl ClusterState {
             let firsts = self.states.layouts.values().filter_map(|layout_state| self.first_read(&layout_state.trail));
             first_needed = firsts.min().unwrap_or(u64::MAX);
         }
+        self.cut_before(first_needed, self.state_bytes());
+    }
+
+    /// The same if a replay reads nothing before the entry `first_needed`, and the graphs take `state_bytes`.
+    pub(crate) fn cut_before(&mut self, first_needed: u64, state_bytes: u64) {
         self.cuts.advance(first_needed);
         self.skips.drop_before(first_needed);
         let newest = self.cuts.newest();
-        if self.end.bytes - newest.bytes >= 2 * self.limits.checkpoint_every_bytes(self.state_bytes())
+        if self.end.bytes - newest.bytes >= 2 * self.limits.checkpoint_every_bytes(state_bytes)
             || self.end.index - newest.index >= 2 * CHECKPOINT_EVERY_ENTRIES
         {
             self.cuts.lay(self.end);
@@ -253,10 +262,14 @@ impl ClusterState {
 
     /// Whether entries are piling up behind a checkpoint or a long job, so that batches and entries had better be few and large.
     pub fn is_short_of_entries(&self) -> bool {
-        let is_long = |layout_state: &LayoutState| layout_state.trail.job_count() >= JOBS_SINCE_STABLE_MAX / 4;
-        let is_waiting = self.log_entries() >= ENTRIES_MAX / 4 || self.states.layouts.values().any(|it| is_long(it));
         // A job that began without a checkpoint keeps the next one from even being ordered.
-        (self.is_checkpointing() && is_waiting) || (!self.is_manual && self.log_entries() >= ENTRIES_MAX / 2)
+        (self.log_entries() >= ENTRIES_MAX / 4 && self.is_checkpointing())
+            || (!self.is_manual && self.log_entries() >= ENTRIES_MAX / 2)
+    }
+
+    /// Whether the jobs of `measure` are piling up behind its checkpoint, so that they had better be few and large.
+    pub fn is_short_of_jobs(&self, measure: LayoutId) -> bool {
+        self.layout_state(measure).trail.job_count() >= JOBS_SINCE_STABLE_MAX / 4 && self.pending(measure).is_some()
     }
 
     /// Whether so many results are readable that clients' closes must be spaced out. At the cap none would close for a minute.

@@ -144,6 +144,15 @@ impl Results {
         self.kept[self.kept.len() - 1].committed_ms.get().is_none() || self.has_expired(now_ms)
     }
 
+    /// The earliest stamp at which [`Self::age`] may change anything.
+    pub fn next_aging_ms(&self) -> u64 {
+        let dated_ms = |kept: &Kept| kept.committed_ms.get();
+        match dated_ms(&self.kept[self.kept.len() - 1]) {
+            None => 0,
+            Some(_) => self.kept.get(1).and_then(dated_ms).map_or(u64::MAX, |since_ms| since_ms + READABLE_MS),
+        }
+    }
+
     /// Lets time pass, in the entry `index`.
     pub fn age(&mut self, stamp: Timestamp, index: u64) {
         let undated = self.kept.iter_mut().rev().take_while(|kept| kept.committed_ms.get().is_none());

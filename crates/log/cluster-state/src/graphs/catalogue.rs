@@ -220,8 +220,8 @@ impl ClusterState {
 
     /// Whether a gateway that asks `call` lacks a result, or the catalogue.
     pub fn has_news(&self, call: &Watch) -> bool {
-        let is_news = |graph: &GraphState| Some(LogIndex(graph.results.newest_index())) > call.after;
-        call.version != self.placement().members_version || self.states.graphs.values().any(|graph| is_news(graph))
+        let is_news = Some(LogIndex(self.totals().newest_index)) > call.after && !self.states.graphs.is_empty();
+        call.version != self.placement().members_version || is_news
     }
 
     /// The results that the gateway which asks `call` lacks, and the catalogue if its own is outdated.

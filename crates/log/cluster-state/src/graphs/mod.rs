@@ -73,7 +73,7 @@ impl ClusterState {
         (graph, layout)
     }
 
-    fn graph_key(&self, id: LayoutId) -> LayoutId {
+    pub(crate) fn graph_key(&self, id: LayoutId) -> LayoutId {
         let migration = self.placement().migration_from(id).filter(|_| !self.states.graphs.contains_key(&id));
         migration.map_or(id, |migration| migration.to)
     }

@@ -44,7 +44,7 @@ impl FreeingWaits {
             self.note_other(state, request, verdict, now_ms);
             return verdict;
         }
-        let at_rest = state.room_obstacle(request, false, now_ms).max(state.quota_obstacle(request, false));
+        let at_rest = state.room_obstacle(request, || false, now_ms).max(state.quota_obstacle(request, false));
         let is_for_quota = matches!(at_rest, Some(Obstacle::Quota { .. }));
         let need_bytes = need_bytes(state, request.measure, is_for_quota);
         let new =

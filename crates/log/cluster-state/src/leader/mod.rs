@@ -10,7 +10,7 @@ mod freeing;
 mod growth;
 mod health;
 mod intake;
-mod pace;
+pub(crate) mod pace;
 mod placement;
 mod prospects;
 mod roll;

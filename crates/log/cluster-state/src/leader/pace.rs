@@ -181,7 +181,8 @@ impl Pace<'_> {
             true => busy_ms + busy_ms / OWN_CORES_WORK_PER_REST,
             false => (PAUSE_PER_JOB * busy_ms).max(replica_count.min(WIDE_PAUSE_MS)),
         };
-        pause_ms.max(earned_ms.min(CLOSE_PAUSE_MS))
+        let sparing_ms = if cluster_state.is_short_of_jobs(measure) { SPARING_PAUSE_MS } else { 0 };
+        pause_ms.max(earned_ms.min(CLOSE_PAUSE_MS)).max(sparing_ms)
     }
 
     /// Whether a checkpoint is due only because the jobs of `measure` are so many. It would hold up results, and a replay of
@@ -371,6 +372,6 @@ fn closes_early(cluster_state: &ClusterState, measure: LayoutId) -> bool {
 ///
 /// Claims do not count. A job can judge only so many, and takes no less time for having fewer updates, so closing early would
 /// judge no more of them and make every update wait behind the queue.
-pub(super) fn is_filling(graph: &GraphState) -> bool {
+pub(crate) fn is_filling(graph: &GraphState) -> bool {
     graph.open_updates.iter().any(|&updates| updates >= DIAGONAL_UPDATES_MAX / 8 * 7)
 }

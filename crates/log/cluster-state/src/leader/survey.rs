@@ -102,6 +102,7 @@ impl<'a> Survey<'a> {
         let has_room = || {
             cluster_state.log_bytes() < cluster_state.limits.log_bytes_max(cluster_state.state_bytes()) / 2
                 && !cluster_state.is_short_of_entries()
+                && !cluster_state.is_short_of_jobs(measure)
         };
         self.roll.log_holds.get(&measure).is_some_and(|&until_ms| self.now_ms < until_ms)
             && cluster_state.is_graph(measure)

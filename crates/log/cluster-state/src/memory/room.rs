@@ -75,10 +75,16 @@ impl ClusterState {
     }
 
     /// What keeps the inserts of `request` out, if anything does. No cluster is full while some cell `is_freeing`.
-    pub(crate) fn room_obstacle(&self, request: &Request, is_freeing: bool, now_ms: u64) -> Option<Obstacle> {
-        if request.reserve_bytes.is_empty() {
+    pub(crate) fn room_obstacle(
+        &self,
+        request: &Request,
+        is_freeing: impl FnOnce() -> bool,
+        now_ms: u64,
+    ) -> Option<Obstacle> {
+        if request.reserve_bytes.is_empty() || self.is_within_headroom(request) {
             return None;
         }
+        let is_freeing = is_freeing();
         // A request that fits is judged at one depth only.
         let known: [OnceCell<_>; 3] = Default::default();
         let reservations =
@@ -193,7 +199,7 @@ impl ClusterState {
         let runs = |member: &Member, id| member.tenants(Task::Run).any(|assignment| assignment.measure == id);
         let is_beside =
             |id| self.placement_state.members.values().any(|member| runs(member, id) && runs(member, measure));
-        self.layout_state(measure).needs.is_guess || self.unweighed().any(is_beside)
+        self.layout_state(measure).needs.is_guess || (self.totals().has_unweighed && self.unweighed().any(is_beside))
     }
 
     /// Whether `request` would take room that `first`, the request with [precedence](Precedence), needs once the jobs
@@ -237,7 +243,12 @@ impl ClusterState {
     /// A restore's last request to each graph is a delete, which ends that graph's promise. A request from any other
     /// writer ends them all, as the restore is then over or given up.
     pub(crate) fn end_promises(&mut self, request: &Request) {
-        self.end_promises_to(|measure| !request.is_restore() || (request.has_deletes && request.measure == measure));
+        if self.totals().has_promises {
+            self.end_promises_to(|measure| {
+                !request.is_restore() || (request.has_deletes && request.measure == measure)
+            });
+            self.memo.totals.take();
+        }
     }
 
     pub(crate) fn end_promises_to(&mut self, is_over: impl Fn(LayoutId) -> bool) {

@@ -106,14 +106,32 @@ impl ClusterState {
         reservations: &'a Reservations,
     ) -> impl Iterator<Item = (NodeId, u64)> {
         let hosts = Hosts::new(self, members, reservations, |_| true);
+        members.iter().map(move |(&node, member)| {
+            let homes = hosts.rehome(node, self.only_copies(members, member));
+            (node, homes.filter_map(|(_, home)| home.err()).fold(0, u64::saturating_add))
+        })
+    }
+
+    /// By how much `reservations` could grow on every node, and surely leave the spare room.
+    pub(super) fn sure_spare_bytes(&self, reservations: &Reservations) -> u64 {
+        let members = &self.placement_state.members;
+        let hosts = Hosts::new(self, members, reservations, |_| true);
+        let costs = members.values().map(|it| it.budget.cell_overhead_bytes.max(it.budget.relay_bytes));
+        let overhead_bytes = costs.max().unwrap_or(0);
+        let slack = |(&node, member)| hosts.sure_slack_bytes(node, self.only_copies(members, member), overhead_bytes);
+        members.iter().map(slack).min().unwrap_or(0)
+    }
+
+    /// The assignments of `member` that have no peer replica.
+    fn only_copies<'a>(
+        &'a self,
+        members: &'a BTreeMap<NodeId, Member>,
+        member: &'a Member,
+    ) -> impl Iterator<Item = Assignment> {
         // A graph that is being created has no layout state yet.
-        let is_alone = |assignment: &Assignment| match self.states.layouts.get(&assignment.measure) {
+        member.assignments.iter().copied().filter(|assignment| match self.states.layouts.get(&assignment.measure) {
             Some(layout_state) => layout_state.policy.copies == 1,
             None => members.values().filter(|member| member.assignments.contains(assignment)).count() == 1,
-        };
-        members.iter().map(move |(&node, member)| {
-            let homes = hosts.rehome(node, member.assignments.iter().copied().filter(is_alone));
-            (node, homes.filter_map(|(_, home)| home.err()).fold(0, u64::saturating_add))
         })
     }
 }

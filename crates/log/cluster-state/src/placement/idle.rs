@@ -4,6 +4,8 @@
 //! may be lost with none to follow. Over many graphs that adds up. So the placement says which graphs have nothing coming,
 //! and their copies wait for the placement to change. Heartbeats bring every change of it, whatever else is lost.
 
+use std::ops::RangeInclusive;
+
 use roundhouse_model::{Batch, LayoutId};
 
 use crate::ClusterState;
@@ -27,6 +29,26 @@ impl ClusterState {
         };
         let states = created.map(|(&measure, part)| (measure, part.idle_after, state(measure)));
         states.filter(|(_, said, state)| said != state).map(|(measure, _, state)| (measure, state)).collect()
+    }
+
+    /// Until when there are no such changes but for updates, and within which times of the batches.
+    pub(crate) fn idleness_holds(&self) -> (u64, RangeInclusive<u64>) {
+        let time_ms = self.clock.time_at(self.now_ms, None);
+        let mut until_ms = if self.idle_changes(self.now_ms).is_empty() { u64::MAX } else { 0 };
+        let mut times_ms = 0..=u64::MAX;
+        for graph in self.states.graphs.values() {
+            let quiet_ms = graph.results.newest_ms().max(graph.created_ms.unwrap_or(0)) + IDLE_AFTER_MS;
+            if quiet_ms > self.now_ms {
+                until_ms = until_ms.min(quiet_ms);
+            } else if let Some(deadline_ms) = graph.deadline_ms {
+                times_ms = match deadline_ms.checked_sub(IDLE_AFTER_MS) {
+                    Some(last_ms) if time_ms <= last_ms => *times_ms.start()..=last_ms.min(*times_ms.end()),
+                    Some(last_ms) => (last_ms + 1).max(*times_ms.start())..=*times_ms.end(),
+                    None => times_ms,
+                };
+            }
+        }
+        (until_ms, times_ms)
     }
 
     /// Brings the placement up to date in the entry that has just been applied.

@@ -98,6 +98,36 @@ impl<'a> Hosts<'a> {
             (assignment, host)
         })
     }
+
+    /// By how much the reservations on every node could grow, with [`Self::rehome`] still sure to find room for all `assignments`.
+    ///
+    /// It picks the emptiest of some hosts, which has at least their mean. No assignment costs a host over `overhead_bytes`
+    /// beside its reservation, and beyond its first three cells and three relays, an eighth of that.
+    pub fn sure_slack_bytes(
+        &self,
+        lost: NodeId,
+        assignments: impl Iterator<Item = Assignment>,
+        overhead_bytes: u64,
+    ) -> u64 {
+        let (mut count, mut all_bytes, mut largest_bytes) = (0_u64, 0_u64, 0);
+        for assignment in assignments.filter(|assignment| self.cluster_state.goes_on_taking_room(assignment)) {
+            let bytes = if assignment.task == Task::Run { self.reservations.of(assignment.measure) } else { 0 };
+            (count, all_bytes, largest_bytes) = (count + 1, all_bytes.saturating_add(bytes), largest_bytes.max(bytes));
+        }
+        if count == 0 {
+            return u64::MAX;
+        }
+        let others = self.emptiest.iter().filter(|host| host.node != lost).take((HOSTS_MAX - 1).min(count as usize));
+        let mut free_bytes = 0_u64;
+        let slack = (1..).zip(others.map_while(|host| host.free_bytes())).map(|(host_count, bytes): (u64, _)| {
+            free_bytes = free_bytes.saturating_add(bytes);
+            let overheads_bytes = count * (overhead_bytes / 8 + 1) + count.min(6 * host_count) * overhead_bytes;
+            let stranded_bytes = largest_bytes.saturating_add(overhead_bytes + 1).saturating_mul(host_count - 1);
+            [all_bytes, overheads_bytes, stranded_bytes].into_iter().fold(free_bytes, u64::saturating_sub)
+                / (2 * host_count)
+        });
+        slack.max().unwrap_or(0)
+    }
 }
 
 impl ClusterState {

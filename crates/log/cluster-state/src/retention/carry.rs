@@ -8,9 +8,10 @@
 //! and a trail never comes to need more of the past. A carrier that has grown old is carried like any other entry.
 //!
 //! Slow graphs may fill only a quarter of the log, or carrying would free nothing. Beyond that their own writes wait.
+//! Any other graph is carried once it [holds a long log](super::shares).
 //! See journal/carried-updates.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use roundhouse_model::{FormatVersion, LayoutId, Records};
@@ -141,6 +142,11 @@ impl Carriers {
         self.0.is_empty()
     }
 
+    /// What they take in the log.
+    pub(crate) fn len_bytes(&self) -> u64 {
+        self.0.values().map(|carried| carried.len_bytes).sum()
+    }
+
     fn through(&self) -> u64 {
         self.0.last_key_value().map_or(0, |(&through, _)| through)
     }
@@ -157,21 +163,27 @@ impl ClusterState {
         self.is_slow(self.placement().migration_from(measure).map_or(measure, |migration| migration.to))
     }
 
-    /// What to carry next, if the log is long and only slow graphs keep it from being cut.
+    /// What to carry next, if the log is long and only slow or stuck graphs keep it from being cut.
     pub fn carry_plan(&self) -> Option<CarryPlan> {
-        let slow_bytes = self.slow_bytes()?.max(self.carriers.0.values().map(|carried| carried.len_bytes).sum());
+        let (carried, others): (Vec<_>, Vec<_>) =
+            self.measures().partition(|&id| self.is_carried(id) || self.holds_log(id));
+        let graphs = BTreeSet::from_iter(carried.iter().map(|&id| self.graph_key(id)));
+        let slow_bytes = graphs.iter().map(|&id| self.graph(id).log_bytes()).reduce(|sum, more| sum + more);
+        let slow_bytes = slow_bytes.filter(|_| self.format() > FormatVersion::FIRST)?.max(self.carriers.len_bytes());
         // A pass begins once it would free as much as it copies, or a quarter of the log's limit. That is before the
         // log is so long that the other graphs' batches are spaced out.
         let least_bytes = self.limits.log_bytes_max(self.state_bytes()) / 4;
         let garbage_bytes = slow_bytes.min(self.log_bytes_max() / 4).max(least_bytes);
+        // If they have most of the log, it begins in time for the others all the same.
+        let garbage_bytes =
+            garbage_bytes.min((self.log_bytes_max().saturating_sub(slow_bytes) / 2).max(least_bytes / 8));
         if self.log_bytes() < slow_bytes + garbage_bytes
             && self.log_entries() < ENTRIES_MAX / 8
             && !self.skips.is_full()
         {
             return None;
         }
-        let others = self.states.layouts.iter().filter(|&(&id, _)| !self.is_carried(id));
-        let others_first = others.filter_map(|(_, it)| self.first_read(&it.trail)).min();
+        let others_first = others.into_iter().filter_map(|id| self.first_read(&self.layout_state(id).trail)).min();
         let goal = self.cuts.newest_before(others_first.unwrap_or(u64::MAX))?;
         // An old carrier is copied before any further entry. The log cannot be cut past it, so carrying later entries
         // first would free nothing.

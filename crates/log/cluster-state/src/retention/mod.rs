@@ -2,5 +2,6 @@
 
 pub(crate) mod carry;
 pub(crate) mod cuts;
+mod shares;
 pub(crate) mod skips;
 pub(crate) mod trail;

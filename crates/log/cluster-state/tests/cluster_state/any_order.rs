@@ -84,7 +84,8 @@ impl Story {
     fn commit(&mut self, command: Command) -> Answer {
         let stamp = Timestamp { at_ms: self.crew.bench.now_ms, wall_ms: self.wall_ms, ..self.cluster_state().stamp() };
         let fullness = self.cluster_state().fullness();
-        let replicas_answer = self.reloaded.apply(stamp.committed + 1, &Entry { stamp, command: command.clone() });
+        let replicas_answer =
+            self.reloaded.apply_slowly(stamp.committed + 1, &Entry { stamp, command: command.clone() });
         let answer =
             self.crew.bench.cluster_state.apply(stamp.committed + 1, &Entry { stamp, command: command.clone() });
         assert_eq!(answer, replicas_answer);

@@ -1,6 +1,7 @@
 //! A graph whose job goes wrong stops no other.
 
 mod long_jobs;
+mod lost;
 mod planted;
 mod upgrade;
 
