@@ -68,3 +68,14 @@ tests:
       - expr: count(ALERTS{alertname="RoundhouseNoQuorum", alertstate="firing"})
         eval_time: 3m
         exp_samples: [{value: 1}]
+
+  - name: one disk fills up
+    interval: 1m
+    input_series:
+      - {series: 'roundhouse_node_disk_free_bytes{job="roundhouse", instance="a", node="0"}', values: 9000x15}
+      - {series: 'roundhouse_node_disk_free_bytes{job="roundhouse", instance="a", node="1"}', values: 9000-900x10}
+      - {series: 'roundhouse_node_disk_reserve_bytes{job="roundhouse", instance="a", node="0"}', values: 1000x15}
+      - {series: 'roundhouse_node_disk_reserve_bytes{job="roundhouse", instance="a", node="1"}', values: 1000x15}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 7m, exp_samples: []}
+      - {expr: *firing, eval_time: 10m, exp_samples: [{labels: '{alertname="RoundhouseDiskNearlyFull"}', value: 1}]}

@@ -51,3 +51,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A node has given out nine tenths of its room. When it is full, inserts get 507.
+      - alert: RoundhouseDiskNearlyFull
+        expr: min by (job, node) (roundhouse_node_disk_free_bytes / roundhouse_node_disk_reserve_bytes) < 2
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A node's disk has under twice its reserve left. When half of the nodes are down to it, inserts get 507.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_model::FormatVersion;
+use serde::{Deserialize, Serialize};
 
 /// A node's folder. Calls block, but only the syncs block for long.
 pub trait Disk: Send + Sync {
@@ -52,6 +53,20 @@ pub trait Disk: Send + Sync {
     fn restored_count(&self) -> u64 {
         0
     }
+
+    /// How full the device is, if the system tells.
+    fn space(&self) -> Option<Space> {
+        None
+    }
+}
+
+/// How full the device under a folder is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Space {
+    /// What can still be written.
+    pub free_bytes: u64,
+    /// Its size.
+    pub total_bytes: u64,
 }
 
 /// An open file. It has one writer at most, and any number of readers.

@@ -41,7 +41,7 @@ use std::time::Duration;
 use roundhouse_model::{FormatVersion, NodeId};
 use tokio::sync::{oneshot, watch};
 
-pub use disk::{Disk, File, FileReader, FileWriter, is_damage};
+pub use disk::{Disk, File, FileReader, FileWriter, Space, is_damage};
 pub use net::{FRAME_BYTES_MAX, HUSH_MAX, Hushed, Net};
 pub use panics::{contain_panic, is_panic_contained};
 pub use rpc::{Call, NoAnswer, Notice};
@@ -153,7 +153,7 @@ impl Host {
 
     /// This node's memory and traffic.
     pub fn vitals(&self) -> Vitals {
-        self.0.meter.read((self.0.machine.resident_bytes)(), self.disk().restored_count(), self.net().newest_format())
+        self.0.meter.read((self.0.machine.resident_bytes)(), &**self.disk(), self.net().newest_format())
     }
 
     /// This node's folder.

@@ -1,14 +1,14 @@
-//! What a node has used of its machine: memory, and the network.
+//! What a node has used of its machine: memory, the disk and the network.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roundhouse_model::{FormatVersion, NodeId};
+use roundhouse_model::{FormatVersion, NodeId, Since};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::Version;
+use crate::{Disk, Space, Version};
 
 /// Messages of this kind and above serve clients' reads. They grow with the readers and not with the cluster, and so
 /// are left out of [`Vitals`].
@@ -36,6 +36,26 @@ pub struct Vitals {
     pub version: Version,
     /// The newest format which that program knows.
     pub newest_format: FormatVersion,
+    /// How full its disk is, if that is known.
+    #[serde(with = "Since::<17>")]
+    pub space: Option<Space>,
+}
+
+impl Vitals {
+    /// What the disk should keep free for the log and the next checkpoints. Those grow with what the node holds.
+    pub fn disk_reserve_bytes(&self) -> Option<u64> {
+        Some((self.space?.total_bytes / 10).min(self.resident_bytes.saturating_mul(2).saturating_add(1 << 30)))
+    }
+
+    /// Whether the disk is down to that.
+    pub fn is_disk_low(&self) -> bool {
+        self.space.map(|it| it.free_bytes) < self.disk_reserve_bytes()
+    }
+
+    /// Whether it has under twice as much left.
+    pub fn is_disk_nearly_low(&self) -> bool {
+        self.space.map(|it| it.free_bytes / 2) < self.disk_reserve_bytes()
+    }
 }
 
 /// Counts the messages that cross the network.
@@ -68,7 +88,8 @@ impl Meter {
         }
     }
 
-    pub(crate) fn read(&self, resident_bytes: u64, restored_files: u64, newest_format: FormatVersion) -> Vitals {
+    pub(crate) fn read(&self, resident_bytes: u64, disk: &dyn Disk, newest_format: FormatVersion) -> Vitals {
+        let (restored_files, space) = (disk.restored_count(), disk.space());
         let (mut counts, now) = (self.0.lock(), Instant::now());
         counts.last_exchanged_at.retain(|_, &mut at| now - at < PEER_MEMORY);
         let Counts { ref last_exchanged_at, messages, sent_bytes, received_bytes } = *counts;
@@ -81,6 +102,7 @@ impl Meter {
             restored_files,
             version: Version::current(),
             newest_format,
+            space,
         }
     }
 }

@@ -139,10 +139,11 @@ fn can_abridge(old: &Heartbeat, new: &Heartbeat) -> bool {
         is_degraded,
         starvation,
         failures,
-        vitals: _,
+        vitals,
     } = new;
     (old.incarnation, old.is_degraded, old.starvation, &old.failures)
         == (*incarnation, *is_degraded, *starvation, failures)
+        && old.vitals.is_disk_low() == vitals.is_disk_low()
         && running.len().max(keeping.len()) <= HOLDINGS_MAX
 }
 

@@ -217,6 +217,9 @@ pub enum Refusal {
         /// The quota.
         max_bytes: u64,
     },
+    /// Its inserts could fill the disks. Only a cluster of format 17 knows of that.
+    #[error("the cluster's disks are nearly full: it takes deletes and claims, and inserts again once they have space")]
+    DiskFull,
 }
 
 /// Asks the leader to close the open batch, even if it is empty. The answer is the batch that it closed.

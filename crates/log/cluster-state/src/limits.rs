@@ -18,6 +18,8 @@ pub const REQUESTS_PER_ENTRY_MAX: usize = u64::BITS as usize;
 
 /// The most producers that are remembered, at about 25 bytes each. New ones are told to wait.
 pub(crate) const PRODUCERS_MAX: usize = 110_000;
+/// So many more are kept for graphs that have had few new ones.
+pub(crate) const PRODUCERS_RESERVE: usize = 4_096;
 /// The most sources of all graphs together, at up to 4 KiB each. New ones are refused.
 pub(crate) const SOURCES_MAX: usize = 128;
 /// What the names and positions of deleted sources may take in a graph's latest checkpoint. Another is then due.

@@ -212,6 +212,7 @@ fn next_chore(
 ) -> Option<Command> {
     let now_ms = tenure.now_ms();
     let survey = Survey::new(cluster_state, &tenure.roll, now_ms);
+    tenure.lacks_disk_space = survey.lacks_disk_space();
     let place = |moves: Vec<_>| (!moves.is_empty()).then_some(Command::Place(moves));
     let urgent = place(survey.rescues())
         .or_else(|| survey.chore(Limits::of(cluster)))

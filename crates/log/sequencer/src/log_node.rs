@@ -108,6 +108,8 @@ pub(crate) struct Tenure {
     pub wanted_room_ms: Option<u64>,
     /// When a write last met an obstacle.
     pub held_write_ms: Option<u64>,
+    /// Whether inserts are refused to keep the disks from filling up.
+    pub lacks_disk_space: bool,
     /// The last batch that a client has asked the leader to close.
     pub asked_batch: Option<Batch>,
     /// The checkpoints that a backup is about to order.
@@ -139,6 +141,7 @@ impl Tenure {
             rough_edges: BTreeMap::new(),
             wanted_room_ms: None,
             held_write_ms: None,
+            lacks_disk_space: false,
             asked_batch: None,
             order: None,
             growth: Growth::default(),

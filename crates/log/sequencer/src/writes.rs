@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use roundhouse_cluster_state::leader::{Intake, Passage, Refused};
+use roundhouse_cluster_state::leader::{Intake, Passage, Refused, needs_disk_space};
 use roundhouse_cluster_state::{ClusterState, Command, Obstacle, Verdict, retry_key};
 use roundhouse_model::{LayoutId, Records};
 use roundhouse_protocol::{Fate, FromLeader, HasLost, Refusal, Request, Submit, SubmitEach, Ticket};
@@ -273,6 +273,7 @@ async fn answer_without_the_log(log_node: &LogNode, request: &Request) -> Saved 
 fn judge(log_node: &LogNode, cluster_state: &ClusterState, tenure: &mut Tenure, request: &Request) -> Verdict {
     let now_ms = tenure.now_ms();
     let verdict = match cluster_state.judge(request, now_ms) {
+        Verdict::Accept if tenure.lacks_disk_space && needs_disk_space(request) => Verdict::Refuse(Obstacle::DiskFull),
         // Claims are few, and a truck is waiting for each.
         Verdict::Accept if tenure.growth.held == Some(request.measure) && request.job_share == 0 => {
             Verdict::Refuse(Obstacle::Moving)

@@ -106,7 +106,7 @@ impl From<Refusal> for Error {
             Refusal::Busy | Refusal::Behind(_) => (StatusCode::TOO_MANY_REQUESTS, "behind"),
             Refusal::TooManySources => (StatusCode::INSUFFICIENT_STORAGE, "too_many_sources"),
             Refusal::NoGraph => (StatusCode::NOT_FOUND, "not_found"),
-            Refusal::Full | Refusal::Quota { .. } => (StatusCode::INSUFFICIENT_STORAGE, "full"),
+            Refusal::Full | Refusal::DiskFull | Refusal::Quota { .. } => (StatusCode::INSUFFICIENT_STORAGE, "full"),
             Refusal::Void { ticket } => {
                 let error = Self::new(StatusCode::PRECONDITION_FAILED, "void_ticket", refusal.to_string());
                 return Self { ticket: Some(ticket), ..error };

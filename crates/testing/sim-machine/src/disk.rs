@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
-use roundhouse_environment::{Disk, File};
+use roundhouse_environment::{Disk, File, Space};
 use tokio::sync::oneshot;
 
 use crate::folder::{Folder, Inode, Naming};
@@ -25,6 +25,7 @@ struct State {
     mount: u64,
     /// When its folder was made. Not every file system records that.
     birth: Option<Duration>,
+    space: Option<Space>,
     /// Counts changes down. The one that takes it to zero fails, and the power is then gone.
     changes_left: Option<u64>,
     read_fault: Option<ReadFault>,
@@ -63,6 +64,7 @@ impl SimDisk {
             trouble: None,
             mount: 0,
             birth: None,
+            space: None,
             changes_left: None,
             read_fault: None,
             has_hung: false,
@@ -186,6 +188,11 @@ impl SimDisk {
         files.for_each(|(_, inode)| *inode.lock() = Default::default());
     }
 
+    /// Has it say that it is so full. Only [`Trouble::Full`] makes writes fail.
+    pub fn set_space(&self, space: Space) {
+        self.0.lock().space = Some(space);
+    }
+
     /// The size of all named files together.
     pub fn used_bytes(&self) -> u64 {
         self.0.lock().folder.names.values().map(|inode| inode.lock().bytes.len() as u64).sum()
@@ -241,6 +248,10 @@ impl State {
 }
 
 impl Disk for Mount {
+    fn space(&self) -> Option<Space> {
+        self.disk.0.lock().space
+    }
+
     fn birth(&self) -> Option<Duration> {
         self.disk.0.lock().birth
     }

@@ -6,6 +6,7 @@
 //! The producer's history is asked first, so that a repeat gets its receipt however full or far behind the cluster is.
 
 pub(crate) mod lineage;
+pub(crate) mod newcomers;
 pub(crate) mod precedence;
 pub(crate) mod producers;
 pub(crate) mod sources;
@@ -70,6 +71,8 @@ pub enum Obstacle {
     NoGraph,
     #[error("there is no room")]
     Full,
+    #[error("the disks are nearly full")]
+    DiskFull,
     #[error("the graph may take only {max_bytes} bytes")]
     Quota { max_bytes: u64 },
     #[error("the producer's latest seq is {latest}")]
@@ -90,6 +93,7 @@ impl From<Obstacle> for Refusal {
             Obstacle::Void { ticket } => Self::Void { ticket },
             Obstacle::Sources => Self::TooManySources,
             Obstacle::Full => Self::Full,
+            Obstacle::DiskFull => Self::DiskFull,
             Obstacle::Quota { max_bytes } => Self::Quota { max_bytes },
             Obstacle::NoGraph => Self::NoGraph,
             passing => Self::Behind(passing.to_string()),
@@ -260,7 +264,11 @@ impl ClusterState {
             self.yield_spare_room();
         }
         if let Some(producer) = &request.producer {
-            self.producers.remember(producer, receipt, self.now_ms);
+            let (count, now_ms) = (self.producers.count(), self.now_ms);
+            self.producers.remember(producer, receipt, now_ms);
+            if self.producers.count() > count && self.has_format_17() {
+                self.graph_mut(request.measure).newcomers.note(now_ms);
+            }
             self.note_writer(request, producer, receipt);
         }
         receipt

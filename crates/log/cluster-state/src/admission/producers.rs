@@ -15,7 +15,7 @@ pub(crate) const MINUTE_MS: u64 = 60_000;
 /// A request that changes nothing may be answered without an entry, unless the producer's record is this old.
 const REFRESH_AFTER_MINUTES: u16 = 5;
 /// The contract's hour, the age of a record that was not refreshed, and slack for slow commits and fast clocks.
-const REMEMBER_MINUTES: u16 = 60 + REFRESH_AFTER_MINUTES + 5;
+pub(super) const REMEMBER_MINUTES: u16 = 60 + REFRESH_AFTER_MINUTES + 5;
 /// A full table has some fifty records in each.
 const BUCKET_COUNT: u64 = 2048;
 
@@ -53,6 +53,10 @@ impl Producers {
             None if self.count >= PRODUCERS_MAX => Verdict::Refuse(Obstacle::Producers),
             None => Verdict::Accept,
         }
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
     }
 
     /// Notes an applied request.

@@ -93,7 +93,10 @@ impl ClusterState {
 
     /// What the history of `producer` says of its request to the graph under `measure`.
     pub(super) fn judge_producer(&self, measure: LayoutId, producer: &Producer, now_ms: u64) -> Verdict {
-        let verdict = self.producers.judge(producer);
+        let verdict = match self.producers.judge(producer) {
+            Verdict::Refuse(Obstacle::Producers) if self.has_reserved_name(measure, now_ms) => Verdict::Accept,
+            verdict => verdict,
+        };
         if self.lost_batches.is_empty() {
             return verdict;
         }

@@ -7,6 +7,7 @@ use roundhouse_protocol::{Durations, Finished, Published, Request};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
+use crate::admission::newcomers::Newcomers;
 use crate::admission::sources::Sources;
 use crate::admission::writers::Writers;
 use crate::batches::results::Results;
@@ -83,6 +84,8 @@ pub(crate) struct GraphState {
     pub restore_mark: Option<u32>,
     #[serde(with = "Since::<16>")]
     pub writers: Writers,
+    #[serde(with = "Since::<17>")]
+    pub newcomers: Newcomers,
 }
 
 /// A graph's requests from its creation up to some point.
@@ -141,6 +144,7 @@ impl GraphState {
             has_deleted: false,
             restore_mark: None,
             writers: Writers::default(),
+            newcomers: Newcomers::default(),
         }
     }
 

@@ -102,6 +102,7 @@ impl Survey<'_> {
         });
         self.nearly_full(kinds)
             .into_iter()
+            .chain(self.disk_warning())
             .chain(self.lost_replicas())
             .chain(self.slow_nodes())
             .chain(restored)

@@ -6,6 +6,7 @@
 //! request goes first. [`Waits`] knows how long updates have waited for their results.
 
 mod demand;
+mod disks;
 mod freeing;
 mod growth;
 mod health;
@@ -21,6 +22,7 @@ mod survey;
 mod waiters;
 mod waits;
 
+pub use disks::needs_disk_space;
 pub use freeing::FreeingWaits;
 pub use growth::{Candidate, Layouts, Reason, Refused};
 pub use intake::{Intake, Passage};

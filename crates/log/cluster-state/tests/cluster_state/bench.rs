@@ -85,7 +85,7 @@ impl Bench {
             Err(Refusal::Conflict { .. } | Refusal::SourceMoved { .. }) => 409,
             Err(Refusal::Void { .. }) => 412,
             Err(Refusal::Busy | Refusal::Behind(_)) => 429,
-            Err(Refusal::Full | Refusal::Quota { .. } | Refusal::TooManySources) => 507,
+            Err(Refusal::Full | Refusal::DiskFull | Refusal::Quota { .. } | Refusal::TooManySources) => 507,
         }
     }
 

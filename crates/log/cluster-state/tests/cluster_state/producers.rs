@@ -84,3 +84,14 @@ fn a_full_table_turns_away_only_new_producers_and_stays_small() {
     bench.pass_ms(120 * MINUTE_MS);
     assert_eq!(bench.status(from("new", 1, 1, delete(MATCHING))), 200);
 }
+
+#[test]
+fn a_graph_that_uses_up_the_names_leaves_some_for_another() {
+    let mut bench = Bench::upgraded(Cluster::of_size(1));
+    let mut fill = |graph, prefix: &str| {
+        (0..).take_while(|n| bench.status(from(&format!("{prefix}{n}"), 1, 0, delete(graph))) == 200).count()
+    };
+    assert_eq!(fill(MATCHING, "a"), 110_000);
+    assert_eq!(fill(roundhouse_plan::BETWEENNESS, "b"), 1_365);
+    assert_eq!(fill(MATCHING, "c"), 0);
+}

@@ -81,6 +81,10 @@ pub(super) async fn metrics(State(gateway): Shared) -> impl IntoResponse {
     }
     if let Some(vitals) = vitals {
         page.nodes(&vitals);
+        page.disks(&vitals);
+    } else {
+        // Full disks may be why there is no leader.
+        page.disks(&[(gateway.host.id(), gateway.host.vitals())].into());
     }
     let mut text = String::new();
     prometheus_text::encode(&mut text, &page.0).expect("writing to a string cannot fail");
@@ -162,6 +166,19 @@ impl Page {
         self.gauge("fullness_ratio", "The share of its room that the fullest node has given out", status.fullness);
         self.gauge("log_bytes", "The size of the log since it was last cut", status.log_bytes as f64);
         self.gauge("node_memory_cap_bytes", "The cap on a node's memory", gateway.plan.cluster().memory_bytes as f64);
+    }
+
+    fn disks(&mut self, vitals: &BTreeMap<NodeId, Vitals>) {
+        let each = |figure: fn(&Vitals) -> Option<u64>| {
+            vitals.iter().filter_map(move |(node, it)| Some(([("node", node.to_string())], figure(it)? as f64)))
+        };
+        self.gauges(
+            "node_disk_free_bytes",
+            "The free space on each node's disk",
+            each(|it| Some(it.space?.free_bytes)),
+        );
+        let help = "When half of the nodes have less free than this, inserts are refused";
+        self.gauges("node_disk_reserve_bytes", help, each(Vitals::disk_reserve_bytes));
     }
 
     fn nodes(&mut self, vitals: &BTreeMap<NodeId, Vitals>) {

@@ -45,6 +45,8 @@ const LOG_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// How long it is offered again to a leader that is busy. A refusal would cost its writer a whole second.
 const BUSY_PATIENCE: Duration = Duration::from_millis(700);
+/// A disk with less free than this may have no space for an entry of the log.
+const FULL_DISK_FREE_BYTES: u64 = 4 << 20;
 /// A smaller body is packed in less time than it takes to hand it to another thread.
 const INLINE_BYTES_MAX: usize = 32 << 10;
 /// How long a claim waits for others to share its call, while they keep coming. It is answered only after its job anyway.
@@ -238,7 +240,11 @@ impl Writer {
                 Ok(Err(refusal)) => return Err(refusal.into()),
                 // Without a producer or a source the log could not tell a second copy from a new request.
                 Err(why) if !is_safe_to_repeat || Instant::now() + RETRY_PAUSE >= deadline => {
-                    return Err(why.into());
+                    let error = Error::from(why);
+                    // Equal disks fill up together, and a log node with a full one takes no part.
+                    let is_full = self.host.disk().space().is_some_and(|it| it.free_bytes < FULL_DISK_FREE_BYTES);
+                    let words = format!("{error}, and this node's disk is full: free some space, and see the status");
+                    return Err(if is_full { error.reworded(words) } else { error });
                 }
                 Err(_) => is_retry = true,
             }

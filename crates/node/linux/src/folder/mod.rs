@@ -18,9 +18,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
-use roundhouse_environment::{Disk, File};
+use roundhouse_environment::{Disk, File, Space};
 use roundhouse_model::{FormatVersion, NodeId};
-use rustix::fs::{FlockOperation, flock};
+use rustix::fs::{FlockOperation, flock, fstatvfs};
 
 use self::file::OpenFile;
 use self::janitor::Janitor;
@@ -285,6 +285,14 @@ impl Disk for Folder {
 
     fn restored_count(&self) -> u64 {
         self.restored_count.load(Ordering::Relaxed)
+    }
+
+    fn space(&self) -> Option<Space> {
+        // Some file systems have no size.
+        let figures = fstatvfs(&self.root_handle).ok().filter(|it| it.f_blocks > 0)?;
+        let [free_bytes, total_bytes] =
+            [figures.f_bavail, figures.f_blocks].map(|it| it.saturating_mul(figures.f_frsize));
+        Some(Space { free_bytes, total_bytes })
     }
 }
 

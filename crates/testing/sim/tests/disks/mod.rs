@@ -1,6 +1,7 @@
-//! Disks that are damaged, foreign, emptied, unreadable or hung.
+//! Disks that are damaged, foreign, emptied, full, unreadable or hung.
 
 pub mod histories;
 pub(crate) mod increments;
 mod scrub;
+mod space;
 mod troubles;
