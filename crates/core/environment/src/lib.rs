@@ -28,6 +28,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod disk;
+mod loop_turns;
 mod net;
 mod panics;
 mod rpc;
@@ -42,6 +43,7 @@ use roundhouse_model::{FormatVersion, NodeId};
 use tokio::sync::{oneshot, watch};
 
 pub use disk::{Disk, File, FileReader, FileWriter, Space, is_damage};
+pub use loop_turns::LoopTurns;
 pub use net::{FRAME_BYTES_MAX, HUSH_MAX, Hushed, Net};
 pub use panics::{contain_panic, is_panic_contained};
 pub use rpc::{Call, NoAnswer, Notice};

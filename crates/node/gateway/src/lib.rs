@@ -31,6 +31,7 @@ mod id;
 mod later;
 mod lender;
 mod limits;
+mod lines;
 mod origin;
 mod places;
 mod pool;

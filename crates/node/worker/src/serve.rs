@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use roundhouse_environment::LoopTurns;
 use roundhouse_model::{Batch, NodeId};
 use roundhouse_protocol::{
     CellEdges, CountFor, ExportPart, FetchExport, FetchPiece, FindNames, Holding, Lease, Lookup, Piece, Post, Posted,
@@ -43,6 +44,8 @@ struct Server {
     bulk_waiting: Semaphore,
     /// Large answers are made one at a time, however many peers replay at once.
     bulk_turn: Semaphore,
+    /// For the pages of whole results.
+    scan_turns: LoopTurns,
     hub_turn: HubTurn,
     kept_views: KeptViews,
 }
@@ -54,6 +57,7 @@ pub(crate) fn register(shared: &Arc<Shared>) {
         edge_reads_waiting: Semaphore::new(EDGE_READS_WAITING_MAX),
         bulk_waiting: Semaphore::new(BULK_WAITING_MAX),
         bulk_turn: Semaphore::new(1),
+        scan_turns: LoopTurns::default(),
         hub_turn: HubTurn::default(),
         kept_views: KeptViews::default(),
     });
@@ -188,6 +192,9 @@ impl Server {
 
     async fn scan(self: Arc<Self>, Scan { view, since, start, changes_max }: Scan) -> Result<ScanPage, ReadError> {
         let is_whole = since == Batch(0);
+        if is_whole {
+            self.scan_turns.take().await;
+        }
         // If a left pin cannot be read, a copy that runs here now may have the batch too.
         let scan_left = |pinned: &Results| pinned.scan(since, view.batch, start, changes_max.into()).ok();
         if is_whole && let Some(page) = self.shared.left_pins.read(view, Instant::now(), scan_left) {

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use roundhouse_environment::{Disk, File};
+use roundhouse_environment::{Disk, File, LoopTurns};
 use roundhouse_protocol::PackedChanges;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use xxhash_rust::xxh3::xxh3_64;
@@ -19,6 +19,8 @@ pub(crate) struct Backlogs {
     allowance: Arc<Semaphore>,
     /// The places of the streams that may name many rows at a time.
     wide_streams: Arc<Semaphore>,
+    /// For handing on the pages of long answers.
+    pub(super) turns: Arc<LoopTurns>,
     /// A file is only appended to, so after this much the next is begun, and the old one goes with its last page.
     file_bytes_max: usize,
 }
@@ -38,7 +40,7 @@ enum Kept {
 impl Backlogs {
     pub fn new(disk: Arc<dyn Disk>, allowance_bytes: usize, file_bytes_max: usize) -> Self {
         let [allowance, wide_streams] = [allowance_bytes, 0].map(|count| Arc::new(Semaphore::new(count)));
-        Self { disk, allowance, wide_streams, file_bytes_max }
+        Self { disk, allowance, wide_streams, turns: Arc::default(), file_bytes_max }
     }
 
     /// The same with places for so many wide streams.

@@ -6,12 +6,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roundhouse_model::{Batch, NodeId};
 use roundhouse_protocol::{Lookup, PackedChanges, Scan, ScanPage};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::SemaphorePermit;
 use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 
 use super::{Cells, Patience};
 use crate::error::Error;
+use crate::lines::Lines;
 
 /// What a call takes beside its page.
 const CALL_BYTES: usize = 2 << 10;
@@ -23,7 +24,7 @@ const HEDGE_AFTER_MIN: Duration = Duration::from_millis(20);
 /// Fetches one measure's pages. Each measure has its own, so that a lost cell of one does not hold up another's.
 pub(crate) struct Pager {
     cells: Arc<Cells>,
-    memory: Semaphore,
+    memory: Lines,
     memory_bytes: usize,
     /// About how long the copy that answered has lately taken.
     usual_time: Mutex<Duration>,
@@ -38,7 +39,7 @@ pub(super) struct Turn<'a> {
 
 impl Pager {
     pub fn new(cells: Arc<Cells>, memory_bytes: usize) -> Self {
-        Self { cells, memory: Semaphore::new(memory_bytes), memory_bytes, usual_time: Mutex::default() }
+        Self { cells, memory: Lines::new(memory_bytes), memory_bytes, usual_time: Mutex::default() }
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -61,7 +62,8 @@ impl Pager {
         let entries_max = usize::from(lookup.entries_max) * lookup.starts.len();
         // The entries, and the text that is made of them.
         let bytes = (CALL_BYTES + 2 * entries_max * PackedChanges::allowance_bytes(Batch(1))).min(self.memory_bytes);
-        let _memory = timeout(TURN_TIMEOUT, self.memory.acquire_many(bytes as u32)).await.map_err(crowded)?;
+        let _memory =
+            timeout(TURN_TIMEOUT, self.memory.take(Some(lookup.view.measure), bytes)).await.map_err(crowded)?;
         self.cells.look_up(lookup, patience).await
     }
 
@@ -69,7 +71,7 @@ impl Pager {
     pub(super) async fn turn(&self, scan: Scan) -> Turn<'_> {
         let bytes = (CALL_BYTES + usize::from(scan.changes_max) * PackedChanges::allowance_bytes(scan.since))
             .min(self.memory_bytes);
-        Turn { pager: self, scan, _memory: self.memory.acquire_many(bytes as u32).await.expect("it is never closed") }
+        Turn { pager: self, _memory: self.memory.take(Some(scan.view.measure), bytes).await, scan }
     }
 }
 

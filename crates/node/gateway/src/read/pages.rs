@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use roundhouse_environment::LoopTurns;
 use roundhouse_model::{Batch, CellId};
 use roundhouse_protocol::{Holding, PackedChanges, Scan, ScanPage};
 use roundhouse_rounds::{Change, Key, Measure};
@@ -46,6 +47,7 @@ pub(crate) struct Span {
 
 /// The pages of a [`Span`] that are still to come, in no particular order.
 pub(crate) struct Pages {
+    turns: Arc<LoopTurns>,
     flow: watch::Sender<Flow>,
     fetcher: JoinHandle<()>,
 }
@@ -77,13 +79,14 @@ impl Pages {
     pub fn start(graph: Arc<Graph>, shared: Backlogs, span: Span) -> Self {
         let handful_bytes = if span.is_named { NAMED_HANDFUL_BYTES } else { HANDFUL_BYTES };
         let wide_place = (span.is_named && span.since == Batch(0)).then(|| shared.wide_place()).flatten();
+        let turns = shared.turns.clone();
         let flow = watch::Sender::new(Flow { handful_bytes, wide_place, backlog: Backlog::new(shared), end: None });
         let mut fetcher = Fetcher { graph, span, formers: Vec::new(), flow: flow.clone() };
         let fetching = async move {
             let end = fetcher.run().await;
             fetcher.flow.send_modify(|flow| flow.end = Some(end));
         };
-        Self { flow, fetcher: tokio::spawn(fetching) }
+        Self { turns, flow, fetcher: tokio::spawn(fetching) }
     }
 
     /// Hands the next changes to `sink`, and says whether they were the last. It fails if nothing comes for a while.
@@ -92,6 +95,9 @@ impl Pages {
         while !news.borrow_and_update().has_handful() {
             let silent = |_| Error::unavailable("the cells that hold this result are out of reach, or too busy");
             let _ = timeout(silence_max, news.changed()).await.map_err(silent)?;
+        }
+        if news.borrow().backlog.len_bytes() >= HANDFUL_BYTES {
+            self.turns.take().await;
         }
         let mut taken = Ok(false);
         self.flow.send_modify(|flow| taken = flow.take_handful(&mut sink));
