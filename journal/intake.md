@@ -34,4 +34,11 @@ The old rate for new edges is too low for a fair comparison, as draining the que
 - A first window of 65,536 updates made results 3.8 s old on slow simulated cells, before any job had been timed.
 
 **What it leaves.** A checkpoint or a long repair still makes single jobs much longer than the rest, and the worst figures above miss the aims of 1 s and 2 s.
-Graphs share a worker's cores and a gateway's downloads in no fair way.
+Graphs share a worker's cores in no fair way. A flood is split into more cells later than before, as the open batch seldom fills.
+
+## Downloads
+
+Beside 60 downloads of one graph on three nodes, another's claims took 419 ms in the median and 610 at the 99th percentile, against 24 and 44 alone.
+No queue was to blame: each step of a claim waited for a turn of the event loop, and each turn made a page for every download.
+Workers and gateways now do one page for each turn, and the graphs take turns at the memory for pages. Claims then took 37 and 80 ms.
+The 60 downloads came to 22.5 a second in place of 27.3, while the other graph's clients did twice as much. A lone download is as fast as before. Those are single runs.

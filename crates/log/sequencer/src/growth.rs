@@ -130,7 +130,8 @@ async fn look(log_node: &LogNode) -> FromLeader<()> {
             hindrance.is_none()
                 || (*hindrance == Some(Hindrance::NotYet) && (Some(it.from) == refused || it.reason == Reason::Full))
         });
-        due.sort_by_key(|(it, _)| Some(it.from) != refused);
+        // A busy graph is split at once. If it were spread first, it would have to move twice.
+        due.sort_by_key(|(it, _)| (Some(it.from) != refused, it.reason != Reason::Busy));
         if try_each(log_node, due.into_iter().map(|(prospect, _)| prospect)).await? {
             return Ok(());
         }
