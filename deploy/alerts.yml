@@ -58,3 +58,9 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Batch time differs from the log nodes' clocks, so fixed deadlines may come early or late. /v1/status says what would help.
+      - alert: RoundhouseDiskNearlyFull
+        expr: min by (job, node) (roundhouse_node_disk_free_bytes / roundhouse_node_disk_reserve_bytes) < 2
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A node's disk has under twice its reserve left. When half of the nodes are down to it, inserts get 507.

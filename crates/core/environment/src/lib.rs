@@ -28,6 +28,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod disk;
+mod loop_turns;
 mod net;
 mod panics;
 pub mod quarantine;
@@ -42,7 +43,8 @@ use std::time::Duration;
 use roundhouse_model::{FormatVersion, NodeId};
 use tokio::sync::{oneshot, watch};
 
-pub use disk::{Disk, File, FileReader, FileWriter, ReadOnly, is_damage};
+pub use disk::{Disk, File, FileReader, FileWriter, ReadOnly, Space, is_damage};
+pub use loop_turns::LoopTurns;
 pub use net::{FRAME_BYTES_MAX, HUSH_MAX, Hushed, Net};
 pub use panics::{contain_panic, is_panic_contained};
 pub use rpc::{Call, NoAnswer, Notice};
@@ -161,7 +163,7 @@ impl Host {
 
     /// This node's memory and traffic.
     pub fn vitals(&self) -> Vitals {
-        self.0.meter.read((self.0.machine.resident_bytes)(), self.disk().restored_count(), self.net().newest_format())
+        self.0.meter.read((self.0.machine.resident_bytes)(), &**self.disk(), self.net().newest_format())
     }
 
     /// This node's folder.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roundhouse_cluster_state::leader::{FreeingWaits, Roll, Waiters, Waits};
+use roundhouse_cluster_state::leader::{FreeingWaits, Intake, Roll, Waiters, Waits};
 use roundhouse_cluster_state::{Answer, ClusterState, Command, Entry, Obstacle, Timestamp};
 use roundhouse_consensus::{Failure, Log, StateMachine, Status};
 use roundhouse_environment::{Call, Host};
@@ -99,6 +99,7 @@ pub(crate) struct Tenure {
     began_ms: u64,
     looked_at: Instant,
     pub roll: Roll,
+    pub intake: Intake,
     pub waiters: Waiters,
     pub freeing_waits: FreeingWaits,
     /// The version of the catalogue that each gateway last had, and when it said so.
@@ -109,6 +110,8 @@ pub(crate) struct Tenure {
     pub wanted_room_ms: Option<u64>,
     /// When a write last met an obstacle.
     pub held_write_ms: Option<u64>,
+    /// Whether inserts are refused to keep the disks from filling up.
+    pub lacks_disk_space: bool,
     /// The last batch that a client has asked the leader to close.
     pub asked_batch: Option<Batch>,
     /// The checkpoints that a backup is about to order.
@@ -135,12 +138,14 @@ impl Tenure {
             began_ms: now_ms,
             looked_at,
             roll,
+            intake: Intake::default(),
             waiters: Waiters::default(),
             freeing_waits: FreeingWaits::default(),
             watchers: BTreeMap::new(),
             rough_edges: BTreeMap::new(),
             wanted_room_ms: None,
             held_write_ms: None,
+            lacks_disk_space: false,
             asked_batch: None,
             order: None,
             growth: Growth::default(),

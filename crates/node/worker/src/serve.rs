@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use roundhouse_environment::LoopTurns;
 use roundhouse_model::{Batch, NodeId};
 use roundhouse_protocol::{
     CellEdges, CountFor, ExportPart, FetchExport, FetchPiece, FindNames, FindPrices, Holding, Lease, Lookup, Piece,
@@ -45,6 +46,8 @@ struct Server {
     bulk_waiting: Semaphore,
     /// Large answers are made one at a time, however many peers replay at once.
     bulk_turn: Semaphore,
+    /// For the pages of whole results.
+    scan_turns: LoopTurns,
     hub_turn: HubTurn,
     /// Sorting prices takes half a megabyte, so a node works on one list at a time.
     prices_turn: Semaphore,
@@ -58,6 +61,7 @@ pub(crate) fn register(shared: &Arc<Shared>) {
         edge_reads_waiting: Semaphore::new(EDGE_READS_WAITING_MAX),
         bulk_waiting: Semaphore::new(BULK_WAITING_MAX),
         bulk_turn: Semaphore::new(1),
+        scan_turns: LoopTurns::default(),
         hub_turn: HubTurn::default(),
         prices_turn: Semaphore::new(1),
         kept_views: KeptViews::default(),
@@ -195,6 +199,9 @@ impl Server {
 
     async fn scan(self: Arc<Self>, Scan { view, since, start, changes_max }: Scan) -> Result<ScanPage, ReadError> {
         let is_whole = since == Batch(0);
+        if is_whole {
+            self.scan_turns.take().await;
+        }
         // If a left pin cannot be read, a copy that runs here now may have the batch too.
         let scan_left = |pinned: &Results| pinned.scan(since, view.batch, start, changes_max.into()).ok();
         if is_whole && let Some(page) = self.shared.left_pins.read(view, Instant::now(), scan_left) {
