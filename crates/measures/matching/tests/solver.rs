@@ -121,12 +121,12 @@ fn every_family_is_exact_in_a_stream_and_a_storm_and_rests_at_its_optimum() {
 }
 
 #[test]
-fn a_pair_is_undone_for_more_than_the_switch_cost_and_not_for_just_that() {
+fn a_pair_is_undone_for_the_switch_cost_and_not_for_less() {
     let mut grid = with_switch_cost(30);
     grid.run(&[Update::weighted(1, 10, 500)]);
-    grid.run(&[Update::weighted(2, 10, 530)]);
+    grid.run(&[Update::weighted(2, 10, 529)]);
     assert_eq!(grid.pairs, [(1, 10)].into());
-    grid.run(&[Update::weighted(2, 10, 531)]);
+    grid.run(&[Update::weighted(2, 10, 530)]);
     assert_eq!(grid.pairs, [(2, 10)].into());
 }
 

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId};
 use roundhouse_plan::Policy;
 use roundhouse_protocol::{Checkpoint, Finished, GraphEntry, LayoutPlacement, Migration, Positions};
-use roundhouse_rounds::{Layout, Need};
+use roundhouse_rounds::{Layout, Method, Need};
 use serde::{Deserialize, Serialize};
 
 use crate::placement::member::Member;
@@ -253,9 +253,12 @@ impl ClusterState {
     /// Publishes the oldest job in flight, if that is the one reported. An import is only noted.
     pub(crate) fn publish(&mut self, report: &Finished) {
         let (measure, index, now_ms) = (report.measure, self.end.index, self.now_ms);
+        let is_exact = self.placement().measures[&measure].graph.layout.method == Method::Exact;
         let (is_importing, (graph, layout_state)) = (self.is_importing(measure), self.states_mut(measure));
         if is_importing {
             if layout_state.end_import(graph, report) {
+                // The pairs have come from another method, and no update need follow.
+                graph.is_unfinished |= is_exact;
                 let migration =
                     self.placement_state.edit_migrations().iter_mut().find(|migration| migration.to == measure);
                 migration.expect("it is importing").is_imported = true;

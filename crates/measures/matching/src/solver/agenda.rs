@@ -13,6 +13,8 @@ pub enum Event {
     Near,
     /// It reaches a far one.
     Far,
+    /// The price of a root has, where there is a switch cost. It comes last, so that a change which gains just that is made.
+    RootExhausted,
 }
 
 /// An entry is not taken out when it stops being true, so whoever gets one checks it.
@@ -27,7 +29,7 @@ pub struct Agenda {
 }
 
 fn unpack(Reverse(entry): Reverse<u128>) -> (i64, Event, Slot) {
-    let event = [Event::Exhausted, Event::Near, Event::Far][(entry >> 32) as u8 as usize];
+    let event = [Event::Exhausted, Event::Near, Event::Far, Event::RootExhausted][(entry >> 32) as u8 as usize];
     ((entry >> 64) as i64, event, entry as Slot)
 }
 

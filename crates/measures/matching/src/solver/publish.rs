@@ -1,7 +1,7 @@
 //! From the working matching to the published one.
 //!
 //! Each load whose two pairs differ is a *move*. A load that comes to a carrier may need the place of one that leaves it, which
-//! links the moves into chains and rings. Any of those can be published without the others, and is if it gains more than the switch
+//! links the moves into chains and rings. Any of those can be published without the others, and is if it gains weight, and the switch
 //! cost for each pair that it undoes. So every connected change that readers see has gained that much.
 
 use super::state::NONE;
@@ -56,7 +56,7 @@ impl Solver {
     /// Within one request it does owe it. The solver is not told which it was. An exact result is right either way, and any
     /// other keeps such a pair for one more job.
     fn pays<'a>(&self, chain: impl Iterator<Item = &'a Move>, is_exact: bool) -> bool {
-        let mut gain = 0;
+        let (mut gain, mut undoes) = (0, false);
         for &Move { load, is_evicted, .. } in chain {
             let vertex = self.vertex(Side::Left, load);
             let value = |it: Pair| if it == Pair::NONE { 0 } else { self.value([load, it.carrier], it.weight) };
@@ -64,9 +64,10 @@ impl Solver {
             if vertex.was_interrupted && undone != Pair::NONE && !is_exact {
                 return false;
             }
+            undoes |= undone != Pair::NONE;
             gain += i128::from(value(vertex.working()) - value(undone));
         }
-        gain > 0
+        gain > 0 || (gain == 0 && undoes && self.switch_cost > 0)
     }
 
     fn linked_moves(&self) -> Vec<Move> {

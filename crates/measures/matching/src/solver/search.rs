@@ -71,7 +71,7 @@ impl<G: Graph, const IS_FROM_LOADS: bool> Search<'_, G, IS_FROM_LOADS> {
             self.looks += LOOKS_PER_EVENT;
             match event {
                 _ if !Self::is_due(self.solver, self.agenda.radius, event, slot) => {}
-                Event::Exhausted => self.finish_tree(Self::NEAR, slot),
+                Event::Exhausted | Event::RootExhausted => self.finish_tree(Self::NEAR, slot),
                 _ if !self.has_way(event, slot) => self.find_way(event, slot),
                 Event::Near => self.reach_near(slot),
                 Event::Far => self.reach_far(slot),
@@ -89,7 +89,7 @@ impl<G: Graph, const IS_FROM_LOADS: bool> Search<'_, G, IS_FROM_LOADS> {
     fn is_due(solver: &Solver, distance: i64, event: Event, slot: Slot) -> bool {
         let (tag, vertex) = (solver.tag(Self::side_of(event), slot), solver.vertex(Self::side_of(event), slot));
         match event {
-            Event::Exhausted => tag.distance == distance - tag.price && vertex.root != NONE,
+            Event::Exhausted | Event::RootExhausted => tag.distance == distance - tag.price && vertex.root != NONE,
             _ => tag.distance == distance && vertex.root == NONE,
         }
     }
@@ -213,7 +213,10 @@ impl<G: Graph, const IS_FROM_LOADS: bool> Search<'_, G, IS_FROM_LOADS> {
         if exhausted == radius {
             return self.finish_tree(Self::NEAR, near);
         }
-        if root == near || exhausted < self.solver.vertex(Self::NEAR, root).horizon {
+        if root == near && self.solver.switch_cost > 0 {
+            self.solver.vertex_mut(Self::NEAR, root).horizon = exhausted + 1;
+            self.schedule(exhausted, Event::RootExhausted, near);
+        } else if root == near || exhausted < self.solver.vertex(Self::NEAR, root).horizon {
             self.solver.vertex_mut(Self::NEAR, root).horizon = exhausted;
             self.schedule(exhausted, Event::Exhausted, near);
         }

@@ -47,6 +47,8 @@ fn a_graph_outgrows_the_exact_method_and_returns_to_it_with_its_claims() {
         story.await_method(Method::Distributed);
         story.set_lone_edges(1000..90_000, 0);
         story.await_method(Method::Exact);
+        story.sim.run_for(SECOND);
+        assert_eq!(story.summary()["exact"], true);
         story.set_lone_edges(1000..1001, 5);
         let summary = story.summary();
         assert_eq!([&summary["size"], &summary["claimed"]], [1001, 1], "on {node_count} nodes");
