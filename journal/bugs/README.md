@@ -12,6 +12,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [import-unreported-after-stale-board](import-unreported-after-stale-board.md) | A graph that moved while the log had no leader never published again |
 | [invalid-matching-published](invalid-matching-published.md) | Nothing stopped an invalid matching from being published. **Fixed but for the last step** |
 | [matching-bound-wraps](matching-bound-wraps.md) | Beyond billions of edges of the greatest weight, `upper_bound` could have been below the optimum |
+| [method-follows-requests](method-follows-requests.md) | Under manual batches, the size of requests decided when a graph left the exact method |
 | [overfull-fleet-forces-a-worse-result](overfull-fleet-forces-a-worse-result.md) | A batch without updates lost weight |
 | [refusal-kept-beside-its-home](refusal-kept-beside-its-home.md) | After a move, a repeated claim was refused for another reason than at first |
 | [renewal-shifts-the-ids-of-claims](renewal-shifts-the-ids-of-claims.md) | A renewal lent its ids to the claim after it |

@@ -42,6 +42,7 @@ pub use entry::{Answer, Closing, Command, Entry, Timestamp};
 pub use graphs::catalogue::{FirstPlacement, NewGraph};
 pub use graphs::migration::MigrationPlan;
 pub use limits::{DIAGONAL_UPDATES_MAX, Limits, REQUESTS_PER_ENTRY_MAX};
+pub use memory::outgrowing::BeforeClose;
 pub use memory::resize::Resized;
 pub use placement::fences::Fences;
 pub use placement::member::{Assignment, Task};

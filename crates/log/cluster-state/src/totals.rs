@@ -95,7 +95,7 @@ impl ClusterState {
         let is_idle =
             |it: &Request| self.placement().measures.get(&it.measure).is_some_and(|it| it.idle_after.is_some());
         now_ms < totals.still_until_ms
-            && totals.still_times_ms.contains(&self.clock.time_at(now_ms, None))
+            && totals.still_times_ms.contains(&self.time_at(now_ms, None))
             && totals.first_read != u64::MAX
             && !requests.iter().any(is_idle)
     }

@@ -168,6 +168,9 @@ async fn close(log_node: &LogNode, queue: &Mutex<()>, deadline: Instant, asker: 
         cluster_state.closing_obstacle().is_none() && !cluster_state.has_long_queue(job_ms_min)
     };
     log_node.lead_until(deadline, may_close).await?;
+    if !Box::pin(crate::growth::prepare_close(log_node, deadline)).await? {
+        return Ok(Err(Obstacle::Jobs.into()));
+    }
     if let Some(scarcity) = log_node
         .lead(|cluster_state, _| cluster_state.is_short_of_results().then(|| cluster_state.results_scarcity()))?
     {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_cluster_state::leader::{Hindrance, Layouts, Prospect, Reason, Refused, Survey};
-use roundhouse_cluster_state::{Answer, ClusterState, Command, MigrationPlan, Resized};
+use roundhouse_cluster_state::{Answer, BeforeClose, ClusterState, Command, MigrationPlan, Resized};
 use roundhouse_model::mix;
 use roundhouse_protocol::{AdminError, FromLeader, NodeEntry, PlacementNews, Progress};
 use tokio::time::{Instant, timeout};
@@ -83,6 +83,28 @@ pub(crate) fn may_make_way(log_node: &LogNode) -> FromLeader<bool> {
             other => other.is_none(),
         })
     })
+}
+
+/// Does what is due before the open manual batch is closed, and says whether all of it was done by the `deadline`.
+pub(crate) async fn prepare_close(log_node: &LogNode, deadline: Instant) -> FromLeader<bool> {
+    let next = |cluster_state: &ClusterState, tenure: &mut Tenure| {
+        cluster_state.before_close().find(|step| {
+            let &BeforeClose::Move(id) = step else { return true };
+            let mut prospects = prospects(log_node, cluster_state, tenure, None).into_iter();
+            prospects.any(|(it, hindrance)| it.from == id && hindrance.is_none_or(|it| it == Hindrance::NotYet))
+        })
+    };
+    while let Some(step) = log_node.lead(next)? {
+        match step {
+            _ if Instant::now() >= deadline => return Ok(false),
+            BeforeClose::Weigh(id) => drop(log_node.propose(Command::Weigh(id)).await?),
+            BeforeClose::Move(_) => log_node.move_asked.notify_one(),
+            BeforeClose::Cells => {}
+        }
+        let has_changed = |cluster_state: &ClusterState, _: &mut _| cluster_state.before_close().all(|it| it != step);
+        log_node.lead_until(deadline.min(Instant::now() + LOOK_PAUSE), has_changed).await?;
+    }
+    Ok(true)
 }
 
 /// The layouts to try, each with what has lately hindered it.

@@ -2,6 +2,7 @@
 
 pub(crate) mod headroom;
 pub(crate) mod needs;
+pub(crate) mod outgrowing;
 pub(crate) mod quotas;
 mod reclaim;
 pub(crate) mod reservations;

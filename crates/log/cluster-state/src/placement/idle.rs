@@ -33,7 +33,7 @@ impl ClusterState {
 
     /// Until when there are no such changes but for updates, and within which times of the batches.
     pub(crate) fn idleness_holds(&self) -> (u64, RangeInclusive<u64>) {
-        let time_ms = self.clock.time_at(self.now_ms, None);
+        let time_ms = self.time_at(self.now_ms, None);
         let mut until_ms = if self.idle_changes(self.now_ms).is_empty() { u64::MAX } else { 0 };
         let mut times_ms = 0..=u64::MAX;
         for graph in self.states.graphs.values() {

@@ -17,7 +17,8 @@ fn with_graphs(cluster: Cluster, count: usize) -> Bench {
     let mut crew = Crew::new(cluster, 0);
     crew.bench.commit(Command::Upgrade(FormatVersion::NEWEST));
     for number in 0..count {
-        let shape = crew.bench.cluster_state.first_shape(&crew.bench.plan, true);
+        let shape =
+            crew.bench.cluster_state.first_shape(&crew.bench.plan, true, roundhouse_rounds::Method::Distributed);
         let new = empty_graph(&format!("g{number}"), Definition::new("matching", false), shape);
         let survey =
             roundhouse_cluster_state::leader::Survey::new(&crew.bench.cluster_state, &crew.roll, crew.bench.now_ms);

@@ -7,6 +7,7 @@ use roundhouse_model::{Batch, Grid, LayoutId};
 use roundhouse_rounds::Method;
 
 use super::{Layouts, Prospect, Reason, Subject};
+use crate::memory::needs::Depth;
 
 /// A larger cell would take too long to be taken over, and to repair a storm.
 const EDGES_MAX: u64 = 8_000_000;
@@ -25,14 +26,15 @@ impl Subject<'_> {
 
 impl Layouts<'_> {
     /// Whether an exact graph should be shared among cells before it is full.
-    ///
-    /// Time must not decide anything under manual batches, so there it stays until an insert finds no room.
     pub(super) fn has_outgrown_solver(&self, graph: &Subject) -> bool {
         let cluster_state = self.survey.cluster_state;
+        if cluster_state.is_manual {
+            return cluster_state.is_past_mark(graph.id, Depth::Settled);
+        }
         let roomy_bytes = graph.layout.setup.cell_bytes_max / 100 * FULLNESS_PERCENT_MAX;
         let is_large = self.stored_bytes(graph) >= roomy_bytes;
         let is_swamped = self.survey.roll.demands.is_swamping(graph.id);
-        !cluster_state.is_manual && (is_large || self.edge_count(graph) > EDGES_MAX || is_swamped)
+        is_large || self.edge_count(graph) > EDGES_MAX || is_swamped
     }
 
     /// The move of a small and calm graph to the exact method. The first graph stays on the grid that it was founded with.

@@ -1,7 +1,7 @@
 //! A matching is solved exactly while one cell can hold it and keep up, and otherwise on a grid.
 
 use axum::http::Method as Verb;
-use roundhouse_model::NodeId;
+use roundhouse_model::{NodeId, mix};
 use roundhouse_plan::Cluster;
 use roundhouse_plan::budget::MIB;
 use roundhouse_rounds::Method;
@@ -103,4 +103,23 @@ fn exact_graphs_give_up_their_method_before_another_is_full() {
     };
     let (beside_exact, beside_distributed) = (count(None), count(Some(8 * MIB)));
     assert!(beside_exact + 1 >= beside_distributed, "{beside_exact} requests of {beside_distributed}");
+}
+
+#[test]
+fn p6_manual_batches_outgrow_the_exact_method_alike_however_they_are_cut_into_requests() {
+    let results = |request_len: usize| {
+        let cluster = Cluster { manual_batches: true, ..Cluster::of_size(3) };
+        let mut story = Story::new(&cluster, request_len as u64, "matching");
+        let results = Vec::from_iter((0..10).map(|batch| {
+            let edge = |at: u64| ((mix(at) % 40_000, mix(!at) % 40_000), 1 + (mix(at + 7) % 1000) as u32);
+            let edges = Vec::from_iter((10_000 * batch..10_000 * (batch + 1)).map(edge));
+            edges.chunks(request_len).for_each(|request| assert!(story.write(request)));
+            story.publish();
+            (story.method(), story.summary()["matching_digest"].take())
+        }));
+        assert_eq!([results[0].0, results[9].0], [Method::Exact, Method::Distributed]);
+        results
+    };
+    let first = results(10_000);
+    [250, 1000, 3333].into_iter().for_each(|request_len| assert_eq!(results(request_len), first, "{request_len}"));
 }
