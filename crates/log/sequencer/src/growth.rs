@@ -9,6 +9,7 @@ use roundhouse_cluster_state::leader::{Hindrance, Layouts, Prospect, Reason, Ref
 use roundhouse_cluster_state::{Answer, BeforeClose, ClusterState, Command, MigrationPlan, Resized};
 use roundhouse_model::mix;
 use roundhouse_protocol::{AdminError, FromLeader, NodeEntry, PlacementNews, Progress};
+use roundhouse_rounds::Method;
 use tokio::time::{Instant, timeout};
 
 use crate::log_node::{LogNode, Tenure};
@@ -137,7 +138,14 @@ async fn look(log_node: &LogNode) -> FromLeader<()> {
         )
     })?;
     if !is_settled {
-        return Ok(());
+        let due = log_node.lead(|cluster_state, tenure| {
+            let survey = Survey::new(cluster_state, &tenure.roll, tenure.now_ms());
+            let all = refused.iter().flat_map(|&it| layouts(log_node, cluster_state, &survey).changes_of_method(it));
+            let is_open =
+                |it: &Prospect| tenure.growth.setbacks.of(it, tenure.now_ms()).is_none_or(|it| it == Hindrance::NotYet);
+            Vec::from_iter(all.filter(|it| survey.is_still() && is_open(it)))
+        })?;
+        return try_each(log_node, due.into_iter()).await.map(drop);
     }
     if let Some(nodes) = &resized {
         fit(log_node, nodes).await?;
@@ -284,8 +292,10 @@ async fn begin(log_node: &LogNode, migration_plan: MigrationPlan) -> FromLeader<
         (migration_plan.from, migration_plan.policy.grid, migration_plan.need.reservation_bytes(0));
     // Nodes may have come or gone while the cells counted.
     let graph = log_node.lead(|cluster_state, tenure| {
-        let is_settled = Survey::new(cluster_state, &tenure.roll, tenure.now_ms()).is_settled();
-        (is_settled && cluster_state.has(from)).then(|| cluster_state.name(from).to_owned())
+        let survey = Survey::new(cluster_state, &tenure.roll, tenure.now_ms());
+        let was_exact = cluster_state.placement().measures.get(&from)?.graph.layout.method == Method::Exact;
+        let may_begin = survey.is_settled() || (was_exact && grid.cell_count() == 1 && survey.is_still());
+        (may_begin && cluster_state.has(from)).then(|| cluster_state.name(from).to_owned())
     })?;
     let Some(graph) = graph else { return Ok(false) };
     let has_begun = log_node.propose(Command::MigrationPlan(Box::new(migration_plan))).await? == Answer::Noted;

@@ -191,6 +191,22 @@ fn a_fleet_that_gains_or_loses_thousands_of_places_is_exact_again() {
     assert_eq!(counts[if super::BATCHING == Batching::Manual { 0 } else { 2 }..].iter().max(), Some(&1), "{counts:?}");
 }
 
+/// It counts the jobs of a stream, whose work is capped, as a clock would make the test depend on its machine.
+#[test]
+fn a_great_fleet_that_closes_or_opens_beside_another_costs_work_in_proportion_to_its_loads() {
+    let (mut grid, coin) = (with_switch_cost(0), Coin::new(3));
+    let edge = |at: u64| Update::weighted(at / 2, at % 2, 1 + coin.below(at, 1000) as u32);
+    let load = (0..60_000).map(edge).chain([0, 1].map(|fleet| Update::capacity(fleet, 27_000)));
+    let mut batch = 0;
+    for updates in [Vec::from_iter(load), vec![Update::capacity(0, 0)], vec![Update::capacity(0, 27_000)]] {
+        let mut run = |updates: &[Update]| {
+            batch += 1;
+            exactness(&grid.grid.run(Batch(batch), updates)).is_exact
+        };
+        assert!(run(&updates) || (0..3).any(|_| run(&[])), "{:?}", updates[0]);
+    }
+}
+
 #[test]
 fn hubs_on_both_sides_are_solved_exactly_with_and_without_ties() {
     side_by_side(0..12u64, |seed| {
@@ -214,6 +230,7 @@ fn the_default_switch_cost_is_0_for_a_load_and_at_rest_but_not_between_two_updat
     let mut grid = cell(1, true, Exact::default());
     let mut switch_cost = |updates: &[Update]| exactness(&grid.run(updates)).switch_cost_hundredths;
     assert_eq!(switch_cost(&[Update::weighted(1, 10, 1000), Update::weighted(3, 10, 5)]), 0);
+    assert_eq!(switch_cost(&Vec::from_iter((4..9000).map(|left| Update::weighted(left, 10, 5)))), 0);
     assert_eq!(switch_cost(&[Update::weighted(2, 10, 900)]), 0);
     assert_eq!(switch_cost(&[Update::weighted(2, 10, 1001)]), 3000);
     assert_eq!(switch_cost(&[]), if super::BATCHING == Batching::Manual { 0 } else { 3000 });

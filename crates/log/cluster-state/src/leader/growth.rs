@@ -782,6 +782,11 @@ impl Survey<'_> {
             .members
             .iter()
             .filter(|&(&node, _)| self.cluster_state.placement_state.is_worker(node));
-        !self.cluster_state.is_moving() && self.roll.repacking.next().is_none() && workers.all(is_settled)
+        self.is_still() && workers.all(is_settled)
+    }
+
+    /// Whether no graph is moving or being repacked.
+    pub fn is_still(&self) -> bool {
+        !self.cluster_state.is_moving() && self.roll.repacking.next().is_none()
     }
 }

@@ -163,12 +163,7 @@ impl<W: Weight> ExactCell<W> {
     fn terms(&mut self) -> Terms {
         let exact = self.measure.exact.expect("the measure has asked for this cell");
         if exact.switch_cost.is_none() {
-            self.chosen_switch_cost.follow(
-                &self.measure,
-                &self.applied,
-                self.pairs,
-                self.facts.sums().claims.count > 0,
-            );
+            self.chosen_switch_cost.follow(&self.measure, &self.applied, self.pairs, self.facts.sums());
         }
         Terms {
             switch_cost: exact.switch_cost.map_or(self.chosen_switch_cost.cost(), |cost| i64::from(cost) * UNIT),

@@ -1,15 +1,17 @@
 //! The switch cost of a graph whose definition has none.
 //!
-//! It is 0 while a graph is being loaded and once it is left alone, so that it comes to its optimum. In between it keeps the pairs steady.
+//! It is 0 while a graph is small or is being loaded, and once it is left alone, so that it comes to its optimum. In between it keeps the pairs steady.
 
 use crate::applied::Applied;
 use crate::solver::UNIT;
-use crate::store::Sum;
+use crate::store::{Sum, Sums};
 use crate::word::packed;
 use crate::{Batching, Matching};
 
 /// A pair is undone for this many percent of the pairs' mean weight, or of their mean cost. See journal/exact-solver.md.
 const PERCENT: u64 = 3;
+/// A graph of up to so many edges has none.
+const SMALL_EDGES_MAX: u64 = 8192;
 /// A stream is at rest after so many jobs without updates, which are this far apart.
 const QUIET_JOBS: u32 = 8;
 pub const QUIET_PAUSE_MS: u32 = 500;
@@ -23,15 +25,16 @@ impl ChosenSwitchCost {
     /// Follows the `applied` updates of a job, whose last result has these `pairs`.
     ///
     /// The cost stays until it is a quarter off, as each change visits all loads, and each fall undoes some pairs.
-    pub fn follow(&mut self, measure: &Matching, applied: &Applied, pairs: Sum, has_claims: bool) {
-        self.is_live |= u8::from(has_claims || applied.deleted + applied.reweighted + applied.imported > 0);
+    pub fn follow(&mut self, measure: &Matching, applied: &Applied, pairs: Sum, facts: &Sums) {
+        self.is_live |= u8::from(facts.claims.count + applied.deleted + applied.reweighted + applied.imported > 0);
         self.quiet_jobs = if applied.updates > 0 { 0 } else { self.quiet_jobs.saturating_add(1) };
         let quiet_jobs_max = if measure.batching == Batching::Manual { 1 } else { QUIET_JOBS };
         let total = measure.unmatched_cost.map_or(pairs.weight, |cost| pairs.count * u64::from(cost) - pairs.weight);
-        let wanted = match self.is_live == 0 || self.quiet_jobs >= quiet_jobs_max {
-            true => 0,
-            false => (total * (PERCENT * UNIT as u64 / 100) / pairs.count.max(1)) as i64,
-        };
+        let wanted =
+            match self.is_live == 0 || facts.edges.count <= SMALL_EDGES_MAX || self.quiet_jobs >= quiet_jobs_max {
+                true => 0,
+                false => (total * (PERCENT * UNIT as u64 / 100) / pairs.count.max(1)) as i64,
+            };
         if (wanted - self.cost).abs() * 4 > wanted {
             self.cost = wanted;
         }

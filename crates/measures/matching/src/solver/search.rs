@@ -23,6 +23,7 @@ use crate::store::Slot;
 
 /// An event takes about as long as so many looks at edges.
 const LOOKS_PER_EVENT: u64 = 40;
+const LARGE_FLEET_PAIRS: u32 = 16;
 
 /// With the side as a constant, the compiler drops a branch from every step.
 struct Search<'a, G, const IS_FROM_LOADS: bool> {
@@ -73,6 +74,7 @@ impl<G: Graph, const IS_FROM_LOADS: bool> Search<'_, G, IS_FROM_LOADS> {
                 _ if !Self::is_due(self.solver, self.agenda.radius, event, slot) => {}
                 Event::Exhausted | Event::RootExhausted => self.finish_tree(Self::NEAR, slot),
                 _ if !self.has_way(event, slot) => self.find_way(event, slot),
+                Event::Near if IS_FROM_LOADS && self.puts_back(slot) => {}
                 Event::Near => self.reach_near(slot),
                 Event::Far => self.reach_far(slot),
             }
@@ -205,6 +207,28 @@ impl<G: Graph, const IS_FROM_LOADS: bool> Search<'_, G, IS_FROM_LOADS> {
                 self.agenda.hurry();
             }
         }
+    }
+
+    /// Lowers the price of a large fleet's load as far as its other edges allow, and says whether it is then further away.
+    ///
+    /// A load joins a fleet at the highest price that it can have. Left so, all would seem equally near, and each search would visit all.
+    fn puts_back(&mut self, load: Slot) -> bool {
+        let is_large =
+            |&(fleet, ..): &(Slot, i64, Slot)| self.solver.vertex(Side::Right, fleet).pairs >= LARGE_FLEET_PAIRS;
+        let Some(entry @ (fleet, ..)) = self.solver.fleet_entry(load).filter(is_large) else { return false };
+        let others = self.graph.edges(Side::Left, load).filter(|&(carrier, _)| carrier != fleet);
+        let worth =
+            |(carrier, weight)| self.solver.value([load, carrier], weight) - self.solver.price(Side::Right, carrier);
+        let price = others.map(worth).fold(0, i64::max);
+        self.looks += self.graph.degree(Side::Left, load) as u64;
+        if price >= self.solver.price(Side::Left, load) {
+            return false;
+        }
+        self.solver.set_price(Side::Left, load, price);
+        self.solver.tag_mut(Side::Left, load).distance = UNREACHED;
+        self.follow_pair(fleet, Some(load));
+        self.follow_pair(fleet, self.solver.load_after(entry));
+        true
     }
 
     fn reach_near(&mut self, near: Slot) {

@@ -203,13 +203,18 @@ impl Solver {
     /// The load that a carrier would lose next after this one.
     #[inline]
     pub(super) fn next_weakest(&self, load: Slot) -> Option<Slot> {
-        let entry = self.fleet_entry(load)?;
+        self.load_after(self.fleet_entry(load)?)
+    }
+
+    /// The load of the same fleet that follows where `entry` is, or was.
+    #[inline]
+    pub(super) fn load_after(&self, entry: (Slot, i64, Slot)) -> Option<Slot> {
         let next = self.fleets.range((Bound::Excluded(entry), Bound::Unbounded)).next()?;
         (next.0 == entry.0).then_some(next.2)
     }
 
     #[inline]
-    fn fleet_entry(&self, load: Slot) -> Option<(Slot, i64, Slot)> {
+    pub(super) fn fleet_entry(&self, load: Slot) -> Option<(Slot, i64, Slot)> {
         let vertex = self.vertex(Side::Left, load);
         (!self.fleets.is_empty() && vertex.pairs > 0 && self.vertex(Side::Right, vertex.partner).pairs > 1)
             .then(|| (vertex.partner, self.limit(load), load))

@@ -6,7 +6,7 @@
 use roundhouse_model::{Batch, Grid, LayoutId};
 use roundhouse_rounds::Method;
 
-use super::{Layouts, Prospect, Reason, Subject};
+use super::{Layouts, Prospect, Reason, Refused, Subject};
 use crate::memory::needs::Depth;
 
 /// A larger cell would take too long to be taken over, and to repair a storm.
@@ -51,6 +51,21 @@ impl Layouts<'_> {
         let is_possible = cluster_state.best_method(&self.plan, &**graph.kind) == Method::Exact;
         (is_possible && self.edge_count(graph) <= RETURNING_EDGES_MAX)
             .then(|| self.prospect(graph, Reason::Light, shape, allowance_bytes))
+    }
+
+    /// The changes of method that give a graph room. They leave each graph on one cell, so they need not wait for nodes that come and go.
+    ///
+    /// Under manual batches they do, as a fault must not change which grid a graph gets.
+    pub fn changes_of_method(mut self, Refused { measure, is_by_quota, .. }: Refused) -> Vec<Prospect> {
+        let cluster_state = self.survey.cluster_state;
+        if cluster_state.is_manual || !cluster_state.is_graph(measure) {
+            return Vec::new();
+        }
+        self.full = Some(measure);
+        let reason = if is_by_quota { Reason::AtQuota } else { Reason::Full };
+        let own = self.subject(measure).filter(Subject::is_exact);
+        let own = own.map(|graph| self.prospect(&graph, reason, self.shape(&graph, Grid::new(1, 1)), u64::MAX));
+        own.into_iter().chain(if is_by_quota { Vec::new() } else { self.yielding_for(measure) }).collect()
     }
 
     /// The other method on one cell for the exact graphs beside `full`, the largest first.

@@ -123,3 +123,14 @@ fn p6_manual_batches_outgrow_the_exact_method_alike_however_they_are_cut_into_re
     let first = results(10_000);
     [250, 1000, 3333].into_iter().for_each(|request_len| assert_eq!(results(request_len), first, "{request_len}"));
 }
+
+#[test]
+fn a_graph_leaves_the_exact_method_at_once_although_a_node_has_just_died() {
+    let mut story = story(3, 64 * MIB);
+    story.set_lone_edges(0..10, 5);
+    let replica_nodes = story.layout().1.replica_nodes.concat();
+    story.sim.machines.world.kill((1..3).map(NodeId).find(|node| !replica_nodes.contains(node)).unwrap());
+    let began = story.sim.machines.world.now();
+    story.set_lone_edges(10..100_000, 5);
+    assert!(story.method() == Method::Distributed && story.sim.machines.world.now() < began + 15 * SECOND);
+}
