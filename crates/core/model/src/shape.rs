@@ -20,10 +20,11 @@ pub fn op_named(name: &[u8]) -> Result<Op, &'static str> {
         b"retire_left" => Ok(Op::RetireLeft),
         b"retire_right" => Ok(Op::RetireRight),
         b"block" => Ok(Op::Block),
+        b"decline" => Ok(Op::Decline),
         b"expire_claim" => Ok(Op::ExpireClaim),
         b"delete_on_release" => Ok(Op::DeleteOnRelease),
         _ => Err("the op is not insert, delete, delete_left, delete_right, delete_vertex, capacity, release, block, \
-                  or clear, expire or retire with _left or _right"),
+                  decline, or clear, expire or retire with _left or _right"),
     }
 }
 
@@ -120,7 +121,7 @@ pub struct Fields {
     pub weight: Option<u64>,
     /// The capacity that is set.
     pub capacity: Option<u64>,
-    /// Whose claim is released.
+    /// Whose claim is released or declined.
     pub owner: Option<u64>,
     /// For how many milliseconds it holds.
     pub ttl_ms: Option<u64>,
@@ -155,7 +156,7 @@ impl Shape {
         let fields = match op {
             Op::Capacity if third.is_some() => return Err("there are too many fields"),
             Op::Capacity => Fields { capacity: second, ..Fields::default() },
-            Op::Release => Fields { dst: second, owner: third, ..Fields::default() },
+            Op::Release | Op::Decline => Fields { dst: second, owner: third, ..Fields::default() },
             Op::Block | Op::ExpireClaim => Fields { dst: second, ttl_ms: third, ..Fields::default() },
             _ if op.needs_term() && third.is_some() => return Err("there are too many fields"),
             _ if op.needs_term() => Fields { ttl_ms: second, ..Fields::default() },
@@ -170,7 +171,8 @@ impl Shape {
         let update = self.update_without_term(op, src, fields)?;
         match (op.needs_term(), fields.ttl_ms, fields.until_ms) {
             (false, None, None) => Ok(update),
-            (false, ..) => Err("only expire_, retire_ and block have a duration"),
+            (false, ..) => Err("only expire_, retire_, block and decline have a duration"),
+            (true, _, Some(_)) if op == Op::Decline => Err("a decline takes ttl_ms, and no until_ms"),
             (true, Some(ttl_ms), None) => Ok(update.lasting(Term::checked_ms(ttl_ms)?)),
             (true, None, Some(until_ms @ ..=Term::UNTIL_MAX)) => Ok(update.until(until_ms)),
             (true, None, Some(_)) => Err("until_ms is in milliseconds since 1970"),
@@ -184,7 +186,7 @@ impl Shape {
         let (Fields { dst, capacity, owner, .. }, weight) = (fields, fields.weight.unwrap_or(1));
         let has_sides = self.has_sides();
         match (op, dst) {
-            (Op::Claim | Op::Renew | Op::Pair | Op::ClaimedPair, _) => {
+            (Op::Claim | Op::Renew | Op::Group | Op::Pair | Op::ClaimedPair, _) => {
                 Err("a pair is claimed by the route matching/claims")
             }
             (Op::Time, _) => Err("only the log says what time it is"),
@@ -198,14 +200,18 @@ impl Shape {
             _ if weight != 1 && self == Self::Bipartite => Err("this graph has no weights other than 1"),
             _ if weight != 1 && op != Op::Insert => Err("only an insert has a weight"),
             _ if capacity.is_some() && op != Op::Capacity => Err("only the op capacity has a capacity"),
-            _ if owner.is_some() && op != Op::Release => Err("only a release has an owner"),
+            _ if owner.is_some() && !matches!(op, Op::Release | Op::Decline) => {
+                Err("only a release or a decline has an owner")
+            }
             (_, None) if op.is_on_edge() => Err("dst is missing"),
             (Op::Insert | Op::Delete, Some(dst)) if !has_sides && dst == src => Err("the graph has no self-loops"),
             (Op::Insert | Op::Delete, Some(dst)) => match u32::try_from(weight) {
                 Ok(weight @ 1..) => Ok(Update { op, ..Update::weighted(src, dst, weight) }),
                 _ => Err("a weight is from 1 to 4294967295"),
             },
-            (Op::Release, Some(dst)) => Ok(Update::release(src, dst, owner.ok_or("owner is missing")?)),
+            (Op::Release | Op::Decline, Some(dst)) => {
+                Ok(Update { op, ..Update::release(src, dst, owner.ok_or("owner is missing")?) })
+            }
             (_, Some(dst)) if op.is_on_edge() => Ok(Update::on_edge(op, src, dst)),
             (_, Some(_)) => Err("an op on a vertex has no dst"),
             (Op::Capacity, None) => match u32::try_from(capacity.ok_or("capacity is missing")?) {

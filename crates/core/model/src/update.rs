@@ -50,6 +50,10 @@ pub enum Op {
     DeleteOnRelease,
     /// Part of a [`Naming`](crate::Naming). Only the engine makes these, in a graph with text ids.
     Name,
+    /// Say which group the next claim is in, whose members are granted all or none. Only a gateway makes these, from format 17 on.
+    Group,
+    /// As [`Op::Block`], unless another than `owner` holds the pair. From format 17 on.
+    Decline,
 }
 
 /// How long an update holds.
@@ -94,7 +98,7 @@ impl fmt::Display for Term {
 
 impl Op {
     /// Every operation, in the order of their codes.
-    pub const ALL: [Op; 22] = [
+    pub const ALL: [Op; 24] = [
         Op::Insert,
         Op::Delete,
         Op::DeleteLeft,
@@ -117,12 +121,20 @@ impl Op {
         Op::ExpireClaim,
         Op::DeleteOnRelease,
         Op::Name,
+        Op::Group,
+        Op::Decline,
     ];
+
+    /// Whether it names no vertex, and goes to every cell.
+    #[inline]
+    pub fn is_for_all(self) -> bool {
+        matches!(self, Op::Time | Op::Group)
+    }
 
     /// Whether it names an edge, and so has a `dst`.
     #[inline]
     pub fn is_on_edge(self) -> bool {
-        !self.is_on_left() && !self.is_on_right() && !matches!(self, Op::DeleteVertex | Op::Time)
+        !self.is_on_left() && !self.is_on_right() && self != Op::DeleteVertex && !self.is_for_all()
     }
 
     /// Whether it is on the left vertex `src`.
@@ -140,10 +152,14 @@ impl Op {
     /// Whether it must have a [`Term`]. A claim may.
     #[inline]
     pub fn needs_term(self) -> bool {
-        matches!(
-            self,
-            Op::Block | Op::ExpireLeft | Op::ExpireRight | Op::RetireLeft | Op::RetireRight | Op::ExpireClaim
-        )
+        self.blocks()
+            || matches!(self, Op::ExpireLeft | Op::ExpireRight | Op::RetireLeft | Op::RetireRight | Op::ExpireClaim)
+    }
+
+    /// Whether it may remove an edge and ignore its inserts.
+    #[inline]
+    pub fn blocks(self) -> bool {
+        matches!(self, Op::Block | Op::Decline)
     }
 
     /// Whether it says what is to happen later, as a move or a backup keeps it.
@@ -155,6 +171,12 @@ impl Op {
     #[inline]
     pub fn is_claim(self) -> bool {
         matches!(self, Op::Claim | Op::Renew)
+    }
+
+    /// Whether it is a claim, or says which group one is in.
+    #[inline]
+    pub fn is_judged(self) -> bool {
+        self.is_claim() || self == Op::Group
     }
 
     /// What a request calls it.
@@ -182,6 +204,8 @@ impl Op {
             Op::ExpireClaim => "expire_claim",
             Op::DeleteOnRelease => "delete_on_release",
             Op::Name => "name",
+            Op::Group => "group",
+            Op::Decline => "decline",
         }
     }
 }
@@ -203,8 +227,13 @@ pub struct Update {
 
 /// Set in an [`Op::Time`] from format 16 on. A cell learns a job's format only after it has applied that job's updates.
 const LIFTS_PAST_BARS: u64 = 1 << 62;
+/// Set in the weight of a claim that is in a group. No duration needs this bit.
+const IS_MEMBER: u32 = 1 << 31;
 
 impl Update {
+    /// The most claims in a group.
+    pub const GROUP_MAX: usize = 8;
+
     /// The most pairs that a right vertex can be allowed.
     pub const CAPACITY_MAX: u32 = 1_000_000;
 
@@ -258,6 +287,25 @@ impl Update {
         Self { op: Op::Renew, owner, ..Self::insert(left, right) }
     }
 
+    /// Keeps a pair apart for `ttl_ms`, unless another than `owner` holds it.
+    pub const fn decline(left: u64, right: u64, owner: u64, ttl_ms: u32) -> Self {
+        Self { op: Op::Decline, owner, ..Self::insert(left, right) }.lasting(ttl_ms)
+    }
+
+    /// What puts this claim, with its duration, in a group: an [`Op::Group`], and the claim that must follow it.
+    ///
+    /// The group began `back` members before this one, counting those of all groups. Its `tag` decides no verdict, and is
+    /// what a refusal that concerns only this group is filed under.
+    pub const fn in_group(self, back: u32, tag: u64) -> [Self; 2] {
+        [Self { weight: back, ..Self::on_vertex(Op::Group, tag) }, Self { weight: self.weight | IS_MEMBER, ..self }]
+    }
+
+    /// Whether it is a claim that is [in a group](Update::in_group).
+    #[inline]
+    pub fn is_member(&self) -> bool {
+        self.op.is_claim() && self.weight & IS_MEMBER != 0
+    }
+
     /// One of the operations on an edge that need no other number.
     pub const fn on_edge(op: Op, src: u64, dst: u64) -> Self {
         Self { op, ..Self::insert(src, dst) }
@@ -293,7 +341,7 @@ impl Update {
     /// How long it holds, if it has an end.
     #[inline]
     pub fn term(&self) -> Option<Term> {
-        match self.weight {
+        match if self.op.is_claim() { self.weight & !IS_MEMBER } else { self.weight } {
             _ if !self.op.needs_term() && !self.op.is_claim() => None,
             ..=1 => self.op.needs_term().then_some(Term::Until(self.owner)),
             more => Some(Term::For(more - 1)),
@@ -314,8 +362,8 @@ impl Update {
     pub fn fields(&self) -> impl Iterator<Item = u64> + use<> {
         let last = match self.op {
             Op::Insert if self.weight != 1 => Some(self.weight.into()),
-            Op::Capacity => Some(self.weight.into()),
-            Op::Claim | Op::Renew | Op::Release | Op::ClaimedPair => Some(self.owner),
+            Op::Capacity | Op::Group => Some(self.weight.into()),
+            Op::Claim | Op::Renew | Op::Release | Op::Decline | Op::ClaimedPair => Some(self.owner),
             _ => None,
         };
         [Some(self.src), self.op.is_on_edge().then_some(self.dst), last].into_iter().flatten()

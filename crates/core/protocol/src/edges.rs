@@ -1,5 +1,6 @@
 //! From a gateway to a node that runs a cell: the cell's edges of one vertex.
 
+use roundhouse_model::Since;
 use roundhouse_rounds::{Neighbour, Side};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,9 @@ pub struct ReadEdges {
     pub limit: u16,
     /// Whether [`CellEdges::terms`] are wanted.
     pub wants_terms: bool,
+    /// For a reader who goes through all edges: the last that it has, if any. Capacities are then as of the batch, and ties go by number.
+    #[serde(with = "Since::<17>")]
+    pub page_after: Option<Option<Neighbour>>,
 }
 call!(140, ReadEdges => Result<CellEdges, ReadError>);
 
@@ -35,6 +39,9 @@ pub struct CellEdges {
     pub neighbours: Vec<Neighbour>,
     /// If they were asked for: those of each of the neighbours, and then those of the vertex itself.
     pub terms: Vec<Terms>,
+    /// In a page of a left vertex without edges here: whether it is retired, and whether an edge of it is blocked here.
+    #[serde(with = "Since::<17>")]
+    pub bars: [bool; 2],
 }
 
 /// What a cell knows of a vertex *now*, which may be a few jobs after the batch that was asked about.

@@ -69,7 +69,20 @@ impl PartialOrd for Neighbour {
     }
 }
 
+/// A number that a cell keeps for a vertex, and that readers need as of a published batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tally {
+    /// How many pairs a right vertex may be in.
+    Capacity = 1,
+    /// 1 while a left vertex is retired.
+    Retirements,
+    /// How many of a left vertex's edges in this cell are blocked.
+    Blocks,
+}
+
 /// One edge's weight before and after an update. Zero means that there is no such edge.
+///
+/// If the two are equal, it is the change of a [`Tally`] instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EdgeChange {
     /// Its left end.
@@ -80,4 +93,19 @@ pub struct EdgeChange {
     pub old: u32,
     /// Its weight after.
     pub new: u32,
+}
+
+impl EdgeChange {
+    /// Says that a tally of `vertex` has risen `by` so much.
+    pub fn of_tally(tally: Tally, vertex: u64, by: i64) -> Self {
+        Self { src: vertex, dst: by as u64, old: tally as u32, new: tally as u32 }
+    }
+
+    /// The arguments of [`EdgeChange::of_tally`], if it was made so.
+    #[inline]
+    pub fn tally(self) -> Option<(Tally, u64, i64)> {
+        let is_it = |&tally: &Tally| self.old == self.new && self.old == tally as u32;
+        let tally = [Tally::Capacity, Tally::Retirements, Tally::Blocks].into_iter().find(is_it)?;
+        Some((tally, self.src, self.dst as i64))
+    }
 }

@@ -65,8 +65,10 @@ pub struct ClaimsTable {
     pub count: u64,
 }
 
-/// The most claims in one request.
+/// The most claims in one import.
 pub const IMPORTED_CLAIMS_MAX: u32 = 256;
+/// A layout with this [`Layout::claims_min`] takes a dispatcher's tick on any grid, also with text ids. No older format has one so high.
+pub const TICK_CLAIMS_MIN: u32 = 1_100;
 
 /// What the cluster chooses for a graph. Results depend on it, so it is in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +85,7 @@ pub struct Layout {
     #[serde(with = "Since::<15>")]
     pub is_lean: bool,
     /// Being lean does not take a job below this many claims. Unless it is 0, text ids do not take it below [`IMPORTED_CLAIMS_MAX`].
+    /// See also [`TICK_CLAIMS_MIN`].
     #[serde(with = "Since::<16>")]
     pub claims_min: u32,
 }

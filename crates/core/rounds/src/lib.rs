@@ -39,9 +39,9 @@ mod scratch;
 mod view;
 
 pub use definition::{Costs, Definition};
-pub use edges::{EDGES_TABLE, EdgeChange, EdgeSource, INCOMING_TABLE, Neighbour, Side};
+pub use edges::{EDGES_TABLE, EdgeChange, EdgeSource, INCOMING_TABLE, Neighbour, Side, Tally};
 pub use increments::{Coverage, Incremental, Stripes, Unsaved};
-pub use kind::{ClaimsTable, Figures, IMPORTED_CLAIMS_MAX, Kind, Kinds, Layout};
+pub use kind::{ClaimsTable, Figures, IMPORTED_CLAIMS_MAX, Kind, Kinds, Layout, TICK_CLAIMS_MIN};
 pub use lockstep::{JobReport, Lockstep};
 pub use measure::{Cell, Measure, Moment, Outcome, Setup, Step};
 pub use migration_plan::{Forecast, charges, import_order};

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, Grid, Lane, Round, Since, Update};
 use serde::{Deserialize, Serialize};
 
-use crate::{EdgeChange, EdgeSource, Incremental, Key, NameTables, Need, Neighbour, Ramp, Scratch, Side, View};
+use crate::{EdgeChange, EdgeSource, Incremental, Key, NameTables, Need, Neighbour, Ramp, Scratch, Side, Tally, View};
 
 /// All of the cluster's configuration that a measure's results may depend on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,6 +141,11 @@ pub trait Cell: Send {
     /// How many pairs a right vertex may be in, if this cell knows.
     fn capacity(&self, _right: u64) -> Option<u32> {
         None
+    }
+
+    /// A vertex's tally now. [`Cell::apply_and_report`] reports each change of it.
+    fn tally(&self, _tally: Tally, _vertex: u64) -> i64 {
+        0
     }
 
     /// Visits each edge that the coming job's updates have changed, for an [`EdgeSource::View`]: its ends, whether the

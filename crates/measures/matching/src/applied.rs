@@ -42,7 +42,7 @@ impl Applied {
         for update in updates.iter().filter(|it| !matches!(it.op, Op::Insert | Op::Delete)) {
             self.imported += u64::from(matches!(update.op, Op::Pair | Op::ClaimedPair));
             self.inserted += u64::from(update.op == Op::Capacity && update.weight != 1);
-            self.timed += u64::from(update.term().is_some()) + 2 * u64::from(update.op == Op::Block);
+            self.timed += u64::from(update.term().is_some()) + 2 * u64::from(update.op.blocks());
             // Time that passes is no update, or the cells would never rest.
             self.updates -= u64::from(update.op == Op::Time);
         }

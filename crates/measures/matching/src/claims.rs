@@ -5,10 +5,11 @@
 
 use std::io;
 
-use roundhouse_model::Update;
+use roundhouse_model::{Op, Update};
 use roundhouse_rounds::{Change, Key, Loader, Saver, View};
 
 use crate::Table;
+use crate::groups::Groups;
 use crate::layout::{Layout, Position, Side};
 use crate::lists::push;
 use crate::mail::{Inbox, Outbox};
@@ -16,17 +17,26 @@ use crate::messages::{Claim, ClaimedPair, REFUSALS, Refusal};
 #[cfg(feature = "planted-bugs")]
 use crate::planted::{Bug, is_planted};
 
-/// Why a claim is refused, as [`Table::Refusals`] has it. All but the last are facts about the pair, so they go first.
-#[derive(Clone, Copy)]
+/// Why a claim is refused, as [`Table::Refusals`] has it. The first three are facts about the pair, so they go first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reason {
+    /// The edge does not exist.
     NoEdge,
+    /// The load has a claim.
     LeftTaken,
+    /// The carrier has no place for another.
     RightFull,
+    /// Earlier claims of the batch were in the way.
     Contended,
+    /// Only another member of its group is refused.
+    Group,
 }
 
 impl Reason {
-    pub fn to(self, ClaimedPair { left, right, .. }: ClaimedPair) -> Refusal {
+    /// All, in the order of their codes.
+    pub const ALL: [Self; 5] = [Self::NoEdge, Self::LeftTaken, Self::RightFull, Self::Contended, Self::Group];
+
+    pub(crate) fn to(self, ClaimedPair { left, right, .. }: ClaimedPair) -> Refusal {
         Refusal { left, right, reason: self as u8 }
     }
 }
@@ -38,6 +48,7 @@ pub struct Claims {
     named: [Vec<u64>; 2],
     /// The claims on this cell's edges.
     own: Vec<Claim>,
+    pub groups: Groups,
     /// The refusals that this home has heard. They are in its view from the end of their job to the start of the next.
     refusals: Vec<Refusal>,
     #[cfg(feature = "planted-bugs")]
@@ -45,13 +56,23 @@ pub struct Claims {
 }
 
 impl Claims {
+    /// Takes an update that [is judged](Op::is_judged).
     pub fn note(&mut self, layout: &Layout, here: [Position; 2], update: &Update) {
         #[cfg(feature = "planted-bugs")]
         if self.has_just_loaded && is_planted(Bug::ClaimLostOnReplay) {
             return;
         }
+        if update.op == Op::Group {
+            return self.groups.announce(update);
+        }
         let ids = [update.src, update.dst];
         let is_in_line = Side::BOTH.map(|side| layout.line(side, ids[side]) == here[side.other()]);
+        if is_in_line == [true; 2] && update.is_member() {
+            self.groups.keep(update, self.named[Side::Left].len() as u16);
+        }
+        if update.op == Op::Renew {
+            return;
+        }
         if is_in_line == [true; 2] {
             let pair = ClaimedPair { left: ids[0], right: ids[1], weight: 0, owner: update.owner };
             push(&mut self.own, Claim { pair, ranks: self.named.each_ref().map(|it| it.len() as u16) });

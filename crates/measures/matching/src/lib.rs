@@ -56,6 +56,7 @@ mod exact;
 mod facts;
 mod flow;
 mod forecast;
+mod groups;
 mod homes;
 mod layout;
 mod lists;
@@ -75,6 +76,7 @@ mod table;
 mod weight;
 mod word;
 
+pub use claims::Reason;
 pub use layout::Side;
 pub use settings::{Batching, Exact, Matching};
 pub use summary::{Exactness, Summary, digest_term};

@@ -38,7 +38,7 @@ impl Measure for Matching {
             Op::Claim => self.cross_lane(self.layout.cell_of(update.src, update.dst)),
             op if op.is_on_edge() => Lane(self.layout.cell_of(update.src, update.dst).0),
             op if op.is_on_right() => self.column_lane(self.home(Side::Right, update.src)),
-            Op::Time => Lane::ALL_CELLS,
+            Op::Time | Op::Group => Lane::ALL_CELLS,
             _ => self.row_lane(self.home(Side::Left, update.src)),
         }
     }

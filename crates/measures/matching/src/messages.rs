@@ -22,6 +22,11 @@ packed! {
 }
 
 packed! {
+    /// The job's member with this `number` holds its pair already, or will if the first claim on that edge is granted.
+    Voucher { left: u64, number: u32, right: u64, basis: u8 }
+}
+
+packed! {
     Refusal { left: u64, right: u64, reason: u8 }
 }
 

@@ -10,6 +10,7 @@ pub enum Table {
     PairsByRight,
     /// From (left, right) to the owner of the claim.
     Claims,
-    /// From (left, right) to why this very batch refused a claim: 0 no edge, 1 left taken, 2 right full, 3 contended.
+    /// From (left, right) to the [`Reason`](crate::Reason) for which this very batch refused the first claim on that edge.
+    /// If a later one is in a group, there is also an entry from (left, the group's tag).
     Refusals,
 }

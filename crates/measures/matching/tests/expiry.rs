@@ -75,6 +75,7 @@ impl Timed {
                 (Op::DeleteRight, 0..3) => Update::on_vertex(Op::ClearRight, right),
                 (Op::DeleteRight, 3..6) => Update::on_vertex(Op::ExpireRight, right).lasting(ttl_ms),
                 (Op::DeleteRight, 6) => Update::on_vertex(Op::RetireRight, right).lasting(ttl_ms),
+                (Op::Release, 0..4) => Update::decline(left, right, update.owner, ttl_ms),
                 (Op::Delete, 0) => Update::on_edge(Op::Block, update.src, update.dst).lasting(ttl_ms),
                 _ => update,
             }

@@ -26,6 +26,7 @@ suite! { manual_auction, Manual:
     mod room;
     mod rounds;
     mod solver;
+    mod ticks;
     mod own_job;
     #[cfg(feature = "planted-bugs")] mod planted;
     #[cfg(feature = "planted-bugs")] mod bids_planted;
@@ -40,6 +41,7 @@ suite! { auction, Stream:
     mod room;
     mod rounds;
     mod solver;
+    mod ticks;
     mod exchanges;
     mod costs;
     #[cfg(feature = "planted-bugs")] mod planted;

@@ -278,6 +278,25 @@ fn weights_capacities_and_as_many_claims_as_a_job_may_have_stay_within_their_roo
     });
 }
 
+#[test]
+fn as_many_members_of_groups_as_a_job_may_have_stay_within_their_room() {
+    let shapes = [(1, 1, 12 << 20), (1, 3, 44 << 20), (3, 3, 24 << 20), (0, 0, 0)];
+    let cases = shapes.into_iter().flat_map(|shape| [0, 1, 8].map(|every| (shape, every)));
+    side_by_side(cases, |((rows, columns, cell_bytes_max), every)| {
+        let mut grid =
+            if rows == 0 { Weighed::exact(true) } else { Weighed::with_weights(rows, columns, cell_bytes_max, true) };
+        let count = u64::from(grid.measure.claims_per_job_max());
+        // No claim has an edge, or all have, or all but one of each group.
+        let has_edge = |id: &u64| every == 1 || (every == 8 && !id.is_multiple_of(8));
+        grid.run(&Vec::from_iter((0..count).filter(has_edge).map(|id| Update::weighted(id, id, 5))));
+        for spread in [0, 1, 1] {
+            let member = |id: u64| Update::claim(id * spread, id * spread, 7).in_group(id as u32 % 8, mix(id / 8));
+            grid.run(&Vec::from_iter((0..count).flat_map(member)));
+            grid.reload();
+        }
+    });
+}
+
 /// Every load has a pair and then bids far more for other carriers, so bids take all their quotas.
 #[test]
 fn floods_of_bids_stay_within_their_room() {

@@ -4,7 +4,7 @@
 //! microseconds, except for a *hub*. So a node reads hubs one at a time, and rests in between for longer than it took.
 //! Readers of other vertices do not wait behind those, and readers of the same hub and batch share one answer.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Weak;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roundhouse_environment::Host;
 use roundhouse_protocol::{CellEdges, Holding, ReadEdges, ReadError, Terms};
-use roundhouse_rounds::{EdgeChange, NameTables, Neighbour, Side, WeakNameTables};
+use roundhouse_rounds::{EdgeChange, NameTables, Neighbour, Side, Tally, WeakNameTables};
 use roundhouse_store::{Found, Heaviest, Results, UndoStretch};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -82,7 +82,7 @@ impl EdgeReader {
             let (source, names) = (source.clone(), names.clone());
             host.blocking(move || source.pass(call, &names, heaviest)).await
         };
-        let mut heaviest = Heaviest::new(call.limit.min(ReadEdges::LIMIT_MAX).into());
+        let mut heaviest = Heaviest::new(call.limit.min(ReadEdges::LIMIT_MAX).into()).after(call.page_after.flatten());
         let mut hubs = timeout(TURN_TIMEOUT, self.hubs.lock()).await.map_err(too_busy)?;
         if !hubs.contains(&vertex) {
             let (outcome, edge_count) = pass(heaviest).await?;
@@ -115,7 +115,7 @@ impl EdgeReader {
 
 impl LastHub {
     fn answer_to(&self, call: ReadEdges, has_names: bool) -> Option<CellEdges> {
-        let (answered, CellEdges { degree, neighbours, terms }) = self.answer.as_ref()?;
+        let (answered, CellEdges { degree, neighbours, terms, bars }) = self.answer.as_ref()?;
         // Terms go with the whole list, and one that was chosen by name is not in that order.
         let is_whole = call.wants_terms || has_names;
         let limit = if is_whole { call.limit } else { call.limit.max(answered.limit) };
@@ -124,6 +124,7 @@ impl LastHub {
             degree: *degree,
             neighbours: neighbours.collect(),
             terms: terms.clone(),
+            bars: *bars,
         })
     }
 }
@@ -152,11 +153,17 @@ impl Source {
         }
         let outcome = match heaviest.finish() {
             Ok(Found { degree, mut neighbours }) => {
-                if let Some((side, names)) = names.as_ref().filter(|_| degree > neighbours.len() as u64) {
+                let may_tie = degree > neighbours.len() as u64 && call.page_after.is_none();
+                if let Some((side, names)) = names.as_ref().filter(|_| may_tie) {
                     self.break_ties(call, *side, names.as_ref(), &mut neighbours)?;
                     edge_count = edge_count.saturating_mul(NAMING_COST);
                 }
-                Ok(CellEdges { degree, terms: self.terms(call, &neighbours)?, neighbours })
+                let mut edges = CellEdges { degree, neighbours, ..CellEdges::default() };
+                match (self, call.page_after) {
+                    (Self::Cell(state), Some(_)) => add_tallies(state, call, &mut edges)?,
+                    _ => edges.terms = self.terms(call, &edges.neighbours)?,
+                }
+                Ok(edges)
             }
             Err(next) => Err(next),
         };
@@ -206,18 +213,44 @@ impl Source {
     }
 }
 
+/// Gives a page the capacities and the bars as they were at its batch.
+fn add_tallies(state: &Weak<Mutex<State>>, call: ReadEdges, edges: &mut CellEdges) -> Result<(), Failure> {
+    let (ReadEdges { view, side, vertex, .. }, mut tallies) = (call, BTreeMap::new());
+    let vertices = edges.neighbours.iter().map(|it| (side.other(), it.id)).chain([(side, vertex)]);
+    let capacities = vertices.clone().filter(|it| it.0 == Side::Right).map(|(_, id)| (Tally::Capacity, id));
+    let bars = [Tally::Retirements, Tally::Blocks].map(|tally| (tally, vertex));
+    let wanted = capacities.chain(bars.into_iter().filter(|_| side == Side::Left && edges.degree == 0));
+    let since = with_state(state, |State { cell, undo, .. }| {
+        tallies.extend(wanted.map(|(tally, id)| ((tally as u8, id), cell.tally(tally, id))));
+        undo.as_mut()?.since(view.batch)
+    })?;
+    undo_each(since, |change| {
+        if let Some((tally, id, by)) = change.tally() {
+            tallies.entry((tally as u8, id)).and_modify(|it| *it -= by);
+        }
+    })?;
+    let tally = |(tally, id): (Tally, u64)| tallies.get(&(tally as u8, id)).map(|&it| it as u32);
+    let capacity = |(side, id)| if side == Side::Right { tally((Tally::Capacity, id)) } else { Some(1) };
+    edges.terms = vertices.map(|vertex| Terms { price: None, capacity: capacity(vertex) }).collect();
+    edges.bars = bars.map(|it| tally(it) > Some(0));
+    Ok(())
+}
+
 /// Takes an edge, and 1 or -1.
 type Count<'a> = dyn FnMut(Neighbour, i32) + 'a;
 
 /// Counts what leads from a vertex's present edges back to those that it had before the changes `since` some batch.
 fn take_back(since: Option<UndoStretch>, (side, vertex): (Side, u64), count: &mut Count) -> Result<(), Failure> {
-    let undo = |EdgeChange { src, dst, old, new }| {
+    undo_each(since, |EdgeChange { src, dst, old, new }| {
         let (near, id) = if side == Side::Left { (src, dst) } else { (dst, src) };
-        if near == vertex {
+        if near == vertex && old != new {
             count(Neighbour { id, weight: old }, 1);
             count(Neighbour { id, weight: new }, -1);
         }
-    };
+    })
+}
+
+fn undo_each(since: Option<UndoStretch>, undo: impl FnMut(EdgeChange)) -> Result<(), Failure> {
     let is_remembered = since.map_or(Ok(false), |since| since.read(undo)).map_err(Failure::Disk)?;
     is_remembered.then_some(()).ok_or(Failure::Declined(ReadError::Forgotten))
 }

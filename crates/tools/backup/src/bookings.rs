@@ -105,7 +105,7 @@ pub(crate) fn replay(
         let mut updates = job_through(end, std::mem::take(&mut job))?;
         // Cells with text ids hear of a job's claims last.
         if Named::of(makings.measure).is_some() {
-            updates.sort_by_key(|update| update.op.is_claim());
+            updates.sort_by_key(|update| update.op.is_judged());
         }
         if !updates.is_empty() {
             format.applying_to(|| cells.run(batch, &updates));
@@ -153,5 +153,5 @@ fn convert(jobs: impl Iterator<Item = io::Result<Vec<Update>>>, scratch: &Arc<dy
 
 fn matters(update: &Update, named: &BTreeSet<(u64, u64)>) -> bool {
     update.op != Op::Pair
-        && (!update.op.is_on_edge() || update.op == Op::Block || named.contains(&(update.src, update.dst)))
+        && (!update.op.is_on_edge() || update.op.blocks() || named.contains(&(update.src, update.dst)))
 }

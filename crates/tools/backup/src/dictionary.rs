@@ -58,7 +58,7 @@ impl Dictionary {
 
     /// The same for an update that gives no name.
     pub fn translate(&self, update: Update) -> Option<Update> {
-        let Some(dst_side) = self.dst_side.filter(|_| update.op != Op::Time) else { return Some(update) };
+        let Some(dst_side) = self.dst_side.filter(|_| !update.op.is_for_all()) else { return Some(update) };
         let src = *self.meanings[usize::from(update.op.is_on_right())].get(&update.src)?;
         let dst = if update.op.is_on_edge() { *self.meanings[dst_side as usize].get(&update.dst)? } else { 0 };
         Some(Update { src, dst, ..update })

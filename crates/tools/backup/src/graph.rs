@@ -93,7 +93,7 @@ impl Makings<'_> {
     ) -> Result<()> {
         let grid = self.measure.setup().grid;
         let is_booked = |it: &Update| it.op == Op::Insert && named.contains(&(it.src, it.dst));
-        let is_of_pair = |it: &Update| it.op.is_claim() || matches!(it.op, Op::Pair | Op::ClaimedPair);
+        let is_of_pair = |it: &Update| it.op.is_judged() || matches!(it.op, Op::Pair | Op::ClaimedPair);
         for diagonal in 0..grid.diagonal_count() {
             let lanes = grid.cells_on(diagonal).flat_map(|cell| self.measure.lanes_of(cell)).collect();
             let updates = self.updates.only(&lanes, &**disk)?;

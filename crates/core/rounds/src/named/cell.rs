@@ -16,7 +16,7 @@ use super::table::{self, NameTables, SHARDS, Table};
 use super::{Named, SIDES, most_bytes, side_of, view};
 use crate::{
     Cell, EdgeChange, Format, Incremental, Loader, Measure, Moment, Neighbour, Outcome, Saver, Scratch, Side, Step,
-    View,
+    Tally, View,
 };
 
 const FORMAT: Format = *b"textids1";
@@ -154,6 +154,7 @@ impl NamedCell {
                 match update.op {
                     Op::Name => self.intake.hear(&mut tables, update),
                     Op::Time => plain.push(*update),
+                    Op::Group => self.intake.hold(&tables, *update, [false; 2]),
                     op if op.is_claim() => {
                         let edges_cell = self.measure.cell_of(update.src, update.dst);
                         self.intake.hold(&tables, *update, SIDES.map(|side| self.shares_line(side, edges_cell)));
@@ -353,6 +354,10 @@ impl Cell for NamedCell {
 
     fn capacity(&self, right: u64) -> Option<u32> {
         self.inner.capacity(right)
+    }
+
+    fn tally(&self, tally: Tally, vertex: u64) -> i64 {
+        self.inner.tally(tally, vertex)
     }
 
     fn changed_edges(&mut self, visit: &mut dyn FnMut([u64; 2], bool, u32)) {

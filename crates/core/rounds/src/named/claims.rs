@@ -19,6 +19,10 @@ pub(super) struct HeldClaims(Vec<(Update, [End; 2])>);
 
 impl HeldClaims {
     pub fn hold(&mut self, claim: Update, ends: [End; 2]) {
+        // Doubling the list would take more than a cell is charged for it.
+        if self.0.len() == self.0.capacity() {
+            self.0.reserve_exact(self.0.len() / 4 + 4);
+        }
         self.0.push((claim, ends));
     }
 

@@ -6,14 +6,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, Grid, LayoutId, NodeId};
+use roundhouse_model::{Batch, FormatVersion, Grid, LayoutId, NodeId};
 use roundhouse_plan::budget::USUAL_MEMORY_BYTES;
 use roundhouse_plan::{Plan, Policy};
 use roundhouse_protocol::{
     Checkpoint, CreateError, Created, DropError, DropGraph, GraphEntry, GraphInfo, LayoutPlacement, LogIndex, Placing,
     Watch, Watched,
 };
-use roundhouse_rounds::{Definition, IMPORTED_CLAIMS_MAX, Layout, Outcome};
+use roundhouse_rounds::{Definition, IMPORTED_CLAIMS_MAX, Layout, Outcome, TICK_CLAIMS_MIN};
 use serde::{Deserialize, Serialize};
 
 use crate::graphs::graph_state::GraphState;
@@ -25,6 +25,8 @@ use crate::{Assignment, Closing, ClusterState, Task};
 
 /// A batch takes so many claims on nodes of the usual size.
 const USUAL_CLAIMS_MIN: u32 = 1_024;
+/// Nodes of this size have the room for [`TICK_CLAIMS_MIN`].
+const TICK_MEMORY_BYTES: u64 = 256 << 20;
 /// Under manual batches, graphs start on the widest grid until there are this many.
 const WIDE_GRAPHS_MAX: usize = 4;
 
@@ -125,12 +127,13 @@ impl ClusterState {
 
     /// The [`Layout::claims_min`] of a new layout. It goes by the size of the nodes, so there is none if their room is capped.
     pub(crate) fn claims_min(&self) -> u32 {
-        let mut workers = self.placement().nodes.iter().filter(|node| node.roles.worker);
+        let workers = self.placement().nodes.iter().filter(|node| node.roles.worker);
         let is_capped = self.placement_state.members.values().any(|member| member.budget.is_capped());
-        match workers.all(|node| node.memory_bytes >= USUAL_MEMORY_BYTES) {
+        match workers.map(|node| node.memory_bytes).min().unwrap_or(USUAL_MEMORY_BYTES) {
             _ if is_capped || !self.has_format_16() => 0,
-            true => USUAL_CLAIMS_MIN,
-            false => IMPORTED_CLAIMS_MAX,
+            TICK_MEMORY_BYTES.. if self.format() >= FormatVersion(17) => TICK_CLAIMS_MIN,
+            USUAL_MEMORY_BYTES.. => USUAL_CLAIMS_MIN,
+            _ => IMPORTED_CLAIMS_MAX,
         }
     }
 

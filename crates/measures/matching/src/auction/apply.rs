@@ -9,7 +9,7 @@ use roundhouse_model::{Op, Update};
 use roundhouse_rounds::EdgeChange;
 
 use super::market::Market;
-use crate::facts::{Timed, ends};
+use crate::facts::{Timed, ends, report_capacity};
 use crate::layout::Side;
 use crate::store::{Adjacency, BUNCH, COUNTED_CAPACITY, Expiry, Flag, Ids, Link, Marks, Slot, Usage};
 use crate::summary::{capacity_term, edge_term};
@@ -78,7 +78,10 @@ impl<W: Weight> Market<W> {
             (Op::Delete, [Some(load), Some(carrier)]) => self.delete([load, carrier], ids, report),
             (Op::DeleteLeft, [Some(slot), _]) => self.delete_all(Side::Left, slot, report),
             (Op::DeleteRight, [_, Some(slot)]) => self.delete_all(Side::Right, slot, report),
-            (Op::Capacity, [_, slot]) => self.set_capacity(update.src, slot, update.weight),
+            (Op::Capacity, [_, slot]) => {
+                report_capacity(update, slot.map(|slot| carriers.usage(slot).capacity), report);
+                self.set_capacity(update.src, slot, update.weight);
+            }
             (Op::Release, [Some(load), Some(carrier)])
                 if self.mate(load) == Some(carrier) && self.owner(load) == Some(update.owner) =>
             {

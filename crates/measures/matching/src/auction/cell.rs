@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
-use roundhouse_model::{CellId, Op, Update};
+use roundhouse_model::{CellId, Update};
 use roundhouse_rounds::{
-    Cell, EdgeChange, Format, Incremental, Loader, Measure, Moment, Neighbour, Saver, Step, Stripes, Unsaved, View,
+    Cell, EdgeChange, Format, Incremental, Loader, Measure, Moment, Neighbour, Saver, Step, Stripes, Tally, Unsaved,
+    View,
 };
 
 use super::calls::Agenda;
@@ -79,7 +80,7 @@ impl<W: Weight> Cell for AuctionCell<W> {
         let State { market, claims, applied, .. } = &mut self.state;
         market.apply(updates, &mut self.tight, &mut applied.counting(report));
         applied.count(updates, std::mem::take(&mut market.expiry.ran_out));
-        updates.iter().filter(|it| it.op == Op::Claim).for_each(|it| claims.note(&market.layout, market.here, it));
+        updates.iter().filter(|it| it.op.is_judged()).for_each(|it| claims.note(&market.layout, market.here, it));
     }
 
     fn neighbours(&self, side: roundhouse_rounds::Side, vertex: u64, visit: &mut dyn FnMut(Neighbour)) {
@@ -100,6 +101,10 @@ impl<W: Weight> Cell for AuctionCell<W> {
         self.state.market.capacity(right)
     }
 
+    fn tally(&self, tally: Tally, vertex: u64) -> i64 {
+        self.state.market.expiry.tally(tally, vertex, self.capacity(vertex))
+    }
+
     fn weigh(&self) -> Bytes {
         let State { measure, market, carried, applied, .. } = &self.state;
         let stored_bytes = applied.peak_stored_bytes(&measure.budget, market.contents());
@@ -110,6 +115,7 @@ impl<W: Weight> Cell for AuctionCell<W> {
         let job = self.job.get_or_insert_with(|| Progress::new(&mut self.state));
         let step = job.step(&mut self.state, at, Inbox::new(&self.peers, messages), view);
         if matches!(step, Step::Done(_)) {
+            self.state.claims.groups.finish(&mut self.state.market.expiry.claims);
             self.state.market.settle_claim_terms();
             self.tight.clear();
             (self.job, self.state.applied) = (None, Applied::from(self.state.market.contents()));

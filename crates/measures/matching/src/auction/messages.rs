@@ -2,7 +2,7 @@
 
 use super::totals::Totals;
 use crate::mail::Topic;
-use crate::messages::ClaimedPair;
+use crate::messages::{ClaimedPair, Voucher};
 use crate::money::Money;
 use crate::store::Sum;
 use crate::weight::Weight;
@@ -36,6 +36,7 @@ pub const UNBOOKED: Topic<ClaimedPair> = Topic::new(38);
 pub const REQUESTS: Topic<Request> = Topic::new(39);
 pub const OBSTACLES: Topic<Obstacle> = Topic::new(51);
 pub const ROOMS: Topic<Room> = Topic::new(52);
+pub const VOUCHERS: Topic<Voucher> = Topic::new(57);
 /// To both lines: an announced pair is claimed.
 pub const BOOKED: Topic<ClaimedPair> = Topic::new(40);
 /// A fleet of a graph that is gathered whole.

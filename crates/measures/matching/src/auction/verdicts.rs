@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 use roundhouse_rounds::View;
 
 use super::market::Market;
-use super::messages::{OBSTACLES, Obstacle, PairChange, REQUESTS, ROOMS, Request, Room};
+use super::messages::{OBSTACLES, Obstacle, PairChange, REQUESTS, ROOMS, Request, Room, VOUCHERS};
 use crate::claims::{Claims, Reason, refuse};
-use crate::facts::judge;
+use crate::facts::{Timed, judge};
 use crate::layout::Side;
 use crate::lists::collect;
 use crate::mail::{Inbox, Outbox};
@@ -25,6 +25,7 @@ pub fn pass_on(inbox: &Inbox, outbox: &mut Outbox) {
     inbox.read(Side::Left, REQUESTS).for_each(|it| outbox.broadcast(Side::Right, REQUESTS, it));
     inbox.read(Side::Left, OBSTACLES).for_each(|it| outbox.broadcast(Side::Right, OBSTACLES, it));
     inbox.read(Side::Left, ROOMS).for_each(|it| outbox.broadcast(Side::Right, ROOMS, it));
+    inbox.read(Side::Left, VOUCHERS).for_each(|it| outbox.broadcast(Side::Right, VOUCHERS, it));
 }
 
 impl<W: Weight> Market<W> {
@@ -37,6 +38,10 @@ impl<W: Weight> Market<W> {
             slots.dedup();
             slots
         });
+        for (voucher, refusal) in claims.groups.evidence(&own, |ids| self.holder(self.slots_of(ids)?)) {
+            voucher.into_iter().for_each(|voucher| outbox.broadcast(Side::Left, VOUCHERS, voucher));
+            refusal.into_iter().for_each(|refusal| refuse(&self.layout, refusal, outbox));
+        }
         self.send_requests(own, outbox);
         self.send_rooms(&named, outbox);
         let is_ordinary = |&&slot: &&Slot| !self.sides[Side::Right].record(slot).is(Flag::Fleet);
@@ -105,12 +110,15 @@ impl Verdicts {
         inbox.read(Side::Right, ROOMS).for_each(|it| *rooms.entry((it.side, it.id)).or_insert(1) += it.change);
         let room = |side: Side, id| rooms.get(&(side as u8, id)).copied().unwrap_or(1);
         let mut granted = collect(|| inbox.read(Side::Right, REQUESTS));
+        let mut groups = std::mem::take(&mut claims.groups);
         let refuse = |refusal: Refusal| {
             if market.layout.home(Side::Left, refusal.left) == market.cell() {
                 claims.note_refusal(refusal);
             }
         };
-        judge(&market.layout, &mut granted, |&Request { pair, ranks, .. }| Claim { pair, ranks }, room, refuse);
+        let claim = |&Request { pair, ranks, .. }: &Request| Claim { pair, ranks };
+        judge(&market.layout, &mut granted, claim, (&mut groups, inbox.read(Side::Right, VOUCHERS)), room, refuse);
+        claims.groups = groups;
 
         let overfills = granted.chunk_by(|a, b| a.pair.right == b.pair.right).any(|same| {
             same[0].is_fleet == 1 && same.iter().filter(|it| it.is_pair == 0).count() > same[0].spare.into()

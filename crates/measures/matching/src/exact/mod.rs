@@ -11,7 +11,7 @@ use bytes::Bytes;
 use roundhouse_model::{Round, Update};
 use roundhouse_rounds::{
     Cell, Change, EdgeChange, Format, Incremental, Key, Loader, Measure, Moment, Neighbour, Outcome, Saver, Step,
-    Stripes, Unsaved, View,
+    Stripes, Tally, Unsaved, View,
 };
 
 use crate::applied::Applied;
@@ -185,6 +185,10 @@ impl<W: Weight> Cell for ExactCell<W> {
 
     fn capacity(&self, right: u64) -> Option<u32> {
         Some(self.facts.room(self.facts.slot(Side::Right, right)?).capacity)
+    }
+
+    fn tally(&self, tally: Tally, vertex: u64) -> i64 {
+        self.facts.tally(tally, vertex)
     }
 
     fn weigh(&self) -> Bytes {

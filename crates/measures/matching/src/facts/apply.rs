@@ -1,7 +1,7 @@
 //! What each update does to the facts.
 
 use roundhouse_model::{Op, Update};
-use roundhouse_rounds::EdgeChange;
+use roundhouse_rounds::{EdgeChange, Tally};
 
 use super::{Booking, Facts, Method, Timed};
 use crate::layout::Side;
@@ -62,7 +62,10 @@ impl<W: Weight, M: Method> Changing<'_, W, M> {
             (Op::DeleteLeft, [Some(slot), _]) | (Op::DeleteRight, [_, Some(slot)]) => {
                 self.delete_all(Side::of(update.op), slot, report);
             }
-            (Op::Capacity, [_, slot]) => self.set_capacity(update.src, slot, update.weight),
+            (Op::Capacity, [_, slot]) => {
+                report_capacity(update, slot.map(|slot| self.facts.rooms[slot].capacity), report);
+                self.set_capacity(update.src, slot, update.weight);
+            }
             (Op::Release, [Some(load), Some(carrier)]) if self.holder([load, carrier]) == Some(update.owner) => {
                 self.release([load, carrier], ids, report);
             }
@@ -74,7 +77,7 @@ impl<W: Weight, M: Method> Changing<'_, W, M> {
                 let [load, carrier] = self.admit_both(ids, found);
                 self.book(load, Booking::of(carrier, update.owner));
             }
-            (Op::Claim, _) => {
+            (Op::Claim | Op::Renew | Op::Group, _) => {
                 self.facts.claims.note(&self.facts.layout, [0; 2], update);
                 self.apply_timed(update, found, report);
             }
@@ -215,6 +218,15 @@ impl<W: Weight, M: Method> Timed<W> for Changing<'_, W, M> {
         adjacency.clear(slot);
         self.facts.sides[side].adjacency = adjacency;
         self.facts.sides[side].idle.set(slot);
+    }
+}
+
+/// Reports what an [`Op::Capacity`] does to a carrier that has the `old` one, or is unknown.
+pub fn report_capacity(update: &Update, old: Option<u32>, report: &mut impl FnMut(EdgeChange)) {
+    let new = if update.weight == COUNTED_CAPACITY { 1 } else { update.weight };
+    let by = i64::from(new) - i64::from(old.unwrap_or(1));
+    if by != 0 {
+        report(EdgeChange::of_tally(Tally::Capacity, update.src, by));
     }
 }
 

@@ -6,8 +6,10 @@ use super::apply::Changing;
 use super::{Booking, Facts, Method, Timed};
 use crate::Table;
 use crate::claims::Reason;
+use crate::groups::Groups;
 use crate::layout::{Layout, Side};
-use crate::messages::{Claim, Refusal};
+use crate::lists::push;
+use crate::messages::{Claim, Refusal, Voucher};
 use crate::store::Slot;
 use crate::weight::Weight;
 
@@ -19,6 +21,7 @@ pub fn judge<T>(
     layout: &Layout,
     requests: &mut Vec<T>,
     claim: impl Fn(&T) -> Claim,
+    (groups, vouchers): (&mut Groups, impl Iterator<Item = Voucher>),
     room: impl Fn(Side, u64) -> i32,
     mut refuse: impl FnMut(Refusal),
 ) {
@@ -37,7 +40,7 @@ pub fn judge<T>(
 
     let (mut carrier, mut count) = (None, 0);
     requests.sort_unstable_by_key(|it| (claim(it).pair.right, claim(it).ranks[1]));
-    requests.retain(|request| {
+    let verdict = |request| {
         let pair = claim(request).pair;
         let counted = pair.right;
         #[cfg(feature = "planted-bugs")]
@@ -46,7 +49,19 @@ pub fn judge<T>(
             crate::planted::is_planted(crate::planted::Bug::DoubleGrant).then(|| layout.line(Side::Left, pair.left)),
         );
         count = if carrier.replace(counted) == Some(counted) { count + 1 } else { 1 };
-        unless((count > room(Side::Right, pair.right)).then_some(Reason::RightFull), pair)
+        (count > room(Side::Right, pair.right)).then_some(Reason::RightFull)
+    };
+    let mut verdicts = Vec::from_iter(requests.iter().map(verdict));
+    groups.judge(vouchers, |at| claim(&requests[at]).pair, &mut verdicts);
+
+    // A carrier is not full after all if a group has given one of its places back.
+    let (mut verdicts, mut freed) = (verdicts.into_iter(), None);
+    requests.retain(|request| match (claim(request).pair, verdicts.next().flatten()) {
+        (pair, Some(Reason::RightFull)) if freed == Some(pair.right) => unless(Some(Reason::Contended), pair),
+        (pair, verdict) => {
+            freed = if verdict == Some(Reason::Group) { Some(pair.right) } else { freed };
+            unless(verdict, pair)
+        }
     });
 }
 
@@ -75,13 +90,24 @@ impl<W: Weight> Facts<W> {
         let mut claims = std::mem::take(&mut self.claims);
         claims.erase_refusals(view);
         let (_, mut requests) = claims.take();
+        let holder = |[left, right]: [u64; 2]| {
+            let booking = self.bookings[self.slot(Side::Left, left)?];
+            (self.id(Side::Right, booking.carrier()?) == right).then_some(booking.owner)
+        };
+        let (mut groups, mut vouchers) = (std::mem::take(&mut claims.groups), Vec::new());
+        for (voucher, refusal) in groups.evidence(&requests, holder) {
+            voucher.into_iter().for_each(|voucher| push(&mut vouchers, voucher));
+            refusal.into_iter().for_each(|refusal| claims.note_refusal(refusal));
+        }
         let edgeless = requests.extract_if(.., |&mut claim| self.claimed_edge(claim).is_none());
         edgeless.for_each(|claim| claims.note_refusal(Reason::NoEdge.to(claim.pair)));
         let room = |side, id| match (side, self.slot(side, id).expect("it has an edge")) {
             (Side::Left, load) => self.bookings[load].carrier().is_none().into(),
             (Side::Right, carrier) => self.rooms[carrier].capacity as i32 - self.rooms[carrier].claims as i32,
         };
-        judge(&self.layout, &mut requests, |&claim| claim, room, |refusal| claims.note_refusal(refusal));
+        let refuse = |refusal| claims.note_refusal(refusal);
+        judge(&self.layout, &mut requests, |&claim| claim, (&mut groups, vouchers.into_iter()), room, refuse);
+        groups.finish(&mut self.expiry.claims);
         claims.show_refusals(view);
         self.claims = claims;
         requests

@@ -17,9 +17,10 @@ mod timed;
 
 use std::collections::BTreeMap;
 
-pub use apply::ends;
+pub use apply::{ends, report_capacity};
 pub use judging::judge;
 use roundhouse_model::{Op, Update};
+use roundhouse_rounds::Tally;
 use slots::Vertices;
 pub use timed::Timed;
 
@@ -139,6 +140,10 @@ impl<W: Weight> Facts<W> {
     /// Whether the vertex has an edge, a deadline, or a capacity other than 1.
     pub fn has_vertex(&self, side: Side, id: u64) -> bool {
         self.slot(side, id).is_some_and(|slot| self.is_needed(side, slot)) || self.expiry.concerns(side, id)
+    }
+
+    pub fn tally(&self, tally: Tally, vertex: u64) -> i64 {
+        self.expiry.tally(tally, vertex, self.slot(Side::Right, vertex).map(|slot| self.rooms[slot].capacity))
     }
 
     /// How many deadlines have run out since this was last asked.

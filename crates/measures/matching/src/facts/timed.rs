@@ -4,7 +4,7 @@
 //! line. All cells are told the same times at the same places among the updates, so each does its own share of an expiry.
 
 use roundhouse_model::{FormatVersion, Op, Update};
-use roundhouse_rounds::EdgeChange;
+use roundhouse_rounds::{EdgeChange, Tally};
 
 use crate::layout::Side;
 use crate::lists::push;
@@ -15,6 +15,16 @@ use crate::weight::Weight;
 const CLEARED_AT_ONCE: usize = 2048;
 /// From this format on, a claim without a duration outlives its batch's `expire_claim` even in a cell with no other deadline.
 const EVERY_CLAIM_SETS_ITS_TERM: FormatVersion = FormatVersion(16);
+
+/// Reports that a deadline `has_begun` or ended, if it keeps edges from a load.
+fn report_bar(op: Op, [left, _]: [u64; 2], has_begun: bool, report: &mut impl FnMut(EdgeChange)) {
+    let tally = match op {
+        Op::RetireLeft => Tally::Retirements,
+        Op::Block => Tally::Blocks,
+        _ => return,
+    };
+    report(EdgeChange::of_tally(tally, left, if has_begun { 1 } else { -1 }));
+}
 
 /// A cell's edges, claims and deadlines, however it keeps them. What time does to them is written here, for all methods.
 pub trait Timed<W: Weight> {
@@ -55,6 +65,12 @@ pub trait Timed<W: Weight> {
             (Op::Claim | Op::Renew, ..) => return self.note_claim_term(update),
             (Op::ClearLeft | Op::ClearRight, Some(slot), _) => self.clear_unclaimed(side, slot, report),
             (Op::RetireLeft | Op::RetireRight, Some(slot), _) => self.delete_all(side, slot, report),
+            (Op::Decline, _, slots) => {
+                if slots.and_then(|slots| self.holder(slots)).is_none_or(|owner| owner == update.owner) {
+                    self.apply_timed(&Update { op: Op::Block, owner: 0, ..*update }, found, report);
+                }
+                return;
+            }
             (Op::Block, _, Some(slots)) => self.delete(slots, ids, report),
             (Op::DeleteOnRelease, _, Some(slots)) if self.is_claimed(slots) => {
                 self.doomed(side).1.set(slots[Side::Left])
@@ -65,11 +81,13 @@ pub trait Timed<W: Weight> {
         if let Some(term) = update.term() {
             let Expiry { deadlines, now_ms, lifts_past_bars, .. } = self.expiry();
             let due_ms = term.deadline_ms(*now_ms);
+            let is_bar = matches!(update.op, Op::Block | Op::RetireLeft | Op::RetireRight);
+            let is_past = is_bar && due_ms <= *now_ms && *lifts_past_bars;
+            if is_bar && deadlines.has((update.op, ids)) == is_past {
+                report_bar(update.op, ids, !is_past, report);
+            }
             // It still replaces an earlier one of its kind.
-            if due_ms <= *now_ms
-                && *lifts_past_bars
-                && matches!(update.op, Op::Block | Op::RetireLeft | Op::RetireRight)
-            {
+            if is_past {
                 return deadlines.remove((update.op, ids));
             }
             deadlines.set((update.op, ids), due_ms);
@@ -83,6 +101,7 @@ pub trait Timed<W: Weight> {
         (self.expiry().now_ms, self.expiry().lifts_past_bars) = told;
         while let Some((op, ids)) = self.expiry().deadlines.pop_due(time_ms) {
             self.expiry().ran_out += 1;
+            report_bar(op, ids, false, report);
             let side = Side::of(op);
             match (op, self.ids_on(side).find(ids[0])) {
                 (Op::ExpireClaim, _) => {
@@ -147,7 +166,7 @@ pub trait Timed<W: Weight> {
         if !self.keeps_edge([claim.src, claim.dst]) {
             return;
         }
-        if claim.term().is_none() && self.expiry().charged_count() == 0 {
+        if claim.term().is_none() && !claim.is_member() && self.expiry().charged_count() == 0 {
             return push(&mut self.expiry().plain_claims, *claim);
         }
         let Expiry { claims, offer_count, first_offer_ms, now_ms, .. } = self.expiry();

@@ -1,6 +1,7 @@
 //! What one cell keeps about the things that run out.
 
 use roundhouse_model::{Op, Term, Update};
+use roundhouse_rounds::Tally;
 
 use super::deadlines::{Deadlines, PINS};
 use super::{Marks, Store};
@@ -52,6 +53,19 @@ impl Expiry {
         [self.deadlines.first_ms(), self.first_offer_ms, never_ms].into_iter().flatten().min()
     }
 
+    /// A vertex's tally, given its `capacity` if the cell has it.
+    pub fn tally(&self, tally: Tally, vertex: u64, capacity: Option<u32>) -> i64 {
+        match tally {
+            Tally::Capacity => capacity.unwrap_or(1).into(),
+            Tally::Retirements => self.deadlines.has((Op::RetireLeft, [vertex, 0])).into(),
+            // A pin outlasts a block that a shorter one has replaced.
+            Tally::Blocks if self.deadlines.has((PINS[Side::Left], [vertex, 0])) => {
+                self.deadlines.updates().filter(|it| (it.op, it.src) == (Op::Block, vertex)).count() as i64
+            }
+            Tally::Blocks => 0,
+        }
+    }
+
     /// Whether inserts of this edge do nothing.
     #[inline]
     pub fn bars(&self, ids @ [left, right]: [u64; 2]) -> bool {
@@ -64,7 +78,7 @@ impl Expiry {
 /// The most deadlines that a cell is charged for `update`, if it keeps it: a claim takes as much again until it is judged, and a
 /// block has two pins.
 pub fn deadline_count(update: &Update) -> u64 {
-    update.term().map_or(0, |_| 1 + u64::from(update.op.is_claim()) + 2 * u64::from(update.op == Op::Block))
+    update.term().map_or(0, |_| 1 + u64::from(update.op.is_claim()) + 2 * u64::from(update.op.blocks()))
 }
 
 /// The time before which nothing runs out, by the greatest [`Store::urgency`].

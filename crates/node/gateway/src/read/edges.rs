@@ -4,8 +4,9 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use roundhouse_model::{CellId, Op, Update};
+use roundhouse_model::{Batch, CellId, Op, Update};
 use roundhouse_protocol::{CellEdges, Holding, Migration, Placement, Published, ReadEdges, Status, Terms};
 use roundhouse_rounds::{EdgeSource, Neighbour, Side};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -23,6 +24,8 @@ const EDGE_BYTES: usize = 32;
 /// The longest list that counts as short.
 const SHORT_MAX: u16 = 128;
 const NAMED_AT_ONCE: usize = 2048;
+/// The most edges that a [`Walk`] takes from one cell at a time.
+const PAGE_EDGES_MAX: u16 = 4096;
 const TURN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a read waits for edges that are on their way to new cells, before it asks whether they are still expected.
 const IMPORT_WAIT: Duration = Duration::from_secs(30);
@@ -70,6 +73,30 @@ impl Edges<'_> {
     }
 }
 
+/// A way through all edges of a vertex in one result, with the capacities of that result. It holds memory as [`Edges`] do.
+pub(crate) struct Walk<'a> {
+    cells: &'a Cells,
+    /// The next page of each cell that may have more.
+    calls: Vec<ReadEdges>,
+    at_once: usize,
+    _memory: SemaphorePermit<'a>,
+}
+
+impl Walk<'_> {
+    /// The next pages of some cells, or none at the end.
+    pub async fn next(&mut self) -> Result<Vec<CellEdges>, Error> {
+        let calls = self.calls.split_off(self.calls.len().saturating_sub(self.at_once));
+        let asked = calls.iter().map(|call| self.cells.ask(call.view, None, call, HEDGE_AFTER, Patience::USUAL));
+        let pages = Vec::from_iter(try_join_all(Vec::from_iter(asked)).await?.into_iter().map(|(page, ..)| page));
+        for (call, page) in
+            calls.into_iter().zip(&pages).filter(|(call, page)| page.neighbours.len() >= call.limit.into())
+        {
+            self.calls.push(ReadEdges { page_after: Some(page.neighbours.last().copied()), ..call });
+        }
+        Ok(pages)
+    }
+}
+
 /// The memory for edges that have been asked for. It is apart from the pages', so that a hub holds up no subscriber.
 pub(crate) struct EdgeReader {
     cells: Arc<Cells>,
@@ -109,6 +136,25 @@ impl EdgeReader {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Starts to go through the edges of the vertex with that `number`, of which it has so many at `batch`. The reader may keep `of.limit`.
+    pub async fn walk(
+        &self,
+        graph: &Graph,
+        batch: Batch,
+        of: EdgesOf<'_>,
+        [number, degree]: [u64; 2],
+    ) -> Result<Walk<'_>, Error> {
+        let (layout, limit) = (self.layout_of(graph), (degree + 1).min(PAGE_EDGES_MAX.into()) as u16);
+        let call = |cell| {
+            let view = Holding { measure: layout.id, cell, batch };
+            ReadEdges { view, side: of.side, vertex: number, limit, wants_terms: true, page_after: Some(None) }
+        };
+        let calls = Vec::from_iter(cells_of(layout, of.side, number).into_iter().map(call));
+        let (memory, at_once) =
+            self.reserve(EdgesOf { limit: limit.max(of.limit), wants_terms: true, ..of }, calls.len()).await?;
+        Ok(Walk { cells: &self.cells, calls, at_once, _memory: memory })
     }
 
     /// Waits while no cell has the edges of `graph` in memory. However long its move takes, only a fault makes that an error.
@@ -173,12 +219,11 @@ impl EdgeReader {
         let Some(vertex) = names.number(side, vertex).await? else { return Ok(edges) };
         let ask = |cell| async move {
             let view = Holding { measure: graph.id, cell, batch };
-            self.cells
-                .ask(view, None, &ReadEdges { view, side, vertex, limit, wants_terms }, HEDGE_AFTER, Patience::USUAL)
-                .await
+            let call = ReadEdges { view, side, vertex, limit, wants_terms, page_after: None };
+            self.cells.ask(view, None, &call, HEDGE_AFTER, Patience::USUAL).await
         };
         let mut answers = stream::iter(cells_of(graph, side, vertex)).map(ask).buffer_unordered(at_once);
-        while let Some((CellEdges { degree, neighbours, terms }, ..)) = answers.try_next().await? {
+        while let Some((CellEdges { degree, neighbours, terms, .. }, ..)) = answers.try_next().await? {
             edges.own_terms = terms.last().copied().filter(|_| degree > 0).unwrap_or(edges.own_terms);
             edges.degree += degree;
             edges.terms.extend(neighbours.iter().map(|neighbour| neighbour.id).zip(terms));

@@ -1,4 +1,4 @@
-//! Booking a pair.
+//! Booking pairs.
 //!
 //! A claim is an update in the log, and the cells judge it. So the gateway saves it like any write, waits for the result
 //! of its job, and reads the outcome there. It decides nothing and remembers nothing: a repeat gets the first receipt from
@@ -12,35 +12,35 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use futures::future::try_join;
-use roundhouse_matching::{Side, Table};
-use roundhouse_model::{Batch, NAME_BYTES_MAX, Op, Term, Update, leading_csv_field};
+use roundhouse_model::{NAME_BYTES_MAX, Update, leading_csv_field};
 use roundhouse_protocol::{FindFormer, GetGraph, Life, Published, Request, Ticket};
-use roundhouse_rounds::{Key, Namer};
-use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
-use utoipa::ToSchema;
 
+use super::Shared;
+use super::asks::{Asks, ClaimBody, push_claim, too_many};
 use super::extract::{GraphName, OfMeasure, Params, Restricted, Segment, Shown};
 use super::fingerprints::stamp;
 use super::graphs::LOG_TIMEOUT;
-use super::partners::first_entry;
+use super::outcomes::{Outcome, Outcomes, Reading};
 use super::updates::{Declared, Receipt, Sender, explain};
-use super::{Shared, labelled};
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graph;
-use crate::id::{Id, WrittenId};
+use crate::id::WrittenId;
 use crate::later::{Later, MayAnswerLater};
-use crate::read::{Patience, Wanted};
-use crate::write::{Charge, Fault, Number, claim_lines, decimal};
-use crate::{Format, Gateway, Limits};
+use crate::read::Wanted;
+use crate::write::{Charge, Fault, claim_lines, decimal};
+use crate::{BODY_BYTES_MAX, Format, Gateway, Limits};
 
 /// The contract's time for an outcome.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time between two looks for a dropped graph's last checkpoint.
 const CHECKPOINT_PAUSE: Duration = Duration::from_millis(250);
-const RESERVATION_BYTES_MAX: usize = 4 << 10;
+/// A body up to this is charged as one claim. A longer one may become many times its size.
+const SHORT_BODY_BYTES: usize = 512;
+const MADE_BYTES_PER_LISTED_BYTE: usize = 12;
+/// What a place among the waiting claims stands for.
+const PLACE_BYTES: usize = 1536;
 /// The most claims in one request of [`import`], and the most that its body can then take.
 const IMPORTED_MAX: usize = roundhouse_rounds::IMPORTED_CLAIMS_MAX as usize;
 const IMPORT_BYTES_MAX: usize = IMPORTED_MAX * 128;
@@ -52,81 +52,34 @@ const MADE_BYTES_PER_LINE: usize = 256;
 pub(crate) struct WaitingClaims {
     places: Arc<Semaphore>,
     /// A result wakes all of its claims at once, and one that asks a cell takes more memory than one that waits.
-    lookups: Semaphore,
+    pub(super) lookups: Semaphore,
+    /// The same for readers of open edges and unclaimed pairs, who must not hold up the claims.
+    pub(super) place_lookups: Semaphore,
+    place_count: usize,
 }
 
 impl WaitingClaims {
     pub fn within(Limits { claims_max, .. }: Limits) -> Self {
-        Self { places: Arc::new(Semaphore::new(claims_max)), lookups: Semaphore::new(claims_max.div_ceil(8)) }
+        let (places, lookups) = (Arc::new(Semaphore::new(claims_max)), Semaphore::new(claims_max.div_ceil(8)));
+        Self { places, lookups, place_lookups: Semaphore::new(claims_max.div_ceil(8)), place_count: claims_max }
     }
 }
 
-/// A pair, and who wants it.
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub(super) struct Claim<'a> {
-    /// The left vertex, such as a load.
-    #[schema(value_type = Id)]
-    #[serde(borrow)]
-    left: WrittenId<'a>,
-    /// The right vertex, such as a carrier.
-    #[schema(value_type = Id)]
-    #[serde(borrow)]
-    right: WrittenId<'a>,
-    /// Any number that names the claimant.
-    #[schema(value_type = u64)]
-    owner: Number,
-    /// The claim ends so many milliseconds after the time of its batch: 1 to 604800000. Without this it has no end.
-    #[schema(value_type = Option<u64>)]
-    ttl_ms: Option<Number>,
-    /// Grant it only if that owner still holds that pair.
-    renew: Option<bool>,
-}
-
-/// What became of a claim.
-#[derive(Serialize, ToSchema)]
-struct Outcome {
-    /// The published batch that this is true of.
-    batch: u64,
-    /// Whether that owner holds that pair.
-    granted: bool,
-    /// Why not.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    reason: Option<Reason>,
-}
-
-/// Why an owner does not hold a pair.
-#[derive(Clone, Copy, Serialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-enum Reason {
-    /// The edge does not exist.
-    NoEdge,
-    /// The left vertex has another claim.
-    LeftTaken,
-    /// The right vertex has at least as many claims as its capacity.
-    RightFull,
-    /// Earlier claims of the same batch were in the way. Try again.
-    Contended,
-    /// A renewal has come too late. Or this is a repeat whose first answer has expired, or whose graph has been dropped.
-    NotHeld,
-}
-
-/// In the order of their codes in [`Table::Refusals`].
-const JUDGED_REASONS: [Reason; 4] = [Reason::NoEdge, Reason::LeftTaken, Reason::RightFull, Reason::Contended];
-
-/// Claim a pair.
+/// Claim a pair, or many.
 ///
 /// It answers once the outcome is published. A granted pair is in every result until it is released, its edge is deleted, or its
 /// `ttl_ms` runs out. Claiming what one holds sets a new duration, or none.
+/// A list uses one `seq`, and is judged in one batch, as single claims in that order would be.
 /// The header `Roundhouse-Receipt` has the claim's place among all writes, as `batch,position`.
 #[utoipa::path(
-    post, path = "/v1/graphs/{graph}/matching/claims", tag = "matching", params(GraphName, Sender), request_body = Claim,
+    post, path = "/v1/graphs/{graph}/matching/claims", tag = "matching", params(GraphName, Sender), request_body = ClaimBody,
     responses(
         (status = 200, description = "It was judged, and has used up `seq`.", body = Outcome),
         (status = 400, description = "The body or a parameter is wrong. Not judged.", body = ErrorBody),
         (status = 404, description = "There is no such graph with a matching.", body = ErrorBody),
         (status = 409, description = "`seq` is old, skips ahead, or repeats with another body.", body = ErrorBody),
         (status = 412, description = "Its `Roundhouse-Ticket` is void, and the answer's is not. Not applied.", body = ErrorBody),
+        (status = 413, description = "They are more than a batch of this graph takes. None is judged.", body = ErrorBody),
         (status = 429, description = "The cluster is behind. Not judged: retry after `Retry-After`.", body = ErrorBody),
         (status = 503, description = "The outcome is unknown: repeat it until it gets 200.", body = ErrorBody),
         (status = 507, description = "There is no room for its duration. Not judged.", body = ErrorBody),
@@ -145,36 +98,37 @@ pub(super) async fn claim(
 ) -> Result<Response, Error> {
     let (sender, deadline) = (sender.checked()?, Instant::now() + OUTCOME_TIMEOUT);
     format.must_be(Format::Json, "application/json")?;
-    // Its names are short, however long the body is.
-    let made_bytes = |body_bytes: usize| MADE_BYTES_PER_BYTE * body_bytes.min(2 * NAME_BYTES_MAX);
-    let (body, memory) = gateway.writer.read(body, RESERVATION_BYTES_MAX, made_bytes, sender.is_some()).await?;
-    let parse = |has_text_ids| parse_claim(&body, has_text_ids);
-    let saved = async {
-        let (graph, (updates, ends)) = parsed_for(&gateway, graph, &name, parse).await?;
-        let receipt = save(&gateway, &graph, sender.clone(), ticket, true, &updates, &memory).await?;
-        Ok((graph, updates, ends, receipt))
+    let made_bytes = |body_bytes: usize| match body_bytes {
+        ..=SHORT_BODY_BYTES => MADE_BYTES_PER_BYTE * body_bytes.min(2 * NAME_BYTES_MAX),
+        _ => MADE_BYTES_PER_LISTED_BYTE * body_bytes,
     };
-    let (graph, updates, ends, receipt) = match saved.await {
+    let (body, memory) = gateway.writer.read(body, BODY_BYTES_MAX, made_bytes, sender.is_some()).await?;
+    let parse = |has_text_ids| Asks::parse(&body, has_text_ids, sender.as_ref());
+    let saved = async {
+        let (graph, (updates, asks)) = parsed_for(&gateway, graph, &name, parse).await?;
+        let receipt = save(&gateway, &graph, sender.clone(), ticket, true, &updates, &memory).await?;
+        Ok((graph, asks, receipt))
+    };
+    let (graph, asks, receipt) = match saved.await {
         Ok(saved) => saved,
         Err(refusal) => {
-            let receipt = recall(&gateway, &name, sender, |it| Ok(parse(it)?.0), refusal).await?;
+            let receipt = recall(&gateway, &name, sender.clone(), |it| Ok(parse(it)?.0), refusal).await?;
             let former = Box::pin(outcome_before_drop(&gateway, &name, receipt, parse, deadline)).await?;
-            let gone = Outcome { batch: receipt.batch.0, granted: false, reason: Some(Reason::NotHeld) };
-            return Ok(respond(receipt, former.unwrap_or(gone)));
+            let gone = || parse(false).or_else(|_| parse(true)).map(|(_, asks)| Outcomes::gone(receipt.batch, &asks));
+            return Ok(former.map_or_else(gone, Ok)?.respond(receipt));
         }
     };
     if graph.entry.may_be_named_after(receipt.batch)
         && let Some(outcome) = Box::pin(outcome_before_drop(&gateway, &name, receipt, parse, deadline)).await?
     {
-        return Ok(respond(receipt, outcome));
+        return Ok(outcome.respond(receipt));
     }
     drop((body, memory));
-    let claim = updates.into_iter().next_back().expect("the claim follows its names");
 
     let is_published = graph.results.at_hand().is_some_and(|newest| newest.batch >= receipt.batch);
     let crowded = |_| Error::unavailable("the claim is saved, but too many are waiting: repeat it to hear how it went");
-    let place =
-        (!is_published).then(|| gateway.claims.places.clone().try_acquire_owned()).transpose().map_err(crowded)?;
+    let place_count = (usize::from(!is_published) + asks.memory_bytes() / PLACE_BYTES).min(gateway.claims.place_count);
+    let place = gateway.claims.places.clone().try_acquire_many_owned(place_count as u32).map_err(crowded)?;
     let answer = async move {
         let outcome = async {
             let mut judging = graph.results.first_from(receipt.batch).await;
@@ -183,9 +137,8 @@ pub(super) async fn claim(
                 Box::pin(all_judged(&gateway, &graph)).await?;
                 judging = None;
             }
-            let _lookup = gateway.claims.lookups.acquire().await;
             // Boxed, so that it takes no memory while the claim waits.
-            Box::pin(outcome(&gateway, &graph, claim, &ends, judging)).await
+            Box::pin(outcome(&gateway, &graph, &asks, judging)).await
         };
         let late = |_| Err(Error::unavailable("the claim is saved, and its outcome is not published yet: repeat it"));
         let outcome = timeout_at(deadline, outcome).await.unwrap_or_else(late);
@@ -193,7 +146,7 @@ pub(super) async fn claim(
         let dropped = || Error::unavailable("the claim is saved, but its graph has been dropped: repeat it");
         let outcome = outcome.map_err(|error| if error.status() == StatusCode::NOT_FOUND { dropped() } else { error });
         drop(place);
-        let mut answer = outcome.map(|outcome| respond(receipt, outcome));
+        let mut answer = outcome.map(|outcome| outcome.respond(receipt));
         answer.iter_mut().for_each(|response| stamp(&gateway, &graph, None, response));
         answer.into_response()
     };
@@ -207,11 +160,6 @@ async fn all_judged(gateway: &Gateway, graph: &Graph) -> Result<(), Error> {
     let state = gateway.log.ask(&GetGraph(name.clone()), LOG_TIMEOUT).await?.ok_or_else(|| Error::no_graph(name))?;
     graph.results.first_from(state.claims_through).await;
     Ok(())
-}
-
-fn respond(receipt: roundhouse_protocol::Receipt, outcome: Outcome) -> Response {
-    let place_in_log = [("roundhouse-receipt", format!("{},{}", receipt.batch, receipt.position))];
-    labelled(Batch(outcome.batch), (place_in_log, Json(outcome)))
 }
 
 /// The graph, and what `parse` makes of a request for one with its kind of ids.
@@ -235,39 +183,6 @@ async fn parsed_for<T>(
     }
 }
 
-/// The updates that make a claim, and its two ends.
-fn parse_claim(body: &[u8], has_text_ids: bool) -> Result<(Vec<Update>, [Id; 2]), Error> {
-    // Serde would take a list of three numbers too.
-    if !body.trim_ascii_start().starts_with(b"{") {
-        return Err(Error::bad_request("a claim is an object with left, right and owner"));
-    }
-    let claim: Claim = serde_json::from_slice(body).map_err(|error| Error::bad_request(error.to_string()))?;
-    let ask = if claim.renew == Some(true) { Update::renew } else { Update::claim };
-    let update = ask(0, 0, claim.owner.0);
-    let ttl_ms = claim.ttl_ms.map(|ttl_ms| Term::checked_ms(ttl_ms.0)).transpose().map_err(Error::bad_request)?;
-    let update = ttl_ms.map_or(update, |ttl_ms| update.lasting(ttl_ms));
-    let (ends, mut updates) = ([claim.left, claim.right], Vec::new());
-    let ids = push_claim(&mut updates, update, &ends, has_text_ids);
-    Ok((updates, ids.map_err(Error::bad_request)?))
-}
-
-/// Adds `claim` with those `ends`, after their names if they are texts.
-fn push_claim(
-    updates: &mut Vec<Update>,
-    claim: Update,
-    ends: &[WrittenId; 2],
-    has_text_ids: bool,
-) -> Result<[Id; 2], Fault> {
-    if !has_text_ids {
-        let (src, dst) = (ends[0].number()?, ends[1].number()?);
-        updates.push(Update { src, dst, ..claim });
-        return Ok([src, dst].map(Id::Number));
-    }
-    let texts = [ends[0].text()?, ends[1].text()?];
-    Namer::new(true, 0).push(claim, texts, &mut |update| updates.push(update))?;
-    Ok(texts.map(|text| Id::Text(String::from_utf8_lossy(text).into())))
-}
-
 async fn save(
     gateway: &Gateway,
     graph: &Graph,
@@ -279,9 +194,9 @@ async fn save(
 ) -> Result<roundhouse_protocol::Receipt, Error> {
     let layout = graph.newest();
     let claims_per_job_max = layout.matching()?.claims_per_job_max();
-    if claims.iter().filter(|update| update.op != Op::Name).count() > claims_per_job_max as usize {
+    if claims.iter().filter(|update| update.op.is_claim()).count() > claims_per_job_max as usize {
         let message = format!("this graph's cells have the memory to judge only {claims_per_job_max} claims at once");
-        return Err(Error::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message));
+        return Err(too_many(message));
     }
     let request = layout.packer.pack_claims(claims, claims_per_job_max, sender);
     match gateway.writer.submit(Request { ticket, is_restricted, ..request }, memory).await {
@@ -319,9 +234,9 @@ async fn outcome_before_drop(
     gateway: &Gateway,
     name: &str,
     receipt: roundhouse_protocol::Receipt,
-    parse: impl Fn(bool) -> Result<(Vec<Update>, [Id; 2]), Error>,
+    parse: impl Fn(bool) -> Result<(Vec<Update>, Asks), Error>,
     deadline: Instant,
-) -> Result<Option<Outcome>, Error> {
+) -> Result<Option<Outcomes>, Error> {
     if !gateway.has_reached(Life::FORMAT).await? {
         return Ok(None);
     }
@@ -336,61 +251,29 @@ async fn outcome_before_drop(
     };
     let read = async {
         let graph = gateway.graphs.former(&former).await?;
-        let (updates, ends) = parse(graph.has_text_ids())?;
-        let claim = updates[updates.len() - 1];
-        let _lookup = gateway.claims.lookups.acquire().await;
+        let (_, asks) = parse(graph.has_text_ids())?;
         match former.checkpoint.filter(|_| former.entry.is_dropped()) {
-            Some(batch) => outcome_at(gateway, &graph, claim, &ends, batch, false).await,
-            None => outcome(gateway, &graph, claim, &ends, None).await,
+            Some(batch) => Reading { gateway, graph: &graph, batch, is_first_answer: false }.outcomes(&asks).await,
+            None => outcome(gateway, &graph, &asks, None).await,
         }
     };
     // A refusal would say that `seq` is unused.
-    let outcome = read.await.map_err(|_| unknown())?;
+    let mut outcome = read.await.map_err(|_| unknown())?;
     // A later batch may be beyond those of the graph that has the name now, whose readers would seem to go backward.
-    Ok(Some(if former.entry.name == name { outcome } else { Outcome { batch: receipt.batch.0, ..outcome } }))
+    if former.entry.name != name {
+        outcome.batch = receipt.batch;
+    }
+    Ok(Some(outcome))
 }
 
-/// What the result that judged `claim` says of it, or else, if that has expired, what the newest says.
-async fn outcome(
-    gateway: &Gateway,
-    graph: &Graph,
-    claim: Update,
-    ends: &[Id; 2],
-    judging: Option<Published>,
-) -> Result<Outcome, Error> {
+/// What the result that judged `asks` says of them, or else, if that has expired, what the newest says.
+async fn outcome(gateway: &Gateway, graph: &Graph, asks: &Asks, judging: Option<Published>) -> Result<Outcomes, Error> {
     let is_first_answer = judging.is_some();
     let result = match judging {
         Some(result) => result,
         None => graph.results.choose_for_waiter(Wanted::Newest).await?,
     };
-    outcome_at(gateway, graph, claim, ends, result.batch, is_first_answer).await
-}
-
-async fn outcome_at(
-    gateway: &Gateway,
-    graph: &Graph,
-    claim: Update,
-    [left, right]: &[Id; 2],
-    batch: Batch,
-    is_first_answer: bool,
-) -> Result<Outcome, Error> {
-    let (names, owner) = (gateway.names.at(graph, batch, Patience::LONG), claim.owner);
-    let (Some(left), Some(right)) = try_join(names.number(Side::Left, left), names.number(Side::Right, right)).await?
-    else {
-        let reason = Some(if is_first_answer && claim.op != Op::Renew { Reason::NoEdge } else { Reason::NotHeld });
-        return Ok(Outcome { batch: batch.0, granted: false, reason });
-    };
-    let first = |start| first_entry(gateway, graph, batch, start, Patience::LONG);
-    let reason = match first(Key::first(Table::Claims as u8, left)).await? {
-        Some(held) if held == (right, owner) => None,
-        _ if !is_first_answer || claim.op == Op::Renew => Some(Reason::NotHeld),
-        Some(_) => Some(Reason::LeftTaken),
-        None => match first(Key { table: Table::Refusals as u8, id: left, second: right }).await? {
-            Some((refused, code)) if refused == right && code < 4 => Some(JUDGED_REASONS[code as usize]),
-            _ => Some(Reason::NotHeld),
-        },
-    };
-    Ok(Outcome { batch: batch.0, granted: reason.is_none(), reason })
+    Reading { gateway, graph, batch: result.batch, is_first_answer }.outcomes(asks).await
 }
 
 /// Make many claims, and do not wait for their outcomes.

@@ -9,6 +9,7 @@ use roundhouse_rounds::{Change, Key};
 
 use super::matching::figures;
 use super::naming::{NamedRow, Naming};
+use super::offers::Offers;
 use crate::Gateway;
 use crate::error::Error;
 use crate::graphs::Graph;
@@ -46,13 +47,16 @@ pub(super) enum Only {
 pub(super) struct Row {
     pub only: Only,
     pub is_claim: bool,
+    /// The last is a claim's owner, or a pair's weight if that is known.
     pub fields: [u64; 3],
+    /// Whether it only counts for the total.
+    pub is_hidden: bool,
 }
 
 impl Row {
     pub fn new(only: Only, fields: &[u64]) -> Self {
         let owner = fields.get(2).copied();
-        Self { only, is_claim: owner.is_some(), fields: [fields[0], fields[1], owner.unwrap_or(0)] }
+        Self { only, is_claim: owner.is_some(), fields: [fields[0], fields[1], owner.unwrap_or(0)], is_hidden: false }
     }
 }
 
@@ -68,6 +72,7 @@ pub(super) struct Diff {
     total_owed: u64,
     /// If the graph has text ids.
     naming: Option<Box<Naming>>,
+    offers: Option<Box<Offers>>,
 }
 
 impl Diff {
@@ -88,12 +93,17 @@ impl Diff {
         let span = Span { table: table as u8, since, batch: newer.batch, is_named: graph.has_text_ids() };
         let naming = span.is_named.then(|| Box::new(Naming::new(gateway, graph, subject, span)));
         let pages = Pages::start(graph.clone(), gateway.backlogs.clone(), span);
-        Ok(Self { subject, owner: None, pages, is_finished: false, total_owed, naming })
+        Ok(Self { subject, owner: None, pages, is_finished: false, total_owed, naming, offers: None })
     }
 
     /// Leaves out all claims but those of `owner`, if there is one.
     pub fn owned_by(self, owner: Option<u64>) -> Self {
         Self { owner, ..self }
+    }
+
+    /// Makes a selection from a whole matching.
+    pub fn selecting(self, offers: Offers) -> Self {
+        Self { offers: (offers.has_weights || offers.hides_claims).then(|| Box::new(offers)), ..self }
     }
 
     pub fn subject(&self) -> Subject {
@@ -112,9 +122,28 @@ impl Diff {
     /// Hands the next rows to `sink`. After an error they must not be sent. It cannot check a digest that goes by names.
     pub async fn fetch(&mut self, patience: Patience, mut sink: impl FnMut(Only, &[u64])) -> Result<(), Error> {
         let width = if self.subject == Subject::Pairs { 2 } else { 3 };
+        if self.offers.is_none() {
+            return self.fetch_all(patience, |only, fields| sink(only, &fields[..width])).await;
+        }
+        let rows = Box::pin(self.fetch_rows(patience)).await?;
+        rows.iter().filter(|row| !row.is_hidden).for_each(|row| sink(row.only, &row.fields[..width]));
+        Ok(())
+    }
+
+    /// The same with the weights of pairs, and with those that are hidden.
+    async fn fetch_rows(&mut self, patience: Patience) -> Result<Vec<Row>, Error> {
+        let (mut rows, is_claim) = (Vec::new(), self.subject == Subject::Claims);
+        self.fetch_all(patience, |only, fields| rows.push(Row { only, is_claim, fields, is_hidden: false })).await?;
+        if let Some(offers) = &self.offers {
+            Box::pin(offers.hide(&mut rows)).await?;
+        }
+        Ok(rows)
+    }
+
+    async fn fetch_all(&mut self, patience: Patience, mut sink: impl FnMut(Only, [u64; 3])) -> Result<(), Error> {
         let mut hand_out = |only, key: Key, value| {
             if self.owner.is_none_or(|owner| owner == value) {
-                sink(only, &[key.id, key.second, value][..width]);
+                sink(only, [key.id, key.second, value]);
             }
         };
         let taken = self.pages.take(patience, |Change { key, old, new }| {
@@ -144,7 +173,7 @@ impl Diff {
         self.naming.as_mut().expect("it has names").prepare().await?;
         let (mut rows, mut total_owed) = (Vec::new(), self.total_owed);
         if !self.naming.as_ref().is_some_and(|naming| naming.is_revisiting()) {
-            self.fetch(patience, |only, fields| rows.push(Row::new(only, fields))).await?;
+            rows = self.fetch_rows(patience).await?;
         }
         let naming = self.naming.as_mut().expect("it has names");
         let add = |row: &NamedRow| {
@@ -170,13 +199,23 @@ impl Diff {
 
     /// The next rows as lines, each after the first mark if it is the older result's, else the second.
     pub async fn fetch_lines(&mut self, patience: Patience, marks: [&str; 2]) -> Result<Vec<u8>, Error> {
-        let mut text = Vec::new();
+        let (mut text, weigher) = (Vec::new(), self.offers.as_ref().map(|it| it.weigher()).unwrap_or_default());
         if self.has_names() {
             let write = |rows: &[NamedRow]| {
-                rows.iter().for_each(|row| row.push_line(&mut text, marks));
+                for row in rows {
+                    row.push_line(&mut text, marks);
+                    weigher.add(&mut text, row.weight);
+                }
                 text
             };
             return Box::pin(self.fetch_named(patience, write)).await;
+        }
+        if self.offers.is_some() {
+            for row in Box::pin(self.fetch_rows(patience)).await?.iter().filter(|row| !row.is_hidden) {
+                push_line(&mut text, marks[row.only as usize], &row.fields[..2]);
+                weigher.add(&mut text, row.fields[2]);
+            }
+            return Ok(text);
         }
         self.fetch(patience, |only, row| push_line(&mut text, marks[only as usize], row)).await.map(|()| text)
     }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{GraphName, Params, ReadErrors, Segment};
+use super::places::Places;
 use super::weight::Weight;
 use super::{Shared, labelled};
 use crate::error::Error;
@@ -32,6 +33,10 @@ pub(super) struct Whose {
     #[serde(default)]
     #[param(required = false)]
     incoming: bool,
+    /// In a matching's graph, list and count only the edges on which a new claim could be granted.
+    #[serde(default)]
+    #[param(required = false)]
+    open: bool,
     /// The most edges to list.
     #[param(maximum = 10000, default = 100)]
     limit: Option<u16>,
@@ -72,7 +77,7 @@ pub(super) struct Edge<'a> {
 pub(super) async fn edges(
     State(gateway): Shared,
     Segment(name): Segment,
-    Params(Whose { left, right, vertex, incoming, limit }): Params<Whose>,
+    Params(Whose { left, right, vertex, incoming, open, limit }): Params<Whose>,
     wanted: Wanted,
 ) -> Result<Response, Error> {
     let suits = |graph: &Graph| graph.kind.is_bipartite() == vertex.is_none() && graph.measure.edge_source().is_some();
@@ -92,12 +97,22 @@ pub(super) async fn edges(
         return Err(Error::bad_request(format!("limit is at most {}", ReadEdges::LIMIT_MAX)));
     }
     let vertex = &Id::parse(&graph, &vertex)?;
-    let mut found = gateway.edges.read(&graph, wanted, EdgesOf { side, vertex, limit, wants_terms: false }).await?;
-    let ids = found.take_ids();
-    let edge = |(&Neighbour { weight, .. }, id)| match side {
+    if open && graph.matching().is_err() {
+        return Err(Error::bad_request("only a matching has claims, and so open edges"));
+    }
+    let of = EdgesOf { side, vertex, limit, wants_terms: false };
+    let mut found = gateway.edges.read(&graph, wanted, if open { EdgesOf { limit: 0, ..of } } else { of }).await?;
+    let (batch, ids) = (found.result.batch, found.take_ids());
+    let (mut degree, mut listed) =
+        (found.degree, Vec::from_iter(std::mem::take(&mut found.neighbours).into_iter().zip(ids)));
+    if open {
+        let places = Places::of(&gateway, &graph, &found.result)?;
+        drop(found);
+        (degree, listed) = Box::pin(places.open_edges(of, degree)).await?;
+    }
+    let edges = listed.iter().map(|&(Neighbour { weight, .. }, ref id)| match side {
         Side::Left => Edge { src: vertex, dst: id, weight: Weight::of_edge(&graph, weight) },
         Side::Right => Edge { src: id, dst: vertex, weight: Weight::of_edge(&graph, weight) },
-    };
-    let (batch, edges) = (found.result.batch, found.neighbours.iter().zip(&ids).map(edge).collect());
-    Ok(labelled(batch, Json(VertexEdges { batch: batch.0, degree: found.degree, edges })))
+    });
+    Ok(labelled(batch, Json(VertexEdges { batch: batch.0, degree, edges: edges.collect() })))
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::partners::{first_entry, pair_and_claim, pair_in};
+use super::places::{Places, Unpaired};
 use super::weight::Weight;
 use crate::Gateway;
 use crate::error::Error;
@@ -43,6 +44,9 @@ pub(super) struct Explanation {
     capacity: Option<u32>,
     /// Its heaviest edges, up to 8.
     options: Vec<Alternative>,
+    /// Why it has no pair, if it is a left vertex without one. This is exactly as of the batch.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<Unpaired>,
 }
 
 /// One edge of the vertex, and the state of its other end.
@@ -95,9 +99,14 @@ pub(super) async fn explained(
     };
     let options = try_join_all(found.neighbours.iter().zip(ids).map(option)).await?;
     let (Terms { price, capacity }, degree) = (found.own_terms, found.degree);
-    let explanation = Explanation { known: degree > 0, degree, price: Weight::price(graph, price), capacity, options };
     let result = found.result.clone();
     drop(found);
+    let reason = match side {
+        Side::Left => Box::pin(Places::of(gateway, graph, &result)?.why_unpaired(vertex, degree)).await?,
+        Side::Right => None,
+    };
+    let explanation =
+        Explanation { known: degree > 0, degree, price: Weight::price(graph, price), capacity, options, reason };
     Ok(with_fields(pair_in(gateway, graph, &result, (side, vertex), Patience::USUAL).await?, &explanation))
 }
 

@@ -1,5 +1,6 @@
 //! The routes, each with the description that `/openapi.json` is made from.
 
+mod asks;
 mod batches;
 mod betweenness;
 mod claims;
@@ -17,9 +18,12 @@ mod measure;
 mod metrics;
 mod naming;
 mod nodes;
+mod offers;
 mod operate;
+mod outcomes;
 mod parameters;
 mod partners;
+mod places;
 mod quota;
 mod restore;
 mod sources;

@@ -31,6 +31,9 @@ pub(super) struct NamedRow {
     pub only: Only,
     pub ends: [Id; 2],
     pub owner: Option<u64>,
+    /// That of a pair in a whole matching.
+    pub weight: u64,
+    is_hidden: bool,
 }
 
 impl NamedRow {
@@ -51,6 +54,8 @@ impl NamedRow {
                 only,
                 ends: ends.into(),
                 owner: row.is_claim.then_some(row.fields[2]),
+                weight: row.fields[2],
+                is_hidden: row.is_hidden,
             };
             Ok::<_, Error>(Vec::from_iter(own().zip(lefts.into_iter().zip(rights)).map(row)))
         };
@@ -174,10 +179,15 @@ impl Naming {
             }
         }
         named.iter().for_each(count);
+        named.retain(|row| !row.is_hidden);
         Ok((write(&named), next == Some(None)))
     }
 
-    async fn is_in_both(&self, NamedRow { only, ends, owner }: &NamedRow, patience: Patience) -> Result<bool, Error> {
+    async fn is_in_both(
+        &self,
+        NamedRow { only, ends, owner, .. }: &NamedRow,
+        patience: Patience,
+    ) -> Result<bool, Error> {
         let batch = self.batches()[1 - *only as usize];
         let names = self.gateway.names.at(&self.graph, batch, patience);
         let (Some(left), Some(right)) =

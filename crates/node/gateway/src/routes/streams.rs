@@ -14,7 +14,9 @@ use utoipa::IntoParams;
 
 use super::diff::{Diff, Subject};
 use super::extract::{GraphName, Params, ReadErrors, Sought, Which};
+use super::matching::figures;
 use super::naming::NamedRow;
+use super::offers::{Offers, Selection};
 use super::{Shared, labelled};
 use crate::error::Error;
 use crate::graphs::Graph;
@@ -44,10 +46,10 @@ impl<S: Sync> FromRequestParts<S> for Style {
 ///
 /// A stream that cannot be finished is cut off, so that the client sees an error.
 #[utoipa::path(
-    get, path = "/v1/graphs/{graph}/matching/pairs", tag = "matching", params(GraphName, Which),
+    get, path = "/v1/graphs/{graph}/matching/pairs", tag = "matching", params(GraphName, Selection, Which),
     responses(
         (
-            status = 200, description = "Lines `left,right` or, if `Accept` names Arrow, those columns. In any order.",
+            status = 200, description = "Lines `left,right`, or `left,right,weight`, or, if `Accept` names Arrow, the first two as columns. In any order.",
             content((String = "text/csv"), ("application/vnd.apache.arrow.stream")),
         ),
         ReadErrors,
@@ -56,11 +58,20 @@ impl<S: Sync> FromRequestParts<S> for Style {
 pub(super) async fn pairs(
     State(gateway): Shared,
     sought: Sought,
+    Params(Selection { weights, claimed }): Params<Selection>,
     wanted: Wanted,
     style: Style,
 ) -> Result<Response, Error> {
+    if claimed == Some(true) {
+        return Err(Error::bad_request("claimed takes only false: the claimed pairs are at matching/claims"));
+    }
     let graph = sought.graph(wanted).await?;
-    whole(&gateway, &graph, Subject::Pairs, None, wanted, style).await
+    let result = graph.results.choose(wanted).await?;
+    let (batch, hides_claims) = (result.batch, claimed.is_some() && figures(&result)?.claimed > 0);
+    let diff = Diff::between(&gateway, &graph, Subject::Pairs, None, &result)?;
+    let diff = diff.selecting(Offers { gateway, graph: graph.clone(), batch, has_weights: weights, hides_claims });
+    let style = if weights { Style::Lines(["", ""]) } else { style };
+    style.respond(batch, diff).await.map_err(|error| graph.results.explain(batch, error))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -85,21 +96,10 @@ pub(super) async fn claims(
     wanted: Wanted,
 ) -> Result<Response, Error> {
     let graph = sought.graph(wanted).await?;
-    whole(&gateway, &graph, Subject::Claims, owner, wanted, Style::Lines(["", ""])).await
-}
-
-async fn whole(
-    gateway: &Arc<Gateway>,
-    graph: &Arc<Graph>,
-    subject: Subject,
-    owner: Option<u64>,
-    wanted: Wanted,
-    style: Style,
-) -> Result<Response, Error> {
     let results = &graph.results;
     let result = results.choose(wanted).await?;
-    let diff = Diff::between(gateway, graph, subject, None, &result)?.owned_by(owner);
-    style.respond(result.batch, diff).await.map_err(|error| results.explain(result.batch, error))
+    let diff = Diff::between(&gateway, &graph, Subject::Claims, None, &result)?.owned_by(owner);
+    Style::Lines(["", ""]).respond(result.batch, diff).await.map_err(|error| results.explain(result.batch, error))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -1,4 +1,4 @@
-//! Updates as lines of an op and up to three fields. Empty lines are skipped.
+//! Updates as lines of an op and up to four fields. Empty lines are skipped.
 
 use std::borrow::Cow;
 
@@ -80,8 +80,13 @@ fn parse_line(rules: Rules, line: &[u8]) -> Result<Update, Fault> {
         return rules.shape.update(op, src, second, rules.weight(op, written)?);
     }
     let third = next_number()?;
-    if !rest.is_empty() || (until_ms.is_some() && third.is_some()) {
+    let ttl_ms = if op == Op::Decline { next_number()? } else { None };
+    if !rest.is_empty() || (until_ms.is_some() && third.is_some() && op != Op::Decline) {
         return Err("there are too many fields");
+    }
+    if op == Op::Decline {
+        let fields = Fields { dst: second, owner: third, ttl_ms, until_ms, ..Fields::default() };
+        return rules.shape.update_of(op, src, fields);
     }
     if until_ms.is_some() {
         return rules.shape.update_of(op, src, Fields { dst: second, until_ms, ..Fields::default() });

@@ -17,7 +17,7 @@ const DEPTH_MAX: usize = 128;
 const STAND_IN: &[u8] = br#""(a long string)\t""#;
 
 /// `json` with a stand-in for each long string. It is copied only if it has one.
-pub(super) fn shortened(json: &[u8]) -> Result<Cow<'_, [u8]>, String> {
+pub(crate) fn shortened(json: &[u8]) -> Result<Cow<'_, [u8]>, String> {
     let refusal = |at: usize, why| format!("line {}: {why}", 1 + memchr::memchr_iter(b'\n', &json[..at]).count());
     let (mut copy, mut copied, mut at, mut depth) = (Vec::new(), 0, 0, 0usize);
     while let Some(&byte) = json.get(at) {

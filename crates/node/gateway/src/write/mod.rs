@@ -18,7 +18,7 @@ use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use roundhouse_environment::Host;
-use roundhouse_model::{FormatVersion, LayoutId};
+use roundhouse_model::{FormatVersion, LayoutId, Op};
 use roundhouse_protocol::{
     Fate, LogClient, NotServed, Producer, Receipt, Refusal, Request, SourceStep, Submit, SubmitEach, Ticket,
 };
@@ -33,6 +33,7 @@ use crate::pool::Pool;
 
 pub use format::{Format, parse_updates};
 pub(crate) use json::Number;
+pub(crate) use json_bounds::shortened;
 pub(crate) use pack::{Packer, claim_lines};
 pub(crate) use parse::{BAD_NUMBER, BAD_WEIGHT, Fault, STAND_INS, decimal, written_weight};
 
@@ -47,6 +48,9 @@ const BUSY_PATIENCE: Duration = Duration::from_millis(700);
 const INLINE_BYTES_MAX: usize = 32 << 10;
 /// How long a claim waits for others to share its call, while they keep coming. It is answered only after its job anyway.
 const CLAIMS_PAUSE: Duration = Duration::from_millis(8);
+
+/// The first format that has groups of claims, and `decline`.
+const TICKS: FormatVersion = FormatVersion(17);
 
 /// What a client may give to make the repeats of its request safe.
 pub(crate) struct Marks {
@@ -206,6 +210,12 @@ impl Writer {
         // Format 15 cannot tell the log that a request is restricted.
         if request.is_restricted && request.asks_to_restore() && self.host.format() < FormatVersion(16) {
             return Err(Error::unavailable("until all nodes have been upgraded, a restore takes the admin's token"));
+        }
+        if self.host.format() < TICKS && request.records.updates().any(|it| matches!(it.op, Op::Group | Op::Decline)) {
+            self.graphs.confirm().await?;
+            if self.host.format() < TICKS {
+                return Err(Error::unavailable("groups and decline need all nodes to have been upgraded"));
+            }
         }
         let is_safe_to_repeat = request.producer.is_some() || request.source.is_some();
         // Only a producer's first request can be taken for a new one, once that producer has been forgotten.

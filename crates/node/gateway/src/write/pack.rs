@@ -136,6 +136,9 @@ impl Packer {
             if records.len_bytes() <= RECORDS_BYTES_MAX {
                 records.push(lane, update);
             }
+            if update.op == Op::Group {
+                return;
+            }
             lane_updates[usize::from(lane.0)] += u32::from(update.op != Op::Name);
             if update.op == Op::Insert {
                 has_inserts = true;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use roundhouse_matching::{Batching, Matching, Summary, Table};
 use roundhouse_plan::Cluster;
-use roundhouse_rounds::{ClaimsTable, Definition, Figures, Kind, Layout, Measure, Setup};
+use roundhouse_rounds::{ClaimsTable, Definition, Figures, Kind, Layout, Measure, Setup, TICK_CLAIMS_MIN};
 
 /// A lean cell has this many times less working memory, and so takes more exchanges to mend a storm.
 const LEAN_DIVISOR: u64 = 4;
@@ -50,13 +50,16 @@ impl Kind for MatchingKind {
 
     fn build(&self, definition: &Definition, layout: &Layout) -> Arc<dyn Measure> {
         let least_bytes = Matching::new(layout.setup).quota_bytes_for_claims(layout.claims_min);
-        let lean_bytes = least_bytes.clamp(layout.working_quota_bytes / LEAN_DIVISOR, layout.working_quota_bytes);
-        let named_claims_min = layout.claims_min.min(roundhouse_rounds::IMPORTED_CLAIMS_MAX);
+        let (quota_bytes, named_claims_min) = match layout.claims_min {
+            TICK_CLAIMS_MIN.. => (layout.working_quota_bytes.max(least_bytes), layout.claims_min),
+            _ => (layout.working_quota_bytes, layout.claims_min.min(roundhouse_rounds::IMPORTED_CLAIMS_MAX)),
+        };
+        let lean_bytes = least_bytes.clamp(quota_bytes / LEAN_DIVISOR, quota_bytes);
         let matching = Matching::new(layout.setup)
             .with_batching(self.batching)
             .with_costs(definition.unmatched_cost, definition.switch_cost.unwrap_or(0))
             .weighted(definition.is_weighted)
-            .working_within(if layout.is_lean { lean_bytes } else { layout.working_quota_bytes });
+            .working_within(if layout.is_lean { lean_bytes } else { quota_bytes });
         if definition.has_text_ids {
             Arc::new(matching.named_with_room_for(named_claims_min))
         } else {

@@ -41,6 +41,12 @@ impl Heaviest {
         Self { limit, found, degree: 0, done_through: None, kept_through: None, kept_max: limit + SPARE_COUNT, sums }
     }
 
+    /// The same search among the edges that come after the `last`. The degree is still that of all.
+    #[must_use]
+    pub fn after(self, last: Option<Neighbour>) -> Self {
+        Self { done_through: last, ..self }
+    }
+
     /// Adds an edge with a `count` of 1, or takes it away with -1. One of weight 0 is no edge.
     #[inline]
     pub fn count(&mut self, edge: Neighbour, count: i32) {

@@ -22,6 +22,11 @@ pub struct Timetable {
 }
 
 impl Timetable {
+    /// One whose graph keeps its weights.
+    pub fn weighted() -> Self {
+        Self { graph: Graph::new(true), ..Self::default() }
+    }
+
     /// The plain updates that a batch of this time with these `updates` comes to. Its claims are passed on as they are.
     pub fn batch(&mut self, time_ms: u64, updates: &[Update]) -> Vec<Update> {
         let mut plain = Vec::new();
@@ -48,6 +53,21 @@ impl Timetable {
         self.offers.extend(self.due_ms(claim).map(|due_ms| (edge, due_ms)));
     }
 
+    /// The graph after the last batch.
+    pub fn graph(&self) -> &Graph {
+        &self.graph
+    }
+
+    /// Who holds each claimed pair.
+    pub fn owners(&self) -> &BTreeMap<Edge, u64> {
+        &self.owners
+    }
+
+    /// How many retirements or blocks of a left vertex are running.
+    pub fn running_count(&self, op: Op, left: u64) -> usize {
+        self.deadlines.iter().filter(|(it, _)| (it.op, it.src) == (op, left)).count()
+    }
+
     /// The earliest deadline.
     pub fn first_due_ms(&self) -> Option<u64> {
         self.offers.values().chain(self.deadlines.iter().map(|(_, due_ms)| due_ms)).min().copied()
@@ -62,6 +82,8 @@ impl Timetable {
             Op::RetireLeft => self.pass_on(Update::on_vertex(Op::DeleteLeft, src), plain),
             Op::RetireRight => self.pass_on(Update::on_vertex(Op::DeleteRight, src), plain),
             Op::Block => self.pass_on(Update::delete(src, dst), plain),
+            Op::Decline if self.owners.get(&(src, dst)).is_some_and(|&holder| holder != owner) => return,
+            Op::Decline => return self.apply(Update { op: Op::Block, owner: 0, ..update }, plain),
             Op::ExpireLeft | Op::ExpireRight => {}
             Op::ExpireClaim => {
                 let due_ms = self.due_ms(update).filter(|_| self.owners.contains_key(&(src, dst)));
