@@ -270,7 +270,9 @@ impl Table for CsvTable {
             !self.has_text_ids || !self.ends.iter().any(|&end| self.row.goes_on_after_quotes(end)),
             "an id goes on after its closing quote. If the quotes belong to it, add --quotes false"
         );
-        let (found, usual) = (self.row.iter().len(), self.heading.width());
+        // That is the API's only line with five fields.
+        let is_decline = matches!(self.heading, Heading::Updates) && self.row.get(0) == Some(&b"decline"[..]);
+        let (found, usual) = (self.row.iter().len(), self.heading.width() + usize::from(is_decline));
         // If the last column may be empty, so may the field that a stray delimiter has pushed out of it.
         let is_padded = || {
             self.chosen.contains(&(usual - 1)) && self.row.iter().skip(usual).all(|field| field.trim_ascii().is_empty())

@@ -139,8 +139,12 @@ impl Layout {
             if is_needed && is_positional { places[usize::from(op.is_on_edge())].take() } else { own }
         };
         let capacity = column(op == Op::Capacity, self.capacity.filter(|_| op == Op::Capacity));
-        let owner = column(op == Op::Release, self.owner.filter(|_| matches!(op, Op::Claim | Op::Release)));
-        let term = column(op.needs_term(), self.ttl_ms);
+        let has_owner = matches!(op, Op::Release | Op::Decline);
+        let owner = column(has_owner, self.owner.filter(|_| has_owner || op == Op::Claim));
+        let term = match op {
+            Op::Decline if is_positional => owner.map(|at| at + 1),
+            _ => column(op.needs_term(), self.ttl_ms),
+        };
         let [dst_column, weight_column] = places;
         let mut names = None;
         let (src, dst) = if self.has_text_ids {
