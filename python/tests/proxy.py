@@ -30,7 +30,9 @@ def proxied(address: str, refuse: Refuse) -> Iterator[str]:
                 answer = connection.getresponse()
                 if refusal := refuse(self.command, self.path, body, answer.status):
                     return self.answer(*refusal)
-                return self.answer(answer.status, answer.read(), answer.getheaders())
+                # A stream is handed on whole.
+                headers = [header for header in answer.getheaders() if header[0].lower() != "transfer-encoding"]
+                return self.answer(answer.status, answer.read(), headers)
 
         do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward
 

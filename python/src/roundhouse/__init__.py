@@ -27,6 +27,7 @@ from ._results import (
     Status,
 )
 from ._tables import Capacities, Edges, Graph, Updates
+from ._ticks import ClaimOutcomes, ClaimTable, WeightedPairs
 
 __all__ = [
     "At",
@@ -34,6 +35,8 @@ __all__ = [
     "Capacities",
     "Changes",
     "ClaimOutcome",
+    "ClaimOutcomes",
+    "ClaimTable",
     "Claims",
     "Client",
     "Definition",
@@ -59,5 +62,6 @@ __all__ = [
     "Updates",
     "Vertex",
     "VertexEdges",
+    "WeightedPairs",
     "local",
 ]

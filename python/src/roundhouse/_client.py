@@ -13,7 +13,7 @@ from contextlib import closing, contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
-from typing import Any, Literal, Self, TypedDict, Unpack
+from typing import Any, Literal, Self, TypedDict, Unpack, overload
 from urllib.parse import quote, urlencode
 
 import pyarrow as pa
@@ -27,7 +27,7 @@ from ._events import changes_of, claims_of, whole_batches
 from ._folders import gateways_in
 from ._gateways import FIRST_TIMEOUT_S, Gateways, after_header, graph_path
 from ._ids import Ids, Vertex, id_type, text_of
-from ._producer import Claim, Producer
+from ._producer import Claim, ClaimList, Producer
 from ._requests import ARROW
 from ._results import (
     Betweenness,
@@ -59,6 +59,16 @@ from ._tables import (
     read_mixed,
     release_update,
     vertex_updates,
+)
+from ._ticks import (
+    ClaimOutcomes,
+    ClaimTable,
+    WeightedPairs,
+    body_of,
+    outcomes_of,
+    read_claims,
+    weighted_pairs_of,
+    without_ended,
 )
 from ._weights import Repeats
 
@@ -325,11 +335,46 @@ class Client:
             outcome = self._producer.claim(claim)
         self._seen.note(graph, outcome.batch)
         # A repeat gets the first answer, and the pair may be another's by now.
-        if outcome and earlier and earlier.terms == terms:
+        if outcome and isinstance(earlier, Claim) and earlier.terms == terms:
             batch, is_held = self._look_up(claim, {})
             if not is_held:
                 return replace(outcome, batch=batch, granted=False, reason="not_held")
         return outcome
+
+    def claim_many(
+        self,
+        claims: ClaimTable,
+        owner: int | None = None,
+        *,
+        graph: Graph = "compat",
+        ttl_ms: int | None = None,
+        renew: bool = False,
+    ) -> ClaimOutcomes:
+        """Books many edges in one request, which is judged in one batch, as single claims in this order would be.
+
+        `owner`, `ttl_ms` and `renew` are as for `claim`, and hold for the rows that have none. Rows with the same
+        `group`, at most eight, are granted all or none. A contended claim is not made again: the next tick can do that.
+        A batch takes 1,000 claims on nodes of 256 MiB, and more than it takes raise `Refused` with the status 413.
+        If this raises `Unavailable`, the pairs may be held: make the same call again to find out.
+        """
+        listed = read_claims(claims, {"owner": owner, "ttl_ms": ttl_ms, "renew": renew})
+        if not listed:
+            batch, _, ids = self._read(graph, "matching", {"min_batch": 0})
+            return outcomes_of([], {"batch": batch, "outcomes": []}, ids)
+        with self._producer.turn:
+            is_repeat = self._producer.place.unanswered is not None
+            answer, headers = self._producer.claim_many(ClaimList(graph, body_of(listed)))
+        self._seen.note(graph, answer["batch"])
+        # A graph that has been dropped since does not say what ids it had.
+        are_numbers = all(claim[end].isdecimal() for claim in listed for end in ("left", "right"))
+        outcomes = outcomes_of(listed, answer, id_type(headers) if are_numbers else pa.string())
+        # A repeat gets the first answer, and the pairs may be another's by now.
+        return without_ended(outcomes, self.claims(graph=graph)) if is_repeat and len(outcomes.granted) else outcomes
+
+    def decline(self, claims: ClaimTable, owner: int | None = None, *, graph: Graph = "compat", ttl_ms: int) -> Receipt:
+        """Ends offers, and keeps each pair apart for `ttl_ms`. It does nothing to a pair that another owner holds."""
+        listed = read_claims(claims, {"owner": owner, "ttl_ms": ttl_ms})
+        return self.apply(graph, [("decline", it["left"], it["right"], it["owner"], it["ttl_ms"]) for it in listed])
 
     def release(self, left: Vertex, right: Vertex, owner: int, *, graph: Graph = "compat") -> Receipt:
         """Ends a claim, if `owner` holds it. That includes one whose outcome this client never learned.
@@ -428,6 +473,7 @@ class Client:
         limit: int = 100,
         *,
         incoming: bool = False,
+        open: bool = False,
         graph: Graph | None = None,
         **at: Unpack[At],
     ) -> VertexEdges:
@@ -435,6 +481,7 @@ class Client:
 
         The vertex is on one side of a matching's graph (by default `compat`), or in one without sides (`routes`).
         In a directed graph they are those that leave it, or with `incoming` those that reach it.
+        With `open`, it lists and counts only those on which a new claim could be granted.
         """
         if kind not in ("left", "right", "routes"):
             raise ValueError(f'the kind is "left", "right" or "routes", not {kind!r}')
@@ -443,12 +490,32 @@ class Client:
         query: dict[str, int | str] = {name: text_of(vertex), "limit": limit}
         if incoming:
             query["incoming"] = "true"
+        if open:
+            query["open"] = "true"
         _, body, ids = self._read(graph, "edges", at, query)
         return VertexEdges._of(json.loads(body) | {"id_type": ids})
 
-    def pairs(self, *, graph: Graph = "compat", **at: Unpack[At]) -> Pairs:
-        """The whole matching. A stream that is cut off is fetched again."""
-        batch, body, _ = self._read(graph, "matching/pairs", at, accept=ARROW)
+    @overload
+    def pairs(
+        self, *, graph: Graph = ..., weights: Literal[False] = ..., claimed: bool = ..., **at: Unpack[At]
+    ) -> Pairs: ...
+
+    @overload
+    def pairs(
+        self, *, graph: Graph = ..., weights: Literal[True], claimed: bool = ..., **at: Unpack[At]
+    ) -> WeightedPairs: ...
+
+    def pairs(
+        self, *, graph: Graph = "compat", weights: bool = False, claimed: bool = True, **at: Unpack[At]
+    ) -> Pairs | WeightedPairs:
+        """The whole matching. A stream that is cut off is fetched again.
+
+        With `weights`, each pair has its weight or cost. With `claimed=False`, the claimed pairs are left out.
+        """
+        query = {} if claimed else {"claimed": "false"}
+        if weights:
+            return weighted_pairs_of(*self._read(graph, "matching/pairs", at, query | {"weights": "true"}))
+        batch, body, _ = self._read(graph, "matching/pairs", at, query, accept=ARROW)
         return Pairs(batch, pa.ipc.open_stream(body).read_all())
 
     def changes(self, since: int, *, graph: Graph = "compat", **at: Unpack[At]) -> Changes:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
-from typing import Any, Self
+from typing import Any, Literal, Self
 
 import pyarrow as pa
 
@@ -69,6 +69,8 @@ class Explanation(Partner):
     capacity: int | None
     options: list[Option]
     """Its heaviest few edges."""
+    reason: Literal["retired", "blocked", "no_edges", "all_claimed", "pending", "outbid"] | None = None
+    """Why it has no pair, if it is a left vertex without one."""
 
     @classmethod
     def _of(cls, answer: Mapping[str, Any]) -> Self:

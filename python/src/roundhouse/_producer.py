@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future
 from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass, field, replace
+from typing import Any
 from urllib.parse import quote
 
 import pyarrow as pa
@@ -41,6 +42,18 @@ class Claim:
     terms: dict[str, int] = field(default_factory=dict, compare=False)
     """Its `ttl_ms` and `renew`, if it has them. One release ends it whatever they are."""
 
+    @property
+    def body(self) -> bytes:
+        return json.dumps({"left": self.left, "right": self.right, "owner": self.owner} | self.terms).encode()
+
+
+@dataclass(frozen=True)
+class ClaimList:
+    """A request for many pairs of one graph."""
+
+    graph: str
+    body: bytes
+
 
 @dataclass(frozen=True)
 class _Owed:
@@ -65,7 +78,7 @@ class _Place:
     are_callers_rows: bool = True
     # What the call has left to do once `unsaved` is saved.
     then: Callable[..., Receipt] | None = None
-    unanswered: Claim | None = None
+    unanswered: Claim | ClaimList | None = None
     graph_id: int | None = None
     # No attempt of the request with `next_seq` is older.
     sent_at: float = 0
@@ -155,19 +168,28 @@ class Producer:
             # An offer whose outcome was left unknown must not answer for its confirmation.
             if (
                 (earlier := self.place.unanswered) == claim
-                and earlier
+                and isinstance(earlier, Claim)
                 and earlier.terms != claim.terms
                 and not self._owed
             ):
                 self._post_claim(in_doubt=True)
             for _ in range(_JUDGEMENTS_MAX):
-                if not (in_doubt := self.place.unanswered == claim and not self._owed):
-                    self._begin(claim.graph)
-                    self.place = replace(self.place, unanswered=claim)
-                outcome = self._post_claim(in_doubt)
+                outcome = ClaimOutcome._of(self._judge(claim)[0])
                 if outcome.reason != "contended":
                     break
             return outcome
+
+    def claim_many(self, claims: ClaimList) -> tuple[Any, Mapping[str, str]]:
+        """The answer to a list, and its headers. If that was left unknown, this learns it."""
+        graph_path(claims.graph)
+        with self.turn, self._alone():
+            return self._judge(claims)
+
+    def _judge(self, claim: Claim | ClaimList) -> tuple[Any, Mapping[str, str]]:
+        if not (in_doubt := self.place.unanswered == claim and not self._owed):
+            self._begin(claim.graph)
+            self.place = replace(self.place, unanswered=claim)
+        return self._post_claim(in_doubt)
 
     def settle(self, claim: Claim) -> None:
         """Makes sure that `claim` is not still on its way. A release that overtook it would release nothing."""
@@ -231,7 +253,7 @@ class Producer:
         place, waiting, self._owed = self.place, self._owed, []
         try:
             if place.unanswered is not None:
-                if any(owed.releases == place.unanswered for owed in waiting):
+                if isinstance(place.unanswered, Claim) and any(owed.releases == place.unanswered for owed in waiting):
                     self.settle(place.unanswered)
                 else:
                     with self._alone():
@@ -295,17 +317,15 @@ class Producer:
     def _target(self, graph: str, route: str, ahead: int = 0) -> str:
         return f"{graph_path(graph)}/{route}?producer={quote(self.place.name)}&seq={self.place.next_seq + ahead}"
 
-    def _post_claim(self, in_doubt: bool) -> ClaimOutcome:
+    def _post_claim(self, in_doubt: bool) -> tuple[Any, Mapping[str, str]]:
         place, claim, started_at = self.place, self.place.unanswered, self._now()
         assert claim is not None
         try:
-            outcome, headers = self._gateways.call(
+            answer, headers = self._gateways.call(
                 self._target(claim.graph, "matching/claims"),
-                lambda response: (ClaimOutcome._of(response.json()), response.headers),
+                lambda response: (response.json(), response.headers),
                 headers=place.headers("application/json"),
-                body=json.dumps(
-                    {"left": claim.left, "right": claim.right, "owner": claim.owner} | claim.terms
-                ).encode(),
+                body=claim.body,
                 in_doubt=in_doubt,
                 numbered=(place.next_seq, place.sent_at),
                 writes_to=claim.graph,
@@ -319,11 +339,15 @@ class Producer:
             self.place = replace(place, unanswered=None)
             raise
         except BaseException as error:
-            error.add_note("The pair may be held. Claim it again to find out, or release it.")
+            error.add_note(
+                "The pair may be held. Claim it again to find out, or release it."
+                if isinstance(claim, Claim)
+                else "The pairs may be held. Make the same call again to find out, or call resume()."
+            )
             raise
-        self.place = _Place(place.name, place.next_seq + 1, started_at, last_batch=outcome.batch)
-        self._seen.check_write(claim.graph, outcome.batch, headers, self._floor)
-        return outcome
+        self.place = _Place(place.name, place.next_seq + 1, started_at, last_batch=answer["batch"])
+        self._seen.check_write(claim.graph, answer["batch"], headers, self._floor)
+        return answer, headers
 
     def _finish(self, in_doubt: bool) -> Receipt:
         try:

@@ -18,6 +18,7 @@ FIELDS = {
     **dict.fromkeys(["delete", "remove", "delete_on_release"], ("src", "dst")),
     "capacity": ("src", "capacity"),
     "release": ("src", "dst", "owner"),
+    "decline": ("src", "dst", "owner", "ttl_ms"),
     **dict.fromkeys(["block", "expire_claim"], ("src", "dst", "ttl_ms")),
     **dict.fromkeys(["delete_left", "delete_right", "delete_vertex", "clear_left", "clear_right"], ("src",)),
     **dict.fromkeys(["expire_left", "expire_right", "retire_left", "retire_right"], ("src", "ttl_ms")),

@@ -1,9 +1,11 @@
-//! `roundhouse claim` and `release`.
+//! `roundhouse claim`, `decline` and `release`.
 
 use std::io::Write;
 
 use anyhow::{Context, Result, bail, ensure};
-use roundhouse_client::{At, Batch, Body, Claim, ClaimOutcome, ClaimTerms, Client, Error, Graph, Id, Lookup, Receipt};
+use roundhouse_client::{
+    At, Batch, Body, Claim, ClaimOutcome, ClaimTerms, Client, Error, Graph, Id, Lookup, Producer, Receipt, Term,
+};
 
 use crate::connect::Connect;
 use crate::{doubt, write_json};
@@ -11,7 +13,7 @@ use crate::{doubt, write_json};
 /// How far the first result that shows a release is looked for. A forced recovery skips billions of numbers.
 const SKIPPED_BATCHES_MAX: usize = 256;
 
-/// The flags that `claim` and `release` share.
+/// The flags that `claim`, `decline` and `release` share.
 #[derive(clap::Args)]
 pub struct Booking {
     /// The left vertex, such as a load.
@@ -34,9 +36,8 @@ pub struct Booking {
 /// The flags of `roundhouse claim`.
 #[derive(clap::Args)]
 pub struct MakeClaim {
-    /// Repeats the claim that an earlier command left in doubt, so that it is judged once. That command gave the value.
-    #[arg(long, value_name = "REQUEST", value_parser = request_named)]
-    settle: Option<(String, u64, Option<u64>)>,
+    #[command(flatten)]
+    settle: Settle,
     /// Ends the claim after so many milliseconds, unless it is made again.
     #[arg(long, value_name = "MS")]
     ttl_ms: Option<u32>,
@@ -45,6 +46,60 @@ pub struct MakeClaim {
     renew: bool,
     #[command(flatten)]
     booking: Booking,
+}
+
+/// The flag that takes up a request for claims again.
+#[derive(clap::Args)]
+pub struct Settle {
+    /// Repeats the request that an earlier command left in doubt, so that it is judged once. That command gave the value.
+    #[arg(long, value_name = "REQUEST", value_parser = request_named)]
+    settle: Option<(String, u64, Option<u64>)>,
+}
+
+impl Settle {
+    pub fn producer(self, client: &Client) -> Result<Producer> {
+        let resumed = self.settle.map(|(name, seq, sent_at)| doubt::resume(client, &name, seq, sent_at)).transpose()?;
+        // A claim of a command that was killed must not land behind this one, nor behind a release.
+        Ok(resumed.unwrap_or_else(|| client.producer()).taking_over())
+    }
+
+    /// What `producer` was told about `what` it has claimed, or what to do about not knowing.
+    pub fn answer<T>(producer: &Producer, what: &str, outcome: Result<T, Error>) -> Result<T> {
+        match outcome {
+            Err(error @ Error::Unavailable(_)) => {
+                let request = format!("{}:{}:{}", producer.name(), producer.next_seq(), doubt::sent_at(producer));
+                bail!("{what} may be held. Before any release, run this again with --settle {request}: {error}")
+            }
+            Err(error @ Error::Forgotten) => bail!("{what} may be held. Claim it afresh, or release it: {error}"),
+            outcome => Ok(outcome?),
+        }
+    }
+}
+
+/// The flags of `roundhouse decline`.
+#[derive(clap::Args)]
+pub struct Decline {
+    /// For how many milliseconds inserts of the edge are ignored.
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(1..=i64::from(Term::MS_MAX)))]
+    ttl_ms: u32,
+    #[command(flatten)]
+    booking: Booking,
+}
+
+impl Decline {
+    /// Returns once a result shows it, so that the next command sees it.
+    pub async fn run(self, out: &mut impl Write) -> Result<()> {
+        let Booking { left, right, owner, graph, json, connect } = self.booking;
+        let (client, claim) = (connect.client()?, Claim { left, right, owner });
+        let receipt = client.producer().send_body(graph, Body::named(&[claim.decline(self.ttl_ms)])).await?;
+        let shown =
+            client.on(graph).matching(At::showing(receipt)).await.context("it is saved, but no result shows it yet")?;
+        let Claim { left, right, .. } = claim;
+        Ok(match json {
+            true => write_json(out, &receipt),
+            false => writeln!(out, "Batch {}: owner {owner} has declined left {left} with right {right}.", shown.batch),
+        }?)
+    }
 }
 
 fn request_named(text: &str) -> Result<(String, u64, Option<u64>)> {
@@ -56,21 +111,10 @@ fn request_named(text: &str) -> Result<(String, u64, Option<u64>)> {
 impl MakeClaim {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
         let Booking { left, right, owner, graph, json, connect } = self.booking;
-        let client = connect.client()?;
-        let resumed =
-            self.settle.map(|(name, seq, sent_at)| doubt::resume(&client, &name, seq, sent_at)).transpose()?;
-        // A claim of a command that was killed must not land behind this one, nor behind a release.
-        let mut producer = resumed.unwrap_or_else(|| client.producer()).taking_over();
+        let mut producer = self.settle.producer(&connect.client()?)?;
         let terms = ClaimTerms { ttl_ms: self.ttl_ms, renew: self.renew };
-        let outcome =
-            match producer.book_with(graph, Claim { left: left.clone(), right: right.clone(), owner }, terms).await {
-                Err(error @ Error::Unavailable(_)) => {
-                    let request = format!("{}:{}:{}", producer.name(), producer.next_seq(), doubt::sent_at(&producer));
-                    bail!("the pair may be held. Before any release, run this again with --settle {request}: {error}")
-                }
-                Err(error @ Error::Forgotten) => bail!("the pair may be held. Claim it afresh, or release it: {error}"),
-                outcome => outcome?,
-            };
+        let outcome = producer.book_with(graph, Claim { left: left.clone(), right: right.clone(), owner }, terms).await;
+        let outcome = Settle::answer(&producer, "the pair", outcome)?;
         let ClaimOutcome { batch, granted, reason } = outcome;
         let printed = match (json, granted) {
             (true, _) => write_json(out, &outcome),

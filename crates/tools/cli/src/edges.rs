@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use indicatif::HumanCount;
-use roundhouse_client::{Alternative, At, Batch, Edge, Explanation, Graph, Holder, Id, Vertex};
+use roundhouse_client::{Alternative, At, Batch, Edge, Explanation, Graph, Holder, Id, Unpaired, Vertex};
 
 use crate::connect::Connect;
 use crate::load::csv_ends;
@@ -29,6 +29,9 @@ pub struct ShowEdges {
     /// In a directed graph, lists the edges that reach the vertex, and not those that leave it.
     #[arg(long, conflicts_with_all = ["left", "right"])]
     incoming: bool,
+    /// Lists and counts only the edges on which a new claim could be granted.
+    #[arg(long, conflicts_with = "vertex")]
+    open: bool,
     /// How many edges to list, up to 10,000.
     #[arg(long, default_value_t = 100)]
     limit: usize,
@@ -49,12 +52,16 @@ impl ShowEdges {
             .or(self.vertex.map(if self.incoming { Vertex::Dst } else { Vertex::Src }))
             .expect("one of them is required");
         let client = self.graph.into_iter().fold(self.connect.client()?.with_ids(), |client, graph| client.on(graph));
-        let found = client.edges(vertex, self.limit, self.min_batch.map(Batch).map_or(At::Latest, At::AtLeast)).await?;
+        let at = self.min_batch.map(Batch).map_or(At::Latest, At::AtLeast);
+        let (found, kind) = match self.open {
+            true => (client.open_edges(vertex, self.limit, at).await?, "open edges"),
+            false => (client.edges(vertex, self.limit, at).await?, "edges"),
+        };
         if self.json {
             return Ok(write_json(out, &found)?);
         }
         let [listed, degree] = [found.edges.len() as u64, found.degree].map(HumanCount);
-        remark!("Batch {}: {listed} of its {degree} edges.", found.batch);
+        remark!("Batch {}: {listed} of its {degree} {kind}.", found.batch);
         writeln!(out, "src,dst,weight")?;
         Ok(found
             .edges
@@ -70,7 +77,10 @@ pub fn describe_options(
     is_left: bool,
     has_costs: bool,
 ) -> io::Result<()> {
-    let Explanation { known, degree, capacity, options, .. } = explanation;
+    let Explanation { known, degree, capacity, options, reason, .. } = explanation;
+    if let Some(reason) = reason.filter(|&it| it != Unpaired::NoEdges) {
+        writeln!(out, "That is because {reason}.")?;
+    }
     if !known {
         return writeln!(out, "It has no edges, so the graph does not know it.");
     }

@@ -22,6 +22,7 @@ mod load;
 mod nodes;
 mod results;
 mod status;
+mod ticks;
 mod watch;
 
 use std::io::{self, BufWriter, Write};
@@ -56,6 +57,10 @@ pub enum Command {
     Matching(results::ShowMatching),
     /// Books a pair, which then stays in the matching. It fails if the claim is refused.
     Claim(claims::MakeClaim),
+    /// Books the pairs of a table in one request, and prints what became of each.
+    ClaimMany(ticks::ClaimMany),
+    /// Ends an offer and keeps its pair apart for a while, unless another owner holds it.
+    Decline(claims::Decline),
     /// Ends a claim.
     Release(claims::Booking),
     /// Prints one vertex's heaviest edges.
@@ -84,6 +89,8 @@ impl Command {
                 Self::Nodes(list) => list.run(out).await,
                 Self::Matching(matching) => matching.run(out).await,
                 Self::Claim(claim) => claim.run(out).await,
+                Self::ClaimMany(claims) => claims.run(out).await,
+                Self::Decline(decline) => decline.run(out).await,
                 Self::Release(booking) => booking.release(out).await,
                 Self::Edges(edges) => edges.run(out).await,
                 Self::Top(top) => top.run(out).await,

@@ -6,13 +6,14 @@ use anyhow::Result;
 use indicatif::HumanCount;
 use roundhouse_client::{
     At, Batch, Betweenness, Claim, Client, EdgeScore, Explanation, Graph, Id, Lookup, Matching, Objective, Pair, Rows,
-    Score, VertexScore,
+    Score, VertexScore, WhichPairs,
 };
 use serde_json::json;
 
 use crate::connect::Connect;
 use crate::edges::describe_options;
 use crate::load::csv_ends;
+use crate::ticks::list_offers;
 use crate::write_json;
 
 /// Which batch answers. Without either flag, the latest does.
@@ -55,6 +56,12 @@ pub struct ShowMatching {
     /// Prints all the pairs, as CSV or as lines of JSON.
     #[arg(long, group = "part")]
     pairs: bool,
+    /// Adds each pair's weight or cost.
+    #[arg(long, requires = "pairs", conflicts_with_all = ["vertex", "claims"])]
+    weights: bool,
+    /// Leaves out the pairs that are claimed.
+    #[arg(long, requires = "pairs", conflicts_with_all = ["vertex", "claims"])]
+    unclaimed: bool,
     /// Prints all the claims, likewise.
     #[arg(long, group = "part")]
     claims: bool,
@@ -107,6 +114,10 @@ impl ShowMatching {
             }
             (Some(left), _) => client.left(left, at).await?,
             (_, Some(right)) => client.right(right, at).await?,
+            _ if self.weights || self.unclaimed => {
+                let which = if self.unclaimed { WhichPairs::Unclaimed } else { WhichPairs::All };
+                return list_offers(out, client.weighted_pairs(which, at).await?, self.weights, self.json).await;
+            }
             _ if self.pairs && !self.json => return copy_pairs(out, client.pairs(at).await?).await,
             _ if self.pairs => return list_pairs(out, client.pairs(at).await?).await,
             _ if self.claims => {

@@ -113,6 +113,8 @@ pub enum Reason {
     Contended,
     #[error("the owner does not hold the pair: a renewal has come too late, or a first answer has expired")]
     NotHeld,
+    #[error("another claim of its group is refused")]
+    Group,
 }
 
 impl Producer {

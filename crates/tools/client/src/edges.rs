@@ -59,6 +59,28 @@ pub struct Explanation<I = u64> {
     pub capacity: Option<u32>,
     /// Its heaviest few edges.
     pub options: Vec<Alternative<I>>,
+    /// Why it has no pair, if it is a left vertex without one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<Unpaired>,
+}
+
+/// Why a left vertex has no pair: the first of these that is true.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's message says what it is")]
+pub enum Unpaired {
+    #[error("it is retired")]
+    Retired,
+    #[error("it has no edges, and a block is running")]
+    Blocked,
+    #[error("it has no edges")]
+    NoEdges,
+    #[error("every place of its neighbours is claimed")]
+    AllClaimed,
+    #[error("a neighbour has a place without a pair, so a later result may give it one")]
+    Pending,
+    #[error("its neighbours are worth more to other left vertices")]
+    Outbid,
 }
 
 /// One edge of a vertex, and the state of its other end.
@@ -96,13 +118,22 @@ pub struct Holder<I = u64> {
 impl<I: VertexId> Client<I> {
     /// Up to `limit` of a vertex's edges, which is at most 10,000.
     pub async fn edges(&self, vertex: Vertex<I>, limit: usize, at: At) -> Result<Edges<I>, Error> {
+        self.edges_with(vertex, limit, "", at).await
+    }
+
+    /// The same, listing and counting only the edges on which a new claim could be granted.
+    pub async fn open_edges(&self, vertex: Vertex<I>, limit: usize, at: At) -> Result<Edges<I>, Error> {
+        self.edges_with(vertex, limit, "open=true&", at).await
+    }
+
+    async fn edges_with(&self, vertex: Vertex<I>, limit: usize, filter: &str, at: At) -> Result<Edges<I>, Error> {
         let (usual, name, id) = match vertex {
             Vertex::Left(id) => (Graph::Compat, "left", id),
             Vertex::Right(id) => (Graph::Compat, "right", id),
             Vertex::Undirected(id) | Vertex::Src(id) => (Graph::Routes, "vertex", id),
             Vertex::Dst(id) => (Graph::Routes, "incoming=true&vertex", id),
         };
-        self.read(usual, &format!("edges?{name}={}&limit={limit}&", encoded(&id)), at).await
+        self.read(usual, &format!("edges?{name}={}&limit={limit}&{filter}", encoded(&id)), at).await
     }
 
     /// As [`Self::left`], with the vertex's best edges and who holds their other ends.

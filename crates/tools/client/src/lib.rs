@@ -43,6 +43,7 @@ mod rotation;
 mod rows;
 mod seen;
 mod sources;
+mod ticks;
 
 pub use access::Access;
 pub use answers::{
@@ -53,7 +54,7 @@ pub use claims::{Claim, ClaimOutcome, ClaimTerms, Reason};
 pub use client::{Client, Options};
 pub use cluster_file::{ADDRESS_CLAIMS, ClusterFile, NodeEntry, is_same_folder};
 pub use dropped::DroppedGraph;
-pub use edges::{Alternative, Edge, Edges, Explanation, Holder, Vertex};
+pub use edges::{Alternative, Edge, Edges, Explanation, Holder, Unpaired, Vertex};
 pub use error::Error;
 pub use follow::{Follower, VertexNews};
 pub use graphs::{Definition, Graph, GraphState, Ids, Listed, Name, Objective};
@@ -64,3 +65,4 @@ pub use reads::At;
 pub use roundhouse_model::{Batch, Decimal, Op, Term, Update};
 pub use rows::{Row, Rows};
 pub use sources::Source;
+pub use ticks::{ClaimOutcomes, ListedClaim, ListedOutcome, WeightedPair, WhichPairs};

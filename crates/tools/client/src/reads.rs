@@ -142,7 +142,7 @@ impl<I: VertexId> Client<I> {
         serde_json::from_slice(&body).map_err(|error| Error::BadAnswer(error.to_string()))
     }
 
-    async fn rows<T: Row>(&self, route: &str, from: Option<Batch>, at: At) -> Result<Rows<T>, Error> {
+    pub(crate) async fn rows<T: Row>(&self, route: &str, from: Option<Batch>, at: At) -> Result<Rows<T>, Error> {
         let asked = self.asked(Graph::Compat, from, at);
         let route = format!("{route}{}", from.map(|from| format!("from={from}&")).unwrap_or_default());
         let response = self.call(&self.get(asked.graph, &route, at), futures::future::ok).await?;
@@ -180,7 +180,7 @@ impl<I: VertexId> Client<I> {
     }
 }
 
-async fn whole<T: Row, F>(open: impl Fn() -> F) -> Result<(Batch, Vec<T>), Error>
+pub(crate) async fn whole<T: Row, F>(open: impl Fn() -> F) -> Result<(Batch, Vec<T>), Error>
 where
     F: Future<Output = Result<Rows<T>, Error>>,
 {

@@ -1,0 +1,150 @@
+"""The tables of a dispatcher's tick: the pairs that it may offer, its claims, and their outcomes."""
+
+from __future__ import annotations
+
+import json
+import operator
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, TypeAlias
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from ._columns import is_a
+from ._events import _columns, _table
+from ._ids import Vertex, text_of
+from ._results import Claims, _Tabular
+
+ClaimTable: TypeAlias = Any
+"""A table, a dict of columns, or rows as dicts, with `left` and `right`, and perhaps `owner`, `ttl_ms`, `renew` and
+`group`. Or tuples of (left, right), or of (left, right, owner)."""
+
+_PASSED_OVER = ("weight", "granted", "reason", "held")
+"""The other columns of this module's own tables, which can so be claimed as they are."""
+
+
+@dataclass(frozen=True)
+class WeightedPairs(_Tabular):
+    """Matched pairs, in no order, with the columns `left`, `right` and `weight`, which may be a cost."""
+
+    def __iter__(self) -> Iterator[tuple[Vertex, Vertex, float]]:
+        return self._rows()
+
+
+@dataclass(frozen=True)
+class ClaimOutcomes(_Tabular):
+    """What became of some claims, in their order: `left`, `right`, `owner`, `granted`, `reason` and `held`.
+
+    A claim is `held` if its group is refused, but its owner has the pair from another claim.
+    """
+
+    def __iter__(self) -> Iterator[tuple[Vertex, Vertex, int, bool, str | None, bool]]:
+        return self._rows()
+
+    @property
+    def granted(self) -> Claims:
+        """Those that are granted."""
+        return Claims(self.batch, self.table.filter(self.table["granted"]).select(["left", "right", "owner"]))
+
+
+def weighted_pairs_of(batch: int, lines: bytes, ids: pa.DataType) -> WeightedPairs:
+    """Reads lines of `left,right,weight`. The weights of a graph with decimals all have a point."""
+    table = _table(lines, _columns(ids) | {"weight": pa.string()})
+    has_decimals = pc.any(pc.match_substring(table["weight"], ".")).as_py()
+    weights = table["weight"].cast(pa.float64() if has_decimals else pa.uint32())
+    return WeightedPairs(batch, table.set_column(2, "weight", weights))
+
+
+def read_claims(claims: ClaimTable, defaults: Mapping[str, Any]) -> list[dict[str, Any]]:
+    """Each claim as the route takes it. The `defaults` stand for what a row leaves out."""
+    columns = _columns_of(claims)
+    if unknown := [name for name in columns if name not in _TAKEN and name not in _PASSED_OVER]:
+        raise ValueError(f"claims have the columns {', '.join(_TAKEN)}, and not {unknown[0]!r}")
+    if len(counts := {len(values) for values in columns.values()} or {0}) > 1:
+        raise ValueError("the columns of the claims are not equally long")
+    listed: list[dict[str, Any]] = [{} for _ in range(counts.pop())]
+    for name, read in _TAKEN.items():
+        default = None if defaults.get(name) is None else read(defaults[name])
+        values = [default if it is None else read(it) for it in columns.get(name, [None] * len(listed))]
+        if name in ("left", "right", "owner") and None in values:
+            raise ValueError(f"{name!r} is missing at position {values.index(None)}")
+        # The third of a tuple may as well be a weight.
+        if name == "owner" and default is not None and set(values) - {default}:
+            raise ValueError("some claims have another owner than the one that is given for all")
+        for claim, value in zip(listed, values, strict=True):
+            if value is not None:
+                claim[name] = value
+    return listed
+
+
+def body_of(claims: Sequence[Mapping[str, Any]]) -> bytes:
+    """The request for those."""
+    return json.dumps({"claims": claims}, ensure_ascii=False, separators=(",", ":")).encode()
+
+
+def outcomes_of(claims: Sequence[Mapping[str, Any]], answer: Mapping[str, Any], ids: pa.DataType) -> ClaimOutcomes:
+    """The table of the route's `answer`."""
+    columns = {end: pa.array([claim[end] for claim in claims], pa.string()).cast(ids) for end in ("left", "right")}
+    columns["owner"] = pa.array([claim["owner"] for claim in claims], pa.uint64())
+    for name, usual, kind in ("granted", False, pa.bool_()), ("reason", None, pa.string()), ("held", False, pa.bool_()):
+        columns[name] = pa.array([outcome.get(name, usual) for outcome in answer["outcomes"]], kind)
+    return ClaimOutcomes(answer["batch"], pa.table(columns))
+
+
+def without_ended(outcomes: ClaimOutcomes, standing: Claims) -> ClaimOutcomes:
+    """The same, except that a pair which is no longer among the `standing` claims is `not_held`."""
+    rows, held = outcomes.table.to_pylist(), set(standing)
+    ended = [row for row in rows if row["granted"] or row["held"]]
+    ended = [row for row in ended if (row["left"], row["right"], row["owner"]) not in held]
+    for row in ended:
+        row.update(granted=False, reason="not_held", held=False)
+    return ClaimOutcomes(standing.batch, pa.Table.from_pylist(rows, outcomes.table.schema)) if ended else outcomes
+
+
+def _columns_of(claims: ClaimTable) -> Mapping[str, Any]:
+    if is_a(claims, "pandas", "DataFrame"):
+        return {name: list(column.astype(object).where(column.notna(), None)) for name, column in claims.items()}
+    if hasattr(claims, "__arrow_c_stream__"):
+        return dict(pa.table(claims).to_pydict())
+    if isinstance(claims, Mapping):
+        return {name: list(values) for name, values in claims.items()}
+    rows = [_named(row) for row in claims]
+    return {name: [row.get(name) for row in rows] for name in dict.fromkeys(name for row in rows for name in row)}
+
+
+def _named(row: Any) -> Mapping[str, Any]:
+    if isinstance(row, Mapping):
+        return row
+    if hasattr(row, "_asdict"):
+        return dict(row._asdict())
+    if isinstance(row, str | bytes) or len(row) not in (2, 3):
+        raise TypeError(f"a claim is (left, right), (left, right, owner) or a dict, not {row!r}")
+    return dict(zip(_TAKEN, row, strict=False))
+
+
+def _text(vertex: Vertex) -> str:
+    return str(vertex) if type(vertex) is int else text_of(vertex)
+
+
+def _whole(value: Any) -> int:
+    # A column with gaps has become floats in pandas.
+    number = int(value) if isinstance(value, float) and value.is_integer() and value < 2**53 else operator.index(value)
+    if not 0 <= number < 2**64:
+        raise ValueError("an owner, a duration or a group is a whole number from 0 to 2**64 - 1")
+    return number
+
+
+def _true_or_none(value: Any) -> bool | None:
+    if value not in (True, False):
+        raise TypeError(f"renew is True or False, not {value!r}")
+    return bool(value) or None
+
+
+_TAKEN: dict[str, Callable[[Any], Any]] = {
+    **dict.fromkeys(["left", "right"], _text),
+    **dict.fromkeys(["owner", "ttl_ms"], _whole),
+    "renew": _true_or_none,
+    "group": _whole,
+}
+"""How each column is read."""
