@@ -8,12 +8,14 @@ import random
 import sys
 import time
 
-from roundhouse import Client
+from roundhouse import Claims, Client
 
 GRAPH = "dispatch"
 LOADS = {load: load * 37 % 100 for load in range(40)}
 """Where on one long road each load waits. Nobody tells the trucks which of them are gone."""
 OFFER_MS, DECLINED_MS, SILENT_MS, DELIVERED_MS = 1_000, 3_000, 10_000, 3_600_000
+TICK_S = 0.3
+"""A real city takes about two seconds, and its offers last longer."""
 
 
 def report_positions(client: Client) -> None:
@@ -27,39 +29,31 @@ def report_positions(client: Client) -> None:
         time.sleep(0.2)
 
 
-def does_driver_accept(load: int, truck: int) -> bool:
-    """Stands for the driver's phone. Some take longer than the offer lasts."""
-    time.sleep(random.choice([0.05, 0.1, 0.2, 1.5 * OFFER_MS / 1000]))
-    return (load + truck) % 5 > 0
-
-
-def follow_up(client: Client, load: int, truck: int, owner: int) -> None:
-    """Sees an offer through. Doing it again after a crash does no harm."""
-    accepts = does_driver_accept(load, truck)
-    if not client.claim(load, truck, owner, graph=GRAPH, renew=True):
-        say("lapsed", load, truck, owner)
-    elif accepts:
-        say("booked", load, truck, owner)
-        time.sleep(0.2)
-        say("delivered", load, truck, owner)
-        # This frees the truck, and no late position brings the load back.
-        client.apply(GRAPH, [("retire_left", load, DELIVERED_MS)])
-    else:
-        client.apply(GRAPH, [("block", load, truck, DECLINED_MS)])
+def ring(pairs: Claims) -> dict[tuple[int, int], float]:
+    """Stands for the drivers' phones, and says when each will answer. Some take longer than the offer lasts."""
+    return {(load, truck): time.time() + random.choice([0, 0.1, 0.3, OFFER_MS / 700]) for load, truck, _ in pairs}
 
 
 def dispatch(client: Client, owner: int) -> None:
-    """Offers the matching's pairs to their drivers, beginning with those that it held when it last stopped."""
+    """Each tick takes a few requests, however many loads there are. Doing any of it again after a crash is harmless."""
     # Any write ends what an earlier run of this dispatcher still has on its way.
     start = client.release(0, 0, owner, graph=GRAPH)
-    for load, truck, _ in client.claims(owner=owner, graph=GRAPH, after=start):
-        follow_up(client, load, truck, owner)
+    ringing = ring(client.claims(owner=owner, graph=GRAPH, after=start))
     while True:
-        booked = {(load, truck) for load, truck, _ in client.claims(graph=GRAPH)}
-        if not (proposals := list(set(client.pairs(graph=GRAPH)) - booked)):
-            time.sleep(0.1)
-        elif client.claim(*(pair := random.choice(proposals)), owner, graph=GRAPH, ttl_ms=OFFER_MS):
-            follow_up(client, *pair, owner)
+        answered = [pair for pair, answer_at in ringing.items() if answer_at <= time.time()]
+        ringing = {pair: answer_at for pair, answer_at in ringing.items() if pair not in answered}
+        accepted = [(load, truck) for load, truck in answered if (load + truck) % 5 > 0]
+        client.decline([pair for pair in answered if pair not in accepted], owner, graph=GRAPH, ttl_ms=DECLINED_MS)
+        confirmations = client.claim_many(accepted, owner, graph=GRAPH, renew=True)
+        for load, truck, _, is_booked, *_ in confirmations:
+            say("booked" if is_booked else "lapsed", load, truck, owner)
+        offers = client.claim_many(client.pairs(graph=GRAPH, claimed=False), owner, graph=GRAPH, ttl_ms=OFFER_MS)
+        ringing |= ring(offers.granted)
+        time.sleep(TICK_S)
+        for load, truck, _ in confirmations.granted:
+            say("delivered", load, truck, owner)
+        # This frees the trucks, and no late position brings a load back.
+        client.apply(GRAPH, [("retire_left", load, DELIVERED_MS) for load, *_ in confirmations.granted])
 
 
 def say(*words: object) -> None:
