@@ -8,22 +8,17 @@ use roundhouse_workload::Edge;
 use serde_json::{Value, json};
 use tower::ServiceExt;
 
-use crate::{Answer, Ask, Content, Receipt, Record, Vertex, What, When};
+use crate::{Answer, Ask, Content, Outcome, Receipt, Record, Vertex, What, When};
 
 const WAIT_MS: u32 = 700;
 const TICKET: &str = "roundhouse-ticket";
 
 pub(crate) fn request(ask: Ask, record: &Record) -> Request<Body> {
     let request = match ask {
-        Ask::Write(index) if record.requests[index].claim().is_some() => {
+        Ask::Write(index) if record.requests[index].has_claims() => {
             let crate::Request { producer, seq, updates, .. } = &record.requests[index];
-            let mut body = json!({"left": updates[0].src, "right": updates[0].dst, "owner": updates[0].owner});
-            if let Some(Term::For(ttl_ms)) = updates[0].term() {
-                body["ttl_ms"] = ttl_ms.into();
-            }
-            if updates[0].op == Op::Renew {
-                body["renew"] = true.into();
-            }
+            let mut claims = Vec::from_iter(record.requests[index].claims().map(written));
+            let body = if updates.len() == 1 { claims.remove(0) } else { json!({ "claims": claims }) };
             let url = format!("/v1/graphs/compat/matching/claims?producer=p{producer}&seq={seq}");
             Request::post(url).header("content-type", "application/json").body(body.to_string().into())
         }
@@ -42,6 +37,32 @@ pub(crate) fn request(ask: Ask, record: &Record) -> Request<Body> {
         Ask::Status => Request::get("/v1/status").body(Body::empty()),
     };
     request.expect("the request is well formed")
+}
+
+fn written((claim, group): (Update, Option<u64>)) -> Value {
+    let mut body = json!({"left": claim.src, "right": claim.dst, "owner": claim.owner});
+    if let Some(Term::For(ttl_ms)) = claim.term() {
+        body["ttl_ms"] = ttl_ms.into();
+    }
+    if claim.op == Op::Renew {
+        body["renew"] = true.into();
+    }
+    group.into_iter().for_each(|group| body["group"] = group.into());
+    body
+}
+
+fn judged(receipt: Receipt, body: &str) -> Answer {
+    #[derive(serde::Deserialize)]
+    struct List {
+        batch: u64,
+        outcomes: Option<Vec<Outcome>>,
+    }
+    match json(body) {
+        List { batch, outcomes: Some(each) } => {
+            Answer::JudgedAll(receipt, each.into_iter().map(|outcome| Outcome { batch, ..outcome }).collect())
+        }
+        List { outcomes: None, .. } => Answer::Judged(receipt, json(body)),
+    }
 }
 
 fn csv(updates: &[Update]) -> String {
@@ -88,9 +109,7 @@ pub(crate) async fn call(routes: Router, ask: Ask, request: Request<Body>) -> An
     match ask {
         Ask::Write(_) => {
             match head.headers.get("roundhouse-receipt").and_then(|it| it.to_str().ok()?.split_once(',')) {
-                Some((batch, position)) => {
-                    Answer::Judged(Receipt { batch: json(batch), position: json(position) }, json(body))
-                }
+                Some((batch, position)) => judged(Receipt { batch: json(batch), position: json(position) }, body),
                 None => Answer::Saved(json(body)),
             }
         }

@@ -63,6 +63,9 @@ struct Flags {
     /// Gives claims durations, clears, expires, retires and blocks, and sets calendars wrong.
     #[arg(long, requires = "dispatchers")]
     deadlines: bool,
+    /// Has the dispatchers send lists of claims with groups, and with --deadlines decline.
+    #[arg(long, requires = "dispatchers")]
+    ticks: bool,
     /// Has standbys take the votes of silent log nodes, and aims most faults at both.
     #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers", "growth", "tenants", "disks", "stalls"])]
     standbys: bool,
@@ -89,6 +92,7 @@ fn main() -> ExitCode {
         disks,
         stalls,
         deadlines,
+        ticks,
         standbys,
         undrops,
     } = Flags::parse();
@@ -108,6 +112,7 @@ fn main() -> ExitCode {
     };
     let scenario = |seed| if cores { scenario(seed).with_cores() } else { scenario(seed) };
     let scenario = |seed| if deadlines { scenario(seed).with_deadlines() } else { scenario(seed) };
+    let scenario = |seed| if ticks { scenario(seed).with_ticks() } else { scenario(seed) };
     let scenario = |seed| if losses { scenario(seed).with_losses() } else { scenario(seed) };
     if verbose {
         let chosen = std::env::var("RUST_LOG").ok().and_then(|chosen| chosen.parse().ok());

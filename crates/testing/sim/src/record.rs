@@ -29,14 +29,20 @@ pub struct Request {
     pub seq: u64,
     /// Whether it is for the `routes` graph, and not for `compat`.
     pub is_routes: bool,
-    /// Its body. A claim is alone in its request.
+    /// Its body. Claims are among no other updates, and the tag of a group is its number.
     pub updates: Vec<Update>,
 }
 
 impl Request {
-    /// The claim that it makes, if it is one.
-    pub(crate) fn claim(&self) -> Option<Update> {
-        self.updates.first().copied().filter(|update| update.op.is_claim())
+    /// Whether it makes claims.
+    pub(crate) fn has_claims(&self) -> bool {
+        self.updates.first().is_some_and(|update| update.op.is_judged())
+    }
+
+    /// Those, each with the number of its group.
+    pub(crate) fn claims(&self) -> impl Iterator<Item = (Update, Option<u64>)> {
+        let claims = self.updates.iter().enumerate().filter(|(_, update)| update.op.is_claim());
+        claims.map(|(at, &claim)| (claim, claim.is_member().then(|| self.updates[at - 1].src)))
     }
 }
 
@@ -122,6 +128,8 @@ pub enum Answer {
     Saved(Receipt),
     /// A claim was saved, and has this outcome.
     Judged(Receipt, Outcome),
+    /// The same for a list of claims.
+    JudgedAll(Receipt, Vec<Outcome>),
     /// That batch was closed.
     Closed(u64),
     /// A result, with its label.
@@ -147,11 +155,15 @@ pub struct Receipt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct Outcome {
     /// The batch that this is true of.
+    #[serde(default)]
     pub batch: u64,
     /// Whether the owner holds the pair.
     pub granted: bool,
     /// Why not.
     pub reason: Option<Reason>,
+    /// Whether the owner holds the pair although its group is refused.
+    #[serde(default)]
+    pub held: bool,
 }
 
 /// The contract's reasons to refuse a claim.
@@ -164,6 +176,7 @@ pub enum Reason {
     RightFull,
     Contended,
     NotHeld,
+    Group,
 }
 
 /// A left vertex's pair, if it has one.
@@ -312,7 +325,9 @@ impl Record {
     /// Every attempt that brought a receipt.
     pub(crate) fn receipts(&self) -> impl Iterator<Item = (&Exchange, usize, Receipt)> {
         self.writes().filter_map(|(exchange, request)| match exchange.answer {
-            Answer::Saved(receipt) | Answer::Judged(receipt, _) => Some((exchange, request, receipt)),
+            Answer::Saved(receipt) | Answer::Judged(receipt, _) | Answer::JudgedAll(receipt, _) => {
+                Some((exchange, request, receipt))
+            }
             _ => None,
         })
     }
@@ -322,14 +337,23 @@ impl Answer {
     /// The batch of the matching that it shows, if any.
     pub(crate) fn label(&self) -> Option<u64> {
         match self {
-            Self::Result(batch, _) | Self::Judged(_, Outcome { batch, .. }) => Some(*batch),
+            Self::Result(batch, _) => Some(*batch),
+            _ => self.outcomes().map(|(_, outcomes)| outcomes[0].batch),
+        }
+    }
+
+    /// What it says of each claim, if it is about any.
+    pub(crate) fn outcomes(&self) -> Option<(Receipt, &[Outcome])> {
+        match self {
+            Self::Judged(receipt, outcome) => Some((*receipt, std::slice::from_ref(outcome))),
+            Self::JudgedAll(receipt, outcomes) => Some((*receipt, outcomes)),
             _ => None,
         }
     }
 
     /// Whether it says that a write or a claim is saved.
     pub(crate) fn is_saved(&self) -> bool {
-        matches!(self, Self::Saved(_) | Self::Judged(..))
+        matches!(self, Self::Saved(_) | Self::Judged(..) | Self::JudgedAll(..))
     }
 
     /// Whether it leaves open what became of a write.

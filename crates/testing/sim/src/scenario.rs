@@ -167,6 +167,13 @@ impl Scenario {
         self
     }
 
+    /// The same with dispatchers who claim many pairs at once, some of them in groups.
+    #[must_use]
+    pub fn with_ticks(mut self) -> Self {
+        self.load.has_ticks = true;
+        self
+    }
+
     /// The same on large nodes with four slow cores. Graphs are split among those, and batches follow the pace of their jobs.
     #[must_use]
     pub fn with_cores(self) -> Self {
@@ -223,6 +230,7 @@ impl Scenario {
             weight_max: 1,
             has_fleets: false,
             ttl_ms_max: None,
+            has_ticks: false,
         };
         let mischief = Mischief {
             faults: Fault::VARIANTS[..Fault::USUAL_COUNT].iter().copied().filter(|_| rng.bool()).collect(),

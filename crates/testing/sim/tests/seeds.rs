@@ -59,6 +59,12 @@ fn every_promise_is_kept_while_offers_and_vertices_run_out_and_calendars_are_wro
 }
 
 #[test]
+fn every_promise_is_kept_while_dispatchers_claim_in_lists_and_groups_and_decline() {
+    assert_pass_as(|seed| Scenario::with_dispatchers(seed).with_deadlines().with_ticks(), 0..12);
+    assert_pass_as(|seed| Scenario::with_dispatchers_and_growth(seed).with_ticks(), 0..6);
+}
+
+#[test]
 fn every_promise_is_kept_while_the_cluster_grows_and_shrinks() {
     let outcomes = sweep(0..12, thread_count(), |seed| Scenario::with_growth(seed).run());
     let sum = |[all, by_disk]: [u64; 2], report: Report| [all + report.migrations[0], by_disk + report.migrations[1]];

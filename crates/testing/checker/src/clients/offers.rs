@@ -46,11 +46,13 @@ impl<'a> Racer<'a> {
         self.vertex += 1;
         let (began, vertex, ttl_ms) = (Instant::now(), self.vertex, self.rng.u64(1..=TTL_MS_MAX));
         self.write(format!("insert,{vertex},{vertex}"))?;
-        let outcome = match self.rng.u8(..8) {
+        let outcome = match self.rng.u8(..12) {
             0 => self.race_expiry(format!("expire_left,{vertex},{ttl_ms}"), ttl_ms),
             1 => self.race_expiry(format!("expire_right,{vertex},{ttl_ms}"), ttl_ms),
             2 => self.race_bar(format!("retire_left,{vertex},{ttl_ms}"), ttl_ms),
             3 => self.race_bar(format!("block,{vertex},{vertex},{ttl_ms}"), ttl_ms),
+            4 | 5 => self.race_group(ttl_ms),
+            6 | 7 => self.race_decline(ttl_ms),
             _ => self.race_offer(ttl_ms),
         };
         if began.elapsed() > ROUND_MAX {
@@ -77,6 +79,53 @@ impl<'a> Racer<'a> {
             ensure!(self.holds(batch)?.0, "a confirmed offer has ended by batch {batch}");
         }
         Ok(is_confirmed)
+    }
+
+    /// Offers two loads of one truck as a group. A confirmation with a third that cannot be had must leave their deadline alone.
+    fn race_group(&mut self, ttl_ms: u64) -> Result<bool> {
+        let (truck, [second, third]) = (self.vertex, [1, 2].map(|bit| self.vertex | bit << 30));
+        self.write(format!("insert,{second},{truck}\ncapacity,{truck},2"))?;
+        let (verdicts, offered_ms) = self.claim_group(&[truck, second], json!({ "ttl_ms": ttl_ms }))?;
+        ensure!(verdicts == ["granted"; 2], "the offer of two free pairs got {verdicts:?}");
+        let (verdicts, time_ms) = self.claim_group(&[truck, second, third], json!({ "renew": true }))?;
+        let expected = if time_ms < offered_ms + ttl_ms { "group held" } else { "not_held" };
+        ensure!(verdicts == [expected, expected, "not_held"], "offered at {offered_ms}; at {time_ms}: {verdicts:?}");
+        self.dawdle(ttl_ms);
+        let (verdicts, time_ms) = self.claim_group(&[truck, second], json!({ "renew": true }))?;
+        let is_in_time = time_ms < offered_ms + ttl_ms;
+        let expected = if is_in_time { "granted" } else { "not_held" };
+        ensure!(verdicts == [expected; 2], "offered at {offered_ms}; confirmed at {time_ms}: {verdicts:?}");
+        self.write(format!("delete_right,{truck}\ncapacity,{truck},1")).map(|_| is_in_time)
+    }
+
+    /// Another owner's decline must spare an offer for exactly as long as that lasts.
+    fn race_decline(&mut self, ttl_ms: u64) -> Result<bool> {
+        let (is_granted, batch, offered_ms) = self.claim(json!({ "ttl_ms": ttl_ms }))?;
+        ensure!(is_granted, "the offer of a free pair was refused in batch {batch}");
+        self.dawdle(ttl_ms);
+        let (_, time_ms) = self.write(format!("decline,{0},{0},0,60000\ninsert,{0},{0}", self.vertex))?;
+        let is_spared = self.claim(json!({}))?.0;
+        ensure!(
+            is_spared == (time_ms < offered_ms + ttl_ms),
+            "offered at {offered_ms}; spared at {time_ms}: {is_spared}"
+        );
+        Ok(is_spared)
+    }
+
+    /// Claims some `loads` for this round's truck as one group. Gives what became of each, and the time of that.
+    fn claim_group(&mut self, loads: &[u64], terms: Value) -> Result<(Vec<String>, u64)> {
+        let claims = Vec::from_iter(loads.iter().map(|&load| {
+            let mut claim = terms.clone();
+            (claim["left"], claim["right"], claim["owner"]) = (load.into(), self.vertex.into(), self.owner.into());
+            claim["group"] = 1.into();
+            claim
+        }));
+        let (answer, _, time_ms) = self.save("matching/claims", JSON, json!({ "claims": claims }).to_string())?;
+        let verdict = |outcome: &Value| {
+            let word = if outcome["granted"] == true { "granted" } else { outcome["reason"].as_str().unwrap_or("?") };
+            format!("{word}{}", if outcome["held"] == true { " held" } else { "" })
+        };
+        Ok((answer["outcomes"].as_array().context("a list has no outcomes")?.iter().map(verdict).collect(), time_ms))
     }
 
     fn race_expiry(&mut self, line: String, ttl_ms: u64) -> Result<bool> {

@@ -12,7 +12,7 @@ use roundhouse_workload::reference::Graph;
 
 use super::truth::{BatchTruth, Truth};
 use super::{Verdict, require};
-use crate::{Answer, Ask, Content, Exchange, Outcome, Reason, Record, What};
+use crate::{Ask, Content, Exchange, Outcome, Reason, Record, What};
 
 /// A repeat may get a later answer only once the first has expired.
 const READABLE_FOR: Duration = Duration::from_secs(60);
@@ -40,7 +40,7 @@ impl Claims {
             Reason::NoEdge => !graph.contains(claim.src, claim.dst),
             Reason::LeftTaken => self.0.contains_key(&claim.src) && !self.holds(claim),
             Reason::RightFull => self.count_on(claim.dst) >= graph.capacity(claim.dst),
-            Reason::Contended | Reason::NotHeld => false,
+            Reason::Contended | Reason::NotHeld | Reason::Group => false,
         }
     }
 
@@ -72,10 +72,14 @@ pub(super) struct Standing {
 
 /// Returns each batch's standing, up to the first batch of which no client ever heard some claim's outcome.
 pub(super) fn check(record: &Record, truth: &Truth) -> Result<Vec<Standing>, String> {
-    let mut answers = BTreeMap::<usize, Vec<(&Exchange, Outcome)>>::new();
+    let mut answers = BTreeMap::<usize, Vec<(&Exchange, &[Outcome])>>::new();
     for (exchange, request) in record.writes() {
-        if let Answer::Judged(_, outcome) = exchange.answer {
-            answers.entry(request).or_default().push((exchange, outcome));
+        if let Some((_, outcomes)) = exchange.answer.outcomes() {
+            require!(
+                outcomes.len() == record.requests[request].claims().count(),
+                "a claim has no outcome: {exchange:?}"
+            );
+            answers.entry(request).or_default().push((exchange, outcomes));
         }
     }
     let (mut graph, mut claims, mut standings) = (truth.empty_graph(), Claims::default(), Vec::new());
@@ -86,12 +90,18 @@ pub(super) fn check(record: &Record, truth: &Truth) -> Result<Vec<Standing>, Str
             claims.apply(update, &mut graph);
             has_changed |= before != (graph.digest(), claims.0.len());
         }
-        let first_answer = |request: &usize| {
-            let first = answers[request].iter().find(|(_, outcome)| outcome.batch == batch.number);
-            Some((record.requests[*request].claim()?, *first?))
+        let first_answer = |&request: &usize| {
+            let &(exchange, outcomes) = answers[&request].iter().find(|(_, it)| it[0].batch == batch.number)?;
+            let judged = move |((claim, group), &outcome): ((Update, Option<u64>), &Outcome)| Judged {
+                claim,
+                group: group.map(|group| (request, group)),
+                exchange,
+                outcome,
+            };
+            Some(Vec::from_iter(record.requests[request].claims().zip(outcomes).map(judged)))
         };
         let Some(judged) = batch.claim_requests.iter().map(first_answer).collect::<Option<Vec<_>>>() else { break };
-        let after = judge(&claims, &judged, &graph)?;
+        let after = judge(&claims, &judged.concat(), &graph)?;
         has_changed |= after != claims;
         claims = after;
         check_shown(batch, &claims)?;
@@ -101,10 +111,25 @@ pub(super) fn check(record: &Record, truth: &Truth) -> Result<Vec<Standing>, Str
     Ok(standings)
 }
 
+/// A claim with its first answer.
+#[derive(Clone, Copy)]
+struct Judged<'a> {
+    claim: Update,
+    /// Its request, and its group's number there.
+    group: Option<(usize, u64)>,
+    exchange: &'a Exchange,
+    outcome: Outcome,
+}
+
 /// The claims after a batch whose claims, in the order of the log, were given these answers.
-fn judge(before: &Claims, judged: &[(Update, (&Exchange, Outcome))], graph: &Graph) -> Result<Claims, String> {
+fn judge(before: &Claims, judged: &[Judged], graph: &Graph) -> Result<Claims, String> {
     let mut after = before.clone();
-    for (claim, (exchange, _)) in judged.iter().filter(|(_, (_, outcome))| outcome.granted) {
+    // A list may renew a pair before it claims it, and both go by the result.
+    let is_listed_renewal =
+        |it: &&Judged| it.claim.op == Op::Renew && it.exchange.answer.outcomes().is_some_and(|it| it.1.len() > 1);
+    let (renewals, others): (Vec<&Judged>, Vec<_>) =
+        judged.iter().filter(|it| it.outcome.granted).partition(is_listed_renewal);
+    for Judged { claim, exchange, .. } in others.into_iter().chain(renewals) {
         if after.holds(claim) {
             continue;
         }
@@ -114,10 +139,18 @@ fn judge(before: &Claims, judged: &[(Update, (&Exchange, Outcome))], graph: &Gra
         }
         after.0.insert(claim.src, (claim.dst, claim.owner));
     }
-    let order = Vec::from_iter(judged.iter().map(|&(claim, _)| claim));
-    for (place, (claim, (exchange, outcome))) in judged.iter().enumerate() {
+    let order = Vec::from_iter(judged.iter().map(|it| it.claim));
+    for (place, Judged { claim, group, exchange, outcome }) in judged.iter().enumerate() {
+        let mates = || judged.iter().filter(|it| group.is_some() && it.group == *group).map(|it| it.outcome);
+        let has_own_reason =
+            [Reason::NoEdge, Reason::LeftTaken, Reason::RightFull].map(|it| after.bears_out(it, claim, graph));
         let is_true = match outcome.reason {
-            None => outcome.granted,
+            _ if outcome.held != (!outcome.granted && after.holds(claim)) => false,
+            None => outcome.granted && mates().all(|it| it.granted),
+            Some(Reason::Group) => {
+                let is_blameless = outcome.held || (claim.op == Op::Claim && has_own_reason == [false; 3]);
+                !outcome.granted && is_blameless && mates().any(|it| it.reason.is_some_and(|it| it != Reason::Group))
+            }
             Some(_) if outcome.granted || after.holds(claim) => false,
             Some(reason) if claim.op == Op::Renew => reason == Reason::NotHeld,
             Some(Reason::Contended) => before.is_contended(claim, &order[..place], graph),
@@ -148,20 +181,34 @@ fn check_shown(batch: &BatchTruth, claims: &Claims) -> Verdict {
 }
 
 /// A repeat gets the first answer, or after that has expired the truth about a later batch.
-fn check_repeats(record: &Record, request: usize, answers: &[(&Exchange, Outcome)], standings: &[Standing]) -> Verdict {
-    let claim = record.requests[request].claim().expect("it was judged");
+fn check_repeats(
+    record: &Record,
+    request: usize,
+    answers: &[(&Exchange, &[Outcome])],
+    standings: &[Standing],
+) -> Verdict {
+    let asked = Vec::from_iter(record.requests[request].claims());
     let began = record.writes().find(|&(_, other)| other == request).expect("it was sent").0.sent.time;
     let mut first = None;
-    for &(exchange, outcome) in answers {
-        if matches!(exchange.answer, Answer::Judged(receipt, _) if receipt.batch == outcome.batch) {
-            require!(*first.get_or_insert(outcome) == outcome, "the first answer was {first:?}: {exchange:?}");
+    for &(exchange, outcomes) in answers {
+        if exchange.answer.outcomes().is_some_and(|(receipt, _)| receipt.batch == outcomes[0].batch) {
+            require!(*first.get_or_insert(outcomes) == outcomes, "the first answer was {first:?}: {exchange:?}");
             continue;
         }
         let has_expired = record.had_fast_clock || exchange.ended.time >= began + READABLE_FOR;
-        require!(has_expired, "the batch that judged {claim} is still readable: {exchange:?}");
-        if let Some(Standing { claims, .. }) = standings.get(outcome.batch as usize) {
-            let expected = (claims.holds(&claim), (!claims.holds(&claim)).then_some(Reason::NotHeld));
-            require!((outcome.granted, outcome.reason) == expected, "the claims are {claims:?}: {exchange:?}");
+        require!(has_expired, "the batch that judged {asked:?} is still readable: {exchange:?}");
+        let Some(Standing { claims, .. }) = standings.get(outcomes[0].batch as usize) else { continue };
+        for ((claim, group), outcome) in asked.iter().zip(outcomes) {
+            let is_whole = group.is_none() || asked.iter().all(|it| it.1 != *group || claims.holds(&it.0));
+            let expected = match (claims.holds(claim), is_whole) {
+                (true, true) => (true, None, false),
+                (true, false) => (false, Some(Reason::Group), true),
+                (false, _) => (false, Some(Reason::NotHeld), false),
+            };
+            require!(
+                (outcome.granted, outcome.reason, outcome.held) == expected,
+                "the claims are {claims:?}: {exchange:?}"
+            );
         }
     }
     Ok(())

@@ -7,7 +7,7 @@ use roundhouse_plan::Plan;
 use roundhouse_workload::reference::{Graph, Timetable};
 
 use super::Verdict;
-use crate::{Answer, Content, Exchange, Moment, Record};
+use crate::{Content, Exchange, Moment, Record};
 
 pub(super) struct Truth<'a> {
     /// From batch 0 to the last that anyone has heard of.
@@ -40,7 +40,7 @@ impl<'a> Truth<'a> {
             (0..=numbers.max().unwrap_or(0)).map(|number| BatchTruth { number, ..BatchTruth::default() }).collect();
         for (receipt, request) in order {
             let batch = &mut batches[receipt.batch as usize];
-            batch.claim_requests.extend(record.requests[request].claim().map(|_| request));
+            batch.claim_requests.extend(record.requests[request].has_claims().then_some(request));
             let request = &record.requests[request];
             if request.is_routes { &mut batch.route_updates } else { &mut batch.sent }.extend(&request.updates);
         }
@@ -76,8 +76,8 @@ impl<'a> Truth<'a> {
 
 /// Fills in the plain updates, and drops the batches from the first whose time, or the outcome of one of whose claims, nobody has heard.
 fn work_out_durations(record: &Record, batches: &mut Vec<BatchTruth>) {
-    let first_answers = record.writes().filter_map(|(exchange, request)| match exchange.answer {
-        Answer::Judged(receipt, outcome) if receipt.batch == outcome.batch => Some((request, outcome.granted)),
+    let first_answers = record.writes().filter_map(|(exchange, request)| match exchange.answer.outcomes()? {
+        (receipt, outcomes) if receipt.batch == outcomes[0].batch => Some((request, outcomes)),
         _ => None,
     });
     let (grants, mut timetable) = (BTreeMap::from_iter(first_answers), Timetable::default());
@@ -87,8 +87,8 @@ fn work_out_durations(record: &Record, batches: &mut Vec<BatchTruth>) {
     batches.truncate(batches.iter().take_while(is_known).count());
     for batch in batches {
         batch.updates = timetable.batch(batch.time_ms.unwrap_or(0), &batch.sent);
-        let granted = batch.claim_requests.iter().filter(|request| grants[request]);
-        granted.for_each(|&request| timetable.grant(record.requests[request].updates[0]));
+        let judged = batch.claim_requests.iter().flat_map(|it| record.requests[*it].claims().zip(grants[it]));
+        judged.filter(|(_, outcome)| outcome.granted).for_each(|((claim, _), _)| timetable.grant(claim));
     }
 }
 

@@ -27,6 +27,8 @@ pub(crate) struct Load {
     pub(crate) has_fleets: bool,
     /// The longest duration, if claims have any, and vertices are cleared, expired and retired.
     pub(crate) ttl_ms_max: Option<u32>,
+    /// Whether dispatchers also send lists of claims with groups, and decline if there are durations.
+    pub(crate) has_ticks: bool,
 }
 
 impl Load {

@@ -57,7 +57,7 @@ impl Shared {
     /// Notes what an answer says of the cluster.
     pub(super) fn learn(&mut self, answer: &Answer, asked_at: Duration, now: Duration) {
         match answer {
-            Answer::Saved(receipt) | Answer::Judged(receipt, _) => {
+            Answer::Saved(receipt) | Answer::Judged(receipt, _) | Answer::JudgedAll(receipt, _) => {
                 self.saved_batch = self.saved_batch.max(receipt.batch)
             }
             Answer::Error(507, _) => self.refusal_count += 1,

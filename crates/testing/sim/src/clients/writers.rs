@@ -67,7 +67,7 @@ impl Client for Producer {
                     (0..self.load.vertices).map(|left| Update::on_vertex(Op::DeleteLeft, mix(left))).collect()
                 }
                 None => match &mut self.dispatcher {
-                    Some(dispatcher) => vec![dispatcher.next_update(self.name as u64, self.load, shared)],
+                    Some(dispatcher) => dispatcher.next_request(self.name as u64, self.load, shared),
                     None => self.load.updates(shared),
                 },
             };
