@@ -13,7 +13,17 @@ Those figures are from a study of release 0.3.0, and were not measured again. Th
 
 A list is one request in the log, as an import was, and the cells judge it as they did. The gateway reads each outcome from the views, 64 to a call. So a list costs no round and no new rule.
 
-TIMES
+One Python thread asked three nodes with 48,000 edges, in the debug build, all on three cores of a busy machine. These are milliseconds: the medians of two runs of 15, and the worst of all.
+
+| | numbers | text ids of 36 bytes |
+|---|--:|--:|
+| one claim | 19, 23 (31) | 20, 24 (39) |
+| 1,000 offers | 38, 43 (49) | 49, 52 (62) |
+| the same in groups of four | 40, 47 (96) | 50, 52 (69) |
+| the 4,000 unclaimed pairs of 6,000 | 36, 44 (63) | 90, 87 (131) |
+
+The first version gave each claim a future of its own, which shared calls through the gateway's pool. Run in turn with this one, it took 36 and 37 ms with numbers, and 55 and 68 with text ids.
+So making the calls directly gains only for names, of which a call takes 512. We had guessed that it would gain more. With rounds of 150 ms, that first version took 184 ms for the thousand, and 171 for one claim.
 
 With text ids a batch took only 256 claims, as a waiting claim may hold two names of 128 bytes. A layout for nodes of 256 MiB now has a `claims_min` of 1,100, which no older format has.
 That one value gives it the room for as many names, and the working memory for as many claims on any grid. It costs a cell with text ids 0.3 MiB. Raising the limit for old layouts would have changed what their logs replay to.
@@ -50,5 +60,6 @@ Both need each neighbour's capacity and claims as of one batch. Claims are in th
 | new tables in the views | every block would write to the disk, and an upgrade would have to fill them |
 | **note their changes in the undo log of the edges** | chosen: about 20 bytes a change, and nothing new is saved |
 
-The gateway pages through the vertex's edges and looks each neighbour up at its home. A cell goes through all its edges of a hub for each page of 4,096, so a vertex with a million edges takes many seconds.
+The gateway pages through the vertex's edges and looks each neighbour up at its home. A cell goes through all its edges of a hub for each page of 4,096, so 10,000 edges took 0.02 s, 100,000 took 0.2 s, and 400,000 took 3.6 s.
+The undo log goes back 32 to 64 jobs, so under a stream a walk of over a second can end in 503.
 `pairs?claimed=false` looks up each pair's load in the same way. Reading all claims first would be faster, but a gateway's memory would then depend on the graph.

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::stream::{self, FuturesUnordered};
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use roundhouse_environment::{Call, Host};
 use roundhouse_model::NodeId;
@@ -23,6 +23,16 @@ const HEDGE_AFTER: Duration = Duration::from_millis(10);
 const SHUN_FOR: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_millis(1500);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// One reader's most calls at a time.
+pub(super) const CALLS_AT_ONCE: usize = 16;
+
+/// The places of some questions by whom they are for, up to `count_max` to a call.
+pub(super) fn calls_for<K: Copy + Ord>(asked: impl Iterator<Item = K>, count_max: usize) -> Vec<(K, Vec<usize>)> {
+    let mut places = BTreeMap::<K, Vec<usize>>::new();
+    asked.enumerate().for_each(|(place, whom)| places.entry(whom).or_default().push(place));
+    places.iter().flat_map(|(&whom, places)| places.chunks(count_max).map(move |some| (whom, some.to_vec()))).collect()
+}
 
 /// How long to keep trying.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -91,6 +101,35 @@ impl Cells {
                 (entry, _) => return Ok(entry),
             }
         }
+    }
+
+    /// The same for many keys, each in its own view.
+    pub async fn first_entries(
+        self: &Arc<Self>,
+        starts: &[(Holding, Key)],
+        patience: Patience,
+    ) -> Result<Vec<Option<(u64, u64)>>, Error> {
+        if let &[(view, start)] = starts {
+            return Ok(vec![self.first_entry(view, start, patience).await?]);
+        }
+        let ask = |(view, places): (Holding, Vec<usize>)| async move {
+            let lookup = Lookup { view, starts: places.iter().map(|&at| starts[at].1).collect(), entries_max: 1 };
+            Ok::<_, Error>((self.look_up(&lookup, patience).await?, view, places))
+        };
+        let calls = calls_for(starts.iter().map(|it| it.0), Lookup::STARTS_MAX);
+        let (mut answers, mut entries) =
+            (stream::iter(calls).map(ask).buffer_unordered(CALLS_AT_ONCE), vec![None; starts.len()]);
+        let mut unfinished = Vec::new();
+        while let Some((pages, view, places)) = answers.try_next().await? {
+            for (page, place) in pages.into_iter().zip(places) {
+                entries[place] = page.changes.iter().find_map(|it| Some((it.key.second, it.new?)));
+                unfinished.extend(page.next.filter(|_| entries[place].is_none()).map(|next| (place, view, next)));
+            }
+        }
+        for (place, view, next) in unfinished {
+            entries[place] = self.first_entry(view, next, patience).await?;
+        }
+        Ok(entries)
     }
 
     /// The answer to `call` from some copy of `view`'s cell, how long that copy took, and its node.

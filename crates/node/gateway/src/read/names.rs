@@ -14,6 +14,7 @@ use roundhouse_rounds::{Named, Side};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
+use super::cells::{CALLS_AT_ONCE, calls_for};
 use super::{Cells, Patience};
 use crate::error::Error;
 use crate::graphs::Graph;
@@ -25,7 +26,6 @@ const NAME_BYTES: usize = 4 * NAME_BYTES_MAX;
 /// Up to so many names, as of a claim or a follower, share a call with others. That has up to the second figure.
 const FEW_NAMES_MAX: usize = 4;
 const POOLED_NAMES_MAX: usize = 64;
-const CALLS_AT_ONCE: usize = 16;
 const HEDGE_AFTER: Duration = Duration::from_millis(25);
 const TURN_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -125,6 +125,34 @@ impl<'a> NamesAt<'a> {
         }
     }
 
+    /// Those of several, in their order.
+    pub async fn numbers(self, end: Side, ids: Vec<&Id>) -> Result<Vec<Option<u64>>, Error> {
+        let (layout, mut numbers) = (self.graph.readable(), Vec::with_capacity(ids.len()));
+        let is_many = ids.len() > 1 && self.batch > layout.entry.created;
+        let Some(named) = Named::of(&*layout.measure).filter(|_| is_many) else {
+            for id in ids {
+                numbers.push(self.number(end, id).await?);
+            }
+            return Ok(numbers);
+        };
+        let (side, ids) = (named.side(end), &ids);
+        let ask = |(cell, places): (CellId, Vec<usize>)| async move {
+            let view = Holding { measure: layout.id, cell, batch: self.batch };
+            let call = FindNames { view, side, texts: places.iter().map(|&at| ids[at].text().into()).collect() };
+            Ok::<_, Error>((self.names.cells.ask(view, None, &call, HEDGE_AFTER, self.patience).await?.0, places))
+        };
+        let calls = calls_for(ids.iter().map(|id| named.home(side, fnv(id.text().as_bytes()))), ReadNames::IDS_MAX);
+        let mut answers = stream::iter(calls).map(ask).buffer_unordered(CALLS_AT_ONCE);
+        numbers.resize(ids.len(), None);
+        while let Some((found, places)) = answers.try_next().await? {
+            if found.len() != places.len() {
+                return Err(Error::unavailable("a node answered only part of a call"));
+            }
+            places.into_iter().zip(found).for_each(|(place, number)| numbers[place] = number);
+        }
+        Ok(numbers)
+    }
+
     /// The id of a vertex of the result.
     pub async fn id(self, end: impl Into<Side>, number: u64) -> Result<Id, Error> {
         Ok(self.ids(end, &[number]).await?.remove(0))
@@ -181,8 +209,6 @@ impl<'a> NamesAt<'a> {
         side: Side,
         numbers: &[u64],
     ) -> Result<Vec<Option<Box<str>>>, Error> {
-        let mut by_home = BTreeMap::<CellId, Vec<usize>>::new();
-        (0..numbers.len()).for_each(|place| by_home.entry(named.home(side, numbers[place])).or_default().push(place));
         let ask = |cell, places: Vec<usize>| async move {
             let view = Holding { measure: layout.id, cell, batch: self.batch };
             let call = ReadNames {
@@ -196,10 +222,7 @@ impl<'a> NamesAt<'a> {
             self.pins.inspect(|pins| _ = pins.servers.lock().insert(cell, node));
             Ok::<_, Error>((places, texts))
         };
-        let mut calls = Vec::new();
-        for (cell, places) in by_home {
-            calls.extend(places.chunks(ReadNames::IDS_MAX).map(|places| (cell, places.to_vec())));
-        }
+        let calls = calls_for(numbers.iter().map(|&number| named.home(side, number)), ReadNames::IDS_MAX);
         let mut answers = stream::iter(calls).map(|(cell, places)| ask(cell, places)).buffer_unordered(CALLS_AT_ONCE);
         let mut ids = vec![None; numbers.len()];
         while let Some((places, texts)) = answers.try_next().await? {

@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use roundhouse_model::{NAME_BYTES_MAX, Update, leading_csv_field};
 use roundhouse_protocol::{FindFormer, GetGraph, Life, Published, Request, Ticket};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Shared;
@@ -52,16 +52,29 @@ const MADE_BYTES_PER_LINE: usize = 256;
 pub(crate) struct WaitingClaims {
     places: Arc<Semaphore>,
     /// A result wakes all of its claims at once, and one that asks a cell takes more memory than one that waits.
-    pub(super) lookups: Semaphore,
+    pub(super) lookups: Lookups,
     /// The same for readers of open edges and unclaimed pairs, who must not hold up the claims.
-    pub(super) place_lookups: Semaphore,
+    pub(super) place_lookups: Lookups,
     place_count: usize,
+}
+
+/// The turns to look vertices up.
+pub(super) struct Lookups(Semaphore, usize);
+
+impl Lookups {
+    /// So many that share their calls take as much memory as one alone.
+    const KEYS_PER_TURN: usize = 32;
+
+    pub async fn turn_for(&self, key_count: usize) -> Option<SemaphorePermit<'_>> {
+        self.0.acquire_many(key_count.div_ceil(Self::KEYS_PER_TURN).min(self.1) as u32).await.ok()
+    }
 }
 
 impl WaitingClaims {
     pub fn within(Limits { claims_max, .. }: Limits) -> Self {
-        let (places, lookups) = (Arc::new(Semaphore::new(claims_max)), Semaphore::new(claims_max.div_ceil(8)));
-        Self { places, lookups, place_lookups: Semaphore::new(claims_max.div_ceil(8)), place_count: claims_max }
+        let (places, turn_count) = (Arc::new(Semaphore::new(claims_max)), claims_max.div_ceil(8));
+        let [lookups, place_lookups] = [turn_count; 2].map(|count| Lookups(Semaphore::new(count), count));
+        Self { places, lookups, place_lookups, place_count: claims_max }
     }
 }
 

@@ -7,24 +7,23 @@ use std::collections::BTreeMap;
 use axum::Json;
 use axum::response::Response;
 use futures::future::try_join;
-use futures::{StreamExt, TryStreamExt, stream};
-use roundhouse_matching::{Reason as Judged, Side, Table};
+use roundhouse_matching::{Reason as Judged, Table};
 use roundhouse_model::Batch;
 use roundhouse_protocol::Receipt;
-use roundhouse_rounds::Key;
+use roundhouse_rounds::{Key, Side};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::asks::{Ask, Asks};
 use super::labelled;
-use super::partners::first_entry;
+use super::partners::first_entries;
 use crate::Gateway;
 use crate::error::Error;
 use crate::graphs::Graph;
 use crate::read::Patience;
 
-/// So many claims of one request are looked up at a time. They share their calls.
-const LOOKED_UP_AT_ONCE: usize = 512;
+/// So many claims of one request are looked up at a time.
+const LOOKED_UP_AT_ONCE: usize = 1024;
 
 /// What became of a claim.
 #[derive(Clone, Copy, Serialize, ToSchema)]
@@ -122,16 +121,21 @@ impl Outcomes {
 
 impl Reading<'_> {
     pub async fn outcomes(self, asks: &Asks) -> Result<Outcomes, Error> {
-        let mut verdicts = Vec::with_capacity(asks.each.len());
-        let lookups = stream::iter(0..asks.each.len()).map(move |place| self.verdict(&asks.each[place]));
-        let mut lookups = lookups.buffered(LOOKED_UP_AT_ONCE);
-        while let Some(verdict) = lookups.try_next().await? {
-            verdicts.push(verdict);
+        let (mut verdicts, mut lefts) = (Vec::with_capacity(asks.each.len()), Vec::with_capacity(asks.each.len()));
+        for start in (0..asks.each.len()).step_by(LOOKED_UP_AT_ONCE) {
+            let some = &asks.each[start..asks.each.len().min(start + LOOKED_UP_AT_ONCE)];
+            let _lookups = self.gateway.claims.lookups.turn_for(some.len()).await;
+            // Boxed, so that it takes no memory while it waits for its turn.
+            let (more, their_lefts) = Box::pin(self.verdicts(some)).await?;
+            verdicts.extend(more);
+            lefts.extend(their_lefts);
         }
         let mut groups = BTreeMap::<_, Vec<usize>>::new();
         for (place, ask) in asks.each.iter().enumerate() {
             ask.group.into_iter().for_each(|group| groups.entry(group).or_default().push(place));
         }
+        // If no member has a reason of its own, one of them has come after another claim on its edge.
+        let mut suspects = vec![None; verdicts.len()];
         for ((_, tag), members) in groups {
             if members.iter().all(|&place| verdicts[place].granted) {
                 continue;
@@ -141,57 +145,51 @@ impl Reading<'_> {
             for place in members {
                 if verdicts[place].granted {
                     verdicts[place] = Verdict { held: true, ..Verdict::of(Some(Reason::Group)) };
-                } else if !is_explained && self.came_second(&asks.each[place], tag).await? {
-                    verdicts[place].reason = Some(Reason::Contended);
+                } else if !is_explained {
+                    suspects[place] = lefts[place].map(|left| [left, tag]);
                 }
             }
+        }
+        for (verdict, refusal) in verdicts.iter_mut().zip(Box::pin(self.refusals(suspects)).await?) {
+            verdict.reason = refusal.map(|_| Reason::Contended).or(verdict.reason);
         }
         Ok(Outcomes { batch: self.batch, verdicts, is_list: asks.is_list })
     }
 
-    /// What has become of one claim, whatever has of the others.
-    async fn verdict(self, Ask { ends: [left, right], owner, is_renewal, group }: &Ask) -> Result<Verdict, Error> {
-        let _lookup = self.gateway.claims.lookups.acquire().await;
-        let has_reason = self.is_first_answer && !is_renewal;
+    /// What has become of each claim, whatever has of the others, and the number of its left vertex.
+    async fn verdicts(self, asks: &[Ask]) -> Result<(Vec<Verdict>, Vec<Option<u64>>), Error> {
         let names = self.gateway.names.at(self.graph, self.batch, Patience::LONG);
-        // Boxed, so that it takes no memory while it waits for its turn.
-        let reason = Box::pin(async {
-            let (Some(left), Some(right)) =
-                try_join(names.number(Side::Left, left), names.number(Side::Right, right)).await?
-            else {
-                return Ok(Some(if has_reason { Reason::NoEdge } else { Reason::NotHeld }));
-            };
-            Ok::<_, Error>(match self.first(Key::first(Table::Claims as u8, left)).await? {
-                Some(held) if held == (right, *owner) => None,
-                _ if !has_reason => Some(Reason::NotHeld),
-                Some(_) => Some(Reason::LeftTaken),
-                None => Some(match self.refusal(left, right).await? {
-                    Some(Judged::NoEdge) => Reason::NoEdge,
-                    Some(Judged::LeftTaken) => Reason::LeftTaken,
-                    Some(Judged::RightFull) => Reason::RightFull,
-                    Some(Judged::Group) if group.is_some() => Reason::Group,
-                    // Then it is of an earlier claim on this edge.
-                    Some(Judged::Contended | Judged::Group) => Reason::Contended,
-                    None => Reason::NotHeld,
-                }),
-            })
-        });
-        reason.await.map(Verdict::of)
+        let numbers = |side: Side| names.numbers(side, asks.iter().map(|ask| &ask.ends[side as usize]).collect());
+        let (lefts, rights) = try_join(numbers(Side::Left), numbers(Side::Right)).await?;
+        let edges = Vec::from_iter(lefts.iter().zip(rights).map(|(&left, right)| Some([left?, right?])));
+        let starts = edges.iter().map(|edge| edge.map(|[left, _]| Key::first(Table::Claims as u8, left))).collect();
+        let claims = first_entries(self.gateway, self.graph, self.batch, starts, Patience::LONG).await?;
+        let has_reason = |ask: &Ask| self.is_first_answer && !ask.is_renewal;
+        let refused = (0..asks.len()).map(|at| edges[at].filter(|_| claims[at].is_none() && has_reason(&asks[at])));
+        let refusals = self.refusals(refused.collect()).await?;
+        let reason = |(at, ask): (usize, &Ask)| match (edges[at], claims[at], refusals[at]) {
+            (Some([_, right]), Some(held), _) if held == (right, ask.owner) => None,
+            _ if !has_reason(ask) => Some(Reason::NotHeld),
+            (None, ..) | (.., Some(Judged::NoEdge)) => Some(Reason::NoEdge),
+            (_, Some(_), _) | (.., Some(Judged::LeftTaken)) => Some(Reason::LeftTaken),
+            (.., Some(Judged::RightFull)) => Some(Reason::RightFull),
+            (.., Some(Judged::Group)) if ask.group.is_some() => Some(Reason::Group),
+            // Then it is of an earlier claim on this edge.
+            (.., Some(Judged::Contended | Judged::Group)) => Some(Reason::Contended),
+            (.., None) => Some(Reason::NotHeld),
+        };
+        Ok((asks.iter().enumerate().map(reason).map(Verdict::of).collect(), lefts))
     }
 
-    /// Whether a member of the group with that `tag` has found another claim on its edge before it.
-    async fn came_second(self, ask: &Ask, tag: u64) -> Result<bool, Error> {
-        let names = self.gateway.names.at(self.graph, self.batch, Patience::LONG);
-        let Some(left) = names.number(Side::Left, &ask.ends[0]).await? else { return Ok(false) };
-        Ok(self.refusal(left, tag).await?.is_some())
-    }
-
-    async fn refusal(self, id: u64, second: u64) -> Result<Option<Judged>, Error> {
-        let found = self.first(Key { table: Table::Refusals as u8, id, second }).await?.filter(|it| it.0 == second);
-        Ok(found.and_then(|(_, code)| Judged::ALL.get(code as usize).copied()))
-    }
-
-    async fn first(self, start: Key) -> Result<Option<(u64, u64)>, Error> {
-        first_entry(self.gateway, self.graph, self.batch, start, Patience::LONG).await
+    /// What the view has under each of these.
+    async fn refusals(self, keys: Vec<Option<[u64; 2]>>) -> Result<Vec<Option<Judged>>, Error> {
+        let starts =
+            keys.iter().map(|key| key.map(|[id, second]| Key { table: Table::Refusals as u8, id, second })).collect();
+        let entries = first_entries(self.gateway, self.graph, self.batch, starts, Patience::LONG).await?;
+        let reason = |(key, entry): (Option<[u64; 2]>, Option<(u64, u64)>)| {
+            let (_, code) = entry.filter(|entry| key.is_some_and(|key| key[1] == entry.0))?;
+            Judged::ALL.get(code as usize).copied()
+        };
+        Ok(keys.into_iter().zip(entries).map(reason).collect())
     }
 }

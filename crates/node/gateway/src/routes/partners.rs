@@ -103,10 +103,28 @@ pub(super) async fn first_entry(
     start: Key,
     patience: Patience,
 ) -> Result<Option<(u64, u64)>, Error> {
-    let layout = graph.readable();
-    let side = if start.table == Table::PairsByRight as u8 { Side::Right } else { Side::Left };
-    let view = Holding { measure: layout.id, cell: layout.matching()?.home(side, start.id), batch };
-    gateway.cells.first_entry(view, start, patience).await
+    gateway.cells.first_entry(home_of(graph.readable(), batch, start)?, start, patience).await
+}
+
+/// The same for many, in their order. Where there is no key, there is no entry.
+pub(super) async fn first_entries(
+    gateway: &Gateway,
+    graph: &Graph,
+    batch: Batch,
+    starts: Vec<Option<Key>>,
+    patience: Patience,
+) -> Result<Vec<Option<(u64, u64)>>, Error> {
+    let (layout, mut asked) = (graph.readable(), Vec::with_capacity(starts.len()));
+    for &start in starts.iter().flatten() {
+        asked.push((home_of(layout, batch, start)?, start));
+    }
+    let mut entries = gateway.cells.first_entries(&asked, patience).await?.into_iter();
+    Ok(starts.iter().map(|start| start.and_then(|_| entries.next()?)).collect())
+}
+
+fn home_of(layout: &Graph, batch: Batch, key: Key) -> Result<Holding, Error> {
+    let side = if key.table == Table::PairsByRight as u8 { Side::Right } else { Side::Left };
+    Ok(Holding { measure: layout.id, cell: layout.matching()?.home(side, key.id), batch })
 }
 
 /// `number` is that of the vertex, if it may have a pair.

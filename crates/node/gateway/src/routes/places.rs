@@ -14,7 +14,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::matching::figures;
-use super::partners::first_entry;
+use super::partners::{first_entries, first_entry};
 use crate::Gateway;
 use crate::error::Error;
 use crate::graphs::Graph;
@@ -75,8 +75,10 @@ impl<'a> Places<'a> {
         if !self.has_claims {
             return Ok(vec![true; lefts.len()]);
         }
-        let lookups = stream::iter(lefts).map(move |left| self.is_unclaimed(left));
-        lookups.buffered(LOOKED_UP_AT_ONCE).try_collect().await
+        let _lookups = self.gateway.claims.place_lookups.turn_for(lefts.len()).await;
+        let starts = lefts.into_iter().map(|left| Some(Key::first(Table::Claims as u8, left))).collect();
+        let claims = first_entries(self.gateway, self.graph, self.batch, starts, Patience::USUAL).await?;
+        Ok(claims.iter().map(Option::is_none).collect())
     }
 
     /// How many of the `degree` edges of a vertex could be claimed, and the first of those with the ids of their other ends.
@@ -214,7 +216,7 @@ impl<'a> Places<'a> {
 
     /// The other end of a vertex's first entry.
     async fn first(self, table: Table, id: u64) -> Result<Option<u64>, Error> {
-        let _lookup = self.gateway.claims.place_lookups.acquire().await;
+        let _lookup = self.gateway.claims.place_lookups.turn_for(1).await;
         let (Self { gateway, graph, batch, .. }, start) = (self, Key::first(table as u8, id));
         // Boxed, so that it takes no memory while it waits for its turn.
         let entry = Box::pin(first_entry(gateway, graph, batch, start, Patience::USUAL));

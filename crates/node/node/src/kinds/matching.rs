@@ -79,3 +79,28 @@ impl Kind for MatchingKind {
         Some(ClaimsTable { table: Table::Claims as u8, count: Summary::decode(summary)?.claimed })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::any::Any;
+
+    use roundhouse_model::Grid;
+    use roundhouse_rounds::Named;
+
+    use super::*;
+
+    #[test]
+    fn a_layout_for_ticks_takes_a_thousand_claims_on_any_grid_however_lean_and_with_any_ids() {
+        let grids =
+            [(1, 1), (1, 3), (2, 2), (7, 7), (15, 15), (31, 32)].map(|(rows, columns)| Grid::new(rows, columns));
+        for (grid, flags) in grids.into_iter().flat_map(|grid| (0..4).map(move |flags| (grid, flags))) {
+            let alone = Layout::alone(Setup { seed: 1, grid, cell_bytes_max: 200 << 20, epsilon_thousandths: 100 });
+            let layout =
+                Layout { working_quota_bytes: 4 << 20, is_lean: flags & 1 > 0, claims_min: TICK_CLAIMS_MIN, ..alone };
+            let definition = Definition { has_text_ids: flags & 2 > 0, ..Definition::new("matching", true) };
+            let measure = MatchingKind { batching: Batching::Stream }.build(&definition, &layout);
+            let matching = (Named::unwrapped(&*measure) as &dyn Any).downcast_ref::<Matching>().unwrap();
+            assert!(matching.claims_per_job_max() >= 1_024, "{layout:?}, {definition:?}");
+        }
+    }
+}
