@@ -43,7 +43,8 @@ The claims are judged as before, and then each group with a failed member gives 
 - **A group is granted exactly if its owners hold all its pairs in the result.** So the gateway needs no table of groups, and a repeat reads the same answer.
   The price is in a repeat after its first answer has expired. That says "granted" for a once refused group whose owner has since won every pair by other requests. Telling those apart would need a record of every refusal that outlasts the results.
 - **Places that a group gives back stay empty in that batch.** Taking doomed groups out first would save a few claims from being `contended`. But a later claim could then take a blameless member's truck, whose true reason would be `right_full` and not `group`.
-- **A refusal is filed under its edge,** which is ambiguous when two groups name one edge. A member that comes second also gets one under its group's tag. Without that, a group could have every member say `group`.
+- **A refusal is filed under its edge,** which is ambiguous when two groups name one edge. A member that comes second also gets one under a tag of its own. Without that, a group could have every member say `group`.
+  At first a group had one tag. The simulation then found a group that named one edge twice, where the first of the two was called `contended` too.
 
 ## Decline
 
@@ -56,7 +57,7 @@ Both need each neighbour's capacity and claims as of one batch. Claims are in th
 
 | option | |
 |---|---|
-| read the live cells | wrong under manual batches, where a large open batch reaches the cells early |
+| read the live cells | wrong whenever they are ahead, as when a large open batch reaches them early |
 | new tables in the views | every block would write to the disk, and an upgrade would have to fill them |
 | **note their changes in the undo log of the edges** | chosen: about 20 bytes a change, and nothing new is saved |
 

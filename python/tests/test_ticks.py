@@ -58,6 +58,8 @@ def test_a_list_is_judged_in_its_order_and_each_group_whole(start: Start, name: 
     # The second group and the single claim come after a member that gives its pair back.
     behind = (5, 45, 7, 1), (6, 9, 7, 1), (7, 47, 8, 2), (5, 45, 8, 2), (7, 47, 9, None)
     assert verdicts(client, name, *behind) == ["group", "no_edge", "group", "contended", "contended"]
+    twice = (5, 45, 7, 1), (6, 9, 7, 1), (7, 47, 8, 2), (7, 47, 8, 2), (5, 45, 8, 2)
+    assert verdicts(client, name, *twice) == ["group", "no_edge", "group", "contended", "contended"]
     held = [(1, 41, 7), (2, 40, 7), (3, 43, 7), (4, 44, 8)]
     assert sorted(client.claims(graph="g")) == [(name(left), name(right), owner) for left, right, owner in held]
 
@@ -227,13 +229,25 @@ def test_a_load_without_a_pair_says_why_as_of_the_batch_that_is_read(start: Star
     time.sleep(0.1)
     first = ["retired", "blocked", "no_edges", "all_claimed", "outbid", None, "outbid"]
     assert reasons(min_batch=client.close_batch()) == first
-    # So many updates reach the cells before their batch is closed.
     apply(("capacity", 41, 5), ("retire_left", 3, 600_000), ("retire_left", 1, 1))
-    client.insert("g", [(name(left), name(left), 1) for left in range(100, 60_000)])
     assert reasons() == first
     assert client.edges("left", name(4), open=True, graph="g").degree == 0
     assert reasons(min_batch=client.close_batch())[2:5] == ["retired", None, None]
     assert b"because it is retired" in cluster.run("matching", "--graph", "g", "--left", name(3), "--explain").stdout
+
+
+def test_a_capacity_of_the_open_batch_opens_no_edge_although_the_cells_have_it(start: Start, name: Name) -> None:
+    client = market(start(4, "--manual-batches"), name)
+    client.apply("g", [("insert", name(4), name(41)), ("capacity", name(41), 0)])
+    client.matching(graph="g", min_batch=client.close_batch())
+    client.set_capacities("g", {name(41): 5})
+    # A cell is sent a page once that is full, whether or not its batch is closed.
+    client.insert("g", [(name(left), name(left)) for left in range(100, 160_000)])
+    eventually("the cells", lambda: client.explain("right", name(41), graph="g").capacity == 5)
+    assert client.explain("left", name(4), graph="g").reason == "all_claimed"
+    assert client.edges("left", name(4), open=True, graph="g").degree == 0
+    assert client.edges("right", name(41), open=True, graph="g").degree == 0
+    assert client.edges("right", name(41), open=True, graph="g", min_batch=client.close_batch()).degree == 1
 
 
 @pytest.mark.parametrize("command", ["backup", "salvage"])

@@ -294,8 +294,8 @@ impl Update {
 
     /// What puts this claim, with its duration, in a group: an [`Op::Group`], and the claim that must follow it.
     ///
-    /// The group began `back` members before this one, counting those of all groups. Its `tag` decides no verdict, and is
-    /// what a refusal that concerns only this group is filed under.
+    /// The group began `back` members before this one, counting those of all groups. The member's `tag` decides no
+    /// verdict, and is what a refusal that concerns it alone is filed under.
     pub const fn in_group(self, back: u32, tag: u64) -> [Self; 2] {
         [Self { weight: back, ..Self::on_vertex(Op::Group, tag) }, Self { weight: self.weight | IS_MEMBER, ..self }]
     }

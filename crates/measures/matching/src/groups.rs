@@ -28,7 +28,7 @@ packed! {
 pub struct Groups {
     /// For each member, the number of its group's first.
     firsts: Vec<u32>,
-    /// That of the last member's group.
+    /// That of the last member.
     tag: u64,
     own: Vec<Member>,
     /// By the numbers of their first members, once they are judged.

@@ -11,6 +11,6 @@ pub enum Table {
     /// From (left, right) to the owner of the claim.
     Claims,
     /// From (left, right) to the [`Reason`](crate::Reason) for which this very batch refused the first claim on that edge.
-    /// If a later one is in a group, there is also an entry from (left, the group's tag).
+    /// If a later one is in a group, there is also an entry from (left, that member's tag).
     Refusals,
 }

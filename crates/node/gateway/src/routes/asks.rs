@@ -68,7 +68,7 @@ pub(super) struct Ask {
     pub ends: [Id; 2],
     pub owner: u64,
     pub is_renewal: bool,
-    /// The place of its group's first claim in the request, and the group's tag.
+    /// The place of its group's first claim in the request, and its own tag.
     pub group: Option<(u32, u64)>,
 }
 
@@ -83,7 +83,6 @@ struct Group {
     /// Its first member's place among the request's claims, and among its members.
     first: [u32; 2],
     count: usize,
-    tag: u64,
 }
 
 impl Asks {
@@ -127,15 +126,15 @@ impl Asks {
                 let written = [claim.left, claim.right];
                 if let Some(Number(number)) = claim.group {
                     let ends = written.iter().map(|id| if has_text_ids { id.text().map(fnv) } else { id.number() });
-                    let tag = ends.flatten().chain([owner, number]).fold(salt, |tag, word| mix(tag ^ word));
-                    let group = groups.entry(number).or_insert(Group { first: [place, member_count], count: 0, tag });
+                    let tag = ends.flatten().chain([owner, place.into()]).fold(salt, |tag, word| mix(tag ^ word));
+                    let group = groups.entry(number).or_insert(Group { first: [place, member_count], count: 0 });
                     group.count += 1;
                     if !is_list || group.count > Update::GROUP_MAX {
                         return Err(format!("a group is 1 to {} claims of one list", Update::GROUP_MAX));
                     }
-                    let [announcement, member] = update.in_group(member_count - group.first[1], group.tag);
+                    let [announcement, member] = update.in_group(member_count - group.first[1], tag);
                     updates.push(announcement);
-                    (update, of_group, member_count) = (member, Some((group.first[0], group.tag)), member_count + 1);
+                    (update, of_group, member_count) = (member, Some((group.first[0], tag)), member_count + 1);
                 }
                 let ends = push_claim(&mut updates, update, &written, has_text_ids)?;
                 Ok::<_, String>(Ask { ends, owner, is_renewal, group: of_group })

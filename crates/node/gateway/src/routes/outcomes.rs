@@ -132,11 +132,11 @@ impl Reading<'_> {
         }
         let mut groups = BTreeMap::<_, Vec<usize>>::new();
         for (place, ask) in asks.each.iter().enumerate() {
-            ask.group.into_iter().for_each(|group| groups.entry(group).or_default().push(place));
+            ask.group.into_iter().for_each(|(first, _)| groups.entry(first).or_default().push(place));
         }
         // If no member has a reason of its own, one of them has come after another claim on its edge.
         let mut suspects = vec![None; verdicts.len()];
-        for ((_, tag), members) in groups {
+        for members in groups.into_values() {
             if members.iter().all(|&place| verdicts[place].granted) {
                 continue;
             }
@@ -146,7 +146,7 @@ impl Reading<'_> {
                 if verdicts[place].granted {
                     verdicts[place] = Verdict { held: true, ..Verdict::of(Some(Reason::Group)) };
                 } else if !is_explained {
-                    suspects[place] = lefts[place].map(|left| [left, tag]);
+                    suspects[place] = lefts[place].zip(asks.each[place].group).map(|(left, (_, tag))| [left, tag]);
                 }
             }
         }
