@@ -28,6 +28,7 @@ from ._results import (
     Status,
 )
 from ._tables import Capacities, Edges, Graph, Updates
+from ._ticks import ClaimOutcomes, ClaimTable, WeightedPairs
 
 __all__ = [
     "At",
@@ -35,6 +36,8 @@ __all__ = [
     "Capacities",
     "Changes",
     "ClaimOutcome",
+    "ClaimOutcomes",
+    "ClaimTable",
     "Claims",
     "Client",
     "Definition",
@@ -61,6 +64,7 @@ __all__ = [
     "Updates",
     "Vertex",
     "VertexEdges",
+    "WeightedPairs",
     "Worth",
     "local",
 ]

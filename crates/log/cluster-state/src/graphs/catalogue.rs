@@ -13,7 +13,7 @@ use roundhouse_protocol::{
     Checkpoint, CreateError, Created, DropError, DropGraph, GraphEntry, GraphInfo, LayoutPlacement, LogIndex, Placing,
     Watch, Watched,
 };
-use roundhouse_rounds::{Definition, IMPORTED_CLAIMS_MAX, Kind, Layout, Method, Outcome};
+use roundhouse_rounds::{Definition, IMPORTED_CLAIMS_MAX, Kind, Layout, Method, Outcome, TICK_CLAIMS_MIN};
 use serde::{Deserialize, Serialize};
 
 use crate::graphs::graph_state::GraphState;
@@ -27,6 +27,8 @@ use crate::{Assignment, Closing, ClusterState, Task};
 const USUAL_CLAIMS_MIN: u32 = 1_024;
 /// On smaller nodes, the exact method would hold few more edges than the other one solves exactly too.
 const EXACT_ROOM_BYTES_MIN: u64 = 24 << 20;
+/// Nodes of this size have the room for [`TICK_CLAIMS_MIN`].
+const TICK_MEMORY_BYTES: u64 = 256 << 20;
 /// Under manual batches, graphs start on the widest grid until there are this many.
 const WIDE_GRAPHS_MAX: usize = 4;
 
@@ -138,12 +140,13 @@ impl ClusterState {
 
     /// The [`Layout::claims_min`] of a new layout. It goes by the size of the nodes, so there is none if their room is capped.
     pub(crate) fn claims_min(&self) -> u32 {
-        let mut workers = self.placement().nodes.iter().filter(|node| node.roles.worker);
+        let workers = self.placement().nodes.iter().filter(|node| node.roles.worker);
         let is_capped = self.placement_state.members.values().any(|member| member.budget.is_capped());
-        match workers.all(|node| node.memory_bytes >= USUAL_MEMORY_BYTES) {
+        match workers.map(|node| node.memory_bytes).min().unwrap_or(USUAL_MEMORY_BYTES) {
             _ if is_capped || !self.has_format_16() => 0,
-            true => USUAL_CLAIMS_MIN,
-            false => IMPORTED_CLAIMS_MAX,
+            TICK_MEMORY_BYTES.. if self.format() >= FormatVersion(17) => TICK_CLAIMS_MIN,
+            USUAL_MEMORY_BYTES.. => USUAL_CLAIMS_MIN,
+            _ => IMPORTED_CLAIMS_MAX,
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use roundhouse_matching::{Batching, Exact, Matching, Summary, Table};
 use roundhouse_plan::Cluster;
-use roundhouse_rounds::{ClaimsTable, Definition, Figures, Kind, Layout, Measure, Method, Setup};
+use roundhouse_rounds::{ClaimsTable, Definition, Figures, Kind, Layout, Measure, Method, Setup, TICK_CLAIMS_MIN};
 
 /// A lean cell has this many times less working memory, and so takes more exchanges to mend a storm.
 const LEAN_DIVISOR: u64 = 4;
@@ -54,13 +54,16 @@ impl Kind for MatchingKind {
 
     fn build(&self, definition: &Definition, layout: &Layout) -> Arc<dyn Measure> {
         let least_bytes = Matching::new(layout.setup).quota_bytes_for_claims(layout.claims_min);
-        let lean_bytes = least_bytes.clamp(layout.working_quota_bytes / LEAN_DIVISOR, layout.working_quota_bytes);
-        let named_claims_min = layout.claims_min.min(roundhouse_rounds::IMPORTED_CLAIMS_MAX);
+        let (quota_bytes, named_claims_min) = match layout.claims_min {
+            TICK_CLAIMS_MIN.. => (layout.working_quota_bytes.max(least_bytes), layout.claims_min),
+            _ => (layout.working_quota_bytes, layout.claims_min.min(roundhouse_rounds::IMPORTED_CLAIMS_MAX)),
+        };
+        let lean_bytes = least_bytes.clamp(quota_bytes / LEAN_DIVISOR, quota_bytes);
         let matching = Matching::new(layout.setup)
             .with_batching(self.batching)
             .with_costs(definition.unmatched_cost, definition.switch_cost.unwrap_or(0))
             .weighted(definition.is_weighted)
-            .working_within(if layout.is_lean { lean_bytes } else { layout.working_quota_bytes });
+            .working_within(if layout.is_lean { lean_bytes } else { quota_bytes });
         let matching = match layout.method {
             Method::Distributed => matching,
             Method::Exact => matching.solved_exactly(Exact { switch_cost: definition.switch_cost, ..Exact::default() }),
@@ -82,5 +85,30 @@ impl Kind for MatchingKind {
 
     fn claims(&self, summary: &[u8]) -> Option<ClaimsTable> {
         Some(ClaimsTable { table: Table::Claims as u8, count: Summary::decode(summary)?.claimed })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::any::Any;
+
+    use roundhouse_model::Grid;
+    use roundhouse_rounds::Named;
+
+    use super::*;
+
+    #[test]
+    fn a_layout_for_ticks_takes_a_thousand_claims_on_any_grid_however_lean_and_with_any_ids() {
+        let grids =
+            [(1, 1), (1, 3), (2, 2), (7, 7), (15, 15), (31, 32)].map(|(rows, columns)| Grid::new(rows, columns));
+        for (grid, flags) in grids.into_iter().flat_map(|grid| (0..4).map(move |flags| (grid, flags))) {
+            let alone = Layout::alone(Setup { seed: 1, grid, cell_bytes_max: 200 << 20, epsilon_thousandths: 100 });
+            let layout =
+                Layout { working_quota_bytes: 4 << 20, is_lean: flags & 1 > 0, claims_min: TICK_CLAIMS_MIN, ..alone };
+            let definition = Definition { has_text_ids: flags & 2 > 0, ..Definition::new("matching", true) };
+            let measure = MatchingKind { batching: Batching::Stream }.build(&definition, &layout);
+            let matching = (Named::unwrapped(&*measure) as &dyn Any).downcast_ref::<Matching>().unwrap();
+            assert!(matching.claims_per_job_max() >= 1_024, "{layout:?}, {definition:?}");
+        }
     }
 }
