@@ -7,7 +7,7 @@ Start with [layout](layout.md), [own-rounds](own-rounds.md), [auction](auction.m
 
 Each entry is a record of its time. Its figures are those of the commit that it names, and [BENCHMARKS.md](../BENCHMARKS.md) has the current ones. Many use [older names](#older-names).
 In a table of options the chosen one is in bold, and one that lost after it was built names the commit that has it. "The starting design" is the plan that was
-written before any code, and P1 to P9 are [the contract's promises](../docs/contract.md#promises).
+written before any code, and P1 to P10 are [the contract's promises](../docs/contract.md#promises).
 
 ## Today's design
 
@@ -27,6 +27,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 |---|---|
 | [auction](auction.md) | a continuous auction in jobs of two exchanges, and what it cost to make it the default |
 | [exact-solver](exact-solver.md) | an exact method for a graph in one cell, and when a graph has it |
+| [prices-that-prove](prices-that-prove.md) | how readers get the prices that prove a bound, though the auction has moved on |
 | [one-method](one-method.md) | making the auction the only method: what failed, and where each old test went |
 | [auction-first-exchange](auction-first-exchange.md) | getting a batch's first repairs into its own result |
 | [auction-claims](auction-claims.md) | judging claims within a job's two exchanges |
@@ -39,6 +40,8 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [claims-at-the-gateway](claims-at-the-gateway.md) † | where a claim's answer comes from, what waiting costs, and claims in backups |
 | [claims-cost](claims-cost.md) | what 2,500 offers a second cost, and the calls that they share |
 | [deadlines](deadlines.md) | a time for each batch, and claims, vertices and edges that run out |
+| [clock-steps](clock-steps.md) | why a step forward of the clocks is held, and for how long |
+| [ticks](ticks.md) | lists and groups of claims, `decline`, open edges, and why a load has no pair |
 
 | betweenness | |
 |---|---|
@@ -57,6 +60,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [log-feed](log-feed.md) † | feeding the relays at 3M updates a second, and from far away |
 | [batches](batches.md) † | when a batch closes, and when a writer is told to wait |
 | [pace](pace.md) | a pause between batches that follows from their jobs |
+| [intake](intake.md) | how much work may wait for a graph's cells, and who goes first |
 | [open-batch](open-batch.md) † | a manual batch takes its 200,000 updates beside large graphs |
 | [many-graphs](many-graphs.md) † | a catalogue in the log, whom a batch waits for, and what an idle graph costs |
 | [carried-updates](carried-updates.md) | cutting the log past the updates that a long job still needs |
@@ -106,6 +110,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [dead-log-node](dead-log-node.md) | standbys, stale reads without a leader, and why four of five log nodes may not start |
 | [forced-recovery](forced-recovery.md) | going on without lost log nodes |
 | [salvage](salvage.md) | a backup from a stopped cluster's folders, and a forced recovery in one entry |
+| [quarantine](quarantine.md) | which files a node may delete, and where the others go |
 | [members-in-a-recovery](members-in-a-recovery.md) | a forced recovery takes its members from the configuration, and why that must still list them |
 | [histories](histories.md) | batch numbers after a restore, and how clients notice another history |
 
@@ -122,6 +127,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [reading-users-files](reading-users-files.md) | reading files and frames as people save them |
 | [connectors](connectors.md) | a position in our own log, a snapshot that survives a crash, and one static program |
 | [kafka-keys](kafka-keys.md) | topics whose key is not the edge |
+| [debezium](debezium.md) | what identifies a row of Debezium's table |
 | [outside-services](outside-services.md) | agreeing with Postgres, Kafka, S3 and Kubernetes |
 | [security](security.md) | keys and tokens within 64 MiB |
 | [backups](backups.md) | a backup is updates, and not files |

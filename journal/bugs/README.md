@@ -34,10 +34,15 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [chart-loses-rejects](chart-loses-rejects.md) | Under the chart, a connector's file of rejects went with its pod |
 | [chart-zones-change](chart-zones-change.md) | A change of the chart's zones gave every pod a new volume |
 | [copy-undoes-an-unseen-commit](copy-undoes-an-unseen-commit.md) | From-postgres brought a deleted edge back when it copied a table again |
+| [debezium-compressed-transaction](debezium-compressed-transaction.md) | A transaction that MySQL had compressed lost changes |
 | [debezium-delete-compacted](debezium-delete-compacted.md) | From-kafka missed a delete of Debezium's that compaction had replaced by its tombstone |
 | [debezium-ends-only-in-the-key](debezium-ends-only-in-the-key.md) | From-kafka set a delete of Debezium's aside, and kept its edge, though the key had both ends |
 | [debezium-key-believed-for-all-time](debezium-key-believed-for-all-time.md) | From-kafka took one delete for proof that the ends were the table's key before and after it. **Fixed in part** |
+| [debezium-many-partitions](debezium-many-partitions.md) | With over 64 partitions, a repeated delete could end a claim |
+| [debezium-placeholder-becomes-a-vertex](debezium-placeholder-becomes-a-vertex.md) | Debezium's placeholder for an unchanged value became a vertex |
 | [debezium-rows-mistaken](debezium-rows-mistaken.md) | From-kafka dropped every row with a `numeric` weight, and mistook some rows for others |
+| [debezium-slot-made-beforehand](debezium-slot-made-beforehand.md) | A slot that was made beforehand stopped a sound feed of Debezium's |
+| [debezium-unwrapped-rows-lose-deletes](debezium-unwrapped-rows-lose-deletes.md) | Unwrapped rows, set up as the manual said, lost deletes and truncations |
 | [debezium-update-compacted](debezium-update-compacted.md) | From-kafka kept an old edge when compaction had discarded Debezium's change to it |
 | [debezium-update-keeps-old-edge](debezium-update-keeps-old-edge.md) | An update of Debezium's without its old row left the old edge in the graph |
 | [exchanged-or-unlogged-rows](exchanged-or-unlogged-rows.md) | From-postgres missed what a table did while it was unlogged, and the weights of a partition that was exchanged |
@@ -46,6 +51,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [former-parent-stops-the-feed](former-parent-stops-the-feed.md) | From-postgres stopped, and said to drop the graph, when a former parent of its table was written. **Fixed in part** |
 | [full-cluster-blocks-deletes](full-cluster-blocks-deletes.md) | Once the cluster was full, a connector was stuck even after its table was emptied |
 | [generated-weight-ignored](generated-weight-ignored.md) | From-postgres gave every edge the weight 1 if the column `weight` was generated |
+| [harmless-kafka-errors](harmless-kafka-errors.md) | A missing right to a consumer group, or one dead broker, stopped both Kafka connectors |
 | [ids-written-in-two-ways](ids-written-in-two-ways.md) | With ids in char(n), deletes were dropped, and the texts 7 and 007 were one edge |
 | [keys-move-to-new-partitions](keys-move-to-new-partitions.md) | After partitions were added to its topic, to-kafka left old pairs in it |
 | [keys-that-passed-for-sound](keys-that-passed-for-sound.md) | From-kafka ended with a wrong graph on topics that its check of keys let through |
@@ -53,6 +59,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [marker-taken-for-a-delete](marker-taken-for-a-delete.md) | From-kafka stopped for good at a transaction's marker, after a long absence |
 | [migration-waits-for-the-connector](migration-waits-for-the-connector.md) | A migration hung for good, with the table locked, if the server had made from-postgres its synchronous standby. **Fixed in part** |
 | [new-partition-taken-for-gone](new-partition-taken-for-gone.md) | From-postgres now and then copied a whole table again after a partition was made and filled in one transaction |
+| [old-certificate-under-tls-1.2](old-certificate-under-tls-1.2.md) | A certificate of version 1 failed under TLS 1.2 |
 | [one-graphs-gap-stops-all](one-graphs-gap-stops-all.md) | From-kafka stopped every graph of a topic for good when one of them met a gap |
 | [overtaken-insert-comes-back](overtaken-insert-comes-back.md) | After a restart on a full cluster, from-kafka brought back an edge that it had deleted |
 | [partition-moves-during-an-audit](partition-moves-during-an-audit.md) | From-postgres could keep a wrong edge, or lack one, if a partition moved a second time during an audit |
@@ -99,6 +106,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [backup-is-silent-about-lost-positions](backup-is-silent-about-lost-positions.md) | A backup of a named batch left out its sources' positions without a word |
 | [backup-lacks-a-new-graph](backup-lacks-a-new-graph.md) | A backup of all graphs lacked one that existed at its batch |
 | [backup-lacks-acknowledged-updates](backup-lacks-acknowledged-updates.md) | A backup that was taken straight after a load lacked most of it, and said that all was well |
+| [backup-replaces-another-after-409](backup-replaces-another-after-409.md) | After S3's 409, one backup replaced another |
 | [bench-last-result-without-a-time](bench-last-result-without-a-time.md) | The benchmark called a right count of claims wrong |
 | [booking-forgets-its-release](booking-forgets-its-release.md) | A `booking` whose block met an outage kept its pair, also after `resume()` |
 | [booking-not-released](booking-not-released.md) | A `booking` block that failed could leave its pair held |
@@ -119,6 +127,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [hubs-do-not-restore](hubs-do-not-restore.md) | A backup with large hubs did not restore into an equal cluster |
 | [interrupt-leaves-the-pool-locked](interrupt-leaves-the-pool-locked.md) | After a Ctrl-C at a rare moment, Python's `resume()` hangs |
 | [last-attempt-hides-the-reason](last-attempt-hides-the-reason.md) | Python's `Unavailable` could name a timeout of milliseconds in place of an unknown issuer |
+| [load-answers-another-question](load-answers-another-question.md) | `load` and Python maximised costs, made streets one-way, and split one name into two. **Fixed in part** |
 | [load-changes-updates](load-changes-updates.md) | `load` dropped the weights of lines of updates, and made claims of releases |
 | [load-of-text-claims-is-too-large](load-of-text-claims-is-too-large.md) | `load --owner` with text ids got 413 on small nodes |
 | [load-swapped-columns](load-swapped-columns.md) | `load` saved carriers as loads from a file headed `right,left` |
@@ -152,6 +161,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [resume-forgets-a-call](resume-forgets-a-call.md) | Python's `resume()` returned as if done, with an insert not sent or a pair not released |
 | [resume-overtaken-by-a-thread](resume-overtaken-by-a-thread.md) | Python's `resume()` returned while another thread was still resuming the write, and a deleted edge stayed |
 | [resume-saves-a-refilled-buffer](resume-saves-a-refilled-buffer.md) | Python's `resume()` saved what the caller's buffer held by then |
+| [salvage-misses-lost-drops](salvage-misses-lost-drops.md) | A salvage did not warn of a run on old copies that had lost only a drop |
 | [salvage-refuses-a-running-expiry](salvage-refuses-a-running-expiry.md) | `salvage` refused sound folders if something was just running out |
 | [slow-backup-never-ends](slow-backup-never-ends.md) | A cluster that was written to gave no backup if the copy took over half a minute |
 | [small-hubs-do-not-restore](small-hubs-do-not-restore.md) | A full cluster's backup did not fit its equal if small hubs met under the new hash |
@@ -160,6 +170,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [stable-names-refused](stable-names-refused.md) | Python refused some names that every process spells alike, and gave others a new id |
 | [two-backups-in-one-folder](two-backups-in-one-folder.md) | Two backups into one folder both succeeded, and it did not restore |
 | [two-columns-of-one-name](two-columns-of-one-name.md) | `load` saved the first of two columns that had the same name |
+| [usual-numbers-are-refused](usual-numbers-are-refused.md) | Matrices and scores of 0 were refused, and other refusals named the wrong cause |
 | [weight-beside-cost](weight-beside-cost.md) | A load's weight was taken for its cost |
 | [weight-taken-for-an-end](weight-taken-for-an-end.md) | `load --weight` took that column for a vertex too |
 | [write-while-pandas-is-imported](write-while-pandas-is-imported.md) | A Python write failed with "module 'pandas' has no attribute 'DataFrame'" |
@@ -180,7 +191,9 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [halted-move-holds-up-a-drain](halted-move-holds-up-a-drain.md) | A drain never ended while a graph on that node had a move that kept failing |
 | [large-worker-refuses-large-inserts](large-worker-refuses-large-inserts.md) | Beside a far larger worker, a graph of betweenness answered large requests with 507 though it was empty |
 | [log-node-that-never-started-stops-restart](log-node-that-never-started-stops-restart.md) | After a `replace` whose new node could not start, the next restart never came up |
+| [lone-vertices-do-not-count](lone-vertices-do-not-count.md) | Vertices without an edge do not count in betweenness. **Open** |
 | [long-job-fills-the-log](long-job-fills-the-log.md) | While a job of betweenness runs for many minutes, other graphs' writes get 429 |
+| [lost-graph-stops-all](lost-graph-stops-all.md) | A graph that has lost its workers fills the log, and stops all others |
 | [mended-graph-waits-for-a-close](mended-graph-waits-for-a-close.md) | Under manual batches, a graph that had halted never published the batches that closed meanwhile |
 | [nearly-full-routes-429](nearly-full-routes-429.md) | Near the end of a load of routes on three nodes, a large insert got 429 for over 90 s |
 | [neighbour-does-not-make-way](neighbour-does-not-make-way.md) | A graph got 507 until another graph on its nodes was given more edges, and moved. **Fixed in part** |
@@ -198,6 +211,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [arrow-offsets](arrow-offsets.md) | A malformed Arrow stream was applied, and held other writes up for ten seconds |
 | [bytes-behind-the-last-request](bytes-behind-the-last-request.md) | A request with a line break too many got a reset in place of its answer |
 | [console-late-release](console-late-release.md) | A late release from the console ended a newer booking |
+| [console-reaches-a-newer-graph](console-reaches-a-newer-graph.md) | A press in the console acted on a newer graph of the same name |
 | [console-wrong-answers](console-wrong-answers.md) | The console booked a carrier that nobody had chosen |
 | [dns-rebinding](dns-rebinding.md) | A web page could read and drop the graphs of a cluster without tokens |
 | [empty-writes-take-reads-turns](empty-writes-take-reads-turns.md) | A flood of requests that only move a source took a gateway past its budget for requests, and held up its reads |
@@ -211,6 +225,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [no-thread-ends-the-node](no-thread-ends-the-node.md) | A machine that was out of threads for a moment lost all its nodes |
 | [open-files](open-files.md) | Idle clients took the log's file descriptors, and writes stopped |
 | [placeholder-host](placeholder-host.md) | A program that wrote `Host: x` got 403 for every request |
+| [producers-name-passes-a-quota](producers-name-passes-a-quota.md) | Without tokens, a producer's name passed a quota |
 | [readable-data](readable-data.md) | Every user of the machine could read the data, and with it the secret seed |
 | [reader-stops-writes](reader-stops-writes.md) | A token for reading one graph could stop all writes |
 | [silent-issuer](silent-issuer.md) | `roundhouse keys` replaced `ca.pem` without a word |
@@ -233,9 +248,11 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [adoption-panics-in-the-ledger](adoption-panics-in-the-ledger.md) | A forced recovery could make every log node panic at every start |
 | [called-off-replacement-is-made](called-off-replacement-is-made.md) | A `replace` that had been called off was made all the same, and two that overlapped undid each other |
 | [checkpoints-given-up-after-a-failed-read](checkpoints-given-up-after-a-failed-read.md) | Sound checkpoints were given up for good after reads had failed |
+| [checkpoints-of-two-histories-meet](checkpoints-of-two-histories-meet.md) | After a run on old copies, cells of two histories met and their nodes crashed. **Fixed in part** |
 | [configuration-goes-back](configuration-goes-back.md) | After a loss of power, the configuration was as before `force-recovery` |
 | [damaged-checkpoint-counts-on](damaged-checkpoint-counts-on.md) | A node that had sent a damaged checkpoint went on counting as its replica |
 | [damaged-checkpoint-displaces-a-sound-one](damaged-checkpoint-displaces-a-sound-one.md) | A forced recovery gave up a sound checkpoint for a later one that was damaged, and so lost the whole graph |
+| [damaged-second-log-is-mended](damaged-second-log-is-mended.md) | A damaged second log was mended from the cluster's, and then overruled it |
 | [drained-worker-returns-to-the-board](drained-worker-returns-to-the-board.md) | After a forced recovery, a worker that had been drained was silent for ever |
 | [emptied-majority-goes-back](emptied-majority-goes-back.md) | With most of the log's disks emptied, the cluster went back, said healthy, and gave old batch numbers other results |
 | [emptied-segment-unnoticed](emptied-segment-unnoticed.md) | An emptied segment of the log went unnoticed for over a minute |
@@ -250,6 +267,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [forced-recovery-reads-go-back](forced-recovery-reads-go-back.md) | After a forced recovery plain reads went backward |
 | [forced-recovery-waits-for-a-node-that-left](forced-recovery-waits-for-a-node-that-left.md) | A forced recovery waited for a node that had been replaced, and `--lost` refused to name it |
 | [foreign-disk-replaces-the-data](foreign-disk-replaces-the-data.md) | One disk from another cluster, or from before a fresh start, replaced everybody's data |
+| [full-disks-look-like-no-quorum](full-disks-look-like-no-quorum.md) | Full disks are reported as a lost quorum |
 | [grown-cluster-recovers-to-one-replica](grown-cluster-recovers-to-one-replica.md) | After a forced recovery from before it grew, a cluster kept one replica for good |
 | [healthy-after-a-pause](healthy-after-a-pause.md) | After a pause of the log's nodes, the cluster said healthy on the word of heartbeats from before it |
 | [healthy-just-after-a-disk-was-emptied](healthy-just-after-a-disk-was-emptied.md) | Emptying one log disk after another, each as soon as the status said `healthy`, stopped the cluster for good |
@@ -257,6 +275,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [hung-sync-stops-publishing](hung-sync-stops-publishing.md) | One node whose syncs hung stopped all publishing |
 | [interrupted-recovery-forgets-a-graph](interrupted-recovery-forgets-a-graph.md) | A forced recovery whose leader changed halfway did not bring back a new graph |
 | [late-workers-lose-a-graph](late-workers-lose-a-graph.md) | A forced recovery lost a whole graph if the workers were started over a minute after the log |
+| [later-writers-push-adopted-records-out](later-writers-push-adopted-records-out.md) | Writers after a forced recovery made it forget a request, and the tickets did not say so |
 | [layout-numbers-run-out](layout-numbers-run-out.md) | After 430 forced recoveries, creating a graph crashed the log's nodes |
 | [log-ends-at-its-cut](log-ends-at-its-cut.md) | After a forced recovery from a log that was damaged just after its cut, a graph never published again |
 | [log-from-before-two-replacements](log-from-before-two-replacements.md) | A log from before most of its nodes were replaced could not be recovered |
@@ -264,6 +283,8 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [lone-node-on-an-old-copy](lone-node-on-an-old-copy.md) | A cluster of one that was put back from an old copy gave one batch two results. **Fixed in part** |
 | [lost-addition-beside-a-replacement](lost-addition-beside-a-replacement.md) | After a forced recovery, the log of a grown cluster stayed at two of its three replicas |
 | [lost-batch-answers-410](lost-batch-answers-410.md) | A batch that a forced recovery had lost answered 410 after a minute, as if it had been published |
+| [lost-workers-delete-the-only-copy](lost-workers-delete-the-only-copy.md) | Workers that returned after a forced recovery deleted a graph's only copy |
+| [models-that-nobody-ran](models-that-nobody-ran.md) | CI ran none of the five large models of the log's recovery |
 | [new-history-on-a-damaged-log](new-history-on-a-damaged-log.md) | After a forced recovery from a log that had lost its beginning, the cluster did not come up again |
 | [old-cut-over-a-running-node](old-cut-over-a-running-node.md) | An old copy written over one running node after another lost everything, while the cluster stayed healthy |
 | [old-log-adopts-a-converted-checkpoint](old-log-adopts-a-converted-checkpoint.md) | A log of 0.1.0 could not go on from checkpoints that were made after the upgrade |
@@ -350,6 +371,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [restart-before-a-replacement-is-redone](restart-before-a-replacement-is-redone.md) | Soon after a forced recovery, a restart waited for a node that had left |
 | [room-back-a-batch-late](room-back-a-batch-late.md) | The room of deletes came back a batch late if the batch also had inserts |
 | [rough-warning-advises-nodes](rough-warning-advises-nodes.md) | The warning of a rough betweenness advised more nodes, where they would not have helped |
+| [small-graphs-crowd-a-large-one](small-graphs-crowd-a-large-one.md) | Beside a few small graphs, three nodes held under 500,000 edges |
 | [too-few-batches-amid-faults](too-few-batches-amid-faults.md) | A test of to-kafka failed on a busy machine, though nothing was wrong |
 | [too-many-positions-to-load](too-many-positions-to-load.md) | A checkpoint with very many long positions could be written, and never loaded |
 | [twins-full-early-after-growing](twins-full-early-after-growing.md) | Three nodes with twins did not hold 500,000 edges if the cluster had begun with another size |
@@ -385,17 +407,20 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [claim-in-another-history](claim-in-another-history.md) | A claim was granted in a history that had gone back |
 | [claim-judged-late](claim-judged-late.md) | A release that was sent after a claim had been saved did not end it |
 | [claims-batch-skipped](claims-batch-skipped.md) | A claim's batch was never published, and it was answered for a later one |
+| [clock-jump-stays](clock-jump-stays.md) | A jump of all clocks for 5 s put batch time ahead for a month. **Fixed in part** |
 | [doubt-on-full-cluster](doubt-on-full-cluster.md) | A write that was in doubt on a full cluster blocked its client for good |
 | [killed-load](killed-load.md) | Loading a file again after a killed load brought a deleted edge back |
 | [killed-program-lands-late](killed-program-lands-late.md) | The last request of a killed `claim` or Python program could land behind what was done after it |
 | [late-drop](late-drop.md) | A drop that had returned later destroyed the next graph of that name |
 | [late-plain-request](late-plain-request.md) | A plain DELETE that had waited at a paused gateway dropped the next graph of that name. **Fixed in part** |
 | [late-write](late-write.md) | After a long pause of a gateway, a claim that had been released was booked again |
+| [load-starves-claims](load-starves-claims.md) | A load that outruns the cells keeps all claims out |
 | [long-position](long-position.md) | A source's position of 4,096 bytes got 431 |
 | [refused-but-applied](refused-but-applied.md) | A write that was reported as refused was applied, and the client then got 409 for every write |
 | [release-behind-a-killed-claim](release-behind-a-killed-claim.md) | `release` said that a pair was free, and it stayed booked for good |
 | [release-by-an-older-client](release-by-an-older-client.md) | A Python client that had been writing for a while released a pair, and it stayed booked |
 | [releases-starve-a-slow-writer](releases-starve-a-slow-writer.md) | A writer on a slow link saved nothing for as long as others were releasing pairs |
+| [renaming-during-an-upgrade](renaming-during-an-upgrade.md) | During an upgrade from 0.2.0, a write for a graph's former name could land in the renamed graph. **Fixed in part** |
 | [repeat-not-remembered](repeat-not-remembered.md) | A producer could be forgotten minutes after its last request |
 | [repeat-refused](repeat-refused.md) | The repeat of an applied write got 400 once the name had another definition |
 | [repeated-claim-without-a-receipt](repeated-claim-without-a-receipt.md) | The repeat of a claim on a dropped graph was answered without `Roundhouse-Receipt` |
@@ -411,6 +436,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [source-fills-manual-batch](source-fills-manual-batch.md) | A source that only moved its position could leave a manual batch no room for its updates |
 | [source-manual-batch](source-manual-batch.md) | A manual batch was full at 32,768 updates when a source moved between them |
 | [source-version-reused](source-version-reused.md) | After a forced recovery, a source's version was given out twice and a record was skipped |
+| [undrop-closes-a-manual-batch](undrop-closes-a-manual-batch.md) | An undrop or a skip published half of a manual batch. **Fixed in part** |
 
 | the sampled matching, which is gone | |
 |---|---|
@@ -481,7 +507,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [graphs-restored-one-by-one-do-not-fit](graphs-restored-one-by-one-do-not-fit.md) | A full cluster's graphs did not fit an equal one if each was restored with `--graph` |
 | [grown-node-forgets-replicas](grown-node-forgets-replicas.md) | One node with `--replicas 2` kept one replica after it had grown |
 | [halted-graph-fills-the-log](halted-graph-fills-the-log.md) | A halted matching stopped all graphs' writes |
-| [held-close-outlives-its-client](held-close-outlives-its-client.md) | A held close takes effect after its client has hung up. **Open** |
+| [held-close-outlives-its-client](held-close-outlives-its-client.md) | A held close took effect after its client had hung up |
 | [huge-quota-ends-the-nodes](huge-quota-ends-the-nodes.md) | A quota of 2^64 − 1 and one offer ended the log's nodes |
 | [identity-put-back-in-old-format](identity-put-back-in-old-format.md) | A removed `identity` file came back with an older format |
 | [idle-tls-clients-cut-downloads-off](idle-tls-clients-cut-downloads-off.md) | Beyond the cap on TLS clients, idle ones cut off downloads and followers |
@@ -593,9 +619,9 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [subscriber-misses-another-history](subscriber-misses-another-history.md) | A subscriber kept a claim that the cluster had lost |
 | [sums-of-rounded-weights](sums-of-rounded-weights.md) | `sum` added up rounded weights |
 | [survives-node-loss-gives-false-comfort](survives-node-loss-gives-false-comfort.md) | `survives_node_loss` was true although one loss stopped everything |
-| [switch-cost-is-undercut](switch-cost-is-undercut.md) | A large graph undoes pairs for far less than its switch cost. **Open** |
+| [switch-cost-is-undercut](switch-cost-is-undercut.md) | The auction undoes pairs for far less than its switch cost. **Open** |
 | [tansu-crashes-the-kafka-library](tansu-crashes-the-kafka-library.md) | An answer of Tansu's crashes the Kafka library (open) |
-| [tenants-share-producers](tenants-share-producers.md) | A token for some graphs can use up another tenant's producer (open). **Open** |
+| [tenants-share-producers](tenants-share-producers.md) | A token for some graphs can use up another tenant's producer. **Fixed in part** |
 | [text-ties-cut-by-hash](text-ties-cut-by-hash.md) | With text ids, ties at rank 10,000 were cut by hash |
 | [tls-clients-cut-each-other-off](tls-clients-cut-each-other-off.md) | With TLS, steady clients cut each other off |
 | [twin-delete-ends-a-claim](twin-delete-ends-a-claim.md) | A twin's delete ended a claim, if an update followed |
