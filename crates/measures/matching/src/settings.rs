@@ -27,11 +27,13 @@ pub struct Exact {
     pub looks_per_job: u64,
     /// How many more.
     pub looks_per_update: u64,
+    /// A graph of up to so many edges is always solved to the end, and has no switch cost but its own.
+    pub small_edges_max: u64,
 }
 
 impl Default for Exact {
     fn default() -> Self {
-        Self { switch_cost: None, looks_per_job: 5_000_000, looks_per_update: 96 }
+        Self { switch_cost: None, looks_per_job: 5_000_000, looks_per_update: 96, small_edges_max: 8192 }
     }
 }
 

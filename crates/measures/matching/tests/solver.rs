@@ -14,7 +14,7 @@ use crate::cases::side_by_side;
 
 const CELL: CellId = CellId(0);
 /// It allows no work beyond what 2+ε needs.
-const STARVED: Exact = Exact { switch_cost: None, looks_per_job: 1, looks_per_update: 0 };
+const STARVED: Exact = Exact { switch_cost: None, looks_per_job: 1, looks_per_update: 0, small_edges_max: 0 };
 
 fn cell(seed: u64, is_weighted: bool, exact: Exact) -> Checked {
     Checked::with_weights(setup(seed, (1, 1), ROOMY), is_weighted).solved_exactly(exact)
@@ -33,7 +33,8 @@ fn any_cell(seed: u64) -> (Checked, impl Fn(&Checked, u64) -> Vec<Update>) {
     let coin = Coin::new(seed);
     let weight_max = [1, 4, 1000, u32::MAX][seed as usize % 4];
     let switch_cost = [None, Some(0), Some(1), Some(weight_max / 8), Some(weight_max)][coin.below(0, 5) as usize];
-    let work = [Exact::default(), STARVED, Exact { looks_per_job: 700, ..STARVED }][coin.below(1, 3) as usize];
+    let work = [Exact { small_edges_max: 0, ..Exact::default() }, STARVED, Exact { looks_per_job: 700, ..STARVED }]
+        [coin.below(1, 3) as usize];
     let vertices = [6, 20, 80, 500][coin.below(2, 4) as usize];
     let bounded = move |it: Update| match it.op {
         Op::Insert => Update { weight: 1 + (it.weight - 1) % weight_max, ..it },
@@ -205,6 +206,17 @@ fn a_great_fleet_that_closes_or_opens_beside_another_costs_work_in_proportion_to
         };
         assert!(run(&updates) || (0..3).any(|_| run(&[])), "{:?}", updates[0]);
     }
+}
+
+#[test]
+fn c8_a_small_graph_is_exact_in_the_batch_that_gives_its_fleet_a_thousand_places() {
+    let (mut grid, coin) = (cell(1, true, Exact { looks_per_job: 1, ..Exact::default() }), Coin::new(9));
+    let edges = |left| {
+        [0, 1 + left % 3000].map(|right| Update::weighted(left, right, 1 + coin.with(right).below(left, 999) as u32))
+    };
+    grid.run(&Vec::from_iter((0..4090).flat_map(edges)));
+    grid.run(&[Update::capacity(0, 1400)]);
+    assert_eq!(grid.summary.weight, grid.optimum);
 }
 
 #[test]

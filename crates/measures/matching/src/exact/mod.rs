@@ -168,6 +168,7 @@ impl<W: Weight> ExactCell<W> {
         Terms {
             switch_cost: exact.switch_cost.map_or(self.chosen_switch_cost.cost(), |cost| i64::from(cost) * UNIT),
             looks_max: match self.measure.batching {
+                Batching::Stream if self.facts.sums().edges.count <= exact.small_edges_max => u64::MAX,
                 Batching::Stream => {
                     (exact.looks_per_job << self.doublings()) + exact.looks_per_update * self.applied.updates
                 }

@@ -10,8 +10,6 @@ use crate::{Batching, Matching};
 
 /// A pair is undone for this many percent of the pairs' mean weight, or of their mean cost. See journal/exact-solver.md.
 const PERCENT: u64 = 3;
-/// A graph of up to so many edges has none.
-const SMALL_EDGES_MAX: u64 = 8192;
 /// A stream is at rest after so many jobs without updates, which are this far apart.
 const QUIET_JOBS: u32 = 8;
 pub const QUIET_PAUSE_MS: u32 = 500;
@@ -30,11 +28,11 @@ impl ChosenSwitchCost {
         self.quiet_jobs = if applied.updates > 0 { 0 } else { self.quiet_jobs.saturating_add(1) };
         let quiet_jobs_max = if measure.batching == Batching::Manual { 1 } else { QUIET_JOBS };
         let total = measure.unmatched_cost.map_or(pairs.weight, |cost| pairs.count * u64::from(cost) - pairs.weight);
-        let wanted =
-            match self.is_live == 0 || facts.edges.count <= SMALL_EDGES_MAX || self.quiet_jobs >= quiet_jobs_max {
-                true => 0,
-                false => (total * (PERCENT * UNIT as u64 / 100) / pairs.count.max(1)) as i64,
-            };
+        let is_small = measure.exact.is_some_and(|exact| facts.edges.count <= exact.small_edges_max);
+        let wanted = match self.is_live == 0 || is_small || self.quiet_jobs >= quiet_jobs_max {
+            true => 0,
+            false => (total * (PERCENT * UNIT as u64 / 100) / pairs.count.max(1)) as i64,
+        };
         if (wanted - self.cost).abs() * 4 > wanted {
             self.cost = wanted;
         }
