@@ -27,7 +27,7 @@
 //!     let (neighbour_count, checkpoint_files_max) = (1, 128);
 //!     Worker::start(Parts {
 //!         host, log, placement, is_at_rest, kinds, round_delay, mail_bytes, neighbour_count, is_crowded, checkpoint_files_max,
-//!         recovery: 0, is_in_step: watch::channel(true).1,
+//!         recovery: 0, is_in_step: tokio::sync::watch::channel(true).1,
 //!     })
 //! });
 //! world.run_for(Duration::from_secs(1));
