@@ -179,7 +179,9 @@ impl Table {
             (self.run_count, change.moment.time_ms, Moment::default())
         });
         if change.kind != Kind::Listed {
-            *latest = max_by_key(*latest, change.moment, |moment| (moment.time_ms, moment.place));
+            let is_later = change.is_binlogged && change.moment.place > latest.place;
+            let time_ms = change.moment.time_ms.max(if is_later { latest.time_ms } else { 0 });
+            *latest = max_by_key(*latest, Moment { time_ms, ..change.moment }, |moment| (moment.time_ms, moment.place));
         }
         let lack = self.horizons.lack(spot.partition, change.moment).filter(|_| change.kind != Kind::Listed);
         let has_millisecond = lack.is_none() && (self.is_whole || *first_ms < change.moment.time_ms);
@@ -302,9 +304,11 @@ impl Table {
         change: &Change,
         insert: Option<&mut NamedUpdate>,
     ) -> Result<bool> {
+        // The snapshot may have a later row under this key.
+        let is_sure = !self.may_be_in_snapshot(change);
         let (rows, removed) = (self.rows.as_mut().expect("it has a key"), &mut self.just_removed[graph]);
         if change.kind == Kind::Deleted {
-            *removed = rows.names(key)?.map(|names| (change.moment, names));
+            *removed = rows.names(key)?.filter(|_| is_sure).map(|names| (change.moment, names));
         }
         let is_missing = |name: &str| decoder.placeholder.is(name.as_bytes());
         let Some(insert) =

@@ -72,6 +72,8 @@ pub struct Change {
     pub keeps_deletes: bool,
     /// If other changes of its row may have the same place, a hash of what it says. That is so in all databases but Postgres.
     pub content: Option<u32>,
+    /// Whether its place is in MySQL's log. That is in the order of the commits, and its times are those at which statements began.
+    pub is_binlogged: bool,
     /// When Debezium made the record, by its own clock.
     pub made_ms: Option<u64>,
     /// A hash of the names of its table, and of its key's columns.
@@ -126,6 +128,7 @@ impl Decoder {
                     added("row"),
                     change.0.iter().filter(|(name, _)| !name.0.starts_with("__ts")).map(|(_, value)| *value),
                 ),
+                is_binlogged: added("pos").is_some(),
                 made_ms: None,
                 table: hash(key_names) as u32,
                 record_key,
@@ -167,6 +170,7 @@ impl Decoder {
                 source("row"),
                 ["op", "before", "after"].into_iter().filter_map(|name| change.raw(name)),
             ),
+            is_binlogged: source("pos").is_some(),
             made_ms: number_in(change.field("ts_ms")),
             table: hash(["schema", "table"].into_iter().filter_map(source).chain(key_names)) as u32,
             record_key,

@@ -13,6 +13,7 @@ const ENDS: &[&str] = &["src", "dst"];
 
 /// Follows changes such as `u 7:1:40:5 7:1:41:5 @9`: the op, the rows as `id:src:dst:weight:note`, and the place in the log.
 /// A value is JSON with `~` for a colon. The place is the time too, unless that follows, as in `@9/1500`.
+/// When Debezium made the record may come last, as in `@9>1600`.
 /// The op `i` is a row of an incremental snapshot, and a `!` marks that of a bad record.
 fn follow(decoder: Decoder, key: &[&str], changes: &str) -> Result<Edges, Doubt> {
     let mut fed = Fed::with(decoder);
@@ -24,13 +25,14 @@ fn follow(decoder: Decoder, key: &[&str], changes: &str) -> Result<Edges, Doubt>
     for (number, change) in (1000..).zip(changes.split(", ")) {
         let number = number.to_string();
         let (change, place) = change.split_once(" @").unwrap_or((change, &number));
+        let (place, made_ms) = place.split_once('>').map_or((place, None), |(place, ms)| (place, Some(ms)));
         let (lsn, time_ms) = place.split_once('/').unwrap_or((place, place));
         let [op, before, after] = Vec::from_iter(change.split(' '))[..] else { panic!("{change}") };
         fed.expects_flaw = op.ends_with('!');
         let source = json!({ "lsn": lsn, "ts_ms": time_ms, "snapshot": (op == "i").then_some("incremental") });
         let (op, named) = (op[..1].replace('i', "r"), row(if after == "-" { before } else { after }));
         let key = Value::from_iter(key.iter().map(|&name| (name, named[name].clone())));
-        let value = json!({ "op": op, "before": row(before), "after": row(after), "source": source });
+        let value = json!({ "op": op, "before": row(before), "after": row(after), "source": source, "ts_ms": made_ms });
         fed.take(&(key.to_string(), value.to_string())).map_or(Ok(()), Err)?;
     }
     Ok(fed.edges)
@@ -166,6 +168,15 @@ fn the_placeholder_for_an_unchanged_end_stands_for_that_end() {
             assert_eq!(found, Ok(follow_texts(flags, "", wanted).unwrap()), "{placeholder} {changes}");
         }
     }
+}
+
+#[test]
+fn a_row_that_takes_another_key_takes_no_end_from_a_later_row_that_the_snapshot_has_under_its_old_one() {
+    let follow = |changes: &str| follow_texts(BY_ID, PLACEHOLDER, changes);
+    let moved = "d 1 - @2, c - 2:1:?:5 @2, c - 1:3:41:6 @3";
+    assert_eq!(follow(&format!("r - 1:3:41:6 @1>9, r - 2:1:40:5 @1>9, {moved}")), follow("c - 1:3:41:6, c - 2:1:40:5"));
+    assert_eq!(follow(&format!("r - 1:3:41:6 @1>9, {moved}, d 2 - @4")), Err(NO_END));
+    assert_eq!(follow("r - 1:1:40:5 @1>9, d 1 - @99000, c - 2:1:?:5 @99000"), follow("c - 2:1:40:5"));
 }
 
 #[test]

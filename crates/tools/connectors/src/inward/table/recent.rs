@@ -4,6 +4,8 @@
 //! mark parts old records from new. But a row is locked until its change commits, so the changes of *one* row are in order.
 //! The exception is an insert, which is logged before it waits for a unique index. So that must also have the earlier commit, or find its row alive.
 //!
+//! MySQL has no such exception. But its times are those at which statements began, so a later change that has waited for the lock may have an earlier one.
+//!
 //! Except in Postgres, several changes of a row may share a place. Nothing orders those, so they are applied as they come, until a later place has followed them.
 //!
 //! Otherwise a row's last change is never taken for a repeat. So forgetting a row never leaves a wrong edge. It could cost a claim, which
@@ -31,6 +33,8 @@ pub struct Run {
 #[derive(Clone, Copy)]
 pub struct Last {
     pub moment: Moment,
+    /// The greatest time of any of its changes.
+    latest_ms: u64,
     /// The [`Change::record_key`] at that moment.
     pub key: u32,
     /// The number of the run of records without a gap that it was in.
@@ -67,6 +71,13 @@ impl Last {
             && change.moment.is_known()
             && !self.may_be_listed
             && self.moment.place == change.moment.place
+    }
+
+    /// Whether it follows `change` in MySQL's log. A new server's may begin at a lesser place, but then has later times.
+    fn is_binlogged_after(&self, change: &Change) -> bool {
+        change.is_binlogged
+            && !self.may_be_listed
+            && change.moment.is_before(Moment { time_ms: self.latest_ms, ..self.moment })
     }
 
     /// What is known after `next`, unless that is a repeat. It is none if it `is_unseen`, and in the millisecond of a delete.
@@ -160,6 +171,7 @@ impl Recent {
         let (content, is_behind) = (change.content.unwrap_or(0), !moment.is_known() || moment.is_before(run.latest));
         let next = Last {
             moment,
+            latest_ms: last.filter(|last| !last.may_be_listed).map_or(0, |last| last.latest_ms).max(moment.time_ms),
             key,
             run: run.number,
             is_alive,
@@ -174,6 +186,9 @@ impl Recent {
             self.newer.insert(row, next);
             return true;
         };
+        if last.is_binlogged_after(change) {
+            return false;
+        }
         // All changes of this place had come before that later one did.
         if last.is_beside(change) && last.run == run.number && !last.is_behind && is_behind {
             return false;

@@ -8,9 +8,14 @@ use super::tests::{BY_ID, Edges, Fed, LACKS, Record, Row, TRUSTED, edges_of, rec
 
 /// A change that is the row `number` of the event at `pos`. MySQL's times are whole seconds.
 fn binlogged(before: Option<Row>, after: Option<Row>, pos: u64, number: usize) -> Record {
+    begun_at(1 + pos / 4, before, after, pos, number)
+}
+
+/// The same, of a statement that began in this `second`.
+fn begun_at(second: u64, before: Option<Row>, after: Option<Row>, pos: u64, number: usize) -> Record {
     let (key, value) = record(before.map_or("c", |_| after.map_or("d", |_| "u")), before, after, 0, 0);
     let mut value: Value = value.parse().unwrap();
-    value["source"] = json!({ "file": "binlog.000002", "pos": pos, "row": number, "ts_ms": 1000 * (1 + pos / 4) });
+    value["source"] = json!({ "file": "binlog.000002", "pos": pos, "row": number, "ts_ms": 1000 * second });
     (key, value.to_string())
 }
 
@@ -43,6 +48,22 @@ fn a_delete_that_comes_twice_at_one_place_is_a_repeat_once_a_later_place_has_com
     }
 }
 
+#[test]
+fn a_repeat_is_known_although_a_statement_that_waited_for_a_lock_has_an_earlier_time() {
+    let (row, changed) = (Some([1, 12, 40, 5]), Some([1, 12, 40, 6]));
+    let late_delete = [(10, None, row), (11, row, changed), (10, changed, None)];
+    let late_insert = [(9, None, row), (11, row, None), (10, None, changed)];
+    for (changes, edges) in [(late_delete, Edges::new()), (late_insert, Edges::from([((12, 40), 6)]))] {
+        for flags in [TRUSTED, BY_ID] {
+            let mut fed = Fed::new(flags);
+            for (pos, (second, before, after)) in (1..).zip(changes).chain((1..).zip(changes)) {
+                assert_eq!(fed.take(&begun_at(second, before, after, pos, 0)), None);
+            }
+            assert_eq!((&fed.edges, fed.ended_claims.len()), (&edges, 1));
+        }
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(8000))]
     /// The feed may stop only while no later place has followed the change in doubt.
@@ -50,6 +71,7 @@ proptest! {
     fn no_change_is_lost_and_no_claim_ends_whatever_is_repeated(
         steps in prop::collection::vec(([1..4_u64, 1..3, 1..3, 1..4], any::<[bool; 3]>(), prop::option::weighted(0.3, 1..12_usize)), 0..40),
         flags in prop::sample::select(vec![TRUSTED, BY_ID]),
+        waits_s in prop_oneof![Just(vec![0; 42]), prop::collection::vec(0..3_u64, 42)],
     ) {
         let (mut fed, mut rows, mut log, mut pos, mut number) = (Fed::new(flags), Vec::<Row>::new(), Vec::new(), 1, 0);
         for (new, [deletes, commits, ends_statement], repeat_count) in steps {
@@ -60,7 +82,7 @@ proptest! {
             let after = Some(new).filter(|_| old.is_none() || !deletes);
             rows.extend(after);
             (pos, number) = (pos + u64::from(commits), if commits || ends_statement { 0 } else { number + 1 });
-            log.push((pos, binlogged(old, after, pos, number)));
+            log.push((pos, begun_at(3 + pos / 4 - waits_s[pos as usize], old, after, pos, number)));
             let sent = [log.last().unwrap()].into_iter().chain(&log[log.len().saturating_sub(repeat_count.unwrap_or(0))..]);
             for (index, (place, each)) in sent.enumerate() {
                 if let Some(doubt) = fed.take(each) {
