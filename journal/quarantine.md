@@ -42,7 +42,7 @@ Nothing is ever removed from the quarantine but by the operator, so it grows by 
 
 ## What is left
 
-- A worker that is no witness still deletes for a cluster that runs on old copies, until that stops. So does a witness that was only cut off, and not restarted.
+- A worker that was only cut off, and not restarted, still deletes for a cluster that runs on old copies, until that stops.
 - Raft still overwrites the end of a log that was not named as lost.
 - The end of a lost log can be salvaged only while its checkpoint exists. If the recovery went on from that one, the next checkpoint replaces it.
 - With timelines, `is_accounted_for` becomes the comparison of two positions, and the placement's `fork` and the note `sorted` can go. The lots stay.

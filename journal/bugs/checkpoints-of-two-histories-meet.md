@@ -16,7 +16,7 @@ A graph without its stable checkpoint no longer goes on from the other side's. I
 | use no file of the other side | a quiet graph's checkpoint may be from before the fork, and only on the nodes that were away |
 | put the requests' fingerprint into every file and into the placement | it misses closes at other places, and files of format 16. [Timelines](../facts-and-timelines.md) do it properly |
 
-**Left.** The other side's file is still taken if it has the very name and every copy of the log's side is lost too. It is also taken from a worker that is no witness, has nothing newer than the log, and is listed for that file.
+**Left.** The other side's file is still taken if it has the very name and every copy of the log's side is lost too. It is also taken from a worker that [has no bookmark from after the fork](namesake-on-a-worker-that-is-no-witness.md), has nothing newer than the log, and is listed for that file.
 A log that is still in format 16 at the recovery cannot tell the workers.
 
 **Test.** `a_recovery_after_a_rollback_uses_no_checkpoint_of_the_other_side_…` and `a_witness_removes_nothing_…` in `sim`, and `after_a_rollback_a_graph_that_lacks_its_checkpoint_…` in `cluster-state`.

@@ -2,6 +2,7 @@
 //!
 //! A log that starts on old copies cannot wait for ever for the witnesses that would stop it. So each witness also keeps a
 //! [`Bookmark`], as a client does, and gives it up only for a newer one from a leader whose history has it.
+//! So does each worker that is to keep a checkpoint. Nothing else would tell its file from one of the same name that the log makes on old copies.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,8 +10,8 @@ use std::time::Duration;
 use roundhouse_cluster_state::{ClusterState, Command};
 use roundhouse_consensus::{Sighting, read_note, write_note};
 use roundhouse_environment::{Host, is_damage};
-use roundhouse_model::NodeId;
-use roundhouse_protocol::{FromLeader, GetKeptBookmark, KeptBookmark, LogClient, RenewBookmark};
+use roundhouse_model::{Batch, NodeId};
+use roundhouse_protocol::{FromLeader, GetKeptBookmark, KeptBookmark, LogClient, Placement, RenewBookmark};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -20,16 +21,20 @@ use crate::log_node::{LogNode, Tenure, ask_again};
 const NOTE: &str = KeptBookmark::FILE;
 const ASK_TIMEOUT: Duration = Duration::from_secs(3);
 const RENEWAL_PAUSE: Duration = Duration::from_secs(1);
+/// A node that is no witness pauses once more for every so many nodes, so that the leader hears about as many in a second at most.
+const RENEWALS_PER_PAUSE: usize = 64;
 /// For how long after a witness has last shown the bookmark of a second log the status warns of that.
 const WARNING_MS: u64 = 10_000;
 
-/// Has this node renew its bookmark when it starts with one, and whenever it is told that the log has come further.
+/// Has this node renew its bookmark when it starts with one, and whenever it is told that the log has come further or
+/// is to keep a newer checkpoint.
 ///
 /// What it returns is true once nothing suggests that the node has seen what the cluster has lost. Until then it must remove no file.
 pub fn keep_bookmark(
     host: Host,
     log: LogClient,
     mut sighting: watch::Receiver<Option<Sighting>>,
+    mut placement: watch::Receiver<Option<Arc<Placement>>>,
 ) -> watch::Receiver<bool> {
     let (asked, (in_step, is_in_step)) = (host.clone(), watch::channel(false));
     host.serve(move |_, GetKeptBookmark| kept_by(asked.clone()));
@@ -39,14 +44,31 @@ pub fn keep_bookmark(
         let _ = host.formats().wait_for(|&format| format >= RenewBookmark::FORMAT).await.is_ok();
         loop {
             let is_witness = sighting.borrow_and_update().is_some();
-            let is_renewed = renew(&host, &log, is_witness, &in_step).await;
-            sleep(RENEWAL_PAUSE).await;
-            if is_renewed && sighting.changed().await.is_err() {
+            let newest = newest_to_keep(&placement.borrow(), host.id());
+            let is_renewed = renew(&host, &log, is_witness || newest > Batch(0), &in_step).await;
+            let node_count =
+                placement.borrow().as_ref().filter(|_| is_renewed && !is_witness).map_or(0, |it| it.nodes.len());
+            sleep(RENEWAL_PAUSE * (1 + node_count / RENEWALS_PER_PAUSE) as u32).await;
+            let is_due = !is_renewed
+                || tokio::select! {
+                    biased;
+                    told = sighting.changed() => told.is_ok(),
+                    told = placement.wait_for(|it| newest_to_keep(it, host.id()) > newest) => told.is_ok(),
+                };
+            if !is_due {
                 return;
             }
         }
     });
     is_in_step
+}
+
+/// The batch of the newest checkpoint that `node` is to make or keep.
+fn newest_to_keep(placement: &Option<Arc<Placement>>, node: NodeId) -> Batch {
+    let parts = placement.iter().flat_map(|placement| placement.measures.values());
+    let own =
+        parts.filter(|part| part.checkpoint_replicas.iter().chain(&part.replica_nodes).any(|it| it.contains(&node)));
+    own.map(|part| part.pending.unwrap_or(part.stable.batch)).max().unwrap_or(Batch(0))
 }
 
 /// The bookmark on this node's disk, if there is one. Nothing if a read fails.
@@ -55,9 +77,9 @@ async fn kept_by(host: Host) -> Option<Option<KeptBookmark>> {
 }
 
 /// Says whether there is nothing left to do.
-async fn renew(host: &Host, log: &LogClient, is_witness: bool, in_step: &watch::Sender<bool>) -> bool {
+async fn renew(host: &Host, log: &LogClient, needs_one: bool, in_step: &watch::Sender<bool>) -> bool {
     let Some(kept) = kept_by(host.clone()).await else { return false };
-    if kept.is_none() && !is_witness {
+    if kept.is_none() && !needs_one {
         in_step.send_replace(true);
         return true;
     }

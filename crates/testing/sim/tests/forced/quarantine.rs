@@ -184,3 +184,36 @@ fn a_witness_removes_nothing_for_a_cluster_that_has_lost_what_it_has_seen() {
     let files = sim.machines.world.disk(NodeId(3)).copy().0;
     assert!(files.keys().any(|name| name.starts_with("0-") && name.contains("-3.")), "{:?}", files.keys());
 }
+
+#[test]
+fn a_recovery_after_a_rollback_uses_no_namesake_from_a_worker_that_is_no_witness() {
+    let mut sim = Simulation::start(&Cluster { manual_batches: true, ..cutting(16) }, 1);
+    sim.hold_batch_open();
+    sim.await_health();
+    sim.run_for(3 * SECOND);
+    let nodes = Vec::from_iter((0..16).map(NodeId));
+    let old_disks = Vec::from_iter(nodes.iter().map(|&node| (node, sim.machines.world.disk(node).copy())));
+    three_batches(&mut sim, 1000, 60);
+    stop_all(&mut sim);
+    let mut has_last =
+        |node| sim.machines.world.disk(node).copy().0.keys().any(|it| it.starts_with("0-") && it.contains("-3."));
+    let away = nodes.into_iter().rfind(|&node| has_last(node)).unwrap();
+    assert!(away.0 > 10);
+    for (node, disk) in old_disks.into_iter().filter(|&(node, _)| node != away) {
+        sim.machines.world.disk(node).restore(&disk);
+        sim.machines.start(node);
+    }
+    sim.run_for(40 * SECOND);
+    sim.change_producer();
+    three_batches(&mut sim, 2000, 50);
+    sim.machines.start(away);
+    sim.run_for(15 * SECOND);
+    assert!(send(&mut sim, Method::GET, "/v1/status", "").1.contains("old copies"));
+
+    sim.machines.force_recovery(&[]);
+    sim.await_health();
+    let (pairs, expected) = (Ask::Read(What::Pairs, When::Newest), Vec::from_iter((2000..2150).map(|id| (id, id))));
+    let pairs = sim.ask(NodeId(0), pairs);
+    assert!(matches!(&pairs, Answer::Result(_, Content::Pairs(pairs)) if *pairs == expected), "{pairs:?}");
+    assert_eq!(nodes_with_quarantine(&mut sim), [away.0]);
+}
