@@ -22,9 +22,9 @@ It tells the leader its time without a held step, and the leader takes the major
 | A step back | It counts at once, and so does its undoing within an hour. The first draft let any step up to the old date pass, and a second jump ended an offer in the simulation. |
 | One slow clock is mended | It then shows the batches' time, and is believed at once. |
 | A machine boots with an old date, and is set seconds later | A node holds nothing in its first five minutes, unless it has shown the batches' time. |
-| A node starts during a jump | It takes the hold over from a node that saw the step, so a rolling restart keeps it. |
+| A node starts during a jump | It takes the hold over from a node that saw the step, so a rolling restart keeps it. [As a leader, it waits for that node](bugs/restarted-majority-follows-a-jump.md). |
 | All log nodes start during a jump | It counts as downtime. That is also how an operator has a true correction followed at once. |
-| Batch time is ahead | From format 17 it stands still while no graph has a deadline. A day's error then lasts a day and not 32, which is the least for a time that never falls. |
+| Batch time is ahead | From format 17 it stands still while no graph has a deadline, [once the setback has lasted its hold](bugs/undone-setback-ends-offers.md). A day's error then lasts 25 hours and not 32 days. |
 
 ## What lost
 

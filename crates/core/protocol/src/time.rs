@@ -54,6 +54,16 @@ pub struct HeldStep {
     pub is_in_line: bool,
 }
 
+impl HeldStep {
+    /// The longest hold.
+    pub const HOLD_MS_MAX: u64 = 3_600_000;
+
+    /// How long a step of `size_ms` may be a mistake: as long as it is large, within bounds. The harm of believing a false one grows with its size.
+    pub fn hold_ms(size_ms: u64) -> u64 {
+        size_ms.clamp(30_000, Self::HOLD_MS_MAX)
+    }
+}
+
 /// Asks the leader for the time of a batch. It closes the open one first if that has updates, unless batches are manual.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetBatchTime(pub Batch);

@@ -9,9 +9,6 @@ use roundhouse_protocol::{ClockReading, HeldStep};
 
 /// Clocks that differ by no more agree, and a step of no more is followed at once.
 pub(crate) const AGREEMENT_MS: u64 = 500;
-/// A step is held for as long as it is large, within these bounds. The harm of believing a false one grows with its size.
-const HOLD_MS_MIN: u64 = 30_000;
-const HOLD_MS_MAX: u64 = 3_600_000;
 /// How late a node may notice a step. It looks when a leader asks, so an election puts that off.
 const NOTICE_MS: i64 = 10_000;
 /// A machine may boot with any date, until its time service has set it. That may take this long.
@@ -47,7 +44,7 @@ pub(crate) struct Calendar {
     /// The uptime from which steps are held. That is sooner if the calendar has shown the batches' time.
     holds_from_ms: i64,
     /// Whether the time that it goes by was the batches' when they were last compared.
-    is_in_line: bool,
+    pub is_in_line: bool,
 }
 
 fn agree(one_ms: i64, other_ms: i64) -> bool {
@@ -63,14 +60,14 @@ impl Calendar {
     /// The time to go by. A step back counts at once, but is remembered for a while, so that its undoing is not held.
     pub fn read(&mut self, now: Look) -> ClockReading {
         let (shown_ms, step_ms) = (now.origin_ms(), now.origin_ms() - self.origin_ms);
-        self.left.take_if(|&mut (_, left_ms)| left_ms + HOLD_MS_MAX as i64 <= now.uptime_ms);
+        self.left.take_if(|&mut (_, left_ms)| left_ms + HeldStep::HOLD_MS_MAX as i64 <= now.uptime_ms);
         if step_ms < -(AGREEMENT_MS as i64) {
             self.left.get_or_insert((self.origin_ms, now.uptime_ms));
         }
         let is_undoing = self.left.take_if(|left| agree(left.0, shown_ms)).is_some();
         let since_ms = self.step.take().filter(|step| agree(step.0, shown_ms)).map_or(now.uptime_ms, |step| step.1);
         let (size_ms, age_ms) = (step_ms.max(0) as u64, (now.uptime_ms - since_ms) as u64);
-        let left_ms = size_ms.clamp(HOLD_MS_MIN, HOLD_MS_MAX).saturating_sub(age_ms);
+        let left_ms = HeldStep::hold_ms(size_ms).saturating_sub(age_ms);
         self.started_ms.take_if(|_| left_ms == 0);
         if size_ms <= AGREEMENT_MS || left_ms == 0 || is_undoing || now.uptime_ms < self.holds_from_ms {
             self.origin_ms = shown_ms;

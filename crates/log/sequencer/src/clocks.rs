@@ -95,8 +95,9 @@ impl LogNode {
         times_ms.sort_unstable();
         let is_agreed = times_ms.windows(majority).any(|near| near[majority - 1] - near[0] <= AGREEMENT_MS);
         // After downtime, a slow clock among the first to answer would give a batch a time from before it.
+        // Nodes that have just started may agree on a step which only a later answer shows to be held.
         let is_settled = times_ms.len() == voter_count
-            || is_agreed
+            || (is_agreed && self.calendar.lock().is_in_line)
             || self.readings.borrow().since.is_some_and(|since| since.elapsed() >= READINGS_WAIT);
         Some((times_ms[times_ms.len().checked_sub(majority)?], is_agreed)).filter(|_| is_settled)
     }

@@ -135,6 +135,43 @@ fn a_jump_is_held_although_each_node_restarts_in_turn_within_it() {
 }
 
 #[test]
+fn a_jump_is_held_although_most_nodes_restart_together_within_it_and_the_other_is_far_away() {
+    for far in (0..3).map(NodeId) {
+        let (mut sim, _) = healthy();
+        sim.machines.world.set_distance(far, 100);
+        sim.run_for(Duration::from_secs(2));
+        set_all_clocks(&mut sim, 3, DAY_MS);
+        for _ in 0..12 {
+            sim.run_for(Duration::from_secs(2));
+            (0..3).map(NodeId).filter(|&node| node != far).for_each(|node| sim.machines.world.cut_power(node));
+            sim.machines.start_all();
+            let true_ms = |sim: &Simulation| World::EPOCH_MS + sim.machines.world.now().as_millis() as u64;
+            let began_ms = true_ms(&sim);
+            sim.save(vec![Update::insert(2, 2)]);
+            sim.await_health();
+            sim.run_for(Duration::from_secs(5));
+            let time_ms = sim.summary_through(0).time_ms;
+            assert!((began_ms..true_ms(&sim)).contains(&time_ms), "{time_ms} is not soon after {began_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_setback_of_all_calendars_that_is_undone_within_its_hold_ends_no_offer_that_was_made_meanwhile() {
+    for (error_ms, seconds) in [(-DAY_MS, 20), (-25_000, 12)] {
+        let (mut sim, _) = healthy();
+        ahead_ms_after(&mut sim, 1);
+        set_all_clocks(&mut sim, 3, error_ms);
+        ahead_ms_after(&mut sim, 1);
+        sim.run_for(Duration::from_secs(seconds));
+        let since = offer(&mut sim, 15_000);
+        set_all_clocks(&mut sim, 3, 0);
+        let lasted_ms = ends_after_ms(&mut sim, since);
+        assert!((14_000..15_400).contains(&lasted_ms), "{lasted_ms} ms after a setback of {error_ms} ms");
+    }
+}
+
+#[test]
 fn a_step_of_all_calendars_that_lasts_is_followed() {
     let (mut sim, _) = healthy();
     sim.run_for(Duration::from_secs(1));
@@ -159,6 +196,10 @@ fn the_status_names_a_log_node_whose_calendar_is_out() {
 fn a_time_that_is_ahead_stands_still_until_the_calendars_reach_it_if_nothing_is_to_run_out() {
     let mut sim = put_ahead(40_000);
     assert!(status(&mut sim).warnings.concat().contains("batch time is"));
+    // For its hold, the setback may be a mistake.
+    for seconds in [0, 38] {
+        assert!((38_000..40_500).contains(&ahead_ms_after(&mut sim, seconds)));
+    }
     assert!((15_000..20_000).contains(&ahead_ms_after(&mut sim, 20)));
     assert!(ahead_ms_after(&mut sim, 20).abs() < 500);
     assert_eq!(status(&mut sim).warnings, [""; 0]);

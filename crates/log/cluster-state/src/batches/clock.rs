@@ -3,12 +3,13 @@
 //! It is the calendar time of the entry that ends the batch, as a majority of the log's nodes had it. It must never fall, though
 //! their clocks may be set back. It then stays ahead of them, and runs at 31/32 of their pace until they have caught up. So a
 //! duration is never stretched by more than that, and downtime counts either way. While nothing is to run out it stands still instead,
-//! which is the quickest way back.
+//! which is the quickest way back. But it first waits out the setback's hold: if that is undone, the time leaps over all that it has stood
+//! still for, and so ends the offers that were made meanwhile.
 
 use std::collections::VecDeque;
 
 use roundhouse_model::{Batch, FormatVersion, Since};
-use roundhouse_protocol::{BatchTime, LogIndex};
+use roundhouse_protocol::{BatchTime, HeldStep, LogIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::batches::results::READABLE_MS;
@@ -39,6 +40,9 @@ pub(crate) struct Clock {
     pub noted_end: Option<(Batch, LogIndex)>,
     #[serde(with = "Since::<17>")]
     pub(super) setback: Setback,
+    /// When the holds of all setbacks have ended, by the cluster state's own clock.
+    #[serde(with = "Since::<17>")]
+    rests_from_ms: u64,
 }
 
 /// The time at one entry, and what its stamp said. All are 0 until some stamp has had a calendar time.
@@ -79,6 +83,15 @@ impl Reading {
 }
 
 impl Clock {
+    /// From when on the time may stand still, after an entry with these readings.
+    fn rests_from_ms(&self, at_ms: u64, wall_ms: u64) -> u64 {
+        if wall_ms + JITTER_MS >= self.latest.wall_ms {
+            return self.rests_from_ms;
+        }
+        let setback_ms = self.latest.wall_ms + at_ms.saturating_sub(self.latest.at_ms) - wall_ms;
+        self.rests_from_ms.max(at_ms + HeldStep::hold_ms(setback_ms))
+    }
+
     /// The time of the open batch, if that were fixed now.
     pub fn open_ms(&self) -> u64 {
         self.open_ms.unwrap_or(self.latest.time_ms)
@@ -117,6 +130,7 @@ impl ClusterState {
         }
         if let Some(wall_ms) = stamp.wall_ms.filter(|_| self.format() >= FormatVersion(17)) {
             self.clock.setback.note(self.now_ms, wall_ms);
+            self.clock.rests_from_ms = self.clock.rests_from_ms(self.now_ms, wall_ms);
         }
         let is_first = self.clock.latest.time_ms == 0;
         self.clock.latest = self.reading_at(self.now_ms, stamp.wall_ms);
@@ -140,7 +154,7 @@ impl ClusterState {
     fn reading_at(&self, at_ms: u64, wall_ms: Option<u64>) -> Reading {
         let (latest, next) = (self.clock.latest, self.clock.latest.next(at_ms, wall_ms));
         let rests = self.format() >= RESTS_WHILE_AHEAD
-            && wall_ms.is_some_and(|wall_ms| self.is_ahead_of(wall_ms))
+            && wall_ms.is_some_and(|it| self.is_ahead_of(it) && self.clock.rests_from_ms(at_ms, it) <= at_ms)
             && !self.has_running_deadlines();
         Reading { time_ms: if rests { latest.time_ms } else { next.time_ms }, ..next }
     }
