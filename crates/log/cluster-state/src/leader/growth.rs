@@ -225,7 +225,7 @@ impl<'a> Layouts<'a> {
     /// The changes of layout to try once the cluster [is settled](Survey::is_settled), each graph's best first.
     pub fn prospects(mut self, refused: Option<Refused>) -> Vec<Prospect> {
         if let Some(Refused { measure, is_by_quota: true, .. }) = refused {
-            return Vec::from_iter(self.merge_for_quota(measure));
+            return Vec::from_iter(self.merge_for_quota(measure).or_else(|| self.yielding_in_place(measure)));
         }
         self.is_for_restore = refused.is_some_and(|it| it.is_restore);
         self.keeps_spare_room &= !self.is_for_restore;

@@ -47,7 +47,10 @@ impl Layouts<'_> {
             && !cluster_state.may_fill_again();
         let graph = &is_due.then(|| self.subject(id))?.filter(|graph| !graph.is_exact())?;
         let shape = self.rehashed(graph, self.plan.exact_shape());
-        let allowance_bytes = self.share_bytes(graph, shape, RETURNING_FULLNESS_PERCENT_MAX);
+        let quota_bytes = cluster_state.cell_quota_bytes(id, shape.1).unwrap_or(u64::MAX);
+        let allowance_bytes = self
+            .share_bytes(graph, shape, RETURNING_FULLNESS_PERCENT_MAX)
+            .min(quota_bytes / 100 * RETURNING_FULLNESS_PERCENT_MAX);
         let is_possible = cluster_state.best_method(&self.plan, &**graph.kind) == Method::Exact;
         (is_possible && self.edge_count(graph) <= RETURNING_EDGES_MAX)
             .then(|| self.prospect(graph, Reason::Light, shape, allowance_bytes))
@@ -66,6 +69,13 @@ impl Layouts<'_> {
         let own = self.subject(measure).filter(Subject::is_exact);
         let own = own.map(|graph| self.prospect(&graph, reason, self.shape(&graph, Grid::new(1, 1)), u64::MAX));
         own.into_iter().chain(if is_by_quota { Vec::new() } else { self.yielding_for(measure) }).collect()
+    }
+
+    /// The other method on one cell for the graph `id`, if that is exact. It keeps to its quota.
+    pub(super) fn yielding_in_place(&self, id: LayoutId) -> Option<Prospect> {
+        let graph = self.survey.cluster_state.is_graph(id).then(|| self.subject(id))?.filter(Subject::is_exact)?;
+        let shape = self.shape(&graph, Grid::new(1, 1));
+        Some(self.prospect(&graph, Reason::AtQuota, shape, shape.0.setup.cell_bytes_max))
     }
 
     /// The other method on one cell for the exact graphs beside `full`, the largest first.

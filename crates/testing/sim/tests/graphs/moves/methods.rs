@@ -134,3 +134,28 @@ fn a_graph_leaves_the_exact_method_at_once_although_a_node_has_just_died() {
     story.set_lone_edges(10..100_000, 5);
     assert!(story.method() == Method::Distributed && story.sim.machines.world.now() < began + 15 * SECOND);
 }
+
+#[test]
+fn a_quota_holds_as_many_edges_as_without_the_exact_method() {
+    let count = |spread_from_bytes| {
+        let mut story = Story::new(&Cluster { spread_from_bytes, ..Cluster::of_size(3) }, 1, "matching");
+        assert_eq!(story.insist(Verb::PUT, "graphs/g/quota?max_bytes=8000000", "").0, 200);
+        let request = |step: u64| Vec::from_iter((1000 * step..1000 * (step + 1)).map(|id| ((id, id), 5)));
+        (0..).take_while(|&step| story.write(&request(step))).count()
+    };
+    let (from_exact, from_distributed) = (count(None), count(Some(8 * MIB)));
+    assert!(from_exact + 1 >= from_distributed, "{from_exact} requests of {from_distributed}");
+}
+
+#[test]
+fn a_graph_returns_to_the_exact_method_only_if_that_leaves_most_of_its_quota() {
+    let mut story = story(3, 64 * MIB);
+    story.set_lone_edges(0..90_000, 5);
+    story.await_method(Method::Distributed);
+    assert_eq!(story.insist(Verb::PUT, "graphs/g/quota?max_bytes=8000000", "").0, 200);
+    story.set_lone_edges(6000..90_000, 0);
+    story.sim.run_for(30 * SECOND);
+    assert_eq!(story.method(), Method::Distributed);
+    story.set_lone_edges(1000..6000, 0);
+    story.await_method(Method::Exact);
+}
