@@ -8,6 +8,7 @@ use roundhouse_cluster_state::leader::{Refused, Shift, Survey};
 use roundhouse_cluster_state::{ClusterState, NewGraph, Obstacle};
 use roundhouse_model::LayoutId;
 use roundhouse_protocol::{FromLeader, Request};
+use roundhouse_rounds::Method;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
@@ -32,12 +33,17 @@ pub(crate) async fn makes_room_for_undrop(log_node: &LogNode, measure: LayoutId)
     repack(log_node, measure, u64::MAX, move |survey| survey.shifts_for_undrop(measure)).await
 }
 
-/// The same for a graph that a restore wants on certain nodes. Unused graphs give up their cells first.
+/// The same for a new graph. For one that a restore wants on certain nodes, unused graphs give up their cells first.
+/// For any other, only exact graphs give up their method.
 pub(crate) async fn makes_room_for_placing(log_node: &LogNode, new: &NewGraph) -> FromLeader<bool> {
     let (measure, new) = (log_node.read(|cluster_state| cluster_state.placement().next_measure), new.clone());
-    Ok(new.placing.is_some()
-        && (growth::makes_room(log_node, Refused::of_placing(measure)).await?
-            || repack(log_node, measure, u64::MAX, move |survey| survey.shifts_for_placing(&new)).await?))
+    if new.placing.is_none() {
+        let has_exact =
+            log_node.read(|it| it.placement().measures.values().any(|it| it.graph.layout.method == Method::Exact));
+        return Ok(has_exact && growth::makes_room(log_node, Refused::of_creation(measure)).await?);
+    }
+    Ok(growth::makes_room(log_node, Refused::of_placing(measure)).await?
+        || repack(log_node, measure, u64::MAX, move |survey| survey.shifts_for_placing(&new)).await?)
 }
 
 /// The same for the spare room, if that has been lost. It takes its turns under a number that no graph has.

@@ -70,6 +70,11 @@ impl Refused {
     pub fn of_placing(measure: LayoutId) -> Self {
         Self { measure, is_restore: true, is_by_quota: false }
     }
+
+    /// The same for any other client.
+    pub fn of_creation(measure: LayoutId) -> Self {
+        Self { measure, is_restore: false, is_by_quota: false }
+    }
 }
 
 impl From<&Request> for Refused {
@@ -227,12 +232,20 @@ impl<'a> Layouts<'a> {
         if let Some(Refused { measure, is_by_quota: true, .. }) = refused {
             return Vec::from_iter(self.merge_for_quota(measure).or_else(|| self.yielding_in_place(measure)));
         }
+        if let Some(Refused { measure, is_restore: false, .. }) = refused
+            && measure == self.survey.cluster_state.placement().next_measure
+        {
+            return self.yielding_for(measure);
+        }
         self.is_for_restore = refused.is_some_and(|it| it.is_restore);
         self.keeps_spare_room &= !self.is_for_restore;
         let full = refused.map(|it| it.measure).filter(|&id| self.survey.cluster_state.has(id));
         self.full = full;
         let subjects = self.survey.cluster_state.graphs().filter_map(|id| self.subject(id));
-        let due = subjects.filter_map(|graph| Some(self.worthwhile(&graph, self.reason(&graph, full)?)));
+        let due = subjects.filter_map(|graph| {
+            let reason = self.reason(&graph, full)?;
+            Some(self.staying_small(&graph, reason).into_iter().chain(self.worthwhile(&graph, reason)))
+        });
         let last_resorts = refused.into_iter().flat_map(|it| match it.is_restore {
             true => self.shrinking_the_unused_for(it.measure).into_iter().chain(self.afresh(it.measure)).collect(),
             false => {

@@ -6,6 +6,7 @@
 use roundhouse_model::{Batch, Grid, LayoutId};
 use roundhouse_rounds::Method;
 
+use super::trials::Trial;
 use super::{Layouts, Prospect, Reason, Refused, Subject};
 use crate::memory::needs::Depth;
 
@@ -78,13 +79,28 @@ impl Layouts<'_> {
         Some(self.prospect(&graph, Reason::AtQuota, shape, shape.0.setup.cell_bytes_max))
     }
 
-    /// The other method on one cell for the exact graphs beside `full`, the largest first.
+    /// The same for an exact graph that leaves for room, and would not be large with the other method. More cells would only take more.
+    pub(super) fn staying_small(&self, graph: &Subject, reason: Reason) -> Option<Prospect> {
+        let is_for_room =
+            reason == Reason::Full || (reason == Reason::Large && !self.survey.roll.demands.is_swamping(graph.id));
+        (graph.is_exact() && is_for_room && !self.survey.cluster_state.is_manual).then(|| {
+            // A small cell's working memory is at most as much again.
+            self.prospect(graph, reason, self.shape(graph, Grid::new(1, 1)), 2 * self.large_bytes(graph))
+        })
+    }
+
+    /// The other method on one cell for the exact graphs beside `full`, the largest first. That may be a graph that is yet to be created.
+    ///
+    /// If the nodes are short of room, several may have to yield before `full` gains anything. It is then enough that it loses nothing.
     pub(super) fn yielding_for(&self, full: LayoutId) -> Vec<Prospect> {
         let cluster_state = self.survey.cluster_state;
+        let quarter_bytes = self.plan.exact_shape().0.setup.cell_bytes_max / 4;
+        let is_short = cluster_state.is_graph(full) && !Trial::of(cluster_state).admits(full, quarter_bytes);
+        let reason = if is_short { Reason::ShrinksFor(full) } else { Reason::HuddlesFor(full) };
         let others = cluster_state.graphs().filter(|&id| id != full).filter_map(|id| self.subject(id));
         let mut prospects = Vec::from_iter(others.filter(Subject::is_exact).map(|graph| {
             let bytes = cluster_state.layout_state(graph.id).needs.settled_bytes() / 100 * YIELDED_PERCENT_MAX;
-            self.prospect(&graph, Reason::HuddlesFor(full), self.shape(&graph, Grid::new(1, 1)), bytes)
+            self.prospect(&graph, reason, self.shape(&graph, Grid::new(1, 1)), bytes)
         }));
         prospects.retain(|it| it.allowance_bytes > it.kind.build(&it.definition, &it.layout).empty().cell_bytes);
         prospects.sort_by_key(|it| std::cmp::Reverse(it.allowance_bytes));

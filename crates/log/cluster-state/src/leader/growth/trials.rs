@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use roundhouse_model::{LayoutId, NodeId};
 use roundhouse_protocol::Placing;
+use roundhouse_rounds::Method;
 
 use super::{Candidate, HEADROOM_PARTS, Reason};
 use crate::leader::Survey;
@@ -48,7 +49,7 @@ impl<'a> Trial<'a> {
     }
 
     /// Whether inserts could make the cells of `id` so much larger.
-    fn admits(&self, id: LayoutId, more_bytes: u64) -> bool {
+    pub fn admits(&self, id: LayoutId, more_bytes: u64) -> bool {
         let grown = self.reservations.clone().with(id, self.reservations.of(id) + more_bytes);
         self.cluster_state.shortage(&self.members, &grown, |measure| measure == id) == 0
     }
@@ -119,6 +120,7 @@ impl Survey<'_> {
         let headroom_bytes = |trial: &Trial, id| {
             trial.headroom_bytes(id, cluster_state.placement().measures[&id].graph.layout.setup.cell_bytes_max)
         };
+        let was_exact = cluster_state.placement().measures[&from].graph.layout.method == Method::Exact;
         // What all cells of the graph itself could add, after the move and before it.
         let own_headrooms = || {
             let (old, new) = (cluster_state.placement().measures[&from].graph.layout, candidate.migration_plan.layout);
@@ -134,8 +136,10 @@ impl Survey<'_> {
                 Reason::Light => spares_the_dropped(),
                 Reason::Full if candidate.is_refused => {
                     let [new_bytes, old_bytes] = own_headrooms();
-                    new_bytes > old_bytes
+                    // The same memory holds more with any other method.
+                    new_bytes > old_bytes || (was_exact && new_bytes == old_bytes)
                 }
+                Reason::HuddlesFor(new) if new == cluster_state.placement().next_measure => true,
                 Reason::ShrinksFor(full) | Reason::HuddlesFor(full) => {
                     let is_large = candidate.reason == Reason::HuddlesFor(full);
                     let [new_bytes, old_bytes] = own_headrooms();

@@ -159,3 +159,34 @@ fn a_graph_returns_to_the_exact_method_only_if_that_leaves_most_of_its_quota() {
     story.set_lone_edges(1000..6000, 0);
     story.await_method(Method::Exact);
 }
+
+#[test]
+fn a_full_graph_leaves_the_exact_method_without_waiting_for_a_dead_node() {
+    side_by_side([1, 2], |node| {
+        let mut story = story(3, 64 * MIB);
+        story.set_lone_edges(0..1000, 5);
+        story.sim.machines.world.kill(NodeId(node));
+        let killed = story.sim.machines.world.now();
+        story.set_lone_edges(1000..90_000, 5);
+        let taken = story.sim.machines.world.now() - killed;
+        assert!(taken < 30 * SECOND, "it took {taken:?} without node {node}");
+    });
+}
+
+#[test]
+fn a_cluster_holds_about_as_many_middling_graphs_as_without_the_exact_method() {
+    side_by_side([1, 3], |node_count| {
+        let count = |spread_from_bytes| {
+            let mut story = Story::new(&Cluster { spread_from_bytes, ..Cluster::of_size(node_count) }, 1, "matching");
+            let is_taken = |&step: &u64| {
+                let (graph, first) = (format!("graphs/g{}", step / 10), 2000 * (step % 10));
+                let body = String::from_iter((first..first + 2000).map(|id| format!("insert,{id},{id}\n")));
+                story.insist(Verb::PUT, &graph, r#"{"measure": "matching"}"#).0 != 507
+                    && story.insist(Verb::POST, &format!("{graph}/updates"), &body).0 == 200
+            };
+            (0..).take_while(is_taken).count()
+        };
+        let (from_exact, from_distributed) = (count(None), count(Some(8 * MIB)));
+        assert!(10 * from_exact >= 9 * from_distributed, "{from_exact} of {from_distributed} on {node_count} nodes");
+    });
+}
