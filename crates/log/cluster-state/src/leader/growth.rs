@@ -14,6 +14,7 @@
 
 mod methods;
 mod narrowing;
+mod settling;
 mod splits;
 mod trials;
 
@@ -47,12 +48,6 @@ const REHASHED_PERCENT_MAX: u64 = 99;
 const LEAN_PERCENT_MAX: u64 = 95;
 /// A graph is *nearly full* if it could not grow by one part in so many.
 const HEADROOM_PARTS: u64 = 8;
-/// Every worker must have been up for this long. Workers are added in groups, and each may change the best grid.
-const STEADY_MS: u64 = 1_500;
-/// A worker that has been up since the cluster was this young need not wait. It is a founder, and no others follow it.
-const FOUNDING_MS: u64 = 1_000;
-/// A worker that has been silent for this long is no longer waited for.
-const ABSENT_MS: u64 = 60_000;
 
 /// A graph that has just had an insert refused as full.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +64,11 @@ impl Refused {
     /// The graph that a restore could not create, and that would have got the layout `measure`.
     pub fn of_placing(measure: LayoutId) -> Self {
         Self { measure, is_restore: true, is_by_quota: false }
+    }
+
+    /// The same for any other client.
+    pub fn of_creation(measure: LayoutId) -> Self {
+        Self { measure, is_restore: false, is_by_quota: false }
     }
 }
 
@@ -225,14 +225,22 @@ impl<'a> Layouts<'a> {
     /// The changes of layout to try once the cluster [is settled](Survey::is_settled), each graph's best first.
     pub fn prospects(mut self, refused: Option<Refused>) -> Vec<Prospect> {
         if let Some(Refused { measure, is_by_quota: true, .. }) = refused {
-            return Vec::from_iter(self.merge_for_quota(measure));
+            return Vec::from_iter(self.merge_for_quota(measure).or_else(|| self.yielding_in_place(measure)));
+        }
+        if let Some(Refused { measure, is_restore: false, .. }) = refused
+            && measure == self.survey.cluster_state.placement().next_measure
+        {
+            return self.yielding_for(measure);
         }
         self.is_for_restore = refused.is_some_and(|it| it.is_restore);
         self.keeps_spare_room &= !self.is_for_restore;
         let full = refused.map(|it| it.measure).filter(|&id| self.survey.cluster_state.has(id));
         self.full = full;
         let subjects = self.survey.cluster_state.graphs().filter_map(|id| self.subject(id));
-        let due = subjects.filter_map(|graph| Some(self.worthwhile(&graph, self.reason(&graph, full)?)));
+        let due = subjects.filter_map(|graph| {
+            let reason = self.reason(&graph, full)?;
+            Some(self.staying_small(&graph, reason).into_iter().chain(self.worthwhile(&graph, reason)))
+        });
         let last_resorts = refused.into_iter().flat_map(|it| match it.is_restore {
             true => self.shrinking_the_unused_for(it.measure).into_iter().chain(self.afresh(it.measure)).collect(),
             false => {
@@ -759,34 +767,5 @@ impl Survey<'_> {
             migration_plans.push(migration_plan);
         }
         Some(migration_plans)
-    }
-
-    /// Whether every cell of `measure` is on a node that is up, and so could be asked.
-    pub fn has_live_cells(&self, measure: LayoutId) -> bool {
-        let replica_nodes = self.cluster_state.placement().measures.get(&measure).map(|part| &part.replica_nodes);
-        replica_nodes.is_some_and(|cells| cells.iter().all(|nodes| nodes.iter().any(|&node| self.is_live(node))))
-    }
-
-    /// Whether no graph is moving or being repacked, and every worker has long been either up or down.
-    pub fn is_settled(&self) -> bool {
-        let is_settled = |(&node, member): (&NodeId, &Member)| match self.roll.heard(node) {
-            Some(heard) if self.is_live(node) => {
-                (heard.steady_since_ms + STEADY_MS <= self.now_ms || heard.steady_since_ms < FOUNDING_MS)
-                    && !self.cluster_state.once_wound_down(member).is_releasing_much()
-            }
-            _ => self.roll.silence_ms(node, self.now_ms) >= ABSENT_MS,
-        };
-        let mut workers = self
-            .cluster_state
-            .placement_state
-            .members
-            .iter()
-            .filter(|&(&node, _)| self.cluster_state.placement_state.is_worker(node));
-        self.is_still() && workers.all(is_settled)
-    }
-
-    /// Whether no graph is moving or being repacked.
-    pub fn is_still(&self) -> bool {
-        !self.cluster_state.is_moving() && self.roll.repacking.next().is_none()
     }
 }
