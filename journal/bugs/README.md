@@ -9,6 +9,8 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [auction-leaves-a-heavy-load-out](auction-leaves-a-heavy-load-out.md) | A load could bid in vain for ever, or never bid again |
 | [auction-price-wraps](auction-price-wraps.md) | The auction's bound was below the optimum |
 | [costs-rest-with-savings-unpublished](costs-rest-with-savings-unpublished.md) | A city rested up to 14% above its least cost |
+| [exact-graph-fills-its-quota](exact-graph-fills-its-quota.md) | An exact graph filled its quota with a tenth of the edges |
+| [exact-graphs-fill-the-cluster](exact-graphs-fill-the-cluster.md) | Exact graphs filled a cluster with half as many edges |
 | [import-unreported-after-stale-board](import-unreported-after-stale-board.md) | A graph that moved while the log had no leader never published again |
 | [invalid-matching-published](invalid-matching-published.md) | Nothing stopped an invalid matching from being published. **Fixed but for the last step** |
 | [matching-bound-wraps](matching-bound-wraps.md) | Beyond billions of edges of the greatest weight, `upper_bound` could have been below the optimum |
@@ -38,6 +40,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [debezium-delete-compacted](debezium-delete-compacted.md) | From-kafka missed a delete of Debezium's that compaction had replaced by its tombstone |
 | [debezium-ends-only-in-the-key](debezium-ends-only-in-the-key.md) | From-kafka set a delete of Debezium's aside, and kept its edge, though the key had both ends |
 | [debezium-key-believed-for-all-time](debezium-key-believed-for-all-time.md) | From-kafka took one delete for proof that the ends were the table's key before and after it. **Fixed in part** |
+| [mysql-times-run-backwards](mysql-times-run-backwards.md) | A repeat from MySQL kept a deleted edge, if a statement had waited for a lock |
 | [debezium-many-partitions](debezium-many-partitions.md) | With over 64 partitions, a repeated delete could end a claim |
 | [debezium-placeholder-becomes-a-vertex](debezium-placeholder-becomes-a-vertex.md) | Debezium's placeholder for an unchanged value became a vertex |
 | [debezium-rows-mistaken](debezium-rows-mistaken.md) | From-kafka dropped every row with a `numeric` weight, and mistook some rows for others |

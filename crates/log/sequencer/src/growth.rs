@@ -140,7 +140,9 @@ async fn look(log_node: &LogNode) -> FromLeader<()> {
     if !is_settled {
         let due = log_node.lead(|cluster_state, tenure| {
             let survey = Survey::new(cluster_state, &tenure.roll, tenure.now_ms());
-            let all = refused.iter().flat_map(|&it| layouts(log_node, cluster_state, &survey).changes_of_method(it));
+            // Under manual batches, a fault must not decide which grid a graph gets.
+            let ids = refused.iter().map(|it| it.measure).filter(|_| !log_node.plan.cluster().manual_batches);
+            let all = ids.filter_map(|id| layouts(log_node, cluster_state, &survey).yielding_in_place(id));
             let is_open =
                 |it: &Prospect| tenure.growth.setbacks.of(it, tenure.now_ms()).is_none_or(|it| it == Hindrance::NotYet);
             Vec::from_iter(all.filter(|it| survey.is_still() && is_open(it)))

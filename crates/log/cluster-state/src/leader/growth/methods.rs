@@ -7,7 +7,7 @@ use roundhouse_model::{Batch, Grid, LayoutId};
 use roundhouse_rounds::Method;
 
 use super::trials::Trial;
-use super::{Layouts, Prospect, Reason, Refused, Subject};
+use super::{Layouts, Prospect, Reason, Subject};
 use crate::memory::needs::Depth;
 
 /// A larger cell would take too long to be taken over, and to repair a storm.
@@ -57,23 +57,10 @@ impl Layouts<'_> {
             .then(|| self.prospect(graph, Reason::Light, shape, allowance_bytes))
     }
 
-    /// The changes of method that give a graph room. They leave each graph on one cell, so they need not wait for nodes that come and go.
-    ///
-    /// Under manual batches they do, as a fault must not change which grid a graph gets.
-    pub fn changes_of_method(mut self, Refused { measure, is_by_quota, .. }: Refused) -> Vec<Prospect> {
-        let cluster_state = self.survey.cluster_state;
-        if cluster_state.is_manual || !cluster_state.is_graph(measure) {
-            return Vec::new();
-        }
-        self.full = Some(measure);
-        let reason = if is_by_quota { Reason::AtQuota } else { Reason::Full };
-        let own = self.subject(measure).filter(Subject::is_exact);
-        let own = own.map(|graph| self.prospect(&graph, reason, self.shape(&graph, Grid::new(1, 1)), u64::MAX));
-        own.into_iter().chain(if is_by_quota { Vec::new() } else { self.yielding_for(measure) }).collect()
-    }
-
     /// The other method on one cell for the graph `id`, if that is exact. It keeps to its quota.
-    pub(super) fn yielding_in_place(&self, id: LayoutId) -> Option<Prospect> {
+    ///
+    /// No grid is chosen by that, so it need not wait for nodes that come and go.
+    pub fn yielding_in_place(&self, id: LayoutId) -> Option<Prospect> {
         let graph = self.survey.cluster_state.is_graph(id).then(|| self.subject(id))?.filter(Subject::is_exact)?;
         let shape = self.shape(&graph, Grid::new(1, 1));
         Some(self.prospect(&graph, Reason::AtQuota, shape, shape.0.setup.cell_bytes_max))
