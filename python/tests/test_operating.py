@@ -104,3 +104,11 @@ def test_plan_fails_for_a_cluster_of_half_the_size_that_it_advises() -> None:
     assert advised["survives_node_loss"] and advised["fullness"] <= 0.8
     halved = subprocess.run([*words, "--nodes", str(advised["nodes"] // 2)], capture_output=True)
     assert halved.returncode == 1 and b"does not fit" in halved.stderr
+
+
+def test_plan_shows_a_second_replica_on_a_few_large_nodes_while_it_has_room() -> None:
+    def replicas(*flags: str) -> int:
+        words = [str(PROGRAM), "plan", "--nodes=3", "--memory=1GiB", "--vertices=1M", "--json", *flags]
+        return int(json.loads(subprocess.check_output(words))["clusters"][0]["replicas"])
+
+    assert [replicas("--edges=10M"), replicas("--edges=10M", "--replicas=1"), replicas("--edges=70M")] == [2, 1, 1]

@@ -53,7 +53,8 @@ pub struct Cluster {
     /// by how long jobs take.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub batch_pause_ms: Option<u64>,
-    /// On how many nodes each cell of a matching runs, from 1 to 3. Unset, it is 2 from eight nodes up.
+    /// On how many nodes each cell of a matching runs, from 1 to 3. Unset, it is 2 from eight nodes up, and from
+    /// three large ones while they have the room.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub replicas: Option<usize>,
     /// On how many nodes each checkpoint is, from 3 to 5. Unset, it is 3, or 4 with 3 replicas or 200 nodes.
@@ -61,8 +62,8 @@ pub struct Cluster {
     pub checkpoint_replicas: Option<usize>,
     /// Another way to ask for 2 `replicas`, or for 1.
     // With replicas a failed worker left gaps of 0.3 to 1.4 s between results, and without them 1.9 to 3.3 s (128 nodes). They are
-    // off below eight nodes, as the same nodes then hold half as many cells, for a third more CPU. Turn them on in a small
-    // cluster that has the room, and must not go 2 s without a result. See journal/twins.md.
+    // off on under eight small nodes, as those then hold half as many cells, for a third more CPU. Turn them on in such a
+    // cluster that has the room, and must not go 2 s without a result. See journal/twins.md and journal/second-replica.md.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub twins: Option<bool>,
     /// Whether inserts must leave room for the work of any one node. Unset, they must, unless batches are manual.

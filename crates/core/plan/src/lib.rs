@@ -21,9 +21,11 @@ mod migration_plan;
 mod plan;
 mod policy;
 mod seating;
+mod second_replica;
 mod shape;
 mod zones;
 
 pub use cluster::{Cluster, NodeConfig, Pending, PlanError};
 pub use plan::{BETWEENNESS, MATCHING, Plan, REPLICAS};
 pub use policy::Policy;
+pub use second_replica::{GAINING_PERCENT_MAX, SecondReplica};

@@ -265,6 +265,7 @@ impl ClusterState {
                 self.forget_strays();
                 moves.iter().for_each(|&step| self.make_move(step));
             }
+            Command::SetReplicas(measures, copies, moves) => self.set_replicas(measures, *copies, moves),
             Command::KeepSpareRoom(is_kept) => self.keeps_spare_room = *is_kept,
             Command::Carry(carrier) => answer = if self.carry(carrier) { Answer::Noted } else { Answer::Declined },
             Command::Limit(limits) => self.limits = *limits,

@@ -122,6 +122,8 @@ pub enum Command {
     SetQuotaWithTicket(String, Option<u64>, u64),
     /// Notes that this node has seen requests saved which the log lacks. Nothing is served from then until a forced recovery.
     NoteRollback(NodeId),
+    /// Gives these layouts so many replicas, and makes the moves that start new ones. From format 17.
+    SetReplicas(Vec<LayoutId>, usize, Vec<Move>),
 }
 
 /// What goes with the end of a batch.

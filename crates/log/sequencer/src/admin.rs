@@ -226,7 +226,7 @@ fn is_drain_stuck(log_node: &LogNode, node: NodeId) -> FromLeader<bool> {
             survey.is_drain_stuck(node) && survey.is_settled()
         })
     };
-    Ok(is_stuck()? && !growth::may_make_way(log_node)? && is_stuck()?)
+    Ok(is_stuck()? && !growth::sheds_replicas(log_node, None)? && !growth::may_make_way(log_node)? && is_stuck()?)
 }
 
 /// Makes `node` a full worker again, and tells the operator why. Waiting for room could take for ever.

@@ -16,8 +16,8 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::log_node::{LogNode, Tenure, ask_again};
-use crate::repacking;
 use crate::sources::read_confirmed;
+use crate::{growth, repacking};
 
 const WATCH_WAIT_MAX: Duration = Duration::from_secs(30);
 /// How long a new graph waits for room, which a job or a drop may be about to give back.
@@ -64,6 +64,7 @@ async fn create(
         }
     })?;
     let Some((layout, policy)) = shape else { return Ok(Err(CreateError::Room)) };
+    let placing = log_node.read(|state| placing.map(|it| state.for_first_replicas(&log_node.plan, policy, it)));
     let empty = kind.build(&definition, &layout).empty();
     let new = NewGraph { name, definition, layout, policy, empty, ticket, placing };
     let is_room_due =
@@ -73,10 +74,14 @@ async fn create(
     loop {
         match try_create(&log_node, &turn, &new, max_bytes).await? {
             Err(CreateError::Room) if Instant::now() < deadline => {
-                Box::pin(repacking::makes_room_for_placing(&log_node, &new)).await?;
+                if !growth::sheds_replicas(&log_node, None)? {
+                    Box::pin(repacking::makes_room_for_placing(&log_node, &new)).await?;
+                }
                 sleep(ROOM_PAUSE).await;
             }
-            Err(CreateError::Room) if log_node.lead(may_get_room)? => return Err(NotServed::Unsure),
+            Err(CreateError::Room) if log_node.lead(may_get_room)? || growth::sheds_replicas(&log_node, None)? => {
+                return Err(NotServed::Unsure);
+            }
             Err(CreateError::Room) if Box::pin(repacking::makes_room_for_placing(&log_node, &new)).await? => {
                 return Err(NotServed::Unsure);
             }

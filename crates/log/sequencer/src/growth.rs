@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use roundhouse_cluster_state::leader::{Hindrance, Layouts, Prospect, Reason, Refused, Survey};
 use roundhouse_cluster_state::{Answer, ClusterState, Command, MigrationPlan, Resized};
-use roundhouse_model::mix;
+use roundhouse_model::{LayoutId, mix};
 use roundhouse_protocol::{AdminError, FromLeader, NodeEntry, PlacementNews, Progress};
 use tokio::time::{Instant, timeout};
 
@@ -47,9 +47,20 @@ pub(crate) fn heed_floods(log_node: &LogNode) {
     }
 }
 
+/// Has second replicas make way for something that lacks room, on the nodes or in one graph's `quota`. Says whether any will.
+pub(crate) fn sheds_replicas(log_node: &LogNode, quota: Option<LayoutId>) -> FromLeader<bool> {
+    log_node.lead(|cluster_state, tenure| {
+        let now_ms = tenure.now_ms();
+        tenure.roll.asks_replicas_for_room(cluster_state, &log_node.plan, quota, now_ms)
+    })
+}
+
 /// Whether a graph that has no room for an insert may be about to get more.
 pub(crate) async fn makes_room(log_node: &LogNode, refused: Refused) -> FromLeader<bool> {
     let measure = refused.measure;
+    if sheds_replicas(log_node, refused.is_by_quota.then_some(measure))? {
+        return Ok(true);
+    }
     // A neighbour's move is a reason for 429 only while nothing hinders it. A busy neighbour may never be counted, and
     // this graph would then never get its 507.
     let is_hopeful = |prospect: &Prospect, hindrance| match hindrance {
@@ -174,6 +185,9 @@ async fn try_each(log_node: &LogNode, prospects: impl Iterator<Item = Prospect>)
 /// Gives `nodes` the memory that their entries name if it can, or has graphs moved for that. It is asked until it has.
 pub(crate) async fn resize(log_node: &LogNode, nodes: &[NodeEntry]) -> FromLeader<Result<Progress, AdminError>> {
     let resized = resized(log_node, nodes);
+    if !log_node.read(|cluster_state| cluster_state.can_resize(&resized)) && sheds_replicas(log_node, None)? {
+        return Ok(Ok(Progress::Moving(1)));
+    }
     let (can_resize, is_refused) = log_node.lead(|cluster_state, tenure| {
         let asked_ms = tenure.now_ms();
         let earlier = tenure.growth.resizing.take().filter(|it| it.nodes == nodes);

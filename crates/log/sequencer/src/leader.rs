@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use roundhouse_cluster_state::leader::{Pace, Survey, Turn};
 use roundhouse_cluster_state::{Answer, ClusterState, Command, Limits};
-use roundhouse_plan::Cluster;
+use roundhouse_plan::Plan;
 use roundhouse_protocol::{Bulletin, FromLeader, GetPlacement, Heartbeats, HoldLog, Holders, MayStop, PlacementNews};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -118,7 +118,6 @@ async fn close_batches(log_node: Arc<LogNode>) {
 }
 
 async fn do_chores(log_node: Arc<LogNode>) {
-    let cluster = log_node.plan.cluster();
     let (mut upkept_ms, mut learned, mut status) = (0, (0, false), log_node.status.clone());
     let mut has_dropped_files = false;
     loop {
@@ -137,7 +136,7 @@ async fn do_chores(log_node: Arc<LogNode>) {
         log_node.note_time();
         log_node.begin_generation().await;
         if let Ok(Some(command)) =
-            log_node.lead(|cluster_state, tenure| next_chore(cluster_state, tenure, cluster, &mut upkept_ms))
+            log_node.lead(|cluster_state, tenure| next_chore(cluster_state, tenure, &log_node.plan, &mut upkept_ms))
         {
             // Many graphs make more checkpoints than there are looks, and the log is cut only once all are stable.
             let may_be_one_of_many =
@@ -169,6 +168,7 @@ async fn carry_out(log_node: &LogNode, command: Command) -> bool {
                 concerned.extend(moves.iter().flat_map(|&step| survey.first_to_tell(step)));
             });
         }
+        Command::SetReplicas(measures, replicas, _) => tracing::info!(?measures, replicas, "changing graphs' replicas"),
         Command::SaveExport(measure, moves) => tracing::info!(%measure, ?moves, "a move goes on by way of the disks"),
         Command::Purge(measure) => {
             let graph = log_node
@@ -195,13 +195,8 @@ async fn carry_out(log_node: &LogNode, command: Command) -> bool {
     true
 }
 
-fn next_chore(
-    cluster_state: &ClusterState,
-    tenure: &mut Tenure,
-    cluster: &Cluster,
-    upkept_ms: &mut u64,
-) -> Option<Command> {
-    let now_ms = tenure.now_ms();
+fn next_chore(cluster_state: &ClusterState, tenure: &mut Tenure, plan: &Plan, upkept_ms: &mut u64) -> Option<Command> {
+    let (now_ms, cluster) = (tenure.now_ms(), plan.cluster());
     let survey = Survey::new(cluster_state, &tenure.roll, now_ms);
     let place = |moves: Vec<_>| (!moves.is_empty()).then_some(Command::Place(moves));
     let urgent = place(survey.rescues())
@@ -217,5 +212,6 @@ fn next_chore(
     tenure.roll.review_stragglers(cluster_state, now_ms);
     tenure.roll.review_demands(cluster_state, now_ms);
     tenure.roll.review_repacking(cluster_state, now_ms);
-    place(Survey::new(cluster_state, &tenure.roll, now_ms).upkeep())
+    let replicas = tenure.roll.review_replicas(cluster_state, plan, now_ms);
+    replicas.or_else(|| place(Survey::new(cluster_state, &tenure.roll, now_ms).upkeep()))
 }

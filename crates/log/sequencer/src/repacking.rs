@@ -29,7 +29,8 @@ pub(crate) async fn makes_room(log_node: &LogNode, request: &Request) -> FromLea
 
 /// The same for the dropped graph `measure`.
 pub(crate) async fn makes_room_for_undrop(log_node: &LogNode, measure: LayoutId) -> FromLeader<bool> {
-    repack(log_node, measure, u64::MAX, move |survey| survey.shifts_for_undrop(measure)).await
+    Ok(growth::sheds_replicas(log_node, None)?
+        || repack(log_node, measure, u64::MAX, move |survey| survey.shifts_for_undrop(measure)).await?)
 }
 
 /// The same for a graph that a restore wants on certain nodes. Unused graphs give up their cells first.

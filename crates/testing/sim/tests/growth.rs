@@ -637,7 +637,8 @@ fn copies_that_replay_with_no_fault_say_why() {
 /// How many cells of `compat` each of three nodes with four cores comes to run, if every piece of work takes up to `slowness_ms`.
 fn cells_on_each(memory_bytes: u64, slowness_ms: u64) -> [usize; 3] {
     let (cores, spread_from_bytes) = (NonZero::new(4), Some(1 << 10));
-    let mut sim = Simulation::start(&Cluster { memory_bytes, cores, spread_from_bytes, ..Cluster::of_size(3) }, 1);
+    let cluster = Cluster { memory_bytes, cores, spread_from_bytes, replicas: Some(1), ..Cluster::of_size(3) };
+    let mut sim = Simulation::start(&cluster, 1);
     sim.await_health();
     (0..3).for_each(|node| sim.machines.world.set_slowness(NodeId(node), slowness_ms));
     for step in 0..40 {

@@ -8,7 +8,7 @@ use roundhouse_bench::parse_count;
 use roundhouse_cluster_state::{ClusterState, Limits};
 use roundhouse_model::{Grid, RecordsBuilder, Update, mix};
 use roundhouse_plan::budget::MIB;
-use roundhouse_plan::{Cluster, Plan, Policy, REPLICAS};
+use roundhouse_plan::{Cluster, GAINING_PERCENT_MAX, Plan, Policy, REPLICAS, SecondReplica};
 use roundhouse_rounds::{Definition, Layout, Measure, Outcome};
 use serde::Serialize;
 
@@ -53,7 +53,7 @@ pub struct Sizing {
     /// Says how full so many nodes would be, and fails if the graph would not fit [default: the fewest that are enough].
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=i64::from(NODES_MAX)))]
     nodes: Option<u32>,
-    /// On how many nodes each cell runs, from 1 to 3 [default: 2 from eight nodes up].
+    /// On how many nodes each cell runs, from 1 to 3 [default: 2 from eight nodes up, and from three of 1 GB while there is room].
     #[arg(long)]
     replicas: Option<usize>,
     /// Prints JSON.
@@ -133,25 +133,37 @@ impl Sizing {
         Ok(Some(best))
     }
 
-    /// The graph on the grid that it would move to: a split one if it has much room, and a smaller one if it lacks spare room.
-    /// If it is full there too, it gives up working memory.
+    /// The graph on its grid, with a second replica if the cluster would add one there.
     fn fit(&self, nodes: u32, memory_bytes: u64) -> Result<Fit> {
         let (replicas, cores) = (self.replicas, Some(self.cores));
         let plan = Plan::new(&Cluster { memory_bytes, replicas, cores, ..Cluster::of_size(nodes) })?;
-        if let Some(split) = plan.split_shape().map(|shape| self.fit_as(&plan, shape)).transpose()?
-            && split.fullness <= SPLIT_FULLNESS_MAX
+        let (layout, policy) = self.shape(&plan)?;
+        if plan.second_replica(plan.first_placement(0).nodes) == SecondReplica::Wanted {
+            let doubled = Plan::new(&Cluster { replicas: Some(2), ..plan.cluster().clone() })?;
+            let fit = self.fit_as(&doubled, (layout, Policy { copies: 2, ..policy }))?;
+            if 100.0 * fit.fullness <= GAINING_PERCENT_MAX as f64 {
+                return Ok(fit);
+            }
+        }
+        self.fit_as(&plan, (layout, policy))
+    }
+
+    /// The grid that the graph would move to: a split one if it has much room, and a smaller one if it lacks spare room.
+    /// If it is full there too, it gives up working memory.
+    fn shape(&self, plan: &Plan) -> Result<(Layout, Policy)> {
+        if let Some(split) = plan.split_shape()
+            && self.fit_as(plan, split)?.fullness <= SPLIT_FULLNESS_MAX
         {
             return Ok(split);
         }
-        let widest = self.fit_as(&plan, plan.widest_shape(true))?;
+        let widest = self.fit_as(plan, plan.widest_shape(true))?;
         let smaller = plan.grids(true).into_iter().filter(|grid| grid.cell_count() < plan.worker_count());
         let lacks_room = widest.replicas == 1 && !widest.survives_node_loss;
-        let Some(grid) = smaller.max_by_key(|grid| grid.cell_count()).filter(|_| lacks_room) else { return Ok(widest) };
+        let Some(grid) = smaller.max_by_key(|grid| grid.cell_count()).filter(|_| lacks_room) else {
+            return Ok(plan.widest_shape(true));
+        };
         let (layout, policy) = plan.shape(true, grid);
-        match self.fit_as(&plan, (layout, policy))? {
-            fit if fit.survives_node_loss => Ok(fit),
-            _ => self.fit_as(&plan, (Layout { is_lean: true, ..layout }, policy)),
-        }
+        Ok((Layout { is_lean: !self.fit_as(plan, (layout, policy))?.survives_node_loss, ..layout }, policy))
     }
 
     /// Founds a cluster state whose `compat` is the graph in that shape, and asks that.
@@ -215,6 +227,9 @@ impl Sizing {
                 "Each row has the fewest nodes that are at most {}% full and survive the loss of one.",
                 100.0 * FULLNESS_MAX
             );
+        }
+        if self.replicas.is_none() && fits.iter().any(|fit| fit.replicas == 1 && fit.nodes >= REPLICAS as u32) {
+            say!("With one replica, results wait while a lost node's cells are rebuilt. Try --replicas 2.");
         }
         say!("Allow a core for each node. `roundhouse bench` measures how fresh the results are on your machines.");
     }

@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 use roundhouse_model::{Grid, LayoutId, NodeId, mix};
 use roundhouse_plan::budget::{Budget, MIB};
-use roundhouse_plan::{Plan, Policy};
+use roundhouse_plan::{Plan, Policy, SecondReplica};
 use roundhouse_protocol::{NodeEntry, Placing, Request};
 use roundhouse_rounds::{Definition, Kind, Kinds, Layout, Measure};
 
@@ -170,6 +170,8 @@ pub struct Layouts<'a> {
     /// A secret number that is drawn anew for each choice.
     fresh_seed: u64,
     is_drain_stuck: bool,
+    /// Whether every layout is chosen for one replica, and any second only has room that is left over.
+    counts_on_one_replica: bool,
     keeps_spare_room: bool,
     /// Whether it is a restore that has had an insert refused.
     is_for_restore: bool,
@@ -217,9 +219,26 @@ impl<'a> Layouts<'a> {
     pub fn new(survey: &'a Survey<'a>, plan: &Plan, kinds: &'a Kinds, fresh_seed: u64) -> Self {
         let mut draining = survey.cluster_state.placement_state.members.iter().filter(|(_, member)| member.is_draining);
         let is_drain_stuck = draining.any(|(&node, _)| survey.is_drain_stuck(node));
+        let counts_on_one_replica = survey.cluster_state.second_replica(plan) != SecondReplica::Fixed;
         let (plan, keeps_spare_room) =
             (plan.for_members(survey.cluster_state.staying_members()), survey.cluster_state.keeps_spare_room);
-        Self { survey, plan, kinds, fresh_seed, is_drain_stuck, keeps_spare_room, is_for_restore: false, full: None }
+        let (is_for_restore, full) = (false, None);
+        Self {
+            survey,
+            plan,
+            kinds,
+            fresh_seed,
+            is_drain_stuck,
+            counts_on_one_replica,
+            keeps_spare_room,
+            is_for_restore,
+            full,
+        }
+    }
+
+    /// How many replicas the graph `id` has that it would not give up for room.
+    fn lasting_copies(&self, id: LayoutId) -> usize {
+        if self.counts_on_one_replica { 1 } else { self.survey.cluster_state.layout_state(id).policy.copies }
     }
 
     /// The changes of layout to try once the cluster [is settled](Survey::is_settled), each graph's best first.
@@ -478,7 +497,7 @@ impl<'a> Layouts<'a> {
         // A small graph does no harm with two cells on a node, unless they keep a drain from ending.
         let split_count = if graph.kind.is_urgent() { self.plan.cells_per_worker_max() } else { 1 };
         let cells_per_worker_max = if self.is_drain_stuck { 1 } else { 2 * split_count };
-        let is_crowded = setup.grid.cell_count() * layout_state.policy.copies
+        let is_crowded = setup.grid.cell_count() * self.lasting_copies(graph.id)
             > cells_per_worker_max * self.plan.worker_count()
             && setup.grid.cell_count() > widest.setup.grid.cell_count();
         if is_crowded || setup.cell_bytes_max / 2 > widest.setup.cell_bytes_max {
@@ -523,7 +542,7 @@ impl<'a> Layouts<'a> {
             share_bytes(free_bytes, grid, copies).min(spare_bytes)
         };
         // Its present capacity is reckoned with no room set aside for a neighbour.
-        let copies = self.survey.cluster_state.layout_state(graph.id).policy.copies;
+        let copies = self.lasting_copies(graph.id);
         let [here_bytes, there_bytes] = [Reason::Full, reason]
             .map(|it| self.free_bytes_beside(graph.id, it.reservations(self.survey.cluster_state)));
         let [present, present_memory] =

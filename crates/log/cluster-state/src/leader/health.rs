@@ -257,6 +257,8 @@ impl Survey<'_> {
         let expected = self.holders_where(assignment, |node| self.is_trusted(node, assignment.task)).len();
         let is_done = match assignment.task {
             Task::Keep => self.is_enough(&doing),
+            // The cluster is no worse off than before it began to add a replica.
+            _ if self.roll.replicas.gaining.contains(&assignment.measure) => !doing.is_empty(),
             Task::Run | Task::Relay => {
                 doing.len() >= expected.clamp(1, self.cluster_state.layout_state(assignment.measure).policy.copies)
             }

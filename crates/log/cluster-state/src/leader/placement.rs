@@ -6,6 +6,7 @@
 
 mod planner;
 pub(super) mod repacking;
+pub(super) mod replicas;
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;

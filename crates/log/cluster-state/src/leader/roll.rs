@@ -8,6 +8,7 @@ use roundhouse_protocol::{Beacon, Bulletin, DatedHeartbeat, Heartbeat, Heartbeat
 use super::Survey;
 use super::demand::Demands;
 use super::placement::repacking::Repacking;
+use super::placement::replicas::Replicas;
 use super::rosters::Rosters;
 use super::stragglers::Stragglers;
 use crate::ClusterState;
@@ -47,6 +48,7 @@ pub struct Roll {
     pub(super) stragglers: Stragglers,
     pub(super) demands: Demands,
     pub(super) repacking: Repacking,
+    pub(super) replicas: Replicas,
     /// The nodes that are about to stop, each with its incarnation and until when that is believed.
     stopping: BTreeMap<NodeId, (u64, u64)>,
     /// When each measure was last seen to do a job again whose checkpoint is pending.
@@ -146,6 +148,7 @@ impl Roll {
             stragglers,
             demands: Demands::default(),
             repacking: Repacking::default(),
+            replicas: Replicas::default(),
             stopping: BTreeMap::new(),
             redone_ms: BTreeMap::new(),
             log_holds: BTreeMap::new(),

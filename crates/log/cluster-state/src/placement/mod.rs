@@ -3,6 +3,7 @@
 pub(crate) mod fences;
 mod idle;
 pub(crate) mod member;
+mod replicas;
 pub(crate) mod resilience;
 mod votes;
 

@@ -30,7 +30,7 @@ pub struct Settings {
     /// The least time between two batches, from 20ms to 1s. A longer one saves CPU and costs freshness [default: 20ms to 100ms, by how long jobs take].
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub batch_pause: Option<Duration>,
-    /// On how many nodes each cell of a matching runs, from 1 to 3 [default: 2 from eight nodes up].
+    /// On how many nodes each cell of a matching runs, from 1 to 3 [default: 2 from eight nodes up, and from three of 1 GB while there is room].
     #[arg(long)]
     pub replicas: Option<usize>,
     /// On how many nodes each checkpoint is, from 3 to 5 [default: 3, or 4 with 3 replicas].

@@ -3,9 +3,10 @@
 //! A copy is moved only to a place of strictly better [`Rank`], so a cluster at rest stops moving. Room comes before rank:
 //! no such move adds to the [shortage](crate::memory::shortage) of a cluster that is nearly full.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use roundhouse_model::NodeId;
+use roundhouse_model::{LayoutId, NodeId};
 use roundhouse_protocol::NodeEntry;
 
 use super::MOVES_MAX;
@@ -325,6 +326,47 @@ impl<'a> Planner<'a> {
         if holders.len() >= survey.cluster_state.layout_state(assignment.measure).policy.copies + SPARE_COPIES_MAX {
             self.take(self.worst(assignment, holders).expect("there are spare copies"), assignment);
         }
+    }
+
+    /// Gives every cell and relay of `measure` a second node, which must then be `is_roomy`. Says whether all have found one.
+    pub fn add_replicas(&mut self, measure: LayoutId, is_roomy: impl Fn(&Member) -> bool) -> bool {
+        let (survey, placement_state) = (self.survey, &self.survey.cluster_state.placement_state);
+        let mut left =
+            Vec::from_iter(placement_state.assignments().filter(|it| it.measure == measure && it.task != Task::Keep));
+        // Cells go first, so that a relay can run beside one.
+        left.reverse();
+        while let Some(assignment) = left.pop() {
+            let holders @ &[_] = placement_state.holders(assignment) else { return false };
+            let hosts = self.hosts_for(assignment).filter(|&(node, member)| {
+                let mut after = member.clone();
+                after.give(assignment);
+                survey.is_sound(node, assignment)
+                    && is_roomy(&after)
+                    && self.has_room(member, assignment, Need::Balance)
+            });
+            let best = hosts.min_by_key(|&(node, member)| {
+                let Rank { shares_zone, shares_machine, siblings, cells, shares_node, .. } =
+                    self.rank(node, assignment, holders);
+                // A node cannot take the replicas of its own cells, so it goes first while many of those are to come.
+                let own_count =
+                    left.iter().filter(|it| it.task == assignment.task && member.assignments.contains(it)).count();
+                let is_apart = !member.assignments.iter().any(|it| (it.measure, it.task) == (measure, Task::Run));
+                let lacks_checkpoint = !member.assignments.contains(&assignment.with(Task::Keep));
+                let is_lone_relay = assignment.task == Task::Relay && is_apart;
+                (
+                    (shares_zone, shares_machine),
+                    is_lone_relay,
+                    siblings,
+                    Reverse(own_count),
+                    cells,
+                    shares_node,
+                    lacks_checkpoint,
+                )
+            });
+            let Some((node, _)) = best else { return false };
+            self.give(node, assignment);
+        }
+        true
     }
 
     pub fn tend_checkpoint_replicas(&mut self, assignment: Assignment) {

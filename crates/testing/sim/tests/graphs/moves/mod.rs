@@ -8,6 +8,7 @@ mod quotas;
 mod readers;
 mod recovery;
 mod refusals;
+mod replicas;
 mod restores;
 mod room;
 mod sources;

@@ -12,7 +12,7 @@ use super::room::insert_all;
 
 impl Story {
     /// A cluster without graphs, to which `producer` writes.
-    fn bare(cluster: &Cluster, producer: &'static str) -> Self {
+    pub(super) fn bare(cluster: &Cluster, producer: &'static str) -> Self {
         let mut story = Self { producer, ..Self::new(cluster, 1, "matching") };
         assert_eq!(story.insist(Method::DELETE, "graphs/g", "").0, 200);
         story

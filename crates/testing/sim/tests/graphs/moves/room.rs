@@ -81,7 +81,7 @@ impl Story {
     }
 
     /// Does as `up --memory` does.
-    fn lower_memory(&mut self, memory_bytes: u64) -> Result<(), AdminError> {
+    pub(super) fn lower_memory(&mut self, memory_bytes: u64) -> Result<(), AdminError> {
         let plan = Plan::new(&Cluster { memory_bytes, ..self.sim.machines.plan.cluster().clone() }).unwrap();
         let resize = Admin::Resize(self.sim.machines.nodes().into_iter().filter_map(|id| plan.entry(id)).collect());
         let log_nodes = self.sim.machines.log_nodes();

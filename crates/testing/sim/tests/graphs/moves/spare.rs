@@ -19,7 +19,7 @@ fn small(node_count: u32) -> Cluster {
 
 impl Story {
     /// Inserts lone edges until the cluster is full, and says how many it has then.
-    fn fill_up(&mut self) -> usize {
+    pub(super) fn fill_up(&mut self) -> usize {
         let next = |count: u64| Vec::from_iter((count..count + 1500).map(|id| ((2 * id, 2 * id + 1), 1)));
         while self.write(&next(self.edges.len() as u64)) {}
         self.publish();
