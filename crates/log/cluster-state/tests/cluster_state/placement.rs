@@ -427,3 +427,16 @@ fn a_cell_that_has_moved_for_the_sake_of_balance_soon_excuses_no_refusal() {
         assert_eq!(crew.bench.status(insert(LayoutId(2), 2 * MIB)), status);
     }
 }
+
+#[test]
+fn a_large_cell_is_rescued_onto_a_node_that_has_its_checkpoint() {
+    for (node_count, cell) in [5, 7].into_iter().flat_map(|node_count| (0..4).map(move |cell| (node_count, cell))) {
+        let mut crew = Crew::new(Cluster { memory_bytes: 1024 * MIB, ..Cluster::of_size(node_count) }, 200 * MIB);
+        let part = crew.bench.cluster_state.placement().measures[&MATCHING].clone();
+        crew.bench.try_close(false).unwrap();
+        crew.kill(part.replica_nodes[cell][0]);
+        crew.run_ms(900);
+        let stand_in = replica_nodes(&crew)[cell][1];
+        assert!(part.checkpoint_replicas[cell].contains(&stand_in), "cell {cell} on {node_count} nodes");
+    }
+}

@@ -27,6 +27,8 @@ const SHIFT_TRIES_MAX: usize = 16;
 const COSTLY_TRIES_MAX: usize = 32;
 /// Such a move must add to the shortage neither now, nor once all graphs have grown by so many sixty-fourths.
 const GROWTHS: [u64; 3] = [0, 1, 8];
+/// The checkpoint of a cell of this size takes a good part of a second to fetch.
+const SLOW_FETCH_BYTES: u64 = 64 << 20;
 /// Work is moved for the sake of balance only to a node that has been up for this long.
 const STEADY_MS: u64 = 3_000;
 
@@ -437,13 +439,20 @@ impl<'a> Planner<'a> {
                 && (need == Need::Rescue || !survey.keeps_restarting(node, assignment))
                 && !member.assignments.contains(&assignment)
         });
-        // Among equals, a node that has the checkpoint starts sooner.
+        // Among equals, a node that has the checkpoint starts sooner. Results that wait for a large cell come before balance.
+        let is_slow_to_fetch = need == Need::Rescue
+            && survey.cluster_state.has(assignment.measure)
+            && self.reservations.of(assignment.measure) >= SLOW_FETCH_BYTES;
         let mut ranked: Vec<_> = candidates
             .map(|(&node, member)| {
-                let lacks_checkpoint = !member.assignments.contains(&assignment.with(Task::Keep));
+                let lacks_checkpoint =
+                    assignment.task == Task::Run && !member.assignments.contains(&assignment.with(Task::Keep));
+                let stable = || survey.cluster_state.stable(assignment.measure);
+                let must_fetch =
+                    is_slow_to_fetch && assignment.task == Task::Run && !survey.keeps(node, assignment, stable());
                 let is_doubtful = !survey.is_sound(node, assignment);
                 let rank = self.rank(node, assignment, others);
-                (is_doubtful, rank, assignment.task == Task::Run && lacks_checkpoint, member.assignments.len(), node)
+                (is_doubtful, must_fetch, rank, lacks_checkpoint, member.assignments.len(), node)
             })
             .collect();
         ranked.sort_unstable();
