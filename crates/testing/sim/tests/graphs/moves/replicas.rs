@@ -155,11 +155,12 @@ fn second_replicas_make_way_for_new_graphs() {
 
 #[test]
 fn a_second_replica_makes_way_for_a_drain() {
-    let mut story = Story::new(&capped(4), 1, "matching");
+    let mut story = Story::new(&Cluster { spare_room: Some(false), ..capped(4) }, 1, "matching");
     story.await_replicas(2);
     story.grow_to(70);
-    assert!(story.has_replicas(2));
+    assert!(story.has_replicas(2) && story.layout().1.replica_nodes.len() == 4);
     story.sim.make(Change::Drain(NodeId(3)));
+    story.await_replicas(1);
     story.publish();
 }
 
