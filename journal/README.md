@@ -26,6 +26,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | the matching | |
 |---|---|
 | [auction](auction.md) | a continuous auction in jobs of two exchanges, and what it cost to make it the default |
+| [second-replica](second-replica.md) | a second replica on a few large nodes, in room that is left over |
 | [exact-solver](exact-solver.md) | an exact method for a graph in one cell, and when a graph has it |
 | [prices-that-prove](prices-that-prove.md) | how readers get the prices that prove a bound, though the auction has moved on |
 | [one-method](one-method.md) | making the auction the only method: what failed, and where each old test went |

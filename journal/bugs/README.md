@@ -410,6 +410,9 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [claim-in-another-history](claim-in-another-history.md) | A claim was granted in a history that had gone back |
 | [claim-judged-late](claim-judged-late.md) | A release that was sent after a claim had been saved did not end it |
 | [claims-batch-skipped](claims-batch-skipped.md) | A claim's batch was never published, and it was answered for a later one |
+| [namesake-on-a-worker-that-is-no-witness](namesake-on-a-worker-that-is-no-witness.md) | After a run on old copies, a graph went on from the other history on a worker that was no witness |
+| [restarted-majority-follows-a-jump](restarted-majority-follows-a-jump.md) | Two log nodes that restarted during a jump of the clocks followed it, although the third held it |
+| [undone-setback-ends-offers](undone-setback-ends-offers.md) | A setback of the clocks that was undone ended the offers made meanwhile |
 | [clock-jump-stays](clock-jump-stays.md) | A jump of all clocks for 5 s put batch time ahead for a month. **Fixed in part** |
 | [doubt-on-full-cluster](doubt-on-full-cluster.md) | A write that was in doubt on a full cluster blocked its client for good |
 | [killed-load](killed-load.md) | Loading a file again after a killed load brought a deleted edge back |
