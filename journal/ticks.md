@@ -41,7 +41,7 @@ The claims are judged as before, and then each group with a failed member gives 
 
 - **Who is in which group** goes to all cells, in an update before each member. They number the members in the log's order, so no hash decides a verdict.
 - **A group is granted exactly if its owners hold all its pairs in the result.** So the gateway needs no table of groups, and a repeat reads the same answer.
-  The price is in a repeat after its first answer has expired. That says "granted" for a once refused group whose owner has since won every pair by other requests. Telling those apart would need a record of every refusal that outlasts the results.
+  The price is in a repeat after its first answer has expired. That cannot tell a granted group from a refused one whose owner has since won every pair by other requests, so it [says `unknown`](bugs/refused-group-looks-granted.md).
 - **Places that a group gives back stay empty in that batch.** Taking doomed groups out first would save a few claims from being `contended`. But a later claim could then take a blameless member's truck, whose true reason would be `right_full` and not `group`.
 - **A refusal is filed under its edge,** which is ambiguous when two groups name one edge. A member that comes second also gets one under a tag of its own. Without that, a group could have every member say `group`.
   At first a group had one tag. The simulation then found a group that named one edge twice, where the first of the two was called `contended` too.

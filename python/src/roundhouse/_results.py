@@ -100,7 +100,7 @@ class Partner(_Answer):
     """For a right vertex, all its partners by ascending id, up to 10,000. `left` is the first."""
 
 
-Reason: TypeAlias = Literal["no_edge", "left_taken", "right_full", "contended", "not_held", "group"]
+Reason: TypeAlias = Literal["no_edge", "left_taken", "right_full", "contended", "not_held", "group", "unknown"]
 
 
 @dataclass(frozen=True)

@@ -177,6 +177,7 @@ pub enum Reason {
     Contended,
     NotHeld,
     Group,
+    Unknown,
 }
 
 /// A left vertex's pair, if it has one.

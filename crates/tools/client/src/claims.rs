@@ -115,6 +115,8 @@ pub enum Reason {
     NotHeld,
     #[error("another claim of its group is refused")]
     Group,
+    #[error("its group's first answer has expired; the owner holds all its pairs, but perhaps by other requests")]
+    Unknown,
 }
 
 impl Producer {

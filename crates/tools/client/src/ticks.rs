@@ -43,7 +43,7 @@ pub struct ListedOutcome {
     /// Why not.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<Reason>,
-    /// Its group is refused, but the owner holds the pair from another claim, whose deadline stays.
+    /// It is not granted, but the owner holds the pair: from another claim, whose deadline stays, or see [`Reason::Unknown`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub held: bool,
 }

@@ -12,7 +12,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use roundhouse_model::{NAME_BYTES_MAX, Update, leading_csv_field};
+use roundhouse_model::{Batch, NAME_BYTES_MAX, Update, leading_csv_field};
 use roundhouse_protocol::{FindFormer, GetGraph, Life, Published, Request, Ticket};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -152,7 +152,7 @@ pub(super) async fn claim(
                 judging = None;
             }
             // Boxed, so that it takes no memory while the claim waits.
-            Box::pin(outcome(&gateway, &graph, &asks, judging)).await
+            Box::pin(outcome(&gateway, &graph, &asks, receipt.batch, judging)).await
         };
         let late = |_| Err(Error::unavailable("the claim is saved, and its outcome is not published yet: repeat it"));
         let outcome = timeout_at(deadline, outcome).await.unwrap_or_else(late);
@@ -270,8 +270,11 @@ async fn outcome_before_drop(
         let graph = gateway.graphs.former(&former).await?;
         let (_, asks) = parse(graph.has_text_ids())?;
         match former.checkpoint.filter(|_| former.entry.is_dropped()) {
-            Some(batch) => Reading { gateway, graph: &graph, batch, is_first_answer: false }.outcomes(&asks).await,
-            None => outcome(gateway, &graph, &asks, None).await,
+            Some(batch) => {
+                let saved_in = receipt.batch;
+                Reading { gateway, graph: &graph, batch, saved_in, is_first_answer: false }.outcomes(&asks).await
+            }
+            None => outcome(gateway, &graph, &asks, receipt.batch, None).await,
         }
     };
     // A refusal would say that `seq` is unused.
@@ -284,13 +287,19 @@ async fn outcome_before_drop(
 }
 
 /// What the result that judged `asks` says of them, or else, if that has expired, what the newest says.
-async fn outcome(gateway: &Gateway, graph: &Graph, asks: &Asks, judging: Option<Published>) -> Result<Outcomes, Error> {
+async fn outcome(
+    gateway: &Gateway,
+    graph: &Graph,
+    asks: &Asks,
+    saved_in: Batch,
+    judging: Option<Published>,
+) -> Result<Outcomes, Error> {
     let is_first_answer = judging.is_some();
     let result = match judging {
         Some(result) => result,
         None => graph.results.choose_for_waiter(Wanted::Newest).await?,
     };
-    Reading { gateway, graph, batch: result.batch, is_first_answer }.outcomes(asks).await
+    Reading { gateway, graph, batch: result.batch, saved_in, is_first_answer }.outcomes(asks).await
 }
 
 /// Make many claims, and do not wait for their outcomes.

@@ -1,6 +1,7 @@
 //! Reading from a result what has become of a request's claims.
 //!
 //! A claim is granted if its owner holds its pair there, and a group if that is so for all its members. If not, the view says why.
+//! A later result cannot show that a group was granted, as its owner may have won the pairs by other requests.
 
 use std::collections::BTreeMap;
 
@@ -33,7 +34,7 @@ pub(super) struct Verdict {
     /// Why not.
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<Reason>,
-    /// Its group is refused, but the owner holds the pair from another claim, whose deadline stays.
+    /// It is not granted, but the owner holds the pair: from another claim, whose deadline stays, or for an `unknown` reason.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     #[schema(required = false)]
     held: bool,
@@ -76,6 +77,8 @@ pub(super) enum Reason {
     NotHeld,
     /// Another claim of its group is refused.
     Group,
+    /// This is a repeat whose first answer has expired. The owner holds all the group's pairs, but perhaps by other requests.
+    Unknown,
 }
 
 /// What one result says of the claims of one request.
@@ -91,6 +94,8 @@ pub(super) struct Reading<'a> {
     pub gateway: &'a Gateway,
     pub graph: &'a Graph,
     pub batch: Batch,
+    /// The batch of their receipt.
+    pub saved_in: Batch,
     /// Whether it is the one that judged them, and so has their refusals.
     pub is_first_answer: bool,
 }
@@ -138,6 +143,10 @@ impl Reading<'_> {
         let mut suspects = vec![None; verdicts.len()];
         for members in groups.into_values() {
             if members.iter().all(|&place| verdicts[place].granted) {
+                if !self.is_first_answer && self.batch != self.saved_in {
+                    let unknown = Verdict { held: true, ..Verdict::of(Some(Reason::Unknown)) };
+                    members.into_iter().for_each(|place| verdicts[place] = unknown);
+                }
                 continue;
             }
             let is_explained =

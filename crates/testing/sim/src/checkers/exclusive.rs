@@ -40,7 +40,7 @@ impl Claims {
             Reason::NoEdge => !graph.contains(claim.src, claim.dst),
             Reason::LeftTaken => self.0.contains_key(&claim.src) && !self.holds(claim),
             Reason::RightFull => self.count_on(claim.dst) >= graph.capacity(claim.dst),
-            Reason::Contended | Reason::NotHeld | Reason::Group => false,
+            Reason::Contended | Reason::NotHeld | Reason::Group | Reason::Unknown => false,
         }
     }
 
@@ -201,6 +201,7 @@ fn check_repeats(
         for ((claim, group), outcome) in asked.iter().zip(outcomes) {
             let is_whole = group.is_none() || asked.iter().all(|it| it.1 != *group || claims.holds(&it.0));
             let expected = match (claims.holds(claim), is_whole) {
+                (true, true) if group.is_some() => (false, Some(Reason::Unknown), true),
                 (true, true) => (true, None, false),
                 (true, false) => (false, Some(Reason::Group), true),
                 (false, _) => (false, Some(Reason::NotHeld), false),

@@ -360,3 +360,30 @@ fn a_repeated_claim_is_told_what_its_dropped_graph_holds() {
         assert_eq!(story.write(&claims[0].0, &claims[0].1)["reason"], "not_held");
     }
 }
+
+#[test]
+fn a_late_repeat_never_says_that_a_refused_group_was_granted() {
+    let mut story = Story { sim: Simulation::start(&Cluster::of_size(3), 1), is_manual: false };
+    story.sim.await_health();
+    story.create_with("insert,1,40,5\ninsert,3,43,5");
+    let claim = |left, right, group: Option<u64>| json!({"left": left, "right": right, "owner": 7, "group": group});
+    let list = json!({"claims": [claim(1, 40, Some(1)), claim(2, 41, Some(1)), claim(3, 43, None)]}).to_string();
+    let ask =
+        |story: &mut Story| story.write("graphs/berlin/matching/claims?producer=p&seq=1", &list)["outcomes"].take();
+    let first = ask(&mut story);
+    assert_eq!(json!([first[0]["reason"], first[1]["reason"]]), json!(["group", "no_edge"]));
+
+    story.publish("berlin", "insert,2,41,5");
+    story.write("graphs/berlin/matching/claims/import", "1,40,7\n2,41,7");
+    assert_eq!(story.publish("berlin", "insert,8,48,5")["claimed"], 3);
+    assert_eq!(ask(&mut story), first);
+    story.sim.run_for(150 * SECOND);
+    story.publish("berlin", "insert,9,49,5");
+    let unknown = json!({"granted": false, "reason": "unknown", "held": true});
+    let expected = json!([unknown, unknown, {"granted": true}]);
+    assert_eq!(ask(&mut story), expected);
+    for (method, path) in [(Method::DELETE, "graphs/berlin"), (Method::POST, "graphs/berlin/undrop?as=old")] {
+        story.insist(method, path, "");
+        assert_eq!(ask(&mut story), expected, "after {path}");
+    }
+}
