@@ -144,6 +144,7 @@ impl CsvTable {
                 self.row_count += 1;
                 return Ok(true);
             }
+            self.lines.first_empty_row.get_or_insert(self.row_line);
             self.row.clear();
         }
         if let Some(count) = self.opening.as_ref().and_then(|opening| opening.row_count) {
@@ -311,6 +312,10 @@ impl Table for CsvTable {
 
     fn has_semicolons(&self) -> bool {
         self.row.delimiter == Delimiter::Byte(b';')
+    }
+
+    fn first_empty_row(&self) -> Option<Place> {
+        self.lines.first_empty_row.map(|number| Place("line", number as u64))
     }
 
     fn passed_over(&self) -> Option<String> {

@@ -66,6 +66,11 @@ pub trait Table {
         false
     }
 
+    /// The first row so far that was passed over as all its cells are empty.
+    fn first_empty_row(&self) -> Option<Place> {
+        None
+    }
+
     /// Whether its format says that each row goes one way.
     fn has_arcs(&self) -> bool {
         false

@@ -29,6 +29,8 @@ pub struct Lines {
     /// The first few lines that were taken for titles or comments, with their numbers.
     pub passed: Vec<(usize, String)>,
     pub passed_count: u64,
+    /// The first line that was passed over as it has only empty cells, unlike a blank one.
+    pub first_empty_row: Option<usize>,
     /// Whether the last line that was skipped, such as the header, has a quote.
     pub has_skipped_quote: bool,
 }
@@ -46,6 +48,7 @@ impl Lines {
             number: 0,
             passed: Vec::new(),
             passed_count: 0,
+            first_empty_row: None,
             has_skipped_quote: false,
         }
     }
@@ -86,6 +89,8 @@ impl Lines {
                 let start = &line[..line.len().min(PASSED_BYTES_MAX)];
                 self.passed.push((self.number, String::from_utf8_lossy(start).into()));
             }
+        } else if line.iter().any(|&byte| byte != b' ') {
+            self.first_empty_row.get_or_insert(self.number);
         }
     }
 

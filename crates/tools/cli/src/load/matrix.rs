@@ -65,13 +65,17 @@ impl Table for Matrix {
             _ if !self.file.advance()? => return Ok(false),
             last => Some((last.map_or(0, |(row, _)| row + 1), 0)),
         };
+        if let Some(place) = self.file.first_empty_row().filter(|_| self.labels.is_none()) {
+            bail!(
+                "{place}: all cells are empty. In a matrix without ids, write inf for no edge, or remove the line if it is no row"
+            );
+        }
         Ok(true)
     }
 
     fn check_width(&self) -> Result<()> {
         self.file.check_width()?;
         let column = self.cell.context("no cell is read")?.1;
-        // A line of empty cells is passed over, and later rows would get other numbers.
         ensure!(
             self.labels.is_some() || !matches!(self.file.field(column), Some(Field::Missing)),
             "a cell is empty: in a matrix without ids, write inf for no edge"

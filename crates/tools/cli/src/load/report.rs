@@ -33,9 +33,11 @@ pub struct Report {
     pub must_start_over: bool,
 }
 
-/// A fault whose remedy may change what the saved rows mean, so that `--skip` would keep them wrong.
+/// A fault whose remedy may change what the saved rows mean, or how many they are, so that `--skip` would be wrong.
 #[derive(Debug)]
 pub struct StartOver(pub String);
+
+impl std::error::Error for StartOver {}
 
 impl fmt::Display for StartOver {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

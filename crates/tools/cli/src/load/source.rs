@@ -18,6 +18,7 @@ use super::matrix::Matrix;
 use super::names::Seen;
 use super::numbers::decimal;
 use super::repeats::{Key, Repeats, Rule};
+use super::report::StartOver;
 use super::second_header::{ensure_no_header, ensure_same_order};
 use super::timetable::Timetable;
 use super::twins::Twins;
@@ -360,6 +361,10 @@ impl Source {
                         progress.suspend(|| remark!("left out {error:#}"));
                     }
                     Row::Bad
+                }
+                // Its line may be partly saved. If that were then removed, `--skip` would leave out part of the next.
+                Err(error) if table.is_matrix() || way.src != layout.src => {
+                    return Err(StartOver(format!("{error:#}")).into());
                 }
                 Err(error) => return Err(error),
             };

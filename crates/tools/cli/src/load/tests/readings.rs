@@ -103,6 +103,40 @@ fn a_matrix_is_read_by_its_ids_or_by_its_places() {
 }
 
 #[test]
+fn an_empty_row_of_a_matrix_gives_no_later_row_another_number() {
+    let costs = "--graph g --create matching --matrix --objective min_cost --unmatched-cost 100";
+    let refused = "insert,0,0,95 insert,0,1,93 ! line 2: all cells are empty";
+    check_starts(&[
+        (costs, "5,7\n,\n1,2\n", refused),
+        (costs, "5,7\n\"\",\"\"\n1,2\n", refused),
+        (costs, "5\t7\n\t\n1\t2\n", refused),
+        (&format!("{costs} --skip-bad-rows"), "5,7\n,\n1,2\n", refused),
+        (&format!("{costs} --skip 3"), "5,7\n,\n1,2\n", "! line 2: all cells are empty"),
+        (costs, ",\n5,7\n", "! line 1: all cells are empty"),
+    ]);
+    check(&[
+        (costs, "5,7\n\n1,2\n,\n", "insert,0,0,95 insert,0,1,93 insert,1,0,99 insert,1,1,98"),
+        (costs, ",40,41\n,,\n3,5,7\n", "insert,3,40,95 insert,3,41,93"),
+    ]);
+}
+
+#[test]
+fn a_bad_line_that_is_partly_saved_gets_no_advice_to_skip() {
+    let matrix = "--graph g --create matching --matrix --objective min_cost";
+    let streets = "--graph g --create betweenness --directed --weight cost --reverse-weight back";
+    for (flags, text, must_start_over) in [
+        (matrix, ",40,41\n1,5,x\n2,6,7\n", true),
+        (streets, "src,dst,cost,back\n1,2,5,x\n2,3,1,6\n", true),
+        (streets, "src,dst,cost,back\n1,2,5,5\n2,3,x,6\n", false),
+    ] {
+        let (_file, load) = command(flags, text.as_bytes());
+        let error = load.read(drop).unwrap_err();
+        assert!(format!("{error:#}").contains("`x`"), "{error:#}");
+        assert_eq!(error.is::<StartOver>(), must_start_over, "{text}");
+    }
+}
+
+#[test]
 fn a_number_in_another_spelling_gives_no_graph_text_ids() {
     for id in ["１２", "about 12"] {
         let text = format!("load,carrier\n13,40\n{id},41\n");
