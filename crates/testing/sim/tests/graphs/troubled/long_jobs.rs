@@ -106,6 +106,10 @@ fn betweenness_has_a_result_although_no_worker_lives_for_a_whole_job() {
     }
     let (job, second) = (sim.machines.world.now() - began, weigh_roads(&mut sim, 2));
     for _ in 0..12 {
+        // No cell runs until some node knows the placement again.
+        while sim.machines.layouts.placement().is_none() {
+            sim.step();
+        }
         // A worker that stands in for another must not live for a whole job either.
         for worker in sim.machines.layouts.placement().unwrap().measures[&BETWEENNESS].replica_nodes[0].clone() {
             sim.machines.world.kill(worker);
