@@ -185,9 +185,12 @@ impl ClusterState {
         }
         let others_first = others.into_iter().filter_map(|id| self.first_read(&self.layout_state(id).trail)).min();
         let goal = self.cuts.newest_before(others_first.unwrap_or(u64::MAX))?;
-        // An old carrier is copied before any further entry. The log cannot be cut past it, so carrying later entries
-        // first would free nothing.
-        let old_carrier = self.carriers.0.iter().find(|(_, carried)| carried.holder <= goal);
+        // Whatever is oldest in the log is copied first, as the log cannot be cut past it. In any other order the goal may move
+        // past the new copies, and have those copied again before the cut has moved.
+        let uncarried =
+            self.states.layouts.values().filter_map(|it| it.trail.saved_after(self.carriers.through()).next());
+        let last = uncarried.map(|(index, _)| index).fold(goal, u64::min);
+        let old_carrier = self.carriers.0.iter().min_by_key(|it| it.1.holder).filter(|it| it.1.holder <= last);
         let after = match old_carrier {
             Some((&through, _)) => self.carriers.0.range(..through).next_back().map_or(0, |(&after, _)| after),
             None => self.carriers.through(),

@@ -44,3 +44,48 @@ fn a_graph_that_has_lost_its_workers_holds_back_only_its_own_writes() {
     let batch = insert(&mut sim, "lost", 1_000);
     assert_eq!(edges_through(&mut sim, ("lost", "matching"), &batch), count + 3);
 }
+
+#[test]
+fn two_graphs_that_have_lost_their_workers_hold_back_only_their_own_writes() {
+    let mut sim = Simulation::start(&Cluster { log_bytes_max: Some(4 << 20), ..Cluster::of_size(24) }, 1);
+    sim.await_health();
+    let deletes = String::from_iter((0..4_000_u64).map(|id| format!("delete,{},{}\n", mix(id), mix(!id))));
+    let (names, few) = (["lost", "also"], &deletes[..deletes[..20_000].rfind('\n').unwrap()]);
+    assert_eq!(["lost", "also", "other"].map(|name| create(&mut sim, name, "matching")), [201; 3]);
+    names.into_iter().for_each(|name| drop(insert(&mut sim, name, 0)));
+    let mut most_bytes = 0;
+    let mut refusals = |sim: &mut Simulation, body: &str, count| {
+        let answers = (0..count).map(|_| {
+            sim.run_for(SECOND / 5);
+            most_bytes = most_bytes.max(ask(sim, 0, Method::GET, "status", "").1["log_bytes"].as_u64().unwrap());
+            write(sim, "other", body)
+        });
+        Vec::from_iter(answers.filter(|answer| answer.0 != 200))
+    };
+    assert_eq!(refusals(&mut sim, &deletes, 60), []);
+    let placement = sim.machines.layouts.placement().unwrap();
+    for part in placement.measures.values().filter(|part| names.contains(&part.graph.name.as_str())) {
+        assert!(part.has_checkpoint());
+        part.checkpoint_replicas[0].iter().chain(&part.replica_nodes[0]).for_each(|&it| sim.machines.world.kill(it));
+    }
+    sim.run_for(30 * SECOND);
+    assert_eq!(refusals(&mut sim, few, 100), []);
+
+    for name in names {
+        let refusal = (0..500).find_map(|_| {
+            sim.run_for(SECOND / 4);
+            Some(write(&mut sim, name, &deletes)).filter(|answer| answer.0 != 200)
+        });
+        assert_eq!(refusal.map(|it| it.0), Some(429));
+    }
+    sim.run_for(10 * SECOND);
+    let refused = refusals(&mut sim, few, 300);
+    assert_eq!(refused, []);
+    // A flood may fill the little share that is left, but the log must not stop it.
+    let flood = deletes.repeat(4);
+    let mut refused = refusals(&mut sim, &flood, 300);
+    refused.retain(|answer| !answer.1.to_string().contains("their part of the log"));
+    assert!(refused.is_empty(), "{} refusals, up to {most_bytes} bytes: {:?}", refused.len(), refused[0]);
+    // The limit, and the carriers.
+    assert!(most_bytes < 8 << 20, "the log has had {most_bytes} bytes");
+}
