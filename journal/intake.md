@@ -42,3 +42,8 @@ Beside 60 downloads of one graph on three nodes, another's claims took 419 ms in
 No queue was to blame: each step of a claim waited for a turn of the event loop, and each turn made a page for every download.
 Workers and gateways now do one page for each turn, and the graphs take turns at the memory for pages. Claims then took 37 and 80 ms.
 The 60 downloads came to 22.5 a second in place of 27.3, while the other graph's clients did twice as much. A lone download is as fast as before. Those are single runs.
+
+## A window that reaches the cap on a batch
+
+On a grid, the window for claims grew until batches were nearly full. Those are closed at once, so up to four queued, and claims took 1.35 s in the simulation in place of 0.7.
+That window now ends at three quarters of the cap, and they take 0.8 s at most.

@@ -18,3 +18,5 @@ Each such worker also asks once at its start. This was not measured.
 **Left.** A worker whose bookmark is from before the fork, as it was stopped within that pause, or had not left 0.3.0.
 
 **Test.** `a_recovery_after_a_rollback_uses_no_namesake_from_a_worker_that_is_no_witness` in `sim`.
+
+At first every such worker asked the leader itself, which gave that 575 peers among 576 nodes. From 32 nodes up they now ask through √N others.

@@ -61,7 +61,7 @@ mod zones;
 
 pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
-pub use bookmarks::{Bookmark, HasLost, KeptBookmark, RenewBookmark};
+pub use bookmarks::{Bookmark, ForwardRenewal, HasLost, KeptBookmark, RenewBookmark};
 pub use catalogue::{
     CreateError, CreateGraph, Created, DropError, DropGraph, FIRST_GRAPHS, GetGraph, GraphEntry, GraphInfo, Life,
     Placing, SetQuota, SetQuotaWithTicket, VoidTicket, Watch, Watched,

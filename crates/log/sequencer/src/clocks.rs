@@ -19,6 +19,8 @@ use crate::log_node::{LogNode, ask_again};
 use crate::volatile::Readings;
 
 const POLL_PAUSE: Duration = Duration::from_millis(450);
+/// The same until the others have been told the batches' time. A successor that has not been would wait for the voter that has failed.
+const FIRST_POLL_PAUSE: Duration = Duration::from_millis(10);
 /// The leader's own clock carries a reading forward, and may run at any rate. In this time it cannot gain a second.
 const READING_LIFE: Duration = Duration::from_millis(950);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -48,7 +50,7 @@ async fn poll(log_node: Arc<LogNode>) {
             biased;
             _ = status.wait_for(|status| !status.is_leading) => drop(log_node.readings.send_replace(Readings::default())),
             () = log_node.clock_asked.notified() => {}
-            () = sleep(POLL_PAUSE) => {}
+            () = sleep(if call.batch_time_ms.is_some() { POLL_PAUSE } else { FIRST_POLL_PAUSE }) => {}
         }
     }
 }

@@ -11,7 +11,9 @@ use roundhouse_cluster_state::{ClusterState, Command};
 use roundhouse_consensus::{Sighting, read_note, write_note};
 use roundhouse_environment::{Host, is_damage};
 use roundhouse_model::{Batch, NodeId};
-use roundhouse_protocol::{FromLeader, GetKeptBookmark, KeptBookmark, LogClient, Placement, RenewBookmark};
+use roundhouse_protocol::{
+    ForwardRenewal, FromLeader, GetKeptBookmark, KeptBookmark, LogClient, Placement, RenewBookmark,
+};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -23,6 +25,8 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(3);
 const RENEWAL_PAUSE: Duration = Duration::from_secs(1);
 /// A node that is no witness pauses once more for every so many nodes, so that the leader hears about as many in a second at most.
 const RENEWALS_PER_PAUSE: usize = 64;
+/// From so many nodes up, those that are no witnesses ask through others.
+const FORWARDED_FROM: usize = 32;
 /// For how long after a witness has last shown the bookmark of a second log the status warns of that.
 const WARNING_MS: u64 = 10_000;
 
@@ -38,14 +42,23 @@ pub fn keep_bookmark(
 ) -> watch::Receiver<bool> {
     let (asked, (in_step, is_in_step)) = (host.clone(), watch::channel(false));
     host.serve(move |_, GetKeptBookmark| kept_by(asked.clone()));
+    let asked = log.clone();
+    host.serve(move |_, ForwardRenewal(call)| {
+        let log = asked.clone();
+        async move { Box::pin(log.ask(&call, ASK_TIMEOUT)).await.ok() }
+    });
     tokio::spawn(async move {
         // The checkpoints of a second log have been put aside with that.
         in_step.send_replace(kept_by(host.clone()).await.flatten().is_none_or(|kept| kept.is_alone));
         let _ = host.formats().wait_for(|&format| format >= RenewBookmark::FORMAT).await.is_ok();
+        let mut failures = 0;
         loop {
             let is_witness = sighting.borrow_and_update().is_some();
             let newest = newest_to_keep(&placement.borrow(), host.id());
-            let is_renewed = renew(&host, &log, is_witness || newest > Batch(0), &in_step).await;
+            let via =
+                placement.borrow().as_ref().filter(|_| !is_witness).and_then(|it| go_between(it, host.id(), failures));
+            let is_renewed = renew(&host, &log, via, is_witness || newest > Batch(0), &in_step).await;
+            failures = if is_renewed { failures } else { failures + 1 };
             let node_count =
                 placement.borrow().as_ref().filter(|_| is_renewed && !is_witness).map_or(0, |it| it.nodes.len());
             sleep(RENEWAL_PAUSE * (1 + node_count / RENEWALS_PER_PAUSE) as u32).await;
@@ -63,6 +76,15 @@ pub fn keep_bookmark(
     is_in_step
 }
 
+/// Who asks the leader for `node` in a large cluster. The nodes form √N groups, in which the next takes over after each failure.
+fn go_between(placement: &Placement, node: NodeId, failures: usize) -> Option<NodeId> {
+    let count = Some(placement.nodes.len())
+        .filter(|&it| it >= FORWARDED_FROM && placement.format() >= ForwardRenewal::FORMAT)?;
+    let place = placement.nodes.iter().position(|it| it.id == node)?;
+    let group = Vec::from_iter(placement.nodes.iter().skip(place % count.isqrt()).step_by(count.isqrt()).rev());
+    Some(group[failures % group.len()].id).filter(|&it| it != node)
+}
+
 /// The batch of the newest checkpoint that `node` is to make or keep.
 fn newest_to_keep(placement: &Option<Arc<Placement>>, node: NodeId) -> Batch {
     let parts = placement.iter().flat_map(|placement| placement.measures.values());
@@ -77,18 +99,29 @@ async fn kept_by(host: Host) -> Option<Option<KeptBookmark>> {
 }
 
 /// Says whether there is nothing left to do.
-async fn renew(host: &Host, log: &LogClient, needs_one: bool, in_step: &watch::Sender<bool>) -> bool {
+async fn renew(
+    host: &Host,
+    log: &LogClient,
+    via: Option<NodeId>,
+    needs_one: bool,
+    in_step: &watch::Sender<bool>,
+) -> bool {
     let Some(kept) = kept_by(host.clone()).await else { return false };
     if kept.is_none() && !needs_one {
         in_step.send_replace(true);
         return true;
     }
-    match log.ask(&RenewBookmark { witness: host.id(), kept }, ASK_TIMEOUT).await {
-        Ok(Some(new)) => {
+    let call = RenewBookmark { witness: host.id(), kept };
+    let answer = match via {
+        Some(node) => host.call(node, &ForwardRenewal(call), ASK_TIMEOUT + RENEWAL_PAUSE).await.ok().flatten(),
+        None => log.ask(&call, ASK_TIMEOUT).await.ok(),
+    };
+    match answer.flatten() {
+        Some(new) => {
             in_step.send_replace(true);
             kept == Some(new) || write_note(host, NOTE, new).await.is_ok()
         }
-        Ok(None) | Err(_) => false,
+        None => false,
     }
 }
 

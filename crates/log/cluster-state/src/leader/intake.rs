@@ -29,8 +29,9 @@ const CELL_WINDOW_MIN: u64 = 4_096;
 /// The same before any job has been timed. It is larger if a stream may be waiting for a move, or for this leader's election.
 const CELL_FIRST_WINDOW: u64 = 16_384;
 const CELL_INHERITED_WINDOW: u64 = 65_536;
-/// The largest window for each diagonal, which leaves it to the cap on a batch.
-const DIAGONAL_WINDOW_MAX: u64 = 2 * DIAGONAL_UPDATES_MAX as u64;
+/// The largest windows for each diagonal. The usual one leaves it to the cap on a batch. But a batch that nearly reaches that is closed
+/// at once, and claims would wait behind the queue of those.
+const DIAGONAL_WINDOW_MAX: [u64; 2] = [DIAGONAL_UPDATES_MAX as u64 / 4 * 3, 2 * DIAGONAL_UPDATES_MAX as u64];
 
 /// The graphs' windows, and the bulk writes that wait for them.
 #[derive(Debug, Default)]
@@ -145,13 +146,13 @@ impl Intake {
         let (updates, busy_ms) = (running_updates(state, measure), u64::from(report.busy_ms).max(1));
         let grid = state.layout_state(measure).policy.grid;
         let least = CELL_WINDOW_MIN * grid.cell_count() as u64;
-        let most = least.max(DIAGONAL_WINDOW_MAX * u64::from(grid.diagonal_count()));
         // The report counts as a round.
         let travel_ms = u64::from(report.rounds).saturating_sub(1) * (self.hop_ms.unwrap_or(0) + round_delay_ms);
         let gate = self.gate(state, measure, CELL_FIRST_WINDOW);
         gate.travel_ms = travel_ms;
         for pace in [FOR_CLAIMS, USUAL] {
             let (job_ms, window) = (gate.job_ms(pace), &mut gate.windows[pace]);
+            let most = least.max(DIAGONAL_WINDOW_MAX[pace] * u64::from(grid.diagonal_count()));
             let fitting = updates * job_ms / busy_ms;
             // A small job is mostly overhead, so it can show only that more would fit. Each job moves a window half of the way.
             if fitting > *window {
