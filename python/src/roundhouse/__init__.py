@@ -24,6 +24,7 @@ from ._results import (
     Partner,
     Receipt,
     Score,
+    Scores,
     Status,
 )
 from ._tables import Capacities, Edges, Graph, Updates
@@ -53,6 +54,7 @@ __all__ = [
     "Refused",
     "RoundhouseError",
     "Score",
+    "Scores",
     "Status",
     "Unavailable",
     "Unreachable",

@@ -23,7 +23,7 @@ from urllib3.exceptions import HTTPError
 from ._arrays import NameAmongNumbers
 from ._edges import Explanation, VertexEdges
 from ._errors import Refused, RoundhouseError
-from ._events import changes_of, claims_of, whole_batches
+from ._events import changes_of, claims_of, scores_of, whole_batches
 from ._folders import gateways_in
 from ._gateways import FIRST_TIMEOUT_S, Gateways, after_header, graph_path
 from ._ids import Ids, Vertex, id_type, text_of
@@ -43,6 +43,7 @@ from ._results import (
     Partner,
     Receipt,
     Score,
+    Scores,
     Status,
 )
 from ._tables import (
@@ -501,6 +502,11 @@ class Client:
     def score(self, vertex: Vertex, *, graph: Graph = "routes", **at: Unpack[At]) -> Score:
         """Any vertex's betweenness, whatever its rank."""
         return Score._of(json.loads(self._read(graph, f"betweenness/vertex/{_segment(vertex)}", at)[1]))
+
+    def scores(self, *, edges: bool = False, graph: Graph = "routes", **at: Unpack[At]) -> Scores:
+        """The betweenness of all vertices, or of all `edges`, except for any with a score of zero."""
+        answer = self._read(graph, "betweenness/scores", at, {"edges": "true"} if edges else {})
+        return scores_of(*answer, ["src", "dst"] if edges else ["vertex"])
 
     def _ranking(self, graph: Graph, route: str, k: int, at: At, ends: list[str]) -> dict[str, Any]:
         _, body, ids = self._read(graph, route, at, {"k": k})

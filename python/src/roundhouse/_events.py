@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
-from ._results import Changes, Claims, Pairs
+from ._results import Changes, Claims, Pairs, Scores
 
 _OWNER = {"owner": pa.uint64()}
 
@@ -24,6 +24,11 @@ def changes_of(
 def claims_of(batch: int, lines: bytes, ids: pa.DataType) -> Claims:
     """Reads lines of `left,right,owner`."""
     return Claims(batch, _table(lines, _columns(ids) | _OWNER))
+
+
+def scores_of(batch: int, lines: bytes, ids: pa.DataType, ends: list[str]) -> Scores:
+    """Reads lines that have an id for each of `ends`, and a score."""
+    return Scores(batch, _table(lines, dict.fromkeys(ends, ids) | {"score": pa.float64()}))
 
 
 def _columns(ids: pa.DataType) -> dict[str, pa.DataType]:

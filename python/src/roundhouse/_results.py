@@ -235,3 +235,11 @@ class Score(_Answer):
     vertex: Vertex
     score: float
     error_bound: float
+
+
+@dataclass(frozen=True)
+class Scores(_Tabular):
+    """Every score that is not 0, in no order, with the columns `vertex` and `score`, or `src`, `dst` and `score`."""
+
+    def __iter__(self) -> Iterator[tuple[Any, ...]]:
+        return self._rows()

@@ -1,4 +1,4 @@
-//! A job of format 15 must come to just what release 0.2.0 published, with the faults of that.
+//! A job of an earlier format must come to just what its release published, with the faults of that.
 
 use roundhouse_model::FormatVersion;
 
@@ -6,4 +6,10 @@ use roundhouse_model::FormatVersion;
 #[inline]
 pub(crate) fn is_format_15() -> bool {
     FormatVersion::in_use() < FormatVersion(16)
+}
+
+/// Whether the running job publishes the score of every edge, as those of format 17 do.
+#[inline]
+pub(crate) fn lists_all_edges() -> bool {
+    FormatVersion::in_use() >= FormatVersion(17)
 }

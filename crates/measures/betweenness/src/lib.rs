@@ -83,5 +83,5 @@ mod weight;
 pub use effort::Effort;
 pub use measure::Betweenness;
 pub use ranking::{RANKING_CELL, RANKING_TABLE, RANKS_MAX, Rank, Ranked, RankedEdge};
-pub use scores::score_key;
+pub use scores::{EDGE_SCORE_TABLES, SCORE_TABLES, score_key};
 pub use summary::{Method, Summary};

@@ -10,7 +10,7 @@ use roundhouse_rounds::{Cell, EDGES_TABLE, EdgeSource, INCOMING_TABLE, Key, Meas
 use crate::cell::RoutesCell;
 use crate::layout::Layout;
 use crate::room::{Room, Shape};
-use crate::scores::SPREAD_SCORES_TABLE;
+use crate::scores::{SPREAD_EDGE_SCORES_TABLE, SPREAD_SCORES_TABLE};
 use crate::share::Share;
 use crate::way::Ways;
 use crate::{Effort, RANKING_CELL, Summary, weight};
@@ -95,7 +95,9 @@ impl Measure for Betweenness {
 
     fn home_of(&self, key: Key) -> CellId {
         match key.table {
-            EDGES_TABLE | INCOMING_TABLE => CellId(self.layout.store_of(key.id, key.second) as u16),
+            EDGES_TABLE | INCOMING_TABLE | SPREAD_EDGE_SCORES_TABLE => {
+                CellId(self.layout.store_of(key.id, key.second) as u16)
+            }
             SPREAD_SCORES_TABLE => CellId(self.layout.home(key.id) as u16),
             _ => RANKING_CELL,
         }

@@ -24,7 +24,7 @@ pub struct Summary {
     pub core_edges: u64,
     /// How many edges contraction looked at for this result, over all cells.
     pub contraction_work: u64,
-    /// See [`Summary::method`].
+    /// See [`Summary::method`] and [`Summary::has_all_edges`].
     pub(crate) method: u32,
     /// See [`Summary::is_rough`].
     pub(crate) is_rough: u32,
@@ -58,6 +58,14 @@ impl Default for Summary {
 }
 
 impl Summary {
+    /// Added to the method by a job that has published the score of every edge.
+    pub(crate) const HAS_ALL_EDGES: u32 = 1 << 8;
+
+    /// Whether the views have the score of every edge. A job of a format before 17 has left only the ranking.
+    pub fn has_all_edges(&self) -> bool {
+        self.edges == 0 || self.method & Self::HAS_ALL_EDGES != 0
+    }
+
     /// How the scores were found.
     pub fn method(&self) -> Method {
         [Method::Exact, Method::Contraction, Method::Sources, Method::Pairs][self.method as usize % 4]

@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use anyhow::Result;
 use indicatif::HumanCount;
 use roundhouse_client::{
-    At, Batch, Betweenness, Claim, Client, EdgeScore, Explanation, Graph, Id, Lookup, Matching, Objective, Pair, Rows,
-    Score, VertexScore,
+    At, Batch, Betweenness, Claim, Client, EdgeScore, Explanation, Graph, Id, Lookup, Matching, Objective, Pair, Row,
+    Rows, Score, VertexScore,
 };
 use serde_json::json;
 
@@ -217,6 +217,9 @@ pub struct ShowTop {
     /// Prints this vertex's score, whatever its rank.
     #[arg(long, value_name = "ID", conflicts_with_all = ["k", "edges"])]
     vertex: Option<Id>,
+    /// Prints every score that is not 0, in no order, as CSV or as lines of JSON.
+    #[arg(long, conflicts_with_all = ["k", "vertex"])]
+    all: bool,
     #[command(flatten)]
     which: Which,
     /// Prints JSON.
@@ -229,6 +232,11 @@ pub struct ShowTop {
 impl ShowTop {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
         let (client, at) = (self.connect.client()?.with_ids::<Id>().on(self.graph), self.which.at());
+        match (self.all, self.edges) {
+            (true, true) => return list_scores(out, client.edge_scores(at).await?, "src,dst", self.json).await,
+            (true, false) => return list_scores(out, client.scores(at).await?, "vertex", self.json).await,
+            (false, _) => {}
+        }
         if let Some(vertex) = self.vertex {
             let found = client.score(vertex, at).await?;
             let VertexScore { batch, ref vertex, score, error_bound } = found;
@@ -249,6 +257,27 @@ impl ShowTop {
             (client.betweenness(self.k, at).await?, |each: &Score<Id>| ([each.vertex.clone()], each.score));
         Ok(if self.json { write_json(out, &result) } else { describe_top(out, &result, ["vertex"], row) }?)
     }
+}
+
+/// Prints `rows`, whose ids have these `titles`.
+async fn list_scores<T: Row + serde::Serialize>(
+    out: &mut impl Write,
+    mut rows: Rows<T>,
+    titles: &str,
+    json: bool,
+) -> Result<()> {
+    remark!("Batch {}:", rows.batch());
+    if json {
+        while let Some(scores) = rows.next().await? {
+            scores.iter().try_for_each(|score| write_json(out, score))?;
+        }
+        return Ok(());
+    }
+    writeln!(out, "{titles},score")?;
+    while let Some(lines) = rows.next_lines().await? {
+        out.write_all(lines.as_bytes())?;
+    }
+    Ok(())
 }
 
 /// Each `row` has an id under each of the `titles`, and a score.

@@ -34,6 +34,7 @@ mod dropped;
 mod edges;
 mod error;
 mod follow;
+mod freight;
 mod graphs;
 mod ids;
 mod numbers;

@@ -143,7 +143,18 @@ impl<I: VertexId> Client<I> {
     }
 
     async fn rows<T: Row>(&self, route: &str, from: Option<Batch>, at: At) -> Result<Rows<T>, Error> {
-        let asked = self.asked(Graph::Compat, from, at);
+        self.rows_of(Graph::Compat, route, from, at).await
+    }
+
+    /// Streams from the client's graph, or if it has none the `usual` one.
+    pub(crate) async fn rows_of<T: Row>(
+        &self,
+        usual: Graph,
+        route: &str,
+        from: Option<Batch>,
+        at: At,
+    ) -> Result<Rows<T>, Error> {
+        let asked = self.asked(usual, from, at);
         let route = format!("{route}{}", from.map(|from| format!("from={from}&")).unwrap_or_default());
         let response = self.call(&self.get(asked.graph, &route, at), futures::future::ok).await?;
         let batch = self.checked_label(asked, response.headers())?;

@@ -64,9 +64,9 @@ struct Findings {
 pub(crate) struct Gathering {
     layout: Layout,
     ties: Ties,
-    /// The whole graph, and how many of its vertices this cell is the home of.
+    /// The whole graph, and the part that this cell stores or is the home of.
     graph: Shape,
-    residents: usize,
+    stored: Part,
     /// Where each cell's vertices and edges begin in the core, and at last its size.
     starts: Vec<Part>,
     /// The most that any cell takes to pass the flows down through its regions.
@@ -76,8 +76,8 @@ pub(crate) struct Gathering {
 impl Gathering {
     pub fn new(layout: Layout, ties: Ties, censuses: &Censuses) -> Self {
         let (starts, expansion_bytes) = (censuses.starts(|cell| cell.core), censuses.max(|cell| cell.expansion_bytes));
-        let residents = censuses.0[layout.me].stored.vertices as usize;
-        Self { layout, ties, graph: censuses.shape(), residents, starts, expansion_bytes }
+        let stored = censuses.0[layout.me].stored;
+        Self { layout, ties, graph: censuses.shape(), stored, starts, expansion_bytes }
     }
 
     fn total(&self) -> Part {
@@ -144,14 +144,15 @@ impl Gathering {
         let own_flows = self.return_flows(link, flows, numbers).await?;
 
         let memory = Memory::new(scratch, windows.scores_bytes);
-        let members = listed.iter().map(|vertex| vertex.mass as usize).sum();
+        let members = listed.iter().map(|vertex| u64::from(vertex.mass)).sum();
+        let members = Part { vertices: members, edges: self.graph.edges };
         let (mut found, mut outcome) = (Found::new(self.graph, members, &self.ties, &memory)?, Ok(()));
         let (mut peaks, mut errors) = (Peaks::default(), Errors::default());
         let mut credit = |passed: Passed, flow: &Flow| {
             let score = flow.pairs / pair_count(self.graph.vertices);
             peaks.note(flow.noise);
             match passed {
-                Passed::Edge(ends) => found.note_edge(ends, score),
+                Passed::Edge(ends) => outcome = outcome.and_then(|()| found.note_edge(ends, score)),
                 Passed::Vertex(vertex) => {
                     errors.note(score, flow);
                     outcome = outcome.and_then(|()| found.note_vertex(vertex, score));
@@ -164,7 +165,7 @@ impl Gathering {
         drop(own_flows);
         link.set_window(windows.best_bytes);
         link.post(Findings { peaks, errors, best_score: found.score_max() });
-        let scores = found.merge_and_spread(link, &self.layout, self.residents, &memory).await?;
+        let scores = found.merge_and_spread(link, &self.layout, self.stored, &memory).await?;
         let findings: Vec<Findings> = link.notices();
         let error_bound =
             spread.error_bound(self.graph.vertices, Peaks::ceiling(findings.iter().map(|cell| cell.peaks)));

@@ -22,6 +22,7 @@ use self::opening::{Opening, Openings};
 use crate::allowance::Allowance;
 use crate::census::Censuses;
 use crate::estimate::{CONFIDENCE, EXACT_VERTICES_MAX, Estimate};
+use crate::format::lists_all_edges;
 use crate::layout::Purpose;
 use crate::link::Link;
 use crate::paged::Result;
@@ -77,7 +78,8 @@ pub(crate) async fn run(share: &mut Share, link: &mut Link, scratch: Arc<dyn Scr
 
     let Estimate { scores, method, samples, error_bound, best_score, .. } = job.estimate(&openings, roads).await?;
     let confidence = if error_bound == 0.0 { 1.0 } else { CONFIDENCE };
-    let (vertices, method) = (job.share.shape.vertices, method as u32);
+    let mark = if lists_all_edges() && total.edges > 0 { Summary::HAS_ALL_EDGES } else { 0 };
+    let (vertices, method) = (job.share.shape.vertices, method as u32 | mark);
     let summary = Summary { vertices, samples, error_bound, confidence, method, ..job.summary };
     share.summary = Summary { is_rough: summary.is_rough_beside(best_score).into(), ..summary };
     Ok(Ending { scores: Some(scores), peak_bytes: openings.peak_bytes(share.shape) })

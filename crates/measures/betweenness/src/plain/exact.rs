@@ -8,7 +8,7 @@ use super::sources::Search;
 use crate::link::Link;
 use crate::paged::{Access, Memory, Result};
 use crate::ranking::{Best, RANKING_CELL, Ranked, RankedEdge, Ties};
-use crate::scores::Scores;
+use crate::scores::{AllEdges, Scores, are_edges_unranked};
 use crate::store::Road;
 use crate::way::{Way, Ways};
 
@@ -68,12 +68,16 @@ impl Exact {
     }
 
     pub fn into_scores(self, ties: &Ties) -> Scores {
-        let Self { ids, roads, sums } = self;
-        let (count, mut vertices) = (ids.len() as f64, Best::new(ids.len() as u64, ties));
-        let mut scores = sums.into_iter().map(|sum| sum / count);
-        ids.into_iter().zip(&mut scores).for_each(|(vertex, score)| vertices.offer(Ranked { vertex, score }));
+        let Self { ids, roads, sums: mut scores } = self;
+        let (count, mut vertices) = (ids.len(), Best::new(ids.len() as u64, ties));
+        scores.iter_mut().for_each(|sum| *sum /= count as f64);
+        ids.into_iter()
+            .zip(scores.drain(..count.min(scores.len())))
+            .for_each(|(vertex, score)| vertices.offer(Ranked { vertex, score }));
+        let is_large = are_edges_unranked(roads.len() as u64);
         let (ranking, mut edges) = (vertices.into_ranking(), Best::new(roads.len() as u64, ties));
-        roads.into_iter().zip(scores).for_each(|(road, score)| edges.offer(RankedEdge { ends: road.ends, score }));
-        Scores { ranking, edges: edges.into_ranking(), spread: None }
+        roads.iter().zip(&scores).for_each(|(road, &score)| edges.offer(RankedEdge { ends: road.ends, score }));
+        let all_edges = Some(AllEdges::Together(roads, scores)).filter(|_| is_large).unwrap_or_default();
+        Scores { ranking, edges: edges.into_ranking(), spread: None, all_edges }
     }
 }

@@ -179,7 +179,8 @@ impl Sums {
     ) -> Result<Estimate> {
         let (graph, memory) = (plain.censuses.shape(), Memory::new(scratch, allowance.free_bytes() * 2 / 5));
         let details_bytes = Found::details_bytes(graph) + allowance.free_bytes() / 5;
-        let (mut found, count) = (Found::new(graph, self.vertices.len(), plain.ties, &memory)?, drawn.searches as f64);
+        let own = plain.censuses.0[link.me].stored;
+        let (mut found, count) = (Found::new(graph, own, plain.ties, &memory)?, drawn.searches as f64);
         for (resident, &moments) in plain.numbering.residents().zip(&self.vertices) {
             findings.note(moments, drawn);
             found.note_vertex(resident.id, moments.mean(count))?;
@@ -189,7 +190,7 @@ impl Sums {
                 Some(&squares) => findings.note(Moments { sum, squares }, drawn),
                 None => findings.note_edge_of_pairs(sum / count),
             }
-            found.note_edge([edge.a, edge.b], sum / count);
+            found.note_edge([edge.a, edge.b], sum / count)?;
         }
         link.set_window(allowance.window_beside_vital(details_bytes));
         findings.best_score = found.score_max();

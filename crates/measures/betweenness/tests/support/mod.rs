@@ -149,6 +149,23 @@ impl Rig {
         self.cells.view(self.measure.home_of(key)).get(&key).map_or(0.0, |&bits| f64::from_bits(bits))
     }
 
+    /// The scores in `tables` of the last result, by their ids. Each must be in the cell where a move would look for it.
+    pub fn all_scores(&self, tables: [u8; 2]) -> BTreeMap<[u64; 2], f64> {
+        let mut scores = BTreeMap::new();
+        for cell in self.measure.setup().grid.cells() {
+            for (&key, &bits) in self.cells.view(cell).iter().filter(|(key, _)| tables.contains(&key.table)) {
+                assert_eq!(self.measure.home_of(key), cell);
+                assert!(scores.insert([key.id, key.second], f64::from_bits(bits)).is_none() && bits != 0);
+            }
+        }
+        scores
+    }
+
+    /// What a move or a backup takes from the cells.
+    pub fn contents(&self) -> Vec<Update> {
+        self.cells.contents()
+    }
+
     /// Replaces every cell by what its checkpoint loads as, and returns the checkpoints.
     pub fn reload(&mut self) -> Vec<Vec<u8>> {
         self.measure.setup().grid.cells().map(|cell| self.cells.reload(cell)).collect()

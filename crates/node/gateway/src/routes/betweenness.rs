@@ -211,7 +211,7 @@ pub(super) async fn vertex(
     Ok(labelled(batch, Json(VertexScore { batch: batch.0, vertex, score, error_bound })))
 }
 
-async fn choose(graph: &Graph, wanted: Wanted) -> Result<(Published, Summary), Error> {
+pub(super) async fn choose(graph: &Graph, wanted: Wanted) -> Result<(Published, Summary), Error> {
     let result = graph.results.choose(wanted).await?;
     let summary = Summary::decode(&result.summary);
     Ok((result, summary.ok_or_else(|| Error::unavailable("this result is in an unknown format"))?))

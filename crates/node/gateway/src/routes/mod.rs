@@ -22,6 +22,7 @@ mod parameters;
 mod partners;
 mod quota;
 mod restore;
+mod scores;
 mod sources;
 mod streams;
 mod subscribe;
@@ -90,6 +91,7 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(betweenness::top))
         .routes(routes!(betweenness::top_edges))
         .routes(routes!(betweenness::vertex))
+        .routes(routes!(scores::scores))
         .routes(routes!(measure::result))
         .routes(routes!(operate::healthz))
         .routes(routes!(operate::readyz))

@@ -23,7 +23,7 @@ use crate::id::Id;
 use crate::read::{Holder, NamePins, Pages, Patience, Span};
 
 /// A stream of a whole result that has taken this long has the cells keep its names.
-const PIN_AFTER: Duration = Duration::from_secs(10);
+pub(super) const PIN_AFTER: Duration = Duration::from_secs(10);
 const DOUBTED_WORDS: usize = 512;
 
 /// A [`Row`] as clients see it.
