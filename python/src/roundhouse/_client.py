@@ -153,6 +153,7 @@ class Client:
         unmatched_cost: float | None = None,
         switch_cost: float | None = None,
         directed: bool | None = None,
+        demand: bool | None = None,
         refresh_ms: int | None = None,
         max_bytes: int | None = None,
     ) -> int:
@@ -169,12 +170,13 @@ class Client:
             unmatched_cost: What a left vertex without a pair adds to that. By default so much that pairs come first.
             switch_cost: The least gain for which a matching undoes an unclaimed pair.
             directed: For betweenness, whether an edge leads from `src` to `dst` only.
+            demand: For betweenness, whether scores count the amounts of `set_demand`, and not all pairs alike.
             refresh_ms: For betweenness, how long a result may be put off to save work, while no reader waits for it.
             max_bytes: The most memory that it may take on all nodes together. Inserts beyond that are refused.
         """
         weighted = True if weighted is None and decimals is not None else weighted
         asked = {"measure": measure, "weighted": weighted, "decimals": decimals, "max_bytes": max_bytes}
-        asked |= {"directed": directed, "refresh_ms": refresh_ms, "objective": objective, "ids": ids}
+        asked |= {"directed": directed, "refresh_ms": refresh_ms, "objective": objective, "ids": ids, "demand": demand}
         costs = {"unmatched_cost": unmatched_cost, "switch_cost": switch_cost}
         asked |= {name: str(cost) for name, cost in costs.items() if cost is not None}
         self._created_without_ids.pop(graph, None)

@@ -48,6 +48,8 @@ class Definition(_Answer):
     """For a matching: the least gain for which an unclaimed pair is worth undoing."""
     ids: Ids = "number"
     """With `text`, its vertices are strings of 1 to 128 bytes."""
+    demand: bool = False
+    """For betweenness: whether scores count the amounts of `set_demand`, and not all pairs alike."""
 
 
 @dataclass(frozen=True, order=True)
@@ -204,6 +206,12 @@ class _Ranking(_Tabular):
     rough: bool
     confidence: float
     rounds: int
+    demand: int | None = None
+    """In a graph with demand: all amounts together. A score is then the part of this that passes."""
+    unserved: int | None = None
+    """The amounts that have no path."""
+    cost: float | None = None
+    """Each other amount, times the length of its path."""
 
 
 @dataclass(frozen=True)

@@ -30,7 +30,8 @@ DELETES = listed("deletes")
 OP_LETTERS = listed("op letters")
 FIELDS = {
     **dict.fromkeys(["insert", "add"], ("src", "dst", "weight")),
-    **dict.fromkeys(["delete", "remove", "delete_on_release"], ("src", "dst")),
+    **dict.fromkeys(["delete", "remove", "delete_on_release", "close", "open"], ("src", "dst")),
+    "demand": ("src", "dst", "weight"),
     "capacity": ("src", "capacity"),
     "release": ("src", "dst", "owner"),
     **dict.fromkeys(["block", "expire_claim"], ("src", "dst", "ttl_ms")),

@@ -11,6 +11,9 @@ pub fn op_named(name: &[u8]) -> Result<Op, &'static str> {
         b"delete_left" => Ok(Op::DeleteLeft),
         b"delete_right" => Ok(Op::DeleteRight),
         b"delete_vertex" => Ok(Op::DeleteVertex),
+        b"close" => Ok(Op::Close),
+        b"open" => Ok(Op::Open),
+        b"demand" => Ok(Op::Demand),
         b"capacity" => Ok(Op::Capacity),
         b"release" => Ok(Op::Release),
         b"clear_left" => Ok(Op::ClearLeft),
@@ -22,8 +25,10 @@ pub fn op_named(name: &[u8]) -> Result<Op, &'static str> {
         b"block" => Ok(Op::Block),
         b"expire_claim" => Ok(Op::ExpireClaim),
         b"delete_on_release" => Ok(Op::DeleteOnRelease),
-        _ => Err("the op is not insert, delete, delete_left, delete_right, delete_vertex, capacity, release, block, \
-                  or clear, expire or retire with _left or _right"),
+        _ => Err(
+            "the op is not insert, delete, delete_left, delete_right, delete_vertex, close, open, demand, capacity, release, block, \
+                  or clear, expire or retire with _left or _right",
+        ),
     }
 }
 
@@ -73,7 +78,10 @@ impl Rules {
             return Ok(Some(weight.ok_or(fault)?.into()));
         }
         let Some(places) = self.decimals.filter(|_| op == Op::Insert) else {
-            let fault = "a weight is a whole number from 1 to 4294967295, unless the graph is created with decimals";
+            let fault = match op {
+                Op::Demand => "an amount is a whole number from 0 to 4294967295",
+                _ => "a weight is a whole number from 1 to 4294967295, unless the graph is created with decimals",
+            };
             return written.map(|weight| weight.whole().ok_or(fault)).transpose();
         };
         match written.unwrap_or(1.into()).scaled(places) {
@@ -192,15 +200,21 @@ impl Shape {
             (Op::DeleteVertex, _) if has_sides => Err("this graph takes delete_left and delete_right instead"),
             (Op::DeleteLeft | Op::DeleteRight, _) if !has_sides => Err("this graph takes delete_vertex instead"),
             (Op::Capacity | Op::Release, _) if !has_sides => Err("only a matching has capacities and claims"),
-            _ if !has_sides && !matches!(op, Op::Insert | Op::Delete | Op::DeleteVertex) => {
+            _ if has_sides && op.is_of_freight() => Err("only a graph of betweenness has closures and demand"),
+            _ if !has_sides && !op.is_of_freight() && !matches!(op, Op::Insert | Op::Delete | Op::DeleteVertex) => {
                 Err("only a matching clears, expires, retires and blocks")
             }
             _ if weight != 1 && self == Self::Bipartite => Err("this graph has no weights other than 1"),
-            _ if weight != 1 && op != Op::Insert => Err("only an insert has a weight"),
+            _ if weight != 1 && !matches!(op, Op::Insert | Op::Demand) => Err("only an insert has a weight"),
             _ if capacity.is_some() && op != Op::Capacity => Err("only the op capacity has a capacity"),
             _ if owner.is_some() && op != Op::Release => Err("only a release has an owner"),
             (_, None) if op.is_on_edge() => Err("dst is missing"),
-            (Op::Insert | Op::Delete, Some(dst)) if !has_sides && dst == src => Err("the graph has no self-loops"),
+            (Op::Demand, Some(dst)) if dst == src => Err("a demand is between two different vertices"),
+            (Op::Demand, Some(dst)) => match u32::try_from(fields.weight.ok_or("the amount, weight, is missing")?) {
+                Ok(amount) => Ok(Update::demand(src, dst, amount)),
+                _ => Err("an amount is from 0 to 4294967295"),
+            },
+            (_, Some(dst)) if !has_sides && dst == src && op.is_on_edge() => Err("the graph has no self-loops"),
             (Op::Insert | Op::Delete, Some(dst)) => match u32::try_from(weight) {
                 Ok(weight @ 1..) => Ok(Update { op, ..Update::weighted(src, dst, weight) }),
                 _ => Err("a weight is from 1 to 4294967295"),

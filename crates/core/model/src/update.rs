@@ -50,6 +50,12 @@ pub enum Op {
     DeleteOnRelease,
     /// Part of a [`Naming`](crate::Naming). Only the engine makes these, in a graph with text ids.
     Name,
+    /// Bar paths from an edge, until it is opened or deleted. From format 17 on, as are the next two.
+    Close,
+    /// Let paths use an edge again.
+    Open,
+    /// Set the amount that travels from `src` to `dst`. With 0, none does.
+    Demand,
 }
 
 /// How long an update holds.
@@ -94,7 +100,7 @@ impl fmt::Display for Term {
 
 impl Op {
     /// Every operation, in the order of their codes.
-    pub const ALL: [Op; 22] = [
+    pub const ALL: [Op; 25] = [
         Op::Insert,
         Op::Delete,
         Op::DeleteLeft,
@@ -117,6 +123,9 @@ impl Op {
         Op::ExpireClaim,
         Op::DeleteOnRelease,
         Op::Name,
+        Op::Close,
+        Op::Open,
+        Op::Demand,
     ];
 
     /// Whether it names an edge, and so has a `dst`.
@@ -157,6 +166,11 @@ impl Op {
         matches!(self, Op::Claim | Op::Renew)
     }
 
+    /// Whether only a graph of betweenness takes it.
+    pub fn is_of_freight(self) -> bool {
+        matches!(self, Op::Close | Op::Open | Op::Demand)
+    }
+
     /// What a request calls it.
     pub fn name(self) -> &'static str {
         match self {
@@ -182,6 +196,9 @@ impl Op {
             Op::ExpireClaim => "expire_claim",
             Op::DeleteOnRelease => "delete_on_release",
             Op::Name => "name",
+            Op::Close => "close",
+            Op::Open => "open",
+            Op::Demand => "demand",
         }
     }
 }
@@ -195,9 +212,9 @@ pub struct Update {
     pub src: u64,
     /// The edge's second (right) end; 0 for an operation on a vertex.
     pub dst: u64,
-    /// An inserted edge's weight, the capacity that is set, or one more than a [`Term::For`]; 1 otherwise.
+    /// An inserted edge's weight, the capacity or the demand that is set, or one more than a [`Term::For`]; 1 otherwise.
     pub weight: u32,
-    /// Whose claim it is, or a [`Term::Until`]; 0 otherwise.
+    /// Whose claim it is, or a [`Term::Until`], or 1 in a [closed insert](Update::closed); 0 otherwise.
     pub owner: u64,
 }
 
@@ -226,6 +243,23 @@ impl Update {
     /// One of the operations on `vertex`.
     pub const fn on_vertex(op: Op, vertex: u64) -> Self {
         Self { op, ..Self::insert(vertex, 0) }
+    }
+
+    /// Sets the `amount` that travels from `origin` to `destination`.
+    pub const fn demand(origin: u64, destination: u64, amount: u32) -> Self {
+        Self { op: Op::Demand, ..Self::weighted(origin, destination, amount) }
+    }
+
+    /// The same insert, which also closes its edge. Only the engine makes these, to move a closed edge in one piece.
+    #[must_use]
+    pub const fn closed(self) -> Self {
+        Self { owner: 1, ..self }
+    }
+
+    /// Whether it was made by [`Update::closed`].
+    #[inline]
+    pub fn is_closed_insert(&self) -> bool {
+        self.op == Op::Insert && self.owner == 1
     }
 
     /// Lets `right` be in up to `capacity` pairs.
@@ -305,6 +339,7 @@ impl Update {
     pub fn may_make_vertex(&self) -> bool {
         match self.op {
             Op::Capacity => self.weight != 1,
+            Op::Demand => self.weight > 0,
             op => op == Op::Insert || (op.needs_term() && op != Op::ExpireClaim),
         }
     }
@@ -314,6 +349,7 @@ impl Update {
     pub fn fields(&self) -> impl Iterator<Item = u64> + use<> {
         let last = match self.op {
             Op::Insert if self.weight != 1 => Some(self.weight.into()),
+            Op::Demand => Some(self.weight.into()),
             Op::Capacity => Some(self.weight.into()),
             Op::Claim | Op::Renew | Op::Release | Op::ClaimedPair => Some(self.owner),
             _ => None,

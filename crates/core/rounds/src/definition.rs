@@ -27,6 +27,8 @@ pub struct Definition {
     pub unmatched_cost: Option<u32>,
     /// The least gain for which an unclaimed pair is worth undoing, unless the measure chooses.
     pub switch_cost: Option<u32>,
+    /// Whether its scores count the amounts that clients set between vertices, and not all pairs alike.
+    pub has_demand: bool,
 }
 
 /// A definition's fields about costs, as a client has written them.
@@ -52,6 +54,7 @@ impl Definition {
             unmatched_cost: None,
             switch_cost: None,
             has_text_ids: false,
+            has_demand: false,
         }
     }
 
@@ -96,6 +99,7 @@ impl fmt::Display for Definition {
             Some(format!(r#""measure": "{}" and "weighted": {}"#, self.measure, self.is_weighted)),
             self.has_text_ids.then(|| r#""ids": "text""#.into()),
             self.is_directed.then(|| r#""directed": true"#.into()),
+            self.has_demand.then(|| r#""demand": true"#.into()),
             (self.refresh_ms != USUAL_REFRESH_MS).then(|| format!(r#""refresh_ms": {}"#, self.refresh_ms)),
             self.unmatched_cost.map(|it| format!(r#""objective": "min_cost", "unmatched_cost": {}"#, amount(it))),
             self.switch_cost.map(|it| format!(r#""switch_cost": {}"#, amount(it))),
@@ -128,6 +132,8 @@ enum Setting {
     UnmatchedCost(u32),
     SwitchCost(u32),
     TextIds,
+    /// From format 17 on.
+    Demand,
 }
 
 impl From<Definition> for StoredDefinition {
@@ -141,6 +147,7 @@ impl From<Definition> for StoredDefinition {
             unmatched_cost,
             switch_cost,
             has_text_ids,
+            has_demand,
         }: Definition,
     ) -> Self {
         let mut settings = Vec::from_iter(decimals.map(Setting::Decimals));
@@ -149,6 +156,7 @@ impl From<Definition> for StoredDefinition {
         settings.extend(unmatched_cost.map(Setting::UnmatchedCost));
         settings.extend(switch_cost.map(Setting::SwitchCost));
         settings.extend(has_text_ids.then_some(Setting::TextIds));
+        settings.extend(has_demand.then_some(Setting::Demand));
         let choices = match is_weighted {
             _ if !settings.is_empty() => Choices::More { is_weighted, settings },
             false => Choices::Unweighted,
@@ -168,6 +176,7 @@ impl From<StoredDefinition> for Definition {
         settings.into_iter().fold(Self::new(&measure, is_weighted), |definition, setting| match setting {
             Setting::Decimals(places) => Self { decimals: Some(places), ..definition },
             Setting::TextIds => Self { has_text_ids: true, ..definition },
+            Setting::Demand => Self { has_demand: true, ..definition },
             Setting::Directed => Self { is_directed: true, ..definition },
             Setting::RefreshMs(refresh_ms) => Self { refresh_ms, ..definition },
             Setting::UnmatchedCost(cost) => Self { unmatched_cost: Some(cost), ..definition },

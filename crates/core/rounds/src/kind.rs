@@ -202,6 +202,14 @@ impl Kinds {
         }
     }
 
+    /// `definition` with `demand` if that is given, or what is wrong with it.
+    pub fn with_demand(&self, definition: Definition, demand: Option<bool>) -> Result<Definition, String> {
+        match demand.is_some() && !self.takes(&definition.measure, "demand") {
+            true => Err(format!("demand does not apply to {}", definition.measure)),
+            false => Ok(Definition { has_demand: demand == Some(true), ..definition }),
+        }
+    }
+
     /// The measure of a graph, unless this program lacks its kind.
     pub fn build(&self, definition: &Definition, layout: &Layout) -> Option<Arc<dyn Measure>> {
         Some(self.get(&definition.measure)?.build(definition, layout))

@@ -9,12 +9,13 @@ use parking_lot::Mutex;
 use roundhouse_model::Update;
 use roundhouse_rounds::{Cell, Measure, MemoryScratch, Moment, NameTables, Outcome, Scratch, Step, View};
 
+use crate::format::lists_all_edges;
 use crate::job::{self, Ending};
 use crate::link::{Link, Mailbox, Rounds};
 use crate::paged::Result;
 use crate::ranking::Ties;
 use crate::share::Share;
-use crate::store::Road;
+use crate::store::Stored;
 use crate::{Betweenness, weight};
 
 /// A job owns the cell's share while it runs.
@@ -42,7 +43,10 @@ impl Cell for RoutesCell {
     fn changed_edges(&mut self, visit: &mut dyn FnMut([u64; 2], bool, u32)) {
         let store = &mut self.resting.as_mut().expect("a job has not begun").store;
         store.finish_deletions();
-        store.changes().for_each(|edge| visit([edge.a, edge.b], !edge.is_new(), edge.weight));
+        store
+            .changes()
+            .filter(|edge| !edge.is_demand())
+            .for_each(|edge| visit([edge.a, edge.b], !edge.is_new(), edge.weight));
     }
 
     fn weigh(&self) -> Bytes {
@@ -67,6 +71,10 @@ impl Cell for RoutesCell {
 
     fn step(&mut self, at: Moment, inbox: Vec<Bytes>, view: &mut dyn View) -> Step {
         if let Some(mut share) = self.resting.take() {
+            if lists_all_edges() {
+                share.store.finish_deletions();
+                share.store.publish_marks(view);
+            }
             let mut link = Link::new(share.layout.me, share.layout.cells, self.mailbox.clone());
             let scratch = self.scratch.clone();
             self.running = Some(Box::pin(async move {
@@ -88,6 +96,7 @@ impl Cell for RoutesCell {
             share.ranking = ranking;
         }
         let outcome = share.layout.room.outcome(&share.summary, share.shape);
+        let outcome = Outcome { summary: share.summary.encode_with(share.freight), ..outcome };
         (self.resting, self.running) = (Some(share), None);
         Step::Done(Outcome { peak_bytes: ending.peak_bytes, ..outcome })
     }
@@ -97,7 +106,6 @@ impl Cell for RoutesCell {
     }
 
     fn edges(&self) -> Box<dyn Iterator<Item = Update> + '_> {
-        let roads = self.resting.as_ref().expect("a cell is read between jobs").store.roads();
-        Box::new(roads.map(|Road { ends: [a, b], weight }| Update { weight, ..Update::insert(a, b) }))
+        Box::new(self.resting.as_ref().expect("a cell is read between jobs").store.present().map(Stored::update))
     }
 }

@@ -33,6 +33,7 @@ pub(crate) struct Layout {
     pub room: Room,
     pub effort: Effort,
     pub ways: Ways,
+    pub has_demand: bool,
     pub coins: Coins,
     /// The bits of its ends that decide where an edge is stored.
     pub placing_bits: u64,
@@ -48,6 +49,7 @@ impl Layout {
             room,
             effort: Effort::USUAL,
             ways: Ways::Undirected,
+            has_demand: false,
             coins: Coins { all: coin, home, shelf },
             placing_bits: u64::MAX,
         }

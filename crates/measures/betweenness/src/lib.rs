@@ -17,6 +17,8 @@
 //! In a directed graph each sampled source is searched forward and backward, which is what one search does in an undirected
 //! graph. So the estimates and their bounds are the same for both.
 //!
+//! A graph with demand counts the amounts that its clients set, and not all pairs. It is searched from every origin, exactly.
+//!
 //! | modules, in the order to read them | |
 //! |---|---|
 //! | `measure`, `cell`, `link` | what the runtime sees, and how a job comes to be straight-line code |
@@ -84,4 +86,5 @@ pub use effort::Effort;
 pub use measure::Betweenness;
 pub use ranking::{RANKING_CELL, RANKING_TABLE, RANKS_MAX, Rank, Ranked, RankedEdge};
 pub use scores::{EDGE_SCORE_TABLES, SCORE_TABLES, score_key};
-pub use summary::{Method, Summary};
+pub use store::{CLOSED_TABLE, DEMAND_TABLE};
+pub use summary::{Freight, Method, Summary};

@@ -12,8 +12,9 @@ use crate::layout::Layout;
 use crate::room::{Room, Shape};
 use crate::scores::{SPREAD_EDGE_SCORES_TABLE, SPREAD_SCORES_TABLE};
 use crate::share::Share;
+use crate::store::{CLOSED_TABLE, DEMAND_TABLE};
 use crate::way::Ways;
-use crate::{Effort, RANKING_CELL, Summary, weight};
+use crate::{Effort, Freight, RANKING_CELL, Summary, weight};
 
 /// The measure of the `routes` graph.
 #[derive(Clone, Debug)]
@@ -36,6 +37,11 @@ impl Betweenness {
     /// The same measure on a graph whose edges go from `src` to `dst` only.
     pub fn directed(self) -> Self {
         Self { layout: Layout { ways: Ways::Directed, ..self.layout }, ..self }
+    }
+
+    /// The same measure for scores that count the amounts of [`Op::Demand`], and not all pairs alike.
+    pub fn with_demand(self) -> Self {
+        Self { layout: Layout { has_demand: true, ..self.layout }, ..self }
     }
 
     /// The same measure with the least working memory. Jobs then use the disk sooner, and fewer graphs can be contracted.
@@ -95,7 +101,7 @@ impl Measure for Betweenness {
 
     fn home_of(&self, key: Key) -> CellId {
         match key.table {
-            EDGES_TABLE | INCOMING_TABLE | SPREAD_EDGE_SCORES_TABLE => {
+            EDGES_TABLE | INCOMING_TABLE | SPREAD_EDGE_SCORES_TABLE | CLOSED_TABLE | DEMAND_TABLE => {
                 CellId(self.layout.store_of(key.id, key.second) as u16)
             }
             SPREAD_SCORES_TABLE => CellId(self.layout.home(key.id) as u16),
@@ -108,7 +114,9 @@ impl Measure for Betweenness {
     }
 
     fn reserve(&self, request: &[Update], cell_bytes: &mut [u64]) {
-        let inserts = request.iter().filter(|update| update.op == Op::Insert);
+        // A demand is stored as an edge is.
+        let inserts =
+            request.iter().filter(|update| update.op == Op::Insert || (update.op == Op::Demand && update.weight > 0));
         let (layout, mut loads_bytes) = (&self.layout, vec![0; self.layout.cells]);
         // A hub is in most lines of its request, and is charged only once if it is still remembered here.
         let mut recent = [None; 256];
@@ -136,6 +144,10 @@ impl Measure for Betweenness {
 
     /// A job can take minutes, and its cells cannot count meanwhile.
     fn need_by_chance(&self, predecessor: &dyn Measure, need: Need, edges: u64) -> Option<Need> {
+        // No summary says how many pairs have demand.
+        if self.layout.has_demand {
+            return None;
+        }
         let (old_cells, cells) = (predecessor.setup().grid.cell_count() as u64, self.layout.cells as u64);
         let mut shape = Shape::default().after(edges, cells);
         // The old cells' need bounds their load, unless there was only one.
@@ -149,7 +161,8 @@ impl Measure for Betweenness {
     }
 
     fn empty(&self) -> Outcome {
-        self.layout.room.outcome(&Summary::default(), Shape::default())
+        let summary = Summary::default().encode_with(self.layout.has_demand.then(Freight::default));
+        Outcome { summary, ..self.layout.room.outcome(&Summary::default(), Shape::default()) }
     }
 
     fn new_cell(&self, cell: CellId) -> Box<dyn Cell> {

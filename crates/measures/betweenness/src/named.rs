@@ -4,8 +4,8 @@ use bytes::Bytes;
 use roundhouse_model::{CellId, PLACING_BITS, Update};
 use roundhouse_rounds::{Nameable, Named, Setup, Side};
 
-use crate::store::digest_term;
-use crate::{Betweenness, Summary};
+use crate::store::Stored;
+use crate::{Betweenness, Freight, Summary};
 
 impl Betweenness {
     /// The same for a graph with text ids, whose cells have the memory of `setup` for the measure and the names together.
@@ -25,7 +25,7 @@ impl Nameable for Betweenness {
     }
 
     fn digest_term(&self, edge: &Update) -> u64 {
-        digest_term(self.layout.ways.ordered([edge.src, edge.dst]), edge.weight)
+        Stored::of(edge, self.layout.ways).digest_term()
     }
 
     fn edge_count(&self, summary: &[u8]) -> u64 {
@@ -33,7 +33,7 @@ impl Nameable for Betweenness {
     }
 
     fn amend(&self, summary: &[u8], [graph, _]: [u64; 2]) -> Bytes {
-        let summary = Summary::decode(summary).expect("it is this measure's");
-        Summary { graph_digest: summary.graph_digest.wrapping_add(graph), ..summary }.encode()
+        let (freight, summary) = (Freight::decode(summary), Summary::decode(summary).expect("it is this measure's"));
+        Summary { graph_digest: summary.graph_digest.wrapping_add(graph), ..summary }.encode_with(freight)
     }
 }

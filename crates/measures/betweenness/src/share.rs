@@ -5,7 +5,6 @@ use std::io::{self, Read, Write};
 use roundhouse_model::Coin;
 use roundhouse_rounds::{Format, Loader, Saver};
 
-use crate::Summary;
 use crate::census::Censuses;
 use crate::directory::Directory;
 use crate::layout::Layout;
@@ -14,6 +13,7 @@ use crate::ranking::{Ranked, Ties};
 use crate::regions::Regions;
 use crate::room::Shape;
 use crate::store::Store;
+use crate::{Freight, Summary};
 
 const FORMAT: Format = *b"routes/4";
 
@@ -29,6 +29,8 @@ pub(crate) struct Share {
     pub retained: Option<Retained>,
     /// The last result. Only one cell has its ranking.
     pub summary: Summary,
+    /// Only a graph with demand has this.
+    pub freight: Option<Freight>,
     pub shape: Shape,
     pub ranking: Vec<Ranked>,
     /// After the graph failed to contract, how many more changes to wait for before trying again.
@@ -49,6 +51,7 @@ impl Share {
             regions: None,
             retained: None,
             summary,
+            freight: layout.has_demand.then(Freight::default),
             shape,
             ranking,
             patience: 0,
@@ -78,6 +81,7 @@ impl Share {
         self.directory.save(&mut saver)?;
         self.regions.iter().try_for_each(|regions| regions.save(&mut saver))?;
         self.retained.iter().try_for_each(|retained| retained.save(&mut saver))?;
+        self.freight.into_iter().try_for_each(|freight| saver.record(freight))?;
         saver.finish()
     }
 
@@ -89,6 +93,7 @@ impl Share {
         let directory = Directory::load(layout, &mut loader)?;
         let regions = if has_regions == 1 { Some(Regions::load(layout, &mut loader)?) } else { None };
         let retained = if retained > 0 { Some(Retained::load(&mut loader, retained == 1)?) } else { None };
+        let freight = layout.has_demand.then(|| loader.record()).transpose()?;
         loader.finish()?;
         Ok(Self {
             layout,
@@ -98,6 +103,7 @@ impl Share {
             regions,
             retained,
             summary,
+            freight,
             shape,
             ranking,
             patience,

@@ -2,16 +2,30 @@
 //!
 //! This is the only state that cannot be worked out again. Changes are marked in place, so that deletions, for which no
 //! room is reserved, take none.
+//!
+//! A closed edge stays, with a mark. A demand is stored as one more edge, with another mark, whose weight is its amount.
+//! So it is counted, reserved for and numbered like any other, and no search follows either.
 
 use std::collections::BTreeMap;
 use std::io;
 
 use bytemuck::{Pod, Zeroable};
 use roundhouse_model::{Op, Update, mix};
-use roundhouse_rounds::{Loader, Saver};
+use roundhouse_rounds::{Change, Key, Loader, Saver, View};
 
 use crate::layout::Layout;
 use crate::table::{HASHED_SHELVES, Keyed, Table};
+use crate::way::Ways;
+
+/// The table of the views that has the closed edges, by their ends.
+pub const CLOSED_TABLE: u8 = 6;
+/// The one that has each demand's amount, by its origin and its destination.
+pub const DEMAND_TABLE: u8 = 7;
+
+/// The marks of a [`Stored`].
+const CHANGED: u8 = 1;
+const CLOSED: u8 = 2;
+const DEMAND: u8 = 4;
 
 /// An edge. Unless it is directed, the lower id comes first.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -40,20 +54,60 @@ pub(crate) struct Stored {
     /// How many vertex deletions were waiting when it was last inserted. It survives those.
     stamp: u16,
     was_present: u8,
-    changed: u8,
+    marks: u8,
 }
 
 impl Keyed for Stored {
-    type Key = (u64, u64);
+    type Key = (u64, u64, bool);
 
-    fn key(&self) -> (u64, u64) {
-        (self.a, self.b)
+    fn key(&self) -> Self::Key {
+        (self.a, self.b, self.is_demand())
     }
 }
 
 impl Stored {
+    /// What an insert or a demand sets, in a graph with these `ways`.
+    pub fn of(update: &Update, ways: Ways) -> Self {
+        let (is_demand, ends) = (update.op == Op::Demand, [update.src, update.dst]);
+        let [a, b] = if is_demand { ends } else { ways.ordered(ends) };
+        let marks = (DEMAND * u8::from(is_demand)) | (CLOSED * u8::from(update.is_closed_insert()));
+        Self { a, b, weight: update.weight, marks, ..Self::zeroed() }
+    }
+
+    /// The update that sets it.
+    pub fn update(&self) -> Update {
+        match Update::weighted(self.a, self.b, self.weight) {
+            _ if self.is_demand() => Update::demand(self.a, self.b, self.weight),
+            insert if self.is_closed() => insert.closed(),
+            insert => insert,
+        }
+    }
+
+    /// Its weight there is its [length](Self::length).
     pub fn road(&self) -> Road {
-        Road { ends: [self.a, self.b], weight: self.weight }
+        Road { ends: [self.a, self.b], weight: self.length() }
+    }
+
+    /// Its weight if paths may use it, and else zero.
+    #[inline]
+    pub fn length(&self) -> u32 {
+        if self.marks & (CLOSED | DEMAND) == 0 { self.weight } else { 0 }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.marks & CLOSED != 0
+    }
+
+    #[inline]
+    pub fn is_demand(&self) -> bool {
+        self.marks & DEMAND != 0
+    }
+
+    /// What it adds to the contract's digest, unless it is deleted.
+    pub fn digest_term(&self) -> u64 {
+        let first = if self.is_demand() { !self.a } else { self.a };
+        let term = mix(mix(mix(first).wrapping_add(self.b)).wrapping_add(u64::from(self.weight)));
+        if self.is_closed() { mix(!term) } else { term }
     }
 
     /// What the changes since the last job have added to the degree of each end.
@@ -67,12 +121,25 @@ impl Stored {
     }
 
     pub fn has_changed(&self) -> bool {
-        self.changed == 1
+        self.marks & CHANGED != 0
     }
 
     fn set_weight(&mut self, weight: u32) {
-        self.changed |= u8::from(self.weight != weight);
+        self.marks |= u8::from(self.weight != weight);
         self.weight = weight;
+        self.set_closed(self.is_closed());
+    }
+
+    /// A deleted edge is never closed.
+    fn set_closed(&mut self, is_closed: bool) {
+        if self.is_closed() != (is_closed && self.weight > 0) {
+            self.marks = (self.marks ^ CLOSED) | CHANGED;
+        }
+    }
+
+    /// Whether one of its ends has been deleted since it was inserted. A demand outlasts that.
+    fn is_doomed(&self, doomed: &BTreeMap<u64, u16>) -> bool {
+        !self.is_demand() && [self.a, self.b].iter().any(|end| doomed.get(end).is_some_and(|&at| at > self.stamp))
     }
 }
 
@@ -131,21 +198,32 @@ impl Store {
         &self.table
     }
 
-    /// The edges that have not been deleted.
+    /// All that has not been deleted.
+    pub fn present(&self) -> impl Iterator<Item = &Stored> {
+        self.table.iter().filter(|edge| edge.weight > 0)
+    }
+
+    /// The same as roads, for a graph without demand.
     pub fn roads(&self) -> impl Iterator<Item = Road> {
-        self.table.iter().filter(|edge| edge.weight > 0).map(Stored::road)
+        self.present().map(Stored::road)
     }
 
     pub fn apply(&mut self, update: Update) {
-        let [a, b] = self.layout.ways.ordered([update.src, update.dst]);
-        let shelf = self.layout.shelf(self.layout.edge_key(a, b));
+        let named @ Stored { a, b, .. } = Stored::of(&update, self.layout.ways);
+        let (shelf, key) = (self.layout.shelf(self.layout.edge_key(a, b)), named.key());
         match update.op {
-            Op::Insert if a != b && update.weight > 0 => {
-                let edge = self.table.entry(shelf, Stored { a, b, ..Stored::zeroed() });
+            Op::Demand if !self.layout.has_demand => {}
+            Op::Insert | Op::Demand if a != b && update.weight > 0 => {
+                let edge = self.table.entry(shelf, Stored { weight: 0, ..named });
+                let stays_closed = edge.is_closed() && !edge.is_doomed(&self.doomed);
                 edge.set_weight(update.weight);
+                edge.set_closed(stays_closed || named.is_closed());
                 edge.stamp = self.deletions;
             }
-            Op::Delete => self.table.get_mut(shelf, (a, b)).into_iter().for_each(|edge| edge.set_weight(0)),
+            Op::Delete | Op::Demand => self.table.get_mut(shelf, key).into_iter().for_each(|edge| edge.set_weight(0)),
+            Op::Close | Op::Open => {
+                self.table.get_mut(shelf, key).into_iter().for_each(|edge| edge.set_closed(update.op == Op::Close));
+            }
             Op::DeleteVertex => {
                 self.deletions += 1;
                 self.doomed.insert(update.src, self.deletions);
@@ -161,7 +239,7 @@ impl Store {
     fn delete_doomed(&mut self) {
         let doomed = std::mem::take(&mut self.doomed);
         for edge in self.table.iter_mut() {
-            if [edge.a, edge.b].iter().any(|end| doomed.get(end).is_some_and(|&number| number > edge.stamp)) {
+            if edge.is_doomed(&doomed) {
                 edge.set_weight(0);
             }
             edge.stamp = 0;
@@ -182,10 +260,10 @@ impl Store {
         self.table.retain(|edge| edge.weight > 0 || edge.was_present == 1);
         let tally = |edge: &Stored| Tally {
             edges: u64::from(edge.weight > 0),
-            digest: if edge.weight > 0 { digest_term([edge.a, edge.b], edge.weight) } else { 0 },
+            digest: if edge.weight > 0 { edge.digest_term() } else { 0 },
             added: u64::from(edge.degree_change() > 0),
             removed: u64::from(edge.degree_change() < 0),
-            changed: u64::from(edge.changed),
+            changed: u64::from(edge.has_changed()),
             lightest: if edge.weight > 0 { edge.weight.into() } else { u64::MAX },
         };
         self.table.iter().fold(Tally::default(), |sum, edge| sum + tally(edge))
@@ -196,10 +274,23 @@ impl Store {
         self.table.iter().filter(|edge| edge.has_changed())
     }
 
+    /// Writes the closed edges and the demand to `view` anew, if they may have changed. A what-if reads them there.
+    pub fn publish_marks(&self, view: &mut dyn View) {
+        for (table, is_demand) in [(CLOSED_TABLE, false), (DEMAND_TABLE, true)] {
+            if self.changes().any(|edge| edge.is_demand() == is_demand) {
+                view.clear(table);
+                for edge in self.present().filter(|edge| if is_demand { edge.is_demand() } else { edge.is_closed() }) {
+                    let key = Key { table, id: edge.a, second: edge.b };
+                    view.record(Change { key, old: None, new: Some(edge.weight.into()) });
+                }
+            }
+        }
+    }
+
     /// Forgets the changes, and the deleted edges with them.
     pub fn settle(&mut self) {
         self.table.retain(|edge| {
-            (edge.was_present, edge.changed) = (1, 0);
+            (edge.was_present, edge.marks) = (1, edge.marks & !CHANGED);
             edge.weight > 0
         });
     }
@@ -211,9 +302,4 @@ impl Store {
     pub fn load(layout: Layout, loader: &mut Loader) -> io::Result<Self> {
         Ok(Self { table: Table::load(HASHED_SHELVES, loader)?, ..Self::new(layout) })
     }
-}
-
-/// What one edge adds to the contract's digest.
-pub(crate) fn digest_term([a, b]: [u64; 2], weight: u32) -> u64 {
-    mix(mix(mix(a).wrapping_add(b)).wrapping_add(u64::from(weight)))
 }

@@ -30,6 +30,37 @@ pub struct Summary {
     pub(crate) is_rough: u32,
 }
 
+/// What the result of a graph with demand says besides its [`Summary`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Freight {
+    /// Each amount that has a path, times the length of that.
+    pub cost: u128,
+    /// All amounts together.
+    pub demand: u64,
+    /// Those that have no path.
+    pub unserved: u64,
+}
+
+impl Freight {
+    /// What [`Summary::encode_with`] wrote after a summary, if it wrote anything.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        bytemuck::try_pod_read_unaligned(bytes.get(size_of::<Summary>()..)?).ok()
+    }
+}
+
+impl std::ops::Add for Freight {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            cost: self.cost + other.cost,
+            demand: self.demand + other.demand,
+            unserved: self.unserved + other.unserved,
+        }
+    }
+}
+
 /// How the scores were found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Method {
@@ -91,8 +122,14 @@ impl Summary {
         Bytes::copy_from_slice(bytemuck::bytes_of(self))
     }
 
+    /// The same for a graph that may have demand.
+    pub fn encode_with(&self, freight: Option<Freight>) -> Bytes {
+        freight.map_or_else(|| self.encode(), |it| [bytemuck::bytes_of(self), bytemuck::bytes_of(&it)].concat().into())
+    }
+
     /// The summary that [`Summary::encode`] wrote, or `None` if `bytes` are not one.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        bytemuck::try_pod_read_unaligned(bytes).ok()
+        let own = Freight::decode(bytes).map_or(bytes, |_| &bytes[..size_of::<Self>()]);
+        bytemuck::try_pod_read_unaligned(own).ok()
     }
 }

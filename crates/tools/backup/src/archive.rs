@@ -20,7 +20,7 @@ use object_store::path::Path;
 use object_store::{Certificate, ClientOptions, ObjectStore, ObjectStoreExt, PutMode};
 use roundhouse_client::{Body, Definition, Graph, Ids, NamedUpdate, Objective};
 use roundhouse_model::Batch;
-use roundhouse_model::{Rules, Shape, Update};
+use roundhouse_model::{Op, Rules, Shape, Update};
 use roundhouse_protocol::GraphEntry;
 use serde::{Deserialize, Serialize};
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -75,7 +75,7 @@ struct Versioned {
 fn ensure_understood(written: &serde_json::Value, manifest: &Manifest) -> Result<()> {
     const FIELDS: &str = "graph parts claim_parts claims deadline_parts sources lacks_sources edges graph_digest";
     const SETTINGS: &str =
-        "measure weighted decimals objective unmatched_cost switch_cost ids max_bytes directed refresh_ms";
+        "measure weighted decimals objective unmatched_cost switch_cost ids max_bytes directed refresh_ms demand";
     for (number, Contents { graph, .. }) in manifest.graphs.iter().enumerate() {
         let (fields, unknown) = (&written["graphs"][number], || {
             format!("this program does not understand what {MANIFEST} says of {graph}")
@@ -151,6 +151,7 @@ impl Contents {
             switch_cost: graph.definition.switch_cost.map(amount),
             ids: if graph.definition.has_text_ids { Ids::Text } else { Ids::Number },
             directed: graph.definition.is_directed,
+            demand: graph.definition.has_demand,
             refresh_ms: graph.definition.refresh_ms as u32,
             max_bytes,
         };
@@ -460,14 +461,19 @@ impl<'a> Parts<'a> {
 
     pub async fn extend(&mut self, updates: impl Iterator<Item = NamedUpdate>) -> Result<()> {
         for update in updates {
-            if self.size + update.size() > Body::UPDATES_MAX {
+            // Parts are restored in any order, so a closure must be in that of its insert.
+            let mut closure = update.update.is_closed_insert().then(|| update.clone());
+            closure.iter_mut().for_each(|it| it.update = Update::on_edge(Op::Close, it.update.src, it.update.dst));
+            let size = update.size() + closure.as_ref().map_or(0, NamedUpdate::size);
+            if self.size + size > Body::UPDATES_MAX {
                 self.begin_packing();
             }
             if self.packing.len() == PARTS_AT_ONCE {
                 self.write().await?;
             }
-            self.size += update.size();
+            self.size += size;
             self.unwritten.push(update);
+            self.unwritten.extend(closure);
         }
         Ok(())
     }

@@ -23,10 +23,15 @@ pub(crate) async fn tally(archive: &Archive, contents: &Contents, is_undirected:
     let is_weighted = contents.definition.as_ref().is_some_and(|definition| definition.weighted);
     let (graph, places, ids) = (contents.graph, contents.rules().decimals.unwrap_or(0), contents.ids());
     let add_up = move |part: Body| {
+        let mut last = 0u64;
         str::from_utf8(part.as_ref())?.lines().try_fold((0, 0u64), |(edges, digest), line| {
+            // A closure follows the insert of its edge.
+            if line.starts_with("close,") {
+                return Ok((edges, digest.wrapping_sub(last).wrapping_add(mix(!last))));
+            }
             let term = term(line, is_undirected, is_weighted, places, ids);
-            let term = term.with_context(|| format!("{graph} has the line {line}"))?;
-            anyhow::Ok((edges + u64::from(line.starts_with("insert")), digest.wrapping_add(term)))
+            last = term.with_context(|| format!("{graph} has the line {line}"))?;
+            anyhow::Ok((edges + u64::from(line.starts_with("insert")), digest.wrapping_add(last)))
         })
     };
     let of_part = |number| async move {
@@ -50,11 +55,13 @@ fn term(line: &str, is_undirected: bool, is_weighted: bool, places: u8, ids: Ids
     let number = |field: &[u8], ids| Id::from_written(str::from_utf8(field).ok()?, ids).map(|id| id.digest_id());
     let other_ids = if op == "capacity" { Ids::Number } else { ids };
     let (one, other) = (number(&one, ids)?, number(&other, other_ids)?);
+    let places = if op == "demand" { 0 } else { places };
     let weight = Decimal::parse(rest.strip_prefix(b",").unwrap_or(b"1"))?.scaled(places)?;
     let with = |first, second| mix(mix(first).wrapping_add(second));
     let edge = if is_undirected { with(one.min(other), one.max(other)) } else { with(one, other) };
     match op {
         "capacity" => Some(with(!one, other)),
+        "demand" => Some(mix(with(!one, other).wrapping_add(weight))),
         "insert" => Some(if is_weighted { mix(edge.wrapping_add(weight)) } else { edge }),
         _ => None,
     }

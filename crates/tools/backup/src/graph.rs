@@ -26,6 +26,8 @@ pub(crate) struct Makings<'a> {
     pub measure: &'a dyn Measure,
     pub is_weighted: bool,
     pub is_undirected: bool,
+    /// Whether its edges may be closed, or it has demand. Only its own cells know what its updates then come to.
+    pub takes_freight: bool,
     /// In the order of the cells, or none.
     pub checkpoints: Vec<Copied>,
     pub updates: Runs,
@@ -54,8 +56,9 @@ impl Makings<'_> {
     ) -> Result<()> {
         let mut parts = Parts::new(draft, Series::Updates(contents.graph), contents.rules());
         let mut deadlines = Parts::new(draft, Series::Deadlines(contents.graph), contents.rules());
-        match bookings {
-            Some(bookings) => self.write_timed(bookings, [&mut parts, &mut deadlines], disk).await?,
+        let unbooked = || Bookings { names: Dictionary::of(self.measure), ..Bookings::default() };
+        match if self.takes_freight { Some(unbooked()) } else { bookings } {
+            Some(bookings) => self.write_by_cells(bookings, [&mut parts, &mut deadlines], disk).await?,
             None => self.write([&mut parts, &mut deadlines], disk).await?,
         }
         contents.deadline_parts = deadlines.finish().await?;
@@ -85,7 +88,7 @@ impl Makings<'_> {
     /// Has the measure's own cells apply the updates, one cell after another, and writes what they have then.
     ///
     /// They run no job, and so judge no claim. The edges whose fate may depend on one are taken from the `bookings`.
-    async fn write_timed(
+    async fn write_by_cells(
         self,
         Bookings { named, contents, mut names }: Bookings,
         [parts, deadlines]: [&mut Parts<'_>; 2],
@@ -104,6 +107,8 @@ impl Makings<'_> {
                     let own = records.iter().filter(|it| lanes.contains(it.lane) && !is_of_pair(&it.update));
                     cell.apply(&Vec::from_iter(own.map(|it| it.update)));
                 }
+                // A cell may put the deletions of vertices off until this.
+                cell.changed_edges(&mut |_, _, _| {});
                 names.turn_to(&*cell);
                 let kept = |update| names.renumber(update).filter(|it| !is_booked(it)).map(|it| names.named(it));
                 parts.extend(cell.edges().filter(|update| update.op != Op::Name).filter_map(kept)).await?;

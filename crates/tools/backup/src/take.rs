@@ -89,7 +89,8 @@ impl Source {
                 let (measure, is_undirected) =
                     (&*measure, !self.kind(graph)?.is_bipartite() && !graph.definition.is_directed);
                 let is_weighted = graph.definition.is_weighted;
-                let makings = Makings { measure, is_weighted, is_undirected, checkpoints, updates };
+                let takes_freight = self.kind(graph)?.takes("demand");
+                let makings = Makings { measure, is_weighted, is_undirected, takes_freight, checkpoints, updates };
                 graphs.push(if halted.contains(&id) {
                     let ((contents, _, positions), kind) = (described, &**self.kind(graph)?);
                     let bookings = bookings::unpublished(&makings, (&[], &job_ends), kind, graph, self.host.disk())?;

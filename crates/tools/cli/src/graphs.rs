@@ -34,10 +34,11 @@ impl ListGraphs {
             let quota = max_bytes.map_or("none".into(), |bytes| ByteSize(bytes).to_string());
             let ids = if definition.ids == Ids::Text { ", text ids" } else { "" };
             let note = if directed { ", directed" } else { "" };
+            let demand = if definition.demand { ", demand" } else { "" };
             let places = decimals.map(|places| format!(", with {places} decimals")).unwrap_or_default();
             writeln!(
                 out,
-                "{name:width$}  {measure:12}  {quota:9}  {}{places}{switch}{note}{ids}",
+                "{name:width$}  {measure:12}  {quota:9}  {}{places}{switch}{note}{demand}{ids}",
                 costs.as_deref().unwrap_or(if weighted { "yes" } else { "no" })
             )?;
         }
@@ -111,6 +112,11 @@ pub struct Settings {
     // twice as long. Turn it on if any edge is one-way, or differs by direction. See journal/betweenness-routes.md.
     #[arg(long)]
     directed: bool,
+    /// In a new graph of betweenness, has scores count the amounts of lines `demand,FROM,TO,AMOUNT`, and not all pairs alike.
+    // The scores then say where the user's own freight goes, exactly. It is off because they are all zero until some demand is
+    // set. Turn it on if the origins and destinations are known. See journal/freight.md.
+    #[arg(long)]
+    demand: bool,
     /// How long a new graph of betweenness may put a result off to save work, while no reader waits for it. [default: 10000]
     #[arg(long, value_name = "MS")]
     refresh_ms: Option<u32>,
@@ -143,6 +149,7 @@ impl Settings {
             unmatched_cost: self.unmatched_cost,
             switch_cost: self.switch_cost,
             directed: self.directed,
+            demand: self.demand,
             refresh_ms: self.refresh_ms.unwrap_or(usual.refresh_ms),
             ..usual
         }

@@ -114,6 +114,15 @@ pub struct Betweenness<T = Score> {
     pub confidence: f64,
     /// How many exchanges between nodes it had to wait for.
     pub rounds: u32,
+    /// With demand: all amounts together.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub demand: Option<u64>,
+    /// With demand: the amounts that have no path.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unserved: Option<u64>,
+    /// With demand: each other amount, times the length of its path.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cost: Option<f64>,
     /// Best first.
     pub top: Vec<T>,
 }

@@ -152,6 +152,9 @@ pub struct Definition {
     /// For betweenness: whether an edge leads from its `src` to its `dst` only.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub directed: bool,
+    /// For betweenness: whether scores count the amounts of [`Update::demand`](crate::Update::demand), and not all pairs alike.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub demand: bool,
     /// For betweenness: how long a result may be put off to save work, while no reader waits for it. At most 60,000.
     #[serde(default = "usual_refresh_ms", skip_serializing_if = "is_usual_refresh")]
     pub refresh_ms: u32,
@@ -195,6 +198,7 @@ impl Definition {
             switch_cost: None,
             ids: Ids::Number,
             directed: false,
+            demand: false,
             refresh_ms: usual_refresh_ms(),
             max_bytes: None,
         }

@@ -6,9 +6,12 @@
 //! 2. the regions of the last job, or its [pairs](revised), brought up to date;
 //! 3. new regions, on a new order, if their core is small and ranks well;
 //! 4. the graph as it is: see [`crate::plain`].
+//!
+//! A graph with demand has [a way of its own](freight).
 
 mod changes;
 mod contracted;
+mod freight;
 mod opening;
 mod revised;
 mod small;
@@ -76,10 +79,16 @@ pub(crate) async fn run(share: &mut Share, link: &mut Link, scratch: Arc<dyn Scr
     let allowance = openings.lasting();
     let mut job = Job { share, link, scratch, batch: batch.0, total, allowance, summary };
 
-    let Estimate { scores, method, samples, error_bound, best_score, .. } = job.estimate(&openings, roads).await?;
+    let Estimate { scores, method, samples, error_bound, best_score, .. } = if job.share.layout.has_demand {
+        job.route_demand(&openings).await?
+    } else {
+        job.estimate(&openings, roads).await?
+    };
     let confidence = if error_bound == 0.0 { 1.0 } else { CONFIDENCE };
     let mark = if lists_all_edges() && total.edges > 0 { Summary::HAS_ALL_EDGES } else { 0 };
-    let (vertices, method) = (job.share.shape.vertices, method as u32 | mark);
+    // The shape also has the vertices that only a demand names. Exact scores have a sample for each of the others.
+    let vertices = if job.share.layout.has_demand { samples } else { job.share.shape.vertices };
+    let method = method as u32 | mark;
     let summary = Summary { vertices, samples, error_bound, confidence, method, ..job.summary };
     share.summary = Summary { is_rough: summary.is_rough_beside(best_score).into(), ..summary };
     Ok(Ending { scores: Some(scores), peak_bytes: openings.peak_bytes(share.shape) })

@@ -30,7 +30,7 @@ const EDGE_BYTES: usize = size_of::<Road>() + 2 * size_of::<u64>();
 pub(super) async fn exchange(share: &Share, link: &mut Link, own_count: u64) -> Vec<Road> {
     let edges_max = share.layout.effort.small_edges_max;
     // Regions may fill all the room. A graph that has just shrunk from them takes the long way once more.
-    let is_sent = share.regions.is_none() && own_count * link.cells as u64 <= edges_max;
+    let is_sent = share.regions.is_none() && !share.layout.has_demand && own_count * link.cells as u64 <= edges_max;
     let own = share.store.roads().take(if is_sent { usize::MAX } else { 0 });
     let mut roads = Vec::new();
     link.set_window(edges_max as usize * size_of::<Road>());

@@ -30,6 +30,11 @@ impl Drawn {
         Self { sources, searches: sources * searches_each, ..Self::default() }
     }
 
+    /// For the exact flows of a total `amount`, in a graph of so many `vertices`.
+    pub fn of_amount(amount: u64, vertices: usize) -> Self {
+        Self { sources: vertices as u64, searches: amount.max(1), ..Self::default() }
+    }
+
     pub fn samples(self) -> u64 {
         self.sources + self.pairs
     }

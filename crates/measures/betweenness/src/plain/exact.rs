@@ -35,7 +35,8 @@ impl Exact {
         let _graph = memory.lease(ids.capacity() * size_of::<u64>() + roads.capacity() * size_of::<Road>(), 100);
         let number = |id| ids.binary_search(&id).expect("every end is listed") as u32;
         let mut sorter = Sorter::new(2 * roads.len(), ways, memory, 80)?;
-        (EDGE..).zip(&roads).try_for_each(|(edge, road)| sorter.join({ road.ends }.map(number), road.weight, edge))?;
+        let mut open = (EDGE..).zip(&roads).filter(|(_, road)| road.weight > 0);
+        open.try_for_each(|(edge, road)| sorter.join({ road.ends }.map(number), road.weight, edge))?;
         let graph = Reduced::unchanged(sorter.into_lists(ids.len(), Access::Random, memory)?, memory)?;
         let mut search = Search::new(graph, memory)?;
         let mut hop_sums = HopSums::new(&search.graph, false, memory)?;

@@ -132,6 +132,16 @@ impl Sorter {
         Ok(())
     }
 
+    /// Takes any three numbers in place of a hop.
+    pub fn push_triple(&mut self, triple: [u32; 3]) -> Result<()> {
+        self.push_entry(triple.into_iter().fold(0, |entry, part| entry << 32 | Entry::from(part)))
+    }
+
+    /// Hands those out in order.
+    pub fn drain_triples(&mut self, mut receive: impl FnMut([u32; 3]) -> Result<()>) -> Result<()> {
+        self.drain(|entry| receive([64, 32, 0].map(|shift| (entry >> shift) as u32)))
+    }
+
     /// Adds both hops of an edge from `a` to `b`.
     pub fn join(&mut self, [a, b]: [u32; 2], weight: u32, via: u32) -> Result<()> {
         self.push(a, Way::Forward, Hop { weight, to: b }, via)?;

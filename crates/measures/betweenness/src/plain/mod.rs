@@ -8,6 +8,7 @@
 //! degrees tells the two apart, so some pairs are simply tried. Pairs are [`retained`], and a job of few changes is a [`revision`] of them.
 
 mod bound;
+mod demand;
 mod edges;
 mod exact;
 mod frontier;
@@ -21,6 +22,7 @@ mod pairs;
 mod reduced;
 mod retained;
 mod revision;
+mod routing;
 mod scaling;
 mod sources;
 
@@ -54,6 +56,7 @@ use crate::layout::Layout;
 use crate::link::Link;
 use crate::paged::{Access, Memory, Paged, Result, Sequence, VISITS_PER_TRANSFER};
 use crate::ranking::Ties;
+use crate::room::Shape;
 use crate::scores::Found;
 use crate::share::Share;
 use crate::store::Store;
@@ -81,6 +84,8 @@ pub(crate) struct Plain<'a> {
     numbering: Numbering<'a>,
     vertices: usize,
     edges: usize,
+    /// The same without the demand, once that is known.
+    network: Shape,
     /// The least weight of any edge.
     lightest: u32,
     coin: Coin,
@@ -91,7 +96,7 @@ impl<'a> Plain<'a> {
         let (Share { store, directory, ties, .. }, layout) = (share, share.layout);
         let (numbering, shape) = (Numbering::new(layout, directory, censuses), censuses.shape());
         let (vertices, edges) = (shape.vertices as usize, shape.edges as usize);
-        Self { layout, store, ties, censuses, numbering, vertices, edges, lightest, coin }
+        Self { layout, store, ties, censuses, numbering, vertices, edges, network: shape, lightest, coin }
     }
 
     /// `allowance` is what is free on the fullest cell. It gives up unless it can afford `pairs_min` pairs.
@@ -212,12 +217,12 @@ impl<'a> Plain<'a> {
         let mut outcome = more.into_iter().try_for_each(|(ends, weight, edge)| sorter.join(ends, weight, edge));
         let edges = self.store.table().iter().map(|edge| {
             let [a, b] = ends.of(edge);
-            [a, b, edge.weight]
+            [a, b, edge.length()]
         });
         link.set_window(window_bytes);
         let mut next_edges = self.numbering.first_edges().to_vec();
         link.multicast(receivers, edges, |store, [a, b, weight]| {
-            // One that was deleted only holds its number.
+            // One that is deleted or closed only holds its number.
             if weight > 0 {
                 outcome = outcome.and_then(|()| sorter.join([a, b], weight, next_edges[store]));
             }

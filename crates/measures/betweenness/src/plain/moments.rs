@@ -177,7 +177,7 @@ impl Sums {
         drawn: Drawn,
         mut findings: Findings,
     ) -> Result<Estimate> {
-        let (graph, memory) = (plain.censuses.shape(), Memory::new(scratch, allowance.free_bytes() * 2 / 5));
+        let (graph, memory) = (plain.network, Memory::new(scratch, allowance.free_bytes() * 2 / 5));
         let details_bytes = Found::details_bytes(graph) + allowance.free_bytes() / 5;
         let own = plain.censuses.0[link.me].stored;
         let (mut found, count) = (Found::new(graph, own, plain.ties, &memory)?, drawn.searches as f64);

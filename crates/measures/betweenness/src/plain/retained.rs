@@ -61,7 +61,7 @@ impl Retained {
     ) -> Result<Self> {
         let (mut pairs, mut weights) = (Vec::with_capacity(searched.len()), Vec::with_capacity(store.table().len()));
         searched.into_records().try_for_each(|pair| pair.map(|pair| pairs.push(pair)))?;
-        weights.extend(store.table().iter().map(|edge| edge.weight));
+        weights.extend(store.table().iter().map(|edge| edge.length()));
         Ok(Self { pairs, stand_ins, drawn, sums, weights, drift: 0, is_of_format_15: is_format_15() })
     }
 

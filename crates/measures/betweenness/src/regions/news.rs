@@ -26,12 +26,14 @@ impl Regions {
         let edges = || store.table().iter().filter(move |edge| is_new || edge.has_changed());
         let ends: Ends<Place> = directory.look_up(link, edges(), |id| directory.get(id).place).await;
         let of_edges = edges().flat_map(|edge| {
-            let news = News { road: edge.road(), places: ends.of(edge) };
+            let news = News { road: Road { weight: edge.weight, ..edge.road() }, places: ends.of(edge) };
             let holder = Place::of_edge(news.places, layout.edge_key(edge.a, edge.b)).cell(layout.cells);
             // An end in another cell has to be pinned there. A hub is already, and must not hear of all its edges.
             let far_ends = news.places.map(|place| Some(place.cell(layout.cells)).filter(|_| !place.is_hub()));
             let far_end = far_ends.into_iter().flatten().find(|&cell| cell != holder && edge.weight > 0);
-            [Some(holder), far_end].into_iter().flatten().map(move |cell| (cell, news))
+            // A closed edge comes and goes, which leaves its ends as members.
+            let closure = edge.is_closed().then(|| (holder, News { road: edge.road(), ..news }));
+            [Some(holder), far_end].into_iter().flatten().map(move |cell| (cell, news)).chain(closure)
         });
         let residents = directory.table().iter();
         let of_vertices = residents.filter(|it| it.degree == 0 || (is_new && it.place.is_hub())).map(|it| {

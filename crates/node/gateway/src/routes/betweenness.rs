@@ -8,11 +8,12 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
 use futures::{StreamExt, stream};
-use roundhouse_betweenness::{RANKING_CELL, RANKS_MAX, Rank, Ranked, RankedEdge, Summary, score_key};
+use roundhouse_betweenness::{Freight, RANKING_CELL, RANKS_MAX, Rank, Ranked, RankedEdge, Summary, score_key};
 use roundhouse_model::Batch;
 use roundhouse_protocol::{Holding, Lookup, Published, Scan, ScanPage};
 use roundhouse_rounds::{Key, Side};
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{GraphName, InQuery, Params, ReadErrors, Sought, VertexSegment, Which};
@@ -65,13 +66,62 @@ struct Estimate {
     confidence: f64,
     /// The exchanges between nodes that the result waited for.
     rounds: u32,
+    /// With demand: all amounts together.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    demand: Option<u64>,
+    #[serde(flatten)]
+    service: Service,
+}
+
+/// How well a demand is served. Without one, both are left out.
+#[derive(Default, Serialize, ToSchema)]
+pub(super) struct Service {
+    /// With demand: the amounts that have no path.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    unserved: Option<u64>,
+    /// With demand: each other amount, times the length of its path.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<f64>)]
+    cost: Option<Box<RawValue>>,
+}
+
+impl Service {
+    pub fn of(freight: Option<Freight>, graph: &Graph) -> Self {
+        let Some(Freight { cost, unserved, .. }) = freight else { return Self::default() };
+        // It may have more digits than a `Decimal`.
+        let places = usize::from(graph.entry.definition.decimals.unwrap_or(0));
+        let mut digits = format!("{cost:0width$}", width = places + 1);
+        if places > 0 {
+            digits.insert(digits.len() - places, '.');
+        }
+        Self { unserved: Some(unserved), cost: Some(RawValue::from_string(digits).expect("it is a number")) }
+    }
 }
 
 impl Estimate {
-    fn of(&Published { batch: Batch(batch), rounds, .. }: &Published, summary: &Summary) -> Self {
+    fn of(
+        result @ &Published { batch: Batch(batch), rounds, .. }: &Published,
+        summary: &Summary,
+        graph: &Graph,
+    ) -> Self {
+        let freight = Freight::decode(&result.summary);
+        let (demand, service) = (freight.map(|it| it.demand), Service::of(freight, graph));
         let &Summary { vertices, edges, graph_digest, samples, error_bound, confidence, .. } = summary;
         let (graph_digest, method, rough) = (hex(graph_digest), summary.method().name(), summary.is_rough());
-        Self { batch, vertices, edges, graph_digest, method, samples, error_bound, rough, confidence, rounds }
+        Self {
+            batch,
+            vertices,
+            edges,
+            graph_digest,
+            method,
+            samples,
+            error_bound,
+            rough,
+            confidence,
+            rounds,
+            demand,
+            service,
+        }
     }
 }
 
@@ -158,7 +208,7 @@ pub(super) async fn top(
     let graph = sought.graph(wanted).await?;
     let ranks = how_many.checked()?;
     let (result, summary) = choose(&graph, wanted).await?;
-    let answer = |_| Betweenness { estimate: Estimate::of(&result, &summary), top: Vec::new() };
+    let answer = |_| Betweenness { estimate: Estimate::of(&result, &summary, &graph), top: Vec::new() };
     with_ranking::<Ranked, _>(&gateway, &graph, result.batch, answer, if summary.edges > 0 { ranks } else { 0 }).await
 }
 
@@ -179,7 +229,7 @@ pub(super) async fn top_edges(
     let answer = |best_score| {
         let rough = summary.is_rough_beside(best_score);
         gateway.graphs.note_edge_ranking(&graph, rough);
-        EdgeBetweenness { estimate: Estimate { rough, ..Estimate::of(&result, &summary) }, top: Vec::new() }
+        EdgeBetweenness { estimate: Estimate { rough, ..Estimate::of(&result, &summary, &graph) }, top: Vec::new() }
     };
     with_ranking::<RankedEdge, _>(&gateway, &graph, result.batch, answer, if summary.edges > 0 { ranks } else { 0 })
         .await

@@ -22,7 +22,7 @@ use super::quota::checked;
 use super::weight::Weight;
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graphs;
-use crate::write::Number;
+use crate::write::{FREIGHT, Number};
 
 const NAME_BYTES_MAX: usize = 64;
 const DEFINITION_BYTES_MAX: usize = 4 << 10;
@@ -60,6 +60,8 @@ pub(super) struct Definition {
     ids: Ids,
     /// For betweenness: whether an edge leads from its `src` to its `dst` only.
     directed: Option<bool>,
+    /// For betweenness: whether scores count the amounts that the op `demand` sets, and not all pairs alike.
+    demand: Option<bool>,
     /// For betweenness: how long a result may be put off to save work, while no reader waits for it.
     #[schema(value_type = Option<u64>, maximum = 60000, default = 10000)]
     refresh_ms: Option<Number>,
@@ -126,6 +128,7 @@ pub(super) async fn create_graph(
         unmatched_cost,
         switch_cost,
         directed,
+        demand,
         refresh_ms,
         max_bytes,
         placing,
@@ -140,7 +143,11 @@ pub(super) async fn create_graph(
         .and_then(|it| gateway.graphs.kinds.with_costs(it, costs))
         .and_then(|it| gateway.graphs.kinds.refine(it, directed, refresh_ms.map(|Number(ms)| ms)))
         .and_then(|it| gateway.graphs.kinds.with_ids(it, ids == Ids::Text))
+        .and_then(|it| gateway.graphs.kinds.with_demand(it, demand))
         .map_err(Error::bad_request)?;
+    if definition.has_demand && !gateway.has_reached(FREIGHT).await? {
+        return Err(Error::unavailable("demand needs all nodes to have been upgraded"));
+    }
     let max_bytes = max_bytes.map(|Number(bytes)| checked(bytes)).transpose()?;
     if ticket == Some(Ticket::Renewal) {
         return Err(Error::bad_request("only a write can renew a ticket"));
@@ -279,6 +286,8 @@ pub(super) struct Described {
     directed: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     refresh_ms: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    demand: Option<bool>,
 }
 
 impl Described {
@@ -294,6 +303,7 @@ impl Described {
             switch_cost: definition.switch_cost.map(amount),
             ids: definition.has_text_ids.then_some(Ids::Text),
             directed: takes("directed").then_some(definition.is_directed),
+            demand: definition.has_demand.then_some(true),
             refresh_ms: takes("refresh_ms").then_some(definition.refresh_ms),
         }
     }

@@ -59,6 +59,9 @@ pub(crate) struct Marks {
     pub is_restricted: bool,
 }
 
+/// The first format that has closures and demand.
+pub(crate) const FREIGHT: FormatVersion = FormatVersion(17);
+
 /// The memory of one request, from [`Writer::read`]. None can be submitted without it.
 pub(crate) struct Charge<'a>(Option<SemaphorePermit<'a>>);
 
@@ -211,6 +214,12 @@ impl Writer {
         // Format 15 cannot tell the log that a request is restricted.
         if request.is_restricted && request.asks_to_restore() && self.host.format() < FormatVersion(16) {
             return Err(Error::unavailable("until all nodes have been upgraded, a restore takes the admin's token"));
+        }
+        if self.host.format() < FREIGHT && request.records.updates().any(|it| it.op.is_of_freight()) {
+            self.graphs.confirm().await?;
+            if self.host.format() < FREIGHT {
+                return Err(Error::unavailable("closures need all nodes to have been upgraded"));
+            }
         }
         let is_safe_to_repeat = request.producer.is_some() || request.source.is_some();
         // Only a producer's first request can be taken for a new one, once that producer has been forgotten.

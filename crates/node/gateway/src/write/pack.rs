@@ -3,12 +3,14 @@
 //! Each update is tagged with its *lane*, which says which cells need it. The request also gets the most memory that it can cost each
 //! cell, which the log reserves before it gives a receipt.
 
+use std::any::Any;
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use roundhouse_betweenness::Betweenness;
 use roundhouse_model::{CellId, LayoutId, NameReader, Op, RecordsBuilder, Rules, Update};
 use roundhouse_protocol::{Durations, GraphEntry, Life, Producer, Request, SourceStep};
-use roundhouse_rounds::{Measure, Namer};
+use roundhouse_rounds::{Measure, Named, Namer};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::{Format, parse_updates};
@@ -53,6 +55,8 @@ pub(crate) struct Packer {
     name: Arc<str>,
     life: Life,
     rules: Rules,
+    takes_closures: bool,
+    takes_demand: bool,
     measure: Arc<dyn Measure>,
     /// For each lane, the diagonals that are handed its updates, as a set of bits.
     diagonals: Arc<[u32]>,
@@ -68,7 +72,9 @@ impl Packer {
                 diagonals[lane] |= 1 << grid.diagonal(cell);
             }
         }
-        Self { id, name: graph.name.as_str().into(), life: graph.life, rules, measure, diagonals: diagonals.into() }
+        let takes_closures = (Named::unwrapped(&*measure) as &dyn Any).is::<Betweenness>();
+        let (name, life, takes_demand) = (graph.name.as_str().into(), graph.life, graph.definition.has_demand);
+        Self { id, name, life, rules, takes_closures, takes_demand, measure, diagonals: diagonals.into() }
     }
 
     /// The memory that a request needs whatever its size.
@@ -86,9 +92,22 @@ impl Packer {
         fingerprint(&self.name, body)
     }
 
+    /// Hands `sink` the updates in `body`, or says what is wrong with it.
+    pub fn parse(&self, format: Format, body: &[u8], mut sink: impl FnMut(Update)) -> Result<(), String> {
+        let mut fault = None;
+        parse_updates(format, self.rules, body, |update: Update| match update.op {
+            Op::Close | Op::Open if !self.takes_closures => fault = Some("only a graph of betweenness has closures"),
+            Op::Demand if !self.takes_demand => {
+                fault = Some(r#"only a graph that is defined with "demand": true takes demand"#)
+            }
+            _ => sink(update),
+        })?;
+        fault.map_or(Ok(()), |fault| Err(fault.into()))
+    }
+
     /// The request that `body` makes, or what is wrong with it.
     pub fn pack(&self, format: Format, body: &[u8]) -> Result<Request, String> {
-        let request = self.pack_each(None, |sink| parse_updates(format, self.rules, body, sink))?;
+        let request = self.pack_each(None, |sink| self.parse(format, body, sink))?;
         let too_many = "its rows have far more ids than its size allows for: send fewer at once";
         if request.records.as_bytes().len() > RECORDS_BYTES_MAX { Err(too_many.into()) } else { Ok(request) }
     }

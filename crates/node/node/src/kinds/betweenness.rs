@@ -27,7 +27,7 @@ impl Kind for BetweennessKind {
     }
 
     fn takes(&self, field: &str) -> bool {
-        ["directed", "refresh_ms", "ids"].contains(&field)
+        ["directed", "refresh_ms", "ids", "demand"].contains(&field)
     }
 
     fn gains_by_being_lean(&self, setup: Setup) -> bool {
@@ -40,6 +40,7 @@ impl Kind for BetweennessKind {
         let betweenness = Betweenness::new(Setup { cell_bytes_max: own(layout.setup.cell_bytes_max), ..layout.setup })
             .with_effort(self.0);
         let betweenness = if definition.is_directed { betweenness.directed() } else { betweenness };
+        let betweenness = if definition.has_demand { betweenness.with_demand() } else { betweenness };
         let betweenness = if layout.is_lean { betweenness.lean() } else { betweenness };
         let matching = Matching::new(Setup { grid: layout.urgent_grid, ..layout.setup });
         let betweenness = match layout.shared_quota_bytes {

@@ -84,7 +84,8 @@ impl Salvage {
 
         let is_undirected = !kind.is_bipartite() && !base.graph().definition.is_directed;
         let is_weighted = base.graph().definition.is_weighted;
-        let makings = Makings { measure: &*measure, is_weighted, is_undirected, checkpoints, updates };
+        let takes_freight = kind.takes("demand");
+        let makings = Makings { measure: &*measure, is_weighted, is_undirected, takes_freight, checkpoints, updates };
         let bookings = bookings::unpublished(&makings, job_ends.split_at(old_job_count), &**kind, last_graph, scratch)?;
         let contents = Contents::of(base.graph(), log.and_then(|(cluster_state, id)| cluster_state.max_bytes(id)))?;
         let contents = makings.store_unpublished(draft, contents, bookings, found.positions.clone(), scratch).await?;

@@ -28,7 +28,7 @@ use crate::graphs::Settings;
 const BAD_ROWS_NAMED_MAX: u64 = 20;
 
 /// The [`Settings`] that need `--create`.
-const ONLY_FOR_NEW_GRAPHS: [&str; 5] = ["ids", "unmatched_cost", "switch_cost", "directed", "refresh_ms"];
+const ONLY_FOR_NEW_GRAPHS: [&str; 6] = ["ids", "unmatched_cost", "switch_cost", "directed", "demand", "refresh_ms"];
 
 /// Which updates to make of which file.
 #[derive(Clone, clap::Args)]

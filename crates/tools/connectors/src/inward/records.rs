@@ -530,6 +530,10 @@ impl Decoder {
                 let usual = if graph.has_costs() && entry("cost").is_some() { "cost" } else { "weight" };
                 fields.weight = graph.weight("the weight", chosen(&mapping.weight, usual)?)?;
             }
+            // A backlog keeps only the last update of each pair of vertices.
+            _ if op.is_of_freight() => {
+                return Err("a connector takes no close, open or demand: send it with a client".into());
+            }
             Op::Capacity => fields.capacity = number("capacity", &mapping.dst)?,
             Op::Release => fields.owner = number("owner", "weight")?,
             _ if op.needs_term() => {

@@ -79,8 +79,8 @@ impl Changes {
         widen(&mut retained.sums.edges, stored.len(), are_new());
 
         let edges = stored.iter().zip(&retained.weights).zip(union.numbering.first_edges()[link.me]..);
-        let edges = edges.filter(|&((it, &old), _)| it.weight != old);
-        let edges = edges.map(|((it, &old), edge)| Change { ends: ends.of(it), edge, weights: [old, it.weight] });
+        let edges = edges.filter(|&((it, &old), _)| it.length() != old);
+        let edges = edges.map(|((it, &old), edge)| Change { ends: ends.of(it), edge, weights: [old, it.length()] });
         let come = newcomers.into_iter().map(|it| (union.numbering.number(it.vertex), [0, 1]));
         let gone = union.numbering.residents().zip(own.start as u32..).filter(|(it, _)| it.degree == 0);
         let vertices = come.chain(gone.map(|(_, vertex)| (vertex, [1, 0])));
@@ -107,7 +107,7 @@ impl Changes {
     /// Brings `retained` from the union to the new graph.
     pub fn forget_deleted(&self, union: &Plain, retained: &mut Retained) {
         let stored = union.store.table();
-        retained.weights.iter_mut().zip(stored.iter()).for_each(|(weight, edge)| *weight = edge.weight);
+        retained.weights.iter_mut().zip(stored.iter()).for_each(|(weight, edge)| *weight = edge.length());
         narrow(&mut retained.weights, stored.iter().map(|edge| edge.weight > 0));
         narrow(&mut retained.sums.edges, stored.iter().map(|edge| edge.weight > 0));
         narrow(&mut retained.sums.vertices, union.numbering.residents().map(|resident| resident.degree > 0));
