@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
-from ._results import Changes, Claims, Pairs, Scores
+from ._results import Changes, Claims, Pairs, Prices, Scores
 
 _OWNER = {"owner": pa.uint64()}
 
@@ -29,6 +29,13 @@ def claims_of(batch: int, lines: bytes, ids: pa.DataType) -> Claims:
 def scores_of(batch: int, lines: bytes, ids: pa.DataType, ends: list[str]) -> Scores:
     """Reads lines that have an id for each of `ends`, and a score."""
     return Scores(batch, _table(lines, dict.fromkeys(ends, ids) | {"score": pa.float64()}))
+
+
+def prices_of(batch: int, lines: bytes, ids: pa.DataType) -> Prices:
+    """Reads lines of `right,price`, into decimals with as many places as the longest has."""
+    table = _table(lines, {"right": ids, "price": pa.string()})
+    places = pc.max(pc.utf8_length(pc.replace_substring_regex(table["price"], r"^\d+\.?", ""))).as_py()
+    return Prices(batch, table.set_column(1, "price", table["price"].cast(pa.decimal128(38, places or 0))))
 
 
 def _columns(ids: pa.DataType) -> dict[str, pa.DataType]:

@@ -121,7 +121,14 @@ function qualityOfCosts(gap, share) {
   return gap < graph?.unmatchedCost ? `at most ${amount(Number(gap.toFixed(graph.decimals)))} above the best` : `${share}, which is mostly about the number of pairs`;
 }
 
-function showFigures({ freshnessMs, rate, saved, error, batch, rounds, size, weight, cost, claimed, upper_bound: bound, edges }) {
+/** Says that a result is exact, unless the note on its costs has. */
+function exactness({ exact, size, weight, cost, upper_bound: bound, switch_cost: switchCost }) {
+  if (!exact || size === 0 || (cost !== undefined && bound === weight)) return undefined;
+  return bound === weight ? "optimal" : `exact, with a switch cost of ${amount(switchCost)}`;
+}
+
+function showFigures(figures) {
+  const { freshnessMs, rate, saved, error, batch, rounds, size, weight, cost, claimed, upper_bound: bound, edges } = figures;
   show("#freshness", Number.isFinite(freshnessMs) ? `${count(freshnessMs)} ms` : "unknown");
   $("#freshness").classList.toggle("late", !(freshnessMs <= DEADLINE_MS.matching));
   show("#rate", Number.isFinite(rate) ? count(rate) : "–", saved === undefined ? undefined : `${count(saved)} saved in all`);
@@ -136,7 +143,7 @@ function showFigures({ freshnessMs, rate, saved, error, batch, rounds, size, wei
     const notes = cost === undefined
       ? [weight !== size && `weight ${amount(weight)}`, quality]
       : [`cost ${amount(cost)}`, size > 0 && `${amount(Math.round((100 * cost) / size) / 100)} a pair`, quality];
-    show("#size", count(size), [...notes, claimed > 0 && `${count(claimed)} claimed`].filter(Boolean).join(" · "));
+    show("#size", count(size), [...notes, exactness(figures), claimed > 0 && `${count(claimed)} claimed`].filter(Boolean).join(" · "));
   }
   chart("#freshness", (sample) => sample.freshnessMs, () => DEADLINE_MS.matching);
   chart("#rate", (sample) => sample.rate);

@@ -2,14 +2,16 @@
 //!
 //! The [`Roll`] remembers what each node last said, and who has been behind for long. A [`Survey`] lays that beside
 //! the cluster state at one moment. From it follow the cluster's health, the checkpoints that are stable, and the moves of work
-//! between nodes. Apart from those, [`Pace`] says when a batch closes, and [`Waiters`] which refused request goes first.
-//! [`Waits`] knows how long updates have waited for their results.
+//! between nodes. Apart from those, [`Pace`] says when a batch closes, [`Intake`] how much it takes, and [`Waiters`] which refused
+//! request goes first. [`Waits`] knows how long updates have waited for their results.
 
 mod demand;
+mod disks;
 mod freeing;
 mod growth;
 mod health;
-mod pace;
+mod intake;
+pub(crate) mod pace;
 mod placement;
 mod prospects;
 mod roll;
@@ -20,8 +22,10 @@ mod survey;
 mod waiters;
 mod waits;
 
+pub use disks::needs_disk_space;
 pub use freeing::FreeingWaits;
 pub use growth::{Candidate, Layouts, Reason, Refused};
+pub use intake::{Intake, Passage};
 pub use pace::{Pace, Turn};
 pub use placement::repacking::Shift;
 pub use prospects::{Finding, Hindrance, Prospect, Question, Setbacks};

@@ -1,7 +1,8 @@
-//! Disks that are damaged, foreign, emptied, unreadable or hung.
+//! Disks that are damaged, foreign, emptied, full, unreadable or hung.
 
 pub mod histories;
 pub(crate) mod increments;
 mod scrub;
 mod second_log;
+mod space;
 mod troubles;

@@ -97,6 +97,8 @@ impl Shared {
             }
             let reader = Caller::new(caller.session, &mut caller.rng);
             scope.spawn(|| self.read(reader));
+            let auditor = Caller::new(caller.session, &mut caller.rng.clone());
+            scope.spawn(|| self.audit(auditor));
             if self.graph.kind == Kind::Rides {
                 let surger = Caller::new(caller.session, &mut caller.rng);
                 scope.spawn(|| self.surge(surger));
@@ -178,6 +180,16 @@ impl Shared {
         }
     }
 
+    /// Reads prices, with the result that they prove and the one before it.
+    fn audit(&self, mut caller: Caller) {
+        while caller.session.rest(Duration::from_millis(caller.rng.u64(..300 + self.market.loads / 5))) {
+            if let Some(batch) = caller.read(&self.graph, View::Prices, At::Plain).and_then(|answer| answer.batch) {
+                read_whole(&mut caller, &self.graph, batch);
+                read_previous(&mut caller, &self.graph, batch);
+            }
+        }
+    }
+
     /// A large graph is read whole less often, so that the record stays small.
     fn read(&self, mut caller: Caller) {
         let (graph, mut seen) = (&self.graph, Vec::new());
@@ -213,6 +225,16 @@ fn read_whole(caller: &mut Caller, graph: &Named, batch: u64) {
     if let Some((left, right)) = caller.rng.choice(pairs) {
         caller.read(graph, View::Partners(Side::Left, left), at);
         caller.read(graph, View::Partners(Side::Right, right), at);
+    }
+}
+
+/// Reads the result before that of `batch`, unless the graph has skipped many batches.
+fn read_previous(caller: &mut Caller, graph: &Named, batch: u64) {
+    const SKIPPED_MAX: u64 = 8;
+    let mut earlier = (batch.saturating_sub(1 + SKIPPED_MAX)..batch).rev();
+    if let Some(earlier) = earlier.find(|&it| caller.read(graph, View::Summary, At::Exact(it)).is_some()) {
+        caller.read(graph, View::Claims, At::Exact(earlier));
+        caller.read(graph, View::Pairs, At::Exact(earlier));
     }
 }
 
