@@ -29,6 +29,7 @@ from ._results import (
     Status,
 )
 from ._tables import Capacities, Edges, Graph, Updates
+from ._ticks import ClaimOutcomes, ClaimTable, WeightedPairs
 
 __all__ = [
     "At",
@@ -36,6 +37,8 @@ __all__ = [
     "Capacities",
     "Changes",
     "ClaimOutcome",
+    "ClaimOutcomes",
+    "ClaimTable",
     "Claims",
     "Client",
     "Definition",
@@ -63,6 +66,7 @@ __all__ = [
     "Updates",
     "Vertex",
     "VertexEdges",
+    "WeightedPairs",
     "Worth",
     "local",
 ]

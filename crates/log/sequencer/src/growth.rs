@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_cluster_state::leader::{Hindrance, Layouts, Prospect, Reason, Refused, Survey};
-use roundhouse_cluster_state::{Answer, ClusterState, Command, MigrationPlan, Resized};
+use roundhouse_cluster_state::{Answer, BeforeClose, ClusterState, Command, MigrationPlan, Resized};
 use roundhouse_model::mix;
 use roundhouse_protocol::{AdminError, FromLeader, NodeEntry, PlacementNews, Progress};
+use roundhouse_rounds::Method;
 use tokio::time::{Instant, timeout};
 
 use crate::log_node::{LogNode, Tenure};
@@ -85,6 +86,28 @@ pub(crate) fn may_make_way(log_node: &LogNode) -> FromLeader<bool> {
     })
 }
 
+/// Does what is due before the open manual batch is closed, and says whether all of it was done by the `deadline`.
+pub(crate) async fn prepare_close(log_node: &LogNode, deadline: Instant) -> FromLeader<bool> {
+    let next = |cluster_state: &ClusterState, tenure: &mut Tenure| {
+        cluster_state.before_close().find(|step| {
+            let &BeforeClose::Move(id) = step else { return true };
+            let mut prospects = prospects(log_node, cluster_state, tenure, None).into_iter();
+            prospects.any(|(it, hindrance)| it.from == id && hindrance.is_none_or(|it| it == Hindrance::NotYet))
+        })
+    };
+    while let Some(step) = log_node.lead(next)? {
+        match step {
+            _ if Instant::now() >= deadline => return Ok(false),
+            BeforeClose::Weigh(id) => drop(log_node.propose(Command::Weigh(id)).await?),
+            BeforeClose::Move(_) => log_node.move_asked.notify_one(),
+            BeforeClose::Cells => {}
+        }
+        let has_changed = |cluster_state: &ClusterState, _: &mut _| cluster_state.before_close().all(|it| it != step);
+        log_node.lead_until(deadline.min(Instant::now() + LOOK_PAUSE), has_changed).await?;
+    }
+    Ok(true)
+}
+
 /// The layouts to try, each with what has lately hindered it.
 fn prospects(
     log_node: &LogNode,
@@ -115,7 +138,14 @@ async fn look(log_node: &LogNode) -> FromLeader<()> {
         )
     })?;
     if !is_settled {
-        return Ok(());
+        let due = log_node.lead(|cluster_state, tenure| {
+            let survey = Survey::new(cluster_state, &tenure.roll, tenure.now_ms());
+            let all = refused.iter().flat_map(|&it| layouts(log_node, cluster_state, &survey).changes_of_method(it));
+            let is_open =
+                |it: &Prospect| tenure.growth.setbacks.of(it, tenure.now_ms()).is_none_or(|it| it == Hindrance::NotYet);
+            Vec::from_iter(all.filter(|it| survey.is_still() && is_open(it)))
+        })?;
+        return try_each(log_node, due.into_iter()).await.map(drop);
     }
     if let Some(nodes) = &resized {
         fit(log_node, nodes).await?;
@@ -262,8 +292,10 @@ async fn begin(log_node: &LogNode, migration_plan: MigrationPlan) -> FromLeader<
         (migration_plan.from, migration_plan.policy.grid, migration_plan.need.reservation_bytes(0));
     // Nodes may have come or gone while the cells counted.
     let graph = log_node.lead(|cluster_state, tenure| {
-        let is_settled = Survey::new(cluster_state, &tenure.roll, tenure.now_ms()).is_settled();
-        (is_settled && cluster_state.has(from)).then(|| cluster_state.name(from).to_owned())
+        let survey = Survey::new(cluster_state, &tenure.roll, tenure.now_ms());
+        let was_exact = cluster_state.placement().measures.get(&from)?.graph.layout.method == Method::Exact;
+        let may_begin = survey.is_settled() || (was_exact && grid.cell_count() == 1 && survey.is_still());
+        (may_begin && cluster_state.has(from)).then(|| cluster_state.name(from).to_owned())
     })?;
     let Some(graph) = graph else { return Ok(false) };
     let has_begun = log_node.propose(Command::MigrationPlan(Box::new(migration_plan))).await? == Answer::Noted;

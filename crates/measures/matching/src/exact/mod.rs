@@ -11,7 +11,7 @@ use bytes::Bytes;
 use roundhouse_model::{Round, Update};
 use roundhouse_rounds::{
     Cell, Change, EdgeChange, Format, Incremental, Key, Loader, Measure, Moment, Neighbour, Outcome, Saver, Step,
-    Stripes, Tariff, Unsaved, View, Witness,
+    Stripes, Tally, Tariff, Unsaved, View, Witness,
 };
 
 use self::switch_cost::{ChosenSwitchCost, QUIET_PAUSE_MS};
@@ -163,12 +163,7 @@ impl<W: Weight> ExactCell<W> {
     fn terms(&mut self) -> Terms {
         let exact = self.measure.exact.expect("the measure has asked for this cell");
         if exact.switch_cost.is_none() {
-            self.chosen_switch_cost.follow(
-                &self.measure,
-                &self.applied,
-                self.pairs,
-                self.facts.sums().claims.count > 0,
-            );
+            self.chosen_switch_cost.follow(&self.measure, &self.applied, self.pairs, self.facts.sums());
         }
         Terms {
             switch_cost: exact.switch_cost.map_or(self.chosen_switch_cost.cost(), |cost| i64::from(cost) * UNIT),
@@ -223,6 +218,10 @@ impl<W: Weight> Cell for ExactCell<W> {
 
     fn capacity(&self, right: u64) -> Option<u32> {
         Some(self.facts.room(self.facts.slot(Side::Right, right)?).capacity)
+    }
+
+    fn tally(&self, tally: Tally, vertex: u64) -> i64 {
+        self.facts.tally(tally, vertex)
     }
 
     fn weigh(&self) -> Bytes {

@@ -6,7 +6,8 @@
 use roundhouse_model::{Batch, Grid, LayoutId};
 use roundhouse_rounds::Method;
 
-use super::{Layouts, Prospect, Reason, Subject};
+use super::{Layouts, Prospect, Reason, Refused, Subject};
+use crate::memory::needs::Depth;
 
 /// A larger cell would take too long to be taken over, and to repair a storm.
 const EDGES_MAX: u64 = 8_000_000;
@@ -25,14 +26,15 @@ impl Subject<'_> {
 
 impl Layouts<'_> {
     /// Whether an exact graph should be shared among cells before it is full.
-    ///
-    /// Time must not decide anything under manual batches, so there it stays until an insert finds no room.
     pub(super) fn has_outgrown_solver(&self, graph: &Subject) -> bool {
         let cluster_state = self.survey.cluster_state;
+        if cluster_state.is_manual {
+            return cluster_state.is_past_mark(graph.id, Depth::Settled);
+        }
         let roomy_bytes = graph.layout.setup.cell_bytes_max / 100 * FULLNESS_PERCENT_MAX;
         let is_large = self.stored_bytes(graph) >= roomy_bytes;
         let is_swamped = self.survey.roll.demands.is_swamping(graph.id);
-        !cluster_state.is_manual && (is_large || self.edge_count(graph) > EDGES_MAX || is_swamped)
+        is_large || self.edge_count(graph) > EDGES_MAX || is_swamped
     }
 
     /// The move of a small and calm graph to the exact method. The first graph stays on the grid that it was founded with.
@@ -49,6 +51,21 @@ impl Layouts<'_> {
         let is_possible = cluster_state.best_method(&self.plan, &**graph.kind) == Method::Exact;
         (is_possible && self.edge_count(graph) <= RETURNING_EDGES_MAX)
             .then(|| self.prospect(graph, Reason::Light, shape, allowance_bytes))
+    }
+
+    /// The changes of method that give a graph room. They leave each graph on one cell, so they need not wait for nodes that come and go.
+    ///
+    /// Under manual batches they do, as a fault must not change which grid a graph gets.
+    pub fn changes_of_method(mut self, Refused { measure, is_by_quota, .. }: Refused) -> Vec<Prospect> {
+        let cluster_state = self.survey.cluster_state;
+        if cluster_state.is_manual || !cluster_state.is_graph(measure) {
+            return Vec::new();
+        }
+        self.full = Some(measure);
+        let reason = if is_by_quota { Reason::AtQuota } else { Reason::Full };
+        let own = self.subject(measure).filter(Subject::is_exact);
+        let own = own.map(|graph| self.prospect(&graph, reason, self.shape(&graph, Grid::new(1, 1)), u64::MAX));
+        own.into_iter().chain(if is_by_quota { Vec::new() } else { self.yielding_for(measure) }).collect()
     }
 
     /// The other method on one cell for the exact graphs beside `full`, the largest first.
