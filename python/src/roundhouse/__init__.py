@@ -26,7 +26,10 @@ from ._results import (
     Receipt,
     Score,
     Scores,
+    Shifts,
     Status,
+    WhatIf,
+    WhatIfSide,
 )
 from ._tables import Capacities, Edges, Graph, Updates
 from ._ticks import ClaimOutcomes, ClaimTable, WeightedPairs
@@ -60,12 +63,15 @@ __all__ = [
     "RoundhouseError",
     "Score",
     "Scores",
+    "Shifts",
     "Status",
     "Unavailable",
     "Unreachable",
     "Updates",
     "Vertex",
     "VertexEdges",
+    "WhatIf",
+    "WhatIfSide",
     "WeightedPairs",
     "Worth",
     "local",

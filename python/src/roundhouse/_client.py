@@ -29,7 +29,7 @@ from ._gateways import FIRST_TIMEOUT_S, Gateways, after_header, graph_path
 from ._ids import Ids, Vertex, id_type, text_of
 from ._matrices import is_surely_matrix
 from ._producer import Claim, ClaimList, Producer
-from ._requests import ARROW
+from ._requests import ARROW, bodies_of, media_type
 from ._results import (
     Betweenness,
     Changes,
@@ -46,6 +46,7 @@ from ._results import (
     Score,
     Scores,
     Status,
+    WhatIf,
 )
 from ._tables import (
     Capacities,
@@ -345,6 +346,10 @@ class Client:
         """
         return self._send_rows(graph, capacity_updates(capacities))
 
+    def set_demand(self, graph: Graph, demand: Iterable[tuple[Vertex, Vertex, int]]) -> Receipt:
+        """Sets what travels from origins to destinations, as `(origin, destination, amount)`. With 0, nothing does."""
+        return self.apply(graph, [("demand", *row) for row in demand])
+
     def claim(
         self,
         left: Vertex,
@@ -603,6 +608,13 @@ class Client:
         answer = self._read(graph, "betweenness/scores", at, {"edges": "true"} if edges else {})
         return scores_of(*answer, ["src", "dst"] if edges else ["vertex"])
 
+    def what_if(self, updates: Updates, k: int = 100, *, graph: Graph = "routes", **at: Unpack[At]) -> WhatIf:
+        """What up to 1,000 updates, given as for `apply`, would do to the edges' scores. It takes no `batch`."""
+        table, _ = edge_updates(read_mixed(updates), lambda: Definition._of(self._state(graph)))
+        bodies, _ = bodies_of(table)
+        _, body, ids = self._read(graph, "betweenness/what-if", at, {"k": k}, body=bodies[0] if bodies else b"")
+        return WhatIf._of(json.loads(body), ids)
+
     def _ranking(self, graph: Graph, route: str, k: int, at: At, ends: list[str]) -> dict[str, Any]:
         _, body, ids = self._read(graph, route, at, {"k": k})
         answer, schema = json.loads(body), pa.schema(dict.fromkeys(ends, ids) | {"score": pa.float64()})
@@ -751,7 +763,13 @@ class Client:
         return self._producer.send(graph, updates, state.get("id"), are_callers_rows=are_callers_rows)
 
     def _read(
-        self, graph: Graph, route: str, at: At, query: Mapping[str, int | str] | None = None, accept: str = "*/*"
+        self,
+        graph: Graph,
+        route: str,
+        at: At,
+        query: Mapping[str, int | str] | None = None,
+        accept: str = "*/*",
+        body: bytes | None = None,
     ) -> tuple[int, bytes, pa.DataType]:
         """The answer's batch, its body, and the type of its ids."""
         if len(at) > 1 or not at.keys() <= At.__annotations__.keys():
@@ -766,11 +784,14 @@ class Client:
             query |= {"min_batch": max(wanted, self._seen.newest(graph)), "wait_ms": _WAIT_MS}
         # Before the request, since another thread may see a later batch while the answer is on its way.
         floor = 0 if at else self._seen.newest(graph)
+        asked = {"Accept": accept} | ({} if body is None else {"Content-Type": media_type(body)})
         headers, body = self._gateways.call(
             f"{graph_path(graph)}/{route}?{urlencode(query)}".rstrip("?"),
             lambda response: (response.headers, response.data),
-            headers={"Accept": accept} | after_header(at["after"].batch if "after" in at else None),
+            headers=asked | after_header(at["after"].batch if "after" in at else None),
+            body=body,
             shows_bookmark=True,
+            timeout_s=FIRST_TIMEOUT_S if body is None else self._gateways.patience_s,
         )
         batch = self._seen.check(graph, headers, floor, int(query["from"]) if "from" in query else None)
         return batch, body, id_type(headers)

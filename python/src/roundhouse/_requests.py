@@ -57,7 +57,7 @@ def _line(row: dict[str, Any]) -> list[Any]:
     op = given.pop("op", None if "op" in row else "insert")
     if "until_ms" in given and "ttl_ms" not in given:
         given["ttl_ms"] = f"@{given.pop('until_ms')}"
-    if op != "insert" and given.get("weight") == 1:
+    if op not in ("insert", "demand") and given.get("weight") == 1:
         del given["weight"]
     fields = [name for name in FIELDS.get(op, ()) if name != "weight" or name in given]
     if given.keys() != set(fields):

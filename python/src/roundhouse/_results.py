@@ -266,3 +266,41 @@ class Scores(_Tabular):
 
     def __iter__(self) -> Iterator[tuple[Any, ...]]:
         return self._rows()
+
+
+@dataclass(frozen=True)
+class Shifts(_Tabular):
+    """Edges whose scores would change, the greatest change first: `src`, `dst`, `before` and `after`."""
+
+    def __iter__(self) -> Iterator[tuple[Vertex, Vertex, float, float]]:
+        return self._rows()
+
+
+@dataclass(frozen=True)
+class WhatIfSide(_Answer):
+    """A graph without some updates, or with them. Its fields are as in `Betweenness`."""
+
+    vertices: int
+    edges: int
+    demand: int | None = None
+    unserved: int | None = None
+    cost: float | None = None
+
+
+@dataclass(frozen=True)
+class WhatIf:
+    """What some updates would do to the graph of `batch`. The `method` is `exact`, or `sources` for a sample."""
+
+    batch: int
+    method: str
+    before: WhatIfSide
+    after: WhatIfSide
+    gains: Shifts
+    losses: Shifts
+
+    @classmethod
+    def _of(cls, answer: Mapping[str, Any], ids: pa.DataType) -> Self:
+        schema = pa.schema({"src": ids, "dst": ids, "before": pa.float64(), "after": pa.float64()})
+        batch, before, after = answer["batch"], WhatIfSide._of(answer["before"]), WhatIfSide._of(answer["after"])
+        gains, losses = (Shifts(batch, pa.Table.from_pylist(answer[name], schema)) for name in ("gains", "losses"))
+        return cls(batch, answer["method"], before, after, gains, losses)

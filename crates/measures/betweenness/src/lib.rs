@@ -84,6 +84,7 @@ mod weight;
 
 pub use effort::Effort;
 pub use measure::Betweenness;
+pub use plain::{Comparison, Shift, Version, WhatIf};
 pub use ranking::{RANKING_CELL, RANKING_TABLE, RANKS_MAX, Rank, Ranked, RankedEdge};
 pub use scores::{EDGE_SCORE_TABLES, SCORE_TABLES, score_key};
 pub use store::{CLOSED_TABLE, DEMAND_TABLE};

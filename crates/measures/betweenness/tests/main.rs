@@ -5,6 +5,7 @@ mod details;
 mod disk;
 mod exact;
 mod failing_disk;
+mod freight;
 mod misses;
 mod mixtures;
 mod plain;

@@ -99,6 +99,7 @@ fn needed(method: &Method, path: &str) -> Option<Right> {
         Method::GET | Method::HEAD if matches!(path, "/healthz" | "/readyz") => None,
         Method::GET | Method::HEAD => Some(Right::Read),
         Method::POST if of_graph.is_some_and(|(_, route)| WRITES.contains(&route)) => Some(Right::Write),
+        Method::POST if crate::routes::is_what_if(path) => Some(Right::Read),
         Method::POST if path == SKIP => Some(Right::Write),
         _ => Some(Right::Admin),
     }

@@ -2,7 +2,7 @@
 
 use roundhouse_model::NodeId;
 use roundhouse_plan::Plan;
-use roundhouse_plan::budget::{MIB, body_bytes};
+use roundhouse_plan::budget::{MIB, USUAL_MEMORY_BYTES, body_bytes};
 
 use crate::places::ANONYMOUS_SHARE;
 
@@ -62,6 +62,8 @@ pub struct Limits {
     pub wide_streams_max: usize,
     /// Pages that wait in memory for their streams (256 KiB). The rest wait on disk, in up to three files a stream.
     pub backlog_bytes: usize,
+    /// The one what-if at a time (2 MiB, and a sixty-fourth of what the node has beyond 64 MiB). The rest of its graph is on disk.
+    pub what_if_bytes: usize,
     /// Connections with TLS (1,024 of 5 KiB, and 1 MiB for records that have come in part), which have a second
     /// share of the same size. At the cap the one that has been idle longest is closed.
     pub tls_max: usize,
@@ -77,6 +79,8 @@ impl Limits {
         limits.spool_bytes += body_bytes / 2;
         limits.packing_bytes += body_bytes / 2;
         limits.wide_streams_max = body_bytes / WIDE_STREAM_BYTES;
+        // That is a quarter of what the budget leaves for the allocator's waste.
+        limits.what_if_bytes += (plan.cluster().memory_bytes_of(node).saturating_sub(USUAL_MEMORY_BYTES) / 64) as usize;
         // Followers have what is left of a large share. On a worker, they have the thirty-second of the room that only a restore
         // may fill.
         let spare_bytes = budget.gateway_bytes.saturating_sub(share_count * USEFUL_BYTES_MAX) + budget.work_bytes / 32;
@@ -142,6 +146,7 @@ impl Limits {
             names_bytes: scaled(MIB / 2),
             wide_streams_max: 0,
             backlog_bytes: scaled(MIB / 4),
+            what_if_bytes: scaled(2 * MIB),
             tls_max: scaled(1_024),
         }
     }

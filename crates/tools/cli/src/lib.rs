@@ -25,6 +25,7 @@ mod results;
 mod status;
 mod ticks;
 mod watch;
+mod what_if;
 
 use std::io::{self, BufWriter, Write};
 
@@ -68,6 +69,8 @@ pub enum Command {
     Edges(edges::ShowEdges),
     /// Prints the most central vertices.
     Top(results::ShowTop),
+    /// Prints what some updates would do to a graph of betweenness, and saves nothing.
+    WhatIf(what_if::AskWhatIf),
     /// Follows the matching as it changes.
     Watch(watch::Watch),
 }
@@ -95,6 +98,7 @@ impl Command {
                 Self::Release(booking) => booking.release(out).await,
                 Self::Edges(edges) => edges.run(out).await,
                 Self::Top(top) => top.run(out).await,
+                Self::WhatIf(top) => top.run(out).await,
                 Self::Watch(watch) => watch.run(out).await,
             }
         });

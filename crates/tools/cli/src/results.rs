@@ -320,7 +320,7 @@ fn describe_top<T, const IDS: usize>(
     } else {
         writeln!(out, "With {:.0}% confidence, no score is off by more than {error_bound:.6}.", 100. * confidence)?;
     }
-    if let (Some(demand), Some(unserved), Some(cost)) = (result.demand, result.unserved, result.cost) {
+    if let (Some(demand), Some(unserved), Some(cost)) = (result.demand, result.unserved, &result.cost) {
         writeln!(
             out,
             "Of a demand of {}, {} has no path. The rest costs {cost}.",

@@ -131,7 +131,7 @@ pub struct Betweenness<T = Score> {
     pub unserved: Option<u64>,
     /// With demand: each other amount, times the length of its path.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub cost: Option<f64>,
+    pub cost: Option<serde_json::Number>,
     /// Best first.
     pub top: Vec<T>,
 }

@@ -1,8 +1,58 @@
 //! What freight planners read of a graph of betweenness.
 
-use roundhouse_model::leading_csv_field;
+use roundhouse_model::{Batch, leading_csv_field};
+use serde::{Deserialize, Serialize};
 
-use crate::{At, Client, EdgeScore, Error, Graph, Ids, Pair, Row, Rows, Score, VertexId};
+use crate::call::{Call, Repeat};
+use crate::{At, Body, Client, EdgeScore, Error, Graph, Ids, Pair, Row, Rows, Score, VertexId};
+
+/// What some updates would do.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WhatIf<I = u64> {
+    /// The batch whose graph they were applied to.
+    pub batch: Batch,
+    /// `exact`, or `sources` if both sides follow the paths of the same sample of vertices.
+    pub method: String,
+    /// The graph without them.
+    pub before: WhatIfSide,
+    /// The graph with them.
+    pub after: WhatIfSide,
+    /// The edges whose scores rise most, the greatest rise first.
+    pub gains: Vec<Shift<I>>,
+    /// The same for those that fall.
+    pub losses: Vec<Shift<I>>,
+}
+
+/// One side of a [`WhatIf`]. Its fields are as in a [ranking](crate::Betweenness).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WhatIfSide {
+    /// How many vertices have an edge.
+    pub vertices: u64,
+    /// How many edges there are.
+    pub edges: u64,
+    /// With demand: all of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub demand: Option<u64>,
+    /// The part of that which has no path.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unserved: Option<u64>,
+    /// What the rest costs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cost: Option<serde_json::Number>,
+}
+
+/// An edge whose score would change.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shift<I = u64> {
+    /// Where it starts, or in an undirected graph its lesser end.
+    pub src: I,
+    /// Its other end.
+    pub dst: I,
+    /// Its score without the updates.
+    pub before: f64,
+    /// Its score with them.
+    pub after: f64,
+}
 
 impl<I: VertexId> Row for Score<I> {
     fn parse(line: &str, ids: Ids) -> Option<Self> {
@@ -26,7 +76,18 @@ impl<I: VertexId> Client<I> {
         self.rows_of(Graph::Routes, "betweenness/scores?", None, at).await
     }
 
-    /// The same for the edges.
+    /// What up to 1,000 `updates` would do to the scores of the edges, with up to `k` of those in each list. Nothing is saved.
+    pub async fn what_if(&self, updates: Body, k: usize, at: At) -> Result<WhatIf<I>, Error> {
+        if matches!(at, At::Exactly(_)) {
+            return Err(Error::BadInput("a what-if takes no exact batch".into()));
+        }
+        // It may take long, so no second attempt is made beside it. All the waiting comes first.
+        let (batch, graph) = (self.betweenness(1, at).await?.batch, self.graph.unwrap_or(Graph::Routes));
+        let target = format!("/v1/graphs/{graph}/betweenness/what-if?k={k}&min_batch={batch}&wait_ms=10000");
+        self.json(Call::post(target, updates.as_ref().to_vec().into(), Repeat::Unsafe)).await
+    }
+
+    /// The same as [`Self::scores`] for the edges.
     pub async fn edge_scores(&self, at: At) -> Result<Rows<EdgeScore<I>>, Error> {
         self.rows_of(Graph::Routes, "betweenness/scores?edges=true&", None, at).await
     }

@@ -48,6 +48,8 @@ const SLACK_PAUSE_MS_MAX: u64 = 1_200;
 const CLAIMS_PAUSE_MS_MAX: u64 = 1_200;
 /// The least time between two closes for a measure that skips batches.
 const SKIPPING_PAUSE_MS: u64 = 1_000;
+/// While a reader waits, it is this if the jobs are so short that they still rest as long as [`JOBS_PER_REFRESH`] says.
+const AWAITED_PAUSE_MS: u64 = 100;
 /// If its `refresh_ms` allows, they are as far apart as so many of its jobs take.
 const JOBS_PER_REFRESH: u64 = 10;
 /// A checkpoint may be held up for as long as a node is down, and results must go on.
@@ -232,11 +234,24 @@ impl Pace<'_> {
         joining.map(|measure| self.free_ms(cluster_state, measure, pause_ms)).max().unwrap_or(0)
     }
 
+    /// Whether a reader is waiting for a batch that `measure` has no job for yet.
+    fn is_awaited(self, cluster_state: &ClusterState, measure: LayoutId) -> bool {
+        self.roll.and_then(|roll| roll.awaited.get(&measure)) > Some(&cluster_state.newest_job(measure))
+    }
+
+    /// The least time between two closes for `measure`, which skips batches.
+    fn skipping_pause_ms(self, cluster_state: &ClusterState, measure: LayoutId) -> u64 {
+        let earned_ms = JOBS_PER_REFRESH * cluster_state.graph(measure).typical(|timing| timing.busy_ms);
+        match self.is_awaited(cluster_state, measure) {
+            true => earned_ms.clamp(AWAITED_PAUSE_MS, SKIPPING_PAUSE_MS),
+            false => SKIPPING_PAUSE_MS,
+        }
+    }
+
     /// How long after its last close `measure` may put the next off, to save work.
     fn rest_ms(self, cluster_state: &ClusterState, measure: LayoutId) -> u64 {
         let (graph, layout_state) = (cluster_state.graph(measure), cluster_state.layout_state(measure));
-        let is_awaited =
-            self.roll.and_then(|roll| roll.awaited.get(&measure)) > Some(&cluster_state.newest_job(measure));
+        let is_awaited = self.is_awaited(cluster_state, measure);
         if layout_state.policy.every_batch || is_awaited || self.is_asked || self.has_held_writes {
             return 0;
         }
@@ -288,7 +303,8 @@ impl Pace<'_> {
             since_ms => {
                 let is_pressing = graph.is_unfinished || wants_checkpoint || is_outdated;
                 let rest_ms = if is_pressing { 0 } else { self.rest_ms(cluster_state, measure) };
-                let paced_ms = since_ms.map_or(0, |since_ms| since_ms + SKIPPING_PAUSE_MS.max(pause_ms).max(rest_ms));
+                let least_ms = self.skipping_pause_ms(cluster_state, measure);
+                let paced_ms = since_ms.map_or(0, |since_ms| since_ms + least_ms.max(pause_ms).max(rest_ms));
                 let redone_ms = self.roll.map_or(0, |roll| roll.redone_ms(measure));
                 Some(
                     paced_ms.max(

@@ -25,6 +25,7 @@ mod revision;
 mod routing;
 mod scaling;
 mod sources;
+mod what_if;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -46,6 +47,7 @@ use self::retained::{Pair, StandIns};
 pub(crate) use self::revision::CHANGE_BYTES;
 use self::scaling::Scaling;
 use self::sources::Search;
+pub use self::what_if::{Comparison, Shift, Version, WhatIf};
 use crate::allowance::Allowance;
 use crate::census::Censuses;
 use crate::directory::Ends;

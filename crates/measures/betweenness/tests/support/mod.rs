@@ -9,14 +9,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use roundhouse_betweenness::{Betweenness, Effort, RANKING_TABLE, Rank, Ranked, RankedEdge, Summary, score_key};
+use roundhouse_betweenness::{
+    Betweenness, Effort, Freight, RANKING_TABLE, Rank, Ranked, RankedEdge, Summary, score_key,
+};
 use roundhouse_model::{Batch, Coin, Grid, Update};
 use roundhouse_rounds::{Lockstep, Measure, Need, Ramp, Setup};
 use roundhouse_workload::reference::Network;
 use roundhouse_workload::routes::Route;
 
 pub use self::cases::side_by_side;
-use self::metered::{Meter, Metered};
+pub use self::metered::Meter;
+use self::metered::Metered;
 
 /// For tests of anything but accuracy.
 pub const HASTY: Effort =
@@ -26,6 +29,7 @@ pub const HASTY: Effort =
 #[derive(Debug, PartialEq)]
 pub struct Published {
     pub summary: Summary,
+    pub freight: Option<Freight>,
     pub top: Vec<Ranked>,
     pub top_edges: Vec<RankedEdge>,
     pub rounds: u32,
@@ -140,7 +144,14 @@ impl Rig {
             [RANKING_TABLE, RankedEdge::TABLE].map(|it| Vec::from_iter(self.cells.table(it).map(|it| it.1)));
         let (top, top_edges) = (Ranked::from_view(&vertices).collect(), RankedEdge::from_view(&edges).collect());
         let summary = Summary::decode(&report.outcome.summary).unwrap();
-        Published { summary, top, top_edges, rounds: report.exchanges + 1, sent_bytes: report.sent_bytes }
+        Published {
+            summary,
+            freight: Freight::decode(&report.outcome.summary),
+            top,
+            top_edges,
+            rounds: report.exchanges + 1,
+            sent_bytes: report.sent_bytes,
+        }
     }
 
     /// A vertex's score in the last result, which has `summary`, as a gateway finds it.

@@ -15,7 +15,7 @@ pub(crate) use backlog::Backlogs;
 pub(crate) use cells::{Cells, Patience};
 pub(crate) use confirm::Confirmer;
 pub(crate) use edges::{EdgeReader, EdgesOf};
-pub(crate) use names::{Holder, NamePins, Names};
+pub(crate) use names::{Holder, NamePins, Names, NamesAt};
 pub(crate) use pager::Pager;
 pub(crate) use pages::{Pages, Span};
 pub(crate) use prices::Prices;

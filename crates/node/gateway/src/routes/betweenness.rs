@@ -33,7 +33,7 @@ const END: &[u8] = b"]}";
 pub(super) struct HowMany {
     /// How many to list.
     #[param(minimum = 1, maximum = 10000, default = 1000)]
-    k: Option<usize>,
+    pub k: Option<usize>,
 }
 
 impl HowMany {

@@ -36,13 +36,14 @@ pub(super) async fn identify(gateway: &Gateway, request: Request, next: Next) ->
     let from = from.and_then(|from| decimal(from.as_bytes()));
     let malformed = || Error::bad_request("Roundhouse-Bookmark must be that of an earlier answer");
     let parse = |text: &HeaderValue| text.to_str().ok().and_then(Bookmark::parse).ok_or_else(malformed);
+    let is_read = request.method() == Method::GET || super::is_what_if(request.uri().path());
     let unverified = match request.headers().get(BOOKMARK).map(parse).transpose()? {
-        Some(seen) if gateway.graphs.bookmarks.verify(seen, request.method() == Method::GET).await? => None,
+        Some(seen) if gateway.graphs.bookmarks.verify(seen, is_read).await? => None,
         seen => seen,
     };
     let no_batch = || Error::bad_request("Roundhouse-After is the batch of a receipt");
     let after = request.headers().get("roundhouse-after").map(|batch| decimal(batch.as_bytes()).ok_or_else(no_batch));
-    let (after, is_read) = (after.transpose()?.map(Batch), request.method() == Method::GET);
+    let after = after.transpose()?.map(Batch);
     if let Some(batch) = after.filter(|_| !is_read) {
         Box::pin(gateway.graphs.confirm()).await?;
         gateway.graphs.bookmarks.ensure_kept(batch)?;

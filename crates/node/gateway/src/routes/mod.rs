@@ -34,6 +34,7 @@ mod streams;
 mod subscribe;
 mod updates;
 mod weight;
+mod what_if;
 
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -59,6 +60,13 @@ use crate::error::{Error, ErrorBody};
 pub(crate) use self::follow::{Followers, TURNS_PER_FETCH};
 pub(crate) use claims::WaitingClaims;
 pub(crate) use metrics::Traffic;
+pub(crate) use what_if::WhatIfs;
+
+/// Whether a POST to `path` is a what-if, and so only reads.
+pub(crate) fn is_what_if(path: &str) -> bool {
+    let of_graph = path.strip_prefix("/v1/graphs/").and_then(|rest| rest.split_once('/'));
+    of_graph.is_some_and(|(_, route)| route == "betweenness/what-if")
+}
 
 type Shared = State<Arc<Gateway>>;
 
@@ -99,6 +107,7 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(betweenness::top_edges))
         .routes(routes!(betweenness::vertex))
         .routes(routes!(scores::scores))
+        .routes(routes!(what_if::what_if))
         .routes(routes!(measure::result))
         .routes(routes!(operate::healthz))
         .routes(routes!(operate::readyz))

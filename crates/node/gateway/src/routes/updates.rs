@@ -60,6 +60,12 @@ impl Sender {
 pub(super) struct Declared(Option<Format>);
 
 impl Declared {
+    /// Fails unless it is a format of updates.
+    pub fn known(self) -> Result<Format, Error> {
+        let message = "the Content-Type must be text/csv, application/json or application/vnd.apache.arrow.stream";
+        self.0.ok_or_else(|| Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "unsupported_type", message))
+    }
+
     /// Fails unless it is `format`, whose media type is `name`.
     pub fn must_be(self, format: Format, name: &str) -> Result<(), Error> {
         let message = || format!("the Content-Type must be {name}");
@@ -125,7 +131,7 @@ pub(super) async fn post_updates(
     Params(sender): Params<Sender>,
     Params(step): Params<Step>,
     Shown(ticket): Shown,
-    Declared(format): Declared,
+    declared: Declared,
     Ordinary(is_restricted): Ordinary,
     body: Body,
 ) -> Result<Json<Receipt>, Error> {
@@ -138,10 +144,7 @@ pub(super) async fn post_updates(
         let receipt = gateway.writer.recall(&name, sender, body).await?;
         return Ok(Json(receipt.ok_or_else(|| meant.absence(&name))?.into()));
     };
-    let format = format.ok_or_else(|| {
-        let message = "the Content-Type must be text/csv, application/json or application/vnd.apache.arrow.stream";
-        Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "unsupported_type", message)
-    })?;
+    let format = declared.known()?;
     match gateway
         .writer
         .write(&graph.newest().packer, format, Marks { sender, source, ticket, is_restricted }, body)

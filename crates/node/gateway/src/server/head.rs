@@ -138,7 +138,8 @@ fn frame(head: &httparse::Request, head_bytes: usize, is_for_updates: bool) -> R
         is_answer_begun: false,
     };
     let expects_continue = is_current && says("expect", b"100-continue");
-    let is_read = matches!(head.method, Some("GET" | "HEAD"));
+    let is_what_if = head.path.and_then(|target| target.split('?').next()).is_some_and(crate::routes::is_what_if);
+    let is_read = is_what_if || matches!(head.method, Some("GET" | "HEAD"));
     Ok(Framing {
         head_bytes: head_bytes as u32,
         header_count: head.headers.len() as u8,

@@ -247,7 +247,9 @@ impl Server {
                 if request.method() == Method::POST {
                     request.extensions_mut().insert(MayAnswerLater);
                 }
-                let may_be_held = request.method() == Method::POST && request.uri().path() == "/v1/batches";
+                let path = request.uri().path();
+                let may_be_held =
+                    request.method() == Method::POST && (path == "/v1/batches" || crate::routes::is_what_if(path));
                 let routing = Box::pin(ARRIVAL.scope(arrival, self.router.clone().oneshot(request)));
                 let Ok(response) = match may_be_held {
                     true => Box::pin(presence::during(routing, socket, &mut manners)).await?,
