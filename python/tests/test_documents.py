@@ -13,7 +13,7 @@ from conftest import PROGRAM, ROOT, Cluster
 DOCUMENTS = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/**/*.md")]
 
 
-@pytest.mark.parametrize("document", ["README.md", "docs/clients.md", "docs/booking.md"])
+@pytest.mark.parametrize("document", ["README.md", "docs/clients.md", "docs/booking.md", "docs/freight.md"])
 def test_a_documents_examples_run(document: str, tmp_path: Path) -> None:
     text = (ROOT / document).read_text().replace("/tmp/freight", str(tmp_path))
     # CI has built and installed both already, and tests/bench.rs runs the demo.

@@ -12,7 +12,7 @@ from typing import Any
 import networkx
 import pytest
 import urllib3
-from conftest import Start
+from conftest import Start, eventually
 
 from roundhouse import Client, Receipt, Refused
 
@@ -102,7 +102,7 @@ def test_all_scores_of_a_graph_that_is_larger_than_its_ranking_and_a_second_what
         edges = {(*sorted([f"v{n}", f"v{n + 1}"]), 1) for n in range(count)}
         assert sorted(client.scores(edges=True, graph="city")) == sorted(edges)
 
-        url = f"http://{cluster.nodes[0]["http"]}/v1/graphs/city/betweenness/what-if"
+        url = f"http://{cluster.nodes[0]['http']}/v1/graphs/city/betweenness/what-if"
 
         def post(body: str, timeout_s: float = 30) -> int:
             headers = {"Content-Type": "text/csv"}
@@ -116,6 +116,34 @@ def test_all_scores_of_a_graph_that_is_larger_than_its_ranking_and_a_second_what
         time.sleep(0.1)
         assert post("close,v1,v2") == 429
         assert slow.getresponse().status == 200
+
+
+def test_closures_and_demand_outlast_a_move_and_a_restart(start: Start) -> None:
+    cluster, count = start(3, "--memory", "64MiB"), 200_000
+
+    def grid() -> Any:
+        return urllib3.request("GET", f"http://{cluster.nodes[0]['http']}/v1/nodes").json()["grids"]["city"]
+
+    def check(client: Client) -> str:
+        result = client.betweenness(graph="city", min_batch=receipt.batch)
+        assert (result.edges, result.unserved, result.cost) == (count + 1, 1, 3 * 50)
+        assert list(client.scores(edges=True, graph="city")) == [(0, 9, 0.75)]
+        answer = client.what_if([("open", 4, 5)], graph="city")
+        assert (answer.after.unserved, answer.after.cost, len(answer.gains)) == (1, 3 * 9, 9)
+        return result.graph_digest
+
+    with cluster.client() as client:
+        client.create_graph("city", "betweenness", demand=True)
+        client.insert("city", [(0, 9, 50), *((n, n + 1, 1) for n in range(20))])
+        client.apply("city", [("close", 4, 5), ("close", 15, 16), ("demand", 0, 9, 3), ("demand", 1, 17, 1)])
+        first = grid()
+        receipt = client.insert("city", [(n, n + 1, 1) for n in range(20, count)])
+        eventually("a move", lambda: grid() != first and cluster.status()["healthy"])
+        digest = check(client)
+    cluster.run("down")
+    cluster.run("up")
+    with cluster.client() as client:
+        assert check(client) == digest
 
 
 def test_updates_that_do_not_suit_a_graph_are_refused(start: Start) -> None:

@@ -264,7 +264,8 @@ def edge_updates(
     table = rows.table(definition)
     if rows.op == "insert" and not may_have_twins and table["src"].type == pa.string():
         ensure_no_twins(table, has_sides=definition().measure == "matching")
-    if (weights := rows.weights.for_graph(definition, rows.op == "insert")) is not None:
+    are_amounts = pc.equal(table["op"], "demand") if rows.op is None and "op" in table.column_names else False
+    if (weights := rows.weights.for_graph(definition, rows.op == "insert", are_amounts)) is not None:
         is_narrowed = rows.op is None and weights.type != pa.float64()
         table = table.append_column("weight", weights.cast(pa.uint32()) if is_narrowed else weights)
         if weights.null_count:

@@ -53,10 +53,12 @@ class Weights:
         rounded = max((places for places in fitting if 10 * largest * 10**places < 2**32), default=2)
         return next(itertools.compress(fitting, is_exact), rounded)
 
-    def for_graph(self, definition: Callable[[], Definition], may_be_worthless: bool) -> pa.Array | None:
+    def for_graph(
+        self, definition: Callable[[], Definition], may_be_worthless: bool, are_amounts: Any = False
+    ) -> pa.Array | None:
         """The weights to send. It raises where the alternative is to make them all 1 unasked.
 
-        If they `may_be_worthless`, a matching's may be 0.
+        If they `may_be_worthless`, a matching's may be 0. The gateway judges those that `are_amounts` of demand.
         """
         if not self.names:
             return None
@@ -89,7 +91,8 @@ class Weights:
             if may_be_worthless and definition().measure == "matching":
                 # More decimals would keep any other.
                 is_small = pc.and_(is_small, pc.greater(_in_smallest_units(self.fractions, 6), 0))
-            if (at := pc.index(pc.or_(is_small, pc.greater(units, most)), True).as_py()) >= 0:
+            is_wrong = pc.and_not(pc.or_(is_small, pc.greater(units, most)), are_amounts)
+            if (at := pc.index(is_wrong, True).as_py()) >= 0:
                 limits = f"from {least / 10**decimals} to {most / 10**decimals}"
                 raise ValueError(f"{self.names[0]!r} is {self.fractions[at]} at position {at}, and not {limits}")
             return self.fractions

@@ -18,6 +18,7 @@
 //! graph. So the estimates and their bounds are the same for both.
 //!
 //! A graph with demand counts the amounts that its clients set, and not all pairs. It is searched from every origin, exactly.
+//! A [`WhatIf`] does the same outside the cells, for a graph with some updates and without them.
 //!
 //! | modules, in the order to read them | |
 //! |---|---|

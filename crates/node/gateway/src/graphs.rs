@@ -348,11 +348,12 @@ impl Graphs {
 
     /// The graph of `entry`, with what is known of its results. `None` if this program lacks its kind of measure.
     fn graph(&self, id: LayoutId, entry: Arc<GraphEntry>, known: Option<Arc<Graph>>) -> Option<Arc<Graph>> {
+        let may_rest = self.kinds.get(&entry.definition.measure).is_some_and(|kind| !kind.is_urgent());
         let (results, followers) = match known {
             Some(known) if known.entry == entry => return Some(known),
             Some(known) => (known.results.clone(), known.followers.clone()),
             None => (
-                Arc::new(Results::new(self.confirmer.clone(), self.long_polls.clone(), self.manual.clone())),
+                Arc::new(Results::new(self.confirmer.clone(), self.long_polls.clone(), self.manual.clone(), may_rest)),
                 Arc::default(),
             ),
         };

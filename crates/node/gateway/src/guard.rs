@@ -150,6 +150,13 @@ mod tests {
     }
 
     #[test]
+    fn a_reader_may_post_a_what_if_and_nothing_else() {
+        let needs = |route| needed(&Method::POST, &format!("/v1/graphs/city/{route}"));
+        assert_eq!(needs("betweenness/what-if"), Some(Right::Read));
+        assert_eq!([needs("updates"), needs("updates/betweenness/what-if")], [Some(Right::Write), Some(Right::Admin)]);
+    }
+
+    #[test]
     fn no_header_without_a_token_grants_anything() {
         let folder = tempfile::tempdir().unwrap();
         Keys::at(folder.path()).make_missing(&[]).unwrap();

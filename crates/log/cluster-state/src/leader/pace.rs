@@ -48,7 +48,8 @@ const SLACK_PAUSE_MS_MAX: u64 = 1_200;
 const CLAIMS_PAUSE_MS_MAX: u64 = 1_200;
 /// The least time between two closes for a measure that skips batches.
 const SKIPPING_PAUSE_MS: u64 = 1_000;
-/// While a reader waits, it is this if the jobs are so short that they still rest as long as [`JOBS_PER_REFRESH`] says.
+/// While a reader waits, it is only as long as so many of its jobs take, down to the second figure.
+const JOBS_PER_AWAITED_PAUSE: u64 = 4;
 const AWAITED_PAUSE_MS: u64 = 100;
 /// If its `refresh_ms` allows, they are as far apart as so many of its jobs take.
 const JOBS_PER_REFRESH: u64 = 10;
@@ -241,7 +242,7 @@ impl Pace<'_> {
 
     /// The least time between two closes for `measure`, which skips batches.
     fn skipping_pause_ms(self, cluster_state: &ClusterState, measure: LayoutId) -> u64 {
-        let earned_ms = JOBS_PER_REFRESH * cluster_state.graph(measure).typical(|timing| timing.busy_ms);
+        let earned_ms = JOBS_PER_AWAITED_PAUSE * cluster_state.graph(measure).typical(|timing| timing.busy_ms);
         match self.is_awaited(cluster_state, measure) {
             true => earned_ms.clamp(AWAITED_PAUSE_MS, SKIPPING_PAUSE_MS),
             false => SKIPPING_PAUSE_MS,

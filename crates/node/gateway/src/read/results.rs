@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use roundhouse_model::Batch;
 use roundhouse_protocol::{Published, Publishing, Status};
@@ -53,10 +54,12 @@ pub(crate) struct Results {
     confirmer: Arc<Confirmer>,
     long_polls: Places,
     manual: ManualStatus,
+    /// Whether the graph puts its jobs off unless a reader waits.
+    may_rest: bool,
 }
 
 impl Results {
-    pub fn new(confirmer: Arc<Confirmer>, long_polls: Places, manual: ManualStatus) -> Self {
+    pub fn new(confirmer: Arc<Confirmer>, long_polls: Places, manual: ManualStatus, may_rest: bool) -> Self {
         Self {
             catalog: watch::Sender::default(),
             ending: Mutex::default(),
@@ -66,6 +69,7 @@ impl Results {
             confirmer,
             long_polls,
             manual,
+            may_rest,
         }
     }
 
@@ -97,11 +101,12 @@ impl Results {
         self.awaited.lock().filter(|&(_, until)| Instant::now() < until).map(|(batch, _)| batch)
     }
 
-    /// The leader hears of it with the gateway's next call, which a short wait may not outlast.
-    fn note_awaited(&self, batch: Batch, deadline: Instant) {
+    /// The leader hears of it with the gateway's next call, which a short wait may not outlast. Returns whether it is news.
+    fn note_awaited(&self, batch: Batch, deadline: Instant) -> bool {
         let (mut awaited, own) = (self.awaited.lock(), (batch, deadline + BRIEF_WAIT));
-        let others = awaited.filter(|&(_, until)| Instant::now() < until).unwrap_or(own);
-        *awaited = Some((own.0.max(others.0), own.1.max(others.1)));
+        let others = awaited.filter(|&(_, until)| Instant::now() < until);
+        *awaited = Some(others.map_or(own, |others| (own.0.max(others.0), own.1.max(others.1))));
+        others.is_none_or(|(known, _)| known < batch)
     }
 
     /// Fails if this gateway may long have missed results.
@@ -213,8 +218,9 @@ impl Results {
     async fn at_least(&self, batch: Batch, deadline: Instant) -> Result<Published, Error> {
         let wait = deadline.saturating_duration_since(Instant::now());
         let suitable = || self.at_hand().filter(|result| result.batch >= batch);
-        if suitable().is_none() {
-            self.note_awaited(batch, deadline);
+        // The gateway's usual call may be waiting at the leader for a quarter of a second.
+        if suitable().is_none() && self.note_awaited(batch, deadline) && self.may_rest {
+            let _goes_on_without_this_reader = self.confirmer.try_once().now_or_never();
         }
         if suitable().is_none() && !wait.is_zero() {
             let mut news = self.catalog.subscribe();
