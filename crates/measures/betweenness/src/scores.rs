@@ -41,41 +41,32 @@ fn are_spread(vertices: u64) -> bool {
 pub(crate) struct Scores {
     pub ranking: Vec<Ranked>,
     pub edges: Vec<RankedEdge>,
-    /// Those of the vertices that it is the home of, if they are spread.
-    pub spread: Option<Sequence<Ranked>>,
-    pub all_edges: AllEdges,
+    /// What it has as a home or a store, if any scores are spread.
+    pub spread: Option<Spread>,
+    /// All edges and their scores, if it has found them alone and the ranking has no room for them.
+    pub unranked: Option<(Vec<Road>, Vec<f64>)>,
 }
 
-/// Where the scores of all edges are.
-#[derive(Default)]
-pub(crate) enum AllEdges {
-    /// The ranking has room for them.
-    #[default]
-    Ranked,
-    /// The ranking's cell has every edge, and a score for each.
-    Together(Vec<Road>, Vec<f64>),
-    /// Each cell has those that it stores.
-    Spread(Sequence<RankedEdge>),
+/// Scores that are kept at their vertices' homes and their edges' stores.
+pub(crate) struct Spread {
+    /// A vertex is a loop. A second list would take the memory that a small cell needs for its core.
+    scores: Sequence<RankedEdge>,
+    has_vertices: bool,
+    has_edges: bool,
 }
 
-impl AllEdges {
-    fn publish(self, ranking: &[RankedEdge], view: &mut dyn View) -> Result<()> {
-        EDGE_SCORE_TABLES.into_iter().for_each(|table| view.clear(table));
-        let mut record = |table, RankedEdge { ends: [id, second], score }| {
-            let new = Some(ranking::rounded(score).to_bits());
-            view.record(Change { key: Key { table, id, second }, old: None, new });
-        };
-        match self {
-            Self::Ranked => ranking.iter().for_each(|&edge| record(FEW_EDGE_SCORES_TABLE, edge)),
-            Self::Together(roads, scores) => {
-                let edges = roads.into_iter().zip(scores).map(|(Road { ends, .. }, score)| RankedEdge { ends, score });
-                edges.filter(|edge| edge.score > 0.0).for_each(|edge| record(FEW_EDGE_SCORES_TABLE, edge));
-            }
-            Self::Spread(own) => {
-                own.into_records().try_for_each(|it| it.map(|edge| record(SPREAD_EDGE_SCORES_TABLE, edge)))?;
-            }
-        }
-        Ok(())
+impl Spread {
+    /// For a part of `graph` that is no larger than `own`, if any of its scores are spread.
+    fn new(graph: Shape, own: Part, memory: &Memory, percent: usize) -> Result<Option<Self>> {
+        let (has_vertices, has_edges) = (are_spread(graph.vertices), are_edges_unranked(graph.edges));
+        let len_max = own.vertices * u64::from(has_vertices) + own.edges * u64::from(has_edges);
+        let scores = (has_vertices || has_edges).then(|| Sequence::new(len_max as usize, memory, percent));
+        Ok(scores.transpose()?.map(|scores| Self { scores, has_vertices, has_edges }))
+    }
+
+    fn note(&mut self, scored @ RankedEdge { ends: [a, b], score }: RankedEdge) -> Result<()> {
+        let is_wanted = if a == b { self.has_vertices } else { self.has_edges };
+        if is_wanted && score > 0.0 { self.scores.push(scored) } else { Ok(()) }
     }
 }
 
@@ -90,16 +81,23 @@ impl Scores {
         ranking::publish(old, &self.ranking, view);
         [RankedEdge::TABLE, FEW_SCORES_TABLE, SPREAD_SCORES_TABLE].into_iter().for_each(|table| view.clear(table));
         ranking::publish(&[], &self.edges, view);
-        if lists_all_edges() {
-            self.all_edges.publish(&self.edges, view)?;
-        }
-        let mut record = |table, Ranked { vertex, score }| {
-            let new = Some(ranking::rounded(score).to_bits());
-            view.record(Change { key: Key::first(table, vertex), old: None, new });
+        EDGE_SCORE_TABLES.into_iter().filter(|_| lists_all_edges()).for_each(|table| view.clear(table));
+        let mut record = |[of_vertices, of_edges]: [u8; 2], RankedEdge { ends: [id, second], score }| {
+            let key = if id == second { Key::first(of_vertices, id) } else { Key { table: of_edges, id, second } };
+            view.record(Change { key, old: None, new: Some(ranking::rounded(score).to_bits()) });
         };
-        match self.spread {
-            Some(all) => all.into_records().try_for_each(|it| it.map(|it| record(SPREAD_SCORES_TABLE, it)))?,
-            None => self.ranking.iter().for_each(|&ranked| record(FEW_SCORES_TABLE, ranked)),
+        let mut record_few = |scored| record([FEW_SCORES_TABLE, FEW_EDGE_SCORES_TABLE], scored);
+        if !self.spread.as_ref().is_some_and(|spread| spread.has_vertices) {
+            self.ranking.iter().for_each(|it| record_few(RankedEdge { ends: [it.vertex; 2], score: it.score }));
+        }
+        if let Some((roads, scores)) = self.unranked {
+            let edges = roads.into_iter().zip(scores).map(|(Road { ends, .. }, score)| RankedEdge { ends, score });
+            edges.filter(|edge| edge.score > 0.0).for_each(record_few);
+        } else if lists_all_edges() && !self.spread.as_ref().is_some_and(|spread| spread.has_edges) {
+            self.edges.into_iter().for_each(record_few);
+        }
+        for scored in self.spread.into_iter().flat_map(|spread| spread.scores.into_records()) {
+            record([SPREAD_SCORES_TABLE, SPREAD_EDGE_SCORES_TABLE], scored?);
         }
         Ok(self.ranking)
     }
@@ -109,9 +107,8 @@ impl Scores {
 pub(crate) struct Found {
     vertices: Best<Ranked>,
     edges: Best<RankedEdge>,
-    /// Those of all its vertices, if they are to be spread.
-    spread: Option<Sequence<Ranked>>,
-    spread_edges: Option<Sequence<RankedEdge>>,
+    graph: Shape,
+    spread: Option<Spread>,
 }
 
 /// A score on its way to another cell.
@@ -132,29 +129,23 @@ fn sent(to: usize, table: u8, ranked: impl Rank) -> (usize, Sent) {
 impl Found {
     /// The least that the ranking of edges and the spread scores take.
     pub fn details_bytes(graph: Shape) -> usize {
-        Best::<RankedEdge>::bytes(graph.edges) + if are_edges_unranked(graph.edges) { 4 } else { 2 } * Spill::BYTES
+        Best::<RankedEdge>::bytes(graph.edges) + 2 * Spill::BYTES
     }
 
     /// For a part of `graph` that is no larger than `own`.
     pub fn new(graph: Shape, own: Part, ties: &Ties, memory: &Memory) -> Result<Self> {
-        let spread = are_spread(graph.vertices).then(|| Sequence::new(own.vertices as usize, memory, 50));
-        let spread_edges = are_edges_unranked(graph.edges).then(|| Sequence::new(own.edges as usize, memory, 50));
-        Ok(Self {
-            vertices: Best::new(graph.vertices, ties),
-            edges: Best::new(graph.edges, ties),
-            spread: spread.transpose()?,
-            spread_edges: spread_edges.transpose()?,
-        })
+        let (vertices, edges) = (Best::new(graph.vertices, ties), Best::new(graph.edges, ties));
+        Ok(Self { vertices, edges, graph, spread: Spread::new(graph, own, memory, 50)? })
     }
 
     pub fn note_vertex(&mut self, vertex: u64, score: f64) -> Result<()> {
         self.vertices.offer(Ranked { vertex, score });
-        self.spread.as_mut().filter(|_| score > 0.0).map_or(Ok(()), |all| all.push(Ranked { vertex, score }))
+        self.spread.as_mut().map_or(Ok(()), |all| all.note(RankedEdge { ends: [vertex; 2], score }))
     }
 
     pub fn note_edge(&mut self, ends: [u64; 2], score: f64) -> Result<()> {
         self.edges.offer(RankedEdge { ends, score });
-        self.spread_edges.as_mut().filter(|_| score > 0.0).map_or(Ok(()), |all| all.push(RankedEdge { ends, score }))
+        self.spread.as_mut().map_or(Ok(()), |all| all.note(RankedEdge { ends, score }))
     }
 
     pub fn score_max(&self) -> f64 {
@@ -164,8 +155,7 @@ impl Found {
     /// If it has all there are.
     pub fn into_scores(self) -> Scores {
         let edges = self.edges.into_ranking();
-        let all_edges = self.spread_edges.map_or(AllEdges::Ranked, AllEdges::Spread);
-        Scores { ranking: self.vertices.into_ranking(), edges, spread: self.spread, all_edges }
+        Scores { ranking: self.vertices.into_ranking(), edges, spread: self.spread, unranked: None }
     }
 
     /// Merges the best of all cells, each of which has found the vertices that it is the home of, and its own edges.
@@ -181,15 +171,13 @@ impl Found {
         own: Part,
         memory: &Memory,
     ) -> Result<Scores> {
-        let (vertices, edges) = (self.spread.take(), self.spread_edges.take());
-        self.spread = vertices.is_some().then(|| Sequence::new(own.vertices as usize, memory, 100)).transpose()?;
-        self.spread_edges = edges.is_some().then(|| Sequence::new(own.edges as usize, memory, 100)).transpose()?;
-        let vertices = vertices.into_iter().flat_map(Sequence::into_records);
-        let vertices = vertices.map(|it| it.map(|it| sent(layout.home(it.vertex), SPREAD_SCORES_TABLE, it)));
-        let to_store = |it: RankedEdge| sent(layout.store_of(it.ends[0], it.ends[1]), SPREAD_EDGE_SCORES_TABLE, it);
-        let edges = edges.into_iter().flat_map(Sequence::into_records).map(|it| it.map(to_store));
+        let Some(strays) = self.spread.take() else { return self.merge(link).await };
+        self.spread = Spread::new(self.graph, own, memory, 100)?;
         let mut outcome = Ok(());
-        let strays = vertices.chain(edges).map_while(|stray| stray.map_err(|error| outcome = Err(error)).ok());
+        let strays = strays.scores.into_records().map_while(|it| it.map_err(|error| outcome = Err(error)).ok());
+        let strays = strays.map(|it @ RankedEdge { ends: [a, b], .. }| {
+            sent(if a == b { layout.home(a) } else { layout.store_of(a, b) }, SPREAD_SCORES_TABLE, it)
+        });
         let scores = self.exchange(link, strays).await;
         outcome.and(scores)
     }
@@ -206,17 +194,10 @@ impl Found {
             let (vertices, mut outcome) = (self.vertices.take_for_sending(link.me), Ok(()));
             let edges = self.edges.take_for_sending(link.me);
             let records = strays.chain(vertices.map(for_ranking)).chain(edges.map(for_ranking));
-            link.shuffle(records, |_, Sent { ends, score, table }| {
-                match (table, &mut self.spread, &mut self.spread_edges) {
-                    (SPREAD_SCORES_TABLE, Some(own), _) => {
-                        outcome = outcome.and(own.push(Ranked { vertex: ends[0], score }))
-                    }
-                    (SPREAD_EDGE_SCORES_TABLE, _, Some(own)) => {
-                        outcome = outcome.and(own.push(RankedEdge { ends, score }))
-                    }
-                    (RankedEdge::TABLE, ..) => self.edges.offer(RankedEdge { ends, score }),
-                    _ => self.vertices.offer(Ranked { vertex: ends[0], score }),
-                }
+            link.shuffle(records, |_, Sent { ends, score, table }| match (table, &mut self.spread) {
+                (SPREAD_SCORES_TABLE, Some(own)) => outcome = outcome.and(own.note(RankedEdge { ends, score })),
+                (RankedEdge::TABLE, ..) => self.edges.offer(RankedEdge { ends, score }),
+                _ => self.vertices.offer(Ranked { vertex: ends[0], score }),
             })
             .await;
             outcome.map(|()| self.into_scores())

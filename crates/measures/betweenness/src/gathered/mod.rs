@@ -145,7 +145,7 @@ impl Gathering {
 
         let memory = Memory::new(scratch, windows.scores_bytes);
         let members = listed.iter().map(|vertex| u64::from(vertex.mass)).sum();
-        let members = Part { vertices: members, edges: self.graph.edges };
+        let members = Part { vertices: members, edges: regions.road_count().unwrap_or(self.graph.edges) };
         let (mut found, mut outcome) = (Found::new(self.graph, members, &self.ties, &memory)?, Ok(()));
         let (mut peaks, mut errors) = (Peaks::default(), Errors::default());
         let mut credit = |passed: Passed, flow: &Flow| {

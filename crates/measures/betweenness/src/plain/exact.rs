@@ -8,7 +8,7 @@ use super::sources::Search;
 use crate::link::Link;
 use crate::paged::{Access, Memory, Result};
 use crate::ranking::{Best, RANKING_CELL, Ranked, RankedEdge, Ties};
-use crate::scores::{AllEdges, Scores, are_edges_unranked};
+use crate::scores::{Scores, are_edges_unranked};
 use crate::store::Road;
 use crate::way::{Way, Ways};
 
@@ -78,7 +78,7 @@ impl Exact {
         let is_large = are_edges_unranked(roads.len() as u64);
         let (ranking, mut edges) = (vertices.into_ranking(), Best::new(roads.len() as u64, ties));
         roads.iter().zip(&scores).for_each(|(road, &score)| edges.offer(RankedEdge { ends: road.ends, score }));
-        let all_edges = Some(AllEdges::Together(roads, scores)).filter(|_| is_large).unwrap_or_default();
-        Scores { ranking, edges: edges.into_ranking(), spread: None, all_edges }
+        let unranked = is_large.then_some((roads, scores));
+        Scores { ranking, edges: edges.into_ranking(), spread: None, unranked }
     }
 }

@@ -223,6 +223,11 @@ impl Regions {
         (listed.len() < listed_max).then_some((work, listed))
     }
 
+    /// How many edges of the graph it has, unless those may be parked.
+    pub fn road_count(&self) -> Option<u64> {
+        (self.cut.spills == 0).then_some(self.roads.len() as u64)
+    }
+
     /// This cell's edges of the core.
     pub fn core_edges(&self) -> &[Shortcut] {
         self.tree.output()

@@ -1,0 +1,44 @@
+# Closures, demand, all scores and what-ifs
+
+A ranking over all pairs follows the density of the map, and says little of where one company's freight goes. A closure was a delete, which the next travel time undid.
+To try a change, a planner had to make it, or load a copy.
+
+## Where a closure and a demand are kept
+
+| option | outcome |
+|---|---|
+| a table of their own for closed edges, which the searches take for deleted | rejected unbuilt. The ends of a closed edge would stop counting as vertices, which changes every score, and would return at random places in the order |
+| a table of its own for demand | rejected unbuilt. Reserving, weighing, forecasting and numbering would each have needed a second version |
+| marks on the store's records | chosen. No record grows, and a demand is charged as an insert is. The price is memory: a pair takes as much room as an edge |
+
+A move or a backup must not part a closure from its edge, as a `close` of an absent edge does nothing, and a backup's parts are restored in any order.
+So a cell exports a closed edge as one marked insert, and a backup writes its two lines into the same part. A backup of betweenness now has the measure's own cells apply the log's tail,
+since whether an insert leaves an edge closed depends on the checkpoint.
+
+## How demand is routed
+
+Every cell gathers the whole graph, and runs Brandes's algorithm from its share of the origins, in paged arrays. A search ends at its farthest destination. That is exact in any room.
+
+It is far from the target of a million pairs among 5,000 depots in one CPU-second. That needs the regions, with the depots kept in the core, and then a hierarchy on the core.
+It was not built. The order would have to ignore the demand's records, and the shares on the tapes are `f32`, whose errors add up near the one part in a million that is promised.
+
+## All scores
+
+Each job of format 17 writes every edge's score to the view of its store, beside the vertices' scores. That is one more entry for each edge that any path takes.
+
+The first version had a second paged list for the edges, and set two more pages aside for it. Those 33 KiB made the smallest cells give up a contraction that they had managed before,
+which `sampled_details_are_within_the_bound_by_every_method` showed. One list now has both, with a vertex as a loop.
+
+## Where a what-if runs
+
+| option | outcome |
+|---|---|
+| as a job, by way of the log | rejected unbuilt. Under manual batches it would never be answered, and a reader could fill the log |
+| in a cell, between jobs | rejected unbuilt. It has the most memory, but a reader would hold up the graph's results |
+| at the gateway, from the views | chosen. It is a plain read, and one search serves it and the demand. But a gateway has little memory, so a large graph is paged and slow, and each gateway has a turn of its own |
+
+FIGURES
+## A reader who waits for a tiny graph
+
+Closes were at least a second apart for any graph that skips batches. While a reader waits, they are now four jobs apart, and at least 100 ms.
+That alone left a median of 260 ms, as the leader heard of the reader only with the gateway's next call, and the standing one waits for 250 ms. So the gateway now makes a call at once.
