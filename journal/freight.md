@@ -37,7 +37,14 @@ which `sampled_details_are_within_the_bound_by_every_method` showed. One list no
 | in a cell, between jobs | rejected unbuilt. It has the most memory, but a reader would hold up the graph's results |
 | at the gateway, from the views | chosen. It is a plain read, and one search serves it and the demand. But a gateway has little memory, so a large graph is paged and slow, and each gateway has a turn of its own |
 
-FIGURES
+These are the CPU-seconds of three nodes of 256 MiB, in one run of the development build on a busy machine. The graphs are weighted grids without a quarter of their edges,
+and each origin ships to 1,000 vertices all over. The what-if closes the busiest edge, and its cost equals that of really closing it.
+
+| vertices | edges | origins | a job | a what-if |
+|--:|--:|--:|--:|--:|
+| 10,000 | 14,810 | 100 | 0.2 | 0.8 |
+| 90,000 | 134,533 | 20 | 0.6 | 4.2 |
+
 ## A reader who waits for a tiny graph
 
 Closes were at least a second apart for any graph that skips batches. While a reader waits, they are now four jobs apart, and at least 100 ms.

@@ -334,7 +334,8 @@ fn many_busy_graphs_on_a_small_node_never_use_up_a_minutes_results() {
 
 #[test]
 fn betweenness_rests_after_a_dear_job_unless_a_reader_or_a_writer_waits() {
-    for (busy_ms, rested_ms) in [(20, 1_000), (400, 4_000), (3_000, 10_000)] {
+    let cases = [(20, 1_000, 100), (100, 1_000, 400), (400, 4_000, 1_000), (3_000, 10_000, 1_000)];
+    for (busy_ms, rested_ms, awaited_ms) in cases {
         let mut bench = Bench::new(Cluster::of_size(1));
         bench.save(delete(BETWEENNESS)).unwrap();
         let first = bench.try_close(false).unwrap();
@@ -351,6 +352,6 @@ fn betweenness_rests_after_a_dear_job_unless_a_reader_or_a_writer_waits() {
         assert!(!roll.hear_readers(&bench.cluster_state, &[(BETWEENNESS, first)]));
         assert_eq!([turn(&roll, false), turn(&roll, true)], [rested_ms, 1_000].map(Turn::WaitUntil));
         assert!(roll.hear_readers(&bench.cluster_state, &[(BETWEENNESS, second)]));
-        assert_eq!(turn(&roll, false), Turn::WaitUntil(1_000));
+        assert_eq!(turn(&roll, false), Turn::WaitUntil(awaited_ms));
     }
 }
