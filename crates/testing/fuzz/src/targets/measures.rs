@@ -128,7 +128,8 @@ pub(super) fn summaries() -> Target {
         let exactness = roundhouse_matching::Exactness::decode(input);
         let matching = roundhouse_matching::Summary::decode(input)
             .map(|summary| exactness.map_or_else(|| summary.encode(), |it| it.encode_after(&summary)));
-        let betweenness = roundhouse_betweenness::Summary::decode(input).map(|summary| summary.encode());
+        let freight = roundhouse_betweenness::Freight::decode(input);
+        let betweenness = roundhouse_betweenness::Summary::decode(input).map(|summary| summary.encode_with(freight));
         matching.into_iter().chain(betweenness).inspect(|encoded| assert_eq!(encoded, input)).count() > 0
     })
 }
