@@ -70,9 +70,9 @@ __all__ = [
     "Updates",
     "Vertex",
     "VertexEdges",
+    "WeightedPairs",
     "WhatIf",
     "WhatIfSide",
-    "WeightedPairs",
     "Worth",
     "local",
 ]
