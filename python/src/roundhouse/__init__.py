@@ -25,7 +25,11 @@ from ._results import (
     Prices,
     Receipt,
     Score,
+    Scores,
+    Shifts,
     Status,
+    WhatIf,
+    WhatIfSide,
 )
 from ._tables import Capacities, Edges, Graph, Updates
 from ._ticks import ClaimOutcomes, ClaimTable, WeightedPairs
@@ -58,6 +62,8 @@ __all__ = [
     "Refused",
     "RoundhouseError",
     "Score",
+    "Scores",
+    "Shifts",
     "Status",
     "Unavailable",
     "Unreachable",
@@ -65,6 +71,8 @@ __all__ = [
     "Vertex",
     "VertexEdges",
     "WeightedPairs",
+    "WhatIf",
+    "WhatIfSide",
     "Worth",
     "local",
 ]

@@ -23,13 +23,13 @@ from urllib3.exceptions import HTTPError
 from ._arrays import NameAmongNumbers
 from ._edges import Explanation, VertexEdges
 from ._errors import Refused, RoundhouseError
-from ._events import changes_of, claims_of, prices_of, whole_batches
+from ._events import changes_of, claims_of, prices_of, scores_of, whole_batches
 from ._folders import gateways_in
 from ._gateways import FIRST_TIMEOUT_S, Gateways, after_header, graph_path
 from ._ids import Ids, Vertex, id_type, text_of
 from ._matrices import is_surely_matrix
 from ._producer import Claim, ClaimList, Producer
-from ._requests import ARROW
+from ._requests import ARROW, bodies_of, media_type
 from ._results import (
     Betweenness,
     Changes,
@@ -44,7 +44,9 @@ from ._results import (
     Prices,
     Receipt,
     Score,
+    Scores,
     Status,
+    WhatIf,
 )
 from ._tables import (
     Capacities,
@@ -165,6 +167,7 @@ class Client:
         unmatched_cost: float | None = None,
         switch_cost: float | None = None,
         directed: bool | None = None,
+        demand: bool | None = None,
         refresh_ms: int | None = None,
         max_bytes: int | None = None,
     ) -> int:
@@ -181,12 +184,13 @@ class Client:
             unmatched_cost: What a left vertex without a pair adds to that. By default so much that pairs come first.
             switch_cost: The least gain for which a matching undoes an unclaimed pair.
             directed: For betweenness, whether an edge leads from `src` to `dst` only.
+            demand: For betweenness, whether scores count the amounts of `set_demand`, and not all pairs alike.
             refresh_ms: For betweenness, how long a result may be put off to save work, while no reader waits for it.
             max_bytes: The most memory that it may take on all nodes together. Inserts beyond that are refused.
         """
         weighted = True if weighted is None and decimals is not None else weighted
         asked = {"measure": measure, "weighted": weighted, "decimals": decimals, "max_bytes": max_bytes}
-        asked |= {"directed": directed, "refresh_ms": refresh_ms, "objective": objective, "ids": ids}
+        asked |= {"directed": directed, "refresh_ms": refresh_ms, "objective": objective, "ids": ids, "demand": demand}
         costs = {"unmatched_cost": unmatched_cost, "switch_cost": switch_cost}
         asked |= {name: str(cost) for name, cost in costs.items() if cost is not None}
         self._created_without_ids.pop(graph, None)
@@ -341,6 +345,10 @@ class Client:
         A NetworkX graph gives those of its nodes that have the attribute `capacity`.
         """
         return self._send_rows(graph, capacity_updates(capacities))
+
+    def set_demand(self, graph: Graph, demand: Iterable[tuple[Vertex, Vertex, int]]) -> Receipt:
+        """Sets what travels from origins to destinations, as `(origin, destination, amount)`. With 0, nothing does."""
+        return self.apply(graph, [("demand", *row) for row in demand])
 
     def claim(
         self,
@@ -595,6 +603,18 @@ class Client:
         """Any vertex's betweenness, whatever its rank."""
         return Score._of(json.loads(self._read(graph, f"betweenness/vertex/{_segment(vertex)}", at)[1]))
 
+    def scores(self, *, edges: bool = False, graph: Graph = "routes", **at: Unpack[At]) -> Scores:
+        """The betweenness of all vertices, or of all `edges`, except for any with a score of zero."""
+        answer = self._read(graph, "betweenness/scores", at, {"edges": "true"} if edges else {})
+        return scores_of(*answer, ["src", "dst"] if edges else ["vertex"])
+
+    def what_if(self, updates: Updates, k: int = 100, *, graph: Graph = "routes", **at: Unpack[At]) -> WhatIf:
+        """What up to 1,000 updates, given as for `apply`, would do to the edges' scores. It takes no `batch`."""
+        table, _ = edge_updates(read_mixed(updates), lambda: Definition._of(self._state(graph)))
+        bodies, _ = bodies_of(table)
+        _, body, ids = self._read(graph, "betweenness/what-if", at, {"k": k}, body=bodies[0] if bodies else b"")
+        return WhatIf._of(json.loads(body), ids)
+
     def _ranking(self, graph: Graph, route: str, k: int, at: At, ends: list[str]) -> dict[str, Any]:
         _, body, ids = self._read(graph, route, at, {"k": k})
         answer, schema = json.loads(body), pa.schema(dict.fromkeys(ends, ids) | {"score": pa.float64()})
@@ -743,7 +763,13 @@ class Client:
         return self._producer.send(graph, updates, state.get("id"), are_callers_rows=are_callers_rows)
 
     def _read(
-        self, graph: Graph, route: str, at: At, query: Mapping[str, int | str] | None = None, accept: str = "*/*"
+        self,
+        graph: Graph,
+        route: str,
+        at: At,
+        query: Mapping[str, int | str] | None = None,
+        accept: str = "*/*",
+        body: bytes | None = None,
     ) -> tuple[int, bytes, pa.DataType]:
         """The answer's batch, its body, and the type of its ids."""
         if len(at) > 1 or not at.keys() <= At.__annotations__.keys():
@@ -758,11 +784,14 @@ class Client:
             query |= {"min_batch": max(wanted, self._seen.newest(graph)), "wait_ms": _WAIT_MS}
         # Before the request, since another thread may see a later batch while the answer is on its way.
         floor = 0 if at else self._seen.newest(graph)
+        asked = {"Accept": accept} | ({} if body is None else {"Content-Type": media_type(body)})
         headers, body = self._gateways.call(
             f"{graph_path(graph)}/{route}?{urlencode(query)}".rstrip("?"),
             lambda response: (response.headers, response.data),
-            headers={"Accept": accept} | after_header(at["after"].batch if "after" in at else None),
+            headers=asked | after_header(at["after"].batch if "after" in at else None),
+            body=body,
             shows_bookmark=True,
+            timeout_s=FIRST_TIMEOUT_S if body is None else self._gateways.patience_s,
         )
         batch = self._seen.check(graph, headers, floor, int(query["from"]) if "from" in query else None)
         return batch, body, id_type(headers)

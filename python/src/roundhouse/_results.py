@@ -49,6 +49,8 @@ class Definition(_Answer):
     """For a matching: the least gain for which an unclaimed pair is worth undoing."""
     ids: Ids = "number"
     """With `text`, its vertices are strings of 1 to 128 bytes."""
+    demand: bool = False
+    """For betweenness: whether scores count the amounts of `set_demand`, and not all pairs alike."""
 
 
 @dataclass(frozen=True, order=True)
@@ -219,6 +221,12 @@ class _Ranking(_Tabular):
     rough: bool
     confidence: float
     rounds: int
+    demand: int | None = None
+    """In a graph with demand: all amounts together. A score is then the part of this that passes."""
+    unserved: int | None = None
+    """The amounts that have no path."""
+    cost: float | None = None
+    """Each other amount, times the length of its path."""
 
 
 @dataclass(frozen=True)
@@ -250,3 +258,49 @@ class Score(_Answer):
     vertex: Vertex
     score: float
     error_bound: float
+
+
+@dataclass(frozen=True)
+class Scores(_Tabular):
+    """Every score that is not 0, in no order, with the columns `vertex` and `score`, or `src`, `dst` and `score`."""
+
+    def __iter__(self) -> Iterator[tuple[Any, ...]]:
+        return self._rows()
+
+
+@dataclass(frozen=True)
+class Shifts(_Tabular):
+    """Edges whose scores would change, the greatest change first: `src`, `dst`, `before` and `after`."""
+
+    def __iter__(self) -> Iterator[tuple[Vertex, Vertex, float, float]]:
+        return self._rows()
+
+
+@dataclass(frozen=True)
+class WhatIfSide(_Answer):
+    """A graph without some updates, or with them. Its fields are as in `Betweenness`."""
+
+    vertices: int
+    edges: int
+    demand: int | None = None
+    unserved: int | None = None
+    cost: float | None = None
+
+
+@dataclass(frozen=True)
+class WhatIf:
+    """What some updates would do to the graph of `batch`. The `method` is `exact`, or `sources` for a sample."""
+
+    batch: int
+    method: str
+    before: WhatIfSide
+    after: WhatIfSide
+    gains: Shifts
+    losses: Shifts
+
+    @classmethod
+    def _of(cls, answer: Mapping[str, Any], ids: pa.DataType) -> Self:
+        schema = pa.schema({"src": ids, "dst": ids, "before": pa.float64(), "after": pa.float64()})
+        batch, before, after = answer["batch"], WhatIfSide._of(answer["before"]), WhatIfSide._of(answer["after"])
+        gains, losses = (Shifts(batch, pa.Table.from_pylist(answer[name], schema)) for name in ("gains", "losses"))
+        return cls(batch, answer["method"], before, after, gains, losses)

@@ -17,6 +17,9 @@
 //! In a directed graph each sampled source is searched forward and backward, which is what one search does in an undirected
 //! graph. So the estimates and their bounds are the same for both.
 //!
+//! A graph with demand counts the amounts that its clients set, and not all pairs. It is searched from every origin, exactly.
+//! A [`WhatIf`] does the same outside the cells, for a graph with some updates and without them.
+//!
 //! | modules, in the order to read them | |
 //! |---|---|
 //! | `measure`, `cell`, `link` | what the runtime sees, and how a job comes to be straight-line code |
@@ -82,6 +85,8 @@ mod weight;
 
 pub use effort::Effort;
 pub use measure::Betweenness;
+pub use plain::{Comparison, Shift, Version, WhatIf};
 pub use ranking::{RANKING_CELL, RANKING_TABLE, RANKS_MAX, Rank, Ranked, RankedEdge};
-pub use scores::score_key;
-pub use summary::{Method, Summary};
+pub use scores::{EDGE_SCORE_TABLES, SCORE_TABLES, score_key};
+pub use store::{CLOSED_TABLE, DEMAND_TABLE};
+pub use summary::{Freight, Method, Summary};

@@ -24,10 +24,41 @@ pub struct Summary {
     pub core_edges: u64,
     /// How many edges contraction looked at for this result, over all cells.
     pub contraction_work: u64,
-    /// See [`Summary::method`].
+    /// See [`Summary::method`] and [`Summary::has_all_edges`].
     pub(crate) method: u32,
     /// See [`Summary::is_rough`].
     pub(crate) is_rough: u32,
+}
+
+/// What the result of a graph with demand says besides its [`Summary`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Freight {
+    /// Each amount that has a path, times the length of that.
+    pub cost: u128,
+    /// All amounts together.
+    pub demand: u64,
+    /// Those that have no path.
+    pub unserved: u64,
+}
+
+impl Freight {
+    /// What [`Summary::encode_with`] wrote after a summary, if it wrote anything.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        bytemuck::try_pod_read_unaligned(bytes.get(size_of::<Summary>()..)?).ok()
+    }
+}
+
+impl std::ops::Add for Freight {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            cost: self.cost + other.cost,
+            demand: self.demand + other.demand,
+            unserved: self.unserved + other.unserved,
+        }
+    }
 }
 
 /// How the scores were found.
@@ -58,6 +89,14 @@ impl Default for Summary {
 }
 
 impl Summary {
+    /// Added to the method by a job that has published the score of every edge.
+    pub(crate) const HAS_ALL_EDGES: u32 = 1 << 8;
+
+    /// Whether the views have the score of every edge. A job of a format before 17 has left only the ranking.
+    pub fn has_all_edges(&self) -> bool {
+        self.edges == 0 || self.method & Self::HAS_ALL_EDGES != 0
+    }
+
     /// How the scores were found.
     pub fn method(&self) -> Method {
         [Method::Exact, Method::Contraction, Method::Sources, Method::Pairs][self.method as usize % 4]
@@ -83,8 +122,14 @@ impl Summary {
         Bytes::copy_from_slice(bytemuck::bytes_of(self))
     }
 
+    /// The same for a graph that may have demand.
+    pub fn encode_with(&self, freight: Option<Freight>) -> Bytes {
+        freight.map_or_else(|| self.encode(), |it| [bytemuck::bytes_of(self), bytemuck::bytes_of(&it)].concat().into())
+    }
+
     /// The summary that [`Summary::encode`] wrote, or `None` if `bytes` are not one.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        bytemuck::try_pod_read_unaligned(bytes).ok()
+        let own = Freight::decode(bytes).map_or(bytes, |_| &bytes[..size_of::<Self>()]);
+        bytemuck::try_pod_read_unaligned(own).ok()
     }
 }

@@ -99,6 +99,7 @@ fn needed(method: &Method, path: &str) -> Option<Right> {
         Method::GET | Method::HEAD if matches!(path, "/healthz" | "/readyz") => None,
         Method::GET | Method::HEAD => Some(Right::Read),
         Method::POST if of_graph.is_some_and(|(_, route)| WRITES.contains(&route)) => Some(Right::Write),
+        Method::POST if crate::routes::is_what_if(path) => Some(Right::Read),
         Method::POST if path == SKIP => Some(Right::Write),
         _ => Some(Right::Admin),
     }
@@ -146,6 +147,13 @@ mod tests {
         write("limited.tokens", format!("\nberlin,paris admin {TOKEN}"));
         let error = format!("{:?}", keys.tokens().err().unwrap());
         assert!(error.contains("line 2") && !error.contains(TOKEN), "{error}");
+    }
+
+    #[test]
+    fn a_reader_may_post_a_what_if_and_nothing_else() {
+        let needs = |route| needed(&Method::POST, &format!("/v1/graphs/city/{route}"));
+        assert_eq!(needs("betweenness/what-if"), Some(Right::Read));
+        assert_eq!([needs("updates"), needs("updates/betweenness/what-if")], [Some(Right::Write), Some(Right::Admin)]);
     }
 
     #[test]

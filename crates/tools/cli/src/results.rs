@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use anyhow::Result;
 use indicatif::HumanCount;
 use roundhouse_client::{
-    At, Batch, Betweenness, Claim, Client, EdgeScore, Explanation, Graph, Id, Lookup, Matching, Objective, Pair, Rows,
-    Score, VertexScore, WhichPairs,
+    At, Batch, Betweenness, Claim, Client, EdgeScore, Explanation, Graph, Id, Lookup, Matching, Objective, Pair, Row,
+    Rows, Score, VertexScore, WhichPairs,
 };
 use serde_json::json;
 
@@ -243,6 +243,9 @@ pub struct ShowTop {
     /// Prints this vertex's score, whatever its rank.
     #[arg(long, value_name = "ID", conflicts_with_all = ["k", "edges"])]
     vertex: Option<Id>,
+    /// Prints every score that is not 0, in no order, as CSV or as lines of JSON.
+    #[arg(long, conflicts_with_all = ["k", "vertex"])]
+    all: bool,
     #[command(flatten)]
     which: Which,
     /// Prints JSON.
@@ -255,6 +258,11 @@ pub struct ShowTop {
 impl ShowTop {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
         let (client, at) = (self.connect.client()?.with_ids::<Id>().on(self.graph), self.which.at());
+        match (self.all, self.edges) {
+            (true, true) => return list_scores(out, client.edge_scores(at).await?, "src,dst", self.json).await,
+            (true, false) => return list_scores(out, client.scores(at).await?, "vertex", self.json).await,
+            (false, _) => {}
+        }
         if let Some(vertex) = self.vertex {
             let found = client.score(vertex, at).await?;
             let VertexScore { batch, ref vertex, score, error_bound } = found;
@@ -277,6 +285,27 @@ impl ShowTop {
     }
 }
 
+/// Prints `rows`, whose ids have these `titles`.
+async fn list_scores<T: Row + serde::Serialize>(
+    out: &mut impl Write,
+    mut rows: Rows<T>,
+    titles: &str,
+    json: bool,
+) -> Result<()> {
+    remark!("Batch {}:", rows.batch());
+    if json {
+        while let Some(scores) = rows.next().await? {
+            scores.iter().try_for_each(|score| write_json(out, score))?;
+        }
+        return Ok(());
+    }
+    writeln!(out, "{titles},score")?;
+    while let Some(lines) = rows.next_lines().await? {
+        out.write_all(lines.as_bytes())?;
+    }
+    Ok(())
+}
+
 /// Each `row` has an id under each of the `titles`, and a score.
 fn describe_top<T, const IDS: usize>(
     out: &mut impl Write,
@@ -290,6 +319,14 @@ fn describe_top<T, const IDS: usize>(
         writeln!(out, "The scores are exact.")?;
     } else {
         writeln!(out, "With {:.0}% confidence, no score is off by more than {error_bound:.6}.", 100. * confidence)?;
+    }
+    if let (Some(demand), Some(unserved), Some(cost)) = (result.demand, result.unserved, &result.cost) {
+        writeln!(
+            out,
+            "Of a demand of {}, {} has no path. The rest costs {cost}.",
+            HumanCount(demand),
+            HumanCount(unserved)
+        )?;
     }
     if result.rough {
         writeln!(

@@ -9,14 +9,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use roundhouse_betweenness::{Betweenness, Effort, RANKING_TABLE, Rank, Ranked, RankedEdge, Summary, score_key};
+use roundhouse_betweenness::{
+    Betweenness, Effort, Freight, RANKING_TABLE, Rank, Ranked, RankedEdge, Summary, score_key,
+};
 use roundhouse_model::{Batch, Coin, Grid, Update};
 use roundhouse_rounds::{Lockstep, Measure, Need, Ramp, Setup};
 use roundhouse_workload::reference::Network;
 use roundhouse_workload::routes::Route;
 
 pub use self::cases::side_by_side;
-use self::metered::{Meter, Metered};
+pub use self::metered::Meter;
+use self::metered::Metered;
 
 /// For tests of anything but accuracy.
 pub const HASTY: Effort =
@@ -26,6 +29,7 @@ pub const HASTY: Effort =
 #[derive(Debug, PartialEq)]
 pub struct Published {
     pub summary: Summary,
+    pub freight: Option<Freight>,
     pub top: Vec<Ranked>,
     pub top_edges: Vec<RankedEdge>,
     pub rounds: u32,
@@ -140,13 +144,37 @@ impl Rig {
             [RANKING_TABLE, RankedEdge::TABLE].map(|it| Vec::from_iter(self.cells.table(it).map(|it| it.1)));
         let (top, top_edges) = (Ranked::from_view(&vertices).collect(), RankedEdge::from_view(&edges).collect());
         let summary = Summary::decode(&report.outcome.summary).unwrap();
-        Published { summary, top, top_edges, rounds: report.exchanges + 1, sent_bytes: report.sent_bytes }
+        Published {
+            summary,
+            freight: Freight::decode(&report.outcome.summary),
+            top,
+            top_edges,
+            rounds: report.exchanges + 1,
+            sent_bytes: report.sent_bytes,
+        }
     }
 
     /// A vertex's score in the last result, which has `summary`, as a gateway finds it.
     pub fn score(&self, summary: Summary, vertex: u64) -> f64 {
         let key = score_key(summary.vertices, vertex);
         self.cells.view(self.measure.home_of(key)).get(&key).map_or(0.0, |&bits| f64::from_bits(bits))
+    }
+
+    /// The scores in `tables` of the last result, by their ids. Each must be in the cell where a move would look for it.
+    pub fn all_scores(&self, tables: [u8; 2]) -> BTreeMap<[u64; 2], f64> {
+        let mut scores = BTreeMap::new();
+        for cell in self.measure.setup().grid.cells() {
+            for (&key, &bits) in self.cells.view(cell).iter().filter(|(key, _)| tables.contains(&key.table)) {
+                assert_eq!(self.measure.home_of(key), cell);
+                assert!(scores.insert([key.id, key.second], f64::from_bits(bits)).is_none() && bits != 0);
+            }
+        }
+        scores
+    }
+
+    /// What a move or a backup takes from the cells.
+    pub fn contents(&self) -> Vec<Update> {
+        self.cells.contents()
     }
 
     /// Replaces every cell by what its checkpoint loads as, and returns the checkpoints.

@@ -19,7 +19,7 @@ use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use roundhouse_environment::Host;
-use roundhouse_model::{FormatVersion, LayoutId, Op};
+use roundhouse_model::{FormatVersion, LayoutId, Op, Update};
 use roundhouse_protocol::{
     Fate, LogClient, NotServed, Producer, Receipt, Refusal, Request, SourceStep, Submit, SubmitEach, Ticket,
 };
@@ -53,7 +53,7 @@ const INLINE_BYTES_MAX: usize = 32 << 10;
 /// How long a claim waits for others to share its call, while they keep coming. It is answered only after its job anyway.
 const CLAIMS_PAUSE: Duration = Duration::from_millis(8);
 
-/// The first format that has groups of claims, and `decline`.
+/// The first format that has groups of claims, `decline` and closures.
 const TICKS: FormatVersion = FormatVersion(17);
 
 /// What a client may give to make the repeats of its request safe.
@@ -66,6 +66,9 @@ pub(crate) struct Marks {
     /// Whether it gets none of the room that is kept for restores.
     pub is_restricted: bool,
 }
+
+/// The first format that has graphs with demand.
+pub(crate) const FREIGHT: FormatVersion = FormatVersion(17);
 
 /// The memory of one request, from [`Writer::read`]. None can be submitted without it.
 pub(crate) struct Charge<'a>(Option<SemaphorePermit<'a>>);
@@ -220,10 +223,11 @@ impl Writer {
         if request.is_restricted && request.asks_to_restore() && self.host.format() < FormatVersion(16) {
             return Err(Error::unavailable("until all nodes have been upgraded, a restore takes the admin's token"));
         }
-        if self.host.format() < TICKS && request.records.updates().any(|it| matches!(it.op, Op::Group | Op::Decline)) {
+        let is_new = |it: Update| matches!(it.op, Op::Group | Op::Decline) || it.op.is_of_freight();
+        if self.host.format() < TICKS && request.records.updates().any(is_new) {
             self.graphs.confirm().await?;
             if self.host.format() < TICKS {
-                return Err(Error::unavailable("groups and decline need all nodes to have been upgraded"));
+                return Err(Error::unavailable("groups, decline and closures need all nodes to have been upgraded"));
             }
         }
         let is_safe_to_repeat = request.producer.is_some() || request.source.is_some();
