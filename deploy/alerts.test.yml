@@ -69,6 +69,14 @@ tests:
         eval_time: 3m
         exp_samples: [{value: 1}]
 
+  - name: the archive's follower stops
+    interval: 15s
+    input_series:
+      - {series: 'roundhouse_archive_lag_seconds{job="roundhouse", instance="a"}', values: "0.4x20 15+15x20"}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+      - {expr: *firing, eval_time: 7m, exp_samples: [{labels: '{alertname="RoundhouseArchiveLag"}', value: 1}]}
+
   - name: the clocks jump ahead, and batch time does not follow
     interval: 15s
     input_series:

@@ -51,6 +51,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A node has given out nine tenths of its room. When it is full, inserts get 507.
+      - alert: RoundhouseArchiveLag
+        expr: max by (job) (roundhouse_archive_lag_seconds) > 5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The archive is behind, so a lost cluster would lose updates. See to `roundhouse backup --follow` and its store.
       # A jump of the clocks is held for an hour at most, and cannot be taken back after that.
       - alert: RoundhouseClockOffset
         expr: max by (job) (abs(roundhouse_clock_offset_seconds)) > 3

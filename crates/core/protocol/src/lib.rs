@@ -33,6 +33,7 @@ macro_rules! call {
 
 mod abridged;
 mod admin;
+mod archive;
 mod bookmarks;
 mod catalogue;
 mod changes;
@@ -61,6 +62,7 @@ mod zones;
 
 pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
+pub use archive::{BatchEnd, GraphNotes, ListBatches, ListedBatches, NoteArchived};
 pub use bookmarks::{Bookmark, HasLost, KeptBookmark, RenewBookmark};
 pub use catalogue::{
     CreateError, CreateGraph, Created, DropError, DropGraph, FIRST_GRAPHS, GetGraph, GraphEntry, GraphInfo, Life,

@@ -38,6 +38,9 @@ pub struct Status {
     /// How far the batches' time is ahead of the calendars of most log nodes, if those agree.
     #[serde(with = "Since::<17>")]
     pub clock_offset_ms: Option<i64>,
+    /// How far the freshest archive is behind, if the leader's node has heard of any since it started.
+    #[serde(with = "Since::<17>")]
+    pub archive_lag_ms: Option<u64>,
 }
 
 /// Asks any log node why it takes no part in the log, if it has not since it started.

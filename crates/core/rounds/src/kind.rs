@@ -59,6 +59,11 @@ pub trait Kind: Send + Sync {
     fn claims(&self, _summary: &[u8]) -> Option<ClaimsTable> {
         None
     }
+
+    /// The table of the cells' views that has each pair by its left end, if this kind has pairs. An archive keeps their changes.
+    fn pairs_table(&self) -> Option<u8> {
+        None
+    }
 }
 
 /// The claims of one result.

@@ -77,6 +77,7 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
         .map(|node| format!("node {node} holds the log in place of a silent log node: start that one, or replace it"));
     let log_problems = log_problems.chain(lent).chain(log_node.long_waits());
     let (clock_offset_ms, of_clocks) = crate::clock_report::report(&log_node);
+    let (archive_lag_ms, of_archive) = log_node.archives.report();
     log_node.lead(|cluster_state, tenure| {
         let survey = Survey::new(cluster_state, &tenure.roll, tenure.now_ms());
         let mut measures = survey.measures();
@@ -89,6 +90,7 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
                 .into_iter()
                 .chain(no_spare_room)
                 .chain(of_votes)
+                .chain(of_archive)
                 .chain(of_clocks)
                 .chain(rollback::warning(tenure))
                 .chain(crate::quarantine::warning(tenure))
@@ -100,6 +102,7 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
             fullness: cluster_state.shown_fullness(),
             log_bytes: cluster_state.log_bytes(),
             clock_offset_ms,
+            archive_lag_ms,
             single_point_of_failure: fragile_log
                 .or_else(|| reach::fragile_link(&sound, voter_count, &tenure.cut_links))
                 .or_else(|| survey.single_point_of_failure()),

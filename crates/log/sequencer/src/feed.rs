@@ -83,7 +83,7 @@ impl Feeder {
         let (arrived, cursor) = (Instant::now(), self.pipes.cursor(call.pipe));
         let mut cursor = cursor.lock().await;
         call.after = call.after.max(cursor.through);
-        let (mut stretch, terms) = self.wait(&call, arrived, cursor.is_behind).await?;
+        let (mut stretch, terms) = self.wait(&call, last, arrived, cursor.is_behind).await?;
         stretch.marks.retain(|&(index, _)| index <= last);
         stretch.through = stretch.through.min(last);
         let (items, through) = self.read(&call, &stretch, &terms).await?;
@@ -92,7 +92,13 @@ impl Feeder {
     }
 
     /// Waits until there is enough to answer with, or the call has waited long enough.
-    async fn wait(&self, call: &Follow, arrived: Instant, is_behind: bool) -> Result<(Stretch, Terms), FeedError> {
+    async fn wait(
+        &self,
+        call: &Follow,
+        last: LogIndex,
+        arrived: Instant,
+        is_behind: bool,
+    ) -> Result<(Stretch, Terms), FeedError> {
         let (began, mut news) = (Instant::now(), self.log_node.news());
         loop {
             let Status { is_recovered, is_stale, is_caught_up, .. } = *self.log_node.status.borrow();
@@ -109,6 +115,7 @@ impl Feeder {
             })?;
             let is_awaited = stretch.marks.iter().any(|(_, mark)| matches!(mark, Mark::Closed(_) | Mark::Weighed));
             let wait = match stretch.marks.len() {
+                _ if stretch.through >= last => return Ok((stretch, terms)),
                 1.. if is_awaited || is_behind || stretch.is_full() => return Ok((stretch, terms)),
                 1.. => GATHER,
                 0 if stretch.through > call.after => MOVING_WAIT,

@@ -145,9 +145,11 @@ async fn do_chores(log_node: Arc<LogNode>) {
         });
         log_node.note_time();
         log_node.begin_generation().await;
-        if let Ok(Some(command)) =
-            log_node.lead(|cluster_state, tenure| next_chore(cluster_state, tenure, cluster, &mut upkept_ms))
-        {
+        let chore = log_node.lead(|cluster_state, tenure| {
+            tenure.roll.archived = log_node.archives.needed_after(tenure);
+            next_chore(cluster_state, tenure, cluster, &mut upkept_ms)
+        });
+        if let Ok(Some(command)) = chore {
             // Many graphs make more checkpoints than there are looks, and the log is cut only once all are stable.
             let may_be_one_of_many =
                 matches!(command, Command::Stabilize(..) | Command::WindDown(_) | Command::Purge(_));

@@ -15,6 +15,7 @@
 
 mod admin;
 mod adopted_room;
+mod archive;
 mod bundler;
 mod calendar;
 mod calm;
@@ -102,6 +103,7 @@ impl Sequencer {
         closes::serve(&log_node);
         clocks::start(&log_node);
         feed::serve(&log_node);
+        archive::serve(&log_node);
         results::serve(&log_node);
         sources::serve(&log_node);
         catalogue::serve(&log_node);

@@ -74,6 +74,7 @@ pub(crate) struct LogNode {
     pub unmet: watch::Sender<Option<Obstacle>>,
     /// Wakes the loop that closes batches, once [`Tenure::asked_batch`] is set.
     pub close_asked: Notify,
+    pub archives: crate::archive::Archives,
     pub calendar: Mutex<Calendar>,
     pub readings: watch::Sender<Readings>,
     /// Wakes the loop that takes those.
@@ -177,6 +178,7 @@ impl LogNode {
             log,
             unmet,
             close_asked: Notify::new(),
+            archives: Default::default(),
             readings: watch::Sender::default(),
             clock_asked: Notify::new(),
             inquiry: Mutex::default(),

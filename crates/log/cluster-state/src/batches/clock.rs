@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use roundhouse_model::{Batch, FormatVersion, Since};
-use roundhouse_protocol::{BatchTime, LogIndex};
+use roundhouse_protocol::{BatchEnd, BatchTime, LogIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::batches::results::READABLE_MS;
@@ -55,6 +55,9 @@ struct Closed {
     time_ms: u64,
     /// By the cluster state's own clock, which does not jump.
     at_ms: u64,
+    /// The entry that has ended it.
+    #[serde(with = "Since::<17>")]
+    index: LogIndex,
 }
 
 impl Reading {
@@ -94,13 +97,27 @@ impl Clock {
         self.closed.back().map_or(0, |closed| closed.time_ms)
     }
 
-    /// Notes that `batch` ends at `now_ms`, and returns its time.
-    pub fn close(&mut self, batch: Batch, now_ms: u64) -> u64 {
+    /// The least time that the open batch can get, if the calendars show `wall_ms`.
+    pub fn open_ms_by(&self, wall_ms: Option<u64>) -> u64 {
+        self.open_ms.unwrap_or(self.latest.time_ms.max(wall_ms.unwrap_or(0)))
+    }
+
+    /// The batches that have ended after `batch`, unless some are forgotten. Without one, it is only the last.
+    pub fn ends_after(&self, batch: Option<Batch>) -> Option<impl Iterator<Item = BatchEnd>> {
+        let start = batch.map_or(self.closed.len().checked_sub(1), |batch| {
+            let start = self.closed.partition_point(|closed| closed.batch <= batch);
+            (start > 0 || self.closed.front()?.batch == batch.next()).then_some(start)
+        })?;
+        Some(self.closed.range(start..).map(|&Closed { batch, time_ms, index, .. }| BatchEnd { batch, time_ms, index }))
+    }
+
+    /// Notes that `batch` ends at `now_ms`, in the entry `index`, and returns its time.
+    pub fn close(&mut self, batch: Batch, now_ms: u64, index: LogIndex) -> u64 {
         let is_old = |closed: &Closed| closed.at_ms + READABLE_MS <= now_ms;
         self.closed.drain(..self.closed.partition_point(is_old).max(usize::from(self.closed.len() == CLOSED_MAX)));
         roundhouse_protocol::trim_results(&mut self.closed);
         let time_ms = self.open_ms.take().unwrap_or(self.latest.time_ms);
-        self.closed.push_back(Closed { batch, time_ms, at_ms: now_ms });
+        self.closed.push_back(Closed { batch, time_ms, at_ms: now_ms, index });
         time_ms
     }
 
@@ -124,7 +141,7 @@ impl ClusterState {
         // Batch 0 gets this time, and so do those that release 0.1.0 has closed.
         if is_first && time_ms > 0 {
             if self.clock.closed.is_empty() {
-                self.clock.close(Batch(self.open_batch.0 - 1), self.now_ms);
+                self.clock.close(Batch(self.open_batch.0 - 1), self.now_ms, LogIndex(0));
             }
             self.clock.closed.iter_mut().for_each(|closed| closed.time_ms = time_ms);
             self.states.graphs.values_mut().for_each(|graph| graph.results.date_all(time_ms));

@@ -118,7 +118,7 @@ impl ClusterState {
         self.forget_totals();
         let batch = self.open_batch;
         self.open_batch = batch.next();
-        let time_ms = self.clock.close(batch, self.now_ms);
+        let time_ms = self.clock.close(batch, self.now_ms, LogIndex(self.end.index));
         if closing.is_for_backup || self.is_manual {
             self.clock.noted_end = self.has_format_16().then_some((batch, LogIndex(self.end.index)));
             self.graphs().for_each(|measure| self.graph_mut(measure).sources.note(batch));

@@ -34,8 +34,8 @@ const PAST_LIVES_MAX: usize = 8;
 /// A name that a graph has had, and the receipts of that time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PastLife {
-    name: String,
-    receipts: Range<Receipt>,
+    pub name: String,
+    pub receipts: Range<Receipt>,
 }
 
 /// What the cells of a dropped graph do next.

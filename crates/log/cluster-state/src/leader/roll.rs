@@ -53,6 +53,8 @@ pub struct Roll {
     redone_ms: BTreeMap<LayoutId, u64>,
     /// The measures whose log a backup is copying, and until when that is believed.
     pub log_holds: BTreeMap<LayoutId, u64>,
+    /// The batch after which an archive still needs the log.
+    pub archived: Option<Batch>,
     /// The latest batch that a reader of each graph has waited for.
     pub(super) awaited: BTreeMap<LayoutId, Batch>,
 }
@@ -149,6 +151,7 @@ impl Roll {
             stopping: BTreeMap::new(),
             redone_ms: BTreeMap::new(),
             log_holds: BTreeMap::new(),
+            archived: None,
             awaited: BTreeMap::new(),
         }
     }

@@ -104,9 +104,12 @@ impl<'a> Survey<'a> {
                 && !cluster_state.is_short_of_entries()
                 && !cluster_state.is_short_of_jobs(measure)
         };
-        self.roll.log_holds.get(&measure).is_some_and(|&until_ms| self.now_ms < until_ms)
-            && cluster_state.is_graph(measure)
-            && (cluster_state.is_carried(measure) || has_room())
+        // No archive can come to a batch that is still open.
+        let closed = cluster_state.pending(measure).filter(|&batch| batch < cluster_state.open_batch());
+        let is_unarchived = self.roll.archived.is_some_and(|archived| closed > Some(archived));
+        let is_copied = self.roll.log_holds.get(&measure).is_some_and(|&until_ms| self.now_ms < until_ms)
+            && cluster_state.is_graph(measure);
+        (is_copied && cluster_state.is_carried(measure)) || ((is_copied || is_unarchived) && has_room())
     }
 
     /// The cells that live nodes have given up and are still meant to run, each with its node.

@@ -1,5 +1,6 @@
 //! Which entries of the log a replay could still read, and so where the log can be cut.
 
+mod archive;
 pub(crate) mod carry;
 pub(crate) mod cuts;
 mod shares;

@@ -74,6 +74,8 @@ pub(super) struct ClusterStatus {
     log_bytes: Option<u64>,
     /// How far batch time is ahead of the clocks of most log nodes, if those agree. It is negative while a jump of theirs is held.
     clock_offset_ms: Option<i64>,
+    /// How far the freshest archive of `backup --follow` is behind, if there is any.
+    archive_lag_ms: Option<u64>,
     /// Writes and results would go on if any one more node were lost.
     survives_node_loss: bool,
     /// If not: what would stop, and what would help.
@@ -97,6 +99,7 @@ pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
         fullness,
         log_bytes,
         clock_offset_ms,
+        archive_lag_ms,
         single_point_of_failure,
         ..
     }) = gateway.status.ask().await.map(Arc::unwrap_or_clone)
@@ -132,6 +135,7 @@ pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
         fullness: Some(fullness),
         log_bytes: Some(log_bytes),
         clock_offset_ms,
+        archive_lag_ms,
         survives_node_loss: single_point_of_failure.is_none(),
         single_point_of_failure,
     })

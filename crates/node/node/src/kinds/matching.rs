@@ -86,6 +86,10 @@ impl Kind for MatchingKind {
     fn claims(&self, summary: &[u8]) -> Option<ClaimsTable> {
         Some(ClaimsTable { table: Table::Claims as u8, count: Summary::decode(summary)?.claimed })
     }
+
+    fn pairs_table(&self) -> Option<u8> {
+        Some(Table::PairsByLeft as u8)
+    }
 }
 
 #[cfg(test)]

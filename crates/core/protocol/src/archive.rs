@@ -1,0 +1,85 @@
+//! Between the log and a backup that follows it. These calls need [`ListBatches::FORMAT`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use roundhouse_model::{Batch, FormatVersion, LayoutId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Bookmark, FromLeader, LogIndex, Placement, Positions};
+
+/// Asks the leader where some batches have ended.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListBatches {
+    /// The last one that the asker has. Without it, the answer has only the newest.
+    pub after: Option<Batch>,
+    /// The last one that is wanted, if that is not the newest.
+    pub through: Option<Batch>,
+    /// What the asker has seen of the cluster's history.
+    pub seen: Bookmark,
+}
+call!(211, ListBatches => FromLeader<ListedBatches>);
+
+impl ListBatches {
+    /// The first format that notes where batches end.
+    pub const FORMAT: FormatVersion = FormatVersion(17);
+    /// The most batches in an answer.
+    pub const BATCHES_MAX: usize = 256;
+}
+
+/// The answer to [`ListBatches`]. All of it is as of one entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListedBatches {
+    /// Oldest first. It is `None` if some of those that were asked for have been forgotten.
+    pub ends: Option<Vec<BatchEnd>>,
+    /// The time of the batch after them, or what it would be if that ended now.
+    pub next_ms: u64,
+    /// How long ago that batch has ended, or 0.
+    pub behind_ms: u64,
+    /// Whether some graph has updates that are in no job yet.
+    pub has_waiting_updates: bool,
+    /// Stands for all requests so far.
+    pub bookmark: Bookmark,
+    /// Whether what the asker has seen is not of this history.
+    pub has_lost: bool,
+    /// The graphs' layouts, and where they run.
+    pub placement: Arc<Placement>,
+    /// For the newest layout of each graph, dropped or not.
+    pub graphs: BTreeMap<LayoutId, GraphNotes>,
+}
+
+/// The end of one batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchEnd {
+    /// Which batch.
+    pub batch: Batch,
+    /// Its time, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// The entry that has ended it. It is 0 if that was in an older format.
+    pub index: LogIndex,
+}
+
+/// What an archive keeps of a graph beside its updates and its results.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GraphNotes {
+    /// Its newest result.
+    pub published: Batch,
+    /// Its quota.
+    pub max_bytes: Option<u64>,
+    /// For each of its last drops, oldest first: its name then, the first batch under that, and the batch that was open.
+    pub drops: Vec<(String, Batch, Batch)>,
+    /// Where its sources stood at the end of the last listed batch, or else their names.
+    pub positions: Result<Positions, Vec<String>>,
+}
+
+/// Tells any log node how far an archive has come. Whichever leads keeps the log after that, while it can afford to.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NoteArchived {
+    /// Tells the archive from others.
+    pub archive: u64,
+    /// Its last batch.
+    pub through: Batch,
+    /// How long ago it had all that had been closed.
+    pub lag_ms: u64,
+}
+call!(212, NoteArchived => ());
