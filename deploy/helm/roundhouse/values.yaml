@@ -35,3 +35,8 @@ config: {}
 #
 # One with `--rejects /FOLDER/FILE` gets a volume of its own at that folder, which is kept when the release is removed.
 connectors: {}
+
+# The archive, from which any moment can be restored (docs/backups.md). `secret` has the AWS_ variables. For example:
+#
+#   archive: {to: "s3://backups/freight", keep: 7d, secret: backup-keys}
+archive: {}

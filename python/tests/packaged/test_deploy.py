@@ -186,6 +186,16 @@ def test_a_file_of_rejects_outlives_its_pod(flags: list[str], folder: str) -> No
     assert [claim["claimName"]] == [each["metadata"]["name"] for each in of_kind(manifests, "PersistentVolumeClaim")]
 
 
+def test_the_chart_runs_a_follower_if_it_is_given_an_archive() -> None:
+    archive = {"to": "s3://backups/freight", "keep": "7d", "secret": "backup-keys"}
+    [follower] = of_kind(render({"keysSecret": "keys", "archive": archive}), "Deployment")
+    kubernetes_validate.validate(follower, "1.34", strict=True)
+    words = " ".join(follower["spec"]["template"]["spec"]["containers"][0]["args"])
+    assert words == "backup s3://backups/freight --follow --keep 7d --config /etc/roundhouse/config.json"
+    with pytest.raises(helm.HelmError, match="a folder would go"):
+        render({"insecure": True, "archive": {"to": "/backups"}})
+
+
 def test_the_charts_gateways_answer_to_the_names_of_their_service() -> None:
     manifests = render(ZONED | {"config": {"gateway_names": ["freight.example"]}})
     names = json.loads(of_kind(manifests, "ConfigMap")[0]["data"]["config.json"])["gateway_names"]

@@ -62,6 +62,9 @@ pub struct Manifest {
     pub(crate) has_layouts: bool,
     /// Oldest first.
     pub graphs: Vec<Contents>,
+    /// Whether it is being restored beside the graphs that it was made of.
+    #[serde(skip)]
+    pub(crate) is_copy: bool,
 }
 
 #[derive(Deserialize)]
@@ -187,9 +190,11 @@ pub(crate) enum Series {
 /// A folder, or a prefix in a bucket.
 #[derive(Clone)]
 pub struct Archive {
-    store: Arc<dyn ObjectStore>,
+    pub(crate) store: Arc<dyn ObjectStore>,
     prefix: Path,
     run: Option<u32>,
+    /// The graph whose parts are read, whichever is asked for.
+    original: Option<Graph>,
 }
 
 impl Archive {
@@ -199,10 +204,10 @@ impl Archive {
             ensure!(!place.contains("://"), "a backup is in a folder, or at s3://BUCKET/PREFIX");
             ensure!(std::path::Path::new(place).is_dir(), "there is no folder {place}");
             let store = LocalFileSystem::new_with_prefix(place)?.with_fsync(true);
-            return Ok(Self { store: Arc::new(store), prefix: Path::default(), run: None });
+            return Ok(Self { store: Arc::new(store), prefix: Path::default(), run: None, original: None });
         };
         let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-        Ok(Self { store: Arc::new(s3(bucket)?), prefix: Path::parse(prefix)?, run: None })
+        Ok(Self { store: Arc::new(s3(bucket)?), prefix: Path::parse(prefix)?, run: None, original: None })
     }
 
     /// The same, in a folder that is made if it is missing.
@@ -222,7 +227,7 @@ impl Archive {
             }
             found => found?,
         };
-        let damaged = || format!("{MANIFEST} is damaged");
+        let damaged = || format!("{} is damaged", self.path(MANIFEST));
         ensure!(found.meta.size <= MANIFEST_BYTES_MAX, "{}: it is too long", damaged());
         let bytes = found.bytes().await?;
         // First the format alone, since another may have other fields.
@@ -253,6 +258,16 @@ impl Archive {
     /// The same place, for reading the parts that `manifest` speaks of.
     pub fn of(&self, manifest: &Manifest) -> Self {
         Self { run: manifest.run, ..self.clone() }
+    }
+
+    /// The same place, for reading the parts of `graph` under another name.
+    pub(crate) fn copying(self, graph: Graph) -> Self {
+        Self { original: Some(graph), ..self }
+    }
+
+    /// A folder in this one.
+    pub(crate) fn within(&self, folder: &str) -> Self {
+        Self { prefix: self.path(folder), ..self.clone() }
     }
 
     /// Begins a backup here. `run` is a random number.
@@ -329,20 +344,21 @@ impl Archive {
         Ok(self.store.put(&self.part_path(series, number), packed.into()).await.map(drop)?)
     }
 
-    fn part_path(&self, series: Series, number: u64) -> Path {
+    pub(crate) fn part_path(&self, series: Series, number: u64) -> Path {
         let run = self.run.map(|run| format!(".{run}")).unwrap_or_default();
+        let name = |graph| self.original.unwrap_or(graph);
         self.path(&match series {
-            Series::Updates(graph) => format!("{graph}-{number:08}{run}.csv.gz"),
+            Series::Updates(graph) => format!("{}-{number:08}{run}.csv.gz", name(graph)),
             // No graph has a dot in its name.
-            Series::Claims(graph) => format!("{graph}.claims-{number:08}{run}.csv.gz"),
-            Series::Deadlines(graph) => format!("{graph}.deadlines-{number:08}{run}.csv.gz"),
-            Series::Sources(graph) => format!("{graph}.sources-{number:08}{run}.json.gz"),
+            Series::Claims(graph) => format!("{}.claims-{number:08}{run}.csv.gz", name(graph)),
+            Series::Deadlines(graph) => format!("{}.deadlines-{number:08}{run}.csv.gz", name(graph)),
+            Series::Sources(graph) => format!("{}.sources-{number:08}{run}.json.gz", name(graph)),
             Series::Layouts => format!("cluster.layouts-{number:08}{run}.json.gz"),
         })
     }
 
-    fn path(&self, name: &str) -> Path {
-        self.prefix.clone().join(name)
+    pub(crate) fn path(&self, name: &str) -> Path {
+        name.split('/').fold(self.prefix.clone(), Path::join)
     }
 }
 
@@ -398,7 +414,7 @@ impl Draft {
         let has_layouts = self.part_counts.lock().expect("nothing panics").contains_key(&Series::Layouts);
         let needs_third = graphs.iter().any(Contents::needs_third_format);
         let format = FORMATS[if needs_third { 2 } else { usize::from(run.is_some()) }];
-        let manifest = Manifest { format, run, batch, is_unordered: true, has_layouts, graphs };
+        let manifest = Manifest { format, run, batch, is_unordered: true, has_layouts, graphs, is_copy: false };
         let bytes = serde_json::to_vec_pretty(&manifest)?;
         let writing = archive.put_manifest(bytes, self.refuses_conditions);
         let written = match self.unguarded_run {

@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_client::{At, Body, Claim, Client, Error, Graph, Id, Ids, NamedUpdate, Producer, Row};
 use roundhouse_model::{Batch, CellId, LayoutId, NodeId, Update};
 use roundhouse_protocol::{Holding, LayoutPlacement, ReadNames, Scan, ScanPage};
-use roundhouse_rounds::{ClaimsTable, Key, Named, Side};
+use roundhouse_rounds::{Change, ClaimsTable, Key, Named, Side};
 
 use crate::archive::{Archive, Series};
 use crate::restore::close_batch;
@@ -28,11 +28,36 @@ impl Source {
         batch: Batch,
         ClaimsTable { table, count }: ClaimsTable,
     ) -> Result<Vec<NamedUpdate>> {
-        let cells = (0..).map(CellId).zip(&placement.replica_nodes).filter(|_| count > 0);
-        let copies =
-            cells.map(|(cell, replica_nodes)| self.claims_in(Holding { measure, cell, batch }, table, replica_nodes));
-        let claims = stream::iter(copies).buffered(CELLS_AT_ONCE).try_concat().await?;
+        let entries = match count {
+            0 => Vec::new(),
+            _ => self.changes((measure, placement), [Batch(0), batch], table).await?,
+        };
+        let claims =
+            Vec::from_iter(entries.iter().filter_map(|it| Some(Update::claim(it.key.id, it.key.second, it.new?))));
         ensure!(claims.len() as u64 == count, Missed(format!("all claims of {}", placement.graph.name)));
+        self.with_names((measure, placement), batch, claims).await
+    }
+
+    /// The net changes to one table of the cells' views, from one result to a later one.
+    pub(crate) async fn changes(
+        &self,
+        (measure, placement): (LayoutId, &LayoutPlacement),
+        [since, batch]: [Batch; 2],
+        table: u8,
+    ) -> Result<Vec<Change>> {
+        ensure!(!placement.replica_nodes.is_empty(), Missed(format!("the results of {}", placement.graph.name)));
+        let cells = (0..).map(CellId).zip(&placement.replica_nodes);
+        let copies = cells.map(|(cell, nodes)| self.changes_in(Holding { measure, cell, batch }, since, table, nodes));
+        stream::iter(copies).buffered(CELLS_AT_ONCE).try_concat().await
+    }
+
+    /// Some `claims` or pairs of the result of `batch`, as a client writes them.
+    pub(crate) async fn with_names(
+        &self,
+        (measure, placement): (LayoutId, &LayoutPlacement),
+        batch: Batch,
+        claims: Vec<Update>,
+    ) -> Result<Vec<NamedUpdate>> {
         let definition = self.measure(&placement.graph)?;
         let Some(named) = Named::of(&*definition) else { return Ok(claims.into_iter().map(Into::into).collect()) };
         let mut by_home = BTreeMap::<_, BTreeSet<u64>>::new();
@@ -66,20 +91,26 @@ impl Source {
         Err(Missed(format!("the names of cell {}", call.view.cell)).into())
     }
 
-    async fn claims_in(&self, view: Holding, table: u8, replica_nodes: &[NodeId]) -> Result<Vec<Update>> {
-        let (mut claims, mut next, mut replica_nodes) = (Vec::new(), Some(Key::first(table, 0)), replica_nodes);
+    async fn changes_in(
+        &self,
+        view: Holding,
+        since: Batch,
+        table: u8,
+        replica_nodes: &[NodeId],
+    ) -> Result<Vec<Change>> {
+        let (mut changes, mut next, mut replica_nodes) = (Vec::new(), Some(Key::first(table, 0)), replica_nodes);
         while let Some(start) = next {
             let &replica_node =
                 replica_nodes.first().ok_or_else(|| Missed(format!("the claims of cell {}", view.cell)))?;
-            let scan = Scan { view, since: Batch(0), start, changes_max: ScanPage::CHANGES_MAX as u16 };
+            let scan = Scan { view, since, start, changes_max: ScanPage::CHANGES_MAX as u16 };
             let Ok(Ok(page)) = self.host.call(replica_node, &scan, PAGE_TIMEOUT).await else {
                 replica_nodes = &replica_nodes[1..];
                 continue;
             };
-            claims.extend(page.changes.iter().filter_map(|it| Some(Update::claim(it.key.id, it.key.second, it.new?))));
+            changes.extend(page.changes.iter());
             next = page.next;
         }
-        Ok(claims)
+        Ok(changes)
     }
 }
 
@@ -94,6 +125,10 @@ pub(crate) struct Reclaim {
 }
 
 impl Reclaim {
+    pub fn into_claims(self) -> Vec<Claim<Id>> {
+        self.claims
+    }
+
     pub async fn read(archive: &Archive, contents: &Contents) -> Result<Self> {
         let (graph, ids, mut claims) = (contents.graph, contents.ids(), Vec::<Claim<Id>>::new());
         for number in 0..contents.claim_parts {

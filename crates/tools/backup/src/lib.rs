@@ -3,7 +3,7 @@
 //! A backup is made from what a replay would start from: the stable checkpoints, and the log's updates from there to
 //! the batch. It is taken with the calls that workers use, and a lease on those checkpoints. It is kept as plain
 //! inserts, so it fits a cluster of any size, seed or version, and the graphs' digests prove a restore. A [`Salvage`] makes
-//! one from the disks of a cluster that does not run.
+//! one from the disks of a cluster that does not run. A [`Follower`] keeps an archive, from which any moment can be made into a backup.
 //!
 //! ```no_run
 //! use roundhouse_backup::{Archive, Restore};
@@ -22,6 +22,7 @@ mod checkpoints;
 mod claims;
 mod describe;
 mod dictionary;
+mod follow;
 mod graph;
 mod layouts;
 mod net;
@@ -36,6 +37,7 @@ mod take;
 mod turn;
 
 pub use archive::{Archive, Contents, Manifest};
+pub use follow::{Follower, History, Moment, Past, Rebuilt, parse_time};
 pub use restore::Restore;
 pub use salvage::{Salvage, StoppedDisk};
 pub use source::Source;

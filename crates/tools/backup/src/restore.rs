@@ -34,6 +34,8 @@ pub struct Restore {
     pub is_repeat: bool,
     /// The graphs to restore. If it is empty, all are.
     pub only: Vec<Graph>,
+    /// Another name for the only graph. It then lives beside the cluster's own, whose batches go on as they were.
+    pub copy: Option<Graph>,
 }
 
 /// The body that creates a graph with `placing`. Only such a request may take the room that is kept spare.
@@ -47,19 +49,23 @@ impl Restore {
     /// Loads a backup into graphs that are empty or missing, and fails unless they then give the digests that they had.
     pub async fn run(self, archive: &Archive, client: &Client) -> Result<Manifest> {
         let mut manifest = archive.manifest().await?.context("there is no whole backup there")?;
-        let archive = &archive.of(&manifest);
+        let mut archive = archive.of(&manifest);
         for graph in &self.only {
             ensure!(manifest.graphs.iter().any(|contents| contents.graph == *graph), "the backup has no graph {graph}");
         }
         let all_graphs = Vec::from_iter(manifest.graphs.iter().map(|contents| contents.graph));
         manifest.graphs.retain(|contents| self.only.is_empty() || self.only.contains(&contents.graph));
-        self.make_way(archive, &manifest, client).await?;
-        if self.closes_batches {
-            close_batch(client).await?;
+        if let Some(copy) = self.copy {
+            ensure!(self.only.len() == 1, "--as takes just one --graph");
+            let contents = &mut manifest.graphs[0];
+            contents.definition = Some(definition(contents)?);
+            archive = archive.copying(std::mem::replace(&mut contents.graph, copy));
+            (manifest.is_copy, manifest.has_layouts) = (true, false);
         }
-        client.skip_batches_past(manifest.batch).await.context("cannot go on above the backup's batch")?;
-        if self.closes_batches {
-            close_batch(client).await?;
+        let archive = &archive;
+        self.make_way(archive, &manifest, client).await?;
+        if !manifest.is_copy {
+            self.skip_past(manifest.batch, client).await?;
         }
         let is_laid_out = manifest.has_layouts && self.lay_out(archive, &all_graphs, &manifest, client).await?;
         // Otherwise one by one, so that each is placed knowing how large the earlier ones are.
@@ -96,6 +102,17 @@ impl Restore {
             close_batch(client).await?;
         }
         Ok(manifest)
+    }
+
+    async fn skip_past(&self, batch: Batch, client: &Client) -> Result<()> {
+        if self.closes_batches {
+            close_batch(client).await?;
+        }
+        client.skip_batches_past(batch).await.context("cannot go on above the backup's batch")?;
+        if self.closes_batches {
+            close_batch(client).await?;
+        }
+        Ok(())
     }
 
     async fn set_deadlines(
@@ -194,7 +211,7 @@ impl Restore {
         let mut spares = Graph::FIRST.into_iter().filter(is_spare);
         loop {
             let mut created = client.create_graph(contents.graph, &definition(contents)?).await;
-            if matches!(created, Err(Error::Refused { status: 507, .. })) {
+            if matches!(created, Err(Error::Refused { status: 507, .. })) && !manifest.is_copy {
                 created = client.create_graph_by(contents.graph, &placed(contents, &Placing::anywhere())?).await;
             }
             let (Err(Error::Refused { status: 507, .. }), Some(spare)) = (&created, spares.next()) else {
@@ -213,7 +230,8 @@ impl Restore {
         client: &Client,
         producer: &mut Producer,
     ) -> Result<At> {
-        let (graph, expected, mut at) = (contents.graph, expected(contents), At::AtLeast(manifest.batch.next()));
+        let (graph, expected) = (contents.graph, expected(contents));
+        let mut at = if manifest.is_copy { At::Latest } else { At::AtLeast(manifest.batch.next()) };
         let shown = async |at| shown(contents, client, at).await;
         // A full cluster refuses even the inserts that it has already.
         let mut is_whole = self.is_repeat && contents.parts > 0 && shown(At::Latest).await? == expected;

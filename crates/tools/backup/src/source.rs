@@ -16,6 +16,7 @@ pub(crate) const ATTEMPT_PAUSE: Duration = Duration::from_millis(100);
 /// A graph that the backup has to hold.
 pub(crate) type Chosen<'a> = (LayoutId, &'a LayoutPlacement);
 /// A running cluster, as one of its nodes would see it.
+#[derive(Clone)]
 pub struct Source {
     /// The way to its nodes, and a disk with room for one copy of its checkpoints.
     pub host: Host,

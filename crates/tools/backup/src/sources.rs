@@ -32,9 +32,13 @@ impl Source {
         if let Some(positions) = known {
             return Ok(positions);
         }
-        let names = self.log.ask(&ListSources(graph), self.patience).await?;
-        Ok(names.into_iter().map(|name| (name, LOST.into())).collect())
+        Ok(lost(self.log.ask(&ListSources(graph), self.patience).await?))
     }
+}
+
+/// Positions from which none of these sources can go on.
+pub(crate) fn lost(names: Vec<String>) -> Positions {
+    names.into_iter().map(|name| (name, LOST.into())).collect()
 }
 
 /// Stores each source as a part, and says how many there are. Together they could be too long for the manifest.

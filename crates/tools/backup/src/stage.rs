@@ -27,7 +27,9 @@ impl Stage {
     /// A new producer for the updates of this stage.
     pub fn producer(self, contents: &Contents, manifest: &Manifest, client: &Client) -> Result<Producer> {
         let name = format!("{RESTORE_PREFIX}{}.{}", self.mark(contents, manifest), client.producer().name());
-        Ok(client.resume_producer(&name, 1)?.taking_over().restoring())
+        let producer = client.resume_producer(&name, 1)?.taking_over();
+        // A copy must not take the room that its cluster keeps spare.
+        Ok(if manifest.is_copy { producer } else { producer.restoring() })
     }
 
     fn mark(self, contents: &Contents, manifest: &Manifest) -> u32 {

@@ -36,8 +36,17 @@ const HOLD_PAUSE: Duration = Duration::from_secs(1);
 impl Source {
     /// Copies the graphs as of `batch`, or else as of one that has all updates that are saved now, an open manual batch aside.
     pub async fn back_up(&self, batch: Option<Batch>, archive: &Archive) -> Result<Manifest> {
-        ensure!(!archive.is_taken().await?, TAKEN);
-        let (began, mut attempt_count) = (Instant::now(), 0);
+        ensure!(!archive.is_taken().await? && !archive.is_followed().await, TAKEN);
+        self.back_up_from_attempt(0, batch, archive).await
+    }
+
+    /// The same as of a batch that is closed for it, and so is as new as any.
+    pub(crate) async fn back_up_now(&self, archive: &Archive) -> Result<Manifest> {
+        self.back_up_from_attempt(1, None, archive).await
+    }
+
+    async fn back_up_from_attempt(&self, first: usize, batch: Option<Batch>, archive: &Archive) -> Result<Manifest> {
+        let (began, mut attempt_count) = (Instant::now(), first);
         loop {
             let outcome = self.attempt(batch, attempt_count, archive).await;
             attempt_count += 1;

@@ -43,10 +43,12 @@ enum Command {
     Drain(members::Drain),
     /// Has a new node take over from a log node, which is usually lost.
     Replace(members::Replace),
-    /// Copies all graphs or some, as of one batch, to a folder or an object store.
+    /// Copies all graphs or some to a folder or an object store, as of one batch or as they change.
     Backup(backup::Backup),
     /// Loads a backup into a cluster of any size where its graphs are empty or missing, and checks their digests.
     Restore(backup::Restore),
+    /// Lists the updates, claims and partners of one vertex, from the archive of `backup --follow`.
+    History(backup::History),
     /// Turns what is left in the folders of a stopped cluster into a backup. It only reads them.
     Salvage(salvage::Salvage),
     /// Lets a log that waits for lost nodes go on without them. THIS MAY LOSE SAVED UPDATES.
@@ -75,6 +77,7 @@ pub fn run() -> ExitCode {
         Command::Replace(replace) => replace.run(),
         Command::Backup(backup) => backup.run(),
         Command::Restore(restore) => restore.run(),
+        Command::History(history) => history.run(),
         Command::Salvage(salvage) => salvage.run(),
         Command::ForceRecovery(force) => force.run(),
         Command::Demo(args) => roundhouse_bench::demo::run(args),

@@ -1,0 +1,45 @@
+# The archive
+
+A mass delete could not be undone after 20 s, a lost cluster forgot every booking since its last backup, and nobody could say why a load had had no truck.
+[`backup --follow`](../docs/backups.md#the-archive) answers all three from one chain of files. The choices below were made by argument. Only the design that was built has been measured.
+
+## Where a batch ends
+
+A relay's feed shows only the ends of its graph's jobs. With two matchings, or any route graph, most batches give a graph no job, and a receipt may name one of those.
+
+| option | why not, or why |
+|---|---|
+| Restore a graph's last result up to the batch | `--batch N` would lack an update whose receipt says N, and a graph with `refresh_ms` of a minute would miss the 5 s |
+| Give every graph a job for every batch | That is the cost which skipping saves |
+| Read whole entries | An entry does not say which of its requests were accepted |
+| **Note each batch's last entry** | The cluster state has the times of a minute's batches already. That is up to 8 bytes more for each |
+
+The follower asks for a graph's feed up to the last listed batch. Only if an answer has updates and crosses a batch's end does it ask again batch by batch.
+Such a moment has no digest of its own, so a restore rebuilds the graph a second time, up to its next result, and checks that.
+
+## Keeping the log
+
+A checkpoint becomes stable within milliseconds, and the log before it goes. So a follower that looks twice a second must be waited for.
+The hold of a plain backup stops all checkpoints until the log is half full, which would make every replay long. Here a checkpoint only waits until the archive has its batch.
+The follower tells all log nodes, and not only the leader, since a new leader would otherwise cut before it had heard. The wait ends 30 s after the archive was last level,
+at half of the log, or after 2 s while writers want room.
+
+## Two followers
+
+A lock needs a clock, and creating each file only if it is missing needs a store that heeds that, which rclone's does not. Instead every name has its follower's run in it, and every segment has the whole catalogue.
+Two followers then write two branches, and each is true, as both are functions of one log. After each write a follower lists its neighbourhood, and the later one stops. That costs four requests for each segment.
+The first rule for stopping was "whoever sees a greater name". Two that keep in step can both pass that, or both fail it. The rule that was built lets exactly one go on.
+
+## Bases
+
+A base is a plain backup, since that is read by every later release. `follow/base.rs` is all that knows this. A restore parses it, adds the updates, and takes the way of a salvage to a new backup, which is then loaded as any other.
+So all is checked before a cluster is touched, but a restore is slower than that of a plain backup, and not three times as fast as was hoped. It needs memory for the distinct edges of one cell's base and updates. Files that cells import directly would mend both.
+
+## Figures
+
+They are still to be taken.
+
+## What went wrong
+
+- A follower that ran through a forced recovery waited for ever, as a new generation does not answer to the old configuration. It now watches its file.
+- The first test of a gap wrote three million updates and got none: the log had room for all of them.
