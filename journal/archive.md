@@ -37,9 +37,22 @@ So all is checked before a cluster is touched, but a restore is slower than that
 
 ## Figures
 
-They are still to be taken.
+`bench --edges 1000000 --rate 500000 --duration 15s` ran on three nodes of 1 GiB, with the debug build and an archive in a folder. The nodes, the load and the follower shared three cores of a machine that was busy with other work.
+These are four runs of each, in turn.
+
+| | without a follower | with one |
+|---|---|---|
+| the cluster's CPU, in s for a million updates | 2.65, 2.89, 2.68, 2.97 | 2.72, 2.70, 3.07, 2.73 |
+| freshness, p50 in ms | 57, 39, 62, 29 | 61, 69, 40, 85 |
+| freshness, p99 in ms | 131, 77, 141, 51 | 161, 132, 122, 168 |
+| the follower's CPU, in s for 8.5 million updates | | 0.88, 0.87, 0.92, 0.88 |
+| the greatest lag in the status, in ms | | 617, 598, 555, 568 |
+
+The cost in CPU is lost in the noise. Freshness was worse in three of the four pairs, and these runs cannot say whether the follower's bursts or the machine did that.
+The archive took 71 MB, or 8 bytes for each update. `history` read all of it in 0.24 s. A restore of its million edges took 9.4 s, of which the command's own CPU was 7.3 s.
 
 ## What went wrong
 
 - A follower that ran through a forced recovery waited for ever, as a new generation does not answer to the old configuration. It now watches its file.
+- A base's manifest had no checksum, so a changed digit could have dropped its deadlines unseen. The catalogue now has one.
 - The first test of a gap wrote three million updates and got none: the log had room for all of them.

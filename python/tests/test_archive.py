@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 import urllib3
-from archives import HOUR_MS, assert_restores, churn, following, other_cluster, rfc_3339, state
+from archives import HOUR_MS, State, assert_restores, churn, following, other_cluster, rfc_3339, state
 from conftest import PATIENCE_S, Cluster, Start, eventually
 from proxy import proxied
 from test_backups import bucket  # noqa: F401
@@ -130,7 +130,8 @@ def test_a_damaged_or_missing_file_is_named_and_nothing_is_restored(cluster: Clu
         sound = file.read_bytes()
         flipped = bytearray(sound)
         flipped[len(sound) // 2] ^= 0x80
-        for damaged in (bytes(flipped), sound[:-5], None):
+        plausible = [sound.replace(b'"deadline_parts": 1', b'"deadline_parts": 0')] if file.suffix == ".json" else []
+        for damaged in (bytes(flipped), sound[:-5], None, *plausible):
             file.unlink() if damaged is None else file.write_bytes(damaged)
             said = cluster.run("restore", place, "--graph", "g", "--as", "copy", fails=True).stderr
             assert file.name.encode() in said and "copy" not in client.graphs(), said
@@ -265,7 +266,8 @@ def test_a_store_that_fails_at_random_costs_no_batch(
     cluster: Cluster, request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """It refuses some requests, and loses its answers to others."""
-    client, dice, place, failures, share = cluster.client(), random.Random(), "s3://bucket/archive", [], 0.0
+    client, dice, place, share = cluster.client(), random.Random(), "s3://bucket/archive", 0.0
+    failures: list[str] = []
     client.create_graph("g", weighted=True)
 
     def refuse(method: str, _path: str, _body: bytes, _status: int | None) -> tuple[int, bytes] | None:
@@ -277,7 +279,7 @@ def test_a_store_that_fails_at_random_costs_no_batch(
     with proxied(request.getfixturevalue("minio"), refuse) as url:
         monkeypatch.setenv("AWS_ENDPOINT", url)
         with following(cluster, place) as follower:
-            moments, share = [], 0.15
+            moments, share = [churn(client, "g", dice)], 0.15
             while len(failures) < 20:
                 moments.append(churn(client, "g", dice))
                 time.sleep(0.1)
@@ -291,7 +293,8 @@ def test_only_what_no_kept_moment_needs_is_deleted(cluster: Cluster, tmp_path: P
     client, dice, place = cluster.client(), random.Random(6), tmp_path / "archive"
     client.create_graph("g", weighted=True)
     with following(cluster, place, "--keep", "4s") as follower:
-        first_files, moments = set(place.glob("*/*/*")), []
+        first_files = set(place.glob("*/*/*"))
+        moments: list[tuple[int, State, int]] = []
         while any(file.exists() for file in first_files) or len(moments) < 40:
             batch, expected = churn(client, "g", dice)
             moments.append((batch, expected, client.batch_time_ms(batch)))

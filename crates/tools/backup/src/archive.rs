@@ -34,7 +34,7 @@ const FORMATS: [u32; 3] = [1, 2, 3];
 /// Whoever makes this file may give its parts names without a run. It stays if that command is killed.
 const BEGUN: &str = "backup.begun";
 pub(crate) const TAKEN: &str = "there is a backup there already";
-const MANIFEST: &str = "backup.json";
+pub(crate) const MANIFEST: &str = "backup.json";
 /// No part is larger, and no cluster would take one that is.
 const PART_BYTES_MAX: u64 = 1 << 20;
 /// So many parts are packed or unpacked at once, each by a thread. That is most of a backup's work.

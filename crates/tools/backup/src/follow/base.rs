@@ -1,6 +1,7 @@
 //! Taking a base and reading it back. Nothing else of the archive knows that a base is a backup of plain updates.
 
 use anyhow::{Context, Error, Result, ensure};
+use object_store::ObjectStoreExt;
 use roundhouse_client::{Claim, Id, NamedUpdate};
 use roundhouse_gateway::{Format, parse_updates};
 use roundhouse_model::{Batch, Rules, Update};
@@ -8,13 +9,14 @@ use roundhouse_rounds::Namer;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::archive::Series;
+use crate::archive::{MANIFEST, Series};
 use crate::claims::Reclaim;
-use crate::{Archive, Contents, Source};
+use crate::{Archive, Contents, Manifest, Source};
 
 /// A base that is whole.
 pub(super) struct Taken {
     pub batch: Batch,
+    pub checksum: u32,
     /// The name of each graph, and how many edges it has.
     pub graphs: Vec<(String, u64)>,
 }
@@ -34,14 +36,15 @@ pub(super) fn take(source: Source, place: Archive, busy: mpsc::Sender<()>) -> on
     let ((mut sender, receiver), runtime) = (oneshot::channel(), Handle::current());
     std::thread::spawn(move || {
         let taking = async {
+            let Manifest { batch, graphs, .. } = source.back_up_now(&place).await?;
+            let graphs = graphs.iter().map(|it| (it.graph.to_string(), it.edges)).collect();
+            Ok(Taken { batch, checksum: checksum(&place).await?, graphs })
+        };
+        let taken = runtime.block_on(async {
             tokio::select! {
-                taken = source.back_up_now(&place) => taken,
+                taken = taking => taken,
                 () = sender.closed() => Err(Error::msg("it is no longer wanted")),
             }
-        };
-        let taken = runtime.block_on(taking).map(|manifest| Taken {
-            batch: manifest.batch,
-            graphs: manifest.graphs.iter().map(|it| (it.graph.to_string(), it.edges)).collect(),
         });
         let _or_stopped = sender.send(taken);
         drop((source, place, busy));
@@ -49,17 +52,22 @@ pub(super) fn take(source: Source, place: Archive, busy: mpsc::Sender<()>) -> on
     receiver
 }
 
+/// Each part has a checksum of its own, but the manifest has none.
+async fn checksum(place: &Archive) -> Result<u32> {
+    Ok(crc32fast::hash(&place.store.get(&place.path(MANIFEST)).await?.bytes().await?))
+}
+
 /// Hands `sink` the updates, in pieces, that make the graph `name` of the base in `place` again when they are one job.
 pub(super) async fn read(
     place: &Archive,
-    (name, batch): (&str, Batch),
+    (name, expected): (&str, u32),
     rules: Rules,
     mut sink: impl FnMut(&[Update]) -> Result<()>,
 ) -> Result<Vouched> {
-    let file = place.path("backup.json");
+    let file = place.path(MANIFEST);
     let manifest = place.manifest().await?.with_context(|| format!("{file} is missing"))?;
     let (place, damaged) = (&place.of(&manifest), || format!("{file} is damaged"));
-    ensure!(manifest.batch == batch, damaged());
+    ensure!(checksum(place).await? == expected, damaged());
     let contents @ &Contents { graph, edges, .. } =
         manifest.graphs.iter().find(|it| it.graph.name() == name).with_context(damaged)?;
     let graph_digest = u64::from_str_radix(&contents.graph_digest, 16).with_context(damaged)?;

@@ -88,6 +88,8 @@ pub(super) struct Base {
     /// Its number is that of the first segment that may have later batches.
     pub name: Name,
     pub at: Point,
+    /// That of the file which lists its others.
+    pub checksum: u32,
     pub tracks: Vec<TrackId>,
     pub edges: u64,
 }

@@ -29,8 +29,10 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A segment that only says that nothing has happened is stored this often.
 const IDLE_PAUSE: Duration = Duration::from_secs(2);
 const ASK_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long the last round may take, once the follower has been told to stop.
+/// How long the last rounds may take, once the follower has been told to stop.
 const PARTING: Duration = Duration::from_secs(5);
+/// The first of the last rounds finds the updates that are waiting, the next closes their batch, and the third has their results.
+const PARTING_ROUNDS: u32 = 3;
 const GRAPHS_AT_ONCE: usize = 8;
 /// A layout may go between the list and the feed, so the log is taken for cut only if it seems so in this many rounds.
 const CUT_ROUNDS: u32 = 3;
@@ -204,14 +206,18 @@ impl Follower {
 
 impl Rounds<'_> {
     async fn run(&mut self, is_stopping: &Cell<bool>) -> Result<()> {
-        let mut last_words = String::new();
+        let (mut last_words, mut parting_count) = (String::new(), 0);
         loop {
             let (began, is_last) = (Instant::now(), is_stopping.get());
             match self.round(is_last).await {
-                Ok(true) if is_last && !self.wants_close => return Ok(()),
-                Ok(is_level) => {
+                Ok(false) => {}
+                Ok(true) => {
                     last_words.clear();
-                    sleep_until(began + if is_level && !is_last { ROUND_PAUSE } else { Duration::ZERO }).await;
+                    parting_count += u32::from(is_last);
+                    if parting_count == PARTING_ROUNDS {
+                        return Ok(());
+                    }
+                    sleep_until(began + if is_last { 2 * RETRY_PAUSE } else { ROUND_PAUSE }).await;
                 }
                 Err(error) if error.is::<Refusal>() => return Err(error),
                 Err(error) => {
@@ -419,8 +425,8 @@ impl Rounds<'_> {
             return false;
         }
         let Some(Basing { name, taken, batches, .. }) = self.basing.take() else { return false };
-        let found = taken.and_then(|it| Some((*batches.iter().find(|point| point.batch == it.batch)?, it.graphs)));
-        let Some((at, graphs)) = found.filter(|_| name.number >= *span.segments.start()) else {
+        let found = taken.and_then(|it| Some((*batches.iter().find(|point| point.batch == it.batch)?, it)));
+        let Some((at, Taken { graphs, checksum, .. })) = found.filter(|_| name.number >= *span.segments.start()) else {
             if let Some(fault) = fault {
                 (self.follower.tell)(&format!("cannot take a base, and will try again: {fault}"));
                 self.may_base_at = Instant::now() + BASE_RETRY_PAUSE;
@@ -433,7 +439,7 @@ impl Rounds<'_> {
             track.after <= at.batch && track.life_at(at.batch).is_some_and(|life| is_named(&life.name))
         };
         let tracks = span.tracks.iter().filter(is_in).map(|track| track.id).collect();
-        span.bases.push(Base { name, at, tracks, edges: graphs.iter().map(|graph| graph.1).sum() });
+        span.bases.push(Base { name, at, checksum, tracks, edges: graphs.iter().map(|graph| graph.1).sum() });
         (span.first, span.unbased_bytes) = (span.first.or(Some(at)), 0);
         (self.follower.tell)(&format!("the archive has a base at batch {}", at.batch));
         true

@@ -117,7 +117,7 @@ impl Past {
         let mut graph =
             Gathered { track, name, start, kind, measure, base, runs, run_batches, jobs, results, positions };
         if let Some(base) = start.base {
-            let then = (track.life_at(start.batch).map_or(name, |life| &life.name), start.batch);
+            let then = (track.life_at(start.batch).map_or(name, |life| &*life.name), base.checksum);
             let (place, rules) = (self.archive.base(base.name), definition.rules(kind.is_bipartite()));
             let vouched =
                 base::read(&place, then, rules, |updates| graph.push(start.batch, updates.iter().copied())).await?;
