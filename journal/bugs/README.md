@@ -9,6 +9,8 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [auction-leaves-a-heavy-load-out](auction-leaves-a-heavy-load-out.md) | A load could bid in vain for ever, or never bid again |
 | [auction-price-wraps](auction-price-wraps.md) | The auction's bound was below the optimum |
 | [costs-rest-with-savings-unpublished](costs-rest-with-savings-unpublished.md) | A city rested up to 14% above its least cost |
+| [exact-graph-fills-its-quota](exact-graph-fills-its-quota.md) | An exact graph filled its quota with a tenth of the edges |
+| [exact-graphs-fill-the-cluster](exact-graphs-fill-the-cluster.md) | Exact graphs filled a cluster with half as many edges |
 | [import-unreported-after-stale-board](import-unreported-after-stale-board.md) | A graph that moved while the log had no leader never published again |
 | [invalid-matching-published](invalid-matching-published.md) | Nothing stopped an invalid matching from being published. **Fixed but for the last step** |
 | [matching-bound-wraps](matching-bound-wraps.md) | Beyond billions of edges of the greatest weight, `upper_bound` could have been below the optimum |
@@ -38,6 +40,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [debezium-delete-compacted](debezium-delete-compacted.md) | From-kafka missed a delete of Debezium's that compaction had replaced by its tombstone |
 | [debezium-ends-only-in-the-key](debezium-ends-only-in-the-key.md) | From-kafka set a delete of Debezium's aside, and kept its edge, though the key had both ends |
 | [debezium-key-believed-for-all-time](debezium-key-believed-for-all-time.md) | From-kafka took one delete for proof that the ends were the table's key before and after it. **Fixed in part** |
+| [mysql-times-run-backwards](mysql-times-run-backwards.md) | A repeat from MySQL kept a deleted edge, if a statement had waited for a lock |
 | [debezium-many-partitions](debezium-many-partitions.md) | With over 64 partitions, a repeated delete could end a claim |
 | [debezium-placeholder-becomes-a-vertex](debezium-placeholder-becomes-a-vertex.md) | Debezium's placeholder for an unchanged value became a vertex |
 | [debezium-rows-mistaken](debezium-rows-mistaken.md) | From-kafka dropped every row with a `numeric` weight, and mistook some rows for others |
@@ -407,6 +410,9 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [claim-in-another-history](claim-in-another-history.md) | A claim was granted in a history that had gone back |
 | [claim-judged-late](claim-judged-late.md) | A release that was sent after a claim had been saved did not end it |
 | [claims-batch-skipped](claims-batch-skipped.md) | A claim's batch was never published, and it was answered for a later one |
+| [namesake-on-a-worker-that-is-no-witness](namesake-on-a-worker-that-is-no-witness.md) | After a run on old copies, a graph went on from the other history on a worker that was no witness |
+| [restarted-majority-follows-a-jump](restarted-majority-follows-a-jump.md) | Two log nodes that restarted during a jump of the clocks followed it, although the third held it |
+| [undone-setback-ends-offers](undone-setback-ends-offers.md) | A setback of the clocks that was undone ended the offers made meanwhile |
 | [clock-jump-stays](clock-jump-stays.md) | A jump of all clocks for 5 s put batch time ahead for a month. **Fixed in part** |
 | [doubt-on-full-cluster](doubt-on-full-cluster.md) | A write that was in doubt on a full cluster blocked its client for good |
 | [killed-load](killed-load.md) | Loading a file again after a killed load brought a deleted edge back |

@@ -14,6 +14,7 @@
 
 mod methods;
 mod narrowing;
+mod settling;
 mod splits;
 mod trials;
 
@@ -23,7 +24,7 @@ use std::sync::Arc;
 
 use roundhouse_model::{Grid, LayoutId, NodeId, mix};
 use roundhouse_plan::budget::{Budget, MIB};
-use roundhouse_plan::{Plan, Policy};
+use roundhouse_plan::{Plan, Policy, SecondReplica};
 use roundhouse_protocol::{NodeEntry, Placing, Request};
 use roundhouse_rounds::{Definition, Kind, Kinds, Layout, Measure};
 
@@ -47,12 +48,6 @@ const REHASHED_PERCENT_MAX: u64 = 99;
 const LEAN_PERCENT_MAX: u64 = 95;
 /// A graph is *nearly full* if it could not grow by one part in so many.
 const HEADROOM_PARTS: u64 = 8;
-/// Every worker must have been up for this long. Workers are added in groups, and each may change the best grid.
-const STEADY_MS: u64 = 1_500;
-/// A worker that has been up since the cluster was this young need not wait. It is a founder, and no others follow it.
-const FOUNDING_MS: u64 = 1_000;
-/// A worker that has been silent for this long is no longer waited for.
-const ABSENT_MS: u64 = 60_000;
 
 /// A graph that has just had an insert refused as full.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +64,11 @@ impl Refused {
     /// The graph that a restore could not create, and that would have got the layout `measure`.
     pub fn of_placing(measure: LayoutId) -> Self {
         Self { measure, is_restore: true, is_by_quota: false }
+    }
+
+    /// The same for any other client.
+    pub fn of_creation(measure: LayoutId) -> Self {
+        Self { measure, is_restore: false, is_by_quota: false }
     }
 }
 
@@ -170,6 +170,8 @@ pub struct Layouts<'a> {
     /// A secret number that is drawn anew for each choice.
     fresh_seed: u64,
     is_drain_stuck: bool,
+    /// Whether every layout is chosen for one replica, and any second only has room that is left over.
+    counts_on_one_replica: bool,
     keeps_spare_room: bool,
     /// Whether it is a restore that has had an insert refused.
     is_for_restore: bool,
@@ -217,22 +219,47 @@ impl<'a> Layouts<'a> {
     pub fn new(survey: &'a Survey<'a>, plan: &Plan, kinds: &'a Kinds, fresh_seed: u64) -> Self {
         let mut draining = survey.cluster_state.placement_state.members.iter().filter(|(_, member)| member.is_draining);
         let is_drain_stuck = draining.any(|(&node, _)| survey.is_drain_stuck(node));
+        let counts_on_one_replica = survey.cluster_state.second_replica(plan) != SecondReplica::Fixed;
         let (plan, keeps_spare_room) =
             (plan.for_members(survey.cluster_state.staying_members()), survey.cluster_state.keeps_spare_room);
-        Self { survey, plan, kinds, fresh_seed, is_drain_stuck, keeps_spare_room, is_for_restore: false, full: None }
+        let (is_for_restore, full) = (false, None);
+        Self {
+            survey,
+            plan,
+            kinds,
+            fresh_seed,
+            is_drain_stuck,
+            counts_on_one_replica,
+            keeps_spare_room,
+            is_for_restore,
+            full,
+        }
+    }
+
+    /// How many replicas the graph `id` has that it would not give up for room.
+    fn lasting_copies(&self, id: LayoutId) -> usize {
+        if self.counts_on_one_replica { 1 } else { self.survey.cluster_state.layout_state(id).policy.copies }
     }
 
     /// The changes of layout to try once the cluster [is settled](Survey::is_settled), each graph's best first.
     pub fn prospects(mut self, refused: Option<Refused>) -> Vec<Prospect> {
         if let Some(Refused { measure, is_by_quota: true, .. }) = refused {
-            return Vec::from_iter(self.merge_for_quota(measure));
+            return Vec::from_iter(self.merge_for_quota(measure).or_else(|| self.yielding_in_place(measure)));
+        }
+        if let Some(Refused { measure, is_restore: false, .. }) = refused
+            && measure == self.survey.cluster_state.placement().next_measure
+        {
+            return self.yielding_for(measure);
         }
         self.is_for_restore = refused.is_some_and(|it| it.is_restore);
         self.keeps_spare_room &= !self.is_for_restore;
         let full = refused.map(|it| it.measure).filter(|&id| self.survey.cluster_state.has(id));
         self.full = full;
         let subjects = self.survey.cluster_state.graphs().filter_map(|id| self.subject(id));
-        let due = subjects.filter_map(|graph| Some(self.worthwhile(&graph, self.reason(&graph, full)?)));
+        let due = subjects.filter_map(|graph| {
+            let reason = self.reason(&graph, full)?;
+            Some(self.staying_small(&graph, reason).into_iter().chain(self.worthwhile(&graph, reason)))
+        });
         let last_resorts = refused.into_iter().flat_map(|it| match it.is_restore {
             true => self.shrinking_the_unused_for(it.measure).into_iter().chain(self.afresh(it.measure)).collect(),
             false => {
@@ -484,7 +511,7 @@ impl<'a> Layouts<'a> {
         // A small graph does no harm with two cells on a node, unless they keep a drain from ending.
         let split_count = if graph.kind.is_urgent() { self.plan.cells_per_worker_max() } else { 1 };
         let cells_per_worker_max = if self.is_drain_stuck { 1 } else { 2 * split_count };
-        let is_crowded = setup.grid.cell_count() * layout_state.policy.copies
+        let is_crowded = setup.grid.cell_count() * self.lasting_copies(graph.id)
             > cells_per_worker_max * self.plan.worker_count()
             && setup.grid.cell_count() > widest.setup.grid.cell_count();
         if is_crowded || setup.cell_bytes_max / 2 > widest.setup.cell_bytes_max {
@@ -529,7 +556,7 @@ impl<'a> Layouts<'a> {
             share_bytes(free_bytes, grid, copies).min(spare_bytes)
         };
         // Its present capacity is reckoned with no room set aside for a neighbour.
-        let copies = self.survey.cluster_state.layout_state(graph.id).policy.copies;
+        let copies = self.lasting_copies(graph.id);
         let [here_bytes, there_bytes] = [Reason::Full, reason]
             .map(|it| self.free_bytes_beside(graph.id, it.reservations(self.survey.cluster_state)));
         let [present, present_memory] =
@@ -759,34 +786,5 @@ impl Survey<'_> {
             migration_plans.push(migration_plan);
         }
         Some(migration_plans)
-    }
-
-    /// Whether every cell of `measure` is on a node that is up, and so could be asked.
-    pub fn has_live_cells(&self, measure: LayoutId) -> bool {
-        let replica_nodes = self.cluster_state.placement().measures.get(&measure).map(|part| &part.replica_nodes);
-        replica_nodes.is_some_and(|cells| cells.iter().all(|nodes| nodes.iter().any(|&node| self.is_live(node))))
-    }
-
-    /// Whether no graph is moving or being repacked, and every worker has long been either up or down.
-    pub fn is_settled(&self) -> bool {
-        let is_settled = |(&node, member): (&NodeId, &Member)| match self.roll.heard(node) {
-            Some(heard) if self.is_live(node) => {
-                (heard.steady_since_ms + STEADY_MS <= self.now_ms || heard.steady_since_ms < FOUNDING_MS)
-                    && !self.cluster_state.once_wound_down(member).is_releasing_much()
-            }
-            _ => self.roll.silence_ms(node, self.now_ms) >= ABSENT_MS,
-        };
-        let mut workers = self
-            .cluster_state
-            .placement_state
-            .members
-            .iter()
-            .filter(|&(&node, _)| self.cluster_state.placement_state.is_worker(node));
-        self.is_still() && workers.all(is_settled)
-    }
-
-    /// Whether no graph is moving or being repacked.
-    pub fn is_still(&self) -> bool {
-        !self.cluster_state.is_moving() && self.roll.repacking.next().is_none()
     }
 }

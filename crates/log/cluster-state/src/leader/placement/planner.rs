@@ -3,9 +3,10 @@
 //! A copy is moved only to a place of strictly better [`Rank`], so a cluster at rest stops moving. Room comes before rank:
 //! no such move adds to the [shortage](crate::memory::shortage) of a cluster that is nearly full.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use roundhouse_model::NodeId;
+use roundhouse_model::{LayoutId, NodeId};
 use roundhouse_protocol::NodeEntry;
 
 use super::MOVES_MAX;
@@ -26,6 +27,8 @@ const SHIFT_TRIES_MAX: usize = 16;
 const COSTLY_TRIES_MAX: usize = 32;
 /// Such a move must add to the shortage neither now, nor once all graphs have grown by so many sixty-fourths.
 const GROWTHS: [u64; 3] = [0, 1, 8];
+/// The checkpoint of a cell of this size takes a good part of a second to fetch.
+const SLOW_FETCH_BYTES: u64 = 64 << 20;
 /// Work is moved for the sake of balance only to a node that has been up for this long.
 const STEADY_MS: u64 = 3_000;
 
@@ -327,6 +330,47 @@ impl<'a> Planner<'a> {
         }
     }
 
+    /// Gives every cell and relay of `measure` a second node, which must then be `is_roomy`. Says whether all have found one.
+    pub fn add_replicas(&mut self, measure: LayoutId, is_roomy: impl Fn(&Member) -> bool) -> bool {
+        let (survey, placement_state) = (self.survey, &self.survey.cluster_state.placement_state);
+        let mut left =
+            Vec::from_iter(placement_state.assignments().filter(|it| it.measure == measure && it.task != Task::Keep));
+        // Cells go first, so that a relay can run beside one.
+        left.reverse();
+        while let Some(assignment) = left.pop() {
+            let holders @ &[_] = placement_state.holders(assignment) else { return false };
+            let hosts = self.hosts_for(assignment).filter(|&(node, member)| {
+                let mut after = member.clone();
+                after.give(assignment);
+                survey.is_sound(node, assignment)
+                    && is_roomy(&after)
+                    && self.has_room(member, assignment, Need::Balance)
+            });
+            let best = hosts.min_by_key(|&(node, member)| {
+                let Rank { shares_zone, shares_machine, siblings, cells, shares_node, .. } =
+                    self.rank(node, assignment, holders);
+                // A node cannot take the replicas of its own cells, so it goes first while many of those are to come.
+                let own_count =
+                    left.iter().filter(|it| it.task == assignment.task && member.assignments.contains(it)).count();
+                let is_apart = !member.assignments.iter().any(|it| (it.measure, it.task) == (measure, Task::Run));
+                let lacks_checkpoint = !member.assignments.contains(&assignment.with(Task::Keep));
+                let is_lone_relay = assignment.task == Task::Relay && is_apart;
+                (
+                    (shares_zone, shares_machine),
+                    is_lone_relay,
+                    siblings,
+                    Reverse(own_count),
+                    cells,
+                    shares_node,
+                    lacks_checkpoint,
+                )
+            });
+            let Some((node, _)) = best else { return false };
+            self.give(node, assignment);
+        }
+        true
+    }
+
     pub fn tend_checkpoint_replicas(&mut self, assignment: Assignment) {
         let survey = self.survey;
         // A node to which this plan gives a cell holds its checkpoints too, and the placement does not show it yet.
@@ -395,13 +439,20 @@ impl<'a> Planner<'a> {
                 && (need == Need::Rescue || !survey.keeps_restarting(node, assignment))
                 && !member.assignments.contains(&assignment)
         });
-        // Among equals, a node that has the checkpoint starts sooner.
+        // Among equals, a node that has the checkpoint starts sooner. Results that wait for a large cell come before balance.
+        let is_slow_to_fetch = need == Need::Rescue
+            && survey.cluster_state.has(assignment.measure)
+            && self.reservations.of(assignment.measure) >= SLOW_FETCH_BYTES;
         let mut ranked: Vec<_> = candidates
             .map(|(&node, member)| {
-                let lacks_checkpoint = !member.assignments.contains(&assignment.with(Task::Keep));
+                let lacks_checkpoint =
+                    assignment.task == Task::Run && !member.assignments.contains(&assignment.with(Task::Keep));
+                let stable = || survey.cluster_state.stable(assignment.measure);
+                let must_fetch =
+                    is_slow_to_fetch && assignment.task == Task::Run && !survey.keeps(node, assignment, stable());
                 let is_doubtful = !survey.is_sound(node, assignment);
                 let rank = self.rank(node, assignment, others);
-                (is_doubtful, rank, assignment.task == Task::Run && lacks_checkpoint, member.assignments.len(), node)
+                (is_doubtful, must_fetch, rank, lacks_checkpoint, member.assignments.len(), node)
             })
             .collect();
         ranked.sort_unstable();
