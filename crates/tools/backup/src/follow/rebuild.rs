@@ -78,7 +78,7 @@ impl Past {
         for (track, name) in graphs_at(span, (moment, batch), only)? {
             graphs.push(self.read_base(span, (track, name), batch, kinds, &**disk).await?);
         }
-        self.read_segments(span, batch, &mut graphs).await?;
+        self.read_segments(span, (moment, batch), &mut graphs).await?;
         let ((mut rebuilt, draft), mut all_contents) = (Rebuilt::begin().await?, Vec::new());
         for graph in &graphs {
             let stored = graph.store_checked(&draft, batch, disk, &mut rebuilt.warnings).await;
@@ -127,15 +127,22 @@ impl Past {
         Ok(graph)
     }
 
-    /// Reads on from the graphs' starts through `batch`, and then until a result vouches for each.
-    async fn read_segments(&self, span: &Span, batch: Batch, graphs: &mut [Gathered<'_>]) -> Result<()> {
+    /// Reads on from the graphs' starts through `batch`, and then until a result vouches for each. For the newest it reads all, so that
+    /// a trial restore shows any damage since the base.
+    async fn read_segments(
+        &self,
+        span: &Span,
+        (moment, batch): (Moment, Batch),
+        graphs: &mut [Gathered<'_>],
+    ) -> Result<()> {
         let first = graphs.iter().map(|graph| graph.start.segment).min().unwrap_or(0);
         let names = self.catalogue.names(first..=*span.segments.end());
         let mut segments = pin!(self.archive.segments(names, |segment| segment));
         let (mut is_known, mut later_count) = (graphs.iter().any(|graph| graph.start.batch == batch), 0);
         while let Some(segment) = segments.next().await {
             let mut segment = match segment {
-                Err(_) if later_count > 0 => break,
+                Err(_) if later_count > 0 && moment != Moment::Newest => break,
+                Err(error) if later_count > 0 => return Err(error.context(format!("name batch {batch} with --batch"))),
                 segment => segment?,
             };
             let last = segment.last().batch;
@@ -146,7 +153,8 @@ impl Past {
             later_count += usize::from(last >= batch);
             let is_done =
                 |graph: &Gathered| graph.vouching(batch).1 && graph.positions.last().is_some_and(|it| it.1.is_ok());
-            if later_count > LATER_SEGMENTS_MAX || (later_count > 0 && graphs.iter().all(is_done)) {
+            let has_enough = later_count > LATER_SEGMENTS_MAX || (later_count > 0 && graphs.iter().all(is_done));
+            if has_enough && moment != Moment::Newest {
                 break;
             }
         }
