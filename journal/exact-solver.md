@@ -86,7 +86,18 @@ One fleet has an edge to each of 12,000 loads, and its capacity goes from 1 to 4
 
 The wrong guess was that reading the fleet's edges was the cost, so the lists were dropped. The cost is that thousands of loads seem equally near, and each search visits them all.
 A load joins a fleet at the highest price that it can have. A search now lowers that price when it first meets the load, which puts it back in its true place.
-Before that, closing one of two fleets beside 30,000 loads took 10.7 s under manual batches, and beside 120,000 over 100 s.
+Before that, closing one of two fleets beside 30,000 loads took 10.7 s under manual batches, and beside 120,000 over 100 s. The first now takes 0.2 s.
+
+From the carriers' side it is not mended. When 2,000 trucks arrive beside a fleet of 50,000 edges, each takes a load from it and then searches through it.
+
+| tried | millions of looks |
+|---|--:|
+| the lists of best edges again | not exact in two jobs |
+| and raising the price of each load that the fleet reaches | 165 |
+| and lowering that of its truck first | 140 |
+| in place of all that, the fleet's price falls to 0 | 91 |
+
+None came near the few million that a job has, and why so many edges are still read was not found. None was kept. The second did cut the first change of capacity above to 52.
 
 ## The default switch cost
 

@@ -413,6 +413,11 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [namesake-on-a-worker-that-is-no-witness](namesake-on-a-worker-that-is-no-witness.md) | After a run on old copies, a graph went on from the other history on a worker that was no witness |
 | [restarted-majority-follows-a-jump](restarted-majority-follows-a-jump.md) | Two log nodes that restarted during a jump of the clocks followed it, although the third held it |
 | [undone-setback-ends-offers](undone-setback-ends-offers.md) | A setback of the clocks that was undone ended the offers made meanwhile |
+| [carrying-starts-over](carrying-starts-over.md) | Carrying started over again and again, and filled the log |
+| [empty-row-shifts-a-matrix](empty-row-shifts-a-matrix.md) | An empty row gave a matrix's later rows other numbers |
+| [refused-group-looks-granted](refused-group-looks-granted.md) | A late repeat says that a refused group was granted |
+| [skip-after-half-a-line](skip-after-half-a-line.md) | The advice to skip lost rows after a line that was partly saved |
+| [tiny-ranking-takes-a-second](tiny-ranking-takes-a-second.md) | A tiny ranking took a second |
 | [clock-jump-stays](clock-jump-stays.md) | A jump of all clocks for 5 s put batch time ahead for a month. **Fixed in part** |
 | [doubt-on-full-cluster](doubt-on-full-cluster.md) | A write that was in doubt on a full cluster blocked its client for good |
 | [killed-load](killed-load.md) | Loading a file again after a killed load brought a deleted edge back |
