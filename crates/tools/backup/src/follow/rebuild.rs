@@ -242,7 +242,8 @@ impl Gathered<'_> {
         let job_ends = Vec::from_iter(jobs.chain([(updates.places.len(), FormatVersion::NEWEST)]));
         let (is_weighted, is_undirected) =
             (graph.definition.is_weighted, !self.kind.is_bipartite() && !graph.definition.is_directed);
-        let makings = Makings { measure: &*self.measure, is_weighted, is_undirected, checkpoints: Vec::new(), updates };
+        let (measure, takes_freight) = (&*self.measure, self.kind.takes("demand"));
+        let makings = Makings { measure, is_weighted, is_undirected, takes_freight, checkpoints: Vec::new(), updates };
         let bookings = bookings::unpublished(&makings, (&[], &job_ends), self.kind, &graph, disk)?;
         let (claims, positions) =
             (bookings.claims().iter().map(ToString::to_string).collect(), self.positions_at(batch));
