@@ -71,7 +71,11 @@ def test_demand_and_closures_come_back(cluster: Cluster, tmp_path: Path, name: t
     client.create_graph("roads", "betweenness", demand=True, ids="text" if name is str else "number")
     roads = [("insert", a, b, 1), ("insert", b, c, 1), ("insert", a, c, 5)]
     client.betweenness(graph="roads", after=client.apply("roads", [*roads, ("demand", a, c, 7), ("close", a, b)]))
-    changes = [[("open", a, b)], [("close", b, c), ("insert", b, c, 2), ("demand", a, d, 3)], [("demand", a, c, 0)]]
+    changes: list[list[tuple[object, ...]]] = [
+        [("open", a, b)],
+        [("close", b, c), ("insert", b, c, 2), ("demand", a, d, 3)],
+        [("demand", a, c, 0)],
+    ]
     with following(cluster, place) as follower:
         results = [client.betweenness(graph="roads", after=client.apply("roads", it)) for it in changes]
         follower.stop()

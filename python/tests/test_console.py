@@ -437,7 +437,7 @@ def test_an_answer_that_cannot_be_shown_is_reported_and_does_not_end_the_polling
 
 def test_every_text_id_finds_its_own_load(page: Page, client: Client) -> None:
     loads = {"PO#12": "PO#12", "L1": "L1", "L1 ": "L1␣", "a  b": "a␣␣b", "..": "..", "5%/?": "5%/?"}
-    client.insert("named", [(load, f"c{at}") for at, load in enumerate(loads)], create="matching")
+    client.insert("named", [(load, f"c{at}") for at, load in enumerate(loads)], create="matching", verbatim_ids=True)
     page.goto("/?matching=named#left/PO#12")
     expect(page.locator("output")).to_contain_text("Load PO#12 goes with carrier c0")
     for at, (load, shown) in enumerate(loads.items()):

@@ -108,8 +108,12 @@ def test_load_chooses_the_definition_and_says_so(cluster: Cluster, tmp_path: Pat
 
 
 @pytest.mark.parametrize("is_salvaged", [False, True])
-def test_a_backup_has_the_names_of_checkpoints_and_of_the_log(start: Start, tmp_path: Path, is_salvaged: bool) -> None:
-    cluster = start(4)
+@pytest.mark.parametrize("flag", ["--memory=48MiB", "--checkpoint-every=1MiB"])
+def test_a_backup_has_the_names_of_checkpoints_and_of_the_log(
+    start: Start, tmp_path: Path, is_salvaged: bool, flag: str
+) -> None:
+    """On the smaller nodes, the checkpoint is that of a move to a grid. On the others, it is the exact method's."""
+    cluster = start(4, flag)
     client = cluster.client()
     many = [(f"{at:x>128}", f"truck {at % 999}") for at in range(30_000)]
     client.insert("g", [*zip(ODD, reversed(ODD), strict=True), *many], create="matching")
