@@ -52,3 +52,19 @@ CPU was higher in all three pairs, but so was the wait for the host, so these ru
 | waiting for the host's processors, s | 8, 1, 2 | 8, 27, 1 |
 
 The third run missed the target of 1.5 s, and the host does not explain it. It was the only one with a job of four rounds. The cause was not looked for.
+
+## From 0.3.0 to fcbb5fb6
+
+That commit has the quarantine, held steps of clocks, admission by priority, prices and ticks. Three runs of each, in turn, on 32 cores that ran nothing else. All checked results were correct.
+
+    python3 peers/rows.py dense --edges 50M --nodes 128 --rate 500k --fault kill,pause --victim worker,leader --duration 45s --seed 2207 --quality-samples 0
+
+| | 68cf52fc | fcbb5fb6 |
+|---|---|---|
+| freshness p99, ms | 567, 564, 560 | 567, 563, 553 |
+| longest gap, ms | 730, 741, 732 | 785, 716, 710 |
+| churn, % a second | 1.69, 1.70, 1.69 | 1.69, 1.70, 1.69 |
+| CPU-s a million updates in the stream | 19.2, 18.7, 18.2 | 18.7, 17.7, 19.1 |
+| CPU-s of the whole run, by the host | 1000, 931, 901 | 1119, 1081, 1133 |
+
+The stream costs the same, but the whole run took a fifth more CPU. That includes the load, the rest after it and the benchmark itself. Which of them it was is not known.

@@ -108,7 +108,7 @@ def test_load_chooses_the_definition_and_says_so(cluster: Cluster, tmp_path: Pat
 
 
 @pytest.mark.parametrize("is_salvaged", [False, True])
-@pytest.mark.parametrize("flag", ["--memory=48MiB", "--checkpoint-every=1MiB"])
+@pytest.mark.parametrize("flag", ["--memory=36MiB", "--checkpoint-every=1MiB"])
 def test_a_backup_has_the_names_of_checkpoints_and_of_the_log(
     start: Start, tmp_path: Path, is_salvaged: bool, flag: str
 ) -> None:
