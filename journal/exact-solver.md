@@ -131,6 +131,20 @@ Three nodes of 1 GiB with one replica, on six cores of a busy machine, one run e
 | `city-crowded`, 5M edges, 50k a second, its node killed or paused | 1,118 ms | 1,238 ms | |
 | `tenders`, 5M edges, 50k a second | 136 ms | 505 ms | 0.998 of the best; 0.99 came 4.7 s after the load |
 
+Beside 0.3.0 on a machine that ran nothing else, three runs of each in turn. The commit is 692b547b, which has [a second replica](second-replica.md). The host held up the last two runs of 0.3.0.
+
+| three nodes of 1 GiB | 0.3.0 | the exact method |
+|---|--:|--:|
+| `city`, 1M edges, 100k a second: freshness p99, ms | 33, 34, 33 | 32, 34, 29 |
+| longest gap, ms | 29, 31, 48 | 49, 101, 41 |
+| CPU-s a million | 17.0, 17.0, 16.8 | 7.5, 6.9, 5.8 |
+| mean cost over the least | 1.008, 1.006, 1.006 | 1.001 in all |
+| percent of pairs undone in a result | 0.40 in all | 0.15 in all |
+| `weighted-dense`, 5M edges, 50k a second, with kills and pauses: freshness p99, ms | 2066, 2772, 2506 | 686, 890, 651 |
+| longest gap, ms | 2329, 2962, 2709 | 727, 713, 710 |
+| CPU-s a million | 41, 54, 50 | 18, 18, 16 |
+| share of the best weight | 0.992 in all | 0.998 in all |
+
 Taxi trips give the next two. Each load has its nearest trucks, and `unmatched_cost` is 900.
 
 | about 1M edges: seconds from the last receipt to the optimum | Roundhouse | SciPy from scratch | OR-Tools |

@@ -113,6 +113,8 @@ struct Heard {
     through: Option<LogIndex>,
     version: u64,
     by_id: BTreeMap<LayoutId, Arc<Graph>>,
+    /// The graphs that have been dropped under their readers, until their names are taken again.
+    dropped: Vec<(String, Weak<Results>)>,
     quotas: BTreeMap<String, u64>,
     rough_edges: RoughEdges,
     time_without_setback_ms: Option<u64>,
@@ -334,12 +336,20 @@ impl Graphs {
             }
             old.values().for_each(|graph| graph.is_superseded.store(true, Ordering::Release));
             for dropped in old.into_values().filter(|graph| graph.successor.get().is_none()) {
-                let name = &dropped.entry.name;
-                dropped.results.end(match heard.by_id.values().any(|graph| graph.entry.name == *name) {
-                    true => Error::unavailable(format!("the graph {name} has just been replaced: ask again")),
-                    false => Error::no_graph(name),
-                });
+                dropped.results.end(Error::no_graph(&dropped.entry.name));
+                heard.dropped.push((dropped.entry.name.clone(), Arc::downgrade(&dropped.results)));
             }
+            let Heard { by_id, dropped, .. } = &mut *heard;
+            dropped.retain(|(name, results)| {
+                let Some(results) = results.upgrade() else { return false };
+                let is_replaced = by_id.values().any(|graph| graph.entry.name == *name);
+                if is_replaced {
+                    results.amend_ending(Error::unavailable(format!(
+                        "the graph {name} has just been replaced: ask again"
+                    )));
+                }
+                !is_replaced
+            });
         }
         for (id, news) in results {
             heard.by_id.get(&id).inspect(|graph| graph.results.learn(news, &lost_batches));

@@ -86,6 +86,21 @@ impl Results {
         *last_catalog = self.catalog.send_replace(Catalog::default());
     }
 
+    /// Has its readers told something else, now that more is known.
+    pub fn amend_ending(&self, why: Error) {
+        *self.ending.lock() = Some(why);
+    }
+
+    /// `chosen`, unless the graph has been dropped.
+    ///
+    /// News of a drop may be older than the request, as after a pause. Another graph could have had the name by then.
+    async fn unless_ended(&self, chosen: Result<Published, Error>) -> Result<Published, Error> {
+        if self.ending().is_some() {
+            Box::pin(self.confirmer.confirm()).await?;
+        }
+        self.ending().map_or(chosen, Err)
+    }
+
     /// What readers are told, if it has been dropped.
     pub fn ending(&self) -> Option<Error> {
         self.ending.lock().clone()
@@ -186,13 +201,13 @@ impl Results {
             Wanted::AtLeast(batch, deadline) => self.at_least(batch, deadline).await,
             Wanted::Exactly(batch) => self.exactly(batch, None).await,
         };
-        self.ending().map_or(chosen, Err)
+        self.unless_ended(chosen).await
     }
 
     /// The result of `batch`, for a client who asks what has changed between that and `wanted`.
     pub async fn origin(&self, batch: Batch, wanted: Wanted) -> Result<Published, Error> {
         let chosen = self.exactly(batch, wanted.deadline()).await;
-        self.ending().map_or(chosen, Err)
+        self.unless_ended(chosen).await
     }
 
     /// What to tell a client when reading `batch` ended in `error`: 410 if it has expired meanwhile, 404 if the graph is dropped.
