@@ -419,6 +419,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [skip-after-half-a-line](skip-after-half-a-line.md) | The advice to skip lost rows after a line that was partly saved |
 | [tiny-ranking-takes-a-second](tiny-ranking-takes-a-second.md) | A tiny ranking took a second |
 | [late-news-of-a-drop-denies-a-namesake](late-news-of-a-drop-denies-a-namesake.md) | A gateway that had been paused said that a graph did not exist |
+| [archive-misses-a-graphs-end](archive-misses-a-graphs-end.md) | The archive misses the end of a dropped graph. **Not fixed** |
 | [clock-jump-stays](clock-jump-stays.md) | A jump of all clocks for 5 s put batch time ahead for a month. **Fixed in part** |
 | [doubt-on-full-cluster](doubt-on-full-cluster.md) | A write that was in doubt on a full cluster blocked its client for good |
 | [killed-load](killed-load.md) | Loading a file again after a killed load brought a deleted edge back |

@@ -332,7 +332,7 @@ async fn every_route_takes_just_the_tokens_that_it_should() {
         let of_graph = path.strip_prefix("/v1/graphs/{graph}");
         let needed = match (method, of_graph.unwrap_or(path)) {
             ("get", "/healthz" | "/readyz") => None,
-            ("get", _) => Some(0),
+            ("get", _) | ("post", "/betweenness/what-if") => Some(0),
             ("post", "/updates" | "/matching/claims" | "/matching/claims/import" | "/v1/batches/skip") => Some(1),
             _ => Some(2),
         };

@@ -169,9 +169,12 @@ impl Page {
             let help = "How far batch time is ahead of the clocks of most log nodes";
             self.gauge("clock_offset_seconds", help, offset_ms as f64 / 1e3);
         }
-        if let Some(lag_ms) = status.archive_lag_ms {
-            self.gauge("archive_lag_seconds", "How far the freshest archive is behind", lag_ms as f64 / 1e3);
-        }
+        let lag_ms = status.archive_lag_ms.unwrap_or(0);
+        self.gauge(
+            "archive_lag_seconds",
+            "How far the freshest archive is behind, or 0 without one",
+            lag_ms as f64 / 1e3,
+        );
         self.gauge("node_memory_cap_bytes", "The cap on a node's memory", gateway.plan.cluster().memory_bytes as f64);
     }
 

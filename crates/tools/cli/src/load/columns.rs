@@ -373,7 +373,9 @@ impl<'a> Spare<'a> {
             return Ok(Some(self.take(0)));
         }
         let op = self.named(Role::Op)?;
-        let holds_op = |column| self.table.sample(column).is_some_and(|sample| op_spelt(sample.as_bytes()).is_ok());
+        // `open` is far more often a row's status.
+        let is_op = |sample: &[u8]| op_spelt(sample).is_ok_and(|op| op != Op::Open);
+        let holds_op = |column| self.table.sample(column).is_some_and(|sample| is_op(sample.as_bytes()));
         if let Some(&(column, _)) = self.columns.iter().find(|&&(column, _)| op.is_none() && holds_op(column)) {
             bail!("{} seems to hold ops: add --op {at}, or --ignore {at}", heading.name(column), at = column + 1);
         }
