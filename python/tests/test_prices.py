@@ -140,7 +140,8 @@ def test_a_switch_cost_may_hold_an_exact_result_back_from_the_optimum(cluster: C
 
 
 def test_a_resting_graph_keeps_its_prices_when_it_moves(start: Start) -> None:
-    cluster = start(4, "--memory", "64MiB")
+    """The graph is large on any grid of three nodes, so further nodes make it move."""
+    cluster = start(3, "--memory", "64MiB", "--spare-room", "off")
     client, weights = cluster.client(), city(150_000, 5)
     load(client, weights, weighted=True)
 
@@ -151,7 +152,7 @@ def test_a_resting_graph_keeps_its_prices_when_it_moves(start: Start) -> None:
 
     eventually("a rest", is_resting)
     before, cell_count = client.prices(graph="g"), count_cells(cluster)
-    cluster.run("add", "--count", 4)
+    cluster.run("add", "--count", 6)
     eventually("a move", lambda: count_cells(cluster) > cell_count and cluster.status()["healthy"])
     for _ in range(2):
         after = cluster.client().prices(graph="g", min_batch=before.batch)
