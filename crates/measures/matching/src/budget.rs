@@ -23,6 +23,16 @@ const FLEET_BYTES: u64 = 60;
 /// A deadline's entry (24) with a mark, and its place in an index at its emptiest (7.7).
 const DEADLINE_BYTES: u64 = 32;
 
+/// The pages that a small block leaves partly filled, and room for a few vertices from each cell and for mail to it.
+const BLOCKS_WORKING_BYTES_MIN: u64 = 384 << 10;
+const BLOCKS_WORKING_BYTES_PER_CELL: u64 = 16 << 10;
+/// A larger block would hold its jobs up.
+const BLOCKS_WORKING_BYTES_MAX: u64 = 128 << 20;
+/// What a copy and its facts take beyond the auction's record.
+const BLOCKS_RECORD_BYTES: u64 = 14;
+/// A home's id (8), index (5.7), entry (10) and marks, and a carrier's ledger (12).
+const ENTRY_BYTES: [u64; 2] = [26, 38];
+
 /// The charges that follow from a [`Setup`].
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
@@ -37,6 +47,8 @@ pub struct Budget {
     pub listed_claims_min: u64,
     /// What each vertex takes beyond its record.
     pub method_bytes: u64,
+    /// What a vertex takes at its home, if that is apart from any record.
+    pub entry_bytes: Option<[u64; 2]>,
 }
 
 impl Budget {
@@ -56,6 +68,19 @@ impl Budget {
             claims_max: (working_bytes_max / (4 * VIABLE_RESERVATION_BYTES)).min(1024 * u64::from(line_len)),
             listed_claims_min: 0,
             method_bytes: 0,
+            entry_bytes: None,
+        }
+    }
+
+    /// The same for a cell that also has a block, within its working memory, and talks to all others.
+    pub fn for_blocks(self, quota_bytes: u64) -> Self {
+        let working_bytes_min = BLOCKS_WORKING_BYTES_MIN + BLOCKS_WORKING_BYTES_PER_CELL * self.cell_count;
+        Self {
+            working_bytes_first: self.working_bytes_first.max(working_bytes_min),
+            working_bytes_max: (quota_bytes / 6).min(BLOCKS_WORKING_BYTES_MAX).max(self.working_bytes_max).max(working_bytes_min),
+            method_bytes: BLOCKS_RECORD_BYTES,
+            entry_bytes: Some(ENTRY_BYTES),
+            ..self
         }
     }
 
@@ -76,6 +101,11 @@ impl Budget {
     /// Whether records are charged for their slots, and not for their memory. More memory then holds no more of them.
     pub fn is_short_of_slots(&self) -> bool {
         self.record_bytes()[0] == self.record_bytes_min
+    }
+
+    /// What the homes of so many loads and carriers take, if that is apart from their records.
+    pub fn entries_bytes(&self, [loads, carriers]: [u64; 2]) -> u64 {
+        self.entry_bytes.map_or(0, |[load_bytes, carrier_bytes]| loads * load_bytes + carriers * carrier_bytes)
     }
 
     /// Two links, and their share of the slack in lists and leaves.

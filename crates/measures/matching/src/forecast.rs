@@ -24,6 +24,8 @@ struct Share {
     /// Of its whole line. Every cell there has a record of a fleet.
     vertices: u64,
     fleets: u64,
+    /// Those whose home it is.
+    homes: u64,
     /// All are counted on the left side.
     deadlines: u64,
 }
@@ -45,20 +47,26 @@ impl Census {
     }
 
     pub fn count_vertex(&mut self, side: Side, id: u64, record: Record, neighbours: impl Iterator<Item = u64>) {
-        let Self { layout, shares, degrees } = self;
-        neighbours.for_each(|neighbour| degrees[usize::from(layout.line(side.other(), neighbour))] += 1);
         // The home speaks for a vertex, unless it may not have heard of it yet.
-        let speaks = record.is(Flag::Home) || !record.is(Flag::Sure);
+        let (speaks, mut neighbours) = (record.is(Flag::Home) || !record.is(Flag::Sure), neighbours.peekable());
         let holders = match record.is(Flag::Home) {
-            true => u64::from(record.copies()) + u64::from(degrees.iter().any(|&degree| degree > 0)),
+            true => u64::from(record.copies()) + u64::from(neighbours.peek().is_some()),
             false => 0,
         };
-        let (is_fleet, home) = (record.is(Flag::Fleet), layout.home(side, id));
+        self.count(side, id, speaks.then_some(holders), record.is(Flag::Fleet), neighbours);
+    }
+
+    /// Counts a vertex's edges in this cell. At least one cell speaks for it, and says how many `holders` have edges of it.
+    pub fn count(&mut self, side: Side, id: u64, holders: Option<u64>, is_fleet: bool, neighbours: impl Iterator<Item = u64>) {
+        let Self { layout, shares, degrees } = self;
+        neighbours.for_each(|neighbour| degrees[usize::from(layout.line(side.other(), neighbour))] += 1);
+        let (speaks, holders, home) = (holders.is_some(), holders.unwrap_or(0), layout.home(side, id));
         for (cell, degree) in layout.cells_of(side, layout.line(side, id)).zip(degrees) {
             let (share, degree) = (&mut shares[cell.index()][side], std::mem::take(degree));
             share.links += degree;
             share.list(degree);
             share.vertices += u64::from(speaks);
+            share.homes += u64::from(speaks && cell == home);
             share.fleets += u64::from(speaks && is_fleet);
             if cell != home && !is_fleet {
                 // Two records that turn out to be one save more than the list that their links then need.
@@ -98,6 +106,7 @@ pub fn expect(layout: &Layout, edges: u64, vertices: [u64; 2]) -> Vec<u64> {
             lists: (vertices - unlinked - lone) as u64,
             listed_links: (links - lone) as u64,
             vertices: vertices as u64,
+            homes: (vertices / line_len) as u64,
             ..Share::default()
         }
     });
@@ -129,7 +138,7 @@ pub fn need(Matching { layout, budget, .. }: &Matching, sums: &[u64]) -> Option<
             deadlines: loads.deadlines,
             ..Contents::default()
         });
-        fixed_bytes + side_bytes(Side::Left, loads) + side_bytes(Side::Right, carriers)
+        fixed_bytes + budget.entries_bytes([loads.homes, carriers.homes]) + side_bytes(Side::Left, loads) + side_bytes(Side::Right, carriers)
     };
     let inserted_max = shares.iter().map(|[loads, carriers]| loads.links + carriers.fleets).max()?;
     let items_max = inserted_max * layout.grid.cell_count() as u64;

@@ -49,6 +49,7 @@
 
 mod applied;
 mod auction;
+mod blocks;
 mod budget;
 mod charged;
 mod claims;
@@ -72,12 +73,13 @@ mod settings;
 mod solver;
 mod store;
 mod summary;
+mod switch_cost;
 mod table;
 mod weight;
 mod word;
 
 pub use claims::Reason;
 pub use layout::Side;
-pub use settings::{Batching, Exact, Matching};
+pub use settings::{Batching, Blocks, Exact, Matching};
 pub use summary::{Exactness, Summary, digest_term};
 pub use table::Table;

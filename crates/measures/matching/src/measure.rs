@@ -7,6 +7,7 @@ use roundhouse_model::{CellId, Lane, Op, Update};
 use roundhouse_rounds::{Cell, EdgeSource, Key, Measure, Need, Outcome, Setup};
 
 use crate::auction::AuctionCell;
+use crate::blocks::BlocksCell;
 use crate::charged::Charged;
 use crate::exact::ExactCell;
 use crate::store::Contents;
@@ -44,8 +45,12 @@ impl Measure for Matching {
     }
 
     fn lanes_of(&self, cell: CellId) -> Vec<Lane> {
-        let crosses = self.peers(cell).into_iter().map(|peer| self.cross_lane(peer));
+        let crosses = self.setup.grid.cross(cell).into_iter().map(|peer| self.cross_lane(peer));
         [Lane(cell.0), self.row_lane(cell), self.column_lane(cell)].into_iter().chain(crosses).collect()
+    }
+
+    fn peers(&self, cell: CellId) -> Vec<CellId> {
+        if self.blocks.is_some() { self.setup.grid.cells().collect() } else { self.setup.grid.cross(cell) }
     }
 
     fn home_of(&self, key: Key) -> CellId {
@@ -127,6 +132,8 @@ impl Measure for Matching {
 
     fn new_cell(&self, cell: CellId) -> Box<dyn Cell> {
         match self.is_weighted {
+            true if self.blocks.is_some() => Box::new(BlocksCell::<u32>::new(self.clone(), cell)),
+            false if self.blocks.is_some() => Box::new(BlocksCell::<()>::new(self.clone(), cell)),
             true if self.exact.is_some() => Box::new(ExactCell::<u32>::new(self.clone())),
             false if self.exact.is_some() => Box::new(ExactCell::<()>::new(self.clone())),
             true => Box::new(AuctionCell::<u32>::new(self.clone(), cell)),
@@ -136,6 +143,8 @@ impl Measure for Matching {
 
     fn load_cell(&self, cell: CellId, saved: &mut dyn Read) -> io::Result<Box<dyn Cell>> {
         Ok(match self.is_weighted {
+            true if self.blocks.is_some() => Box::new(BlocksCell::<u32>::load(self.clone(), cell, saved)?),
+            false if self.blocks.is_some() => Box::new(BlocksCell::<()>::load(self.clone(), cell, saved)?),
             true if self.exact.is_some() => Box::new(ExactCell::<u32>::load(self.clone(), saved)?),
             false if self.exact.is_some() => Box::new(ExactCell::<()>::load(self.clone(), saved)?),
             true => Box::new(AuctionCell::<u32>::load(self.clone(), cell, saved)?),

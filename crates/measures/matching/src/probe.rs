@@ -33,6 +33,10 @@ impl Probe {
             homes.for_each(|home| counts[usize::from(home)] += 1);
             counts
         });
+        Self::with_joins(items, inserted, stored_bytes, joins)
+    }
+
+    pub fn with_joins(items: u64, inserted: u64, stored_bytes: u64, joins: [Vec<u32>; 2]) -> Self {
         Self { items, inserted, stored_bytes, joins }
     }
 
@@ -56,7 +60,7 @@ pub fn need(Matching { layout, budget, .. }: &Matching, probes: &[Bytes]) -> Opt
         stored_bytes[cell.index()] += probe.stored_bytes;
         for side in Side::BOTH {
             for (home, &joins) in layout.cells_of(side, layout.positions(cell)[side.other()]).zip(&probe.joins[side]) {
-                stored_bytes[home.index()] += u64::from(joins) * budget.record_bytes()[side];
+                stored_bytes[home.index()] += u64::from(joins) * budget.entry_bytes.unwrap_or(budget.record_bytes())[side];
             }
         }
     }

@@ -37,6 +37,13 @@ impl Default for Exact {
     }
 }
 
+/// How blocks serve a graph.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Blocks {
+    /// That of the graph's definition. Without one, the method chooses.
+    pub switch_cost: Option<u32>,
+}
+
 /// The matching of one graph.
 #[derive(Clone, Debug)]
 pub struct Matching {
@@ -51,6 +58,7 @@ pub struct Matching {
     /// How many claims of the budget one real claim takes the room of.
     pub(crate) claim_shares: u32,
     pub(crate) exact: Option<Exact>,
+    pub(crate) blocks: Option<Blocks>,
 }
 
 impl Matching {
@@ -69,6 +77,7 @@ impl Matching {
             switch_cost: 0,
             claim_shares: 1,
             exact: None,
+            blocks: None,
         }
     }
 
@@ -109,9 +118,18 @@ impl Matching {
         Self { exact: Some(exact), ..self }.budgeted()
     }
 
+    /// The same with blocks in place of the auction.
+    #[must_use]
+    pub fn solved_in_blocks(self, blocks: Blocks) -> Self {
+        Self { blocks: Some(blocks), ..self }.budgeted()
+    }
+
     fn budgeted(mut self) -> Self {
         self.budget = Budget::new(self.setup, self.quota_bytes, self.is_weighted);
         self.budget.method_bytes = self.exact.map_or(0, |_| crate::solver::VERTEX_BYTES);
+        if self.blocks.is_some() {
+            self.budget = self.budget.for_blocks(self.quota_bytes);
+        }
         self
     }
 

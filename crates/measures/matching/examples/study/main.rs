@@ -16,7 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use grid::{Job, TimedGrid};
-use roundhouse_matching::{Exact, Exactness, Matching, Summary};
+use roundhouse_matching::{Blocks, Exact, Exactness, Matching, Summary};
 use roundhouse_model::{Grid, Op, Update};
 use roundhouse_rounds::{Change, Setup};
 use roundhouse_workload::reference::{Graph, Indexed, Pairs};
@@ -38,6 +38,9 @@ struct Flags {
     /// Use the exact solver, on one cell.
     #[arg(long)]
     exact: bool,
+    /// Use blocks in place of the auction.
+    #[arg(long, conflicts_with = "exact")]
+    blocks: bool,
     /// How many looks at edges a job of that solver may spend on improving its result.
     #[arg(long, default_value_t = Exact::default().looks_per_job)]
     looks: u64,
@@ -319,6 +322,7 @@ fn main() -> Result<()> {
         .weighted(workload.is_weighted())
         .with_costs(workload.unmatched_cost(), flags.switch_cost.unwrap_or(0));
     let exact = Exact { switch_cost: flags.switch_cost, looks_per_job: flags.looks, ..Exact::default() };
+    let measure = if flags.blocks { measure.solved_in_blocks(Blocks { switch_cost: flags.switch_cost }) } else { measure };
     let grid = TimedGrid::new(if flags.exact { measure.solved_exactly(exact) } else { measure });
     let (graph, pairs) = (Graph::new(workload.is_weighted()).with_costs(workload.unmatched_cost()), Pairs::default());
     let mut study =

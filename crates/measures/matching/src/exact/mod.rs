@@ -3,8 +3,6 @@
 //! A job judges the batch's claims, solves, and writes the changed pairs into the view. A checkpoint has two sections, each with
 //! its own format and checksum: the solver's, and then the facts'.
 
-mod switch_cost;
-
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
@@ -14,13 +12,13 @@ use roundhouse_rounds::{
     Stripes, Tally, Tariff, Unsaved, View, Witness,
 };
 
-use self::switch_cost::{ChosenSwitchCost, QUIET_PAUSE_MS};
 use crate::applied::Applied;
 use crate::facts::Facts;
 use crate::forecast::Census;
 use crate::probe::Probe;
 use crate::solver::{Graph, Pair, Proof, Solver, Terms, UNIT};
-use crate::store::{Flag, Record, Slot, Stored, Sum};
+use crate::store::{Slot, Stored, Sum};
+use crate::switch_cost::{ChosenSwitchCost, QUIET_PAUSE_MS};
 use crate::weight::Weight;
 use crate::{Batching, Exactness, Matching, Side, Summary, Table, digest_term};
 
@@ -77,7 +75,7 @@ impl<W: Weight> Graph for Facts<W> {
 impl<W: Weight> ExactCell<W> {
     pub fn new(measure: Matching) -> Self {
         let (facts, (solver, pairs, chosen_switch_cost, applied)) =
-            (Facts::new(measure.layout, measure.unmatched_cost), Default::default());
+            (Facts::new(measure.layout, [0; 2], measure.unmatched_cost), Default::default());
         Self { measure, facts, solver, pairs, chosen_switch_cost, inexact_count: 0, applied, items: 0 }
     }
 
@@ -190,10 +188,7 @@ impl<W: Weight> Cell for ExactCell<W> {
     }
 
     fn neighbours(&self, side: roundhouse_rounds::Side, vertex: u64, visit: &mut dyn FnMut(Neighbour)) {
-        let side = Side::from(side);
-        for link in self.facts.slot(side, vertex).into_iter().flat_map(|slot| self.facts.links(side, slot)) {
-            visit(Neighbour { id: self.facts.id(side.other(), link.neighbour()), weight: link.weight() });
-        }
+        self.facts.neighbours(side.into(), vertex, visit);
     }
 
     fn has_vertex(&self, side: roundhouse_rounds::Side, vertex: u64) -> bool {
@@ -258,14 +253,12 @@ impl<W: Weight> Cell for ExactCell<W> {
 
     fn forecast(&self, successor: &dyn Measure) -> Vec<u64> {
         let (facts, mut census) = (&self.facts, Census::new(&self.measure.layout, successor.setup()));
-        let mut record = Record::default();
-        record.set(Flag::Home, true);
         for side in Side::BOTH {
             for slot in facts.occupied(side) {
                 let room = (side == Side::Right).then(|| facts.room(slot));
-                record.set(Flag::Fleet, room.is_some_and(|room| room.capacity != 1 || room.claims > 1));
+                let is_fleet = room.is_some_and(|room| room.capacity != 1 || room.claims > 1);
                 let neighbours = facts.links(side, slot).map(|link| facts.id(side.other(), link.neighbour()));
-                census.count_vertex(side, facts.id(side, slot), record, neighbours);
+                census.count(side, facts.id(side, slot), Some(1), is_fleet, neighbours);
             }
         }
         census.finish(facts.claim_updates().chain(facts.offers()))

@@ -78,7 +78,7 @@ impl<W: Weight, M: Method> Changing<'_, W, M> {
                 self.book(load, Booking::of(carrier, update.owner));
             }
             (Op::Claim | Op::Renew | Op::Group, _) => {
-                self.facts.claims.note(&self.facts.layout, [0; 2], update);
+                self.facts.claims.note(&self.facts.layout, self.facts.here, update);
                 self.apply_timed(update, found, report);
             }
             _ => self.apply_timed(update, found, report),
@@ -135,12 +135,13 @@ impl<W: Weight, M: Method> Changing<'_, W, M> {
         }
         let slot = found.unwrap_or_else(|| self.facts.admit(Side::Right, id, self.method));
         for (capacity, is_present) in [(self.facts.rooms[slot].capacity, false), (capacity, true)] {
-            if capacity != 1 {
+            if capacity != 1 && self.facts.is_home(Side::Right, id) {
                 self.facts.sums.capacities.note(0, capacity_term(id, capacity), is_present);
             }
         }
         self.facts.rooms[slot].capacity = capacity;
         self.facts.sides[Side::Right].idle.set(slot);
+        self.method.note_capacity(slot, capacity);
         self.method.note_vertex(Side::Right, slot);
     }
 
@@ -185,8 +186,8 @@ impl<W: Weight, M: Method> Timed<W> for Changing<'_, W, M> {
         (&self.facts.sides[side].adjacency, &mut self.facts.doomed)
     }
 
-    fn keeps_edge(&self, _: [u64; 2]) -> bool {
-        true
+    fn keeps_edge(&self, ids: [u64; 2]) -> bool {
+        Side::BOTH.into_iter().all(|side| self.facts.layout.line(side, ids[side]) == self.facts.here[side.other()])
     }
 
     fn holder(&self, [load, carrier]: [Slot; 2]) -> Option<u64> {

@@ -9,7 +9,7 @@ use crate::claims::Reason;
 use crate::groups::Groups;
 use crate::layout::{Layout, Side};
 use crate::lists::push;
-use crate::messages::{Claim, Refusal, Voucher};
+use crate::messages::{Claim, ClaimedPair, Refusal, Voucher};
 use crate::store::Slot;
 use crate::weight::Weight;
 
@@ -69,13 +69,8 @@ impl<W: Weight> Facts<W> {
     /// Judges the batch's claims, and shows readers the refusals and every claim that has begun or ended.
     pub fn end_batch(&mut self, method: &mut impl Method, view: &mut dyn View) {
         let granted = self.judge_claims(view);
-        let mut changing = Changing { facts: self, method };
-        for claim in granted {
-            let [load, carrier] = changing.facts.claimed_edge(claim).expect("a granted claim has an edge");
-            changing.book(load, Booking::of(carrier, claim.pair.owner));
-        }
-        changing.settle_claim_terms();
-        for (load, old) in std::mem::take(&mut self.shown) {
+        self.grant(granted.iter().map(|claim| claim.pair), method);
+        while let Some((load, old)) = self.pop_shown() {
             for (booking, has_begun) in [(old, false), (self.bookings[load], true)] {
                 let Some(carrier) = booking.carrier() else { continue };
                 let (id, second) = (self.id(Side::Left, load), self.id(Side::Right, carrier));
@@ -85,21 +80,39 @@ impl<W: Weight> Facts<W> {
         }
     }
 
+    /// Books the batch's claims on this cell's edges that are `granted`, once all are judged.
+    pub fn grant(&mut self, granted: impl Iterator<Item = ClaimedPair>, method: &mut impl Method) {
+        self.claims.groups.finish(&mut self.expiry.claims);
+        let mut changing = Changing { facts: self, method };
+        for pair in granted {
+            let [load, carrier] = changing.facts.claimed_edge(pair).expect("a granted claim has an edge");
+            changing.book(load, Booking::of(carrier, pair.owner));
+        }
+        changing.settle_claim_terms();
+    }
+
+    /// A load whose claim has changed, with the claim that readers were last shown. The caller shows them the new one.
+    pub fn pop_shown(&mut self) -> Option<(Slot, Booking)> {
+        self.shown.pop_first()
+    }
+
+    /// The owner of the claim on an edge.
+    pub fn holder(&self, [left, right]: [u64; 2]) -> Option<u64> {
+        let booking = self.bookings[self.slot(Side::Left, left)?];
+        (self.id(Side::Right, booking.carrier()?) == right).then_some(booking.owner)
+    }
+
     /// Returns those that are granted.
     fn judge_claims(&mut self, view: &mut dyn View) -> Vec<Claim> {
         let mut claims = std::mem::take(&mut self.claims);
         claims.erase_refusals(view);
         let (_, mut requests) = claims.take();
-        let holder = |[left, right]: [u64; 2]| {
-            let booking = self.bookings[self.slot(Side::Left, left)?];
-            (self.id(Side::Right, booking.carrier()?) == right).then_some(booking.owner)
-        };
         let (mut groups, mut vouchers) = (std::mem::take(&mut claims.groups), Vec::new());
-        for (voucher, refusal) in groups.evidence(&requests, holder) {
+        for (voucher, refusal) in groups.evidence(&requests, |ids| self.holder(ids)) {
             voucher.into_iter().for_each(|voucher| push(&mut vouchers, voucher));
             refusal.into_iter().for_each(|refusal| claims.note_refusal(refusal));
         }
-        let edgeless = requests.extract_if(.., |&mut claim| self.claimed_edge(claim).is_none());
+        let edgeless = requests.extract_if(.., |&mut claim| self.claimed_edge(claim.pair).is_none());
         edgeless.for_each(|claim| claims.note_refusal(Reason::NoEdge.to(claim.pair)));
         let room = |side, id| match (side, self.slot(side, id).expect("it has an edge")) {
             (Side::Left, load) => self.bookings[load].carrier().is_none().into(),
@@ -107,13 +120,13 @@ impl<W: Weight> Facts<W> {
         };
         let refuse = |refusal| claims.note_refusal(refusal);
         judge(&self.layout, &mut requests, |&claim| claim, (&mut groups, vouchers.into_iter()), room, refuse);
-        groups.finish(&mut self.expiry.claims);
+        claims.groups = groups;
         claims.show_refusals(view);
         self.claims = claims;
         requests
     }
 
-    fn claimed_edge(&self, Claim { pair, .. }: Claim) -> Option<[Slot; 2]> {
+    pub fn claimed_edge(&self, pair: ClaimedPair) -> Option<[Slot; 2]> {
         let slots = [self.slot(Side::Left, pair.left)?, self.slot(Side::Right, pair.right)?];
         self.weight_of(slots).map(|_| slots)
     }

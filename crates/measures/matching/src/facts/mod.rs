@@ -4,7 +4,7 @@
 //! the slots of vertices and the order of their edges are the same under any method, or under none. That lets the two be saved apart:
 //! facts that are replayed by themselves fit the method's state of any later job.
 //!
-//! [`Facts`] has a whole graph. The auction keeps its share of the facts among its own records, and has the same rules for
+//! [`Facts`] has one cell's share of a graph. The auction keeps its share of the facts among its own records, and has the same rules for
 //! time ([`Timed`]) and for claims ([`judge`]).
 
 mod apply;
@@ -20,13 +20,13 @@ use std::collections::BTreeMap;
 pub use apply::{ends, report_capacity};
 pub use judging::judge;
 use roundhouse_model::{Op, Update};
-use roundhouse_rounds::Tally;
+use roundhouse_rounds::{Neighbour, Tally};
 use slots::Vertices;
 pub use timed::Timed;
 
 use crate::claims::Claims;
-use crate::layout::{Layout, Side};
-use crate::store::{COUNTED_CAPACITY, Contents, Expiry, Link, Links, Marks, Slot, Sums, Tracked};
+use crate::layout::{Layout, Position, Side};
+use crate::store::{COUNTED_CAPACITY, Contents, Expiry, Ids, Link, Links, Marks, Slot, Sums, Tracked};
 use crate::weight::Weight;
 use crate::word::packed;
 
@@ -37,6 +37,9 @@ pub trait Method {
 
     /// Learns that a load's claim or a carrier's places may have changed.
     fn note_vertex(&mut self, _side: Side, _slot: Slot) {}
+
+    /// Learns a carrier's new capacity.
+    fn note_capacity(&mut self, _carrier: Slot, _capacity: u32) {}
 
     /// Learns that an edge has a new weight, or has gone.
     fn note_edge(&mut self, _edge: [Slot; 2], _weight: Option<u32>) {}
@@ -65,6 +68,10 @@ impl Booking {
         Self { carrier_plus_one: carrier + 1, owner }
     }
 
+    pub fn holder(self) -> Option<(Slot, u64)> {
+        Some((self.carrier()?, self.owner))
+    }
+
     pub fn carrier(self) -> Option<Slot> {
         self.carrier_plus_one.checked_sub(1)
     }
@@ -72,6 +79,8 @@ impl Booking {
 
 pub struct Facts<W> {
     layout: Layout,
+    /// The cell's positions in its row and its column.
+    here: [Position; 2],
     /// If edges weigh this less their costs. The digest then has the costs.
     unmatched_cost: Option<u32>,
     sides: [Vertices<W>; 2],
@@ -83,15 +92,15 @@ pub struct Facts<W> {
     /// They have no pairs, and of the claims only the count.
     sums: Sums,
     /// The claims that wait to be judged, and the last batch's refusals.
-    claims: Claims,
+    pub claims: Claims,
     /// What readers have last been shown, for the loads whose claims have changed since.
     shown: BTreeMap<Slot, Booking>,
 }
 
 impl<W: Weight> Facts<W> {
-    pub fn new(layout: Layout, unmatched_cost: Option<u32>) -> Self {
+    pub fn new(layout: Layout, here: [Position; 2], unmatched_cost: Option<u32>) -> Self {
         let (sides, bookings, rooms, doomed, expiry, sums, claims, shown) = Default::default();
-        Self { layout, unmatched_cost, sides, bookings, rooms, doomed, expiry, sums, claims, shown }
+        Self { layout, here, unmatched_cost, sides, bookings, rooms, doomed, expiry, sums, claims, shown }
     }
 
     pub fn sums(&self) -> &Sums {
@@ -135,6 +144,17 @@ impl<W: Weight> Facts<W> {
 
     pub fn room(&self, carrier: Slot) -> Room {
         self.rooms[carrier]
+    }
+
+    pub fn capacity(&self, side: Side, slot: Slot) -> u32 {
+        if side == Side::Left { 1 } else { self.rooms[slot].capacity }
+    }
+
+    /// Visits the edges of a vertex.
+    pub fn neighbours(&self, side: Side, id: u64, visit: &mut dyn FnMut(Neighbour)) {
+        for link in self.slot(side, id).into_iter().flat_map(|slot| self.links(side, slot)) {
+            visit(Neighbour { id: self.id(side.other(), link.neighbour()), weight: link.weight() });
+        }
     }
 
     /// Whether the vertex has an edge, a deadline, or a capacity other than 1.
@@ -195,14 +215,29 @@ impl<W: Weight> Facts<W> {
         };
         let doomed =
             self.doomed.iter().filter_map(claim).map(|it| Update::on_edge(Op::DeleteOnRelease, it.src, it.dst));
+        let is_own = |it: &Update| it.op.is_on_edge() || self.is_home(Side::of(it.op), it.src);
         self.capacities(|room| (room.capacity == 1 && room.claims > 1).then_some(COUNTED_CAPACITY))
             .chain(self.occupied(Side::Left).filter_map(claim))
-            .chain(self.expiry.deadlines.updates())
+            .chain(self.expiry.deadlines.updates().filter(is_own))
             .chain(doomed)
     }
 
     fn capacities(&self, written: fn(Room) -> Option<u32>) -> impl Iterator<Item = Update> {
         let update = move |slot| Some(Update::capacity(self.id(Side::Right, slot), written(self.rooms[slot])?));
-        self.occupied(Side::Right).filter_map(update)
+        self.occupied(Side::Right).filter_map(update).filter(|it| self.is_home(Side::Right, it.src))
+    }
+
+    /// Whether this cell speaks for a vertex of its line.
+    pub fn is_home(&self, side: Side, id: u64) -> bool {
+        self.layout.home_position(side, id) == self.here[side]
+    }
+
+    pub fn ids(&self, side: Side) -> &Ids {
+        &self.sides[side].ids
+    }
+
+    /// The vertices that may have lost their last edge since the last job.
+    pub fn idle(&self, side: Side) -> &Marks {
+        &self.sides[side].idle
     }
 }

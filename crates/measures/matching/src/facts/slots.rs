@@ -85,10 +85,18 @@ impl<W: Weight> Facts<W> {
                 }
             }
         }
-        let (slots, share) =
-            (self.slot_counts().iter().sum::<Slot>(), if has_inserted { GAPS_SHARE } else { GAPS_SHARE_IF_FULL });
+        self.are_many(0, if has_inserted { GAPS_SHARE } else { GAPS_SHARE_IF_FULL }).then(|| self.close_gaps())
+    }
+
+    /// Whether this job's [`Facts::tidy`], or that of one without updates, may give room back.
+    pub fn has_idle_slots(&self) -> bool {
+        self.are_many(self.sides.iter().map(|side| side.idle.count()).sum(), GAPS_SHARE_IF_FULL)
+    }
+
+    /// Whether the gaps, with so many `more`, are over a `share` of the slots.
+    fn are_many(&self, more: u64, share: u64) -> bool {
         let gaps: u64 = self.sides.iter().map(|side| side.vacant.count()).sum();
-        (gaps > u64::from(slots) / share + 32).then(|| self.close_gaps())
+        gaps + more > u64::from(self.slot_counts().iter().sum::<Slot>()) / share + 32
     }
 
     fn close_gaps(&mut self) -> [Gaps; 2] {

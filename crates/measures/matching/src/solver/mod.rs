@@ -41,7 +41,7 @@
 //! without those of all its loads. Growing many trees by the same radius is as in Mehlhorn and Schäfer (2002).
 
 mod agenda;
-
+mod part;
 mod publish;
 mod repair;
 mod saved;
@@ -49,6 +49,7 @@ mod search;
 mod state;
 
 use agenda::Agenda;
+pub use part::Tenure;
 use state::{Fleets, SlotSet, Tag, Vertex};
 
 use crate::layout::Side;
@@ -138,6 +139,10 @@ pub struct Solver {
     defects: [SlotSet; 2],
     /// All loads whose two pairs differ, and perhaps others.
     unpublished: SlotSet,
+    /// The least prices, if the graph is a `part` of another. Otherwise it is empty, and they are 0.
+    floors: [Vec<i64>; 2],
+    /// In a part: the vertices that have been `touched` since their owner last asked.
+    news: [SlotSet; 2],
 }
 
 impl Solver {
@@ -152,7 +157,7 @@ impl Solver {
         loop {
             let first = self.repair(graph, switch_cost, report);
             let is_exact = self.remove_defects(graph, [first, first.other()], looks_max);
-            let (plan, upper_bound) = (self.plan(is_exact), self.upper_bound());
+            let (plan, upper_bound) = (self.plan(|chain| self.pays(chain, is_exact)), self.upper_bound());
             if u128::from(upper_bound) * 1000 <= u128::from(plan.weight) * u128::from(2000 + terms.epsilon_thousandths)
             {
                 self.publish(plan, is_exact, report);

@@ -10,15 +10,33 @@ use crate::layout::Side;
 use crate::lists::collect;
 use crate::store::Slot;
 
-struct Move {
-    load: Slot,
+pub struct Move {
+    pub load: Slot,
     /// The move whose place this one takes, or [`NONE`].
     next: u32,
     has_previous: bool,
     /// Whether its published pair must end in any case, as its carrier has lost places.
-    is_evicted: bool,
+    pub is_evicted: bool,
     /// Whether it is to be published, once that is known.
     pays: Option<bool>,
+}
+
+/// The moves of a chain or a ring, each of which takes the place of the next.
+#[derive(Clone)]
+pub struct Chain<'a> {
+    moves: &'a [Move],
+    start: u32,
+    next: u32,
+}
+
+impl<'a> Iterator for Chain<'a> {
+    type Item = &'a Move;
+
+    fn next(&mut self) -> Option<&'a Move> {
+        let step = self.moves.get(self.next as usize)?;
+        self.next = if step.next == self.start { NONE } else { step.next };
+        Some(step)
+    }
 }
 
 /// What publishing would do just now.
@@ -29,7 +47,8 @@ pub struct Plan {
 }
 
 impl Solver {
-    pub(super) fn plan(&self, is_exact: bool) -> Plan {
+    /// Asks of each chain whether it `pays`.
+    pub(super) fn plan(&self, mut pays: impl FnMut(Chain) -> bool) -> Plan {
         let (mut moves, mut weight) = (self.linked_moves(), self.weight);
         // Chains are walked from their starts. What is left then are rings.
         for takes_rings in [false, true] {
@@ -37,8 +56,7 @@ impl Solver {
                 if moves[start].pays.is_some() || (moves[start].has_previous && !takes_rings) {
                     continue;
                 }
-                let after = |it: &&Move| moves.get(it.next as usize).filter(|_| it.next as usize != start);
-                let (pays, mut at) = (self.pays(std::iter::successors(moves.get(start), after), is_exact), start);
+                let (pays, mut at) = (pays(Chain { moves: &moves, start: start as u32, next: start as u32 }), start);
                 while let Some(step) = moves.get_mut(at).filter(|it| it.pays.is_none()) {
                     let vertex = self.vertex(Side::Left, step.load);
                     weight += if pays { vertex.working().weight.into() } else { 0 };
@@ -55,7 +73,7 @@ impl Solver {
     /// A pair whose edge was absent between two requests owes no switch cost, and cuts a change in two of which each must pay.
     /// Within one request it does owe it. The solver is not told which it was. An exact result is right either way, and any
     /// other keeps such a pair for one more job.
-    fn pays<'a>(&self, chain: impl Iterator<Item = &'a Move>, is_exact: bool) -> bool {
+    pub(super) fn pays(&self, chain: Chain, is_exact: bool) -> bool {
         let (mut gain, mut undoes) = (0, false);
         for &Move { load, is_evicted, .. } in chain {
             let vertex = self.vertex(Side::Left, load);

@@ -103,7 +103,7 @@ impl Solver {
             let degree = graph.degree(Side::Right, fleet);
             let is_flooded = degree >= FLOODED_DEGREE_MIN && u64::from(spare).pow(2) >= FLOOD_PER_EDGE * degree as u64;
             let price = if is_flooded { 0 } else { self.clearing_price(graph, fleet, spare) };
-            self.discount(graph, fleet, price);
+            self.discount(graph, fleet, price.max(self.floor(Side::Right, fleet)));
             first = if is_flooded { Side::Right } else { first };
         }
         first
@@ -129,7 +129,7 @@ impl Solver {
     }
 
     /// Sees to the rules for a load's two pairs, whose values may have changed.
-    fn check_pairs(&mut self, load: Slot) {
+    pub(super) fn check_pairs(&mut self, load: Slot) {
         let vertex = *self.vertex(Side::Left, load);
         if vertex.pairs > 0 && self.limit(load) < self.price(Side::Right, vertex.partner) {
             self.part(load);
@@ -140,7 +140,7 @@ impl Solver {
         }
     }
 
-    fn set_places(&mut self, side: Side, slot: Slot, places: u32) {
+    pub(super) fn set_places(&mut self, side: Side, slot: Slot, places: u32) {
         let old = std::mem::replace(&mut self.vertex_mut(side, slot).places, places);
         if old == places {
             return;
@@ -149,7 +149,7 @@ impl Solver {
             return self.raise(side, slot, CLOSED);
         }
         if old == 0 {
-            self.set_price(side, slot, 0);
+            self.set_price(side, slot, self.floor(side, slot));
             return self.suspect(side, slot, UNCOUNTED);
         }
         while self.vertex(side, slot).pairs > places
@@ -165,7 +165,7 @@ impl Solver {
     }
 
     /// Sets a higher price, and undoes the working pairs that cannot bear it.
-    fn raise(&mut self, side: Side, slot: Slot, price: i64) {
+    pub(super) fn raise(&mut self, side: Side, slot: Slot, price: i64) {
         self.set_price(side, slot, price);
         while let Some([load, carrier]) = self.weakest(side, slot).map(|partner| side.arrange(slot, partner))
             && self.limit(load) < self.price(Side::Right, carrier)

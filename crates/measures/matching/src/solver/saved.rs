@@ -46,9 +46,15 @@ impl Solver {
             |(_, it): (Slot, Saved)| Saved { working: lower(it.working), published: lower(it.published), ..it };
         let kept = |side: Side| (0..).zip(self.saved(side)).filter(move |it| !gaps[side].has(it.0)).map(lowered);
         let vertices = Side::BOTH.map(|side| collect(|| kept(side)));
-        let Self { switch_cost, stalls, .. } = std::mem::take(self);
+        let Self { switch_cost, stalls, mut floors, .. } = std::mem::take(self);
+        for side in Side::BOTH {
+            let mut slots = 0..;
+            floors[side].retain(|_| slots.next().is_some_and(|slot| !gaps[side].has(slot)));
+            floors[side].shrink_to_fit();
+        }
         let saved = SavedSolver { switch_cost, stalls, vertices };
         *self = saved.restore(graph, saved.slot_counts()).expect("a vertex with a pair leaves no gap");
+        self.floors = floors;
     }
 
     fn saved(&self, side: Side) -> impl Iterator<Item = Saved> {

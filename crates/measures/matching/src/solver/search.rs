@@ -91,7 +91,9 @@ impl<G: Graph, const IS_FROM_LOADS: bool> Search<'_, G, IS_FROM_LOADS> {
     fn is_due(solver: &Solver, distance: i64, event: Event, slot: Slot) -> bool {
         let (tag, vertex) = (solver.tag(Self::side_of(event), slot), solver.vertex(Self::side_of(event), slot));
         match event {
-            Event::Exhausted | Event::RootExhausted => tag.distance == distance - tag.price && vertex.root != NONE,
+            Event::Exhausted | Event::RootExhausted => {
+                tag.distance == distance - tag.price + solver.floor(Self::NEAR, slot) && vertex.root != NONE
+            }
             _ => tag.distance == distance && vertex.root == NONE,
         }
     }
@@ -203,7 +205,7 @@ impl<G: Graph, const IS_FROM_LOADS: bool> Search<'_, G, IS_FROM_LOADS> {
         if distance < tag.distance.min(self.horizon) {
             self.propose(Event::Near, near, far, distance);
             self.graph.prefetch(Self::NEAR, near);
-            if distance + tag.price == self.agenda.radius {
+            if distance + tag.price - self.solver.floor(Self::NEAR, near) == self.agenda.radius {
                 self.agenda.hurry();
             }
         }
@@ -219,7 +221,7 @@ impl<G: Graph, const IS_FROM_LOADS: bool> Search<'_, G, IS_FROM_LOADS> {
         let others = self.graph.edges(Side::Left, load).filter(|&(carrier, _)| carrier != fleet);
         let worth =
             |(carrier, weight)| self.solver.value([load, carrier], weight) - self.solver.price(Side::Right, carrier);
-        let price = others.map(worth).fold(0, i64::max);
+        let price = others.map(worth).fold(self.solver.floor(Side::Left, load), i64::max);
         self.looks += self.graph.degree(Side::Left, load) as u64;
         if price >= self.solver.price(Side::Left, load) {
             return false;
@@ -233,7 +235,8 @@ impl<G: Graph, const IS_FROM_LOADS: bool> Search<'_, G, IS_FROM_LOADS> {
 
     fn reach_near(&mut self, near: Slot) {
         let (root, radius) = (self.attach(Self::NEAR, near), self.agenda.radius);
-        let exhausted = radius + self.solver.price(Self::NEAR, near);
+        let level = radius + self.solver.price(Self::NEAR, near);
+        let exhausted = level - self.solver.floor(Self::NEAR, near);
         if exhausted == radius {
             return self.finish_tree(Self::NEAR, near);
         }
@@ -248,7 +251,7 @@ impl<G: Graph, const IS_FROM_LOADS: bool> Search<'_, G, IS_FROM_LOADS> {
             self.follow_pair(self.solver.vertex(Side::Left, near).partner, self.solver.next_weakest(near));
         }
         let mut horizon = self.horizon.min(self.solver.vertex(Self::NEAR, root).horizon);
-        let least = exhausted - self.solver.switch_cost;
+        let least = level - self.solver.switch_cost;
         for (far, weight) in self.graph.edges(Self::NEAR, near) {
             self.looks += 1;
             let tag = self.solver.tag(Self::FAR, far);

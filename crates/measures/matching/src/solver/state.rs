@@ -165,7 +165,12 @@ impl Solver {
 
     pub(super) fn is_defect(&self, side: Side, slot: Slot) -> bool {
         let vertex = self.vertex(side, slot);
-        vertex.pairs < vertex.places && self.price(side, slot) > 0
+        vertex.pairs < vertex.places && self.price(side, slot) > self.floor(side, slot)
+    }
+
+    #[inline]
+    pub(super) fn floor(&self, side: Side, slot: Slot) -> i64 {
+        self.floors[side].get(slot as usize).copied().unwrap_or(0)
     }
 
     #[inline]
@@ -284,6 +289,9 @@ impl Solver {
     pub(super) fn count_touched(&mut self) {
         for side in [Side::Right, Side::Left] {
             for slot in self.touched[side].take() {
+                if !self.floors[side].is_empty() {
+                    self.news[side].insert(slot);
+                }
                 if self.set_bound(side, slot, self.bound_of(side, slot)) && side == Side::Right {
                     let mut touched = std::mem::take(&mut self.touched[Side::Left]);
                     self.partners(side, slot).for_each(|load| touched.insert(load));

@@ -24,12 +24,18 @@ impl ChosenSwitchCost {
     ///
     /// The cost stays until it is a quarter off, as each change visits all loads, and each fall undoes some pairs.
     pub fn follow(&mut self, measure: &Matching, applied: &Applied, pairs: Sum, facts: &Sums) {
-        self.is_live |= u8::from(facts.claims.count + applied.deleted + applied.reweighted + applied.imported > 0);
         self.quiet_jobs = if applied.updates > 0 { 0 } else { self.quiet_jobs.saturating_add(1) };
         let quiet_jobs_max = if measure.batching == Batching::Manual { 1 } else { QUIET_JOBS };
-        let total = measure.unmatched_cost.map_or(pairs.weight, |cost| pairs.count * u64::from(cost) - pairs.weight);
         let is_small = measure.exact.is_some_and(|exact| facts.edges.count <= exact.small_edges_max);
-        let wanted = match self.is_live == 0 || is_small || self.quiet_jobs >= quiet_jobs_max {
+        let is_revised = facts.claims.count + applied.deleted + applied.reweighted + applied.imported > 0;
+        self.follow_stream(measure, is_revised, is_small || self.quiet_jobs >= quiet_jobs_max, pairs);
+    }
+
+    /// The same for a job that `is_revised` by more than new edges and capacities or not, and `needs_none` or not.
+    pub fn follow_stream(&mut self, measure: &Matching, is_revised: bool, needs_none: bool, pairs: Sum) {
+        self.is_live |= u8::from(is_revised);
+        let total = measure.unmatched_cost.map_or(pairs.weight, |cost| pairs.count * u64::from(cost) - pairs.weight);
+        let wanted = match self.is_live == 0 || needs_none {
             true => 0,
             false => (total * (PERCENT * UNIT as u64 / 100) / pairs.count.max(1)) as i64,
         };

@@ -1,0 +1,170 @@
+//! How vertices leave a block: for another that has wished for them, or to rest.
+
+use roundhouse_model::CellId;
+
+use super::{Block, FETCH_CYCLES, HELD, MARKED};
+use crate::blocks::course::Terms;
+use crate::blocks::moves::Mover;
+use crate::blocks::records::{Address, Order, Wish};
+use crate::blocks::roster::Roster;
+use crate::layout::Side;
+use crate::solver::{Graph, Tenure};
+use crate::store::Slot;
+
+/// So many of a fleet's pairs go with its title. The others stay behind, as a guest's.
+const ESCORT_MAX: usize = 4;
+/// A block that takes no new business sends a vertex to rest when that has not mattered for so many cycles.
+const IDLE_CYCLES: u32 = 6;
+
+impl Block {
+    pub(super) fn dismiss(&mut self, side: Side, slot: Slot) {
+        self.solver.dismiss(side, slot);
+        let (near, far) = side.split(&mut self.members.links);
+        near.links(slot).for_each(|link| _ = far.remove(link.neighbour(), slot));
+        near.clear(slot);
+        self.members.sides[side].dismiss(slot);
+    }
+
+    /// Takes all from the guests that they do not need for their pairs.
+    pub fn see_guests_off(&mut self, mover: &mut Mover) {
+        while let Some(carrier) = self.members.sides[Side::Right].queues[MARKED].pop() {
+            let (member, pairs) = (self.member(Side::Right, carrier), self.solver.published_count(carrier));
+            if member.has_title == 1 {
+                continue;
+            }
+            if member.places > pairs {
+                mover.return_places(self.id(Side::Right, carrier), member.places - pairs, false);
+            }
+            if pairs == 0 {
+                self.dismiss(Side::Right, carrier);
+                continue;
+            }
+            // No cell would say that any other edge has changed.
+            self.unlink_where(Side::Right, carrier, |_| true);
+            self.member_mut(Side::Right, carrier).places = pairs;
+            self.solver.give_places(carrier, pairs);
+        }
+    }
+
+    /// Grants a wish, if the vertex is here and can be spared.
+    pub fn grant(&mut self, side: Side, wish: Wish, mover: &mut Mover) -> bool {
+        let has_title = |&slot: &Slot| self.member(side, slot).has_title == 1;
+        let Some(slot) = self.members.sides[side].find(wish.id).filter(has_title) else { return false };
+        let (terms, block) = (mover.terms, CellId(wish.block));
+        // Two blocks that each want the other's vertex must not just swap them.
+        let is_wanted_here = terms.cycle - self.member(side, slot).used <= terms.hot_cycles;
+        if block != self.here && (!is_wanted_here || terms.rank(block) < terms.rank(self.here)) {
+            self.send(side, slot, Some((block, wish.reach.saturating_sub(1))), mover);
+        }
+        true
+    }
+
+    /// Sends a vertex away with what must go with it: to a block, where its partner has that reach, or else to rest.
+    fn send(&mut self, side: Side, slot: Slot, to: Option<(CellId, u8)>, mover: &mut Mover) {
+        let (carrier, mut loads) = match side {
+            Side::Left => (self.solver.pair_of(slot).map(|pair| pair.carrier), vec![slot]),
+            Side::Right => (Some(slot), Vec::from_iter(self.pairs_of(slot).map(|pair| pair.0))),
+        };
+        let member = carrier.map(|carrier| self.member(Side::Right, carrier)).unwrap_or_default();
+        let takes_title = member.has_title == 1 && (side == Side::Right || member.places == 1);
+        let spare = carrier.filter(|_| takes_title).map_or(0, |it| member.places - self.solver.published_count(it));
+        loads.sort_unstable_by_key(|&load| (self.solver.pair_of(load).map(|pair| pair.weight), load));
+        loads.truncate(ESCORT_MAX);
+        let vertices = || loads.iter().map(|&load| (Side::Left, load)).chain(carrier.map(|it| (Side::Right, it)));
+        if !vertices().all(|(side, slot)| mover.post.has_room_along(side, self.id(side, slot)))
+            || to.is_some_and(|(block, _)| !mover.books(block, vertices().count() as u32))
+        {
+            return;
+        }
+        let terms = mover.terms;
+        let tagged = |side, slot| (self.id(side, slot), self.asking(side, slot, terms));
+        let right = carrier.map(|it| if member.has_title == 1 { tagged(Side::Right, it) } else { (self.id(Side::Right, it), member.posted.get()) });
+        let reaches = side.arrange(0, to.map_or(0, |it| it.1));
+        if let (Some(right), Some((block, _))) = (right, to) {
+            mover.send_carrier(block, right, spare + loads.len() as u32, takes_title.then_some((reaches[1], spare)));
+        }
+        let mut resting_place = Address::HOME;
+        for &load in loads.iter().rev() {
+            let (left, tenure) = (tagged(Side::Left, load), Tenure::of(self.member(Side::Left, load).tenure));
+            let pair = right.zip(self.solver.pair_of(load)).map(|(right, pair)| (right.0, pair.weight, tenure));
+            resting_place = pair.map_or(Address::HOME, |it| Address::edge(self.layout.cell_of(left.0, it.0)));
+            match to {
+                Some((block, _)) => mover.send_load(block, left, pair, reaches[0]),
+                None => mover.post(Side::Left, left, resting_place, Order::NONE, tenure as u8),
+            }
+        }
+        if let Some(right) = right.filter(|_| takes_title && to.is_none()) {
+            mover.post(Side::Right, right, if spare > 0 { Address::HOME } else { resting_place }, Order::NONE, 0);
+            (spare > 0).then(|| mover.return_places(right.0, spare, false));
+        }
+        loads.iter().for_each(|&load| self.dismiss(Side::Left, load));
+        if let (Some(carrier), Some((_, price))) = (carrier, right) {
+            let member = self.member_mut(Side::Right, carrier);
+            if takes_title {
+                (member.has_title, member.posted) = (0, crate::blocks::records::Price::new(price));
+            }
+            let places = member.places - spare - loads.len() as u32;
+            match (places, member.has_title) {
+                (0, 0) => self.dismiss(Side::Right, carrier),
+                _ => self.set_places(carrier, places),
+            }
+        }
+    }
+
+    /// Sends those to rest that have not mattered for longest, until there is room for new business. Returns how many matter now.
+    pub fn make_room(&mut self, mover: &mut Mover) -> u32 {
+        let terms = mover.terms;
+        let (most, edges) = (terms.block_vertices, self.members.links[Side::Left].link_count());
+        let is_crowded = self.len() > most / 8 * 5 || edges > self.edges_max(terms) / 4 * 3;
+        let target = if is_crowded { (most / 2).min(self.len() / 8 * 7) } else { most };
+        let is_open = terms.is_open(self.here);
+        let mut idle = Vec::new();
+        let mut hot_count = 0;
+        for side in Side::BOTH {
+            let members = &self.members.sides[side];
+            for slot in members.occupied() {
+                let member = members.values[slot];
+                let age = terms.cycle - member.used;
+                hot_count += u32::from(age <= FETCH_CYCLES + 1);
+                let least_age = if terms.urgency > 0 && !members.queues[HELD].has(slot) { 0 } else { FETCH_CYCLES };
+                if member.has_title == 1 && ((is_crowded && age >= least_age) || (!is_open && age >= IDLE_CYCLES)) {
+                    crate::lists::push(&mut idle, (member.used, side, slot));
+                }
+            }
+        }
+        idle.sort_unstable();
+        for (used, side, slot) in idle {
+            if self.len() <= target && (is_open || terms.cycle - used < IDLE_CYCLES) {
+                break;
+            }
+            if self.members.sides[side].is_vacant(slot) || self.member(side, slot).has_title == 0 {
+                continue;
+            }
+            // A pair leaves when its later end's turn has come. A fleet's loads go one by one.
+            let is_later = |side, slot| self.member(side, slot).used > used;
+            let must_wait = match side {
+                Side::Left => self.solver.pair_of(slot).is_some_and(|it| self.members.places(it.carrier) == 1 && is_later(Side::Right, it.carrier)),
+                Side::Right => self.pairs_of(slot).any(|(load, _)| is_later(Side::Left, load)),
+            };
+            if !must_wait {
+                self.send(side, slot, None, mover);
+            }
+        }
+        hot_count
+    }
+
+    /// Closes the gaps among its slots, if they cost it room. The solver must be [settled](Block::settle).
+    pub fn tidy(&mut self, terms: &Terms) {
+        let [loads, carriers] = self.members.sides.each_ref().map(Roster::vacancies);
+        let is_lopsided = loads.abs_diff(carriers) > terms.block_vertices / 8;
+        if is_lopsided || loads + carriers > self.slots() / 4 * 3 || (self.slots() > terms.block_vertices && loads + carriers > 0) {
+            let gaps = self.members.sides.each_mut().map(Roster::close_gaps);
+            for side in Side::BOTH {
+                let (own, other) = (&gaps[side], &gaps[side.other()]);
+                self.members.links[side].renumber(|it| own.has(it), |it| own.lower(it), |it| other.lower(it));
+            }
+            self.solver.compact(&self.members, &gaps);
+        }
+    }
+}
+

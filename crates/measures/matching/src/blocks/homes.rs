@@ -1,0 +1,360 @@
+//! What a cell keeps for the vertices whose home it is.
+//!
+//! A home counts the copies of a vertex, tells new ones its price and address, and adds that price to the bound. It owns the vertex
+//! while that rests without a pair. For a carrier it also keeps the *ledger* of places, and has all that it has not lent.
+
+use std::io;
+
+use roundhouse_model::CellId;
+use roundhouse_rounds::{Loader, Saver, ensure};
+
+use super::moves::Mover;
+use super::post::Post;
+use super::records::{ANSWERS, Address, GATES, Gate, Order, Owner, Places, Posting, Price, Priced, RECALLS, Wish};
+use super::roster::Roster;
+use crate::layout::Side;
+use crate::lists::push;
+use crate::store::{Slot, Striped, Tracked};
+use crate::word::packed;
+
+/// The entries that may call for a move, a posting or their removal.
+const DUE: usize = 0;
+/// The carriers that have lent more places than they have.
+const OVERDRAWN: usize = 1;
+/// Those with a price and a spare place here, whose title rests with a pair.
+const STRANDED: usize = 2;
+/// Gaps are closed once they are this share of the slots.
+const GAPS_SHARE: u32 = 16;
+
+/// No copy knows its price yet, so each that joins may raise it.
+const UNPRICED: u8 = 1;
+/// Its line has been told that it is closed.
+const CLOSED: u8 = 2;
+/// Its line has not been told that it rests here.
+const UNPOSTED: u8 = 4;
+/// It is a load with a claim.
+const CLAIMED: u8 = 8;
+
+packed! {
+    Entry { price: Price, address: Address, copies: u16, flags: u8 }
+}
+
+packed! {
+    /// Every pair has a place that is `lent`, claimed or not, and blocks may have more.
+    Ledger { capacity: u32, claims: u32, lent: u32 }
+}
+
+packed! {
+    /// The homes' part of the bound.
+    Account {
+        /// Each price times its vertex's places.
+        prices: i128,
+        /// The places of vertices whose lines take them for closed, so that their edges are not covered.
+        uncovered: u64,
+        places: [u64; 2],
+    }
+}
+
+#[derive(Default)]
+pub struct Homes {
+    sides: [Roster<Entry, 3>; 2],
+    ledgers: Tracked<Ledger>,
+    pub account: Account,
+    /// The cells that have joined in this cycle.
+    askers: Vec<(Side, Slot, CellId)>,
+    /// What their copies need beyond the prices, which they have left out of their own sums.
+    pub shortfall: i128,
+}
+
+impl Homes {
+    pub fn slot_counts(&self) -> [u64; 2] {
+        self.sides.each_ref().map(|side| side.slots().into())
+    }
+
+    pub fn has(&self, side: Side, id: u64) -> bool {
+        self.sides[side].find(id).is_some()
+    }
+
+    /// How many cells have joined.
+    pub fn copies(&self, side: Side, id: u64) -> u64 {
+        self.sides[side].find(id).map_or(0, |slot| self.sides[side].values[slot].copies.into())
+    }
+
+    pub fn ids(&self, side: Side) -> impl Iterator<Item = u64> {
+        self.sides[side].occupied().map(move |slot| self.sides[side].id(slot))
+    }
+
+    /// The carriers that have more claims than their one place.
+    pub fn overbooked(&self) -> impl Iterator<Item = u64> {
+        let is_overbooked = |&slot: &Slot| self.ledgers[slot].capacity == 1 && self.ledgers[slot].claims > 1;
+        self.sides[Side::Right].occupied().filter(is_overbooked).map(|slot| self.sides[Side::Right].id(slot))
+    }
+
+    /// How many vertices wait for something.
+    pub fn waiting_count(&self) -> u64 {
+        self.sides.iter().flat_map(|side| &side.queues).map(|queue| queue.count()).sum()
+    }
+
+    pub fn overdrawn_count(&self) -> u64 {
+        self.sides[Side::Right].queues[OVERDRAWN].count()
+    }
+
+    /// The slot of a vertex. If it is new, it has `capacity`.
+    pub fn enter(&mut self, side: Side, id: u64, capacity: impl FnOnce() -> u32) -> Slot {
+        self.sides[side].find(id).unwrap_or_else(|| {
+            let slot = self.sides[side].admit(id, Entry { flags: UNPRICED, ..Entry::default() });
+            if side == Side::Right {
+                let ledger = Ledger { capacity: capacity(), claims: 0, lent: 0 };
+                if slot == self.ledgers.len() { self.ledgers.push(ledger) } else { self.ledgers[slot] = ledger }
+            }
+            self.count(side, slot, 1);
+            slot
+        })
+    }
+
+    fn slot(&self, side: Side, id: u64) -> Slot {
+        self.sides[side].find(id).expect("a home knows every vertex that has a copy or is away")
+    }
+
+    fn ledger(&self, side: Side, slot: Slot) -> Ledger {
+        let Entry { flags, address, .. } = self.sides[side].values[slot];
+        match side {
+            Side::Left => {
+                Ledger { capacity: 1, claims: (flags & CLAIMED != 0).into(), lent: (address != Address::HOME).into() }
+            }
+            Side::Right => self.ledgers[slot],
+        }
+    }
+
+    fn count(&mut self, side: Side, slot: Slot, sign: i64) {
+        let (entry, ledger, account) = (self.sides[side].values[slot], self.ledger(side, slot), &mut self.account);
+        let (places, mut all) = (sign * i64::from(ledger.capacity.saturating_sub(ledger.claims)), account.places);
+        match entry.flags & CLOSED {
+            0 => account.prices += i128::from(places) * i128::from(entry.price.get()),
+            _ => account.uncovered = account.uncovered.wrapping_add_signed(places),
+        }
+        all[side] = all[side].wrapping_add_signed(places);
+        account.places = all;
+    }
+
+    /// Changes an entry and its ledger, and queues what that calls for.
+    pub fn edit(&mut self, side: Side, slot: Slot, change: impl FnOnce(&mut Entry, &mut Ledger)) {
+        self.count(side, slot, -1);
+        let (mut entry, mut ledger) = (self.sides[side].values[slot], self.ledger(side, slot));
+        change(&mut entry, &mut ledger);
+        match side {
+            Side::Left => entry.flags = entry.flags & !CLAIMED | if ledger.claims > 0 { CLAIMED } else { 0 },
+            Side::Right => *self.ledgers.edit(slot) = ledger,
+        }
+        *self.sides[side].values.edit(slot) = entry;
+        self.count(side, slot, 1);
+
+        let (Ledger { capacity, claims, lent }, is_priced) = (self.ledger(side, slot), entry.price.get() > 0);
+        let is_due = match entry.address.owner() {
+            _ if (entry.flags & CLOSED != 0) != (capacity <= claims) => true,
+            Owner::Home => entry.copies == 0 || entry.flags & UNPOSTED != 0 || (lent < capacity && is_priced),
+            Owner::Block(_) => lent < capacity,
+            Owner::Edge(_) => false,
+        };
+        let is_stranded = matches!(entry.address.owner(), Owner::Edge(_)) && lent < capacity && is_priced;
+        for (queue, is_in) in [(DUE, is_due), (OVERDRAWN, lent > capacity.max(claims)), (STRANDED, is_stranded)] {
+            let queue = &mut self.sides[side].queues[queue];
+            if is_in { queue.set(slot) } else { queue.clear(slot) }
+        }
+    }
+
+    /// Counts a new copy, whose edges need that price.
+    pub fn hear_join(&mut self, side: Side, slot: Slot, from: CellId, Priced { price: need, .. }: Priced) {
+        self.edit(side, slot, |entry, _| {
+            entry.copies += 1;
+            if entry.flags & UNPRICED != 0 && need.get() > entry.price.get() {
+                entry.price = need;
+            }
+        });
+        let (price, ledger) = (self.sides[side].values[slot].price.get(), self.ledger(side, slot));
+        self.shortfall += i128::from((need.get() - price).max(0)) * i128::from(ledger.capacity);
+        push(&mut self.askers, (side, slot, from));
+    }
+
+    pub fn hear_leave(&mut self, side: Side, id: u64) {
+        self.edit(side, self.slot(side, id), |entry, _| entry.copies -= 1);
+    }
+
+    pub fn hear_freed(&mut self, load: u64) {
+        self.edit(Side::Left, self.slot(Side::Left, load), |entry, _| entry.come_home());
+    }
+
+    pub fn hear_return(&mut self, Places { carrier, count, has_title }: Places) {
+        self.edit(Side::Right, self.slot(Side::Right, carrier), |entry, ledger| {
+            ledger.lent -= count;
+            (has_title == 1).then(|| entry.come_home());
+        });
+    }
+
+    /// Learns of a pair that has come to rest in a `cell` without asking.
+    pub fn hear_pair(&mut self, side: Side, slot: Slot, cell: CellId) {
+        self.edit(side, slot, |entry, ledger| match side {
+            Side::Left => (entry.address, entry.flags) = (Address::edge(cell), entry.flags & !UNPOSTED),
+            Side::Right => ledger.lent += 1,
+        });
+    }
+
+    pub fn hear_posting(&mut self, side: Side, Posting { id, price, address, .. }: Posting) {
+        self.edit(side, self.slot(side, id), |entry, _| {
+            (entry.price, entry.address, entry.flags) = (price, address, entry.flags & !UNPRICED);
+        });
+    }
+
+    pub fn set_capacity(&mut self, carrier: u64, capacity: u32) {
+        if let Some(slot) = self.sides[Side::Right].find(carrier) {
+            self.edit(Side::Right, slot, |_, ledger| ledger.capacity = capacity);
+        }
+    }
+
+    /// The next carrier with a spare place that no block can use, as its title rests with a pair in that cell.
+    pub fn stranded(&mut self, most: usize) -> Vec<(u64, Address)> {
+        let carriers = &mut self.sides[Side::Right];
+        let mut lap = carriers.queues[STRANDED].lap();
+        let next = || carriers.queues[STRANDED].next(&mut lap).map(|slot| (carriers.id(slot), carriers.values[slot].address));
+        std::iter::from_fn(next).take(most).collect()
+    }
+
+    pub fn answer_joins(&mut self, post: &mut Post) {
+        for (side, slot, asker) in std::mem::take(&mut self.askers) {
+            let (id, entry) = (self.sides[side].id(slot), &mut self.sides[side].values[slot]);
+            entry.flags &= !UNPRICED;
+            let extra = (entry.flags & CLOSED != 0).into();
+            let answer = Posting { id, price: entry.price, address: entry.address, order: Order::NONE, extra };
+            post.send_about(side, asker, ANSWERS, answer);
+        }
+    }
+
+    /// Asks the columns to count the pairs of up to so many carriers that have lent too much.
+    pub fn recall(&mut self, most: usize, post: &mut Post) {
+        let carriers = &self.sides[Side::Right];
+        for id in carriers.queues[OVERDRAWN].iter().take(most).map(|slot| carriers.id(slot)) {
+            post.send_along(Side::Right, id, RECALLS, id);
+        }
+    }
+
+    /// Grants a wish, if the vertex rests here.
+    pub fn grant(&mut self, side: Side, wish: Wish, mover: &mut Mover) -> bool {
+        let rests_here = |&slot: &Slot| { self.sides[side].values[slot].address } == Address::HOME;
+        let Some(slot) = self.sides[side].find(wish.id).filter(rests_here) else { return false };
+        self.send(side, slot, CellId(wish.block), 0, mover);
+        true
+    }
+
+    /// Moves a vertex that rests here to a `block`, if that has room.
+    fn send(&mut self, side: Side, slot: Slot, block: CellId, reach: u8, mover: &mut Mover) -> bool {
+        let (id, entry, ledger) = (self.sides[side].id(slot), self.sides[side].values[slot], self.ledger(side, slot));
+        let may_go = entry.copies > 0 && entry.flags & UNPRICED == 0 && mover.post.has_room_along(side, id);
+        if !(may_go && mover.books(block, 1)) {
+            return false;
+        }
+        let (spare, price) = (ledger.capacity.saturating_sub(ledger.lent), entry.price.get());
+        let reach = if price > 0 && spare > 0 { reach.max(mover.terms.defect_reach) } else { reach };
+        match side {
+            Side::Left => mover.send_load(block, (id, price), None, reach),
+            Side::Right => mover.send_carrier(block, (id, price), spare, Some((reach, spare))),
+        }
+        self.edit(side, slot, |entry, ledger| {
+            (entry.address, entry.flags) = (Address::block(block), entry.flags & !UNPOSTED);
+            ledger.lent += spare;
+        });
+        true
+    }
+
+    /// Sees to the entries that are due, as far as the post and the blocks have room.
+    pub fn act(&mut self, mover: &mut Mover) {
+        let mut laps = self.sides.each_ref().map(|side| Some(side.queues[DUE].lap()));
+        let mut misses_left = mover.terms.block_vertices / 4 + 64;
+        // The sides take turns, or blocks would fill up with one of them.
+        while laps.iter().any(Option::is_some) && misses_left > 0 && !mover.post.is_full() {
+            for side in Side::BOTH {
+                match laps[side].as_mut().and_then(|lap| self.sides[side].queues[DUE].next(lap)) {
+                    Some(slot) => misses_left = misses_left.saturating_sub((!self.see_to(side, slot, mover)).into()),
+                    None => laps[side] = None,
+                }
+            }
+        }
+    }
+
+    /// Says whether the entry got what it needs.
+    fn see_to(&mut self, side: Side, slot: Slot, mover: &mut Mover) -> bool {
+        let (id, entry, ledger) = (self.sides[side].id(slot), self.sides[side].values[slot], self.ledger(side, slot));
+        let (spare, is_closed) = (ledger.capacity.saturating_sub(ledger.lent), ledger.capacity <= ledger.claims);
+        if entry.copies == 0 && ledger.lent == 0 && { entry.address } == Address::HOME {
+            self.count(side, slot, -1);
+            self.sides[side].dismiss(slot);
+            return true;
+        }
+        if !mover.post.has_room_along(side, id) {
+            return false;
+        }
+        if is_closed != (entry.flags & CLOSED != 0) {
+            mover.post.send_along(side, id, GATES, Gate { id, is_closed: is_closed.into() });
+            self.edit(side, slot, |entry, _| entry.flags ^= CLOSED);
+        }
+        let wants_block = spare > 0 && entry.price.get() > 0 && entry.copies > 0;
+        match entry.address.owner() {
+            Owner::Home if wants_block && self.send(side, slot, mover.terms.block_for(id), 0, mover) => return true,
+            Owner::Home if entry.flags & UNPOSTED != 0 => {
+                mover.post(side, (id, entry.price.get()), Address::HOME, Order::NONE, 0);
+                self.edit(side, slot, |entry, _| entry.flags &= !UNPOSTED);
+            }
+            Owner::Block(block) if spare > 0 && mover.books(block, 1) => {
+                mover.send_carrier(block, (id, entry.price.get()), spare, None);
+                self.edit(side, slot, |_, ledger| ledger.lent += spare);
+            }
+            Owner::Block(_) if spare > 0 => return false,
+            _ => {}
+        }
+        let is_served = !wants_block || { entry.address } != Address::HOME;
+        if is_served {
+            self.sides[side].queues[DUE].clear(slot);
+        }
+        is_served
+    }
+
+    /// Whether [`Homes::tidy`] would give room back.
+    pub fn has_gaps(&self) -> bool {
+        self.sides.iter().any(|side| side.vacancies() > side.slots() / GAPS_SHARE + 32)
+    }
+
+    pub fn tidy(&mut self) {
+        if self.has_gaps() {
+            let [_, gaps] = self.sides.each_mut().map(Roster::close_gaps);
+            self.ledgers.retain(|slot, _| !gaps.has(slot));
+        }
+    }
+
+    pub fn striped(&self) -> impl Iterator<Item = &dyn Striped> {
+        self.sides.iter().flat_map(Roster::striped).chain([&self.ledgers as &dyn Striped])
+    }
+
+    pub fn striped_mut(&mut self) -> impl Iterator<Item = &mut dyn Striped> {
+        self.sides.iter_mut().flat_map(Roster::striped_mut).chain([&mut self.ledgers as &mut dyn Striped])
+    }
+
+    pub fn save_head(&self, saver: &mut Saver) -> io::Result<()> {
+        saver.record(self.account)?;
+        self.sides.iter().try_for_each(|side| side.save_marks(saver))
+    }
+
+    pub fn load_head(&mut self, loader: &mut Loader) -> io::Result<()> {
+        ensure(self.ledgers.len() == self.sides[Side::Right].slots(), "its sizes differ")?;
+        self.account = loader.record()?;
+        self.sides.iter_mut().try_for_each(|side| side.load_marks(loader))
+    }
+
+    pub fn finish_loading(&mut self) {
+        self.sides.iter_mut().for_each(Roster::finish_loading);
+    }
+}
+
+impl Entry {
+    fn come_home(&mut self) {
+        (self.address, self.flags) = (Address::HOME, self.flags | UNPOSTED);
+    }
+}
