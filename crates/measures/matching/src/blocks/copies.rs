@@ -34,6 +34,8 @@ pub enum Flag {
     Paired = 32,
     /// That pair is claimed.
     Claimed = 64,
+    /// The vertex has a spare place.
+    Spare = 128,
 }
 
 packed! {
@@ -165,12 +167,13 @@ impl Copies {
 
     /// Takes a vertex's new price and address.
     #[inline]
-    pub fn hear(&mut self, side: Side, slot: Slot, Posting { price, address, order, .. }: Posting) {
+    pub fn hear(&mut self, side: Side, slot: Slot, Posting { price, address, order, has_spare, .. }: Posting) {
         let copy = &mut self.sides[side][slot];
         let old = *copy;
         (copy.price, copy.address) = (price, address);
         copy.order = if order == Order::NONE && address == { old.address } { old.order } else { order };
         copy.set(Flag::Known, true);
+        copy.set(Flag::Spare, has_spare == 1);
         self.set_cover(side, slot, old.cover());
         let is_fleet = self.capacity(side, slot) > 1;
         let (has_fallen, has_risen) = (price.get() < old.cover(), price.get() > old.price.get());

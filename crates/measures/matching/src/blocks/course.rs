@@ -139,6 +139,7 @@ packed! {
         scale: i64,
         open_count: u16,
         demand: u64,
+        pressure: u8,
         patience: Patience,
     }
 }
@@ -172,6 +173,19 @@ pub struct Terms {
     pub inner: u64,
     pub outer: u64,
     pub posting: i64,
+    pub base: [i64; 2],
+    pub pressure: u8,
+    pub keeps_free: bool,
+    pub slack_max: i64,
+    pub spec: u64,
+    pub bonus: i64,
+    pub near: i64,
+    pub escort: u32,
+    pub detour: i64,
+    pub epoch: u32,
+    pub push: i64,
+    pub newdeg: u64,
+    pub full: u32,
 }
 
 impl Terms {
@@ -185,13 +199,24 @@ impl Terms {
             step: of("step", 10).max(1),
             tolerance: of("tol", 20),
             posting: of("post", 5),
-            slack: (of("slack", 60) + switch_cost * knob("slacks", 0) / 10).max(1),
-            margin: of("margin", 120) << (4 * urgency).min(20),
+            slack: (of("slack", 100) + switch_cost * knob("slacks", 0) / 10).max(1),
+            margin: of("margin", 120) << (4 * urgency).min(6),
             urgency,
+            escort: knob("escort", 3) as u32,
+            detour: of("detour", 60),
+            epoch: knob("epoch", 2) as u32,
+            push: knob("push", 2),
+            newdeg: knob("newdeg", 1) as u64,
+            full: knob("full", 5) as u32,
+            keeps_free: knob("keep", 0) == 1,
+            slack_max: of("smax", 2000),
+            spec: knob("spec", 25) as u64,
+            bonus: of("bonus", 30),
+            near: of("near", 90),
             defect_reach: knob("dreach", 1) as u8,
             held_reach: knob("hreach", 1) as u8,
             seed_reach: knob("sreach", 1) as u8,
-            hot_cycles: knob("hot", 2) as u32,
+            hot_cycles: knob("hot", 4) as u32,
             inner: knob("inner", 10) as u64,
             outer: knob("outer", 6) as u64,
             solver_looks: knob("looks", 2_000_000) as u64,
@@ -205,14 +230,15 @@ impl Terms {
         if self.is_safe { 0 } else { self.tolerance.min(i64::from(weight) * UNIT / 16) }
     }
 
-    pub fn is_worth_posting(&self, old: i64, new: i64) -> bool {
-        old != new && (self.is_safe || new == 0 || (old - new).abs() > self.posting.min(old.max(new) / 32))
+    pub fn is_worth_posting(&self, old: i64, new: i64, side: crate::layout::Side) -> bool {
+        old != new && (self.is_safe || new == self.base[side] || (old - new).abs() > self.posting.min(old.max(new) / 32))
     }
 
     /// How far a price may fall below what the edges outside its block would leave a vertex.
     pub fn slack(&self, strain: u8, spare: u32) -> i64 {
-        let doublings = u32::from(strain) + u32::from(strain.saturating_sub(3)) * 3 + spare.max(1).ilog2() / 2 + 4 * self.urgency;
-        if self.is_safe || doublings >= self.slack.leading_zeros() - 2 { i64::MAX / 2 } else { self.slack << doublings }
+        let doublings = u32::from(strain) + spare.max(1).ilog2() / 2 + 4 * self.urgency;
+        let most = self.slack_max << strain.saturating_sub(5).min(20);
+        if self.is_safe { i64::MAX / 2 } else { (self.slack << doublings.min(20)).min(most) }
     }
 
     /// How many edges of a vertex with so many `spare` places each cell of its line sends to its block, and how many it may wish for.
@@ -233,6 +259,10 @@ impl Terms {
 
     /// Of two blocks that want a vertex, that with the lower rank gets it.
     pub fn rank(&self, block: CellId) -> (bool, u64) {
-        (!self.is_open(block), Coin::new((self.cycle / 8).into()).with(0).toss(block.0.into()))
+        (!self.is_open(block), Coin::new((self.cycle / self.epoch).into()).with(0).toss(block.0.into()))
     }
 }
+
+pub static STATS: [std::sync::atomic::AtomicU64; 16] = [const { std::sync::atomic::AtomicU64::new(0) }; 16];
+pub const STAT_NAMES: [&str; 16] = ["home", "wfree", "wrest", "wblock", "hotno", "refused", "evict", "evheld", "held", "posts", "asks", "changes", "edges", "members", "wishes", "scans"];
+pub fn stat(at: usize, by: u64) { STATS[at].fetch_add(by, std::sync::atomic::Ordering::Relaxed); } // STAT

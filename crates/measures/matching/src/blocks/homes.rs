@@ -221,10 +221,11 @@ impl Homes {
 
     pub fn answer_joins(&mut self, post: &mut Post) {
         for (side, slot, asker) in std::mem::take(&mut self.askers) {
+            let Ledger { capacity, lent, .. } = self.ledger(side, slot);
             let (id, entry) = (self.sides[side].id(slot), &mut self.sides[side].values[slot]);
             entry.flags &= !UNPRICED;
             let extra = (entry.flags & CLOSED != 0).into();
-            let answer = Posting { id, price: entry.price, address: entry.address, order: Order::NONE, extra };
+            let answer = Posting { id, price: entry.price, address: entry.address, order: Order::NONE, has_spare: (lent < capacity).into(), extra };
             post.send_about(side, asker, ANSWERS, answer);
         }
     }
@@ -241,7 +242,7 @@ impl Homes {
     pub fn grant(&mut self, side: Side, wish: Wish, mover: &mut Mover) -> bool {
         let rests_here = |&slot: &Slot| { self.sides[side].values[slot].address } == Address::HOME;
         let Some(slot) = self.sides[side].find(wish.id).filter(rests_here) else { return false };
-        self.send(side, slot, CellId(wish.block), 0, mover);
+        self.send(side, slot, CellId(wish.block), if wish.is_own == 1 { mover.terms.defect_reach } else { 0 }, mover);
         true
     }
 
@@ -252,8 +253,9 @@ impl Homes {
         if !(may_go && mover.books(block, 1)) {
             return false;
         }
+crate::blocks::course::stat(usize::from(reach == 0), 1); // STAT
         let (spare, price) = (ledger.capacity.saturating_sub(ledger.lent), entry.price.get());
-        let reach = if price > 0 && spare > 0 { reach.max(mover.terms.defect_reach) } else { reach };
+        let reach = if price > mover.terms.base[side] && spare > 0 { reach } else { 0 };
         match side {
             Side::Left => mover.send_load(block, (id, price), None, reach),
             Side::Right => mover.send_carrier(block, (id, price), spare, Some((reach, spare))),
@@ -296,11 +298,11 @@ impl Homes {
             mover.post.send_along(side, id, GATES, Gate { id, is_closed: is_closed.into() });
             self.edit(side, slot, |entry, _| entry.flags ^= CLOSED);
         }
-        let wants_block = spare > 0 && entry.price.get() > 0 && entry.copies > 0;
+        let wants_block = spare > 0 && entry.price.get() > mover.terms.base[side] && entry.copies > 0;
         match entry.address.owner() {
-            Owner::Home if wants_block && self.send(side, slot, mover.terms.block_for(id), 0, mover) => return true,
+            Owner::Home if wants_block && self.send(side, slot, mover.terms.block_for(id), mover.terms.defect_reach, mover) => return true,
             Owner::Home if entry.flags & UNPOSTED != 0 => {
-                mover.post(side, (id, entry.price.get()), Address::HOME, Order::NONE, 0);
+                mover.post(side, (id, entry.price.get()), Address::HOME, Order::NONE, spare > 0, 0);
                 self.edit(side, slot, |entry, _| entry.flags &= !UNPOSTED);
             }
             Owner::Block(block) if spare > 0 && mover.books(block, 1) => {

@@ -77,6 +77,7 @@ pub struct Job {
     working_bytes: u64,
     peak_bytes: u64,
     seeds: u64,
+    unmatched_cost: i64,
     /// Whether its batch has no updates, and the last job left little to do.
     is_quiet: bool,
 }
@@ -117,6 +118,7 @@ impl Job {
             working_bytes,
             peak_bytes,
             seeds: 0,
+            unmatched_cost: measure.unmatched_cost.unwrap_or(0).into(),
             is_quiet: false,
         };
         job.set_terms(state_course(course), 0);
@@ -128,6 +130,8 @@ impl Job {
         self.terms = Terms {
             is_thawed: self.terms.is_thawed || self.patience.idle_cycles >= THAWING_CYCLES,
             is_safe,
+            base: [if is_safe { 0 } else { (self.unmatched_cost * UNIT - course.scale * knob("range", 8)).max(0) }, 0],
+            pressure: course.pressure,
             open_count: course.open_count.max(1),
             block_vertices: super::block_vertices(self.working_bytes),
             ..Terms::new(course.cycle, course.scale, self.switch_cost, urgency)
@@ -246,13 +250,13 @@ impl Job {
         let is_first = self.cycle_count == 0;
         let updates = if is_first { applied.updates } else { 0 };
         let is_idle = course.patience.idle_cycles >= RESTING_CYCLES && self.terms.urgency == 0;
-        let spare_looks = knob("sweep", 20) as u64 * updates + if is_idle { 0 } else { knob("base", 20_000) as u64 };
+        let spare_looks = knob("sweep", 4) as u64 * updates + if is_idle { 0 } else { knob("base", 4) as u64 * u64::from(self.terms.block_vertices) / 10 };
         let mut scout = Scout::new(shard, &self.terms, &mut self.post);
         scout.run(knob("scan", 1_000_000) as u64 + 64 * updates, spare_looks << self.terms.urgency.min(6));
         let (wishes, seeds) = (scout.wishes, scout.seeds);
         for (id, address) in homes.stranded(self.terms.block_vertices as usize / 64) {
             let Owner::Edge(owner) = address.owner() else { continue };
-            let wish = Wish { id, block: self.terms.block_for(id).0, reach: 1, urge: u8::MAX };
+            let wish = Wish { id, block: self.terms.block_for(id).0, reach: 1, urge: crate::money::Money(u16::MAX), is_own: 0 };
             self.post.send_about(Side::Right, owner, WISHES, wish);
         }
         let (copies, sums) = (&shard.copies, shard.facts.sums());
@@ -297,7 +301,8 @@ impl Job {
         let wanted = (course.demand + knob("grow", 4) as u64 * news.seeds) * knob("fill", 25) as u64 / 10;
         let open_count = wanted.div_ceil(super::block_vertices(self.working_bytes).into());
         course.open_count = open_count.clamp(1, self.rooms.len() as u64).min(knob("open", 1000) as u64) as u16;
-        let old = (std::mem::replace(&mut { course.switch_cost }, 0), self.terms.is_safe);
+        course.pressure = (16 * course.demand / (u64::from(self.terms.block_vertices) * self.rooms.len() as u64)).min(255) as u8;
+        let old = (course.switch_cost, self.terms.is_safe);
         course.switch_cost = self.switch_cost;
         self.set_terms(*course, self.terms.urgency);
         if self.switch_cost < old.0 || self.terms.is_safe != old.1 {
@@ -330,19 +335,22 @@ impl Job {
 
         let mut wishes = std::mem::take(&mut self.wishes);
         let turn = |from: CellId| (u32::from(from.0) + self.terms.salt % cell_count) % cell_count;
-        wishes.sort_unstable_by_key(|&(side, from, it)| (std::cmp::Reverse(it.urge), turn(from), side, it.id, it.block, it.reach));
+        wishes.sort_unstable_by_key(|&(side, from, it)| (std::cmp::Reverse(it.urge), turn(from), side, it.id, it.block, it.reach, it.is_own));
+crate::blocks::course::stat(14, wishes.len() as u64); // STAT
+crate::blocks::course::stat(13, block.len().into()); // STAT
         let mut hot_count = 0;
         if news.imported == 0 {
-            homes.act(&mut mover);
             for (side, _, wish) in wishes {
                 let _ = block.grant(side, wish, &mut mover) || shard.grant(side, wish, &mut mover) || homes.grant(side, wish, &mut mover);
             }
+            homes.act(&mut mover);
             block.post_prices(&mut mover);
             hot_count = block.make_room(&mut mover);
             block.see_guests_off(&mut mover);
         }
 
         let (budget, refused) = (&measure.budget, mover.refused);
+crate::blocks::course::stat(5, refused); // STAT
         let joins = if news.unjoined > 0 { shard.waiting_joins() } else { Default::default() };
         let coming = Side::BOTH.map(|side| joins[side].iter().max().map_or(0, |&most| u64::from(most) * joins[side].len() as u64));
         let homes_bytes = budget.entries_bytes(Side::BOTH.map(|side| homes.slot_counts()[side] + coming[side]));
@@ -387,6 +395,7 @@ impl Job {
         let mean_weight = { news.edges }.weight / { news.edges }.count.max(1);
         if knob("trace", 0) > 0 && state_is_first(&self.terms, block) {
             eprintln!("c{} u{} w {weight} b {bound} (prices {} raises {}) open {} seeds {} demand {} busy {}+{} S {} safe {}", self.terms.cycle, self.terms.urgency, account.prices / 100, news.raises / 100, self.terms.open_count, { news.seeds }, { totals.demand }, { news.busy }, { totals.busy }, self.switch_cost, self.terms.is_safe);
+            eprintln!("c{} {}", self.terms.cycle, super::course::STATS.iter().zip(super::course::STAT_NAMES).map(|(s, n)| format!("{n} {} ", s.swap(0, std::sync::atomic::Ordering::Relaxed))).collect::<String>());
         }
         let mut patience = course.patience;
         patience.follow(weight, bound, bound.saturating_sub(weight).min(weight) / 128);

@@ -39,25 +39,25 @@ impl Mover<'_> {
         has_room
     }
 
-    pub fn post(&mut self, side: Side, (id, price): Tagged, address: Address, order: Order, extra: u8) {
-        self.post.send_along(side, id, POSTINGS, Posting { id, price: Price::new(price), address, order, extra });
+    pub fn post(&mut self, side: Side, (id, price): Tagged, address: Address, order: Order, has_spare: bool, extra: u8) {
+        self.post.send_along(side, id, POSTINGS, Posting { id, price: Price::new(price), address, order, has_spare: has_spare.into(), extra });
     }
 
     /// Sends so many places of a carrier. If its `title` goes too, that has a reach and the number of those that are spare.
     pub fn send_carrier(&mut self, block: CellId, carrier @ (id, price): Tagged, places: u32, title: Option<(u8, u32)>) {
-        let (has_title, reach) = (title.is_some().into(), title.map_or(0, |it| it.0));
-        self.post.send(block, CARRIERS, CarrierArrival { id, price: Price::new(price), places, has_title, reach });
+        let (has_title, has_spare) = (title.is_some().into(), title.is_some_and(|it| it.1 > 0).into());
+        self.post.send(block, CARRIERS, CarrierArrival { id, price: Price::new(price), places, has_title, has_spare });
         if let Some((reach, spare)) = title {
-            self.post(Side::Right, carrier, Address::block(block), Order::new(reach, spare), 0);
+            self.post(Side::Right, carrier, Address::block(block), Order::new(reach, spare), spare > 0, 0);
         }
     }
 
     /// Sends a load. If it has a `pair`, which is a carrier, a weight and a tenure, its place must have been sent before it.
     pub fn send_load(&mut self, block: CellId, load @ (id, price): Tagged, pair: Option<(u64, u32, Tenure)>, reach: u8) {
         let (carrier, weight, tenure) = pair.unwrap_or((0, 0, Tenure::Old));
-        let arrival = LoadArrival { id, price: Price::new(price), carrier, weight, tenure: tenure as u8, reach };
+        let arrival = LoadArrival { id, price: Price::new(price), carrier, weight, tenure: tenure as u8 };
         self.post.send(block, LOADS, arrival);
-        self.post(Side::Left, load, Address::block(block), Order::new(reach, pair.is_none().into()), 0);
+        self.post(Side::Left, load, Address::block(block), Order::new(reach, pair.is_none().into()), pair.is_none(), 0);
     }
 
     pub fn return_places(&mut self, carrier: u64, count: u32, has_title: bool) {
@@ -69,6 +69,7 @@ impl Mover<'_> {
         for (weight, has_begun) in [(old, false), (new, true)].into_iter().filter(|it| it.0 > 0) {
             self.pairs.note(weight, digest_term(left, right), has_begun);
         }
+crate::blocks::course::stat(11, (new > 0 && old == 0).into()); // STAT
         let change = PairChange { left, right, old, new };
         self.post.send_about(Side::Left, self.layout.home(Side::Left, left), CHANGES, change);
         if (old > 0) != (new > 0) {

@@ -6,6 +6,7 @@ use roundhouse_model::CellId;
 use super::course::{News, Totals};
 use super::post::Topic;
 use crate::messages::{Claim, Refusal, Voucher};
+use crate::money::Money;
 use crate::word::packed;
 
 /// To a vertex's home: this cell has a new copy.
@@ -171,7 +172,9 @@ packed! {
 
 packed! {
     /// Asks that a vertex be moved to a `block`. Those with the greatest `urge` are granted first.
-    Wish { id: u64, block: u16, reach: u8, urge: u8 }
+    ///
+    /// One that `is_own` is a free load's wish to go itself, and lapses if that has got a pair.
+    Wish { id: u64, block: u16, reach: u8, urge: Money, is_own: u8 }
 }
 
 packed! {
@@ -190,7 +193,7 @@ packed! {
 
 packed! {
     /// In an answer, `extra` says whether the vertex is closed. Otherwise it is the tenure of a load's pair.
-    Posting { id: u64, price: Price, address: Address, order: Order, extra: u8 }
+    Posting { id: u64, price: Price, address: Address, order: Order, has_spare: u8, extra: u8 }
 }
 
 packed! {
@@ -198,10 +201,10 @@ packed! {
 }
 
 packed! {
-    CarrierArrival { id: u64, price: Price, places: u32, has_title: u8, reach: u8 }
+    CarrierArrival { id: u64, price: Price, places: u32, has_title: u8, has_spare: u8 }
 }
 
 packed! {
     /// Without a pair, its `weight` is 0.
-    LoadArrival { id: u64, price: Price, carrier: u64, weight: u32, tenure: u8, reach: u8 }
+    LoadArrival { id: u64, price: Price, carrier: u64, weight: u32, tenure: u8 }
 }

@@ -71,7 +71,10 @@ pub struct Scout<'a, W> {
     /// The edges within the vertex's block, and the others.
     inner: Best,
     outer: Best,
+    /// Of those, the ones to vertices with a spare place.
+    free: Best,
     looks: u64,
+    is_own: bool,
     /// How many wishes it has sent, and how many of those for vertices that no block has asked for.
     pub wishes: u64,
     pub seeds: u64,
@@ -79,7 +82,7 @@ pub struct Scout<'a, W> {
 
 impl<'a, W: Weight> Scout<'a, W> {
     pub fn new(shard: &'a mut Shard<W>, terms: &'a Terms, post: &'a mut Post) -> Self {
-        Self { shard, terms, post, inner: Best::default(), outer: Best::default(), looks: 0, wishes: 0, seeds: 0 }
+        Self { shard, terms, post, inner: Best::default(), outer: Best::default(), free: Best::default(), looks: 0, is_own: false, wishes: 0, seeds: 0 }
     }
 
     /// Looks at the vertices that are due, and then for `spare_looks` at those that have been raised.
@@ -123,29 +126,22 @@ impl<'a, W: Weight> Scout<'a, W> {
         if own.is(Flag::Closed) {
             return;
         }
+crate::blocks::course::stat(15, 1); // STAT
         let weakest = match side {
             Side::Left => self.survey::<true>(slot),
             Side::Right => self.survey::<false>(slot),
         };
         if !own.is(Flag::Known) {
+            if side == Side::Left && own.is(Flag::Joined) && !own.is(Flag::Paired) {
+                self.wish_for_newcomer(slot);
+            }
             return;
         }
         self.shard.copies.sides[side].edit(slot).order = Order::NONE;
         if let Some(block) = own.address.in_block() {
             self.tell_block(side, slot, own, block);
         }
-        for at in 0..self.outer.sorted().len() {
-            let edge = self.outer.edges[at];
-            let excess = edge.worth() - own.price.get();
-            let is_beaten = excess > self.terms.tolerance(edge.weight);
-            match own.address.in_block() {
-                Some(block) if is_beaten || own.order.reach() > 0 => {
-                    self.wish(side.other(), edge.neighbour, block, own.order.reach(), excess.max(0) + self.terms.step);
-                }
-                None if is_beaten && at == 0 => self.gather(side.arrange(slot, edge.neighbour), side.other(), excess),
-                _ => {}
-            }
-        }
+        self.wish_for_neighbours(side, slot, own);
         if let Some(Ranked { neighbour, weight, .. }) = weakest {
             let pair = side.arrange(slot, neighbour);
             match (self.overcharge(pair, weight), own.address.in_block()) {
@@ -159,15 +155,82 @@ impl<'a, W: Weight> Scout<'a, W> {
         }
     }
 
+    /// Has a load that may be new meet its best free carrier, which saves it a cycle.
+    fn wish_for_newcomer(&mut self, load: Slot) {
+        let [free, other] = [&mut self.free, &mut self.outer].map(|best| best.sorted().first().copied());
+        let Some(edge) = free.filter(|edge| edge.worth() + self.terms.near >= other.map_or(0, Ranked::worth)) else { return };
+        let urge = edge.worth() - self.terms.base[Side::Left];
+        match self.copy(Side::Right, edge.neighbour).address.in_block() {
+            Some(block) => self.wish_to_go(load, block, urge),
+            None if self.shard.facts.degree_of(Side::Left, load) as u64 >= self.terms.newdeg => {
+                let block = self.terms.block_for(self.shard.facts.id(Side::Left, load));
+                self.wish_to_go(load, block, urge);
+                self.wish(Side::Right, edge.neighbour, block, 0, urge);
+            }
+            None => {}
+        }
+    }
+
+    fn wish_to_go(&mut self, load: Slot, block: CellId, urge: i64) {
+        self.is_own = true;
+        self.wish(Side::Left, load, block, 1, urge);
+        self.is_own = false;
+    }
+
+    fn wish_for_neighbours(&mut self, side: Side, slot: Slot, own: Copy) {
+        let (terms, price) = (self.terms, own.price.get().max(self.terms.base[side]));
+        let [best_free, best_other] = [&mut self.free, &mut self.outer].map(|best| best.sorted().first().copied());
+        let worth = |edge: Option<Ranked>| edge.map_or(0, Ranked::worth);
+        let is_free_best = best_free.is_some() && worth(best_free) + terms.bonus >= worth(best_other);
+        let Some(block) = own.address.in_block() else {
+            let best = if is_free_best && worth(best_free) > price + terms.tolerance { best_free } else { best_other.or(best_free) };
+            if let Some(edge) = best.filter(|edge| edge.worth() - price > terms.tolerance(edge.weight)) {
+                self.gather(side.arrange(slot, edge.neighbour), side.other(), edge.worth() - price);
+            }
+            return;
+        };
+        let is_free = own.is(Flag::Spare);
+        let least = if own.order.reach() > 0 { worth(best_other).min(price) } else { price } - terms.near;
+        for at in 0..self.free.edges.len() {
+            let edge = self.free.edges[at];
+            let is_beaten = edge.worth() - price > terms.tolerance(edge.weight).min(if is_free { 0 } else { i64::MAX });
+            if is_beaten || (own.order != Order::NONE && edge.worth() >= least) {
+                let urge = (edge.worth() - price + 2 * terms.near).max(0) << 4;
+                match self.copy(side.other(), edge.neighbour).address.in_block() {
+                    Some(other) if is_free && side == Side::Left && terms.push >= 1 => self.wish_to_go(slot, other, urge),
+                    _ => self.wish(side.other(), edge.neighbour, block, 0, urge),
+                }
+            }
+        }
+        let line_len = self.shard.layout.line_len(side) as u64;
+        for at in 0..self.outer.edges.len() {
+            let edge = self.outer.edges[at];
+            let (excess, dice) = (edge.worth() - price, u64::from((edge.neighbour ^ slot ^ terms.salt).wrapping_mul(0x9e37_79b9) >> 16));
+            let wanted = terms.spec * (1 + own.order.spare().saturating_sub(1) / 2) * 8 / (8 + u64::from(terms.pressure));
+            let is_drawn = (dice * 10 * line_len * self.outer.most as u64) >> 16 < wanted;
+            let is_beaten = excess > terms.tolerance(edge.weight);
+            if (is_beaten && (is_drawn || excess > 2 * terms.slack || terms.is_safe) || own.order.reach() > 0 && is_drawn) && !(is_free_best && own.order.spare() <= 1 && !terms.is_safe) {
+                let is_fleet = self.shard.copies.capacity(side.other(), edge.neighbour) > 1;
+                match self.copy(side.other(), edge.neighbour).address.in_block() {
+                    Some(other) if is_free && side == Side::Left && (is_fleet && terms.push >= 2 || terms.push >= 3) => self.wish_to_go(slot, other, (excess + terms.near).max(0)),
+                    _ => self.wish(side.other(), edge.neighbour, block, own.order.reach(), (excess + terms.near).max(0)),
+                }
+            } else if is_beaten {
+                self.wishes += 1;
+            }
+        }
+    }
+
     /// Ranks a vertex's edges and covers them. Returns its weakest pair whose other end is not in its block.
     fn survey<const IS_LOAD: bool>(&mut self, slot: Slot) -> Option<Ranked> {
         let side = if IS_LOAD { Side::Left } else { Side::Right };
-        let (Self { shard, terms, inner, outer, .. }, mut weakest) = (&mut *self, None::<Ranked>);
+        let (Self { shard, terms, inner, outer, free, .. }, mut weakest) = (&mut *self, None::<Ranked>);
         let (copies, facts) = (&shard.copies, &shard.facts);
         let (own, far) = (copies.sides[side][slot], &copies.sides[side.other()]);
         let (price, line_len) = (own.price.get(), shard.layout.line_len(side) as u64);
         let [inner_count, outer_count] = terms.list_lens(own.order.spare(), line_len);
-        inner.reset(inner_count);
+        inner.reset(inner_count + 1);
+        free.reset(outer_count);
         outer.reset(outer_count);
         let (block, mate) = (own.address.in_block().map(Address::block), IS_LOAD.then(|| copies.mate(slot)).flatten());
         let (salt, mut cover, mut excesses) = (terms.salt ^ slot.wrapping_mul(0x85eb_ca6b), price, 0_i128);
@@ -194,10 +257,10 @@ impl<'a, W: Weight> Scout<'a, W> {
                     let rank = if terms.is_safe { weight.into() } else { worth };
                     weakest = weakest.filter(|it| it.rank <= rank).or(Some(Ranked { rank, neighbour, weight }));
                 }
-                let best = if is_inner { &mut *inner } else { &mut *outer };
+                let best = if is_inner { &mut *inner } else if other.is(Flag::Spare) { &mut *free } else { &mut *outer };
                 if (worth + 1) << LUCK_BITS > best.least_rank && !is_pair && other.is(Flag::Known) {
                     let luck = (neighbour ^ salt).wrapping_mul(0x9e37_79b9) >> (u32::BITS + 1 - LUCK_BITS);
-                    let is_free = i64::from({ other.address } == Address::HOME);
+                    let is_free = i64::from(other.is(Flag::Spare));
                     best.offer(Ranked { rank: worth << LUCK_BITS | is_free << (LUCK_BITS - 1) | i64::from(luck), neighbour, weight });
                 }
             },
@@ -219,7 +282,10 @@ impl<'a, W: Weight> Scout<'a, W> {
     }
 
     fn tell_block(&mut self, side: Side, slot: Slot, own: Copy, block: CellId) {
-        let (facts, outlook) = (&self.shard.facts, self.outer.sorted().first().map_or(0, |edge| edge.worth()));
+        let is_cut_short = self.inner.sorted().len() == self.inner.most;
+        let unsent = self.inner.edges.pop_if(|_| is_cut_short);
+        let others = [&mut self.outer, &mut self.free].map(|best| best.sorted().first().copied());
+        let (facts, outlook) = (&self.shard.facts, others.into_iter().chain([unsent]).flatten().map(Ranked::worth).fold(0, i64::max));
         let id = facts.id(side, slot);
         if outlook > 0 && (own.order != Order::NONE || outlook > own.price.get()) {
             self.post.send_about(side, block, OUTLOOKS, Priced { id, price: Price::new(outlook) });
@@ -274,8 +340,8 @@ impl<'a, W: Weight> Scout<'a, W> {
         };
         self.wishes += 1;
         if self.post.has_room(owner) {
-            let urge = excess.max(1).ilog2() as u8;
-            self.post.send_about(side, owner, WISHES, Wish { id, block: block.0, reach, urge });
+            let urge = crate::money::Money::at_least(excess.max(0) as u64);
+            self.post.send_about(side, owner, WISHES, Wish { id, block: block.0, reach, urge, is_own: self.is_own.into() });
         }
     }
 }

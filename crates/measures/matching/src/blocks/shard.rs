@@ -237,13 +237,14 @@ impl<W: Weight> Shard<W> {
     pub fn grant(&mut self, side: Side, wish: Wish, mover: &mut Mover) -> bool {
         let Some(slot) = self.facts.slot(side, wish.id) else { return false };
         let load = if side == Side::Left { self.copies.resting(slot).map(|_| slot) } else { self.copies.titled(slot) };
-        let Some(load) = load else { return false };
+        let Some(load) = load.filter(|_| wish.is_own == 0) else { return false };
         let Mate { carrier, weight } = self.copies.mates[load];
         let (slots, block) = ([load, carrier], CellId(wish.block));
         let (ids, ends) = (self.ids(slots), Side::BOTH.map(|side| self.copies.sides[side][slots[side]]));
         let goes = [!ends[0].is(Flag::Claimed), self.copies.titled(carrier) == Some(load)];
         let may_go = |side: Side| ends[side].is(Flag::Known) && mover.post.has_room_along(side, ids[side]);
         if goes[side] && Side::BOTH.into_iter().all(may_go) && mover.books(block, 2) {
+crate::blocks::course::stat(2, 1); // STAT
             let reaches = side.arrange(0, wish.reach.saturating_sub(1));
             let title = goes[1].then_some((reaches[1], 0));
             mover.send_carrier(block, (ids[1], ends[1].price.get()), goes[0].into(), title);
@@ -261,6 +262,6 @@ impl<W: Weight> Shard<W> {
     pub fn take_load(&mut self, load: Slot, address: Address, mover: &mut Mover) {
         let (id, copy) = (self.facts.id(Side::Left, load), &mut self.copies.sides[Side::Left][load]);
         copy.address = address;
-        mover.post(Side::Left, (id, copy.price.get()), address, Order::NONE, 0);
+        mover.post(Side::Left, (id, copy.price.get()), address, Order::NONE, address == Address::HOME, 0);
     }
 }

@@ -51,12 +51,43 @@ impl Block {
         let has_title = |&slot: &Slot| self.member(side, slot).has_title == 1;
         let Some(slot) = self.members.sides[side].find(wish.id).filter(has_title) else { return false };
         let (terms, block) = (mover.terms, CellId(wish.block));
-        // Two blocks that each want the other's vertex must not just swap them.
-        let is_wanted_here = terms.cycle - self.member(side, slot).used <= terms.hot_cycles;
-        if block != self.here && (!is_wanted_here || terms.rank(block) < terms.rank(self.here)) {
-            self.send(side, slot, Some((block, wish.reach.saturating_sub(1))), mover);
+        let is_hot = terms.cycle - self.member(side, slot).used <= terms.hot_cycles;
+        let may_go = match (self.has_spare(side, slot), side) {
+            (false, _) if wish.is_own == 1 => false,
+            (true, Side::Left) => true,
+            (true, Side::Right) if self.members.places(slot) == 1 && !terms.keeps_free => true,
+            // Two blocks that each want the other's vertex must not just swap them.
+            _ => !is_hot || terms.rank(block) < terms.rank(self.here),
+        };
+        if block != self.here && may_go {
+            let way = self.way_to_spare(side, slot, terms.escort).filter(|it| it.0 <= terms.detour).map(|it| it.1).unwrap_or_default();
+            for slot in [slot].into_iter().chain(way.into_iter().rev()) {
+                if !self.members.sides[side].is_vacant(slot) && self.member(side, slot).has_title == 1 {
+                    self.send(side, slot, Some((block, wish.reach.saturating_sub(1))), mover);
+                }
+            }
         }
         true
+    }
+
+    /// The cheapest way to make room at a vertex, by moving up to `depth` pairs: its length, and its further vertices of that side, last first.
+    fn way_to_spare(&self, side: Side, slot: Slot, depth: u32) -> Option<(i64, Vec<Slot>)> {
+        if self.has_spare(side, slot) {
+            return Some((0, Vec::new()));
+        }
+        let partner = match side {
+            Side::Left => self.solver.pair_of(slot)?.carrier,
+            Side::Right if self.members.places(slot) == 1 => self.pairs_of(slot).next()?.0,
+            Side::Right => self.solver.partner(side, slot)?,
+        };
+        let price = self.solver.price_of(side.other(), partner).filter(|_| depth > 0)?;
+        let lengths = self.members.edges(side.other(), partner).take(16).filter(|it| it.0 != slot).filter_map(|(next, weight)| {
+            let length = price + self.solver.price_of(side, next)? - i64::from(weight) * crate::solver::UNIT;
+            let (rest, mut way) = self.way_to_spare(side, next, depth - 1)?;
+            way.push(next);
+            Some((length.max(0) + rest, way))
+        });
+        lengths.min_by_key(|it| (it.0, it.1.len()))
     }
 
     /// Sends a vertex away with what must go with it: to a block, where its partner has that reach, or else to rest.
@@ -77,9 +108,12 @@ impl Block {
             return;
         }
         let terms = mover.terms;
+crate::blocks::course::stat(if to.is_some() {3} else {6}, 1); // STAT
+crate::blocks::course::stat(7, u64::from(to.is_none() && self.members.sides[side].queues[HELD].has(slot))); // STAT
         let tagged = |side, slot| (self.id(side, slot), self.asking(side, slot, terms));
         let right = carrier.map(|it| if member.has_title == 1 { tagged(Side::Right, it) } else { (self.id(Side::Right, it), member.posted.get()) });
-        let reaches = side.arrange(0, to.map_or(0, |it| it.1));
+        let reach = to.map_or(0, |it| it.1);
+        let reaches = if carrier.is_none() { [reach; 2] } else { side.arrange(0, reach) };
         if let (Some(right), Some((block, _))) = (right, to) {
             mover.send_carrier(block, right, spare + loads.len() as u32, takes_title.then_some((reaches[1], spare)));
         }
@@ -90,11 +124,11 @@ impl Block {
             resting_place = pair.map_or(Address::HOME, |it| Address::edge(self.layout.cell_of(left.0, it.0)));
             match to {
                 Some((block, _)) => mover.send_load(block, left, pair, reaches[0]),
-                None => mover.post(Side::Left, left, resting_place, Order::NONE, tenure as u8),
+                None => mover.post(Side::Left, left, resting_place, Order::NONE, pair.is_none(), tenure as u8),
             }
         }
         if let Some(right) = right.filter(|_| takes_title && to.is_none()) {
-            mover.post(Side::Right, right, if spare > 0 { Address::HOME } else { resting_place }, Order::NONE, 0);
+            mover.post(Side::Right, right, if spare > 0 { Address::HOME } else { resting_place }, Order::NONE, spare > 0, 0);
             (spare > 0).then(|| mover.return_places(right.0, spare, false));
         }
         loads.iter().for_each(|&load| self.dismiss(Side::Left, load));
@@ -115,8 +149,8 @@ impl Block {
     pub fn make_room(&mut self, mover: &mut Mover) -> u32 {
         let terms = mover.terms;
         let (most, edges) = (terms.block_vertices, self.members.links[Side::Left].link_count());
-        let is_crowded = self.len() > most / 8 * 5 || edges > self.edges_max(terms) / 4 * 3;
-        let target = if is_crowded { (most / 2).min(self.len() / 8 * 7) } else { most };
+        let is_crowded = self.len() > most / 8 * terms.full || edges > self.edges_max(terms) / 4 * 3;
+        let target = if is_crowded { (most / 8 * (terms.full - 1)).min(self.len() / 8 * 7) } else { most };
         let is_open = terms.is_open(self.here);
         let mut idle = Vec::new();
         let mut hot_count = 0;

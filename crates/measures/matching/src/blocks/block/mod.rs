@@ -46,6 +46,8 @@ packed! {
         /// For how many fetches in a row it has been held.
         strain: u8,
         tenure: u8,
+        /// Whether its line takes it to have a spare place.
+        has_spare: u8,
         line: Position,
     }
 }
@@ -152,13 +154,14 @@ impl Block {
         }
     }
 
-    pub fn hear_carrier(&mut self, CarrierArrival { id, price, places, has_title, .. }: CarrierArrival, cycle: u32) {
+    pub fn hear_carrier(&mut self, CarrierArrival { id, price, places, has_title, has_spare }: CarrierArrival, cycle: u32) {
         let known = self.members.sides[Side::Right].find(id);
         let slot = known.unwrap_or_else(|| self.admit(Side::Right, id, price, cycle));
         let member = self.member_mut(Side::Right, slot);
         let had_none = known.is_some() && member.places == 0;
         if has_title == 1 {
             (member.has_title, member.posted, member.outlook, member.asked) = (1, price, Price::default(), cycle);
+            member.has_spare = has_spare;
         } else if member.has_title == 0 {
             member.posted = price;
         }
@@ -174,7 +177,8 @@ impl Block {
 
     pub fn hear_load(&mut self, LoadArrival { id, price, carrier, weight, tenure, .. }: LoadArrival, cycle: u32) {
         let load = self.admit(Side::Left, id, price, cycle);
-        self.member_mut(Side::Left, load).has_title = 1;
+        let member = self.member_mut(Side::Left, load);
+        (member.has_title, member.has_spare) = (1, (weight == 0).into());
         if weight > 0 {
             let carrier = self.members.sides[Side::Right].find(carrier).expect("its place has come before it");
             self.link([load, carrier], weight);
@@ -220,6 +224,7 @@ impl Block {
     pub fn hear_edge(&mut self, Edge { left, right, weight }: Edge, terms: &Terms) {
         let edge = Side::BOTH.map(|side| self.members.sides[side].find([left, right][side]).expect("both ends are here"));
         if self.members.links[Side::Left].link_count() < self.edges_max(terms) && self.members.weight(edge).is_none() {
+crate::blocks::course::stat(12, 1); // STAT
             self.link(edge, weight);
             self.solver.note_edge(edge, Some(weight));
         }
@@ -288,7 +293,7 @@ impl Block {
                 let Member { outlook, posted, has_title, strain, .. } = self.member(side, slot);
                 let slack = terms.slack(strain, self.solver.spare_places(side, slot));
                 let floor = if has_title == 1 || terms.is_safe { outlook.get() - slack } else { posted.get() };
-                self.solver.set_floor(side, slot, floor.max(0));
+                self.solver.set_floor(side, slot, floor.max(terms.base[side]));
             }
         }
         let (Self { members, solver, .. }, mut changed) = (&mut *self, Vec::new());
@@ -325,6 +330,14 @@ impl Block {
         let Member { places, has_title, .. } = self.member(Side::Right, carrier);
         let carriers_share = if places == 1 && has_title == 1 { rest / 2 } else { 0 };
         price + [rest - carriers_share, carriers_share][side]
+    }
+
+    /// Whether the published pairs leave a vertex a place.
+    fn has_spare(&self, side: Side, slot: Slot) -> bool {
+        match side {
+            Side::Left => self.solver.pair_of(slot).is_none(),
+            Side::Right => self.solver.published_count(slot) < self.members.places(slot),
+        }
     }
 
     /// The weight of a vertex's lightest pair, or 0 if it has a spare place.
@@ -370,9 +383,10 @@ impl Block {
             while let Some(slot) = self.members.sides[side].queues[UNPOSTED].next(&mut lap) {
                 let (id, member) = (self.id(side, slot), self.member(side, slot));
                 let (price, spare) = (self.asking(side, slot, terms), self.solver.spare_places(side, slot));
-                let is_held = spare > 0 && price > 0 && !terms.is_safe;
+                let is_held = spare > 0 && price > terms.base[side] && !terms.is_safe;
                 let asks = is_held && terms.cycle - member.asked >= FETCH_CYCLES;
-                let has_moved = terms.is_worth_posting(member.posted.get(), price);
+                let has_spare = self.has_spare(side, slot);
+                let has_moved = terms.is_worth_posting(member.posted.get(), price, side) || has_spare != (member.has_spare == 1);
                 if member.has_title == 1 && (asks || has_moved) && !mover.post.has_room_along(side, id) {
                     continue;
                 }
@@ -380,6 +394,9 @@ impl Block {
                 if member.has_title == 0 {
                     continue;
                 }
+crate::blocks::course::stat(8, is_held.into()); // STAT
+crate::blocks::course::stat(9, has_moved.into()); // STAT
+crate::blocks::course::stat(10, asks.into()); // STAT
                 is_held.then(|| self.queue(side, slot, HELD));
                 let member = self.member_mut(side, slot);
                 member.strain = if is_held { member.strain.saturating_add(asks.into()) } else { 0 };
@@ -387,10 +404,10 @@ impl Block {
                     (member.asked, member.outlook) = (terms.cycle, Price::default());
                 }
                 if asks || has_moved {
-                    (member.posted, member.used) = (Price::new(price), terms.cycle);
+                    (member.posted, member.used, member.has_spare) = (Price::new(price), terms.cycle, has_spare.into());
                     let order = if asks { Order::new(terms.held_reach, spare) } else { Order::NONE };
                     asks.then(|| self.queue(side, slot, UNFLOORED));
-                    mover.post(side, (id, price), Address::block(self.here), order, 0);
+                    mover.post(side, (id, price), Address::block(self.here), order, has_spare, 0);
                 }
             }
         }
