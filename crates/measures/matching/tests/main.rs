@@ -6,10 +6,11 @@ mod cases;
 
 /// Declares a module in which the named files test one way of batching.
 macro_rules! suite {
-    ($suite:ident, $batching:ident: $($(#[$attribute:meta])* mod $file:ident;)*) => {
+    ($suite:ident, $batching:ident, $has_blocks:literal: $($(#[$attribute:meta])* mod $file:ident;)*) => {
         #[path = "."]
         mod $suite {
             const BATCHING: roundhouse_matching::Batching = roundhouse_matching::Batching::$batching;
+            const HAS_BLOCKS: bool = $has_blocks;
             #[allow(dead_code, reason = "no one suite need use all of it")]
             mod common;
             $($(#[$attribute])* mod $file;)*
@@ -17,7 +18,7 @@ macro_rules! suite {
     };
 }
 
-suite! { manual_auction, Manual:
+suite! { manual_auction, Manual, false:
     mod promises;
     mod ending;
     mod exact;
@@ -32,7 +33,7 @@ suite! { manual_auction, Manual:
     #[cfg(feature = "planted-bugs")] mod bids_planted;
 }
 
-suite! { auction, Stream:
+suite! { auction, Stream, false:
     mod promises;
     mod ending;
     mod exact;
@@ -46,4 +47,24 @@ suite! { auction, Stream:
     mod costs;
     #[cfg(feature = "planted-bugs")] mod planted;
     #[cfg(feature = "planted-bugs")] mod bids_planted;
+}
+
+suite! { manual_blocks, Manual, true:
+    mod promises;
+    mod ending;
+    mod expiry;
+    mod quality;
+    mod room;
+    mod ticks;
+}
+
+suite! { blocks, Stream, true:
+    mod promises;
+    mod ending;
+    mod expiry;
+    mod quality;
+    mod room;
+    mod rounds;
+    mod ticks;
+    mod costs;
 }

@@ -104,6 +104,8 @@ pub struct Copies {
     pub stale: Marks,
     /// Loads whose resting pair may not bear its prices.
     pub doubtful: Marks,
+    /// Loads for which this cell may bid in the next cycle.
+    pub permitted: Marks,
     /// Loads whose pair is not [`Tenure::Old`].
     tenured: Marks,
     /// The sum of all raises, each times its vertex's capacity.
@@ -177,7 +179,7 @@ impl Copies {
         self.set_cover(side, slot, old.cover());
         let is_fleet = self.capacity(side, slot) > 1;
         let (has_fallen, has_risen) = (price.get() < old.cover(), price.get() > old.price.get());
-        if order != Order::NONE || has_fallen || (has_risen && is_fleet) || !old.is(Flag::Known) {
+        if order != Order::NONE || has_fallen || (has_risen && is_fleet) || !old.is(Flag::Known) || has_spare == 1 {
             self.queues[side].due.set(slot);
         }
         match (side, self.mate(if side == Side::Left { slot } else { return })) {
@@ -234,7 +236,7 @@ impl Copies {
 
     fn marks_mut(&mut self, side: Side) -> impl Iterator<Item = &mut Marks> {
         let Queues { unjoined, due, raised, hit, changed } = &mut self.queues[side];
-        let of_loads = [&mut self.stale, &mut self.doubtful, &mut self.tenured];
+        let of_loads = [&mut self.stale, &mut self.doubtful, &mut self.permitted, &mut self.tenured];
         [unjoined, due, raised, hit, changed].into_iter().chain(of_loads.into_iter().filter(move |_| side == Side::Left))
     }
 
@@ -257,7 +259,7 @@ impl Copies {
         saver.record(self.raises)?;
         saver.record(self.heaviest)?;
         for (side, Queues { unjoined, due, raised, hit, changed }) in Side::BOTH.into_iter().zip(&self.queues) {
-            let of_loads = [&self.stale, &self.doubtful, &self.tenured].into_iter().filter(|_| side == Side::Left);
+            let of_loads = [&self.stale, &self.doubtful, &self.permitted, &self.tenured].into_iter().filter(|_| side == Side::Left);
             [unjoined, due, raised, hit, changed].into_iter().chain(of_loads).try_for_each(|marks| marks.save(saver))?;
         }
         Ok(())
@@ -332,6 +334,9 @@ impl Method for Copies {
         self.heaviest = self.heaviest.max(weight);
         for side in Side::BOTH.into_iter().filter(|&side| !ends[side].is(Flag::Joined)) {
             self.queues[side].unjoined.set(edge[side]);
+        }
+        if left.is(Flag::Spare) && right.is(Flag::Spare) {
+            self.queues[Side::Left].due.set(load);
         }
         let excess = i64::from(weight) * UNIT - left.cover() - right.cover();
         if excess > 0 && !left.is(Flag::Closed) && !right.is(Flag::Closed) {

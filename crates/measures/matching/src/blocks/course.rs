@@ -28,6 +28,8 @@ packed! {
         capacities: Sum,
         raises: i128,
         unjoined: u64,
+        /// The free loads beside a spare place, and those that may be.
+        waiting: u64,
         /// The vertices that wait to be looked at, and the wishes that it has sent.
         busy: u64,
         /// About how many vertices want a block that none has asked for.
@@ -73,6 +75,7 @@ impl News {
             capacities: self.capacities.plus(it.capacities),
             raises: self.raises + it.raises,
             unjoined: self.unjoined + it.unjoined,
+            waiting: self.waiting + it.waiting,
             busy: self.busy + it.busy,
             seeds: self.seeds + it.seeds,
             opened: self.opened + it.opened,
@@ -184,6 +187,10 @@ pub struct Terms {
     pub detour: i64,
     pub epoch: u32,
     pub push: i64,
+    pub bid_slack: i64,
+    pub is_closing: bool,
+    pub lifts: i64,
+    pub share: i64,
     pub newdeg: u64,
     pub full: u32,
 }
@@ -202,6 +209,8 @@ impl Terms {
             slack: (of("slack", 100) + switch_cost * knob("slacks", 0) / 10).max(1),
             margin: of("margin", 120) << (4 * urgency).min(6),
             urgency,
+            lifts: knob("lifts", 0),
+            share: knob("share", 4),
             escort: knob("escort", 3) as u32,
             detour: of("detour", 60),
             epoch: knob("epoch", 2) as u32,
@@ -227,7 +236,7 @@ impl Terms {
     /// By how much an edge of this weight may miss the rules.
     #[inline]
     pub fn tolerance(&self, weight: u32) -> i64 {
-        if self.is_safe { 0 } else { self.tolerance.min(i64::from(weight) * UNIT / 16) }
+        if self.is_safe { 0 } else { self.tolerance.min(i64::from(weight) * UNIT / self.share) }
     }
 
     pub fn is_worth_posting(&self, old: i64, new: i64, side: crate::layout::Side) -> bool {
@@ -237,8 +246,8 @@ impl Terms {
     /// How far a price may fall below what the edges outside its block would leave a vertex.
     pub fn slack(&self, strain: u8, spare: u32) -> i64 {
         let doublings = u32::from(strain) + spare.max(1).ilog2() / 2 + 4 * self.urgency;
-        let most = self.slack_max << strain.saturating_sub(5).min(20);
-        if self.is_safe { i64::MAX / 2 } else { (self.slack << doublings.min(20)).min(most) }
+        let most = self.slack_max << strain.saturating_sub(5).min(18);
+        if self.is_safe { i64::MAX / 2 } else { (self.slack << doublings.min(self.slack.leading_zeros() - 2)).min(most) }
     }
 
     /// How many edges of a vertex with so many `spare` places each cell of its line sends to its block, and how many it may wish for.

@@ -23,6 +23,8 @@ const DUE: usize = 0;
 const OVERDRAWN: usize = 1;
 /// Those with a price and a spare place here, whose title rests with a pair.
 const STRANDED: usize = 2;
+/// The loads that must stay here in this phase, as they bid.
+const PINNED: usize = 3;
 /// Gaps are closed once they are this share of the slots.
 const GAPS_SHARE: u32 = 16;
 
@@ -34,6 +36,8 @@ const CLOSED: u8 = 2;
 const UNPOSTED: u8 = 4;
 /// It is a load with a claim.
 const CLAIMED: u8 = 8;
+/// Its line has been told that it has a spare place.
+const SPARE: u8 = 16;
 
 packed! {
     Entry { price: Price, address: Address, copies: u16, flags: u8 }
@@ -57,7 +61,7 @@ packed! {
 
 #[derive(Default)]
 pub struct Homes {
-    sides: [Roster<Entry, 3>; 2],
+    sides: [Roster<Entry, 4>; 2],
     ledgers: Tracked<Ledger>,
     pub account: Account,
     /// The cells that have joined in this cycle.
@@ -102,7 +106,7 @@ impl Homes {
     /// The slot of a vertex. If it is new, it has `capacity`.
     pub fn enter(&mut self, side: Side, id: u64, capacity: impl FnOnce() -> u32) -> Slot {
         self.sides[side].find(id).unwrap_or_else(|| {
-            let slot = self.sides[side].admit(id, Entry { flags: UNPRICED, ..Entry::default() });
+            let slot = self.sides[side].admit(id, Entry { flags: UNPRICED | SPARE, ..Entry::default() });
             if side == Side::Right {
                 let ledger = Ledger { capacity: capacity(), claims: 0, lent: 0 };
                 if slot == self.ledgers.len() { self.ledgers.push(ledger) } else { self.ledgers[slot] = ledger }
@@ -152,11 +156,11 @@ impl Homes {
         let (Ledger { capacity, claims, lent }, is_priced) = (self.ledger(side, slot), entry.price.get() > 0);
         let is_due = match entry.address.owner() {
             _ if (entry.flags & CLOSED != 0) != (capacity <= claims) => true,
-            Owner::Home => entry.copies == 0 || entry.flags & UNPOSTED != 0 || (lent < capacity && is_priced),
+            Owner::Home => entry.copies == 0 || entry.is_unposted(lent < capacity) || (lent < capacity && is_priced),
             Owner::Block(_) => lent < capacity,
             Owner::Edge(_) => false,
         };
-        let is_stranded = matches!(entry.address.owner(), Owner::Edge(_)) && lent < capacity && is_priced;
+        let is_stranded = matches!(entry.address.owner(), Owner::Edge(_)) && lent < capacity;
         for (queue, is_in) in [(DUE, is_due), (OVERDRAWN, lent > capacity.max(claims)), (STRANDED, is_stranded)] {
             let queue = &mut self.sides[side].queues[queue];
             if is_in { queue.set(slot) } else { queue.clear(slot) }
@@ -199,9 +203,9 @@ impl Homes {
         });
     }
 
-    pub fn hear_posting(&mut self, side: Side, Posting { id, price, address, .. }: Posting) {
+    pub fn hear_posting(&mut self, side: Side, Posting { id, price, address, has_spare, .. }: Posting) {
         self.edit(side, self.slot(side, id), |entry, _| {
-            (entry.price, entry.address, entry.flags) = (price, address, entry.flags & !UNPRICED);
+            (entry.price, entry.address, entry.flags) = (price, address, entry.flags & !(UNPRICED | UNPOSTED | SPARE) | (SPARE * has_spare));
         });
     }
 
@@ -221,11 +225,10 @@ impl Homes {
 
     pub fn answer_joins(&mut self, post: &mut Post) {
         for (side, slot, asker) in std::mem::take(&mut self.askers) {
-            let Ledger { capacity, lent, .. } = self.ledger(side, slot);
             let (id, entry) = (self.sides[side].id(slot), &mut self.sides[side].values[slot]);
             entry.flags &= !UNPRICED;
             let extra = (entry.flags & CLOSED != 0).into();
-            let answer = Posting { id, price: entry.price, address: entry.address, order: Order::NONE, has_spare: (lent < capacity).into(), extra };
+            let answer = Posting { id, price: entry.price, address: entry.address, order: Order::NONE, has_spare: (entry.flags & SPARE != 0).into(), extra };
             post.send_about(side, asker, ANSWERS, answer);
         }
     }
@@ -236,6 +239,31 @@ impl Homes {
         for id in carriers.queues[OVERDRAWN].iter().take(most).map(|slot| carriers.id(slot)) {
             post.send_along(Side::Right, id, RECALLS, id);
         }
+    }
+
+    /// Keeps a load here for this phase, if it rests here.
+    pub fn pin(&mut self, load: u64) -> bool {
+        let loads = &mut self.sides[Side::Left];
+        let slot = loads.find(load).filter(|&slot| { loads.values[slot].address } == Address::HOME);
+        slot.inspect(|&slot| loads.queues[PINNED].set(slot)).is_some()
+    }
+
+    /// The price and the spare places of a carrier that rests here.
+    pub fn spare_places(&self, carrier: u64) -> Option<(i64, u32)> {
+        let slot = self.sides[Side::Right].find(carrier)?;
+        let (entry, ledger) = (self.sides[Side::Right].values[slot], self.ledgers[slot]);
+        ({ entry.address } == Address::HOME).then(|| (entry.price.get(), ledger.capacity.saturating_sub(ledger.lent)))
+    }
+
+    /// Lends so many of those to new pairs. The title of a carrier with one place goes to the `address` of its pair.
+    pub fn give_places_up(&mut self, carrier: u64, count: u32, address: Address, mover: &mut Mover) {
+        self.edit(Side::Right, self.slot(Side::Right, carrier), |entry, ledger| {
+            ledger.lent += count;
+            if ledger.capacity == 1 {
+                entry.address = address;
+                mover.post(Side::Right, (carrier, entry.price.get()), address, Order::NONE, false, 0);
+            }
+        });
     }
 
     /// Grants a wish, if the vertex rests here.
@@ -249,7 +277,7 @@ impl Homes {
     /// Moves a vertex that rests here to a `block`, if that has room.
     fn send(&mut self, side: Side, slot: Slot, block: CellId, reach: u8, mover: &mut Mover) -> bool {
         let (id, entry, ledger) = (self.sides[side].id(slot), self.sides[side].values[slot], self.ledger(side, slot));
-        let may_go = entry.copies > 0 && entry.flags & UNPRICED == 0 && mover.post.has_room_along(side, id);
+        let may_go = entry.copies > 0 && !self.sides[side].queues[PINNED].has(slot) && entry.flags & UNPRICED == 0 && mover.post.has_room_along(side, id);
         if !(may_go && mover.books(block, 1)) {
             return false;
         }
@@ -280,6 +308,7 @@ crate::blocks::course::stat(usize::from(reach == 0), 1); // STAT
                 }
             }
         }
+        self.sides[Side::Left].queues[PINNED].clear_all();
     }
 
     /// Says whether the entry got what it needs.
@@ -294,6 +323,10 @@ crate::blocks::course::stat(usize::from(reach == 0), 1); // STAT
         if !mover.post.has_room_along(side, id) {
             return false;
         }
+        // A posting from here could overtake that of its pair.
+        if self.sides[side].queues[PINNED].has(slot) {
+            return true;
+        }
         if is_closed != (entry.flags & CLOSED != 0) {
             mover.post.send_along(side, id, GATES, Gate { id, is_closed: is_closed.into() });
             self.edit(side, slot, |entry, _| entry.flags ^= CLOSED);
@@ -301,7 +334,7 @@ crate::blocks::course::stat(usize::from(reach == 0), 1); // STAT
         let wants_block = spare > 0 && entry.price.get() > mover.terms.base[side] && entry.copies > 0;
         match entry.address.owner() {
             Owner::Home if wants_block && self.send(side, slot, mover.terms.block_for(id), mover.terms.defect_reach, mover) => return true,
-            Owner::Home if entry.flags & UNPOSTED != 0 => {
+            Owner::Home if entry.is_unposted(spare > 0) => {
                 mover.post(side, (id, entry.price.get()), Address::HOME, Order::NONE, spare > 0, 0);
                 self.edit(side, slot, |entry, _| entry.flags &= !UNPOSTED);
             }
@@ -356,6 +389,10 @@ crate::blocks::course::stat(usize::from(reach == 0), 1); // STAT
 }
 
 impl Entry {
+    fn is_unposted(self, has_spare: bool) -> bool {
+        self.flags & UNPOSTED != 0 || (self.flags & SPARE != 0) != has_spare
+    }
+
     fn come_home(&mut self) {
         (self.address, self.flags) = (Address::HOME, self.flags | UNPOSTED);
     }

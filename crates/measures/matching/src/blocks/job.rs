@@ -59,6 +59,7 @@ pub struct Job {
     /// The carriers of its column that the next cycle counts.
     counted: Vec<u64>,
     evidence: Evidence,
+    bidding: super::bids::Bidding,
     wishes: Vec<(Side, CellId, Wish)>,
     /// What each block can take.
     rooms: Vec<u32>,
@@ -105,6 +106,7 @@ impl Job {
             counted,
             evidence: Evidence::default(),
             wishes: Vec::new(),
+            bidding: Default::default(),
             rooms: vec![0; shard.layout.grid.cell_count()],
             news: News::default(),
             totals: Totals::default(),
@@ -127,15 +129,23 @@ impl Job {
 
     fn set_terms(&mut self, course: super::course::Course, urgency: u32) {
         let is_safe = self.terms.is_safe || self.patience.idle_cycles >= SAFE_CYCLES;
+        let is_closing = course.patience.idle_cycles >= RESTING_CYCLES;
+        // The weights that hold a job up may be of another order than those of the pairs.
+        let is_stalled = self.patience.idle_cycles >= 2 || self.terms.is_thawed;
+        let scale = if is_stalled { course.scale.max(i64::from(self.news.heaviest) * UNIT / 4) } else { course.scale };
         self.terms = Terms {
             is_thawed: self.terms.is_thawed || self.patience.idle_cycles >= THAWING_CYCLES,
             is_safe,
-            base: [if is_safe { 0 } else { (self.unmatched_cost * UNIT - course.scale * knob("range", 8)).max(0) }, 0],
+            base: [if is_stalled { 0 } else { (self.unmatched_cost * UNIT - course.scale * knob("range", 8)).max(0) }, 0],
             pressure: course.pressure,
             open_count: course.open_count.max(1),
             block_vertices: super::block_vertices(self.working_bytes),
+            is_closing,
+            slack_max: 2 * scale,
             ..Terms::new(course.cycle, course.scale, self.switch_cost, urgency)
         };
+        let slack = self.terms.slack(0, 0).max(knob("bid", 10) * self.terms.slack * (16 + i64::from(course.pressure) * knob("bidp", 1)) / 160);
+        self.terms.bid_slack = if is_closing || urgency >= knob("greedy", 3) as u32 { 1 << 50 } else { slack };
     }
 
     /// Whether no job need follow it, so that its prices must be kept.
@@ -203,6 +213,10 @@ impl Job {
         run.of(WISHES).for_each(|wish| push(&mut self.wishes, (side, from, wish)));
         run.of(REFUSALS).for_each(|refusal| shard.facts.claims.note_refusal(refusal));
         self.evidence.hear(run);
+        self.bidding.hear(run);
+        for load in run.of(PERMITS) {
+            shard.joined(Side::Left, load).into_iter().for_each(|slot| shard.copies.permitted.set(slot));
+        }
         for news in run.of(NEWS) {
             (self.news, self.rooms[from.index()]) = (self.news.plus(news), news.room);
         }
@@ -245,7 +259,7 @@ impl Job {
         }
         shard.give_evidence(std::mem::take(&mut self.counted), &mut self.post);
         let joins_max = self.working_bytes / super::MAIL_SHARE / 64 / u64::from(layout.grid.rows + layout.grid.columns);
-        let handed_over = shard.join(joins_max as u32, &mut self.post);
+        let joined = shard.join(joins_max as u32, &mut self.post);
 
         let is_first = self.cycle_count == 0;
         let updates = if is_first { applied.updates } else { 0 };
@@ -253,7 +267,7 @@ impl Job {
         let spare_looks = knob("sweep", 4) as u64 * updates + if is_idle { 0 } else { knob("base", 4) as u64 * u64::from(self.terms.block_vertices) / 10 };
         let mut scout = Scout::new(shard, &self.terms, &mut self.post);
         scout.run(knob("scan", 1_000_000) as u64 + 64 * updates, spare_looks << self.terms.urgency.min(6));
-        let (wishes, seeds) = (scout.wishes, scout.seeds);
+        let (wishes, seeds, waiting) = (scout.wishes, scout.seeds, scout.waiting);
         for (id, address) in homes.stranded(self.terms.block_vertices as usize / 64) {
             let Owner::Edge(owner) = address.owner() else { continue };
             let wish = Wish { id, block: self.terms.block_for(id).0, reach: 1, urge: crate::money::Money(u16::MAX), is_own: 0 };
@@ -267,8 +281,9 @@ impl Job {
             imported: applied.imported,
             edges: sums.edges,
             capacities: sums.capacities,
-            raises: copies.raises - handed_over,
+            raises: shard.raises(&joined),
             unjoined,
+            waiting: waiting + unjoined + joined.len() as u64 + copies.queues.iter().map(|it| it.due.count()).sum::<u64>(),
             busy: wishes + unjoined + copies.doubtful.count() + copies.queues.iter().map(|it| it.due.count()).sum::<u64>(),
             seeds: std::mem::take(&mut self.seeds) + 2 * seeds,
             opened: self.has_opened.into(),
@@ -333,6 +348,7 @@ impl Job {
         block.solve(&mut mover);
         block.see_guests_off(&mut mover);
 
+        std::mem::take(&mut self.bidding).settle(&verdicts, homes, block, &mut mover);
         let mut wishes = std::mem::take(&mut self.wishes);
         let turn = |from: CellId| (u32::from(from.0) + self.terms.salt % cell_count) % cell_count;
         wishes.sort_unstable_by_key(|&(side, from, it)| (std::cmp::Reverse(it.urge), turn(from), side, it.id, it.block, it.reach, it.is_own));
@@ -403,7 +419,7 @@ crate::blocks::course::stat(5, refused); // STAT
         block.tidy(&self.terms);
 
         let is_proved = measure.is_near_enough(weight, self.bound);
-        let has_work = news.busy + totals.busy > 0 && patience.idle_cycles < RESTING_CYCLES;
+        let has_work = (news.busy + totals.busy > 0 && patience.idle_cycles < RESTING_CYCLES) || news.waiting > 0;
         let is_repaired = measure.batching == Batching::Stream || !has_work;
         if totals.overdrawn == 0 && (news.imported > 0 || (is_proved && is_repaired)) {
             return Some(self.finish(state, totals, has_work, view));

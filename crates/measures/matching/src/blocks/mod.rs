@@ -1,5 +1,6 @@
 //! A matching whose changes are all made by the exact solver, in blocks that gather the vertices which have business with each other.
 
+mod bids;
 mod block;
 mod cell;
 mod copies;

@@ -41,6 +41,14 @@ pub const HOLDINGS: Topic<Holding> = Topic::new(14);
 pub const LIMITS: Topic<Limit> = Topic::new(15);
 /// To the load's home.
 pub const REFUSALS: Topic<Refusal> = Topic::new(16);
+/// To a load's home: what its best edge here to a spare place would leave it.
+pub const OFFERS: Topic<Priced> = Topic::new(26);
+/// To whoever has a carrier's spare places.
+pub const BIDS: Topic<Bid> = Topic::new(27);
+/// To a load's home: it has a bid out.
+pub const BIDDERS: Topic<u64> = Topic::new(28);
+/// From a load's home to the one cell that may bid for it in the next cycle.
+pub const PERMITS: Topic<u64> = Topic::new(29);
 /// To all, at the end of the cells' phase.
 pub const NEWS: Topic<News> = Topic::new(17);
 
@@ -164,6 +172,11 @@ packed! {
 packed! {
     /// If the load's pair is in the sender and `has_changed`, it now has that `weight`, which is 0 if it has gone.
     Refresh { load: u64, weight: u32, has_changed: u8, tenure: u8 }
+}
+
+packed! {
+    /// With the load's price.
+    Bid { left: u64, right: u64, weight: u32, price: Price }
 }
 
 packed! {

@@ -7,7 +7,7 @@ use roundhouse_model::CellId;
 use super::copies::{Copy, Flag};
 use super::course::Terms;
 use super::post::Post;
-use super::records::{Address, EDGES, Edge, OUTLOOKS, Order, Owner, Price, Priced, WISHES, Wish};
+use super::records::{Address, BIDDERS, BIDS, Bid, OFFERS, EDGES, Edge, OUTLOOKS, Order, Owner, Price, Priced, WISHES, Wish};
 use super::shard::Shard;
 use crate::layout::Side;
 use crate::solver::UNIT;
@@ -75,23 +75,31 @@ pub struct Scout<'a, W> {
     free: Best,
     looks: u64,
     is_own: bool,
+    has_free_inner: bool,
     /// How many wishes it has sent, and how many of those for vertices that no block has asked for.
     pub wishes: u64,
     pub seeds: u64,
+    pub waiting: u64,
 }
 
 impl<'a, W: Weight> Scout<'a, W> {
     pub fn new(shard: &'a mut Shard<W>, terms: &'a Terms, post: &'a mut Post) -> Self {
-        Self { shard, terms, post, inner: Best::default(), outer: Best::default(), free: Best::default(), looks: 0, is_own: false, wishes: 0, seeds: 0 }
+        Self { shard, terms, post, inner: Best::default(), outer: Best::default(), free: Best::default(), looks: 0, is_own: false, has_free_inner: false, wishes: 0, seeds: 0, waiting: 0 }
     }
 
     /// Looks at the vertices that are due, and then for `spare_looks` at those that have been raised.
     pub fn run(&mut self, looks_max: u64, spare_looks: u64) {
+        while self.looks < looks_max / 2
+            && let Some(load) = self.shard.copies.permitted.pop()
+        {
+            self.look_at(Side::Left, load, true);
+        }
+        self.shard.copies.permitted.clear_all();
         let mut laps = self.shard.copies.queues.each_ref().map(|queues| Some(queues.due.lap()));
         while laps.iter().any(Option::is_some) && self.looks < looks_max {
             for side in Side::BOTH {
                 match laps[side].as_mut().and_then(|lap| self.shard.copies.queues[side].due.next(lap)) {
-                    Some(slot) => self.look_at(side, slot),
+                    Some(slot) => self.look_at(side, slot, false),
                     None => laps[side] = None,
                 }
             }
@@ -107,7 +115,7 @@ impl<'a, W: Weight> Scout<'a, W> {
             while self.looks < looks_max
                 && let Some(slot) = self.shard.copies.queues[side].raised.next(&mut lap)
             {
-                self.look_at(side, slot);
+                self.look_at(side, slot, false);
             }
         }
     }
@@ -116,7 +124,7 @@ impl<'a, W: Weight> Scout<'a, W> {
         self.shard.copies.sides[side][slot]
     }
 
-    fn look_at(&mut self, side: Side, slot: Slot) {
+    fn look_at(&mut self, side: Side, slot: Slot, may_bid: bool) {
         let own = self.copy(side, slot);
         self.looks += LOOKS_PER_VERTEX;
         if own.address.in_block().is_some_and(|block| !self.post.has_room(block)) {
@@ -131,10 +139,16 @@ crate::blocks::course::stat(15, 1); // STAT
             Side::Left => self.survey::<true>(slot),
             Side::Right => self.survey::<false>(slot),
         };
-        if !own.is(Flag::Known) {
-            if side == Side::Left && own.is(Flag::Joined) && !own.is(Flag::Paired) {
-                self.wish_for_newcomer(slot);
+        if own.is(Flag::Spare) && (self.has_free_inner || !self.free.edges.is_empty()) {
+            // A free load beside a spare place is never forgotten.
+            self.waiting += 1;
+            if side == Side::Left {
+                self.shard.copies.queues[side].due.set(slot);
             }
+        }
+        let may_be_free = own.is(Flag::Spare) || (own.is(Flag::Joined) && !own.is(Flag::Known));
+        let rests_free = side == Side::Left && may_be_free && { own.address } == Address::HOME;
+        if (rests_free && self.offer(slot, own, may_bid && own.is(Flag::Known))) || !own.is(Flag::Known) {
             return;
         }
         self.shard.copies.sides[side].edit(slot).order = Order::NONE;
@@ -155,20 +169,22 @@ crate::blocks::course::stat(15, 1); // STAT
         }
     }
 
-    /// Has a load that may be new meet its best free carrier, which saves it a cycle.
-    fn wish_for_newcomer(&mut self, load: Slot) {
+    /// Offers a load that rests at home its best edge to a spare place, if that is good enough, or bids for that if it `may_bid`.
+    fn offer(&mut self, load: Slot, own: Copy, may_bid: bool) -> bool {
         let [free, other] = [&mut self.free, &mut self.outer].map(|best| best.sorted().first().copied());
-        let Some(edge) = free.filter(|edge| edge.worth() + self.terms.near >= other.map_or(0, Ranked::worth)) else { return };
-        let urge = edge.worth() - self.terms.base[Side::Left];
-        match self.copy(Side::Right, edge.neighbour).address.in_block() {
-            Some(block) => self.wish_to_go(load, block, urge),
-            None if self.shard.facts.degree_of(Side::Left, load) as u64 >= self.terms.newdeg => {
-                let block = self.terms.block_for(self.shard.facts.id(Side::Left, load));
-                self.wish_to_go(load, block, urge);
-                self.wish(Side::Right, edge.neighbour, block, 0, urge);
-            }
-            None => {}
+        let price = if own.is(Flag::Known) { own.price.get() } else { other.map_or(0, Ranked::worth) };
+        let Some(edge) = free.filter(|edge| edge.worth() >= price - self.terms.bid_slack) else { return false };
+        let (post, layout, ids @ [left, right]) = (&mut *self.post, &self.shard.layout, self.shard.ids([load, edge.neighbour]));
+        let homes = Side::BOTH.map(|side| layout.home(side, ids[side]));
+        let owner = self.shard.copies.sides[Side::Right][edge.neighbour].address.in_block().unwrap_or(homes[Side::Right]);
+        if may_bid && post.has_room(owner) {
+            post.send(owner, BIDS, Bid { left, right, weight: edge.weight, price: own.price });
+            post.send(homes[Side::Left], BIDDERS, left);
         }
+        if post.has_room(homes[Side::Left]) {
+            post.send(homes[Side::Left], OFFERS, Priced { id: left, price: Price::new(edge.worth() + (1 << 38)) });
+        }
+        true
     }
 
     fn wish_to_go(&mut self, load: Slot, block: CellId, urge: i64) {
@@ -225,15 +241,18 @@ crate::blocks::course::stat(15, 1); // STAT
     fn survey<const IS_LOAD: bool>(&mut self, slot: Slot) -> Option<Ranked> {
         let side = if IS_LOAD { Side::Left } else { Side::Right };
         let (Self { shard, terms, inner, outer, free, .. }, mut weakest) = (&mut *self, None::<Ranked>);
+        let mut due = std::mem::take(&mut shard.copies.queues[Side::Left].due);
         let (copies, facts) = (&shard.copies, &shard.facts);
         let (own, far) = (copies.sides[side][slot], &copies.sides[side.other()]);
         let (price, line_len) = (own.price.get(), shard.layout.line_len(side) as u64);
         let [inner_count, outer_count] = terms.list_lens(own.order.spare(), line_len);
         inner.reset(inner_count + 1);
         free.reset(outer_count);
+        free.least_rank = i64::MIN;
         outer.reset(outer_count);
         let (block, mate) = (own.address.in_block().map(Address::block), IS_LOAD.then(|| copies.mate(slot)).flatten());
         let (salt, mut cover, mut excesses) = (terms.salt ^ slot.wrapping_mul(0x85eb_ca6b), price, 0_i128);
+        let mut has_free_inner = false;
         facts.links(side, slot).fetch_first(|neighbour| far.prefetch(neighbour));
         facts.links(side, slot).walk(
             |neighbour| far.prefetch(neighbour),
@@ -257,6 +276,10 @@ crate::blocks::course::stat(15, 1); // STAT
                     let rank = if terms.is_safe { weight.into() } else { worth };
                     weakest = weakest.filter(|it| it.rank <= rank).or(Some(Ranked { rank, neighbour, weight }));
                 }
+                has_free_inner |= is_inner && other.is(Flag::Spare);
+                if !IS_LOAD && other.is(Flag::Spare) && own.is(Flag::Spare) {
+                    due.set(neighbour);
+                }
                 let best = if is_inner { &mut *inner } else if other.is(Flag::Spare) { &mut *free } else { &mut *outer };
                 if (worth + 1) << LUCK_BITS > best.least_rank && !is_pair && other.is(Flag::Known) {
                     let luck = (neighbour ^ salt).wrapping_mul(0x9e37_79b9) >> (u32::BITS + 1 - LUCK_BITS);
@@ -266,6 +289,7 @@ crate::blocks::course::stat(15, 1); // STAT
             },
         );
         let (degree, capacity) = (facts.degree_of(side, slot) as u64, copies.capacity(side, slot));
+        shard.copies.queues[Side::Left].due = due;
         if i128::from(cover - price) * i128::from(capacity) > excesses {
             // A fleet's raise counts for each of its places.
             for link in shard.facts.links(side, slot).filter(|_| !IS_LOAD) {
@@ -278,6 +302,7 @@ crate::blocks::course::stat(15, 1); // STAT
         }
         shard.copies.set_cover(side, slot, cover);
         self.looks += degree;
+        self.has_free_inner = has_free_inner;
         weakest
     }
 

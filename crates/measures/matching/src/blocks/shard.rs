@@ -152,9 +152,9 @@ impl<W: Weight> Shard<W> {
         true
     }
 
-    /// Has new copies join, up to `most` at each home. Returns the raises that the homes count in their stead.
-    pub fn join(&mut self, most: u32, post: &mut Post) -> i128 {
-        let mut handed_over = 0;
+    /// Has new copies join, up to `most` at each home. Returns them with what their homes will count for their raises.
+    pub fn join(&mut self, most: u32, post: &mut Post) -> Vec<(Side, Slot, Price)> {
+        let mut joined = Vec::new();
         for side in Side::BOTH {
             let (mut counts, mut lap) = (vec![0; self.layout.line_len(side)], self.copies.queues[side].unjoined.lap());
             let mut misses_left = 4 * most;
@@ -171,14 +171,21 @@ impl<W: Weight> Shard<W> {
                 // A raise is rounded, which a first price had better not be.
                 let need = self.need(side, slot);
                 self.copies.set_cover(side, slot, need);
-                let (copy, capacity) = (&mut self.copies.sides[side][slot], self.facts.capacity(side, slot));
-                copy.set(Flag::Joined, true);
-                handed_over += i128::from(need) * i128::from(capacity);
+                self.copies.sides[side][slot].set(Flag::Joined, true);
+                crate::lists::push(&mut joined, (side, slot, Price::new(need)));
                 self.copies.queues[side].unjoined.clear(slot);
                 post.send_home(side, id, JOINS, Priced { id, price: Price::new(need) });
             }
         }
-        handed_over
+        joined
+    }
+
+    /// The sum of the raises, less what the homes count for those copies that have just `joined`.
+    pub fn raises(&self, joined: &[(Side, Slot, Price)]) -> i128 {
+        let counted = |&(side, slot, need): &(Side, Slot, Price)| {
+            i128::from(need.get().min(self.copies.sides[side][slot].raise())) * i128::from(self.copies.capacity(side, slot))
+        };
+        self.copies.raises - joined.iter().map(counted).sum::<i128>()
     }
 
     /// The least that covers a vertex's edges.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash};
 use std::sync::Arc;
 
-use roundhouse_matching::{Batching, Exact, Exactness, Matching, Summary, Table};
+use roundhouse_matching::{Batching, Blocks, Exact, Exactness, Matching, Summary, Table};
 use roundhouse_model::{Batch, Coin, FormatVersion, Grid, Op, Update};
 use roundhouse_rounds::{JobReport, Lockstep, Moment, Setup};
 use roundhouse_workload::reference::{Graph, digest};
@@ -23,7 +23,8 @@ pub fn setup(seed: u64, (rows, columns): (u16, u16), cell_bytes_max: u64) -> Set
 
 /// The measure, with the batching that this suite tests.
 pub fn matching(setup: Setup) -> Matching {
-    Matching::new(setup).with_batching(super::BATCHING)
+    let matching = Matching::new(setup).with_batching(super::BATCHING);
+    if super::HAS_BLOCKS { matching.solved_in_blocks(Blocks::default()) } else { matching }
 }
 
 pub fn inserts(edges: impl IntoIterator<Item = Edge>) -> Vec<Update> {
@@ -96,6 +97,8 @@ impl Checked {
     pub fn with_costs(setup: Setup, unmatched_cost: Option<u32>, switch_cost: u32) -> Self {
         let plain = Self::with_weights(setup, true);
         let measure = plain.measure.with_costs(unmatched_cost, switch_cost);
+        let blocks = Blocks { switch_cost: Some(switch_cost) };
+        let measure = if super::HAS_BLOCKS { measure.solved_in_blocks(blocks) } else { measure };
         let graph = plain.graph.with_costs(unmatched_cost);
         Self { grid: Lockstep::new(Arc::new(measure.clone())), measure, graph, ..plain }
     }

@@ -46,6 +46,23 @@ impl Block {
         }
     }
 
+    /// The posted price and the spare places of a carrier whose title is here.
+    pub fn spare_places(&self, carrier: u64) -> Option<(i64, u32)> {
+        let slot = self.members.sides[Side::Right].find(carrier)?;
+        let member = self.member(Side::Right, slot);
+        (member.has_title == 1).then(|| (member.posted.get(), member.places - self.solver.published_count(slot)))
+    }
+
+    /// Gives so many of those to pairs that rest. Says whether it has the title.
+    pub fn give_places_up(&mut self, carrier: u64, count: u32) -> bool {
+        let slot = self.members.sides[Side::Right].find(carrier).filter(|&it| self.member(Side::Right, it).has_title == 1);
+        slot.inspect(|&slot| {
+            self.set_places(slot, self.members.places(slot) - count);
+            self.queue(Side::Right, slot, super::UNPOSTED);
+        })
+        .is_some()
+    }
+
     /// Grants a wish, if the vertex is here and can be spared.
     pub fn grant(&mut self, side: Side, wish: Wish, mover: &mut Mover) -> bool {
         let has_title = |&slot: &Slot| self.member(side, slot).has_title == 1;
@@ -128,8 +145,8 @@ crate::blocks::course::stat(7, u64::from(to.is_none() && self.members.sides[side
             }
         }
         if let Some(right) = right.filter(|_| takes_title && to.is_none()) {
-            mover.post(Side::Right, right, if spare > 0 { Address::HOME } else { resting_place }, Order::NONE, spare > 0, 0);
             (spare > 0).then(|| mover.return_places(right.0, spare, false));
+            mover.post(Side::Right, right, if spare > 0 { Address::HOME } else { resting_place }, Order::NONE, spare > 0, 0);
         }
         loads.iter().for_each(|&load| self.dismiss(Side::Left, load));
         if let (Some(carrier), Some((_, price))) = (carrier, right) {
@@ -161,14 +178,17 @@ crate::blocks::course::stat(7, u64::from(to.is_none() && self.members.sides[side
                 let age = terms.cycle - member.used;
                 hot_count += u32::from(age <= FETCH_CYCLES + 1);
                 let least_age = if terms.urgency > 0 && !members.queues[HELD].has(slot) { 0 } else { FETCH_CYCLES };
-                if member.has_title == 1 && ((is_crowded && age >= least_age) || (!is_open && age >= IDLE_CYCLES)) {
+                let must_bid = terms.is_closing && side == Side::Left && self.has_spare(side, slot) && !members.queues[HELD].has(slot);
+                if must_bid {
+                    crate::lists::push(&mut idle, (0, side, slot));
+                } else if member.has_title == 1 && ((is_crowded && age >= least_age) || (!is_open && age >= IDLE_CYCLES)) {
                     crate::lists::push(&mut idle, (member.used, side, slot));
                 }
             }
         }
         idle.sort_unstable();
         for (used, side, slot) in idle {
-            if self.len() <= target && (is_open || terms.cycle - used < IDLE_CYCLES) {
+            if used > 0 && self.len() <= target && (is_open || terms.cycle - used < IDLE_CYCLES) {
                 break;
             }
             if self.members.sides[side].is_vacant(slot) || self.member(side, slot).has_title == 0 {

@@ -293,7 +293,8 @@ crate::blocks::course::stat(12, 1); // STAT
                 let Member { outlook, posted, has_title, strain, .. } = self.member(side, slot);
                 let slack = terms.slack(strain, self.solver.spare_places(side, slot));
                 let floor = if has_title == 1 || terms.is_safe { outlook.get() - slack } else { posted.get() };
-                self.solver.set_floor(side, slot, floor.max(terms.base[side]));
+                let price = self.solver.price_of(side, slot).filter(|_| terms.lifts == 0).unwrap_or(i64::MAX);
+                self.solver.set_floor(side, slot, floor.min(price).max(terms.base[side]));
             }
         }
         let (Self { members, solver, .. }, mut changed) = (&mut *self, Vec::new());
