@@ -176,7 +176,7 @@ impl Copies {
         copy.order = if order == Order::NONE && address == { old.address } { old.order } else { order };
         copy.set(Flag::Known, true);
         copy.set(Flag::Spare, has_spare == 1);
-        self.set_cover(side, slot, old.cover());
+        self.set_cover(side, slot, if old.is(Flag::Closed) { 0 } else { old.cover() });
         let is_fleet = self.capacity(side, slot) > 1;
         let (has_fallen, has_risen) = (price.get() < old.cover(), price.get() > old.price.get());
         if order != Order::NONE || has_fallen || (has_risen && is_fleet) || !old.is(Flag::Known) || has_spare == 1 {

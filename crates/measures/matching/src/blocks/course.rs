@@ -55,6 +55,7 @@ packed! {
         busy: u64,
         /// The vertices that matter to its block, or that it could not send to one.
         demand: u64,
+        has_spoken: u64,
         is_untidy: u64,
         /// These are maxima.
         stored_bytes: u64,
@@ -101,6 +102,7 @@ impl Totals {
             overdrawn: self.overdrawn + it.overdrawn,
             busy: self.busy + it.busy,
             demand: self.demand + it.demand,
+            has_spoken: self.has_spoken | it.has_spoken,
             is_untidy: self.is_untidy | it.is_untidy,
             stored_bytes: self.stored_bytes.max(it.stored_bytes),
             peak_bytes: self.peak_bytes.max(it.peak_bytes),
@@ -143,6 +145,7 @@ packed! {
         open_count: u16,
         demand: u64,
         pressure: u8,
+        block_slots: u64,
         patience: Patience,
     }
 }
@@ -191,7 +194,7 @@ pub struct Terms {
     pub is_closing: bool,
     pub lifts: i64,
     pub share: i64,
-    pub newdeg: u64,
+    pub noise: i64,
     pub full: u32,
 }
 
@@ -215,7 +218,7 @@ impl Terms {
             detour: of("detour", 60),
             epoch: knob("epoch", 2) as u32,
             push: knob("push", 2),
-            newdeg: knob("newdeg", 1) as u64,
+            noise: of("noise", 30).max(1),
             full: knob("full", 5) as u32,
             keeps_free: knob("keep", 0) == 1,
             slack_max: of("smax", 2000),

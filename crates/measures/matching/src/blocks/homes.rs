@@ -198,7 +198,7 @@ impl Homes {
     /// Learns of a pair that has come to rest in a `cell` without asking.
     pub fn hear_pair(&mut self, side: Side, slot: Slot, cell: CellId) {
         self.edit(side, slot, |entry, ledger| match side {
-            Side::Left => (entry.address, entry.flags) = (Address::edge(cell), entry.flags & !UNPOSTED),
+            Side::Left => (entry.address, entry.flags) = (Address::edge(cell), entry.flags & !(UNPOSTED | SPARE)),
             Side::Right => ledger.lent += 1,
         });
     }
@@ -331,7 +331,7 @@ crate::blocks::course::stat(usize::from(reach == 0), 1); // STAT
             mover.post.send_along(side, id, GATES, Gate { id, is_closed: is_closed.into() });
             self.edit(side, slot, |entry, _| entry.flags ^= CLOSED);
         }
-        let wants_block = spare > 0 && entry.price.get() > mover.terms.base[side] && entry.copies > 0;
+        let wants_block = !mover.terms.is_closing && spare > 0 && entry.price.get() > mover.terms.base[side] && entry.copies > 0;
         match entry.address.owner() {
             Owner::Home if wants_block && self.send(side, slot, mover.terms.block_for(id), mover.terms.defect_reach, mover) => return true,
             Owner::Home if entry.is_unposted(spare > 0) => {
@@ -345,11 +345,11 @@ crate::blocks::course::stat(usize::from(reach == 0), 1); // STAT
             Owner::Block(_) if spare > 0 => return false,
             _ => {}
         }
-        let is_served = !wants_block || { entry.address } != Address::HOME;
+        let is_served = spare == 0 || entry.price.get() <= mover.terms.base[side] || { entry.address } != Address::HOME || entry.copies == 0;
         if is_served {
             self.sides[side].queues[DUE].clear(slot);
         }
-        is_served
+        is_served || mover.terms.is_closing
     }
 
     /// Whether [`Homes::tidy`] would give room back.

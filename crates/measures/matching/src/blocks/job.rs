@@ -81,6 +81,7 @@ pub struct Job {
     unmatched_cost: i64,
     /// Whether its batch has no updates, and the last job left little to do.
     is_quiet: bool,
+    is_bulk: bool,
 }
 
 impl Job {
@@ -122,6 +123,7 @@ impl Job {
             seeds: 0,
             unmatched_cost: measure.unmatched_cost.unwrap_or(0).into(),
             is_quiet: false,
+            is_bulk: false,
         };
         job.set_terms(state_course(course), 0);
         job
@@ -129,7 +131,7 @@ impl Job {
 
     fn set_terms(&mut self, course: super::course::Course, urgency: u32) {
         let is_safe = self.terms.is_safe || self.patience.idle_cycles >= SAFE_CYCLES;
-        let is_closing = course.patience.idle_cycles >= RESTING_CYCLES;
+        let is_closing = course.patience.idle_cycles >= RESTING_CYCLES && urgency == 0;
         // The weights that hold a job up may be of another order than those of the pairs.
         let is_stalled = self.patience.idle_cycles >= 2 || self.terms.is_thawed;
         let scale = if is_stalled { course.scale.max(i64::from(self.news.heaviest) * UNIT / 4) } else { course.scale };
@@ -144,6 +146,7 @@ impl Job {
             slack_max: 2 * scale,
             ..Terms::new(course.cycle, course.scale, self.switch_cost, urgency)
         };
+        self.terms.inner = (u64::from(self.terms.block_vertices) * knob("wide", 2) as u64 / course.block_slots.max(1)).clamp(self.terms.inner, 256);
         let slack = self.terms.slack(0, 0).max(knob("bid", 10) * self.terms.slack * (16 + i64::from(course.pressure) * knob("bidp", 1)) / 160);
         self.terms.bid_slack = if is_closing || urgency >= knob("greedy", 3) as u32 { 1 << 50 } else { slack };
     }
@@ -283,7 +286,7 @@ impl Job {
             capacities: sums.capacities,
             raises: shard.raises(&joined),
             unjoined,
-            waiting: waiting + unjoined + joined.len() as u64 + copies.queues.iter().map(|it| it.due.count()).sum::<u64>(),
+            waiting: u64::from(!self.post.take_silence()) + waiting + unjoined + copies.queues.iter().map(|it| it.due.count()).sum::<u64>(),
             busy: wishes + unjoined + copies.doubtful.count() + copies.queues.iter().map(|it| it.due.count()).sum::<u64>(),
             seeds: std::mem::take(&mut self.seeds) + 2 * seeds,
             opened: self.has_opened.into(),
@@ -302,7 +305,8 @@ impl Job {
         self.working_bytes = self.working_bytes.max(measure.budget.working_bytes(items, 0));
         self.has_opened = news.opened > 0;
         if self.cycle_count == 0 {
-            self.is_quiet = news.updates == 0 && (news.busy == 0 || { course.patience }.idle_cycles + 1 >= RESTING_CYCLES);
+            self.is_quiet = news.updates == 0 && news.waiting == 0;
+            self.is_bulk = items > course.items + course.items / 8;
             let mut chosen = course.chosen_switch_cost;
             chosen.follow_stream(measure, news.revisions > 0, news.edges.count <= SMALL_EDGES_MAX, course.pairs);
             let given = measure.blocks.and_then(|blocks| blocks.switch_cost);
@@ -378,6 +382,7 @@ crate::blocks::course::stat(5, refused); // STAT
             overdrawn: homes.overdrawn_count(),
             busy: homes.waiting_count() + block.busy_count() + u64::from(hot_count > 0),
             demand: u64::from(hot_count) + refused,
+            has_spoken: (!self.post.take_silence()).into(),
             is_untidy: (homes.has_gaps() || shard.facts.has_idle_slots()).into(),
             stored_bytes: budget.stored_bytes(shard.facts.contents()) + homes_bytes,
             peak_bytes: self.peak_bytes + homes_bytes,
@@ -387,6 +392,7 @@ crate::blocks::course::stat(5, refused); // STAT
         };
         let _ = here;
         self.post.send_all(TOTALS, totals);
+        self.post.take_silence();
         (self.phase, self.acted) = (Phase::Owners, round);
         if self.basis == Basis::Nothing {
             self.basis = Basis::Prices(round);
@@ -413,14 +419,18 @@ crate::blocks::course::stat(5, refused); // STAT
             eprintln!("c{} u{} w {weight} b {bound} (prices {} raises {}) open {} seeds {} demand {} busy {}+{} S {} safe {}", self.terms.cycle, self.terms.urgency, account.prices / 100, news.raises / 100, self.terms.open_count, { news.seeds }, { totals.demand }, { news.busy }, { totals.busy }, self.switch_cost, self.terms.is_safe);
             eprintln!("c{} {}", self.terms.cycle, super::course::STATS.iter().zip(super::course::STAT_NAMES).map(|(s, n)| format!("{n} {} ", s.swap(0, std::sync::atomic::Ordering::Relaxed))).collect::<String>());
         }
+        if knob("trace", 0) > 0 && self.cycle_count == 200 { eprintln!("STUCK {:?}\n{:?}", self.terms, (news, totals)); } // STAT
         let mut patience = course.patience;
-        patience.follow(weight, bound, bound.saturating_sub(weight).min(weight) / 128);
+        let priced = u64::try_from(by_prices).unwrap_or(u64::MAX).saturating_add(totals.booked_weight);
+        patience.follow(weight, priced, bound.saturating_sub(weight).min(weight) / 256);
+        course.block_slots = totals.block_slots;
         (course.cycle, course.pairs, course.demand, course.patience) = (course.cycle + 1, totals.pairs, totals.demand, patience);
         block.tidy(&self.terms);
 
         let is_proved = measure.is_near_enough(weight, self.bound);
-        let has_work = (news.busy + totals.busy > 0 && patience.idle_cycles < RESTING_CYCLES) || news.waiting > 0;
-        let is_repaired = measure.batching == Batching::Stream || !has_work;
+        let has_work = (news.busy + totals.busy > 0 && !self.terms.is_closing) || news.waiting + totals.has_spoken > 0;
+        let is_hurried = measure.batching == Batching::Stream && !self.terms.is_thawed && (!self.is_bulk || self.cycle_count >= 3);
+        let is_repaired = is_hurried || !has_work;
         if totals.overdrawn == 0 && (news.imported > 0 || (is_proved && is_repaired)) {
             return Some(self.finish(state, totals, has_work, view));
         }
@@ -431,6 +441,9 @@ crate::blocks::course::stat(5, refused); // STAT
                 let lower = (self.switch_cost / 2).min(mean_weight as i64 * UNIT);
                 self.switch_cost = if self.patience.idle_cycles >= THAWING_CYCLES { 0 } else { lower };
             }
+        }
+        if is_proved {
+            (self.terms.is_safe, self.patience.idle_cycles) = (false, 0);
         }
         let (urgency, was_safe) = (if is_proved { 0 } else { self.terms.urgency + 1 }, self.terms.is_safe);
         self.set_terms(*course, urgency);

@@ -75,6 +75,7 @@ pub struct Post {
     /// The most that goes to one cell in a round.
     letter_bytes_max: usize,
     bytes: usize,
+    has_written: bool,
 }
 
 impl Post {
@@ -82,7 +83,7 @@ impl Post {
     pub fn new(layout: Layout, inbox_bytes: usize) -> Self {
         let letters = Vec::from_iter(layout.grid.cells().map(|_| Letter::default()));
         let letter_bytes_max = (inbox_bytes / letters.len()).max(2 * RUN_BYTES_MAX);
-        Self { layout, letters, letter_bytes_max, bytes: 0 }
+        Self { layout, letters, letter_bytes_max, bytes: 0, has_written: false }
     }
 
     /// Whether a cell would get some more records in this round. What can wait is sent only then.
@@ -99,6 +100,11 @@ impl Post {
     /// Whether all letters together are as long as one round takes. What cannot wait for a later phase then waits for a later round.
     pub fn is_full(&self) -> bool {
         self.bytes * 4 >= self.letter_bytes_max * self.letters.len() * 3
+    }
+
+    /// Whether nothing has been written since this was last asked.
+    pub fn take_silence(&mut self) -> bool {
+        !std::mem::take(&mut self.has_written)
     }
 
     #[inline]
@@ -124,6 +130,7 @@ impl Post {
         bytes.extend_from_slice(bytemuck::bytes_of(&record));
         let len = (bytes.len() - start - HEAD_BYTES) as u16;
         bytes[start + 1..start + HEAD_BYTES].copy_from_slice(&len.to_le_bytes());
+        self.has_written = true;
         self.bytes += T::BYTES + HEAD_BYTES;
     }
 

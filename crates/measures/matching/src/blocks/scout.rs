@@ -23,13 +23,14 @@ const LUCK_BITS: u32 = 8;
 #[derive(Clone, Copy)]
 struct Ranked {
     rank: i64,
+    worth: i64,
     neighbour: Slot,
     weight: u32,
 }
 
 impl Ranked {
     fn worth(self) -> i64 {
-        self.rank >> LUCK_BITS
+        self.worth
     }
 }
 
@@ -106,6 +107,7 @@ impl<'a, W: Weight> Scout<'a, W> {
         }
         let (mut lap, looks_max) = (self.shard.copies.doubtful.lap(), self.looks + looks_max / 4);
         while self.looks < looks_max
+            && !self.terms.is_closing
             && let Some(load) = self.shard.copies.doubtful.next(&mut lap)
         {
             self.check_pair(load);
@@ -154,6 +156,9 @@ crate::blocks::course::stat(15, 1); // STAT
         self.shard.copies.sides[side].edit(slot).order = Order::NONE;
         if let Some(block) = own.address.in_block() {
             self.tell_block(side, slot, own, block);
+        }
+        if self.terms.is_closing {
+            return;
         }
         self.wish_for_neighbours(side, slot, own);
         if let Some(Ranked { neighbour, weight, .. }) = weakest {
@@ -252,6 +257,7 @@ crate::blocks::course::stat(15, 1); // STAT
         outer.reset(outer_count);
         let (block, mate) = (own.address.in_block().map(Address::block), IS_LOAD.then(|| copies.mate(slot)).flatten());
         let (salt, mut cover, mut excesses) = (terms.salt ^ slot.wrapping_mul(0x85eb_ca6b), price, 0_i128);
+        let noise = if own.is(Flag::Spare) || own.order != Order::NONE { terms.noise } else { 1 };
         let mut has_free_inner = false;
         facts.links(side, slot).fetch_first(|neighbour| far.prefetch(neighbour));
         facts.links(side, slot).walk(
@@ -274,17 +280,17 @@ crate::blocks::course::stat(15, 1); // STAT
                 };
                 if is_pair && !is_inner && other.is(Flag::Known) {
                     let rank = if terms.is_safe { weight.into() } else { worth };
-                    weakest = weakest.filter(|it| it.rank <= rank).or(Some(Ranked { rank, neighbour, weight }));
+                    weakest = weakest.filter(|it| it.rank <= rank).or(Some(Ranked { rank, worth, neighbour, weight }));
                 }
                 has_free_inner |= is_inner && other.is(Flag::Spare);
                 if !IS_LOAD && other.is(Flag::Spare) && own.is(Flag::Spare) {
                     due.set(neighbour);
                 }
                 let best = if is_inner { &mut *inner } else if other.is(Flag::Spare) { &mut *free } else { &mut *outer };
-                if (worth + 1) << LUCK_BITS > best.least_rank && !is_pair && other.is(Flag::Known) {
-                    let luck = (neighbour ^ salt).wrapping_mul(0x9e37_79b9) >> (u32::BITS + 1 - LUCK_BITS);
-                    let is_free = i64::from(other.is(Flag::Spare));
-                    best.offer(Ranked { rank: worth << LUCK_BITS | is_free << (LUCK_BITS - 1) | i64::from(luck), neighbour, weight });
+                if (worth << LUCK_BITS) + (noise << LUCK_BITS) > best.least_rank && !is_pair && other.is(Flag::Known) {
+                    let luck = (neighbour ^ salt).wrapping_mul(0x9e37_79b9) >> (u32::BITS - LUCK_BITS);
+                    let luck = if is_inner && other.is(Flag::Spare) { (1 << LUCK_BITS) - 1 - luck / 4 } else { luck };
+                    best.offer(Ranked { rank: (worth << LUCK_BITS) + i64::from(luck) * noise, worth, neighbour, weight });
                 }
             },
         );

@@ -38,6 +38,10 @@ impl Tenure {
 }
 
 impl Solver {
+    pub(super) fn is_part(&self) -> bool {
+        self.floors.iter().any(|floors| !floors.is_empty())
+    }
+
     /// Takes in a vertex that has no edges yet.
     pub fn admit(&mut self, side: Side, slot: Slot, price: i64) {
         self.add_vertex(side, slot);

@@ -152,6 +152,10 @@ impl Solver {
             self.count_published(load, -1);
             self.reorder(load, |solver| solver.vertex_mut(Side::Left, load).published = new);
             self.count_published(load, 1);
+            if self.is_part() {
+                let carriers = [old.carrier, new.carrier].into_iter().filter(|&carrier| carrier != NONE);
+                carriers.for_each(|carrier| self.news[Side::Right].insert(carrier));
+            }
             self.weight = self.weight - u64::from(old.weight) + u64::from(new.weight);
             report(load, [old, new].map(|pair| Some(pair).filter(|it| it.weight > 0)));
         }

@@ -289,7 +289,7 @@ impl Solver {
     pub(super) fn count_touched(&mut self) {
         for side in [Side::Right, Side::Left] {
             for slot in self.touched[side].take() {
-                if !self.floors[side].is_empty() {
+                if self.is_part() {
                     self.news[side].insert(slot);
                 }
                 if self.set_bound(side, slot, self.bound_of(side, slot)) && side == Side::Right {

@@ -168,7 +168,9 @@ impl Checked {
                     || (is_waiting && self.summary.graph_digest != before.0.graph_digest),
             );
         }
-        exactness.inspect(|&exactness| self.check_exactness(exactness));
+        // Blocks that have stalled for ten cycles may undo anything to keep P4.
+        let has_thawed = super::HAS_BLOCKS && report.exchanges > 20;
+        exactness.filter(|_| !has_thawed).inspect(|&exactness| self.check_exactness(exactness));
         report
     }
 

@@ -178,7 +178,7 @@ crate::blocks::course::stat(7, u64::from(to.is_none() && self.members.sides[side
                 let age = terms.cycle - member.used;
                 hot_count += u32::from(age <= FETCH_CYCLES + 1);
                 let least_age = if terms.urgency > 0 && !members.queues[HELD].has(slot) { 0 } else { FETCH_CYCLES };
-                let must_bid = terms.is_closing && side == Side::Left && self.has_spare(side, slot) && !members.queues[HELD].has(slot);
+                let must_bid = terms.is_closing && side == Side::Left && self.has_spare(side, slot); 
                 if must_bid {
                     crate::lists::push(&mut idle, (0, side, slot));
                 } else if member.has_title == 1 && ((is_crowded && age >= least_age) || (!is_open && age >= IDLE_CYCLES)) {

@@ -223,6 +223,10 @@ impl Block {
 
     pub fn hear_edge(&mut self, Edge { left, right, weight }: Edge, terms: &Terms) {
         let edge = Side::BOTH.map(|side| self.members.sides[side].find([left, right][side]).expect("both ends are here"));
+        if self.members.places(edge[1]) == 0 {
+            self.member_mut(Side::Right, edge[1]).strain = 1;
+            self.queue(Side::Right, edge[1], UNPOSTED);
+        }
         if self.members.links[Side::Left].link_count() < self.edges_max(terms) && self.members.weight(edge).is_none() {
 crate::blocks::course::stat(12, 1); // STAT
             self.link(edge, weight);
@@ -385,7 +389,9 @@ crate::blocks::course::stat(12, 1); // STAT
                 let (id, member) = (self.id(side, slot), self.member(side, slot));
                 let (price, spare) = (self.asking(side, slot, terms), self.solver.spare_places(side, slot));
                 let is_held = spare > 0 && price > terms.base[side] && !terms.is_safe;
-                let asks = is_held && terms.cycle - member.asked >= FETCH_CYCLES;
+                // A carrier whose pairs are all elsewhere needs one of them, if loads here want it.
+                let is_wanted = side == Side::Right && member.places == 0 && member.strain > 0;
+                let asks = (is_held || is_wanted) && !terms.is_closing && terms.cycle - member.asked >= FETCH_CYCLES;
                 let has_spare = self.has_spare(side, slot);
                 let has_moved = terms.is_worth_posting(member.posted.get(), price, side) || has_spare != (member.has_spare == 1);
                 if member.has_title == 1 && (asks || has_moved) && !mover.post.has_room_along(side, id) {
