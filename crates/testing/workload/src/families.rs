@@ -3,6 +3,7 @@
 use crate::city::City;
 use crate::exchange::Shape;
 use crate::lots::Lots;
+use crate::marketplace::{Marketplace, Pay, Profile, UNMATCHED_COST};
 use crate::prices::{Capacities, Tariff};
 use crate::{Edge, Workload, adversarial};
 
@@ -132,11 +133,48 @@ pub const FAMILIES: &[Family] = &[
         about: "Five cars to four loads, but the centre has too few and the outskirts too many",
         make: |edges, seed| city(edges, 1.25, true, seed),
     },
+    Family {
+        name: "market-rush",
+        about: "Rides: two loads in five come in local rushes at surge prices, and cars drive about",
+        make: |edges, seed| marketplace(Profile::RUSH, edges, seed),
+    },
+    Family {
+        name: "market-freight",
+        about: "Mean degree 100, three kinds of equipment, and rates by Pareto's law that keep changing",
+        make: |edges, seed| marketplace(Profile::FREIGHT, edges, seed),
+    },
+    Family {
+        name: "market-fleets",
+        about: "Fleets of up to a hundredth of all trucks leave with their pairs, and others come",
+        make: |edges, seed| marketplace(Profile::FLEETS, edges, seed),
+    },
+    Family {
+        name: "market-highways",
+        about: "As many trucks as loads along highways, at a flat rate, so alternating paths are long",
+        make: |edges, seed| marketplace(Profile::HIGHWAYS, edges, seed),
+    },
+    Family {
+        name: "market-shortage",
+        about: "Costs, with four trucks to five loads and fewer in towns; a load without one costs 900 s",
+        make: |edges, seed| marketplace(Profile::SHORTAGE, edges, seed),
+    },
+    Family {
+        name: "market-bookings",
+        about: "Pairs are offered as soon as they are published: four in five are booked, the rest declined",
+        make: |edges, seed| marketplace(Profile::BOOKINGS, edges, seed),
+    },
 ];
+
+fn marketplace(profile: Profile, edges: usize, seed: u64) -> Workload {
+    Workload::new(Marketplace::new(profile, edges, seed), edges, seed)
+        .with_costs((profile.pay == Pay::Seconds).then_some(UNMATCHED_COST))
+        .with_tariff(Tariff::Given)
+        .with_volatility(0.0)
+}
 
 fn city(edges: usize, cars_per_load: f64, has_centre: bool, seed: u64) -> Workload {
     Workload::new(City::new(edges, cars_per_load, has_centre, seed), edges, seed)
-        .with_costs()
+        .with_costs(Some(u32::MAX))
         .with_tariff(Tariff::Given)
         .with_volatility(0.0)
 }

@@ -30,6 +30,7 @@ mod hub;
 mod ids;
 mod lots;
 mod market;
+mod marketplace;
 pub mod planted;
 mod prices;
 pub mod reference;

@@ -78,8 +78,8 @@ impl Workload {
         self.unmatched_cost
     }
 
-    pub(crate) fn with_costs(self) -> Self {
-        Self { unmatched_cost: Some(u32::MAX), ..self }
+    pub(crate) fn with_costs(self, unmatched_cost: Option<u32>) -> Self {
+        Self { unmatched_cost, ..self }
     }
 
     /// Adds the drifting prices of freight, and capacities that average 1, unless it has its own.

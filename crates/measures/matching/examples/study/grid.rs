@@ -10,7 +10,7 @@ use roundhouse_rounds::{Cell, Change, Measure, Moment, Outcome, Step};
 use rustix::time::{ClockId, clock_gettime};
 
 /// The CPU time of this thread, which other programs on the machine disturb less than they do the wall clock.
-fn cpu_time() -> Duration {
+pub fn cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a thread's CPU time is not negative")
 }
 
@@ -61,6 +61,10 @@ impl TimedGrid {
             Seat { cell: measure.new_cell(id), lanes, peers, inbox: vec![], changes: vec![], busy: Duration::ZERO }
         };
         Self { seats: measure.setup().grid.cells().map(seat).collect(), measure, batch: Batch(0) }
+    }
+
+    pub fn measure(&self) -> &Matching {
+        &self.measure
     }
 
     pub fn run(&mut self, updates: &[Update]) -> Job {

@@ -3,8 +3,9 @@
 //!     cargo run --release -p roundhouse-matching --example study -- dense --edges 50000000 --grid 7x7
 //!
 //! It loads a graph, lets the grid come to rest, streams updates, and lets it rest again. After each part the matching
-//! is checked edge by edge, and compared with an exact matcher's.
+//! is checked edge by edge, and compared with an exact matcher's. With `--gate` it sets the method beside two rivals instead.
 
+mod gate;
 mod graphs;
 mod grid;
 mod source;
@@ -89,6 +90,8 @@ struct Flags {
     /// Print a line for every job.
     #[arg(long)]
     trace: bool,
+    #[command(flatten)]
+    gate: gate::GateFlags,
 }
 
 /// One job's figures.
@@ -310,7 +313,7 @@ impl Study {
 }
 
 fn main() -> Result<()> {
-    let flags = Flags::parse();
+    let flags = gate::with_switch_cost(Flags::parse())?;
     let (rows, columns) = flags.grid.split_once('x').context("a grid is written like 7x7")?;
     let grid = Grid::new(rows.parse()?, columns.parse()?);
     let setup = Setup { seed: flags.seed, grid, cell_bytes_max: flags.cell_mib << 20, epsilon_thousandths: 100 };
@@ -320,6 +323,9 @@ fn main() -> Result<()> {
         .with_costs(workload.unmatched_cost(), flags.switch_cost.unwrap_or(0));
     let exact = Exact { switch_cost: flags.switch_cost, looks_per_job: flags.looks, ..Exact::default() };
     let grid = TimedGrid::new(if flags.exact { measure.solved_exactly(exact) } else { measure });
+    if flags.gate.is_wanted() {
+        return gate::run(&flags, grid.measure());
+    }
     let (graph, pairs) = (Graph::new(workload.is_weighted()).with_costs(workload.unmatched_cost()), Pairs::default());
     let mut study =
         Study { flags, workload, grid, graph, pairs, rows: Vec::new(), waits: Waits::default(), unfinished: false };

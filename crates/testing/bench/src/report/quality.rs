@@ -68,7 +68,7 @@ pub struct Quality {
     pub bound_tightness: f64,
     /// What heaviest-first greedy gets, over `maximum`. A plain graph has none.
     pub greedy: Option<f64>,
-    /// In a graph with costs: this result's figures, and greedy's.
+    /// In a graph with costs and the greatest unmatched cost: this result's figures, and greedy's.
     #[serde(skip_serializing_if = "Option::is_none")]
     costs: Option<[Shortfall; 2]>,
 }
@@ -103,7 +103,7 @@ impl Quality {
         let (weight, maximum) = (weight(result), verified.maxima[sample].1);
         let (quality, bound_tightness) = (ratio(weight, maximum), ratio(whole(result.upper_bound), maximum));
         let greedy = verified.greedy[sample].map(|greedy| ratio(greedy, maximum));
-        let costs = (record.unmatched_cost.zip(verified.greedy[sample]))
+        let costs = (record.unmatched_cost.filter(|&cost| cost == u32::MAX).zip(verified.greedy[sample]))
             .map(|(unmatched, greedy)| [weight, greedy].map(|it| Shortfall::of(it, maximum, unmatched.into())));
         Self { batch, size: result.size, weight, maximum, quality, bound_tightness, greedy, costs }
     }
