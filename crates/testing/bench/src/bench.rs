@@ -16,6 +16,7 @@ use roundhouse_workload::routes::Family;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
 
+use crate::archive::{ArchiveReport, Follower};
 use crate::drive::{Feed, Load, Pace, Session, Trail, Trailing, take_up};
 use crate::neighbours::{Neighbours, NeighboursReport};
 use crate::record::{Milestones, PlantedRun, Record, Seen};
@@ -27,6 +28,8 @@ use crate::{Args, runtime, writes};
 
 /// Runs the benchmark and prints its report. A run with a wrong answer is an error, and has no report.
 pub fn run(args: Args) -> Result<()> {
+    let has_its_own_stream = args.graph.load_part.is_none() && args.graph.routes().is_none();
+    ensure!(has_its_own_stream || args.archive.archive.is_none(), "--archive needs a run that streams to a matching");
     if let Some(part) = args.graph.load_part {
         return runtime::until_interrupted(load_part(&args, part))?.context("interrupted");
     }
@@ -99,7 +102,7 @@ async fn measure_and_check(args: &Args) -> Result<Report> {
     if let (Source::Planted(planted), Some(path)) = (&source, &args.graph.trail) {
         mend(&target, planted, path, args.producers).await?;
     }
-    let Measured { graph, record, milestones, readings, traffic, routes_clients, neighbours } =
+    let Measured { graph, record, milestones, readings, traffic, routes_clients, neighbours, archive } =
         measure(args, &target, source).await?;
     if let Some(path) = &args.writes {
         let routes = routes_clients.as_ref().map(|clients| clients.record.lock());
@@ -124,7 +127,8 @@ async fn measure_and_check(args: &Args) -> Result<Report> {
         let verified = verify(&record, &samples.batches(), epsilon).context("WRONG ANSWER")?;
         Ok(Report::new(name, &record, milestones, &samples, &verified, readings, traffic)
             .with_routes(routes)
-            .with_neighbours(neighbours))
+            .with_neighbours(neighbours)
+            .with_archive(archive))
     };
     spawn_blocking(check).await?
 }
@@ -200,11 +204,13 @@ struct Measured {
     traffic: Option<Traffic>,
     routes_clients: Option<RoutesClients>,
     neighbours: Option<NeighboursReport>,
+    archive: Option<ArchiveReport>,
 }
 
 async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measured> {
     let ids = if args.uuids { Ids::Text } else { Ids::Number };
     let (session, mut background) = target.open(&Definition { ids, ..source.definition() }).await?;
+    let follower = Follower::start(&args.archive, target.dir.clone(), &session.client(false)?).await?;
     let routes = match args.routes.routes {
         Some(shape) => {
             remark!("loading the routes");
@@ -249,8 +255,9 @@ async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measure
     };
     let faults = target.inject_faults(args, &session, pace);
     let reads = session.read(&args.readers, &markets.loads, pace);
-    let all = async { tokio::try_join!(neighbours.stream(pace), writes, route_writes, faults, reads) };
-    let (neighbours, ..) = background.during(all).await?;
+    let archive = async { Ok(ArchiveReport::watch(&client, pace).await) };
+    let all = async { tokio::try_join!(neighbours.stream(pace), archive, writes, route_writes, faults, reads) };
+    let (neighbours, archive, ..) = background.during(all).await?;
 
     let traffic = first_counts.zip(Counts::take(&client).await).map(|(first, last)| Traffic::between(&first, &last));
     let readings = target.readings(before_load, before_stream).await?;
@@ -271,6 +278,9 @@ async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measure
         dispatchers.release_all().await?;
     }
     args.graph.trail.iter().try_for_each(std::fs::remove_file)?;
+    if let Some(follower) = follower {
+        follower.stop().await?;
+    }
     let milestones = Milestones { load_start, loaded, stream_start: pace.start };
-    Ok(Measured { graph: session.graph, record, milestones, readings, traffic, routes_clients, neighbours })
+    Ok(Measured { graph: session.graph, record, milestones, readings, traffic, routes_clients, neighbours, archive })
 }

@@ -86,7 +86,7 @@ async fn show(Args { nodes, edges, rate, depots, duration }: Args) -> Result<()>
     background.spawn(display(session.clone(), routes.clients.clone()));
     background.spawn(routes.stream(ROUTES_RATE, Pace::steady(ROUTES_RATE, duration)));
     let dispatchers = markets.dispatchers.expect("they were asked for");
-    let claims = ClaimArgs { claims: Some(CLAIMS_RATE), claimed_share: 0.0, offer_ms: None };
+    let claims = ClaimArgs { claims: Some(CLAIMS_RATE), claim_tick: None, claimed_share: 0.0, offer_ms: None };
     background.spawn(async move { dispatchers.book(&claims, 0, Pace::steady(CLAIMS_RATE, duration)).await });
     background.during(session.stream(markets.generators, Pace::steady(rate, duration), PRODUCERS)).await?;
     ensure!(!session.record.lock().gave_up, "the cluster did not keep up: try a lower --rate");

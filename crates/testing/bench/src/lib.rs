@@ -17,6 +17,7 @@
 #[macro_use(remark, say)]
 extern crate roundhouse_cli;
 
+mod archive;
 mod args;
 mod bench;
 pub mod demo;
@@ -31,6 +32,7 @@ mod target;
 mod verify;
 mod writes;
 
+pub use archive::ArchiveArgs;
 pub use args::{Args, ClaimArgs, ClusterArgs, FaultArgs, GraphArgs, ReaderArgs, parse_count};
 pub use bench::run;
 pub use neighbours::NeighbourArgs;

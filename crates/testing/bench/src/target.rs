@@ -1,5 +1,6 @@
 //! The cluster under test: one that is started for the run, one that runs on this machine, or one elsewhere.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -17,13 +18,15 @@ pub struct Target {
     gateways: Vec<String>,
     /// None if they are on other machines.
     processes: Option<Arc<Processes>>,
+    /// The folder of a cluster on this machine.
+    pub dir: Option<PathBuf>,
     _started: Option<Started>,
 }
 
 impl Target {
     pub async fn find_or_start(args: &ClusterArgs, seed: u64) -> Result<Self> {
         if !args.gateways.is_empty() {
-            return Ok(Self { gateways: args.gateways.clone(), processes: None, _started: None });
+            return Ok(Self { gateways: args.gateways.clone(), processes: None, dir: None, _started: None });
         }
         let (file, started) = match &args.cluster {
             Some(path) => (ClusterFile::read(path)?, None),
@@ -34,7 +37,9 @@ impl Target {
             }
         };
         let gateways = file.gateways().map(String::from).collect();
-        Ok(Self { gateways, processes: Some(Processes::new(file, args.nice).await?), _started: started })
+        let given = args.cluster.as_deref().and_then(|path| if path.is_dir() { Some(path) } else { path.parent() });
+        let dir = given.or(started.as_ref().map(Started::dir)).map(PathBuf::from);
+        Ok(Self { gateways, processes: Some(Processes::new(file, args.nice).await?), dir, _started: started })
     }
 
     /// Opens a session, and starts watching the nodes.

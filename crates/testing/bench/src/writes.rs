@@ -47,6 +47,7 @@ fn sample(record: &Record) -> Option<Value> {
     let changes = [(record.seen[0].matching.batch, run.found)].into_iter().chain(changes);
     Some(json!({"sample": {
         "lefts_divisible_by": run.start.loads_per_followed(),
+        "is_weighted": record.is_weighted,
         "batch": record.steps[0].batch,
         "edges": Vec::from_iter(record.followed_inserts().map(|update| (update.src, update.dst))),
         "changes": Vec::from_iter(changes.map(|(batch, change)| (batch, (change.digest, change.edges)))),

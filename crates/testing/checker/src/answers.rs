@@ -18,6 +18,8 @@ pub struct Receipt {
 pub struct Summary {
     pub batch: u64,
     pub size: u64,
+    /// A named graph's is read apart, as it may have decimals.
+    pub weight: Option<u64>,
     pub upper_bound: u64,
     pub edges: u64,
     #[serde(deserialize_with = "digest")]

@@ -103,3 +103,32 @@ fn a_graph_that_got_only_some_parts_of_a_stream_is_mended_and_then_found() {
         check(&graph, fresh.clone().seek(start, graph.digest(), 10_000).unwrap());
     }
 }
+
+#[test]
+fn uneven_traffic_keeps_to_a_few_loads_and_moves_an_optimum_that_greedy_misses() {
+    let fresh = Planted::with_degree(200_000, Some(100), true, 5).uneven();
+    let (mut planted, mut graph) = (fresh.clone(), Graph::new(true));
+    graph.extend(planted.inserts(0..planted.place_count()));
+    let start = planted.totals(0..planted.place_count());
+    let (mut totals, mut best) = (start, graph.problem().optimum());
+    for _ in 0..4 {
+        apply((0..10).map(|_| planted.stream(600)).collect(), &mut graph, &mut totals);
+        let (problem, before) = (graph.problem(), best);
+        best = problem.optimum();
+        assert_eq!((best.weight, graph.digest()), (totals.optimum, totals.digest));
+        assert!((problem.greedy().weight as f64) < 0.94 * best.weight as f64);
+        let is_undone = |pair: &&(u64, u64)| graph.contains(pair.0, pair.1) && !best.pairs.contains(pair);
+        assert!(before.weight != best.weight && before.pairs.iter().filter(is_undone).count() > 5);
+    }
+    assert_eq!(fresh.clone().seek(start, totals.digest, 10_000), Some(totals));
+
+    let changed_places = |mut planted: Planted| {
+        let before = planted.clone();
+        while planted.event_count() < 200 {
+            planted.stream(1);
+        }
+        let has_changed = |&at: &usize| planted.inserts(at..at + 1).ne(before.inserts(at..at + 1));
+        (0..planted.place_count()).filter(has_changed).count()
+    };
+    assert!(changed_places(fresh) * 10 < changed_places(Planted::with_degree(200_000, Some(100), true, 5)) * 9);
+}

@@ -90,7 +90,9 @@ fn record_of(flags: &str) -> Vec<Event> {
     assert!(run("up --nodes 3 --dir cluster").status.success());
     let gateways = ClusterFile::read(&folder.path().join("cluster")).unwrap().gateways().map(String::from).collect();
     let cluster = Elsewhere { gateways, record: folder.path().join("record"), keys: None, patience: 60 };
-    let beside = Beside { cluster, writes: folder.path().join("writes"), seed: 1, without_routes: false };
+    let weighted = flags.contains("--weighted");
+    assert!(!weighted || run(&format!("bench {flags} --cluster cluster --load-part 1/1")).status.success());
+    let beside = Beside { cluster, writes: folder.path().join("writes"), seed: 1, without_routes: false, weighted };
     let path = beside.cluster.record.clone();
     let checker = std::thread::spawn(move || record_beside(&beside));
     // The record fills once the checker has found the cluster empty.
@@ -107,6 +109,12 @@ fn record_of(flags: &str) -> Vec<Event> {
 #[test]
 fn the_outside_checker_judges_a_planted_run_with_claims() {
     let verdict = judge(&record_of("planted --edges 20k --rate 2k --duration 3s --settle 0s --claims 50"));
+    assert!(verdict.is_clean() && verdict.figures["most edges"] > 15_000, "{verdict}");
+}
+
+#[test]
+fn the_outside_checker_judges_a_planted_run_with_weights() {
+    let verdict = judge(&record_of("planted --weighted --uneven --edges 20k --rate 2k --duration 3s --settle 0s"));
     assert!(verdict.is_clean() && verdict.figures["most edges"] > 15_000, "{verdict}");
 }
 
@@ -170,6 +178,18 @@ fn a_planted_graph_is_loaded_in_parts_and_taken_up_by_one_trial_after_another() 
         assert!((0.47..=1.0).contains(&report["stream"]["of_planted"]["min"].as_f64().unwrap()));
         assert!(report["stream"]["pair_wait"]["new"].as_u64().unwrap() > 0);
     }
+}
+
+#[test]
+fn a_priced_run_with_ticks_of_claims_and_an_archive_is_checked_and_reported() {
+    let folder = tempfile::tempdir().unwrap();
+    let flags = "planted --weighted --uneven --edges 30k --nodes 3 --memory 256MiB --rate 3k --duration 3s \
+                 --claims 100 --claim-tick 500ms --archive archive";
+    let report = report(flags, folder.path());
+    assert_eq!(report["stream"]["claims"]["made"], 300);
+    assert!(report["stream"]["churn_percent_per_s"].as_f64().unwrap() > 0.0);
+    assert!(report["archive"]["lag_ms"]["max"].is_number(), "{report}");
+    assert!(fs::read_dir(folder.path().join("archive")).unwrap().count() > 0);
 }
 
 #[test]

@@ -54,6 +54,9 @@ pub struct GraphArgs {
     /// The mean degree of planted's loads. With 12, a 2×2 grid's cells have the vertices of those at 2B edges [default: up to 100].
     #[arg(long, value_parser = clap::value_parser!(u8).range(4..=100))]
     pub degree: Option<u8>,
+    /// Puts half of planted's traffic on a hundredth of its loads. Give it to every run on a cluster, or to none.
+    #[arg(long)]
+    pub uneven: bool,
     /// Spends this share of the rate, such as 0.5, on refreshing the carriers in turn: a clear_right, and their edges again.
     #[arg(long, default_value_t = 0.0, conflicts_with = "writes")]
     pub refresh_share: f64,
@@ -102,6 +105,7 @@ impl GraphArgs {
             ensure!(self.load_part.is_none(), "only planted can be loaded in parts");
             ensure!(self.trail.is_none(), "only planted takes --trail");
             ensure!(self.degree.is_none(), "only planted takes --degree");
+            ensure!(!self.uneven, "only planted takes --uneven");
             return Ok(None);
         }
         ensure!(self.refresh_share == 0.0, "planted takes no --refresh-share");
@@ -111,6 +115,7 @@ impl GraphArgs {
             "the hub of planted is always a carrier: give --hub right"
         );
         let planted = Planted::with_degree(self.edges, self.degree.map(usize::from), self.weighted, seed);
+        let planted = if self.uneven { planted.uneven() } else { planted };
         let planted = if self.hub.is_some() { planted.with_hub_leaving_after(HUB_STAYS_REQUESTS) } else { planted };
         Ok(Some(planted.following(self.edges.div_ceil(FOLLOWED_EDGES) as u64)))
     }
@@ -173,6 +178,7 @@ impl GraphArgs {
     pub(crate) fn name(&self) -> String {
         let file_name = self.file.as_deref().and_then(Path::file_name);
         let name = file_name.map_or(self.shape.clone(), |name| name.display().to_string());
-        format!("{name}{}{}", if self.weighted { " --weighted" } else { "" }, if self.giant { " --giant" } else { "" })
+        let flags = [(self.weighted, " --weighted"), (self.giant, " --giant"), (self.uneven, " --uneven")];
+        flags.into_iter().filter(|flag| flag.0).fold(name, |name, flag| name + flag.1)
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use humantime::parse_duration;
 
+use crate::archive::ArchiveArgs;
 use crate::neighbours::NeighbourArgs;
 use crate::routes::RoutesArgs;
 pub use faults::{Fault, FaultArgs, Victim};
@@ -72,6 +73,9 @@ pub struct Args {
     /// What other graphs do meanwhile.
     #[command(flatten)]
     pub neighbours: NeighbourArgs,
+    /// What follows the log meanwhile.
+    #[command(flatten)]
+    pub archive: ArchiveArgs,
     /// What fails meanwhile.
     #[command(flatten)]
     pub faults: FaultArgs,
@@ -164,6 +168,9 @@ pub struct ClaimArgs {
     /// Claims the newest pairs, so many a second [default: 2500], and releases them later.
     #[arg(long, num_args = 0..=1, default_missing_value = "2500", value_parser = parse_count)]
     pub claims: Option<usize>,
+    /// Sends the claims of each such time together, such as 400ms, in lists of up to 1,000.
+    #[arg(long, requires = "claims", value_parser = parse_duration)]
+    pub claim_tick: Option<Duration>,
     /// Claims this share of the pairs before the stream, such as 0.5, and keeps as many claimed.
     #[arg(long, default_value_t = 0.0, requires = "claims")]
     pub claimed_share: f64,

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use roundhouse_client::{At, Batch, Body, Change, Claim, ClaimTerms, Client, Pair, Producer};
+use roundhouse_client::{At, Batch, Body, Change, Claim, ClaimOutcome, ClaimTerms, Client, Pair, Producer};
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Semaphore, mpsc};
@@ -25,6 +25,8 @@ const RELEASE_EVERY: Duration = Duration::from_millis(100);
 const RELEASES_MAX: usize = Body::UPDATES_MAX / 2;
 /// How many claims are in flight while that share is claimed, before the stream.
 const FIRST_CLAIMS_AT_ONCE: usize = 2_000;
+/// The most claims of a tick in one request, which every batch takes on nodes of 256 MiB.
+const LISTED_MAX: usize = 1_000;
 /// The open files that are left for all but readers and claims.
 const OTHER_FILES: usize = 1_000;
 /// A claim that is kept waiting is sent to so many gateways at once.
@@ -141,7 +143,7 @@ impl Dispatchers {
             let dispatchers = self.clone();
             tasks.spawn(async move {
                 for _ in (first..count).step_by(FIRST_CLAIMS_AT_ONCE) {
-                    dispatchers.clone().claim(Instant::now()).await?;
+                    dispatchers.clone().claim(Instant::now(), 1, false).await?;
                 }
                 Ok(())
             });
@@ -154,12 +156,17 @@ impl Dispatchers {
         let turns = Arc::new(Semaphore::new(in_flight_max(reader_count)));
         let (mut tasks, claims_per_s) = (Background::default(), args.claims.unwrap_or_default() as f64);
         tasks.spawn(self.clone().release(claims_per_s, args.claimed_share, pace.start + pace.duration));
-        for number in 0..(claims_per_s * pace.duration.as_secs_f64()) as u32 {
-            let due = pace.start + Duration::from_secs_f64(f64::from(number) / claims_per_s);
+        let (total, is_listed) = ((claims_per_s * pace.duration.as_secs_f64()) as usize, args.claim_tick.is_some());
+        let per_tick = args.claim_tick.map_or(1, |tick| ((claims_per_s * tick.as_secs_f64()).round() as usize).max(1));
+        for first in (0..total).step_by(per_tick) {
+            let (due, end) =
+                (pace.start + Duration::from_secs_f64(first as f64 / claims_per_s), total.min(first + per_tick));
             sleep_until(due.into()).await;
             tasks.reap()?;
-            let (turn, claim) = (turns.clone().acquire_owned().await?, self.clone().claim(due));
-            tasks.spawn(async move { claim.await.map(|()| drop(turn)) });
+            for count in (first..end).step_by(LISTED_MAX).map(|from| LISTED_MAX.min(end - from)) {
+                let (turn, claim) = (turns.clone().acquire_owned().await?, self.clone().claim(due, count, is_listed));
+                tasks.spawn(async move { claim.await.map(|()| drop(turn)) });
+            }
         }
         tasks.finish().await
     }
@@ -175,18 +182,29 @@ impl Dispatchers {
         Ok(())
     }
 
-    async fn claim(self, due: Instant) -> Result<()> {
-        let Some((claim, is_just_published)) = self.desk.lock().next_claim() else { return Ok(()) };
+    /// Makes `count` claims in one request, which must be a list for more than one.
+    async fn claim(self, due: Instant, count: usize, is_listed: bool) -> Result<()> {
+        let claims: Vec<_> = (0..count).map_while(|_| self.desk.lock().next_claim()).collect();
+        let Some(&(first, _)) = claims.first() else { return Ok(()) };
         let mut producer = self.desk.lock().idle.pop().unwrap_or_else(|| self.client.producer());
         let terms = ClaimTerms { ttl_ms: self.session.record.lock().offer_ms, renew: false };
-        let outcome = producer.claim_with(self.session.graph, claim, terms).await.context("a claim failed")?;
-        let booking = Booking { due, latency: due.elapsed(), claim, is_just_published, outcome };
-        self.session.record.lock().bookings.push(booking);
-        let mut desk = self.desk.lock();
-        desk.idle.push(producer);
-        match outcome.granted {
-            true => desk.held.push_back(claim),
-            false => _ = desk.busy.remove(&claim.left),
+        let outcomes = if is_listed {
+            let list = Vec::from_iter(claims.iter().map(|(claim, _)| claim.listed(terms)));
+            let answer = producer.claim_many(self.session.graph, &list).await.context("a list of claims failed")?;
+            let (batch, outcomes) = (answer.batch, answer.outcomes.into_iter());
+            outcomes.map(|it| ClaimOutcome { batch, granted: it.granted, reason: it.reason }).collect()
+        } else {
+            vec![producer.claim_with(self.session.graph, first, terms).await.context("a claim failed")?]
+        };
+        ensure!(outcomes.len() == claims.len(), "{} claims got {} outcomes", claims.len(), outcomes.len());
+        let latency = due.elapsed();
+        self.desk.lock().idle.push(producer);
+        for ((claim, is_just_published), outcome) in claims.into_iter().zip(outcomes) {
+            self.session.record.lock().bookings.push(Booking { due, latency, claim, is_just_published, outcome });
+            match outcome.granted {
+                true => self.desk.lock().held.push_back(claim),
+                false => _ = self.desk.lock().busy.remove(&claim.left),
+            }
         }
         Ok(())
     }

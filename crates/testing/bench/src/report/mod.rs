@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use roundhouse_model::NodeId;
 use serde::Serialize;
 
+use crate::archive::ArchiveReport;
 use crate::local::Usage;
 use crate::neighbours::NeighboursReport;
 use crate::record::{Milestones, Record, weight};
@@ -47,6 +48,9 @@ pub struct Report {
     /// Of the small graphs beside it, if there were any.
     #[serde(skip_serializing_if = "Option::is_none")]
     neighbours: Option<NeighboursReport>,
+    /// Of the archive that followed the cluster, if one did.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    archive: Option<ArchiveReport>,
 }
 
 /// The report of a run that has no matching.
@@ -125,11 +129,16 @@ impl Report {
             stream,
             routes: None,
             neighbours: None,
+            archive: None,
         }
     }
 
     pub fn with_routes(self, routes: Option<RoutesReport>) -> Self {
         Self { routes, ..self }
+    }
+
+    pub fn with_archive(self, archive: Option<ArchiveReport>) -> Self {
+        Self { archive, ..self }
     }
 
     pub fn with_neighbours(self, neighbours: Option<NeighboursReport>) -> Self {

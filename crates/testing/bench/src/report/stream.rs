@@ -22,6 +22,8 @@ pub struct Stream {
     pub start_unix_s: f64,
     /// The worst freshness of the updates that were due in each second.
     pub freshness_max_by_second_ms: Vec<f64>,
+    /// The longest wait for a result that ended in each second.
+    pub gap_max_by_second_ms: Vec<f64>,
     pub updates: usize,
     /// From the first update being due until the last was saved.
     pub saved_per_s: f64,
@@ -38,6 +40,8 @@ pub struct Stream {
     /// Pairs undone with their edge untouched, as a percentage of the matching: the mean and the most of a result.
     pub churn_percent: f64,
     pub churn_max_percent: f64,
+    /// The same, added up over a second.
+    pub churn_percent_per_s: f64,
     pub quality_min: Option<f64>,
     /// Every result's weight over its `upper_bound`, and over the planted optimum if there is one.
     pub of_bound: Option<Shares>,
@@ -120,20 +124,28 @@ impl<'a> Timed<'a> {
     }
 
     fn freshness_max_by_second_ms(&self) -> Vec<f64> {
+        self.max_by_second(self.sent.iter().map(|sent| (sent.due, self.freshness_of_ms(sent))))
+    }
+
+    fn max_by_second(&self, figures: impl Iterator<Item = (Instant, f64)>) -> Vec<f64> {
         let mut worst = Vec::new();
-        for sent in &self.sent {
-            let second = (sent.due - self.start).as_secs() as usize;
+        for (at, figure) in figures {
+            let second = (at - self.start).as_secs() as usize;
             worst.resize(worst.len().max(second + 1), 0.0);
-            worst[second] = self.freshness_of_ms(sent).max(worst[second]);
+            worst[second] = figure.max(worst[second]);
         }
         worst
     }
 
+    /// When each result came, and how long after the one before.
+    fn gaps_ms(&self) -> impl Iterator<Item = (Instant, f64)> {
+        let times = || self.seen.iter().map(|seen| seen.at);
+        [self.start].into_iter().chain(times()).zip(times()).map(|(from, to)| (to, millis(to - from)))
+    }
+
     /// The longest wait for a result that ended in `during`.
     fn gap_max_ms(&self, during: Range<Instant>) -> f64 {
-        let times = || self.seen.iter().map(|seen| seen.at);
-        let gaps = [self.start].into_iter().chain(times()).zip(times()).filter(|(_, to)| during.contains(to));
-        millis(gaps.map(|(from, to)| to - from).max().unwrap_or_default())
+        self.gaps_ms().filter(|gap| during.contains(&gap.0)).map(|gap| gap.1).fold(0.0, f64::max)
     }
 
     fn around_faults(&self, end: Instant) -> Vec<Around> {
@@ -180,6 +192,7 @@ impl Stream {
         Some(Self {
             start_unix_s: since_1970.as_secs_f64(),
             freshness_max_by_second_ms: timed.freshness_max_by_second_ms(),
+            gap_max_by_second_ms: timed.max_by_second(timed.gaps_ms()),
             updates,
             saved_per_s: (updates as f64 / (last_saved - start).as_secs_f64()).round(),
             gave_up: record.gave_up,
@@ -192,6 +205,7 @@ impl Stream {
             faults: timed.around_faults(end),
             churn_percent: churn.iter().sum::<f64>() / churn.len().max(1) as f64,
             churn_max_percent: churn.iter().copied().fold(0.0, f64::max),
+            churn_percent_per_s: churn.iter().sum::<f64>() / (end - start).as_secs_f64(),
             quality_min: samples.iter().map(|sample| sample.quality).reduce(f64::min),
             of_bound: Shares::of_bound(&timed.seen),
             of_planted: Shares::of_planted(&timed.seen, verified),
@@ -271,6 +285,7 @@ mod tests {
         assert_eq!(stream.freshness_ms, Spread { p50: 300.0, p99: 3500.0, max: 3500.0 });
         assert_eq!(stream.freshness_max_by_second_ms[..4], [100.0, 200.0, 3500.0, 2500.0]);
         assert_eq!((stream.gap_max_ms, stream.results), (4300.0, 4));
+        assert_eq!(stream.gap_max_by_second_ms, [100.0, 1100.0, 0.0, 0.0, 0.0, 4300.0, 0.0, 1800.0]);
         let around: Vec<_> = stream.faults.iter().map(|fault| (fault.freshness_max_ms, fault.gap_max_ms)).collect();
         assert_eq!(around, [(3500.0, 4300.0), (300.0, 1800.0)]);
     }

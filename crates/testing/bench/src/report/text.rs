@@ -42,6 +42,7 @@ impl Display for Report {
         self.load.fmt(f)?;
         self.worst.iter().try_for_each(|worst| line(f, "worst", worst))?;
         self.write_exact(f)?;
+        self.archive.iter().try_for_each(|archive| archive.fmt(f))?;
         self.neighbours.iter().try_for_each(|neighbours| neighbours.fmt(f))?;
         self.stream.iter().try_for_each(|stream| stream.write_headlines(f))
     }
@@ -118,7 +119,8 @@ impl Stream {
             line(f, "rounds", format_args!("median {p50}, max {max}"))?;
         }
         let (mean, max) = (self.churn_percent, self.churn_max_percent);
-        line(f, "churn", format_args!("{mean:.3}% of the pairs a result unforced, {max:.3}% at most"))?;
+        let a_second = format!("{:.2}% a second", self.churn_percent_per_s);
+        line(f, "churn", format_args!("{mean:.3}% of the pairs a result unforced, {max:.3}% at most; {a_second}"))?;
         self.of_bound.iter().try_for_each(|shares| line(f, "of bound", shares))?;
         self.of_planted.iter().try_for_each(|shares| line(f, "of optimum", shares))?;
         self.of_bound_after_storms.iter().try_for_each(|shares| line(f, "storms", shares))?;

@@ -122,13 +122,16 @@ pub fn json_object(update: Update, id: fn(u64) -> Value) -> Value {
 pub struct Link {
     agent: Agent,
     pub keys: Option<Keys>,
+    /// The graph that is asked wherever a request names `compat`.
+    pub matching: &'static str,
 }
 
 impl Link {
     pub fn new(keys: Option<Keys>) -> Self {
         let config = Agent::config_builder().http_status_as_error(false).max_redirects(0).proxy(None);
         let config = config.tls_config(keys.as_ref().map(Keys::tls).unwrap_or_default());
-        Link { agent: config.max_idle_connections(128).max_idle_connections_per_host(8).build().into(), keys }
+        let agent = config.max_idle_connections(128).max_idle_connections_per_host(8).build().into();
+        Link { agent, keys, matching: "compat" }
     }
 
     /// Sends a request. `None` means that the connection was refused, so that surely nothing was sent.
@@ -147,7 +150,8 @@ impl Link {
         head_timeout: Duration,
         whole_timeout: Option<Duration>,
     ) -> Result<Response<Body>, ureq::Error> {
-        let url = format!("{}://{address}{}", if self.keys.is_some() { "https" } else { "http" }, wire.path);
+        let path = wire.path.replacen("/v1/graphs/compat/", &format!("/v1/graphs/{}/", self.matching), 1);
+        let url = format!("{}://{address}{path}", if self.keys.is_some() { "https" } else { "http" });
         let timeouts = [Some(head_timeout), whole_timeout];
         match &wire.body {
             None if wire.method == Some(Method::Delete) => self.prepare(self.agent.delete(url), wire, timeouts).call(),

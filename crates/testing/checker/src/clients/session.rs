@@ -98,6 +98,11 @@ impl Session {
         Ok(())
     }
 
+    /// Has clients read this graph in place of `compat`, under whose name the record has it.
+    pub fn use_matching(&mut self, name: &'static str) {
+        self.link.matching = name;
+    }
+
     /// Completes the record.
     pub fn finish(self) -> Result<()> {
         self.record.into_inner().and_then(|mut file| file.flush()).context("writing the record")

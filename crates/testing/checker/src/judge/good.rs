@@ -34,6 +34,15 @@ fn used_twice(pairs: &[Pair], side: fn(&Pair) -> u64) -> Option<u64> {
     vertices.windows(2).find(|two| two[0] == two[1]).map(|two| two[0])
 }
 
+/// weight ≤ `upper_bound` ≤ (2+ε)·weight.
+pub fn check_weight(summary: &Summary, epsilon_thousandths: u64, verdict: &mut Verdict) {
+    verdict.raise("most rounds", summary.rounds);
+    let allowed = |weight: u64| weight..=weight.saturating_mul(2000 + epsilon_thousandths) / 1000;
+    if !summary.weight.is_some_and(|weight| allowed(weight).contains(&summary.upper_bound)) {
+        verdict.breach(Rule::P4Good, format!("{summary:?}: the bound is not from 1 to 2+ε times the weight"));
+    }
+}
+
 /// size ≤ maximum ≤ `upper_bound` ≤ (2+ε)·size. The maximum is left out if no graph is given.
 pub fn check_size(summary: &Summary, graph: Option<&Compat>, epsilon_thousandths: u64, verdict: &mut Verdict) {
     verdict.raise("most rounds", summary.rounds);

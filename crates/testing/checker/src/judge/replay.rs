@@ -46,7 +46,10 @@ fn check_sample(history: &History, sample: &Sample, verdict: &mut Verdict) {
         let is_known = |(left, _): Pair| batch >= sample.batch && left.is_multiple_of(sample.lefts_divisible_by);
         good::check_pairs(sightings, |pair| !is_known(pair) || graph.contains(pair), verdict);
         let Some(summary) = Known::from(sightings).summary else { continue };
-        good::check_size(summary, None, history.settings.epsilon_thousandths, verdict);
+        match sample.is_weighted {
+            true => good::check_weight(summary, history.settings.epsilon_thousandths, verdict),
+            false => good::check_size(summary, None, history.settings.epsilon_thousandths, verdict),
+        }
         if batch >= sample.batch && digests.compare(sightings, whole) {
             verdict.count("matching batches");
             verdict.raise("most edges", whole.1);

@@ -73,6 +73,9 @@ pub struct Siege {
 pub struct Sample {
     /// The sample is the left vertices whose ids are multiples of this.
     pub lefts_divisible_by: u64,
+    /// Whether the graph has weights, so that its bounds are on those.
+    #[serde(default)]
+    pub is_weighted: bool,
     /// The graph of an earlier batch is not known.
     pub batch: u64,
     /// The sample's edges at that batch.

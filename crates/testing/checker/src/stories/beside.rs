@@ -38,6 +38,9 @@ pub struct Beside {
     /// Leaves `routes` unread, because another benchmark writes to it.
     #[arg(long)]
     pub without_routes: bool,
+    /// Reads the graph of `planted --weighted`, which must have been loaded, in place of `compat`.
+    #[arg(long)]
+    pub weighted: bool,
 }
 
 /// One line of that file.
@@ -60,7 +63,7 @@ struct Saved {
 
 impl Saved {
     fn graph(&self) -> Graph {
-        if self.graph == "compat" { Graph::Compat } else { Graph::Routes }
+        if self.graph == "routes" { Graph::Routes } else { Graph::Compat }
     }
 }
 
@@ -69,7 +72,8 @@ pub fn record_beside(beside: &Beside) -> Result<()> {
     ensure!(!beside.writes.exists(), "{} is left from another run", beside.writes.display());
     let mut rng = Rng::with_seed(beside.seed);
     let graphs = if beside.without_routes { vec![Graph::Compat] } else { vec![Graph::Compat, Graph::Routes] };
-    let mut session = beside.cluster.join(graphs, &mut rng)?.0;
+    let matching = if beside.weighted { "weighted" } else { "compat" };
+    let mut session = beside.cluster.join(graphs, matching, &mut rng)?.0;
     session.stream_timeout = STREAM_TIMEOUT;
     under_readers(&session, &mut rng, || {
         while !beside.writes.exists() {
@@ -77,11 +81,17 @@ pub fn record_beside(beside: &Beside) -> Result<()> {
         }
     });
     // The receipts come first, so that we know what has to be published. The rest can wait until the cluster is gone.
-    map_lines(&beside.writes, |line: Line| {
-        let Some(saved) = line.saved else { return Ok(()) };
+    let are_samples = map_lines(&beside.writes, |line: Line| {
+        let Some(saved) = line.saved else { return Ok(true) };
+        let name = saved.graph.as_str();
+        ensure!(
+            [matching, "routes"].contains(&name),
+            "the benchmark wrote to `{name}`, but `{matching}` was read: see --weighted"
+        );
         session.learn_saved(saved.graph(), Receipt::deserialize(&saved.receipt)?.batch);
-        Ok(())
+        Ok(false)
     })?;
+    ensure!(!beside.weighted || are_samples.contains(&true), "of the graphs with weights, only planted can be judged");
     // A wait that fails is in the record, and so is for the judge to report.
     if await_healthy(&session, Witness::Every, || ()) && await_published(&session) {
         await_whole_matching(&session, &mut rng);

@@ -47,23 +47,24 @@ pub struct Remote {
 impl Elsewhere {
     /// Begins the record, with a read which shows that the cluster is fresh.
     pub(super) fn open(&self, graphs: Vec<Graph>, rng: &mut Rng) -> Result<Session> {
-        let (session, edges) = self.join(graphs, rng)?;
+        let (session, edges) = self.join(graphs, "compat", rng)?;
         ensure!(edges == 0, "the checker needs a fresh cluster, but this one has {edges} edges");
         Ok(session)
     }
 
-    /// Begins the record, and says how many edges `compat` has.
-    pub(super) fn join(&self, graphs: Vec<Graph>, rng: &mut Rng) -> Result<(Session, u64)> {
+    /// Begins the record, and says how many edges the graph `matching` has.
+    pub(super) fn join(&self, graphs: Vec<Graph>, matching: &'static str, rng: &mut Rng) -> Result<(Session, u64)> {
         let gateways = self.gateways.iter().cloned().enumerate().map(|(node, address)| Gateway { node, address });
         let patience = Duration::from_secs(self.patience);
         let mut session = Session::new(gateways.collect(), graphs, patience, &self.record)?;
         self.keys.iter().try_for_each(|keys| session.use_keys(keys))?;
+        session.use_matching(matching);
         let mut first = None;
         session.insist(Goal::Published(Graph::Compat, 0), patience, || {
             first = session.read(&session.any_gateway(rng), Route::Summary, At::Plain);
             first.is_some()
         });
-        let Some((_, Content::Summary(summary))) = first else { bail!("the cluster does not answer") };
+        let Some((_, Content::Summary(summary))) = first else { bail!("the cluster does not answer for `{matching}`") };
         Ok((session, summary.edges))
     }
 }

@@ -32,6 +32,10 @@ const UPDATES_PER_CUT: usize = 500;
 /// An edge is put back after so many requests, which is 2 s in the benchmark.
 const CUT_REQUESTS: u32 = 200;
 const REPRICING_SHARE: f64 = 0.3;
+/// With uneven traffic, half of the events are in one of so many stretches of places.
+const STRETCHES: usize = 100;
+/// The next stretch takes over after so many events for each place of one.
+const EVENTS_PER_BUSY_PLACE: usize = 2;
 
 /// What is known of a graph, or how updates change that. All of it wraps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -93,6 +97,7 @@ pub struct Planted {
     to_restore: VecDeque<(u32, Edge)>,
     parts: u32,
     loads_per_followed: u64,
+    is_uneven: bool,
     events: Dice,
     event_count: u64,
     cuts: Dice,
@@ -118,10 +123,16 @@ impl Planted {
             to_restore: VecDeque::new(),
             parts: 0,
             loads_per_followed: 1,
+            is_uneven: false,
             events: Dice::new(seed, "planted events"),
             event_count: 0,
             cuts: Dice::new(seed, "planted cuts"),
         }
+    }
+
+    /// Puts half of the events in a hundredth of the places, which lie together and change now and then.
+    pub fn uneven(self) -> Self {
+        Self { is_uneven: true, ..self }
     }
 
     /// Has [`Part::abridged`] keep one load in so many whole.
@@ -337,10 +348,19 @@ impl Planted {
         Some(weight)
     }
 
+    fn place_of_event(&mut self) -> usize {
+        if !self.is_uneven || self.events.chance(0.5) {
+            return self.events.below(self.loads.len());
+        }
+        let width = self.loads.len().div_ceil(STRETCHES);
+        let stretch = self.event_count as usize / (width * EVENTS_PER_BUSY_PLACE);
+        (stretch * width + self.events.below(width)) % self.loads.len()
+    }
+
     /// Books or reprices one load. Half of the events are at the head of a ring, where they cause the most work.
     fn event(&mut self, part: &mut Part) {
         self.event_count += 1;
-        let place = self.events.below(self.loads.len());
+        let place = self.place_of_event();
         let place = if self.events.chance(0.5) { place - place % RING } else { place };
         let is_repricing = self.events.chance(REPRICING_SHARE) && self.is_weighted();
         let is_spelled_out = self.events.chance(0.5) && !is_repricing;

@@ -124,13 +124,27 @@ fn the_honest_record_is_clean() {
 fn an_abridged_record_catches_a_wrong_digest_and_a_false_pair_in_its_sample() {
     let added = |batch, edges: &[Pair]| (batch, (pairs_digest(edges), edges.len() as u64));
     let changes = vec![added(3, &[(4, 4), (5, 5)]), added(2, &SECOND_EDGES)];
-    let sample = Event::Sample(Sample { lefts_divisible_by: 2, batch: 2, edges: vec![(2, 1)], changes });
+    let sample =
+        Event::Sample(Sample { lefts_divisible_by: 2, is_weighted: false, batch: 2, edges: vec![(2, 1)], changes });
     let told = |ending| [sample.clone(), at(10, write(None, &[Insert(4, 4, 1)]), receipt(3, 30)), ending];
     let whole = [(2, 1), (3, 3), (4, 4), (5, 5)];
     assert_breaks(&[], &told(third(&whole, &whole)));
     assert_breaks(&[], &told(streams(Route::Pairs, 3, "2,1\n4,4\n5,5\n")));
     assert_breaks(&[P1Saved], &told(third(&whole[..3], &whole[..3])));
     assert_breaks(&[P4Good], &told(streams(Route::Pairs, 3, "2,1\n4,5\n")));
+}
+
+#[test]
+fn an_abridged_record_with_weights_holds_the_bound_against_the_weight() {
+    let breaks_p4 = |weight: Option<u64>, upper_bound: u64| {
+        let sample = Sample { lefts_divisible_by: 2, is_weighted: true, batch: 9, edges: vec![], changes: vec![] };
+        let mut body = summary(3, &SECOND_EDGES, &SECOND_EDGES);
+        (body["weight"], body["upper_bound"]) = (weight.into(), upper_bound.into());
+        let read = at(10, Request::Read(Route::Summary, ANY), ok(Some(3), body));
+        judge(&[Event::Sample(sample), read]).breaches.contains_key(&P4Good)
+    };
+    assert!(!breaks_p4(Some(1000), 1000) && !breaks_p4(Some(1000), 2100));
+    assert!(breaks_p4(Some(1000), 999) && breaks_p4(Some(1000), 2101) && breaks_p4(None, 2));
 }
 
 #[test]
