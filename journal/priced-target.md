@@ -27,5 +27,5 @@ So 0.99 has to be earned, and updates do move the best pairs. A test holds the p
 Twelve loopback addresses in three zones stood in for the machines, with 10M edges. One was killed, then a zone, and three were added.
 
 - **The outside checker could not judge a graph with weights beside the benchmark.** It read `compat`, and took the writes for those of `routes`. It now has `--weighted`, and refuses a record of another graph.
-- **The files do not fit.** With the auction, nine nodes that held 10M edges took 174 bytes of disk an edge, and 216 at the peak. At that rate each of twelve machines would need 27 to 34 GiB. Small cells overstate it by an amount that was not measured.
+- **The files do not fit.** With the auction, nine nodes that held 10M edges took 174 bytes of disk an edge, and 216 at the peak. At that rate each of twelve machines would need 27 to 34 GiB. Small cells overstate it by an amount that was not measured, and the two rehearsals themselves ended with about 70 and 160.
 - **Nor does an archive on one such machine.** Its base took 16 bytes an edge, which would be 29 GiB, and it first copies the checkpoints.

@@ -7,6 +7,7 @@
 
 mod figures;
 mod greedy;
+mod optimum;
 mod trial;
 
 use anyhow::Result;

@@ -207,7 +207,7 @@ impl Trial {
     }
 
     fn check(&mut self, stale_weight: u64, summary: Option<Summary>) -> Result<()> {
-        let (weight, optimum) = (self.weight(), self.graph.problem().optimum().weight);
+        let (weight, optimum) = (self.weight(), super::optimum::weight(&self.graph));
         ensure!(summary.is_none_or(|it| it.weight == weight), "the weight is wrong");
         ensure!(summary.is_none_or(|it| it.upper_bound >= optimum), "the upper bound is wrong");
         let cost = self.source.unmatched_cost().map(|unmatched| {
