@@ -87,6 +87,15 @@ impl Measure for Matching {
             for side in Side::BOTH {
                 let positions = charged[side].positions(ends[side]);
                 let (copy, home) = (lines[side.other()], layout.home_position(side, ends[side]));
+                if let Some(entry_bytes) = self.budget.entry_bytes {
+                    if std::mem::replace(positions, *positions | 1 << copy) & (1 << copy) == 0 {
+                        let bytes = record_bytes[side] + self.budget.links_bytes(1, 0);
+                        cell_bytes[layout.cell(side, lines[side], copy).index()] += bytes;
+                        // Until a home has heard of them, each cell's new copies are counted as if all others had as many.
+                        cell_bytes[layout.cell(side, lines[side], home).index()] += 2 * entry_bytes[side];
+                    }
+                    continue;
+                }
                 if *positions & (1 << copy) == 0 {
                     // A job ends before the home has seen that several new copies need only one record there.
                     *positions &= !(1 << home);

@@ -146,6 +146,7 @@ packed! {
         demand: u64,
         pressure: u8,
         block_slots: u64,
+        working_bytes: u64,
         patience: Patience,
     }
 }

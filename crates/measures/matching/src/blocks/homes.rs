@@ -27,6 +27,7 @@ const STRANDED: usize = 2;
 const PINNED: usize = 3;
 /// Gaps are closed once they are this share of the slots.
 const GAPS_SHARE: u32 = 16;
+const MANY_PLACES: u32 = 8;
 
 /// No copy knows its price yet, so each that joins may raise it.
 const UNPRICED: u8 = 1;
@@ -308,6 +309,9 @@ crate::blocks::course::stat(usize::from(reach == 0), 1); // STAT
                 }
             }
         }
+    }
+
+    pub fn unpin(&mut self) {
         self.sides[Side::Left].queues[PINNED].clear_all();
     }
 
@@ -330,6 +334,12 @@ crate::blocks::course::stat(usize::from(reach == 0), 1); // STAT
         if is_closed != (entry.flags & CLOSED != 0) {
             mover.post.send_along(side, id, GATES, Gate { id, is_closed: is_closed.into() });
             self.edit(side, slot, |entry, _| entry.flags ^= CLOSED);
+        }
+        // A great fleet's price counts for each spare place, which may be all that keeps a job from its proof.
+        let is_dear = mover.terms.is_safe || (mover.terms.urgency >= 2 && spare >= MANY_PLACES);
+        if is_dear && spare > 0 && entry.price.get() > 0 && { entry.address } == Address::HOME && entry.flags & UNPRICED == 0 {
+            mover.post(side, (id, 0), Address::HOME, Order::NONE, true, 0);
+            return true;
         }
         let wants_block = !mover.terms.is_closing && spare > 0 && entry.price.get() > mover.terms.base[side] && entry.copies > 0;
         match entry.address.owner() {

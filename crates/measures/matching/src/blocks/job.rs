@@ -76,6 +76,8 @@ pub struct Job {
     switch_cost: i64,
     patience: Patience,
     working_bytes: u64,
+    /// The working memory that the last outcome asked for.
+    held_bytes: u64,
     peak_bytes: u64,
     seeds: u64,
     unmatched_cost: i64,
@@ -101,7 +103,7 @@ impl Job {
         let working_bytes = measure.budget.working_bytes(course.items, 0);
         let mut job = Self {
             phase: Phase::Telling,
-            post: Post::new(shard.layout, (working_bytes / super::MAIL_SHARE) as usize),
+            post: Post::new(shard.layout, super::mail_bytes(working_bytes) as usize),
             terms: Terms::default(),
             cursors: [0; 2],
             counted,
@@ -119,6 +121,7 @@ impl Job {
             switch_cost: course.switch_cost,
             patience: Patience::FRESH,
             working_bytes,
+            held_bytes: course.working_bytes,
             peak_bytes,
             seeds: 0,
             unmatched_cost: measure.unmatched_cost.unwrap_or(0).into(),
@@ -261,7 +264,7 @@ impl Job {
             return;
         }
         shard.give_evidence(std::mem::take(&mut self.counted), &mut self.post);
-        let joins_max = self.working_bytes / super::MAIL_SHARE / 64 / u64::from(layout.grid.rows + layout.grid.columns);
+        let joins_max = super::mail_bytes(self.working_bytes) / 64 / u64::from(layout.grid.rows + layout.grid.columns);
         let joined = shard.join(joins_max as u32, &mut self.post);
 
         let is_first = self.cycle_count == 0;
@@ -338,7 +341,7 @@ impl Job {
         let (mut account, booked_weight) = (homes.account, shard.claims.weight);
         account.prices += std::mem::take(&mut homes.shortfall);
 
-        self.post = Post::new(layout, (self.working_bytes / super::MAIL_SHARE) as usize);
+        self.post = Post::new(layout, super::mail_bytes(self.working_bytes) as usize);
         let share = |room: u32| room / 4 * 3 / cell_count + if block.len() > 0 { room / 4 / news.members.max(1) } else { 0 };
         let credits = self.rooms.iter().map(|&room| share(room)).collect();
         let mut mover = Mover { layout: &layout, post: &mut self.post, terms: &self.terms, pairs, credits, refused: 0 };
@@ -360,10 +363,15 @@ crate::blocks::course::stat(14, wishes.len() as u64); // STAT
 crate::blocks::course::stat(13, block.len().into()); // STAT
         let mut hot_count = 0;
         if news.imported == 0 {
+            // Neither may take all room in the blocks from the other.
+            let are_homes_first = self.terms.cycle % 2 == 0;
+            are_homes_first.then(|| homes.act(&mut mover));
             for (side, _, wish) in wishes {
                 let _ = block.grant(side, wish, &mut mover) || shard.grant(side, wish, &mut mover) || homes.grant(side, wish, &mut mover);
             }
-            homes.act(&mut mover);
+            (!are_homes_first).then(|| homes.act(&mut mover));
+            homes.unpin();
+            self.terms.is_safe.then(|| shard.post_safe_prices(&mut mover));
             block.post_prices(&mut mover);
             hot_count = block.make_room(&mut mover);
             block.see_guests_off(&mut mover);
@@ -477,13 +485,14 @@ crate::blocks::course::stat(5, refused); // STAT
         let is_exact = summary.upper_bound == summary.weight && self.switch_cost == 0;
         let (budget, working_bytes) = (&measure.budget, measure.budget.working_bytes(course.items, 0));
         // A block gives its room back only as its vertices leave.
-        let is_shrinking = self.working_bytes > working_bytes && super::block_bytes(totals.block_slots) > working_bytes;
+        let is_shrinking = totals.block_slots > super::block_vertices(working_bytes).into();
+        course.working_bytes = if is_shrinking { self.held_bytes.max(self.working_bytes) } else { working_bytes };
         Outcome {
             summary: Exactness { switch_cost_hundredths: self.switch_cost as u64, is_exact }.encode_after(&summary),
-            cell_bytes: totals.stored_bytes + if is_shrinking { self.working_bytes } else { working_bytes },
-            peak_bytes: totals.peak_bytes + self.working_bytes,
+            cell_bytes: totals.stored_bytes + course.working_bytes,
+            peak_bytes: totals.peak_bytes + self.working_bytes.max(self.held_bytes),
             ramp: budget.ramp(course.items),
-            unfinished: has_work || !is_last || totals.is_untidy > 0 || news.unjoined > 0,
+            unfinished: has_work || !is_last || totals.is_untidy > 0 || is_shrinking || news.unjoined > 0,
             deadline_ms: deadline_ms(totals.urgency),
             edges_left: None,
             pause_ms: 0,

@@ -265,6 +265,23 @@ crate::blocks::course::stat(2, 1); // STAT
         true
     }
 
+    /// Posts the safe prices of resting pairs, which are their weights.
+    pub fn post_safe_prices(&mut self, mover: &mut Mover) {
+        let mut lap = self.copies.doubtful.lap();
+        while !mover.post.is_full()
+            && let Some(load) = self.copies.doubtful.next(&mut lap)
+        {
+            let Some(carrier) = self.copies.resting(load) else { continue };
+            let (slots, value) = ([load, carrier], i64::from(self.copies.mates[load].weight) * UNIT);
+            for side in Side::BOTH.into_iter().filter(|&side| side == Side::Left || self.copies.titled(carrier) == Some(load)) {
+                let (id, copy) = (self.facts.id(side, slots[side]), self.copies.sides[side][slots[side]]);
+                if copy.is(Flag::Known) && copy.price.get() != value && mover.post.has_room_along(side, id) {
+                    mover.post(side, (id, value), copy.address, Order::NONE, false, copy.tenure() as u8);
+                }
+            }
+        }
+    }
+
     /// Makes this cell the owner of a load, and posts that.
     pub fn take_load(&mut self, load: Slot, address: Address, mover: &mut Mover) {
         let (id, copy) = (self.facts.id(Side::Left, load), &mut self.copies.sides[Side::Left][load]);

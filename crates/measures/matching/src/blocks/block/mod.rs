@@ -259,7 +259,7 @@ crate::blocks::course::stat(12, 1); // STAT
         for (side, slots) in Side::BOTH.into_iter().zip(self.solver.take_news()) {
             for slot in slots.into_iter() {
                 if !self.members.sides[side].is_vacant(slot) {
-                    self.queue(side, slot, UNPOSTED);
+                    self.queue(side, slot, if self.member(side, slot).has_title == 1 { UNPOSTED } else { MARKED });
                 }
             }
         }
@@ -280,8 +280,6 @@ crate::blocks::course::stat(12, 1); // STAT
             let Some(load) = self.members.sides[Side::Left].find(request.claim.pair.left) else { continue };
             if let Some(pair) = self.solver.pair_of(load).filter(|_| { request.holder } == Address::HOME) {
                 self.members.publish(load, [Some(pair), None], mover);
-                let places = self.members.places(pair.carrier);
-                self.set_places(pair.carrier, places);
             }
             self.dismiss(Side::Left, load);
         }
@@ -305,15 +303,12 @@ crate::blocks::course::stat(12, 1); // STAT
         let tenure = |load| if terms.is_thawed { Tenure::Old } else { Tenure::of(members.sides[Side::Left].values[load].tenure) };
         let (is_behind, binding) = solver.improve(members, (terms.switch_cost, terms.solver_looks), tenure, &mut |load, pairs| {
             members.publish(load, pairs, mover);
-            push(&mut changed, (load, pairs[0].map(|old| old.carrier)));
+            push(&mut changed, load);
         });
         self.is_behind = is_behind;
-        for (load, old) in changed {
+        for load in changed {
             self.set_tenure(load, Tenure::New);
             self.queue(Side::Left, load, UNPOSTED);
-            if let Some(carrier) = old.filter(|&carrier| self.member(Side::Right, carrier).has_title == 0) {
-                self.queue(Side::Right, carrier, MARKED);
-            }
         }
         binding.into_iter().for_each(|load| self.set_tenure(load, Tenure::Binding));
         self.take_news();
