@@ -1,9 +1,24 @@
-# The archive misses the end of a dropped graph
+# The archive missed the end of a dropped graph
 
-**Not fixed.** Both were seen on real processes, and their causes only read in the code.
+**How it showed.** A graph was written to, dropped and purged at once. In 8 of 9 tries the archive lacked its last acknowledged updates, and knew of no gap. A graph that came and went between two rounds was not in it at all.
+After a claim and a drop, `history` had the claim and not its grant, so it looked refused. And a follower ignored a SIGTERM for 5 s after it had noticed a forced recovery.
 
-**Updates.** Write to a graph, and drop and purge it at once. In 8 of 9 tries the archive lacked the last acknowledged updates, and knew of no gap. The follower ends a graph that has vanished at the last batch that it has,
-as if it had been dropped there. A purge should wait for the archive, or the follower should record that the graph's end is unknown.
+**Cause.** Only checkpoints waited for the archive. A purge took the graph's part of the log along, and a drop stopped the cells whose views have the changed pairs.
+The follower took a graph that had vanished for one that was dropped at its last batch. Its signal handlers ended with each configuration.
 
-**Results.** Claim a pair, and drop its graph at once. In 4 of 4 tries `history` had the claim and not its grant. The follower stops copying the results of a dropped graph, and `history` does not warn of a missing end.
-A restore of that batch has the claim.
+**Fix.** While an archive follows, a drop begins a *farewell* (`graphs/farewell.rs`). The cells run on until the follower says that it has the last updates and results, or for 30 s. A purge in that time hides the graph, and takes effect at its end.
+An undrop gives the follower 2 s, as it makes the earlier results unreadable.
+
+The wait cannot be certain, so each loss is also named. The cluster state keeps the last batch of any purged graph, and a follower that has not come to it records a loss. So does one that has missed more drops of one graph than the eight that are listed, which used to leave it with two names.
+`history` warns of updates that are later than its last result, whatever the reason.
+
+| option, weighed on paper | why not |
+|---|---|
+| Have the purge's request wait | It would fail while a follower restarts. A repeated `DELETE ?purge=true` would then get 404, and leave the graph on the disks |
+| Only record the loss | Dropping and purging at once is ordinary use, and would nearly always lose updates |
+| Begin a new span at a loss | It gives up moments of all other graphs |
+| Keep a record of each purged graph | It would name the graph, but needs a cap, and then the same single number for what is beyond it |
+
+**Cost.** With an archive, a dropped graph's room comes back about a second later. Under manual batches it waits for the next close, for up to 30 s.
+
+**Tests.** `python/tests/test_archive_ends.py`.

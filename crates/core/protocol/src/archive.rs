@@ -6,7 +6,7 @@ use std::sync::Arc;
 use roundhouse_model::{Batch, FormatVersion, LayoutId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bookmark, FromLeader, LogIndex, Placement, Positions};
+use crate::{Bookmark, FromLeader, LogIndex, Placement, Positions, Published};
 
 /// Asks the leader where some batches have ended.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -46,6 +46,15 @@ pub struct ListedBatches {
     pub placement: Arc<Placement>,
     /// For the newest layout of each graph, dropped or not.
     pub graphs: BTreeMap<LayoutId, GraphNotes>,
+    /// No graph that has been purged had updates in a later batch.
+    pub purged_through: Batch,
+}
+
+impl ListedBatches {
+    /// The cluster's time.
+    pub fn now_ms(&self) -> u64 {
+        self.next_ms + self.behind_ms
+    }
 }
 
 /// The end of one batch.
@@ -64,6 +73,8 @@ pub struct BatchEnd {
 pub struct GraphNotes {
     /// Its newest result.
     pub published: Batch,
+    /// If it has been dropped and waits for the archives: a batch that its last result is of, or after.
+    pub awaited: Option<Batch>,
     /// Its quota.
     pub max_bytes: Option<u64>,
     /// For each of its last drops, oldest first: its name then, the first batch under that, and the batch that was open.
@@ -72,6 +83,18 @@ pub struct GraphNotes {
     pub positions: Result<Positions, Vec<String>>,
 }
 
+impl GraphNotes {
+    /// The batch of its last drop, or 0.
+    pub fn last_drop(&self) -> Batch {
+        self.drops.last().map_or(Batch(0), |&(.., batch)| batch)
+    }
+}
+
+/// Asks the leader for a graph's readable results after a batch, even if it has been dropped.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListResults(pub LayoutId, pub Option<Batch>);
+call!(160, ListResults => FromLeader<Vec<Published>>);
+
 /// Tells any log node how far an archive has come. Whichever leads keeps the log after that, while it can afford to.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct NoteArchived {
@@ -79,6 +102,8 @@ pub struct NoteArchived {
     pub archive: u64,
     /// Its last batch.
     pub through: Batch,
+    /// It has the last updates and results of each graph that was dropped up to this batch.
+    pub ended_through: Batch,
     /// How long ago it had all that had been closed.
     pub lag_ms: u64,
 }

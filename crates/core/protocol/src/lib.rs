@@ -62,7 +62,7 @@ mod zones;
 
 pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
-pub use archive::{BatchEnd, GraphNotes, ListBatches, ListedBatches, NoteArchived};
+pub use archive::{BatchEnd, GraphNotes, ListBatches, ListResults, ListedBatches, NoteArchived};
 pub use bookmarks::{Bookmark, ForwardRenewal, HasLost, KeptBookmark, RenewBookmark};
 pub use catalogue::{
     CreateError, CreateGraph, Created, DropError, DropGraph, FIRST_GRAPHS, GetGraph, GraphEntry, GraphInfo, Life,

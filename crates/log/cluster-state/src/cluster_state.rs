@@ -78,6 +78,9 @@ pub struct ClusterState {
     pub(crate) strays: BTreeMap<Assignment, NodeId>,
     #[serde(with = "Since::<16>")]
     pub(crate) when_full: WhenFull,
+    /// No graph that has been purged had updates in a later batch.
+    #[serde(with = "Since::<17>")]
+    pub(crate) purged_through: Batch,
     #[serde(skip)]
     pub(crate) memo: Memo,
 }
@@ -127,6 +130,7 @@ impl ClusterState {
             keeps_spare_room: false,
             strays: BTreeMap::new(),
             when_full: WhenFull::default(),
+            purged_through: Batch(0),
             memo: Memo::default(),
             clock: Clock::default(),
             lineage: Lineage::default(),
@@ -249,7 +253,10 @@ impl ClusterState {
                 Ok(()) => answer = Answer::Declined,
                 Err(void) => answer = Answer::Void(void),
             },
-            Command::Drop(call) => answer = Answer::Dropped(self.admit_drop(call).map(|it| self.remove_graph(it))),
+            Command::Drop(call) => answer = Answer::Dropped(self.admit_drop(call).map(|it| self.discard(it))),
+            Command::DropFollowed(call, farewell) => answer = Answer::Dropped(self.drop_followed(call, *farewell)),
+            Command::PurgeOnceArchived(measure) => self.purge_once_archived(*measure),
+            Command::EndFarewell(measure) => self.end_farewell(*measure),
             Command::DropAndKeep(call) => answer = Answer::Dropped(self.drop_and_keep(call)),
             Command::WindDown(measure) => self.wind_down(*measure),
             Command::Purge(measure) => self.purge(*measure),

@@ -9,8 +9,8 @@ use roundhouse_rounds::Need;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdoptedNeed, Carrier, ClusterState, FirstPlacement, Limits, Membership, MigrationPlan, Move, NewGraph, Precedence,
-    Recovery, Resized, Revival,
+    AdoptedNeed, Carrier, ClusterState, Farewell, FirstPlacement, Limits, Membership, MigrationPlan, Move, NewGraph,
+    Precedence, Recovery, Resized, Revival,
 };
 
 /// One entry of the log.
@@ -124,6 +124,12 @@ pub enum Command {
     NoteRollback(NodeId),
     /// Gives these layouts so many replicas, and makes the moves that start new ones. From format 17.
     SetReplicas(Vec<LayoutId>, usize, Vec<Move>),
+    /// Drops a graph whose end an archive is to get. From format 17, as are the next two.
+    DropFollowed(DropGraph, Farewell),
+    /// Purges a dropped graph as soon as no archive is waited for.
+    PurgeOnceArchived(LayoutId),
+    /// Ends that wait.
+    EndFarewell(LayoutId),
 }
 
 /// What goes with the end of a batch.

@@ -40,6 +40,7 @@ pub use admission::{Obstacle, Verdict};
 pub use cluster_state::{ClusterState, Standing};
 pub use entry::{Answer, Closing, Command, Entry, Timestamp};
 pub use graphs::catalogue::{FirstPlacement, NewGraph};
+pub use graphs::farewell::Farewell;
 pub use graphs::migration::MigrationPlan;
 pub use limits::{DIAGONAL_UPDATES_MAX, Limits, REQUESTS_PER_ENTRY_MAX};
 pub use memory::outgrowing::BeforeClose;

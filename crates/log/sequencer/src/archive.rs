@@ -6,8 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use roundhouse_model::Batch;
-use roundhouse_protocol::{ListBatches, NoteArchived};
+use roundhouse_protocol::{ListBatches, ListResults, NoteArchived};
 use tokio::time::Instant;
 
 use crate::log_node::{LogNode, Tenure, ask_again};
@@ -48,13 +47,16 @@ impl Archives {
         }
     }
 
-    /// The batch after which the log is to be kept, if any.
-    pub fn needed_after(&self, tenure: &Tenure) -> Option<Batch> {
+    /// Tells the leader's roll how far the archives have come that are waited for.
+    pub fn report_to(&self, tenure: &mut Tenure) {
         let is_recent = |at_ms: Option<u64>| at_ms.is_some_and(|at_ms| tenure.now_ms() < at_ms + PRESSED_LAG_MS_MAX);
         let lag_ms_max = if is_recent(tenure.wanted_room_ms) { PRESSED_LAG_MS_MAX } else { LAG_MS_MAX };
         let silence_ms_max = if is_recent(tenure.held_write_ms) { PRESSED_LAG_MS_MAX } else { LAG_MS_MAX };
-        let is_awaited = |heard: &&Heard| heard.lag_ms() < lag_ms_max && heard.silence_ms() < silence_ms_max;
-        self.0.lock().values().filter(is_awaited).map(|heard| heard.0.through).min()
+        let all = self.0.lock();
+        let awaited = || all.values().filter(|heard| heard.lag_ms() < lag_ms_max);
+        tenure.roll.archived = awaited().filter(|it| it.silence_ms() < silence_ms_max).map(|it| it.0.through).min();
+        // Writes are held for many reasons, and a dropped graph is none of them.
+        tenure.roll.archived_ends = awaited().map(|heard| heard.0.ended_through).min();
     }
 
     /// How far the freshest archive is behind, and a warning if that is too far.
@@ -70,6 +72,13 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     log_node.serve_rare(ask_again, move |call: ListBatches| {
         let wall_ms = server.wall_ms();
         read_confirmed(server.clone(), move |cluster_state| cluster_state.list_batches(&call, wall_ms))
+    });
+    let server = log_node.clone();
+    log_node.serve_rare(ask_again, move |ListResults(measure, after)| {
+        read_confirmed(server.clone(), move |it| match it.has(measure) {
+            true => it.publishing(measure, after).results,
+            false => Vec::new(),
+        })
     });
     let server = log_node.clone();
     log_node.serve_rare(

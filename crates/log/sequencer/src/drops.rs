@@ -1,14 +1,15 @@
 //! Dropping graphs, bringing them back, and purging them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryFutureExt;
 use roundhouse_cluster_state::leader::Survey;
-use roundhouse_cluster_state::{Answer, ClusterState, Command};
-use roundhouse_model::Batch;
+use roundhouse_cluster_state::{Answer, ClusterState, Command, Farewell};
+use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{
-    CreateError, DropAndKeep, DropError, FromLeader, Life, ListDropped, Purge, PurgeWithTicket, Undrop, UndropError,
-    VoidTicket,
+    CreateError, DropAndKeep, DropError, DropGraph, FromLeader, Life, ListBatches, ListDropped, Purge, PurgeWithTicket,
+    Undrop, UndropError, VoidTicket,
 };
 use tokio::time::{Instant, sleep};
 
@@ -18,12 +19,14 @@ use crate::repacking;
 use crate::sources::read_confirmed;
 
 const NO_ROOM: UndropError = UndropError::Refused(CreateError::Room);
+/// An archive that keeps up has the end of a dropped graph by then.
+const ARCHIVE_WAIT: Duration = Duration::from_secs(2);
 
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let server = log_node.clone();
-    log_node.serve_rare(ask_again, move |call| drop_graph(server.clone(), Command::Drop(call)));
+    log_node.serve_rare(ask_again, move |call| drop_graph(server.clone(), call, Farewell::Purge));
     let server = log_node.clone();
-    log_node.serve_rare(ask_again, move |DropAndKeep(call)| drop_graph(server.clone(), Command::DropAndKeep(call)));
+    log_node.serve_rare(ask_again, move |DropAndKeep(call)| drop_graph(server.clone(), call, Farewell::Keep));
     let server = log_node.clone();
     log_node.serve_rare(ask_again, move |call| undrop(server.clone(), call));
     let server = log_node.clone();
@@ -42,7 +45,16 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     });
 }
 
-async fn drop_graph(log_node: Arc<LogNode>, command: Command) -> FromLeader<Result<(), DropError>> {
+async fn drop_graph(log_node: Arc<LogNode>, call: DropGraph, farewell: Farewell) -> FromLeader<Result<(), DropError>> {
+    let is_followed = log_node.lead(|cluster_state, tenure| {
+        log_node.archives.report_to(tenure);
+        tenure.roll.archived_ends.is_some() && cluster_state.format() >= ListBatches::FORMAT
+    })?;
+    let command = match farewell {
+        _ if is_followed => Command::DropFollowed(call, farewell),
+        Farewell::Keep => Command::DropAndKeep(call),
+        Farewell::Purge => Command::Drop(call),
+    };
     let Answer::Dropped(answer) = log_node.propose(command).await? else {
         unreachable!("a graph is dropped or not");
     };
@@ -59,6 +71,8 @@ async fn undrop(log_node: Arc<LogNode>, call: Undrop) -> FromLeader<Result<Batch
     if call.new_name != call.name && log_node.read(|cluster_state| cluster_state.format()) < Life::FORMAT {
         return Ok(Err(UndropError::Busy));
     }
+    // The results from before an undrop cannot be read after it.
+    await_archives(&log_node, &log_node.read(|it| Vec::from_iter(it.to_undrop(&call).ok()))).await?;
     loop {
         // It goes at once when the client closes, before the next batch has updates too.
         let may_go = |it: &ClusterState, _: &mut _| !it.awaits_clients_close() || it.to_undrop(&call).is_err();
@@ -113,7 +127,18 @@ async fn purge(
         return Ok(Err(void));
     }
     for &measure in &found {
-        log_node.propose(Command::Purge(measure)).await?;
+        let is_awaited = log_node.read(|cluster_state| cluster_state.awaits_archive(measure));
+        log_node
+            .propose(if is_awaited { Command::PurgeOnceArchived(measure) } else { Command::Purge(measure) })
+            .await?;
     }
+    // Their sources count until they have gone, which they do without this leader too.
+    let _they_are_purged = await_archives(&log_node, &found).await;
     Ok(Ok(found.len() as u32))
+}
+
+/// Gives the archives a moment to get the ends of some dropped graphs.
+async fn await_archives(log_node: &LogNode, measures: &[LayoutId]) -> FromLeader<bool> {
+    let is_over = |it: &ClusterState, _: &mut _| !measures.iter().any(|&measure| it.awaits_archive(measure));
+    log_node.lead_until(Instant::now() + ARCHIVE_WAIT, is_over).await
 }

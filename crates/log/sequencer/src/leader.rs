@@ -145,13 +145,15 @@ async fn do_chores(log_node: Arc<LogNode>) {
         log_node.note_time();
         log_node.begin_generation().await;
         let chore = log_node.lead(|cluster_state, tenure| {
-            tenure.roll.archived = log_node.archives.needed_after(tenure);
+            log_node.archives.report_to(tenure);
             next_chore(cluster_state, tenure, &log_node.plan, &mut upkept_ms)
         });
         if let Ok(Some(command)) = chore {
             // Many graphs make more checkpoints than there are looks, and the log is cut only once all are stable.
-            let may_be_one_of_many =
-                matches!(command, Command::Stabilize(..) | Command::WindDown(_) | Command::Purge(_));
+            let may_be_one_of_many = matches!(
+                command,
+                Command::Stabilize(..) | Command::WindDown(_) | Command::Purge(_) | Command::EndFarewell(_)
+            );
             if carry_out(&log_node, command).await && may_be_one_of_many {
                 has_dropped_files = true;
                 continue;

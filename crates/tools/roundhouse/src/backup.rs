@@ -14,6 +14,7 @@ use roundhouse_node::kinds;
 use roundhouse_plan::{Cluster, Plan};
 use roundhouse_protocol::{GetStatus, LogClient};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
 
 use crate::config;
 use crate::connect::{self, Target};
@@ -99,14 +100,15 @@ impl Backup {
     /// Returns once all of it is stored, or a follower has been told to stop.
     pub fn run(self) -> Result<()> {
         let path = self.target.config_path()?;
-        while self.run_by(&path)? {
+        let stop = if self.follow { watch_signals()? } else { watch::channel(false).1 };
+        while self.run_by(&path, stop.clone())? && !*stop.borrow() {
             remark!("going on with the configuration of the forced recovery");
         }
         Ok(())
     }
 
     /// Says whether it has ended because the nodes no longer answer to the configuration that was at `path`.
-    fn run_by(&self, path: &Path) -> Result<bool> {
+    fn run_by(&self, path: &Path, mut is_stopped: watch::Receiver<bool>) -> Result<bool> {
         let plan = Plan::new(&config::read(path)?)?;
         connect::as_guest(&plan, path, async |host, log| {
             tokio::spawn(explain_silent_log(log.clone()));
@@ -123,12 +125,10 @@ impl Backup {
                 report("backed up", &source.back_up(self.batch.map(Batch), &archive).await?);
                 return Ok(false);
             }
-            let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
             let mut is_outdated = false;
             let stop = async {
                 tokio::select! {
-                    _ = terminate.recv() => {}
-                    _ = interrupt.recv() => {}
+                    _ = is_stopped.wait_for(|&is_stopped| is_stopped) => {}
                     () = await_recovery(path, plan.cluster()) => is_outdated = true,
                 }
             };
@@ -136,6 +136,24 @@ impl Backup {
             Ok(is_outdated)
         })
     }
+}
+
+/// Turns true at a SIGTERM or a SIGINT. It has a thread of its own, since a follower's runtime ends with each configuration.
+fn watch_signals() -> Result<watch::Receiver<bool>> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let listen = |kind| runtime.block_on(async { signal(kind) });
+    let (mut terminate, mut interrupt) = (listen(SignalKind::terminate())?, listen(SignalKind::interrupt())?);
+    let (sender, receiver) = watch::channel(false);
+    std::thread::spawn(move || {
+        runtime.block_on(async {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+        });
+        sender.send_replace(true);
+    });
+    Ok(receiver)
 }
 
 /// Returns once the configuration at `path` has a later generation than `known`.

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::batches::clock::ONE_TIME_PER_BATCH;
 use crate::limits::{ENTRIES_MAX, GRAPHS_MAX};
 use crate::placement::member::Member;
-use crate::{Assignment, Closing, ClusterState, Command, FirstPlacement, Remains, Task};
+use crate::{Assignment, Closing, ClusterState, Command, Farewell, FirstPlacement, Remains, Task};
 
 /// By the log's clock, which never runs fast.
 const KEPT_MS: u64 = 24 * 3_600_000;
@@ -63,7 +63,7 @@ impl ClusterState {
         let mut found = self.dropped();
         found.retain(|measure| {
             let graph = &self.placement().measures[measure].graph;
-            graph.former_name() == name && id.is_none_or(|id| id == graph.public_id())
+            graph.former_name() == name && id.is_none_or(|id| id == graph.public_id()) && !self.is_doomed(*measure)
         });
         found
     }
@@ -93,10 +93,10 @@ impl ClusterState {
                 age_ms: self.dropped_for_ms(measure, now_ms),
             }
         };
-        self.dropped().into_iter().map(describe).collect()
+        self.dropped().into_iter().filter(|&id| !self.is_doomed(id)).map(describe).collect()
     }
 
-    fn dropped_for_ms(&self, measure: LayoutId, now_ms: u64) -> u64 {
+    pub(crate) fn dropped_for_ms(&self, measure: LayoutId, now_ms: u64) -> u64 {
         now_ms.saturating_sub(self.graph(measure).created_ms.unwrap_or(0))
     }
 
@@ -124,17 +124,30 @@ impl ClusterState {
 
     /// Drops the graph that `call` means, and keeps it unless it has never been written to.
     pub(crate) fn drop_and_keep(&mut self, call: &DropGraph) -> Result<(), DropError> {
-        let measure = self.admit_drop(call)?;
-        if call.has_only_id && self.format() >= Life::FORMAT {
-            self.edit_entries(measure, |graph| graph.is_id_spent = true);
-        }
+        let measure = self.admit_keeping(call)?;
         self.set_aside(measure);
         self.wind_down(measure);
         Ok(())
     }
 
-    /// Takes a graph's name from it, and begins its day.
+    /// The same as [`Self::admit_drop`], for a graph that may come back.
+    pub(crate) fn admit_keeping(&mut self, call: &DropGraph) -> Result<LayoutId, DropError> {
+        let measure = self.admit_drop(call)?;
+        if call.has_only_id && self.format() >= Life::FORMAT {
+            self.edit_entries(measure, |graph| graph.is_id_spent = true);
+        }
+        Ok(measure)
+    }
+
+    /// Begins a graph's day, unless it has never been written to.
     pub(crate) fn set_aside(&mut self, measure: LayoutId) {
+        match self.graph(measure).is_blank() {
+            true => self.remove_graph(measure),
+            false => self.take_name(measure, None),
+        }
+    }
+
+    pub(crate) fn take_name(&mut self, measure: LayoutId, farewell: Option<Farewell>) {
         let (entry, now_ms) = (self.placement().measures[&measure].graph.clone(), self.now_ms);
         let has_lives = self.format() >= Life::FORMAT;
         let receipts = Receipt { batch: entry.created.max(entry.life.0).next(), position: 0 }..Receipt {
@@ -142,9 +155,7 @@ impl ClusterState {
             position: self.position + 1,
         };
         let (graph, layout_state) = self.states_mut(measure);
-        if graph.saved.updates == 0 && graph.sources.is_empty() {
-            return self.remove_graph(measure);
-        }
+        graph.farewell = farewell;
         if has_lives {
             graph.past_lives.truncate(PAST_LIVES_MAX - 1);
             graph.past_lives.insert(0, PastLife { name: entry.name.clone(), receipts });
@@ -178,7 +189,8 @@ impl ClusterState {
             let has_failing_move = self.layout_state(id).is_halted && self.placement().migration_to(id).is_some();
             self.dropped_for_ms(id, now_ms) >= KEPT_MS || self.fills_log(id) || has_lost_files || has_failing_move
         };
-        let oldest = dropped.last().copied().filter(|_| self.are_too_many(&dropped));
+        let doomed = dropped.iter().rfind(|&&id| self.is_doomed(id));
+        let oldest = doomed.or(dropped.last()).copied().filter(|_| self.are_too_many(&dropped));
         let unfinished = || dropped.iter().copied().find(|&id| self.next_step(id, now_ms).is_some());
         dropped
             .iter()
@@ -220,7 +232,7 @@ impl ClusterState {
         let layout_state = self.layout_state(measure);
         let is_saved = !self.graph(measure).has_updates && self.stable(measure) == self.newest_job(measure);
         if is_saved || layout_state.is_halted || self.dropped_for_ms(measure, now_ms) >= SAVING_MS_MAX {
-            return Some(Step::Stop);
+            return (!self.awaits_archive(measure)).then_some(Step::Stop);
         }
         (self.pending(measure).is_none() && self.newest_job(measure) < self.open_batch).then_some(Step::Save)
     }
@@ -252,7 +264,7 @@ impl ClusterState {
     /// Forgets a graph, unless it has been brought back.
     pub(crate) fn purge(&mut self, measure: LayoutId) {
         if self.dropped().contains(&measure) {
-            self.remove_graph(measure);
+            self.discard(measure);
         }
     }
 

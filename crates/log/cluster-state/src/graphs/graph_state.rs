@@ -12,6 +12,7 @@ use crate::admission::sources::Sources;
 use crate::admission::writers::Writers;
 use crate::batches::results::Results;
 use crate::graphs::dropped::PastLife;
+use crate::graphs::farewell::Farewell;
 use crate::limits::checkpoint_every_expired_updates;
 use crate::retention::cuts::Point;
 
@@ -89,6 +90,9 @@ pub(crate) struct GraphState {
     pub unfinished_pause_ms: u32,
     #[serde(with = "Since::<17>")]
     pub newcomers: Newcomers,
+    /// It counts only while the graph is dropped.
+    #[serde(with = "Since::<17>")]
+    pub farewell: Option<Farewell>,
 }
 
 /// A graph's requests from its creation up to some point.
@@ -149,7 +153,13 @@ impl GraphState {
             restore_mark: None,
             writers: Writers::default(),
             newcomers: Newcomers::default(),
+            farewell: None,
         }
+    }
+
+    /// Whether it has never been written to.
+    pub fn is_blank(&self) -> bool {
+        self.saved.updates == 0 && self.sources.is_empty()
     }
 
     /// Whether the next job has claims, which the cells judge after all its other updates.

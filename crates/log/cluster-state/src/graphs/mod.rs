@@ -6,6 +6,7 @@
 
 pub(crate) mod catalogue;
 mod dropped;
+pub(crate) mod farewell;
 pub(crate) mod first_release;
 pub(crate) mod graph_state;
 mod jobs;

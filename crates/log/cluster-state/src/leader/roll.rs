@@ -57,6 +57,8 @@ pub struct Roll {
     pub log_holds: BTreeMap<LayoutId, u64>,
     /// The batch after which an archive still needs the log.
     pub archived: Option<Batch>,
+    /// The archives that are waited for have the end of each graph that was dropped up to this batch.
+    pub archived_ends: Option<Batch>,
     /// The latest batch that a reader of each graph has waited for.
     pub(super) awaited: BTreeMap<LayoutId, Batch>,
 }
@@ -155,6 +157,7 @@ impl Roll {
             redone_ms: BTreeMap::new(),
             log_holds: BTreeMap::new(),
             archived: None,
+            archived_ends: None,
             awaited: BTreeMap::new(),
         }
     }

@@ -85,6 +85,7 @@ impl<'a> Survey<'a> {
             .or_else(|| self.rescue_by_way_of_disks())
             .or_else(|| cluster_state.graphs().find(|&measure| self.cannot_load(measure)).map(Command::Strand))
             .or_else(|| self.newly_halted().map(Command::Halt))
+            .or_else(|| cluster_state.farewell_chore(self.roll.archived_ends, self.now_ms))
             .or_else(|| cluster_state.dropped_chore(self.now_ms))
             .or_else(|| is_tick_wanted().then_some(Command::Tick))
             .or_else(|| self.shared_format().filter(|&format| format > cluster_state.format()).map(Command::Upgrade))
@@ -106,7 +107,11 @@ impl<'a> Survey<'a> {
         };
         // No archive can come to a batch that is still open.
         let closed = cluster_state.pending(measure).filter(|&batch| batch < cluster_state.open_batch());
-        let is_unarchived = self.roll.archived.is_some_and(|archived| closed > Some(archived));
+        let is_unarchived = match self.roll.archived {
+            // That wait has an end of its own.
+            archived if cluster_state.awaits_archive(measure) => cluster_state.pending(measure) > archived,
+            archived => archived.is_some() && closed > archived,
+        };
         let is_copied = self.roll.log_holds.get(&measure).is_some_and(|&until_ms| self.now_ms < until_ms)
             && cluster_state.is_graph(measure);
         (is_copied && cluster_state.is_carried(measure)) || ((is_copied || is_unarchived) && has_room())

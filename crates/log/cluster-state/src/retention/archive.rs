@@ -26,6 +26,7 @@ impl ClusterState {
             has_lost: self.has_lost(call.seen) || call.after >= Some(self.open_batch),
             placement: self.placement().clone(),
             graphs: graphs.collect(),
+            purged_through: self.purged_through,
         }
     }
 
@@ -33,6 +34,10 @@ impl ClusterState {
         let lives = self.graph(measure).past_lives.iter().rev();
         GraphNotes {
             published: self.newest(measure),
+            awaited: self.awaits_archive(measure).then(|| match self.graph(measure).has_updates {
+                true => self.open_batch,
+                false => self.newest_job(measure),
+            }),
             max_bytes: self.max_bytes(measure),
             drops: lives.map(|it| (it.name.clone(), it.receipts.start.batch, it.receipts.end.batch)).collect(),
             positions: self.positions_at(measure, batch).ok_or_else(|| self.source_names(measure)),

@@ -54,6 +54,27 @@ pub(super) struct Span {
     pub bases: Vec<Base>,
     /// The size of the updates since the last of those.
     pub unbased_bytes: u64,
+    pub losses: Vec<Loss>,
+}
+
+/// Batches that may lack the last updates of some dropped graph, or all of a graph, as the cluster has not waited for the archive.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Loss {
+    pub after: Point,
+    /// Its time is when the loss was noticed.
+    pub through: Point,
+}
+
+impl Loss {
+    /// Whether such a graph may have gone on after `batch`.
+    pub fn is_at(&self, batch: Batch) -> bool {
+        (self.after.batch..self.through.batch).contains(&batch)
+    }
+
+    pub fn describe(&self) -> String {
+        let (first, last) = (self.after.batch.next(), self.through.batch);
+        format!("the archive may lack batches {first} to {last} of a graph that was dropped while it was behind")
+    }
 }
 
 /// One graph in one span.
@@ -159,6 +180,17 @@ impl Span {
         based.or(empty).filter(|_| track.end.is_none_or(|end| batch <= end))
     }
 
+    /// Notes that the cluster no longer has some graph's updates up to a batch.
+    pub fn note_loss(&mut self, through: Point) {
+        let known = self.losses.iter().map(|loss| loss.through.batch).fold(self.last.batch, Batch::max);
+        self.losses.extend((through.batch > known).then_some(Loss { after: self.last, through }));
+    }
+
+    /// What an error adds about those of its losses that `matter`.
+    pub fn doubts(&self, matter: impl Fn(&&Loss) -> bool) -> String {
+        self.losses.iter().rfind(matter).map(|loss| format!(", but {}", loss.describe())).unwrap_or_default()
+    }
+
     /// Whether some graph cannot be restored as it is now.
     pub fn lacks_base(&self) -> bool {
         let mut tracks = self.tracks.iter().filter(|it| it.end.is_none() && it.life_at(self.last.batch).is_some());
@@ -177,6 +209,7 @@ impl Span {
         self.bases.drain(..place);
         let Base { name, at, .. } = self.bases[0];
         self.tracks.retain(|track| !track.is_gone_by(at.batch));
+        self.losses.retain(|loss| loss.through.batch >= at.batch);
         // A graph may have been seen before the batch of its creation was, but had no updates by then.
         for track in &mut self.tracks {
             track.whole_from = track.whole_from.filter(|_| track.after >= at.batch).map(|it| it.max(name.number));
@@ -210,6 +243,10 @@ impl Track {
         let present = (!entry.is_dropped()).then(|| (&entry.name, entry.created.max(entry.life.0), None));
         for (name, first, dropped) in past.chain(present) {
             self.lives.retain(|life| life.first != first);
+            // The cluster lists only the last drops.
+            for unended in self.lives.iter_mut().filter(|life| life.first < first && life.dropped.is_none()) {
+                unended.dropped = Some(first);
+            }
             self.lives.push(Life { name: name.clone(), first, dropped });
         }
     }

@@ -243,8 +243,8 @@ impl Rounds<'_> {
             self.wants_close = index.0 == 0 && batch > Batch(0);
             ensure!(!self.wants_close, Missed("a batch that was closed since the upgrade".into()));
             let (segments, last) = (self.next.number..=self.next.number, Point { batch, time_ms });
-            let (tracks, bases) = Default::default();
-            catalogue.spans.push(Span { segments, first: None, last, index, tracks, bases, unbased_bytes: 0 });
+            let (tracks, bases, losses) = Default::default();
+            catalogue.spans.push(Span { segments, first: None, last, index, tracks, bases, unbased_bytes: 0, losses });
             ends = &[];
         }
         let layouts = self.learn_graphs(&mut catalogue, &listed);
@@ -252,6 +252,7 @@ impl Rounds<'_> {
         if is_new_span && !span.lacks_base() {
             span.first = Some(span.last);
         }
+        span.note_loss(Point { batch: listed.purged_through, time_ms: listed.now_ms() });
         let mut pieces = self.copy_updates(span, &listed, ends, &layouts).await?;
         self.cut_count = 0;
         let batches = Vec::from_iter(ends.iter().map(|end| Point { batch: end.batch, time_ms: end.time_ms }));
@@ -265,6 +266,7 @@ impl Rounds<'_> {
 
         let (last, is_due) = (span.last, self.stored_at.is_none_or(|at| at.elapsed() >= IDLE_PAUSE));
         let has_news = !ends.is_empty() || is_new_span || has_base || has_results;
+        let ended_through = ended_through(span, &listed, &layouts);
         if has_news || is_due || is_last {
             catalogue.seen = listed.bookmark;
             if let Some(keep) = self.follower.keep {
@@ -274,7 +276,7 @@ impl Rounds<'_> {
             self.store(Segment { catalogue, batches, pieces }).await?;
             self.begin_base_if_due(ends.last().map_or(last, |end| Point { time_ms: end.time_ms, ..last }));
         }
-        self.note(last.batch, listed.behind_ms + listed_at.elapsed().as_millis() as u64);
+        self.note(last.batch, ended_through, listed.behind_ms + listed_at.elapsed().as_millis() as u64);
         Ok(ends.len() < ListBatches::BATCHES_MAX)
     }
 
@@ -318,9 +320,17 @@ impl Rounds<'_> {
             if !only.is_empty() && only.iter().all(|graph| graph.name() != entry.former_name()) {
                 continue;
             }
+            if let Some(&(_, next, _)) = notes.drops.first().filter(|oldest| oldest.1 > entry.created.next()) {
+                // It has had earlier names, which the cluster has forgotten.
+                span.note_loss(Point { batch: Batch(next.0 - 1), time_ms: listed.now_ms() });
+            }
             let is_new = entry.created >= span.last.batch;
-            let has_ended = span.tracks.iter().any(|it| it.end.is_some() && it.graph.id == entry.id);
-            if !span.tracks.iter().any(|it| it.is_of(entry)) && (!entry.is_dropped() || (is_new && !has_ended)) {
+            // It may have been created or brought back, and dropped again, since the last round.
+            let was_missed = notes.drops.last().is_some_and(|&(_, first, dropped)| {
+                let knows_it = |it: &Track| it.lives.iter().any(|life| life.dropped == Some(dropped));
+                first > span.last.batch && !span.tracks.iter().any(|it| it.graph.id == entry.id && knows_it(it))
+            });
+            if !span.tracks.iter().any(|it| it.is_of(entry)) && (!entry.is_dropped() || was_missed) {
                 *track_count += 1;
                 span.tracks.push(Track {
                     id: *track_count,
@@ -359,6 +369,7 @@ impl Rounds<'_> {
                 // That is no reason to give up the other graphs.
                 Err(error) if error.is::<Cut>() && placement.measures[&layout].graph.is_dropped() => {
                     span.tracks.iter_mut().filter(|it| it.id == id).for_each(|it| it.end_with(span.last.batch));
+                    span.note_loss(Point { batch: listed.graphs[&layout].last_drop(), time_ms: listed.now_ms() });
                     continue;
                 }
                 items => items?,
@@ -389,10 +400,10 @@ impl Rounds<'_> {
             }
         }
         let watched = span.tracks.iter().filter_map(|track| {
-            let layout = *layouts.get(&track.id).filter(|it| !listed.placement.measures[it].graph.is_dropped())?;
+            let layout = *layouts.get(&track.id)?;
             Some((track.id, (layout, track.published, listed.graphs[&layout].published)))
         });
-        let (placement, now_ms) = (listed.placement.clone(), listed.next_ms + listed.behind_ms);
+        let (placement, now_ms) = (listed.placement.clone(), listed.now_ms());
         self.shared.watched.replace(Some(Watched { placement, now_ms, tracks: watched.collect() }));
         pieces.values().any(|piece| !piece.results.is_empty())
     }
@@ -495,11 +506,20 @@ impl Rounds<'_> {
     }
 
     /// Lets the cluster cut its log through that batch.
-    fn note(&self, through: Batch, lag_ms: u64) {
+    fn note(&self, through: Batch, ended_through: Batch, lag_ms: u64) {
         let (Source { host, log, .. }, archive) = (&self.follower.source, self.catalogue.id);
         for node in log.log_nodes() {
-            let (host, note) = (host.clone(), NoteArchived { archive, through, lag_ms });
+            let (host, note) = (host.clone(), NoteArchived { archive, through, ended_through, lag_ms });
             tokio::spawn(async move { host.call(node, &note, ASK_TIMEOUT).await });
         }
     }
+}
+
+/// The batch up to which `span` has the last updates and results of each graph that was dropped.
+fn ended_through(span: &Span, listed: &ListedBatches, layouts: &BTreeMap<TrackId, LayoutId>) -> Batch {
+    let unfinished = span.tracks.iter().filter(|track| track.end.is_none()).filter_map(|track| {
+        let notes = &listed.graphs[layouts.get(&track.id)?];
+        (notes.awaited > Some(track.published)).then(|| Batch(notes.last_drop().0.saturating_sub(1)))
+    });
+    unfinished.fold(span.last.batch, Batch::min)
 }

@@ -1,6 +1,6 @@
 //! What has happened to one vertex, by an archive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use roundhouse_client::{Body, Graph, NamedUpdate};
 use roundhouse_model::{Batch, Op, Rules, Update, checked_name, fnv};
 use roundhouse_rounds::Kinds;
 
-use super::catalogue::{Life, Point, Span, Track, TrackId};
+use super::catalogue::{Life, Loss, Point, Span, Track, TrackId};
 use super::past::Past;
 use super::segment::{Item, Outcome, Segment};
 use super::time_text;
@@ -39,6 +39,8 @@ struct Sieve {
     history: History,
     /// For each track of a graph that has had the name: its rules, an empty dictionary, the vertex's number, and when that was.
     tracks: BTreeMap<TrackId, (Rules, Dictionary, u64, Vec<Life>)>,
+    /// The last result of each of those that has pairs.
+    published: BTreeMap<TrackId, Batch>,
 }
 
 /// What one segment adds. The events of a batch are in order of whether a result has them.
@@ -47,6 +49,8 @@ struct Sifted {
     events: Vec<(Point, bool, String)>,
     /// The batches whose changes of pairs are not known.
     unknown: Vec<Batch>,
+    /// The last results that there are of graphs which have later updates.
+    outrun: BTreeSet<Batch>,
     through_ms: u64,
 }
 
@@ -62,7 +66,7 @@ impl History {
         if let Some(fault) = past.fault.as_ref().filter(|_| spans.iter().all(|span| span.last.time_ms < to_ms)) {
             bail!("{fault}");
         }
-        let (mut events, mut unknown) = (Vec::new(), Vec::new());
+        let (mut events, mut unknown, mut outrun) = (Vec::new(), Vec::new(), BTreeSet::new());
         for span in &spans {
             let base = span.bases.iter().rfind(|base| base.at.time_ms < from_ms);
             let first = base.map_or(*span.segments.start(), |base| base.name.number);
@@ -71,6 +75,7 @@ impl History {
             while let Some(sifted) = segments.try_next().await? {
                 events.extend(sifted.events);
                 unknown.extend(sifted.unknown);
+                outrun.extend(sifted.outrun);
                 if sifted.through_ms > to_ms.saturating_add(RESULT_DELAY_MS) {
                     break;
                 }
@@ -84,12 +89,19 @@ impl History {
         let unknown = unknown.first().zip(unknown.last()).map(|(first, last)| {
             format!("the archive lacks the changed pairs of {} results, from batch {first} to {last}", unknown.len())
         });
-        Ok((lines.collect(), gaps.chain(unknown).collect()))
+        let outrun = outrun.into_iter().map(|batch| {
+            format!(
+                "the archive has updates after the result of batch {batch}, but lacks what they did to pairs and claims"
+            )
+        });
+        let losses = spans.iter().flat_map(|span| &span.losses);
+        let losses = losses.filter(|loss| loss.through.time_ms >= from_ms && loss.after.time_ms <= to_ms);
+        Ok((lines.collect(), gaps.chain(losses.map(Loss::describe)).chain(unknown).chain(outrun).collect()))
     }
 
     fn sieve(self, past: &Past, kinds: &Kinds) -> Result<Sieve> {
-        let (mut tracks, mut has_graph) = (BTreeMap::new(), false);
-        for Track { id, graph, lives, .. } in past.catalogue.spans.iter().flat_map(|span| &span.tracks) {
+        let (mut tracks, mut last_results, mut has_graph) = (BTreeMap::new(), BTreeMap::new(), false);
+        for Track { id, graph, lives, published, .. } in past.catalogue.spans.iter().flat_map(|span| &span.tracks) {
             let lives = Vec::from_iter(lives.iter().filter(|life| life.name == self.graph.name()).cloned());
             if lives.is_empty() {
                 continue;
@@ -101,11 +113,13 @@ impl History {
             };
             let names = Dictionary::of(&*kind.build(&graph.definition, &graph.layout));
             tracks.extend(number.map(|it| (*id, (graph.definition.rules(kind.is_bipartite()), names, it, lives))));
+            last_results.extend(kind.pairs_table().map(|_| (*id, *published)));
             has_graph = true;
         }
-        ensure!(has_graph, "the archive has no graph {}", self.graph);
+        let doubts = past.catalogue.spans.iter().map(|span| span.doubts(|_| true)).rfind(|it| !it.is_empty());
+        ensure!(has_graph, "the archive has no graph {}{}", self.graph, doubts.unwrap_or_default());
         ensure!(!tracks.is_empty(), "{} is no id of a vertex of {}", self.vertex, self.graph);
-        Ok(Sieve { history: self, tracks })
+        Ok(Sieve { history: self, tracks, published: last_results })
     }
 }
 
@@ -115,9 +129,10 @@ impl Sieve {
         let mut sifted = Sifted { through_ms: segment.last().time_ms, ..Sifted::default() };
         for (id, (rules, names, number, lives)) in &self.tracks {
             let (piece, mut names) = (segment.pieces.remove(id).unwrap_or_default(), names.clone());
+            let is_in_time = |at: Point| (from_ms.unwrap_or(0)..=to_ms.unwrap_or(u64::MAX)).contains(&at.time_ms);
             let is_wanted = |at: Point| {
                 let has_it = |life: &Life| life.first <= at.batch && life.dropped.is_none_or(|it| at.batch <= it);
-                lives.iter().any(has_it) && (from_ms.unwrap_or(0)..=to_ms.unwrap_or(u64::MAX)).contains(&at.time_ms)
+                lives.iter().any(has_it) && is_in_time(at)
             };
             let line = |named: NamedUpdate| {
                 String::from_utf8_lossy(Body::named_by_rules(&[named], *rules).as_ref())
@@ -128,12 +143,19 @@ impl Sieve {
             for (batch, item) in piece.items {
                 let at = segment.batches.iter().copied().find(|at| at.batch == batch).filter(|&at| is_wanted(at));
                 let (Some(at), Item::Updates(records)) = (at, item) else { continue };
+                sifted.outrun.extend(self.published.get(id).filter(|&&last| last < batch));
                 let updates = records.updates().filter_map(|update| names.renumber(update));
                 let updates = Vec::from_iter(updates.filter(|update| self.concerns(update, own, rules)));
                 sifted.events.extend(updates.into_iter().map(|update| (at, false, line(names.named(update)))));
             }
-            for Outcome { at, changes, .. } in piece.results.into_iter().filter(|result| is_wanted(result.at)) {
-                sifted.unknown.extend(changes.is_none().then_some(at.batch));
+            for Outcome { at, since, changes, .. } in piece.results.into_iter().filter(|result| is_in_time(result.at)) {
+                // A result that stands for some which were missed may be of a later life.
+                let is_unknown = changes.is_none() && (since == at.batch || is_wanted(at));
+                sifted.unknown.extend(is_unknown.then_some(at.batch));
+                // A graph's last job may come after the batch of its drop.
+                if !is_wanted(at) && !lives.iter().any(|life| life.first <= since && Some(since) < life.dropped) {
+                    continue;
+                }
                 let side = usize::from(self.history.is_right);
                 for change in changes.iter().flatten().filter(|change| change.ends[side] == *number) {
                     let words = [["unpaired", "paired"], ["ended", "granted"]];

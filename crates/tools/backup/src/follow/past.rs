@@ -111,13 +111,24 @@ pub(super) fn graphs_at<'a>(
         }
         let namesakes = lives().filter(|(_, life)| life.name == graph.name() && life.first <= batch);
         match namesakes.filter_map(|(track, life)| Some((life.dropped?, track, life))).max_by_key(|it| it.0) {
+            Some((dropped, Track { end: Some(end), .. }, _))
+                if dropped > *end && span.losses.iter().any(|loss| loss.is_at(*end)) =>
+            {
+                bail!(
+                    "{graph} was dropped while the archive was behind, so that may lack its last updates. \
+                     `--batch {end}` gives those that it has"
+                )
+            }
             // It may have updates in the very batch of its drop.
             Some((dropped, track, life)) if moment == Moment::Batch(dropped) => graphs.push((track, &life.name)),
             Some((dropped, track, _)) => {
                 let last = track.end.map_or(dropped, |end| end.min(dropped)).min(span.last.batch);
                 bail!("{graph} was dropped in batch {dropped}. `--batch {last}` gives it as it was then")
             }
-            None => bail!("the archive has no graph {graph} at batch {batch}"),
+            None => bail!(
+                "the archive has no graph {graph} at batch {batch}{}",
+                span.doubts(|loss| loss.after.batch < batch)
+            ),
         }
     }
     ensure!(!graphs.is_empty(), "the archive has no graph at batch {batch}");

@@ -18,7 +18,7 @@ use roundhouse_store::Runs;
 use tempfile::TempDir;
 
 use super::base::{self, Vouched};
-use super::catalogue::{Span, Start, Track};
+use super::catalogue::{Loss, Span, Start, Track};
 use super::past::{Moment, Past, graphs_at};
 use super::segment::{Item, Outcome, Piece};
 use crate::archive::{Draft, Series};
@@ -89,6 +89,8 @@ impl Past {
                 .warnings
                 .push(format!("the cluster has gone on after batch {batch}, but the archive has no base for that"));
         }
+        let is_lacking = |loss: &&Loss| only.is_empty() && loss.is_at(batch) && loss.after.batch < batch;
+        rebuilt.warnings.extend(span.losses.iter().filter(is_lacking).map(Loss::describe));
         let names = Vec::from_iter(graphs.iter().map(|graph| graph.name));
         if let Some(base) = graphs[0].start.base.filter(|_| only.is_empty())
             && let Some(layouts) = base::layouts(&self.archive.base(base.name), &names).await

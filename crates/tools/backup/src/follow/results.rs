@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_model::{Batch, LayoutId, Update};
-use roundhouse_protocol::{Newest, Placement, Published};
+use roundhouse_protocol::{ListResults, Placement, Published};
 use roundhouse_rounds::{Change, Figures};
 
 use super::catalogue::Point;
@@ -27,8 +27,7 @@ impl Source {
         since: Batch,
         now_ms: u64,
     ) -> Result<Vec<Outcome>> {
-        let call = Newest { measure: newest, after: since.0.checked_sub(1).map(Batch), wait_ms: 0 };
-        let results = self.log.ask(&call, ASK_TIMEOUT).await?.map(|it| it.results).unwrap_or_default();
+        let results = self.log.ask(&ListResults(newest, since.0.checked_sub(1).map(Batch)), ASK_TIMEOUT).await?;
         let viewed = placement.migration_to(newest).filter(|it| !it.is_imported).map_or(newest, |it| it.from);
         let chosen = (viewed, &placement.measures[&viewed]);
         let befores = [None].into_iter().chain(results.iter().map(Some));
