@@ -1,8 +1,18 @@
-# A token for some graphs can use up another tenant's producer (open)
+# A token for some graphs could use up another tenant's producer
 
-- **Found by** a reader of the manual.
-- **How it shows:** A tenant writes to its own graph under another's producer name. The other's next write gets 409. Nothing is lost or applied twice.
-- **Cause:** The contract has a producer number its requests across all graphs, so names belong to the cluster.
-- **What was weighed:** Names by token would make a repeat a new request once its token is replaced, and names by a token's graphs once those change, or at the upgrade. Either applies a write twice, which is worse than refusing one. A fix needs tenants that have a lasting identity.
-- **What is mended:** A tenant could also use up all 110,000 names. Now 4,096 more are kept for graphs that have had few new ones, and each may take a third of what is left. Shares of the 110,000 would have refused a graph sooner than the contract says. See `a_graph_that_uses_up_the_names_leaves_some_for_another`.
-- **Test:** `test_a_token_for_other_graphs_cannot_use_up_a_producers_number` is expected to fail.
+**How it showed.** A tenant wrote to its own graph under another's producer name, and the other's next write got 409. Nothing was lost or applied twice.
+
+**Cause.** A producer numbers its requests across all graphs, so names belonged to the cluster.
+
+**Fix.** A limited token names a tenant, and its gateway adds that to the producer's name. The tenant is a word in the token's line, so it outlasts the token and its list of graphs.
+Producers of one name lie in one bucket. So a client that has changed tenants still gets the receipt of a repeat, and may go on counting, which leaves the other record as it was.
+
+| option, weighed on paper | why not |
+|---|---|
+| Names by token | A repeat would be a new request once its token is replaced |
+| Names by a token's graphs, with no word in the file | The upgrade would move every running producer to other names, while delayed copies of its requests may be under way |
+| Refuse a name whose last request went to a graph that the token lacks | Whoever uses a name first would keep its owner out |
+
+**What is left.** Tokens from before this version have no tenant until the operator adds one. Sharing the 110,000 names is another matter: 4,096 more are kept for graphs that have had few new ones.
+
+**Tests.** `test_a_token_for_other_graphs_cannot_use_up_a_producers_number`, `test_a_producer_may_change_its_tenant_and_nobody_can_move_it_on` and `a_graph_that_uses_up_the_names_leaves_some_for_another`.

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+import urllib3
 from conftest import PATIENCE_S, PROGRAM, Start, eventually
 
 from roundhouse import Client, Refused, Unavailable
@@ -113,7 +114,6 @@ def test_a_token_for_just_its_graphs_restores_a_backup_that_has_layouts(gateway:
     assert Client(gateway, token=token, ca_file="keys/ca.pem").matching().edges == count
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="See docs/known-issues.md.")
 def test_a_token_for_other_graphs_cannot_use_up_a_producers_number(gateway: str) -> None:
     admin, other = (
         Client(gateway, token=Path(token).read_text(), ca_file="keys/ca.pem", producer="feed")
@@ -122,3 +122,29 @@ def test_a_token_for_other_graphs_cannot_use_up_a_producers_number(gateway: str)
     admin.create_graph("berlin")
     other.insert("compat", [(1, 2)])
     assert admin.matching(graph="berlin", after=admin.insert("berlin", [(3, 4)])).edges == 1
+
+
+def test_a_producer_may_change_its_tenant_and_nobody_can_move_it_on(gateway: str) -> None:
+    def token(graphs: str, *flags: str) -> str:
+        words = [str(PROGRAM), "keys", "--config", "config.json", "--token", "write", "--graphs", graphs, *flags]
+        return subprocess.check_output(words, text=True).strip()
+
+    pool = urllib3.PoolManager(ca_certs="keys/ca.pem")
+
+    def send(token: str, graph: str, seq: int) -> urllib3.BaseHTTPResponse:
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "text/csv"}
+        target = f"https://{gateway}/v1/graphs/{graph}/updates?producer=feed&seq={seq}"
+        return pool.request("POST", target, headers=headers, body=f"insert,{seq},99")
+
+    shared, stranger = Path("keys/write.token").read_text().strip(), token("routes")
+    own, wider = token("compat", "--tenant", "acme"), token("compat,acme-*", "--tenant", "acme")
+    eventually("the new tokens", lambda: send(wider, "compat", 9).status == 409)
+    receipt = send(shared, "compat", 1).json()
+    assert send(own, "compat", 1).json() == receipt
+    assert [send(stranger, "routes", seq).status for seq in (2, 3)] == [200, 200]
+    assert [send(it, "compat", seq).status for it, seq in [(own, 2), (wider, 3), (own, 2), (own, 4)]] == [
+        200,
+        200,
+        409,
+        200,
+    ]

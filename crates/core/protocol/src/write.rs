@@ -1,6 +1,6 @@
 //! From a gateway to the log: a client's writes.
 
-use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId, NodeId, Records, Since};
+use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId, NodeId, Records, Since, fnv};
 use serde::{Deserialize, Serialize};
 
 use crate::{FromLeader, Life, SourceStep};
@@ -152,12 +152,27 @@ pub const RESTORE_PREFIX: &str = "restore.";
 /// Which of a producer's requests this is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Producer {
-    /// The producer's own name for itself.
+    /// The producer's own name for itself. From format 17 on, it may be [that of a tenant's](Producer::tenants_name).
     pub name: String,
     /// Counts its requests from 1.
     pub seq: u64,
     /// A hash of the graph's name and the body, to tell a retry from another request with the same number.
     pub fingerprint: u128,
+}
+
+impl Producer {
+    /// The first format that has tenants.
+    pub const TENANTS_FROM: FormatVersion = FormatVersion(17);
+
+    /// What a `tenant`'s producer is called in the log. No client can give such a name.
+    pub fn tenants_name(name: &str, tenant: &str) -> String {
+        format!("{name}@{:016x}", fnv(tenant.as_bytes()))
+    }
+
+    /// The client's part of a name, and what stands for its tenant.
+    pub fn split_name(name: &str) -> (&str, Option<&str>) {
+        name.split_once('@').map_or((name, None), |(name, tenant)| (name, Some(tenant)))
+    }
 }
 
 /// Where a saved request stands in the order of all requests.

@@ -5,7 +5,7 @@
 //! | `node.pem` | every node, and whoever changes the members | the key by which nodes know each other |
 //! | `gateway.pem` | gateways | their certificate and key; one from any other issuer will do |
 //! | `read.token`, `write.token`, `admin.token` | gateways; a client needs one token | a token a line |
-//! | `limited.tokens`, if there are any | gateways | tokens for some graphs only, as lines like `TOKEN write berlin,acme-*` |
+//! | `limited.tokens`, if there are any | gateways | tokens for some graphs only, as lines like `TOKEN write berlin,acme-* tenant=acme` |
 //! | `ca.pem` | clients | the issuer of `gateway.pem`, and the only file that is no secret |
 //!
 //! ```

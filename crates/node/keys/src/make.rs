@@ -38,13 +38,17 @@ impl Keys {
     }
 
     /// Makes a further token with `right`, only for the `graphs` in a list like `berlin,acme-*`, and returns it.
-    pub fn add_token(&self, right: Right, graphs: &str) -> Result<String, KeyError> {
+    ///
+    /// Without a `tenant`, it shares its producers with the tokens that were made for the same list.
+    pub fn add_token(&self, right: Right, graphs: &str, tenant: Option<&str>) -> Result<String, KeyError> {
         self.with_file(LIMITED_FILE, |path| {
             let token = parse_graphs(graphs).and_then(|_| token())?.trim().to_owned();
+            let tenant = tenant.unwrap_or(graphs);
+            parse_graphs(tenant).or(Err("a tenant's name is made of a-z, 0-9, _ and -"))?;
             let mut file = OpenOptions::new().append(true).create(true).mode(SECRET).open(path)?;
             // Tokens are revoked by hand, and an editor may leave the last line without its end.
             let start = if fs::read(path)?.last().is_some_and(|&last| last != b'\n') { "\n" } else { "" };
-            file.write_all(format!("{start}{token} {} {graphs}\n", right.name()).as_bytes())?;
+            file.write_all(format!("{start}{token} {} {graphs} tenant={tenant}\n", right.name()).as_bytes())?;
             Ok(file.sync_all().map(|()| token)?)
         })
     }

@@ -47,6 +47,8 @@ pub struct Grant {
     pub right: Right,
     /// The graphs that it may do that to, if not all: names, or beginnings of names that end in `*`.
     pub graphs: Option<Arc<[String]>>,
+    /// Whose names of producers it uses, if not those that all other tokens share.
+    pub tenant: Option<Arc<str>>,
 }
 
 impl Grant {
@@ -126,12 +128,20 @@ pub fn first_token(text: &str) -> Option<&str> {
     words(text).next()
 }
 
-/// One line of the file of limited tokens, like `TOKEN write berlin,acme-*`. An error quotes nothing, as any field may be the token.
+/// One line of the file of limited tokens, like `TOKEN write berlin,acme-* tenant=acme`. An error quotes nothing, as any field may be the token.
 fn parse_limited(line: &str) -> Result<(Grant, String), Cause> {
-    let form = "a line is a token, then read, write or admin, and then its graphs, like berlin,acme-*";
-    let [token, right, graphs] = line.split_whitespace().collect::<Vec<_>>()[..] else { return Err(form.into()) };
+    let form =
+        "a line is a token, then read, write or admin, then its graphs, like berlin,acme-*, and perhaps tenant=NAME";
+    let (token, right, graphs, tenant) = match line.split_whitespace().collect::<Vec<_>>()[..] {
+        [token, right, graphs] => (token, right, graphs, None),
+        [token, right, graphs, last] => {
+            let tenant = last.strip_prefix("tenant=").filter(|name| parse_graphs(name).is_ok()).ok_or(form)?;
+            (token, right, graphs, Some(tenant.into()))
+        }
+        _ => return Err(form.into()),
+    };
     let right = Right::ALL.into_iter().find(|known| known.name() == right).ok_or(form)?;
-    Ok((Grant { right, graphs: Some(parse_graphs(graphs).or(Err(form))?) }, checked(token)?))
+    Ok((Grant { right, graphs: Some(parse_graphs(graphs).or(Err(form))?), tenant }, checked(token)?))
 }
 
 fn checked(token: &str) -> Result<String, Cause> {
@@ -155,7 +165,7 @@ impl Keys {
         for right in Right::ALL {
             self.with_file(&right.file_name(), |path| {
                 for token in words(&std::fs::read_to_string(path)?) {
-                    tokens.push((Grant { right, graphs: None }, checked(token)?));
+                    tokens.push((Grant { right, graphs: None, tenant: None }, checked(token)?));
                 }
                 Ok(())
             })?;
@@ -182,6 +192,8 @@ mod tests {
             Some(["berlin", "berlin-2", "acme-", "acme-x"].map(|name| grant.covers(name)))
         };
         assert_eq!(covered("TOKEN read berlin,acme-*"), Some([true, false, true, true]));
+        assert_eq!(covered("TOKEN write berlin tenant=acme"), Some([true, false, false, false]));
+        assert_eq!([covered("TOKEN write berlin acme"), covered("TOKEN write berlin tenant=")], [None; 2]);
         for slip in
             ["TOKEN read", "TOKEN all berlin", "TOKEN read a, b", "TOKEN read a,", "TOKEN read *a", "short read a"]
         {

@@ -79,6 +79,9 @@ pub struct MakeKeys {
     /// Names, or beginnings of names, such as 'berlin,acme-*'. A gateway honours the token once it has the changed file.
     #[arg(long, value_name = "A,B,..", requires = "token")]
     graphs: Option<String>,
+    /// Tokens of one tenant share their producers, and no other can use those. By default each list of graphs is a tenant.
+    #[arg(long, value_name = "NAME", requires = "token")]
+    tenant: Option<String>,
 }
 
 fn right_named(name: &str) -> Result<Right> {
@@ -92,7 +95,7 @@ impl MakeKeys {
         let keys = Security::of(&cluster, &self.config).keys;
         let keys = keys.context(r#"name a folder in the configuration first, as in "keys": "keys""#)?;
         if let Some((right, graphs)) = self.token.zip(self.graphs) {
-            say!("{}", keys.add_token(right, &graphs)?);
+            say!("{}", keys.add_token(right, &graphs, self.tenant.as_deref())?);
             return Ok(());
         }
         let mut hosts = host_names(&cluster);

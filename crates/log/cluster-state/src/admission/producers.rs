@@ -2,6 +2,9 @@
 //!
 //! Every one must be remembered for an hour, in memory. So they are kept encoded, at about 25 bytes each, in buckets
 //! that are small enough to read through.
+//!
+//! Each tenant has names of its own. Producers of one name are *namesakes*, as when a client has got another tenant's token. A request
+//! may repeat or follow a namesake's, but never changes that one's record.
 
 use bytes::Bytes;
 use roundhouse_model::{Batch, mix};
@@ -18,6 +21,8 @@ const REFRESH_AFTER_MINUTES: u16 = 5;
 pub(super) const REMEMBER_MINUTES: u16 = 60 + REFRESH_AFTER_MINUTES + 5;
 /// A full table has some fifty records in each.
 const BUCKET_COUNT: u64 = 2048;
+/// The keys of namesakes differ only in so many first bytes.
+const TENANT_BYTES: usize = 3;
 
 /// The remembered producers, by 75 bits of a hash of the name, so that a record's size does not depend on the client.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -45,11 +50,16 @@ impl Producers {
     /// What the producer's history alone says of a request.
     pub fn judge(&self, producer: &Producer) -> Verdict {
         let conflict = |latest| Verdict::Refuse(Obstacle::Conflict { latest });
-        match self.find(producer) {
-            Some(latest) if latest.is_repeated_by(producer) => Verdict::Repeat(latest.receipt),
+        let (bucket, key) = place(producer);
+        let namesakes = || self.records(bucket).filter(|it| it.key[TENANT_BYTES..] == key[TENANT_BYTES..]);
+        let own = self.find(producer);
+        if let Some(latest) = own.into_iter().chain(namesakes()).find(|it| it.is_repeated_by(producer)) {
+            return Verdict::Repeat(latest.receipt);
+        }
+        match own {
             Some(latest) if latest.seq + 1 == producer.seq => Verdict::Accept,
             Some(latest) => conflict(latest.seq),
-            None if producer.seq != 1 => conflict(0),
+            None if producer.seq != 1 && !namesakes().any(|it| it.seq + 1 == producer.seq) => conflict(0),
             None if self.count >= PRODUCERS_MAX => Verdict::Refuse(Obstacle::Producers),
             None => Verdict::Accept,
         }
@@ -173,8 +183,10 @@ fn minute(now_ms: u64) -> u16 {
 
 /// A producer's bucket, and its key there.
 fn place(producer: &Producer) -> (usize, [u8; 8]) {
-    let hash = |start| producer.name.bytes().fold(mix(start), |state, byte| mix(state ^ u64::from(byte)));
-    ((hash(1) % BUCKET_COUNT) as usize, hash(2).to_le_bytes())
+    let hash = |start, text: &str| text.bytes().fold(mix(start), |state, byte| mix(state ^ u64::from(byte)));
+    let (name, tenant) = Producer::split_name(&producer.name);
+    let of_tenant = tenant.map_or(0, |tenant| hash(3, tenant) >> (64 - 8 * TENANT_BYTES));
+    ((hash(1, name) % BUCKET_COUNT) as usize, (hash(2, name) ^ of_tenant).to_le_bytes())
 }
 
 fn fingerprint(producer: &Producer) -> [u8; 6] {

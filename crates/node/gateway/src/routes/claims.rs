@@ -23,7 +23,7 @@ use super::extract::{GraphName, Meant, OfMeasure, Ordinary, Params, Segment, Sho
 use super::fingerprints::stamp;
 use super::graphs::LOG_TIMEOUT;
 use super::outcomes::{Outcome, Outcomes, Reading};
-use super::updates::{Declared, Receipt, Sender, explain};
+use super::updates::{Declared, Receipt, Sender, Sent, explain};
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graph;
 use crate::id::WrittenId;
@@ -104,13 +104,13 @@ pub(super) async fn claim(
     graph: Result<OfMeasure, Error>,
     Segment(name): Segment,
     Params(meant): Params<Meant>,
-    Params(sender): Params<Sender>,
+    Sent(sender): Sent,
     Shown(ticket): Shown,
     format: Declared,
     may_answer_later: Option<Extension<MayAnswerLater>>,
     body: Body,
 ) -> Result<Response, Error> {
-    let (sender, deadline) = (sender.checked()?, Instant::now() + OUTCOME_TIMEOUT);
+    let deadline = Instant::now() + OUTCOME_TIMEOUT;
     format.must_be(Format::Json, "application/json")?;
     let made_bytes = |body_bytes: usize| match body_bytes {
         ..=SHORT_BODY_BYTES => MADE_BYTES_PER_BYTE * body_bytes.min(2 * NAME_BYTES_MAX),
@@ -326,13 +326,12 @@ pub(super) async fn import(
     graph: Result<OfMeasure, Error>,
     Segment(name): Segment,
     Params(meant): Params<Meant>,
-    Params(sender): Params<Sender>,
+    Sent(sender): Sent,
     Shown(ticket): Shown,
     format: Declared,
     Ordinary(is_restricted): Ordinary,
     body: Body,
 ) -> Result<Json<Receipt>, Error> {
-    let sender = sender.checked()?;
     format.must_be(Format::Csv, "text/csv")?;
     let made_bytes =
         |body_bytes: usize| MADE_BYTES_PER_BYTE * body_bytes + MADE_BYTES_PER_LINE * body_bytes.min(IMPORTED_MAX);

@@ -2,6 +2,7 @@
 //!
 //! An update's way begins at `post_updates`, which checks the parameters, finds the graph, and hands the body to `crate::write`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
@@ -10,8 +11,9 @@ use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
+use roundhouse_keys::Grant;
 use roundhouse_matching::Matching;
-use roundhouse_protocol::{CloseBatch, CloseIfAwaited, Refusal, Status};
+use roundhouse_protocol::{CloseBatch, CloseIfAwaited, Producer, Refusal, Status};
 use roundhouse_rounds::Measure;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -45,13 +47,31 @@ pub(super) fn is_name(name: &str) -> bool {
 }
 
 impl Sender {
-    pub fn checked(self) -> Result<Option<(String, u64)>, Error> {
+    fn checked(self) -> Result<Option<(String, u64)>, Error> {
         match (self.producer, self.seq) {
             (None, None) => Ok(None),
             (Some(name), _) if !is_name(&name) => Err(Error::bad_request("producer is 1 to 64 of A-Za-z0-9._-")),
             (_, Some(0)) => Err(Error::bad_request("seq counts from 1")),
             (Some(name), Some(seq)) => Ok(Some((name, seq))),
             _ => Err(Error::bad_request("give both producer and seq, or neither")),
+        }
+    }
+}
+
+/// The request's [`Sender`], by the name that the log knows it by.
+pub(super) struct Sent(pub Option<(String, u64)>);
+
+impl FromRequestParts<Arc<Gateway>> for Sent {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Error> {
+        let Params(sender) = Params::<Sender>::from_request_parts(parts, gateway).await?;
+        match (sender.checked()?, parts.extensions.get::<Grant>().and_then(|grant| grant.tenant.as_ref())) {
+            (Some((name, seq)), Some(tenant)) => match Box::pin(gateway.has_reached(Producer::TENANTS_FROM)).await? {
+                true => Ok(Self(Some((Producer::tenants_name(&name, tenant), seq)))),
+                false => Err(Error::unavailable("a tenant's producers need all nodes to have been upgraded")),
+            },
+            (sender, _) => Ok(Self(sender)),
         }
     }
 }
@@ -128,14 +148,14 @@ pub(super) async fn post_updates(
     State(gateway): Shared,
     Segment(name): Segment,
     Params(meant): Params<Meant>,
-    Params(sender): Params<Sender>,
+    Sent(sender): Sent,
     Params(step): Params<Step>,
     Shown(ticket): Shown,
     declared: Declared,
     Ordinary(is_restricted): Ordinary,
     body: Body,
 ) -> Result<Json<Receipt>, Error> {
-    let (sender, source) = (sender.checked()?, step.checked()?);
+    let source = step.checked()?;
     if sender.is_some() && source.is_some() {
         return Err(Error::bad_request("give a producer or a source, not both"));
     }
