@@ -254,6 +254,11 @@ pub struct Outcome {
     /// How long the further job of an [unfinished](Self::unfinished) one should wait, unless updates come.
     #[serde(with = "Since::<17>")]
     pub pause_ms: u32,
+    /// The tag of the first member of each [group](roundhouse_model::Update::in_group) that this job has refused.
+    ///
+    /// A late repeat of any other group may be told that it was granted.
+    #[serde(with = "Since::<17>")]
+    pub refused_groups: Vec<u64>,
 }
 
 impl Outcome {

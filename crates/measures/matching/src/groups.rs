@@ -28,6 +28,8 @@ packed! {
 pub struct Groups {
     /// For each member, the number of its group's first.
     firsts: Vec<u32>,
+    /// That of each group's first member.
+    first_tags: Vec<u64>,
     /// That of the last member.
     tag: u64,
     own: Vec<Member>,
@@ -40,6 +42,9 @@ impl Groups {
     pub fn announce(&mut self, update: &Update) {
         let first = (self.firsts.len() as u32).saturating_sub(update.weight);
         push(&mut self.firsts, first);
+        if update.weight == 0 {
+            push(&mut self.first_tags, update.src);
+        }
         self.tag = update.src;
     }
 
@@ -110,11 +115,18 @@ impl Groups {
     }
 
     /// Ends the job, and takes the members of refused groups out of `claims`, which are those on the cell's edges in their order.
-    pub fn finish(&mut self, claims: &mut Vec<Update>) {
-        let Self { firsts, own, are_refused, .. } = std::mem::take(self);
+    ///
+    /// Returns the job's [`refused_groups`](roundhouse_rounds::Outcome::refused_groups).
+    #[must_use]
+    pub fn finish(&mut self, claims: &mut Vec<Update>) -> Vec<u64> {
+        let Self { firsts, mut first_tags, own, are_refused, .. } = std::mem::take(self);
         let is_refused =
             |it: &Member| firsts.get(it.number as usize).and_then(|&first| are_refused.get(first as usize));
         let mut verdicts = own.iter().map(|member| is_refused(member) == Some(&false));
         claims.retain(|claim| !claim.is_member() || verdicts.next() == Some(true));
+        let mut groups = (0..firsts.len()).filter(|&number| firsts[number] as usize == number);
+        first_tags.retain(|_| groups.next().and_then(|first| are_refused.get(first)) != Some(&false));
+        first_tags.shrink_to_fit();
+        first_tags
     }
 }

@@ -137,7 +137,7 @@ impl Weighed {
                         let peers = self.measure.peers(id);
                         peers.iter().zip(outbox).for_each(|(peer, message)| next[peer.index()].push(message.to_vec()));
                     }
-                    Step::Done(done) => self.outcome = Outcome { summary: Bytes::new(), ..*done },
+                    Step::Done(done) => self.outcome = Outcome { summary: Bytes::new(), ..done.clone() },
                 });
             });
         }

@@ -142,7 +142,7 @@ impl Cell for MeteredCell {
             }
             Step::Done(outcome) => {
                 assert!(self.held_bytes as u64 <= outcome.cell_bytes, "a cell at rest passes its new room");
-                Step::Done(Outcome { summary: Bytes::copy_from_slice(&outcome.summary), ..*outcome })
+                Step::Done(Outcome { summary: Bytes::copy_from_slice(&outcome.summary), ..outcome.clone() })
             }
         };
         let before = self.held_bytes;

@@ -124,12 +124,12 @@ impl<W: Weight> Cell for AuctionCell<W> {
 
     fn step(&mut self, at: Moment, messages: Vec<Bytes>, view: &mut dyn View) -> Step {
         let job = self.job.get_or_insert_with(|| Progress::new(&mut self.state));
-        let step = job.step(&mut self.state, at, Inbox::new(&self.peers, messages), view);
+        let mut step = job.step(&mut self.state, at, Inbox::new(&self.peers, messages), view);
         let State { proving, carried, .. } = &mut self.state;
         (proving.basis, proving.is_done) = (job.job.basis, matches!(step, Step::Done(_)));
         proving.is_kept = if proving.is_done { carried.has_prices } else { job.job.keeps_prices };
-        if proving.is_done {
-            self.state.claims.groups.finish(&mut self.state.market.expiry.claims);
+        if let Step::Done(outcome) = &mut step {
+            outcome.refused_groups = self.state.claims.groups.finish(&mut self.state.market.expiry.claims);
             self.state.market.settle_claim_terms();
             self.tight.clear();
             (self.job, self.state.applied) = (None, Applied::from(self.state.market.contents()));

@@ -722,6 +722,7 @@ impl Job {
             deadline_ms: crate::store::deadline_ms(totals.urgency),
             edges_left: None,
             pause_ms: 0,
+            refused_groups: Vec::new(),
             unfinished: is_busy || (gap > 0 && idle_jobs < IDLE_JOBS_MAX) || carried.is_solve_due::<W>(measure),
         }
     }

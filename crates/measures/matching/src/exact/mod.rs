@@ -102,7 +102,7 @@ impl<W: Weight> ExactCell<W> {
         let budget = self.measure.budget;
         let peak_bytes = self.applied.peak_stored_bytes(&budget, self.facts.contents())
             + budget.working_bytes(self.items, self.applied.inserted);
-        self.facts.end_batch(&mut self.solver, view);
+        let refused_groups = self.facts.end_batch(&mut self.solver, view);
         let proof = self.solve(view);
         self.inexact_count = if proof.is_exact { 0 } else { self.inexact_count.saturating_add(1) };
         if let Some(gaps) = self.facts.tidy(self.applied.inserted > 0) {
@@ -129,6 +129,7 @@ impl<W: Weight> ExactCell<W> {
             deadline_ms: self.facts.deadline_ms(),
             edges_left: None,
             pause_ms: if proof.is_exact { QUIET_PAUSE_MS } else { 0 },
+            refused_groups,
         }
     }
 

@@ -67,8 +67,10 @@ pub fn judge<T>(
 
 impl<W: Weight> Facts<W> {
     /// Judges the batch's claims, and shows readers the refusals and every claim that has begun or ended.
-    pub fn end_batch(&mut self, method: &mut impl Method, view: &mut dyn View) {
-        let granted = self.judge_claims(view);
+    ///
+    /// Returns the job's [`refused_groups`](roundhouse_rounds::Outcome::refused_groups).
+    pub fn end_batch(&mut self, method: &mut impl Method, view: &mut dyn View) -> Vec<u64> {
+        let (granted, refused_groups) = self.judge_claims(view);
         let mut changing = Changing { facts: self, method };
         for claim in granted {
             let [load, carrier] = changing.facts.claimed_edge(claim).expect("a granted claim has an edge");
@@ -83,10 +85,11 @@ impl<W: Weight> Facts<W> {
                 view.record(Change { key: Key { table: Table::Claims as u8, id, second }, old, new });
             }
         }
+        refused_groups
     }
 
-    /// Returns those that are granted.
-    fn judge_claims(&mut self, view: &mut dyn View) -> Vec<Claim> {
+    /// Returns those that are granted, and the groups that are not.
+    fn judge_claims(&mut self, view: &mut dyn View) -> (Vec<Claim>, Vec<u64>) {
         let mut claims = std::mem::take(&mut self.claims);
         claims.erase_refusals(view);
         let (_, mut requests) = claims.take();
@@ -107,10 +110,10 @@ impl<W: Weight> Facts<W> {
         };
         let refuse = |refusal| claims.note_refusal(refusal);
         judge(&self.layout, &mut requests, |&claim| claim, (&mut groups, vouchers.into_iter()), room, refuse);
-        groups.finish(&mut self.expiry.claims);
+        let refused_groups = groups.finish(&mut self.expiry.claims);
         claims.show_refusals(view);
         self.claims = claims;
-        requests
+        (requests, refused_groups)
     }
 
     fn claimed_edge(&self, Claim { pair, .. }: Claim) -> Option<[Slot; 2]> {
