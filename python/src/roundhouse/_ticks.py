@@ -37,7 +37,7 @@ class ClaimOutcomes(_Tabular):
     """What became of some claims, in their order: `left`, `right`, `owner`, `granted`, `reason` and `held`.
 
     A claim is `held` if its group is refused, but its owner has the pair from another claim. So are those with the
-    reason `unknown`, which a late repeat gives if the owner has all pairs of a group, perhaps by other requests.
+    reason `unknown`, which a late repeat may give if the owner has all pairs of a group, perhaps by other requests.
     """
 
     def __iter__(self) -> Iterator[tuple[Vertex, Vertex, int, bool, str | None, bool]]:

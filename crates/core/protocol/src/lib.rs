@@ -42,6 +42,7 @@ mod edges;
 mod eras;
 mod feed;
 mod forward;
+mod groups;
 mod heartbeat;
 mod leader;
 mod messages;
@@ -78,6 +79,7 @@ pub use feed::{
     CheckpointOrder, EndOfBatch, Feed, FeedError, FeedItem, Finished, Follow, FollowThrough, Job, LogIndex, Weigh,
 };
 pub use forward::Forward;
+pub use groups::{MEMBER_TAG_BITS, WereGranted};
 pub use heartbeat::{
     Beacon, Bulletin, CellFailure, DatedHeartbeat, Heartbeat, Heartbeats, Holders, MayStop, Starvation,
 };

@@ -14,6 +14,7 @@ use crate::admission::lineage::Lineage;
 use crate::admission::producers::{MINUTE_MS, Producers};
 use crate::admission::tickets::Tickets;
 use crate::batches::clock::Clock;
+use crate::batches::refusals::RefusedGroups;
 use crate::graphs::States;
 use crate::graphs::graph_state::GraphState;
 use crate::graphs::layout_state::LayoutState;
@@ -81,6 +82,8 @@ pub struct ClusterState {
     /// No graph that has been purged had updates in a later batch.
     #[serde(with = "Since::<17>")]
     pub(crate) purged_through: Batch,
+    #[serde(with = "Since::<17>")]
+    pub(crate) refused_groups: RefusedGroups,
     #[serde(skip)]
     pub(crate) memo: Memo,
 }
@@ -131,6 +134,7 @@ impl ClusterState {
             strays: BTreeMap::new(),
             when_full: WhenFull::default(),
             purged_through: Batch(0),
+            refused_groups: RefusedGroups::default(),
             memo: Memo::default(),
             clock: Clock::default(),
             lineage: Lineage::default(),
@@ -173,6 +177,7 @@ impl ClusterState {
     pub fn without_producers(&self) -> Self {
         Self {
             clock: self.clock.clone(),
+            refused_groups: RefusedGroups::default(),
             lineage: Lineage::default(),
             ticket_lineage: Lineage::default(),
             carriers: self.carriers.clone(),

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::growth;
 use crate::log_node::{LogNode, ask_again};
+use crate::sources::read_confirmed;
 
 /// How long a report waits for the one before it, or for its peer replica's to commit.
 const REPORT_WAIT: Duration = Duration::from_millis(500);
@@ -26,6 +27,8 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     log_node.serve(ask_again, move |report| publish(server.clone(), turns.clone(), report));
     let server = log_node.clone();
     log_node.serve(ask_again, move |call| newest(server.clone(), call));
+    let server = log_node.clone();
+    log_node.serve_rare(ask_again, move |call| read_confirmed(server.clone(), move |it| it.were_granted(&call)));
 }
 
 /// A lock for each measure that is being reported on, so that the reports of replicas make one entry.

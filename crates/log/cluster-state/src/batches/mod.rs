@@ -5,6 +5,7 @@
 
 pub(crate) mod clock;
 pub(crate) mod deadlines;
+pub(crate) mod refusals;
 mod restore;
 pub(crate) mod results;
 mod setback;

@@ -264,6 +264,8 @@ impl ClusterState {
                 migration.expect("it is importing").is_imported = true;
             }
         } else if let Some(result) = layout_state.publish(graph, report, index, now_ms) {
+            let id = self.placement().measures[&measure].graph.id;
+            self.refused_groups.note(id, report.batch, &report.outcome.refused_groups);
             self.copy_result_as_first_release(measure, result);
         }
     }

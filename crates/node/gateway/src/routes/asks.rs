@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::http::StatusCode;
 use roundhouse_model::{Term, Update, fnv, mix};
+use roundhouse_protocol::{MEMBER_TAG_BITS, Producer};
 use roundhouse_rounds::Namer;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -109,7 +110,9 @@ impl Asks {
         } else if body.len() > CLAIM_BYTES_MAX && !body.windows(8).any(|it| it == b"\"claims\"") {
             return Err(Error::larger_than(CLAIM_BYTES_MAX));
         }
-        let salt = sender.map_or(0, |(name, seq)| mix(fnv(name.as_bytes()) ^ mix(*seq)));
+        let (producer, seq) = sender.map_or(("", 0), |(name, seq)| (Producer::split_name(name).0, *seq));
+        let producer = mix(fnv(producer.as_bytes()));
+        let salt = mix(producer ^ mix(seq));
         let (mut updates, mut each) = (Vec::with_capacity(texts.len()), Vec::with_capacity(texts.len()));
         let (mut groups, mut member_count) = (BTreeMap::new(), 0);
         for (place, text) in (0..).zip(texts) {
@@ -127,6 +130,7 @@ impl Asks {
                 if let Some(Number(number)) = claim.group {
                     let ends = written.iter().map(|id| if has_text_ids { id.text().map(fnv) } else { id.number() });
                     let tag = ends.flatten().chain([owner, place.into()]).fold(salt, |tag, word| mix(tag ^ word));
+                    let tag = producer << MEMBER_TAG_BITS | tag >> (64 - MEMBER_TAG_BITS);
                     let group = groups.entry(number).or_insert(Group { first: [place, member_count], count: 0 });
                     group.count += 1;
                     if !is_list || group.count > Update::GROUP_MAX {

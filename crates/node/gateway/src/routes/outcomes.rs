@@ -1,7 +1,7 @@
 //! Reading from a result what has become of a request's claims.
 //!
 //! A claim is granted if its owner holds its pair there, and a group if that is so for all its members. If not, the view says why.
-//! A later result cannot show that a group was granted, as its owner may have won the pairs by other requests.
+//! A later result cannot show that a group was granted, as its owner may have won the pairs by other requests. So the log is asked then.
 
 use std::collections::BTreeMap;
 
@@ -10,12 +10,13 @@ use axum::response::Response;
 use futures::future::try_join;
 use roundhouse_matching::{Reason as Judged, Table};
 use roundhouse_model::Batch;
-use roundhouse_protocol::Receipt;
+use roundhouse_protocol::{Receipt, WereGranted};
 use roundhouse_rounds::{Key, Side};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::asks::{Ask, Asks};
+use super::graphs::LOG_TIMEOUT;
 use super::labelled;
 use super::partners::first_entries;
 use crate::Gateway;
@@ -77,7 +78,7 @@ pub(super) enum Reason {
     NotHeld,
     /// Another claim of its group is refused.
     Group,
-    /// This is a repeat whose first answer has expired. The owner holds all the group's pairs, but perhaps by other requests.
+    /// This is a repeat whose first answer the cluster has forgotten. The owner holds all the group's pairs, but perhaps by other requests.
     Unknown,
 }
 
@@ -140,13 +141,10 @@ impl Reading<'_> {
             ask.group.into_iter().for_each(|(first, _)| groups.entry(first).or_default().push(place));
         }
         // If no member has a reason of its own, one of them has come after another claim on its edge.
-        let mut suspects = vec![None; verdicts.len()];
+        let (mut suspects, mut doubtful) = (vec![None; verdicts.len()], Vec::new());
         for members in groups.into_values() {
             if members.iter().all(|&place| verdicts[place].granted) {
-                if !self.is_first_answer && self.batch != self.saved_in {
-                    let unknown = Verdict { held: true, ..Verdict::of(Some(Reason::Unknown)) };
-                    members.into_iter().for_each(|place| verdicts[place] = unknown);
-                }
+                doubtful.extend((!self.is_first_answer && self.batch != self.saved_in).then_some(members));
                 continue;
             }
             let is_explained =
@@ -157,6 +155,14 @@ impl Reading<'_> {
                 } else if !is_explained {
                     suspects[place] = lefts[place].zip(asks.each[place].group).map(|(left, (_, tag))| [left, tag]);
                 }
+            }
+        }
+        if !doubtful.is_empty() {
+            let tags = doubtful.iter().filter_map(|members| Some(asks.each[members[0]].group?.1));
+            let call = WereGranted(self.saved_in, tags.collect());
+            let mut were_granted = Box::pin(self.gateway.log.ask(&call, LOG_TIMEOUT)).await?.into_iter();
+            for place in doubtful.into_iter().filter(|_| were_granted.next() != Some(true)).flatten() {
+                verdicts[place] = Verdict { held: true, ..Verdict::of(Some(Reason::Unknown)) };
             }
         }
         for (verdict, refusal) in verdicts.iter_mut().zip(Box::pin(self.refusals(suspects)).await?) {

@@ -53,6 +53,7 @@ pub(super) fn all() -> Target {
         calls![roundhouse_protocol::ReadNames, roundhouse_protocol::FindNames],
         calls![roundhouse_protocol::GetPlacement, roundhouse_protocol::Lease, roundhouse_protocol::HoldLog],
         calls![roundhouse_protocol::ListBatches, roundhouse_protocol::ListResults, roundhouse_protocol::NoteArchived],
+        calls![roundhouse_protocol::WereGranted],
         vec![decodes::<Post>, decodes::<Posted>, decodes::<PlacementNews>, decodes::<Page>, decodes::<Entry>],
         roundhouse_consensus::decoders(),
     ];

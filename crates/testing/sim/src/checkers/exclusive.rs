@@ -198,10 +198,16 @@ fn check_repeats(
         let has_expired = record.had_fast_clock || exchange.ended.time >= began + READABLE_FOR;
         require!(has_expired, "the batch that judged {asked:?} is still readable: {exchange:?}");
         let Some(Standing { claims, .. }) = standings.get(outcomes[0].batch as usize) else { continue };
-        for ((claim, group), outcome) in asked.iter().zip(outcomes) {
+        for (place, ((claim, group), outcome)) in asked.iter().zip(outcomes).enumerate() {
+            // The standings have what became of it, whether or not a client has heard that.
+            let judged_in = exchange.answer.outcomes().map(|(receipt, _)| receipt.batch);
+            let judged = judged_in.and_then(|batch| standings.get(batch as usize));
+            let was_granted = first
+                .map(|first| first[place].granted)
+                .or_else(|| judged.map(|then| asked.iter().all(|it| it.1 != *group || then.claims.holds(&it.0))));
             let is_whole = group.is_none() || asked.iter().all(|it| it.1 != *group || claims.holds(&it.0));
             let expected = match (claims.holds(claim), is_whole) {
-                (true, true) if group.is_some() => (false, Some(Reason::Unknown), true),
+                (true, true) if group.is_some() && was_granted != Some(true) => (false, Some(Reason::Unknown), true),
                 (true, true) => (true, None, false),
                 (true, false) => (false, Some(Reason::Group), true),
                 (false, _) => (false, Some(Reason::NotHeld), false),

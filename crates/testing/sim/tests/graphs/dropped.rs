@@ -1,7 +1,7 @@
 //! A dropped graph comes back whole.
 
 use axum::http::Method;
-use roundhouse_model::NodeId;
+use roundhouse_model::{Grid, NodeId};
 use roundhouse_plan::Cluster;
 use roundhouse_sim::Simulation;
 use serde_json::{Value, json};
@@ -358,6 +358,28 @@ fn a_repeated_claim_is_told_what_its_dropped_graph_holds() {
         }
         story.write("graphs/old/purge", "");
         assert_eq!(story.write(&claims[0].0, &claims[0].1)["reason"], "not_held");
+    }
+}
+
+#[test]
+fn a_late_repeat_of_a_granted_group_says_so_beside_a_refused_one() {
+    for matching_grid in [None, Some(Grid::new(2, 2))] {
+        let cluster = Cluster { matching_grid, ..Cluster::of_size(4) };
+        let mut story = Story { sim: Simulation::start(&cluster, 1), is_manual: false };
+        story.sim.await_health();
+        story.publish("compat", "insert,1,41\ninsert,2,42\ninsert,3,43");
+        let claim = |left: u64| json!({"left": left, "right": 40 + left, "owner": 7, "group": left % 2});
+        let list = json!({"claims": ([1, 2, 3, 4].map(claim))}).to_string();
+        let granted = |story: &mut Story| {
+            let answer = story.write("graphs/compat/matching/claims?producer=p&seq=1", &list);
+            [0, 1, 2, 3].map(|place| answer["outcomes"][place]["granted"] == true)
+        };
+        assert_eq!(granted(&mut story), [true, false, true, false]);
+        story.publish("compat", "insert,4,44");
+        story.write("graphs/compat/matching/claims/import", "2,42,7\n4,44,7");
+        assert_eq!(story.publish("compat", "insert,8,48")["claimed"], 4);
+        story.sim.run_for(150 * SECOND);
+        assert_eq!(granted(&mut story), [true, false, true, false]);
     }
 }
 
