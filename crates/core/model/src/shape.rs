@@ -24,10 +24,11 @@ pub fn op_named(name: &[u8]) -> Result<Op, &'static str> {
         b"retire_right" => Ok(Op::RetireRight),
         b"block" => Ok(Op::Block),
         b"decline" => Ok(Op::Decline),
+        b"withdraw" => Ok(Op::Withdraw),
         b"expire_claim" => Ok(Op::ExpireClaim),
         b"delete_on_release" => Ok(Op::DeleteOnRelease),
         _ => Err("the op is not insert, delete, delete_left, delete_right, delete_vertex, capacity, release, block, \
-                  decline, close, open, demand, or clear, expire or retire with _left or _right"),
+                  decline, withdraw, close, open, demand, or clear, expire or retire with _left or _right"),
     }
 }
 

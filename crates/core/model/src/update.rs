@@ -60,6 +60,8 @@ pub enum Op {
     Open,
     /// Set the amount that travels from `src` to `dst`. With 0, none does.
     Demand,
+    /// Remove an edge at once, or when its claim ends if it has one. From format 17 on.
+    Withdraw,
 }
 
 /// How long an update holds.
@@ -104,7 +106,7 @@ impl fmt::Display for Term {
 
 impl Op {
     /// Every operation, in the order of their codes.
-    pub const ALL: [Op; 27] = [
+    pub const ALL: [Op; 28] = [
         Op::Insert,
         Op::Delete,
         Op::DeleteLeft,
@@ -132,6 +134,7 @@ impl Op {
         Op::Close,
         Op::Open,
         Op::Demand,
+        Op::Withdraw,
     ];
 
     /// Whether it names no vertex, and goes to every cell.
@@ -173,7 +176,7 @@ impl Op {
 
     /// Whether it says what is to happen later, as a move or a backup keeps it.
     pub fn is_deferred(self) -> bool {
-        self.needs_term() || self == Op::DeleteOnRelease
+        self.needs_term() || matches!(self, Op::DeleteOnRelease | Op::Withdraw)
     }
 
     /// Whether it asks for a pair, and so is judged after the other updates of its batch.
@@ -223,6 +226,7 @@ impl Op {
             Op::Close => "close",
             Op::Open => "open",
             Op::Demand => "demand",
+            Op::Withdraw => "withdraw",
         }
     }
 }

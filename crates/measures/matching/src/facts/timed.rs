@@ -72,9 +72,10 @@ pub trait Timed<W: Weight> {
                 return;
             }
             (Op::Block, _, Some(slots)) => self.delete(slots, ids, report),
-            (Op::DeleteOnRelease, _, Some(slots)) if self.is_claimed(slots) => {
+            (Op::DeleteOnRelease | Op::Withdraw, _, Some(slots)) if self.is_claimed(slots) => {
                 self.doomed(side).1.set(slots[Side::Left])
             }
+            (Op::Withdraw, _, Some(slots)) => self.delete(slots, ids, report),
             (Op::ExpireClaim, _, slots) if !slots.is_some_and(|slots| self.is_claimed(slots)) => return,
             _ => {}
         }

@@ -223,11 +223,13 @@ impl Writer {
         if request.is_restricted && request.asks_to_restore() && self.host.format() < FormatVersion(16) {
             return Err(Error::unavailable("until all nodes have been upgraded, a restore takes the admin's token"));
         }
-        let is_new = |it: Update| matches!(it.op, Op::Group | Op::Decline) || it.op.is_of_freight();
+        let is_new = |it: Update| matches!(it.op, Op::Group | Op::Decline | Op::Withdraw) || it.op.is_of_freight();
         if self.host.format() < TICKS && request.records.updates().any(is_new) {
             self.graphs.confirm().await?;
             if self.host.format() < TICKS {
-                return Err(Error::unavailable("groups, decline and closures need all nodes to have been upgraded"));
+                return Err(Error::unavailable(
+                    "groups, decline, withdraw and closures need all nodes to have been upgraded",
+                ));
             }
         }
         let is_safe_to_repeat = request.producer.is_some() || request.source.is_some();

@@ -40,7 +40,7 @@ pub(crate) fn claim_lines(claims: &[Update]) -> String {
 
 fn durations_of(update: &Update) -> Durations {
     match update.op {
-        Op::DeleteOnRelease => Durations::Claims,
+        Op::DeleteOnRelease | Op::Withdraw => Durations::Claims,
         _ if update.term().is_none() => Durations::None,
         Op::Claim | Op::Renew => Durations::Claims,
         Op::RetireLeft | Op::RetireRight => Durations::Retirements,

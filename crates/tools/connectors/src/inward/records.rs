@@ -538,6 +538,7 @@ impl Decoder {
             Op::Release => fields.owner = number("owner", "weight")?,
             // A delete that overtook it could end the claim that it must spare.
             Op::Decline => return Err("a connector takes no decline: use block, or send it with a client".into()),
+            Op::Withdraw => return Err("a connector takes no withdraw: use delete, or send it with a client".into()),
             _ if op.needs_term() => {
                 if has_duration_in_place || field("ttl_ms").is_some() {
                     fields.ttl_ms = number("ttl_ms", if op.is_on_edge() { "weight" } else { &mapping.dst })?;
