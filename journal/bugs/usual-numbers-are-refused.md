@@ -10,9 +10,11 @@ A graph stores no weight below 1, so a 0 had to become something else:
 |---|---|
 | The least weight | Scores of 0, 1 and 2 would give a wrong matching |
 | Leave the row out | A pair whose score falls to 0 would keep its old one |
-| **Delete the edge** | The total is exact. A delete ends a claim, so it is refused if the graph has any |
+| Delete the edge, unless the graph has claims | The total is exact. But a claim that was granted after that check was ended |
+| `decline` with an owner that nobody is | It spares claims, but replaces a block that the pair may have |
+| **`withdraw` the edge, unless the graph has claims** | The cell decides. A claim that comes in between stays, and its edge goes when it ends |
 
-**What is left.** A claim that is granted after that check, on a pair that the same write sets to 0, is ended. A load whose every score is 0 gets no pair.
+**What is left.** A load whose every score is 0 gets no pair.
 OR-Library's files, which wrap a matrix's rows, are told to be given a line for each row.
 
 **Tests.** `test_readings.py`, `a_matrix_is_read_by_its_ids_or_by_its_places`, and the cases in `readings.txt`.

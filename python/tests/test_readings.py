@@ -2,6 +2,7 @@
 
 import io
 import re
+import subprocess
 from pathlib import Path
 from typing import Any
 
@@ -9,7 +10,7 @@ import networkx
 import numpy
 import pandas
 import pytest
-from conftest import Cluster
+from conftest import Cluster, Start, eventually
 from scipy.optimize import linear_sum_assignment
 
 from roundhouse import Client
@@ -116,6 +117,38 @@ def test_a_weight_of_zero_replaces_an_older_one_and_ends_no_claim(cluster: Clust
         client.insert("g", [(3, 42, 0)])
     assert b"has claims" in cluster.run("load", "-", "--graph", "g", stdin=b"3,42,0\n", fails=True).stderr
     assert client.matching(graph="g", after=client.delete("g", [(8, 9)])).claimed == 1
+
+
+@pytest.mark.parametrize("flags", [(), ("--memory", "32MiB")], ids=["exact", "auction"])
+@pytest.mark.parametrize("sender", ["python", "python with names", "load"])
+def test_a_weight_of_zero_spares_a_claim_that_is_granted_meanwhile(
+    start: Start, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, sender: str, flags: tuple[str, ...]
+) -> None:
+    cluster, name = start(1, *flags), str if "names" in sender else int
+    client, dispatcher = cluster.client(), cluster.client()
+    first, second, booked = [(name(load), name(40 + load)) for load in (1, 2, 3)]
+    client.create_graph("g", weighted=True, ids="text" if name is str else "number")
+    client.matching(graph="g", after=client.insert("g", [(*edge, 5) for edge in (first, second, booked)]))
+    if sender == "load":
+        words = cluster.words("load", "-", "--graph", "g", "--header", "false", "--wait")
+        with subprocess.Popen(words, stdin=subprocess.PIPE) as load:
+            assert load.stdin
+            load.stdin.write(b"1,41,0\n" + b"".join(b"%d,9,0\n" % left for left in range(10, 60_000)))
+            load.stdin.flush()
+            eventually("the first rows", lambda: client.matching(graph="g").edges == 2)
+            assert dispatcher.claim(*booked, 7, graph="g")
+            load.stdin.write(b"3,43,0\n")
+        assert load.returncode == 0
+    else:
+        unclaimed = client.matching(graph="g")
+        assert dispatcher.claim(*booked, 7, graph="g")
+        monkeypatch.setattr(client, "matching", lambda **_: unclaimed)
+        dispatcher.matching(graph="g", after=client.insert("g", [(*first, 0), (*booked, 0)]))
+    cluster.run("backup", tmp_path / "backup")
+    cluster.run("restore", tmp_path / "backup", "--graph", "g", "--as", "copy")
+    for graph in "g", "copy":
+        assert (dispatcher.matching(graph=graph).edges, list(dispatcher.claims(graph=graph))) == (2, [(*booked, 7)])
+        assert dispatcher.matching(graph=graph, after=dispatcher.apply(graph, [("release", *booked, 7)])).edges == 1
 
 
 @pytest.mark.parametrize("text", [b"", b"load,carrier\n", b"load,carrier,status\n1,40,open\n"])

@@ -30,7 +30,7 @@ DELETES = listed("deletes")
 OP_LETTERS = listed("op letters")
 FIELDS = {
     **dict.fromkeys(["insert", "add"], ("src", "dst", "weight")),
-    **dict.fromkeys(["delete", "remove", "delete_on_release", "close", "open"], ("src", "dst")),
+    **dict.fromkeys(["delete", "remove", "delete_on_release", "withdraw", "close", "open"], ("src", "dst")),
     "demand": ("src", "dst", "weight"),
     "capacity": ("src", "capacity"),
     "release": ("src", "dst", "owner"),

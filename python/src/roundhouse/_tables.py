@@ -298,16 +298,16 @@ def edge_updates(
 
 
 def _without_edges(inserts: pa.Table, is_no_edge: Any, has_claims: Callable[[], bool]) -> pa.Table:
-    """Turns those inserts into deletes, since an earlier write may have given their pairs a weight."""
+    """Has those inserts withdraw their edges, since an earlier write may have given their pairs a weight."""
     if not pc.any(is_no_edge).as_py():
         return inserts
     if has_claims():
         raise ValueError(
-            "a weight of 0 or a cell without one removes its edge, which would end its claim, and the graph has "
+            "a weight of 0 or a cell without one removes its edge, which a claim would prevent, and the graph has "
             "claims. Insert only the other pairs, and delete those that are to go"
         )
     weights = pc.if_else(is_no_edge, None, inserts["weight"])
-    return inserts.set_column(2, "weight", weights).append_column("op", pc.if_else(is_no_edge, "delete", "insert"))
+    return inserts.set_column(2, "weight", weights).append_column("op", pc.if_else(is_no_edge, "withdraw", "insert"))
 
 
 def _ensure_suits(rows: Rows, definition: Callable[[], Definition]) -> None:

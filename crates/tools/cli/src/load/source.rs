@@ -132,7 +132,7 @@ impl Source {
 
     /// Reads the rows as they come. The first bunch is empty, and only says that there is a row.
     ///
-    /// A delete would end its pair's claim, so a row that stands for no edge ends the load if the graph `has_claims`.
+    /// A claimed edge would keep its weight, so a row that stands for no edge ends the load if the graph `has_claims`.
     pub fn start(
         self,
         definition: Definition,
@@ -157,7 +157,7 @@ impl Source {
             let _or_stopped = has_begun.then(|| queue.blocking_send(Ok(bunch)));
             ensure!(
                 !claims?,
-                "a weight of 0 or a cell without one removes its edge, which would end its claim, and the graph has claims. \
+                "a weight of 0 or a cell without one removes its edge, which a claim would prevent, and the graph has claims. \
                  Load only the other pairs, and delete those that are to go"
             );
             outcome
@@ -390,7 +390,7 @@ impl Source {
                 }
                 let row = match row {
                     Row::Update(mut named) if named.update.op == Op::Insert && named.update.weight == 0 => {
-                        (named.update.op, named.update.weight) = (Op::Delete, 1);
+                        (named.update.op, named.update.weight) = (Op::Withdraw, 1);
                         no_edge_count += 1;
                         Row::NoEdge(named)
                     }

@@ -85,10 +85,10 @@ fn a_matrix_is_read_by_its_ids_or_by_its_places() {
     let costs = "--graph g --create matching --matrix --objective min_cost --unmatched-cost 100";
     let gains = "--graph g --create matching --matrix --objective max_weight";
     check(&[
-        (costs, "5 0\ninf 7\n", "insert,0,0,95 insert,0,1,100 delete,1,0 insert,1,1,93"),
+        (costs, "5 0\ninf 7\n", "insert,0,0,95 insert,0,1,100 withdraw,1,0 insert,1,1,93"),
         (&format!("{costs} --skip 3"), "5,0\n6,7\n", "insert,1,1,93"),
-        (gains, "load;Acme;Baltic\nsteel;0;9,5\n", "delete,steel,Acme insert,steel,Baltic,950"),
-        (&format!("{gains} --header true"), "0,40,41\n7,5,\n", "insert,7,40,5 delete,7,41"),
+        (gains, "load;Acme;Baltic\nsteel;0;9,5\n", "withdraw,steel,Acme insert,steel,Baltic,950"),
+        (&format!("{gains} --header true"), "0,40,41\n7,5,\n", "insert,7,40,5 withdraw,7,41"),
     ]);
     check_starts(&[
         (costs, "Acme,Baltic\n5,7\n", "! the matrix's first line may hold ids"),
