@@ -44,6 +44,11 @@ def test_any_batch_or_time_comes_back_with_its_claims(start: Start, tmp_path: Pa
         assert restored.graphs() == client.graphs()
         assert [state(restored, graph) for graph, *_ in moments[-2:]] == [it[2] for it in moments[-2:]]
         assert b"of another cluster" in other.run("backup", place, "--follow", fails=True).stderr
+        with following(other, tmp_path / "next") as follower:
+            batch, expected = churn(restored, "new", dice, text=text)
+            follower.reach(batch)
+        assert_restores(other, tmp_path / "next", "new", expected, "--batch", batch)
+        assert_restores(other, place, "old", moments[0][2], "--batch", moments[0][1])
 
 
 def test_a_batch_that_a_graph_has_skipped_has_just_the_updates_of_its_receipts(
