@@ -18,4 +18,17 @@ The deadline need not even be in the topic: a block that was set over HTTP is mi
 **What a fix in the cells takes.** A run of inserts carries the time of its records, as `Op::Time` does for a batch. A deadline that runs out leaves its vertex or edge and its time behind, and an insert from before that time does nothing.
 Those remains need room, a place in checkpoints, moves and backups, and an end: say a week, which is the longest duration. A connector that lags more must then stop. It has not been built.
 
+These smaller ways were worked through, and each trades the bug for another:
+
+| option | what goes wrong |
+|---|---|
+| The connector sends the expiry again, "unless the vertex has a deadline" | It clears offers that others have made since, and knows no deadline that was set over HTTP or before its restart |
+| A table of fixed size in each cell, with the last deadline that ran out for each hash | Two loads that share a hash lose each other's live offers, without a word |
+| Remains that last only until the connector's records have passed them | That is small while it runs. But one that is retired without a word lets them grow until the graph is full |
+| Stop a connector whose next record is older than the graph's last deadline that ran out | In a city one runs out every batch, so any lag stops the feed |
+| Hold deadlines until the connector has passed them | Offers could then be booked after their time, in every outage |
+
+Remains that are stored as deadlines would get checkpoints, moves and backups for nothing. But an expired load would then keep its room and its name for a week, which the contract gives back at once.
+So they have to be a choice in a graph's definition.
+
 **Test.** `test_an_offer_from_before_a_deadline_goes_although_it_is_saved_after` passes with that repeat, and is expected to fail without.

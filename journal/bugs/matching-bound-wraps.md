@@ -20,4 +20,5 @@ The matching's own weight has 64 bits as before, which hold 4.29 billion pairs o
 | What the weight of all edges leaves | It is safe, but with costs every edge weighs about 2^32. Such a graph would get 507 at 4.29 billion edges, however few its pairs, and it is right today. |
 | 2^32 less the number of left vertices | It is safe and tight, as an insert adds at most one. But the auction's totals do not count vertices, so it takes a new word in every message between cells. |
 
-The last is the one to build, with the next change to those totals.
+The last is the one to build, with the next change to those totals. No figure that they have stands in for it. A cell's stored bytes bound its vertices only loosely, and `upper_bound` may be the greatest number in just such a graph.
+The exact method needs no limit, as its one cell numbers the loads with 32 bits.

@@ -13,5 +13,8 @@ This bug is open.
 **Why it stays.** A share for any of them would come out of the room. A cluster that 0.2.0 has filled would then not fit its own nodes after the upgrade, nor its backup an equal cluster.
 Fewer followers would break the promise of 900. No code was tried.
 
+Shares for new clusters only would not get round that. On three nodes of 64 MiB, the followers and four views take 5.1 MiB of the 35 that there are for work, and a backup of a full cluster is restored into just such a new one.
+So the share has to be taken from what is free at the time: the leader would count followers and kept views as it counts cells, and a full cluster would refuse the next follower. That narrows the promise of 900 as well, for a cap that no node was seen to pass.
+
 **Test.** These show that nothing is set aside, and not that a cap is passed. Each is expected to fail: `the_followers_of_a_gateway_that_is_a_worker_fit_the_gateways_share`,
 `a_worker_with_keys_has_more_memory_for_its_connections` and `the_views_that_a_move_keeps_for_a_download_take_room`.
