@@ -90,6 +90,11 @@ pub struct Cluster {
     /// How much each of a graph's cells must store for the graph to spread to more. Unset, it is 8 MiB at most.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub spread_from_bytes: Option<u64>,
+    /// Whether matchings that are too large for the exact method are solved in blocks, and not by the auction.
+    // Blocks keep P10 at any size and undo half as many pairs. They are off because they take more CPU than the auction, and on
+    // small nodes lose quality after great changes. Turn them on where steady pairs matter most. See journal/blocks.md.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub blocks: bool,
     /// The matching's grid, in place of the one that suits the number of nodes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub matching_grid: Option<Grid>,
@@ -248,6 +253,7 @@ impl Default for Cluster {
             log_bytes_max: None,
             quota_bytes_max: None,
             spread_from_bytes: None,
+            blocks: false,
             matching_grid: None,
             betweenness_grid: None,
             is_compat_weighted: false,

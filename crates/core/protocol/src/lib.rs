@@ -42,6 +42,7 @@ mod edges;
 mod eras;
 mod feed;
 mod forward;
+mod groups;
 mod heartbeat;
 mod leader;
 mod messages;
@@ -62,7 +63,7 @@ mod zones;
 
 pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
-pub use archive::{BatchEnd, GraphNotes, ListBatches, ListedBatches, NoteArchived};
+pub use archive::{BatchEnd, GraphNotes, ListBatches, ListResults, ListedBatches, NoteArchived};
 pub use bookmarks::{Bookmark, ForwardRenewal, HasLost, KeptBookmark, RenewBookmark};
 pub use catalogue::{
     CreateError, CreateGraph, Created, DropError, DropGraph, FIRST_GRAPHS, GetGraph, GraphEntry, GraphInfo, Life,
@@ -78,6 +79,7 @@ pub use feed::{
     CheckpointOrder, EndOfBatch, Feed, FeedError, FeedItem, Finished, Follow, FollowThrough, Job, LogIndex, Weigh,
 };
 pub use forward::Forward;
+pub use groups::{MEMBER_TAG_BITS, WereGranted};
 pub use heartbeat::{
     Beacon, Bulletin, CellFailure, DatedHeartbeat, Heartbeat, Heartbeats, Holders, MayStop, Starvation,
 };

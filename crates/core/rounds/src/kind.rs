@@ -112,6 +112,9 @@ pub struct Layout {
     /// How its results are computed.
     #[serde(with = "Since::<17>")]
     pub method: Method,
+    /// Whether a matching that is [distributed](Method::Distributed) is solved in blocks, and not by the auction.
+    #[serde(with = "Since::<17>")]
+    pub has_blocks: bool,
 }
 
 impl Layout {
@@ -126,6 +129,7 @@ impl Layout {
             is_lean: false,
             claims_min: 0,
             method: Method::Distributed,
+            has_blocks: false,
         }
     }
 }

@@ -14,6 +14,7 @@ use crate::admission::lineage::Lineage;
 use crate::admission::producers::{MINUTE_MS, Producers};
 use crate::admission::tickets::Tickets;
 use crate::batches::clock::Clock;
+use crate::batches::refusals::RefusedGroups;
 use crate::graphs::States;
 use crate::graphs::graph_state::GraphState;
 use crate::graphs::layout_state::LayoutState;
@@ -78,6 +79,11 @@ pub struct ClusterState {
     pub(crate) strays: BTreeMap<Assignment, NodeId>,
     #[serde(with = "Since::<16>")]
     pub(crate) when_full: WhenFull,
+    /// No graph that has been purged had updates in a later batch.
+    #[serde(with = "Since::<17>")]
+    pub(crate) purged_through: Batch,
+    #[serde(with = "Since::<17>")]
+    pub(crate) refused_groups: RefusedGroups,
     #[serde(skip)]
     pub(crate) memo: Memo,
 }
@@ -127,6 +133,8 @@ impl ClusterState {
             keeps_spare_room: false,
             strays: BTreeMap::new(),
             when_full: WhenFull::default(),
+            purged_through: Batch(0),
+            refused_groups: RefusedGroups::default(),
             memo: Memo::default(),
             clock: Clock::default(),
             lineage: Lineage::default(),
@@ -169,6 +177,7 @@ impl ClusterState {
     pub fn without_producers(&self) -> Self {
         Self {
             clock: self.clock.clone(),
+            refused_groups: RefusedGroups::default(),
             lineage: Lineage::default(),
             ticket_lineage: Lineage::default(),
             carriers: self.carriers.clone(),
@@ -249,7 +258,10 @@ impl ClusterState {
                 Ok(()) => answer = Answer::Declined,
                 Err(void) => answer = Answer::Void(void),
             },
-            Command::Drop(call) => answer = Answer::Dropped(self.admit_drop(call).map(|it| self.remove_graph(it))),
+            Command::Drop(call) => answer = Answer::Dropped(self.admit_drop(call).map(|it| self.discard(it))),
+            Command::DropFollowed(call, farewell) => answer = Answer::Dropped(self.drop_followed(call, *farewell)),
+            Command::PurgeOnceArchived(measure) => self.purge_once_archived(*measure),
+            Command::EndFarewell(measure) => self.end_farewell(*measure),
             Command::DropAndKeep(call) => answer = Answer::Dropped(self.drop_and_keep(call)),
             Command::WindDown(measure) => self.wind_down(*measure),
             Command::Purge(measure) => self.purge(*measure),

@@ -48,6 +48,9 @@ struct Flags {
     /// Gives the nodes much memory and several cores, among which busy graphs are split.
     #[arg(long)]
     cores: bool,
+    /// Solves matchings in blocks, and not by the auction.
+    #[arg(long)]
+    blocks: bool,
     /// Makes half of the faults the loss of a worker for good.
     #[arg(long)]
     losses: bool,
@@ -87,6 +90,7 @@ fn main() -> ExitCode {
         growth,
         from_one,
         cores,
+        blocks,
         losses,
         tenants,
         disks,
@@ -111,6 +115,7 @@ fn main() -> ExitCode {
         _ => Scenario::new,
     };
     let scenario = |seed| if cores { scenario(seed).with_cores() } else { scenario(seed) };
+    let scenario = |seed| if blocks { scenario(seed).with_blocks() } else { scenario(seed) };
     let scenario = |seed| if deadlines { scenario(seed).with_deadlines() } else { scenario(seed) };
     let scenario = |seed| if ticks { scenario(seed).with_ticks() } else { scenario(seed) };
     let scenario = |seed| if losses { scenario(seed).with_losses() } else { scenario(seed) };

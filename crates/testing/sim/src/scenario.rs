@@ -183,6 +183,13 @@ impl Scenario {
         Self { cluster, slowness_ms: self.slowness_ms.max(15 * (self.seed % 2)), ..self }
     }
 
+    /// The same with blocks in place of the auction.
+    #[must_use]
+    pub fn with_blocks(mut self) -> Self {
+        self.cluster.blocks = true;
+        self
+    }
+
     /// The same, but half of its faults are the loss of a worker for good.
     #[must_use]
     pub fn with_losses(mut self) -> Self {

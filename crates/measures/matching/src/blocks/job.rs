@@ -84,6 +84,7 @@ pub struct Job {
     /// Whether its batch has no updates, and the last job left little to do.
     is_quiet: bool,
     is_bulk: bool,
+    refused_groups: Vec<u64>,
 }
 
 impl Job {
@@ -127,6 +128,7 @@ impl Job {
             unmatched_cost: measure.unmatched_cost.unwrap_or(0).into(),
             is_quiet: false,
             is_bulk: false,
+            refused_groups: Vec::new(),
         };
         job.set_terms(state_course(course), 0);
         job
@@ -348,7 +350,7 @@ impl Job {
         homes.answer_joins(mover.post);
         block.settle(Some(&mut mover));
         let verdicts = shard.judge(std::mem::take(&mut self.evidence));
-        shard.carry_out(&verdicts, &mut mover);
+        self.refused_groups.extend(shard.carry_out(&verdicts, &mut mover));
         block.carry_out(&verdicts, &mut mover);
         book_at_homes(&verdicts, shard, homes, view);
         homes.recall(16, mover.post);
@@ -496,6 +498,7 @@ crate::blocks::course::stat(5, refused); // STAT
             deadline_ms: deadline_ms(totals.urgency),
             edges_left: None,
             pause_ms: 0,
+            refused_groups: std::mem::take(&mut self.refused_groups),
         }
     }
 }

@@ -160,8 +160,8 @@ impl<W: Weight> Shard<W> {
         Verdicts { counts: limits.iter().map(count).collect(), granted }
     }
 
-    /// Books the granted claims on this cell's edges, and ends the resting pairs that must give way.
-    pub fn carry_out(&mut self, verdicts: &Verdicts, mover: &mut Mover) {
+    /// Books the granted claims on this cell's edges, and ends the resting pairs that must give way. Returns the refused groups.
+    pub fn carry_out(&mut self, verdicts: &Verdicts, mover: &mut Mover) -> Vec<u64> {
         let (layout, here) = (self.layout, self.here);
         let is_own = |it: &&Request| layout.cell_of(it.claim.pair.left, it.claim.pair.right) == here;
         let slots = |shard: &Self, it: &Request| shard.facts.claimed_edge(it.claim.pair).expect("it has an edge");
@@ -193,9 +193,10 @@ impl<W: Weight> Shard<W> {
                 mover.change_pair([pair.left, pair.right], [0, weight], false);
             }
         }
-        self.facts.grant(verdicts.granted.iter().filter(is_own).map(|it| it.claim.pair), &mut ());
+        let refused_groups = self.facts.grant(verdicts.granted.iter().filter(is_own).map(|it| it.claim.pair), &mut ());
         // The homes know of these from the verdicts.
         while self.facts.pop_shown().is_some() {}
+        refused_groups
     }
 
     /// A load that is `claimed` gets its owner by that.

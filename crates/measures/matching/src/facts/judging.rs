@@ -69,7 +69,7 @@ impl<W: Weight> Facts<W> {
     /// Judges the batch's claims, and shows readers the refusals and every claim that has begun or ended.
     pub fn end_batch(&mut self, method: &mut impl Method, view: &mut dyn View) {
         let granted = self.judge_claims(view);
-        self.grant(granted.iter().map(|claim| claim.pair), method);
+        let refused_groups = self.grant(granted.iter().map(|claim| claim.pair), method);
         while let Some((load, old)) = self.pop_shown() {
             for (booking, has_begun) in [(old, false), (self.bookings[load], true)] {
                 let Some(carrier) = booking.carrier() else { continue };
@@ -78,17 +78,19 @@ impl<W: Weight> Facts<W> {
                 view.record(Change { key: Key { table: Table::Claims as u8, id, second }, old, new });
             }
         }
+        refused_groups
     }
 
-    /// Books the batch's claims on this cell's edges that are `granted`, once all are judged.
-    pub fn grant(&mut self, granted: impl Iterator<Item = ClaimedPair>, method: &mut impl Method) {
-        self.claims.groups.finish(&mut self.expiry.claims);
+    /// Books the batch's claims on this cell's edges that are `granted`, once all are judged. Returns the refused groups.
+    pub fn grant(&mut self, granted: impl Iterator<Item = ClaimedPair>, method: &mut impl Method) -> Vec<u64> {
+        let refused_groups = self.claims.groups.finish(&mut self.expiry.claims);
         let mut changing = Changing { facts: self, method };
         for pair in granted {
             let [load, carrier] = changing.facts.claimed_edge(pair).expect("a granted claim has an edge");
             changing.book(load, Booking::of(carrier, pair.owner));
         }
         changing.settle_claim_terms();
+        refused_groups
     }
 
     /// A load whose claim has changed, with the claim that readers were last shown. The caller shows them the new one.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roundhouse_matching::{Batching, Exact, Matching, Summary, Table};
+use roundhouse_matching::{Batching, Blocks, Exact, Matching, Summary, Table};
 use roundhouse_plan::Cluster;
 use roundhouse_rounds::{ClaimsTable, Definition, Figures, Kind, Layout, Measure, Method, Setup, TICK_CLAIMS_MIN};
 
@@ -65,6 +65,7 @@ impl Kind for MatchingKind {
             .weighted(definition.is_weighted)
             .working_within(if layout.is_lean { lean_bytes } else { quota_bytes });
         let matching = match layout.method {
+            Method::Distributed if layout.has_blocks => matching.solved_in_blocks(Blocks { switch_cost: definition.switch_cost }),
             Method::Distributed => matching,
             Method::Exact => matching.solved_exactly(Exact { switch_cost: definition.switch_cost, ..Exact::default() }),
         };
