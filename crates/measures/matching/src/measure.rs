@@ -91,8 +91,7 @@ impl Measure for Matching {
                     if std::mem::replace(positions, *positions | 1 << copy) & (1 << copy) == 0 {
                         let bytes = record_bytes[side] + self.budget.links_bytes(1, 0);
                         cell_bytes[layout.cell(side, lines[side], copy).index()] += bytes;
-                        // Until a home has heard of them, each cell's new copies are counted as if all others had as many.
-                        cell_bytes[layout.cell(side, lines[side], home).index()] += 2 * entry_bytes[side];
+                        cell_bytes[layout.cell(side, lines[side], home).index()] += entry_bytes[side];
                     }
                     continue;
                 }

@@ -154,7 +154,9 @@ impl<W: Weight> Cell for BlocksCell<W> {
 
     fn weigh(&self) -> Bytes {
         let State { measure, shard, course, applied, .. } = &self.state;
-        let stored_bytes = applied.peak_stored_bytes(&measure.budget, shard.facts.contents()) + self.homes_bytes();
+        let stored_bytes = applied.peak_stored_bytes(&measure.budget, shard.facts.contents())
+            + self.homes_bytes()
+            + course.working_bytes.saturating_sub(measure.budget.working_bytes(course.items, 0));
         Probe::with_joins(course.items, applied.inserted, stored_bytes, shard.waiting_joins()).encode()
     }
 

@@ -191,6 +191,8 @@ pub struct Terms {
     pub detour: i64,
     pub epoch: u32,
     pub push: i64,
+    pub pressed: i64,
+    pub fetch: u32,
     pub bid_slack: i64,
     pub is_closing: bool,
     pub lifts: i64,
@@ -213,6 +215,8 @@ impl Terms {
             slack: (of("slack", 100) + switch_cost * knob("slacks", 0) / 10).max(1),
             margin: of("margin", 120) << (4 * urgency).min(6),
             urgency,
+            pressed: of("pressed", 30),
+            fetch: knob("fetch", 2) as u32,
             lifts: knob("lifts", 0),
             share: knob("share", 4),
             escort: knob("escort", 3) as u32,
@@ -241,6 +245,14 @@ impl Terms {
     #[inline]
     pub fn tolerance(&self, weight: u32) -> i64 {
         if self.is_safe { 0 } else { self.tolerance.min(i64::from(weight) * UNIT / self.share) }
+    }
+
+    /// By how much the `prices` of a pair's ends are wrong for its `weight`, if that matters.
+    #[inline]
+    pub fn overcharge(&self, [load, carrier]: [i64; 2], weight: u32) -> Option<i64> {
+        let value = i64::from(weight) * UNIT;
+        let excess = if self.is_safe { (load - value).abs().max(carrier - value) } else { load + carrier - value - self.switch_cost };
+        (excess > self.tolerance(weight)).then_some(excess)
     }
 
     pub fn is_worth_posting(&self, old: i64, new: i64, side: crate::layout::Side) -> bool {

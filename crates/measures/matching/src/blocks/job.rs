@@ -84,6 +84,7 @@ pub struct Job {
     /// Whether its batch has no updates, and the last job left little to do.
     is_quiet: bool,
     is_bulk: bool,
+    joiners: [u64; 2],
     refused_groups: Vec<u64>,
 }
 
@@ -128,6 +129,7 @@ impl Job {
             unmatched_cost: measure.unmatched_cost.unwrap_or(0).into(),
             is_quiet: false,
             is_bulk: false,
+            joiners: [0; 2],
             refused_groups: Vec::new(),
         };
         job.set_terms(state_course(course), 0);
@@ -201,6 +203,7 @@ impl Job {
             let slot = homes.enter(side, join.id, || capacity_of(shard, join.id));
             homes.hear_join(side, slot, from, join);
         }
+        run.of(JOINERS).for_each(|count| self.joiners[side] += u64::from(count));
         run.of(LEAVES).for_each(|id| homes.hear_leave(side, id));
         run.of(FREED).for_each(|id| homes.hear_freed(id));
         run.of(RETURNS).for_each(|places| homes.hear_return(places));
@@ -269,6 +272,10 @@ impl Job {
         let joins_max = super::mail_bytes(self.working_bytes) / 64 / u64::from(layout.grid.rows + layout.grid.columns);
         let joined = shard.join(joins_max as u32, &mut self.post);
 
+        for (side, counts) in Side::BOTH.into_iter().zip(shard.waiting_joins()) {
+            let homes = layout.cells_of(side, layout.positions(shard.here)[side.other()]);
+            homes.zip(counts).filter(|it| it.1 > 0).for_each(|(home, count)| self.post.send_about(side, home, JOINERS, count));
+        }
         let is_first = self.cycle_count == 0;
         let updates = if is_first { applied.updates } else { 0 };
         let is_idle = course.patience.idle_cycles >= RESTING_CYCLES && self.terms.urgency == 0;
@@ -381,8 +388,7 @@ crate::blocks::course::stat(13, block.len().into()); // STAT
 
         let (budget, refused) = (&measure.budget, mover.refused);
 crate::blocks::course::stat(5, refused); // STAT
-        let joins = if news.unjoined > 0 { shard.waiting_joins() } else { Default::default() };
-        let coming = Side::BOTH.map(|side| joins[side].iter().max().map_or(0, |&most| u64::from(most) * joins[side].len() as u64));
+        let coming = std::mem::take(&mut self.joiners);
         let homes_bytes = budget.entries_bytes(Side::BOTH.map(|side| homes.slot_counts()[side] + coming[side]));
         let totals = Totals {
             pairs: *pairs,

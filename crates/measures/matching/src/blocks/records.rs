@@ -11,6 +11,8 @@ use crate::word::packed;
 
 /// To a vertex's home: this cell has a new copy.
 pub const JOINS: Topic<Priced> = Topic::new(0);
+/// To a home: so many of this cell's copies have yet to join it.
+pub const JOINERS: Topic<u32> = Topic::new(30);
 /// To a vertex's home: this cell has dropped its copy.
 pub const LEAVES: Topic<u64> = Topic::new(1);
 /// To a load's home: its resting pair has ended, so the home owns it.

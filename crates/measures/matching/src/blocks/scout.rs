@@ -164,7 +164,10 @@ crate::blocks::course::stat(15, 1); // STAT
         if let Some(Ranked { neighbour, weight, .. }) = weakest {
             let pair = side.arrange(slot, neighbour);
             match (self.overcharge(pair, weight), own.address.in_block()) {
-                (Some(excess), _) => self.gather(pair, Side::Right, excess),
+                (Some(excess), _) => {
+                    self.gather(pair, Side::Right, excess);
+                    (side == Side::Left).then(|| self.shard.copies.queues[side].due.set(slot));
+                }
                 // A search can go on through a full carrier only if the block has a load that it could lose.
                 (None, Some(block)) if side == Side::Right && own.order != Order::NONE && own.order.spare() == 0 => {
                     self.wish(Side::Left, neighbour, block, own.order.reach(), self.terms.step);
@@ -247,6 +250,7 @@ crate::blocks::course::stat(15, 1); // STAT
         let side = if IS_LOAD { Side::Left } else { Side::Right };
         let (Self { shard, terms, inner, outer, free, .. }, mut weakest) = (&mut *self, None::<Ranked>);
         let mut due = std::mem::take(&mut shard.copies.queues[Side::Left].due);
+        let mut doubtful = std::mem::take(&mut shard.copies.doubtful);
         let (copies, facts) = (&shard.copies, &shard.facts);
         let (own, far) = (copies.sides[side][slot], &copies.sides[side.other()]);
         let (price, line_len) = (own.price.get(), shard.layout.line_len(side) as u64);
@@ -279,6 +283,9 @@ crate::blocks::course::stat(15, 1); // STAT
                     false => other.is(Flag::Paired) && { copies.mates[neighbour].carrier } == slot,
                 };
                 if is_pair && !is_inner && other.is(Flag::Known) {
+                    if !IS_LOAD && terms.overcharge([other.price.get(), price], weight).is_some() {
+                        if other.address.in_block().is_some() { due.set(neighbour) } else { doubtful.set(neighbour) }
+                    }
                     let rank = if terms.is_safe { weight.into() } else { worth };
                     weakest = weakest.filter(|it| it.rank <= rank).or(Some(Ranked { rank, worth, neighbour, weight }));
                 }
@@ -296,6 +303,7 @@ crate::blocks::course::stat(15, 1); // STAT
         );
         let (degree, capacity) = (facts.degree_of(side, slot) as u64, copies.capacity(side, slot));
         shard.copies.queues[Side::Left].due = due;
+        shard.copies.doubtful = doubtful;
         if i128::from(cover - price) * i128::from(capacity) > excesses {
             // A fleet's raise counts for each of its places.
             for link in shard.facts.links(side, slot).filter(|_| !IS_LOAD) {
@@ -331,12 +339,7 @@ crate::blocks::course::stat(15, 1); // STAT
     /// By how much a pair's prices are too high for it, if that matters.
     fn overcharge(&self, pair: [Slot; 2], weight: u32) -> Option<i64> {
         let [load, carrier] = Side::BOTH.map(|side| self.copy(side, pair[side]));
-        let ([load_price, carrier_price], value) = ([load, carrier].map(|it| it.price.get()), i64::from(weight) * UNIT);
-        let excess = match self.terms.is_safe {
-            true => (load_price - value).abs().max(carrier_price - value),
-            false => load_price + carrier_price - value - self.terms.switch_cost,
-        };
-        (excess > self.terms.tolerance(weight) && !load.is(Flag::Claimed)).then_some(excess)
+        self.terms.overcharge([load, carrier].map(|it| it.price.get()), weight).filter(|_| !load.is(Flag::Claimed))
     }
 
     /// Wishes a resting pair into a block, for as long as it does not bear its prices.

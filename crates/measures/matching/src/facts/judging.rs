@@ -67,7 +67,9 @@ pub fn judge<T>(
 
 impl<W: Weight> Facts<W> {
     /// Judges the batch's claims, and shows readers the refusals and every claim that has begun or ended.
-    pub fn end_batch(&mut self, method: &mut impl Method, view: &mut dyn View) {
+    ///
+    /// Returns the job's [`refused_groups`](roundhouse_rounds::Outcome::refused_groups).
+    pub fn end_batch(&mut self, method: &mut impl Method, view: &mut dyn View) -> Vec<u64> {
         let granted = self.judge_claims(view);
         let refused_groups = self.grant(granted.iter().map(|claim| claim.pair), method);
         while let Some((load, old)) = self.pop_shown() {

@@ -8,7 +8,7 @@ use clap::builder::BoolishValueParser;
 use roundhouse_plan::Cluster;
 
 /// What is not given keeps its default in a new cluster, and its stored value in an old one.
-// Those that are off by default are `round_delay`, `manual_batches`, `twins` and `json_messages`. The fields of the same names
+// Those that are off by default are `round_delay`, `manual_batches`, `blocks`, `twins` and `json_messages`. The fields of the same names
 // in core/plan/src/cluster.rs say what each gains, why it is off and when to turn it on, and name its entry in the journal.
 #[derive(clap::Args, Clone, Default)]
 pub struct Settings {
@@ -30,6 +30,9 @@ pub struct Settings {
     /// The least time between two batches, from 20ms to 1s. A longer one saves CPU and costs freshness [default: 20ms to 100ms, by how long jobs take].
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub batch_pause: Option<Duration>,
+    /// Solves large matchings in blocks, which keep pairs steadier than the auction and take more CPU. It cannot be changed later.
+    #[arg(long)]
+    pub blocks: bool,
     /// On how many nodes each cell of a matching runs, from 1 to 3 [default: 2 from eight nodes up, and from three of 1 GB while there is room].
     #[arg(long)]
     pub replicas: Option<usize>,
@@ -68,6 +71,7 @@ impl Settings {
             round_delay_ms: ms(self.round_delay).unwrap_or(cluster.round_delay_ms),
             manual_batches: self.manual_batches || cluster.manual_batches,
             batch_pause_ms: ms(self.batch_pause).or(cluster.batch_pause_ms),
+            blocks: self.blocks || cluster.blocks,
             replicas: self.replicas.or(cluster.replicas),
             checkpoint_replicas: self.checkpoint_replicas.or(cluster.checkpoint_replicas),
             twins: self.twins.or(cluster.twins),

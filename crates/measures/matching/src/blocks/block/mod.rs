@@ -386,7 +386,10 @@ crate::blocks::course::stat(12, 1); // STAT
                 let is_held = spare > 0 && price > terms.base[side] && !terms.is_safe;
                 // A carrier whose pairs are all elsewhere needs one of them, if loads here want it.
                 let is_wanted = side == Side::Right && member.places == 0 && member.strain > 0;
-                let asks = (is_held || is_wanted) && !terms.is_closing && terms.cycle - member.asked >= FETCH_CYCLES;
+                // A search stops at one floor, but the others of its tree are close behind.
+                let is_pressed = price < member.posted.get() && price < member.outlook.get() - terms.pressed;
+                let is_strained = is_held || is_pressed;
+                let asks = (is_strained || is_wanted) && !terms.is_closing && terms.cycle - member.asked >= if is_held { terms.fetch } else { 1 };
                 let has_spare = self.has_spare(side, slot);
                 let has_moved = terms.is_worth_posting(member.posted.get(), price, side) || has_spare != (member.has_spare == 1);
                 if member.has_title == 1 && (asks || has_moved) && !mover.post.has_room_along(side, id) {
@@ -401,13 +404,13 @@ crate::blocks::course::stat(9, has_moved.into()); // STAT
 crate::blocks::course::stat(10, asks.into()); // STAT
                 is_held.then(|| self.queue(side, slot, HELD));
                 let member = self.member_mut(side, slot);
-                member.strain = if is_held { member.strain.saturating_add(asks.into()) } else { 0 };
+                member.strain = if is_strained { member.strain.saturating_add(asks.into()) } else { 0 };
                 if asks {
                     (member.asked, member.outlook) = (terms.cycle, Price::default());
                 }
                 if asks || has_moved {
                     (member.posted, member.used, member.has_spare) = (Price::new(price), terms.cycle, has_spare.into());
-                    let order = if asks { Order::new(terms.held_reach, spare) } else { Order::NONE };
+                    let order = if asks { Order::new(if is_held { terms.held_reach } else { 0 }, spare) } else { Order::NONE };
                     asks.then(|| self.queue(side, slot, UNFLOORED));
                     mover.post(side, (id, price), Address::block(self.here), order, has_spare, 0);
                 }
