@@ -77,7 +77,10 @@ impl Budget {
         let working_bytes_min = BLOCKS_WORKING_BYTES_MIN + BLOCKS_WORKING_BYTES_PER_CELL * self.cell_count;
         Self {
             working_bytes_first: self.working_bytes_first.max(working_bytes_min),
-            working_bytes_max: (quota_bytes / 4).min(BLOCKS_WORKING_BYTES_MAX).max(self.working_bytes_max).max(working_bytes_min),
+            working_bytes_max: (quota_bytes / 4)
+                .min(BLOCKS_WORKING_BYTES_MAX)
+                .max(self.working_bytes_max)
+                .max(working_bytes_min),
             method_bytes: BLOCKS_RECORD_BYTES,
             entry_bytes: Some(ENTRY_BYTES),
             ..self

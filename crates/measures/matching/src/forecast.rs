@@ -57,7 +57,14 @@ impl Census {
     }
 
     /// Counts a vertex's edges in this cell. At least one cell speaks for it, and says how many `holders` have edges of it.
-    pub fn count(&mut self, side: Side, id: u64, holders: Option<u64>, is_fleet: bool, neighbours: impl Iterator<Item = u64>) {
+    pub fn count(
+        &mut self,
+        side: Side,
+        id: u64,
+        holders: Option<u64>,
+        is_fleet: bool,
+        neighbours: impl Iterator<Item = u64>,
+    ) {
         let Self { layout, shares, degrees } = self;
         neighbours.for_each(|neighbour| degrees[usize::from(layout.line(side.other(), neighbour))] += 1);
         let (speaks, holders, home) = (holders.is_some(), holders.unwrap_or(0), layout.home(side, id));
@@ -138,7 +145,10 @@ pub fn need(Matching { layout, budget, .. }: &Matching, sums: &[u64]) -> Option<
             deadlines: loads.deadlines,
             ..Contents::default()
         });
-        fixed_bytes + budget.entries_bytes([loads.homes, carriers.homes]) + side_bytes(Side::Left, loads) + side_bytes(Side::Right, carriers)
+        fixed_bytes
+            + budget.entries_bytes([loads.homes, carriers.homes])
+            + side_bytes(Side::Left, loads)
+            + side_bytes(Side::Right, carriers)
     };
     let inserted_max = shares.iter().map(|[loads, carriers]| loads.links + carriers.fleets).max()?;
     let items_max = inserted_max * layout.grid.cell_count() as u64;

@@ -60,7 +60,8 @@ pub fn need(Matching { layout, budget, .. }: &Matching, probes: &[Bytes]) -> Opt
         stored_bytes[cell.index()] += probe.stored_bytes;
         for side in Side::BOTH {
             for (home, &joins) in layout.cells_of(side, layout.positions(cell)[side.other()]).zip(&probe.joins[side]) {
-                stored_bytes[home.index()] += u64::from(joins) * budget.entry_bytes.unwrap_or(budget.record_bytes())[side];
+                stored_bytes[home.index()] +=
+                    u64::from(joins) * budget.entry_bytes.unwrap_or(budget.record_bytes())[side];
             }
         }
     }

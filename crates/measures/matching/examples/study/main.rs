@@ -325,7 +325,8 @@ fn main() -> Result<()> {
         .weighted(workload.is_weighted())
         .with_costs(workload.unmatched_cost(), flags.switch_cost.unwrap_or(0));
     let exact = Exact { switch_cost: flags.switch_cost, looks_per_job: flags.looks, ..Exact::default() };
-    let measure = if flags.blocks { measure.solved_in_blocks(Blocks { switch_cost: flags.switch_cost }) } else { measure };
+    let measure =
+        if flags.blocks { measure.solved_in_blocks(Blocks { switch_cost: flags.switch_cost }) } else { measure };
     let grid = TimedGrid::new(if flags.exact { measure.solved_exactly(exact) } else { measure });
     if flags.gate.is_wanted() {
         return gate::run(&flags, grid.measure());

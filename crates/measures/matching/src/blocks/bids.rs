@@ -43,14 +43,18 @@ impl Bidding {
         let mut claimed = Vec::from_iter(verdicts.granted.iter().map(|it| it.claim.pair.left));
         claimed.sort_unstable();
         self.bids.retain(|bid| claimed.binary_search(&{ bid.left }).is_err());
-        self.bids.sort_unstable_by_key(|bid| (bid.right, Reverse(i64::from(bid.weight) * UNIT - bid.price.get()), bid.left));
+        self.bids
+            .sort_unstable_by_key(|bid| (bid.right, Reverse(i64::from(bid.weight) * UNIT - bid.price.get()), bid.left));
         for bids in self.bids.chunk_by(|a, b| a.right == b.right) {
             let carrier = bids[0].right;
-            let Some((price, spare)) = block.spare_places(carrier).or_else(|| homes.spare_places(carrier)) else { continue };
+            let Some((price, spare)) = block.spare_places(carrier).or_else(|| homes.spare_places(carrier)) else {
+                continue;
+            };
             let mut last = None;
             let mut taken = 0;
             for &bid in bids {
-                let has_room = [(Side::Left, bid.left), (Side::Right, carrier)].map(|(side, id)| mover.post.has_room_along(side, id));
+                let has_room = [(Side::Left, bid.left), (Side::Right, carrier)]
+                    .map(|(side, id)| mover.post.has_room_along(side, id));
                 if taken < spare && has_room == [true; 2] {
                     (taken, last) = (taken + 1, Some(accept(bid, price, mover)));
                 }
@@ -62,8 +66,10 @@ impl Bidding {
             }
         }
         self.bidders.into_iter().for_each(|load| _ = homes.pin(load));
-        let luck = |from: CellId, load: u64| (u32::from(from.0) ^ load as u32 ^ mover.terms.salt).wrapping_mul(0x9e37_79b9);
-        self.offers.sort_unstable_by_key(|&(Priced { id, price }, from)| (id, Reverse(price.get()), luck(from, id), from));
+        let luck =
+            |from: CellId, load: u64| (u32::from(from.0) ^ load as u32 ^ mover.terms.salt).wrapping_mul(0x9e37_79b9);
+        self.offers
+            .sort_unstable_by_key(|&(Priced { id, price }, from)| (id, Reverse(price.get()), luck(from, id), from));
         for offers in self.offers.chunk_by(|a, b| a.0.id == b.0.id) {
             let (Priced { id, .. }, cell) = offers[0];
             if homes.pin(id) {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use roundhouse_model::{CellId, Update};
 use roundhouse_rounds::{
     Cell, EdgeChange, Format, Incremental, Loader, Measure, Moment, Neighbour, Proof, Saver, Step, Stripes, Tally,
-    Unsaved, View, Witness, ensure,
+    Unsaved, View, ensure,
 };
 
 use super::block::Block;
@@ -67,9 +67,16 @@ pub struct BlocksCell<W> {
 
 impl<W: Weight> BlocksCell<W> {
     pub fn new(measure: Matching, here: CellId) -> Self {
-        let (shard, block) = (Shard::new(measure.layout, here, measure.unmatched_cost), Block::new(measure.layout, here));
+        let (shard, block) =
+            (Shard::new(measure.layout, here, measure.unmatched_cost), Block::new(measure.layout, here));
         let (homes, course, pairs, applied, proof, basis) = Default::default();
-        Self { state: State { measure, shard, homes, block, course, pairs, applied }, job: None, proof, basis, has_opened: false }
+        Self {
+            state: State { measure, shard, homes, block, course, pairs, applied },
+            job: None,
+            proof,
+            basis,
+            has_opened: false,
+        }
     }
 
     pub fn load(measure: Matching, here: CellId, saved: &mut dyn Read) -> io::Result<Self> {
@@ -83,7 +90,10 @@ impl<W: Weight> BlocksCell<W> {
         state.shard.copies.load_head(&mut loader)?;
         state.homes.load_head(&mut loader)?;
         loader.finish()?;
-        ensure(state.shard.copies.sides.each_ref().map(|it| it.len()) == state.shard.facts.slot_counts(), "its sizes differ")?;
+        ensure(
+            state.shard.copies.sides.each_ref().map(|it| it.len()) == state.shard.facts.slot_counts(),
+            "its sizes differ",
+        )?;
         state.load_increments(saved)?;
         state.shard.facts.finish_loading()?;
         state.homes.finish_loading();
@@ -163,8 +173,9 @@ impl<W: Weight> Cell for BlocksCell<W> {
     fn step(&mut self, at: Moment, inbox: Vec<Bytes>, view: &mut dyn View) -> Step {
         let job = self.job.get_or_insert_with(|| Job::new(&mut self.state, view));
         let step = job.step(&mut self.state, at.round, inbox, view);
-        let witness = if at.round.0 == 0 { Witness::Nothing } else { job.witness() };
-        (self.proof, self.basis, self.has_opened) = (Proof { witness, is_kept: job.may_be_last(&self.state) }, job.basis, job.has_opened);
+        let (witness, is_kept) =
+            (job.witness(self.state.course.heaviest), job.may_be_last(self.state.measure.batching));
+        (self.proof, self.basis, self.has_opened) = (Proof { witness, is_kept }, job.basis, job.has_opened);
         if matches!(step, Step::Done(_)) {
             self.job = None;
         }
@@ -199,7 +210,7 @@ impl<W: Weight> Cell for BlocksCell<W> {
             for slot in facts.occupied(side) {
                 let (id, is_fleet) = (facts.id(side, slot), facts.capacity(side, slot) != 1);
                 let is_new = !copies.sides[side][slot].is(Flag::Joined) && facts.degree_of(side, slot) > 0;
-                let speaks = is_new || (facts.is_home(side, id) && (is_fleet || homes.has(side, id)));
+                let speaks = is_new || (facts.is_home(side, id) && (is_fleet || homes.find(side, id).is_some()));
                 let neighbours = facts.links(side, slot).map(|link| facts.id(side.other(), link.neighbour()));
                 census.count(side, id, speaks.then(|| homes.copies(side, id)), is_fleet, neighbours);
             }

@@ -237,7 +237,9 @@ impl Copies {
     fn marks_mut(&mut self, side: Side) -> impl Iterator<Item = &mut Marks> {
         let Queues { unjoined, due, raised, hit, changed } = &mut self.queues[side];
         let of_loads = [&mut self.stale, &mut self.doubtful, &mut self.permitted, &mut self.tenured];
-        [unjoined, due, raised, hit, changed].into_iter().chain(of_loads.into_iter().filter(move |_| side == Side::Left))
+        [unjoined, due, raised, hit, changed]
+            .into_iter()
+            .chain(of_loads.into_iter().filter(move |_| side == Side::Left))
     }
 
     fn fit_marks(&mut self, side: Side) {
@@ -259,8 +261,13 @@ impl Copies {
         saver.record(self.raises)?;
         saver.record(self.heaviest)?;
         for (side, Queues { unjoined, due, raised, hit, changed }) in Side::BOTH.into_iter().zip(&self.queues) {
-            let of_loads = [&self.stale, &self.doubtful, &self.permitted, &self.tenured].into_iter().filter(|_| side == Side::Left);
-            [unjoined, due, raised, hit, changed].into_iter().chain(of_loads).try_for_each(|marks| marks.save(saver))?;
+            let of_loads = [&self.stale, &self.doubtful, &self.permitted, &self.tenured]
+                .into_iter()
+                .filter(|_| side == Side::Left);
+            [unjoined, due, raised, hit, changed]
+                .into_iter()
+                .chain(of_loads)
+                .try_for_each(|marks| marks.save(saver))?;
         }
         Ok(())
     }

@@ -10,10 +10,14 @@ use roundhouse_rounds::{Loader, Saver, ensure};
 
 use super::moves::Mover;
 use super::post::Post;
-use super::records::{ANSWERS, Address, GATES, Gate, Order, Owner, Places, Posting, Price, Priced, RECALLS, Wish};
+use super::records::{
+    ANSWERS, Address, GATES, Gate, Order, Owner, Places, Posting, Price, Priced, RECALLS, WISHES, Wish,
+};
 use super::roster::Roster;
+use super::terms::Terms;
 use crate::layout::Side;
 use crate::lists::push;
+use crate::money::Money;
 use crate::store::{Slot, Striped, Tracked};
 use crate::word::packed;
 
@@ -21,7 +25,7 @@ use crate::word::packed;
 const DUE: usize = 0;
 /// The carriers that have lent more places than they have.
 const OVERDRAWN: usize = 1;
-/// Those with a price and a spare place here, whose title rests with a pair.
+/// Those with a spare place here, whose title rests with a pair.
 const STRANDED: usize = 2;
 /// The loads that must stay here in this phase, as they bid.
 const PINNED: usize = 3;
@@ -76,8 +80,8 @@ impl Homes {
         self.sides.each_ref().map(|side| side.slots().into())
     }
 
-    pub fn has(&self, side: Side, id: u64) -> bool {
-        self.sides[side].find(id).is_some()
+    pub fn find(&self, side: Side, id: u64) -> Option<Slot> {
+        self.sides[side].find(id)
     }
 
     /// How many cells have joined.
@@ -206,7 +210,8 @@ impl Homes {
 
     pub fn hear_posting(&mut self, side: Side, Posting { id, price, address, has_spare, .. }: Posting) {
         self.edit(side, self.slot(side, id), |entry, _| {
-            (entry.price, entry.address, entry.flags) = (price, address, entry.flags & !(UNPRICED | UNPOSTED | SPARE) | (SPARE * has_spare));
+            (entry.price, entry.address, entry.flags) =
+                (price, address, entry.flags & !(UNPRICED | UNPOSTED | SPARE) | (SPARE * has_spare));
         });
     }
 
@@ -216,12 +221,17 @@ impl Homes {
         }
     }
 
-    /// The next carrier with a spare place that no block can use, as its title rests with a pair in that cell.
-    pub fn stranded(&mut self, most: usize) -> Vec<(u64, Address)> {
+    /// Wishes for some of the titles that rest with pairs, although their carriers have spare places here.
+    pub fn wish_for_titles(&mut self, terms: &Terms, post: &mut Post) {
         let carriers = &mut self.sides[Side::Right];
         let mut lap = carriers.queues[STRANDED].lap();
-        let next = || carriers.queues[STRANDED].next(&mut lap).map(|slot| (carriers.id(slot), carriers.values[slot].address));
-        std::iter::from_fn(next).take(most).collect()
+        for _ in 0..=terms.block_vertices / 64 {
+            let Some(slot) = carriers.queues[STRANDED].next(&mut lap) else { return };
+            if let (id, Owner::Edge(owner)) = (carriers.id(slot), carriers.values[slot].address.owner()) {
+                let wish = Wish { id, block: terms.block_for(id).0, reach: 1, urge: Money(u16::MAX), is_own: 0 };
+                post.send_about(Side::Right, owner, WISHES, wish);
+            }
+        }
     }
 
     pub fn answer_joins(&mut self, post: &mut Post) {
@@ -229,7 +239,14 @@ impl Homes {
             let (id, entry) = (self.sides[side].id(slot), &mut self.sides[side].values[slot]);
             entry.flags &= !UNPRICED;
             let extra = (entry.flags & CLOSED != 0).into();
-            let answer = Posting { id, price: entry.price, address: entry.address, order: Order::NONE, has_spare: (entry.flags & SPARE != 0).into(), extra };
+            let answer = Posting {
+                id,
+                price: entry.price,
+                address: entry.address,
+                order: Order::NONE,
+                has_spare: (entry.flags & SPARE != 0).into(),
+                extra,
+            };
             post.send_about(side, asker, ANSWERS, answer);
         }
     }
@@ -271,18 +288,20 @@ impl Homes {
     pub fn grant(&mut self, side: Side, wish: Wish, mover: &mut Mover) -> bool {
         let rests_here = |&slot: &Slot| { self.sides[side].values[slot].address } == Address::HOME;
         let Some(slot) = self.sides[side].find(wish.id).filter(rests_here) else { return false };
-        self.send(side, slot, CellId(wish.block), if wish.is_own == 1 { mover.terms.defect_reach } else { 0 }, mover);
+        self.send(side, slot, CellId(wish.block), wish.is_own, mover);
         true
     }
 
     /// Moves a vertex that rests here to a `block`, if that has room.
     fn send(&mut self, side: Side, slot: Slot, block: CellId, reach: u8, mover: &mut Mover) -> bool {
         let (id, entry, ledger) = (self.sides[side].id(slot), self.sides[side].values[slot], self.ledger(side, slot));
-        let may_go = entry.copies > 0 && !self.sides[side].queues[PINNED].has(slot) && entry.flags & UNPRICED == 0 && mover.post.has_room_along(side, id);
+        let may_go = entry.copies > 0
+            && !self.sides[side].queues[PINNED].has(slot)
+            && entry.flags & UNPRICED == 0
+            && mover.post.has_room_along(side, id);
         if !(may_go && mover.books(block, 1)) {
             return false;
         }
-crate::blocks::course::stat(usize::from(reach == 0), 1); // STAT
         let (spare, price) = (ledger.capacity.saturating_sub(ledger.lent), entry.price.get());
         let reach = if price > mover.terms.base[side] && spare > 0 { reach } else { 0 };
         match side {
@@ -336,14 +355,22 @@ crate::blocks::course::stat(usize::from(reach == 0), 1); // STAT
             self.edit(side, slot, |entry, _| entry.flags ^= CLOSED);
         }
         // A great fleet's price counts for each spare place, which may be all that keeps a job from its proof.
-        let is_dear = mover.terms.is_safe || (mover.terms.urgency >= 2 && spare >= MANY_PLACES);
-        if is_dear && spare > 0 && entry.price.get() > 0 && { entry.address } == Address::HOME && entry.flags & UNPRICED == 0 {
+        let is_dear = mover.terms.is_safe() || (mover.terms.urgency >= 2 && spare >= MANY_PLACES);
+        if is_dear
+            && spare > 0
+            && entry.price.get() > 0
+            && { entry.address } == Address::HOME
+            && entry.flags & UNPRICED == 0
+        {
             mover.post(side, (id, 0), Address::HOME, Order::NONE, true, 0);
             return true;
         }
-        let wants_block = !mover.terms.is_closing && spare > 0 && entry.price.get() > mover.terms.base[side] && entry.copies > 0;
+        let wants_block =
+            !mover.terms.is_closing && spare > 0 && entry.price.get() > mover.terms.base[side] && entry.copies > 0;
         match entry.address.owner() {
-            Owner::Home if wants_block && self.send(side, slot, mover.terms.block_for(id), mover.terms.defect_reach, mover) => return true,
+            Owner::Home if wants_block && self.send(side, slot, mover.terms.block_for(id), 1, mover) => {
+                return true;
+            }
             Owner::Home if entry.is_unposted(spare > 0) => {
                 mover.post(side, (id, entry.price.get()), Address::HOME, Order::NONE, spare > 0, 0);
                 self.edit(side, slot, |entry, _| entry.flags &= !UNPOSTED);
@@ -355,7 +382,10 @@ crate::blocks::course::stat(usize::from(reach == 0), 1); // STAT
             Owner::Block(_) if spare > 0 => return false,
             _ => {}
         }
-        let is_served = spare == 0 || entry.price.get() <= mover.terms.base[side] || { entry.address } != Address::HOME || entry.copies == 0;
+        let is_served = spare == 0
+            || entry.price.get() <= mover.terms.base[side]
+            || { entry.address } != Address::HOME
+            || entry.copies == 0;
         if is_served {
             self.sides[side].queues[DUE].clear(slot);
         }

@@ -2,12 +2,12 @@
 
 use roundhouse_model::CellId;
 
-use super::course::Terms;
 use super::post::Post;
 use super::records::{
-    Address, CARRIERS, CHANGES, CarrierArrival, LOADS, LoadArrival, MATES, Order, POSTINGS, PairChange, Places, Posting, Price,
-    RETURNS,
+    Address, CARRIERS, CHANGES, CarrierArrival, LOADS, LoadArrival, MATES, Order, POSTINGS, PairChange, Places,
+    Posting, Price, RETURNS,
 };
+use super::terms::Terms;
 use crate::layout::{Layout, Side};
 use crate::solver::Tenure;
 use crate::store::Sum;
@@ -23,12 +23,22 @@ pub struct Mover<'a> {
     /// The sum of all changes that this cell has ever made to the pairs.
     pub pairs: &'a mut Sum,
     /// How many more vertices this cell may send to each block in this cycle.
-    pub credits: Vec<u32>,
+    credits: Vec<u32>,
     /// How many could not go for want of that.
     pub refused: u64,
 }
 
-impl Mover<'_> {
+impl<'a> Mover<'a> {
+    pub fn new(
+        layout: &'a Layout,
+        post: &'a mut Post,
+        terms: &'a Terms,
+        pairs: &'a mut Sum,
+        credits: Vec<u32>,
+    ) -> Self {
+        Self { layout, post, terms, pairs, credits, refused: 0 }
+    }
+
     /// Takes room in a block for so many vertices, if there is any.
     pub fn books(&mut self, block: CellId, vertices: u32) -> bool {
         let has_room = self.credits[block.index()] >= vertices && self.post.has_room(block);
@@ -39,12 +49,31 @@ impl Mover<'_> {
         has_room
     }
 
-    pub fn post(&mut self, side: Side, (id, price): Tagged, address: Address, order: Order, has_spare: bool, extra: u8) {
-        self.post.send_along(side, id, POSTINGS, Posting { id, price: Price::new(price), address, order, has_spare: has_spare.into(), extra });
+    pub fn post(
+        &mut self,
+        side: Side,
+        (id, price): Tagged,
+        address: Address,
+        order: Order,
+        has_spare: bool,
+        extra: u8,
+    ) {
+        self.post.send_along(
+            side,
+            id,
+            POSTINGS,
+            Posting { id, price: Price::new(price), address, order, has_spare: has_spare.into(), extra },
+        );
     }
 
     /// Sends so many places of a carrier. If its `title` goes too, that has a reach and the number of those that are spare.
-    pub fn send_carrier(&mut self, block: CellId, carrier @ (id, price): Tagged, places: u32, title: Option<(u8, u32)>) {
+    pub fn send_carrier(
+        &mut self,
+        block: CellId,
+        carrier @ (id, price): Tagged,
+        places: u32,
+        title: Option<(u8, u32)>,
+    ) {
         let (has_title, has_spare) = (title.is_some().into(), title.is_some_and(|it| it.1 > 0).into());
         self.post.send(block, CARRIERS, CarrierArrival { id, price: Price::new(price), places, has_title, has_spare });
         if let Some((reach, spare)) = title {
@@ -53,7 +82,13 @@ impl Mover<'_> {
     }
 
     /// Sends a load. If it has a `pair`, which is a carrier, a weight and a tenure, its place must have been sent before it.
-    pub fn send_load(&mut self, block: CellId, load @ (id, price): Tagged, pair: Option<(u64, u32, Tenure)>, reach: u8) {
+    pub fn send_load(
+        &mut self,
+        block: CellId,
+        load @ (id, price): Tagged,
+        pair: Option<(u64, u32, Tenure)>,
+        reach: u8,
+    ) {
         let (carrier, weight, tenure) = pair.unwrap_or((0, 0, Tenure::Old));
         let arrival = LoadArrival { id, price: Price::new(price), carrier, weight, tenure: tenure as u8 };
         self.post.send(block, LOADS, arrival);
@@ -69,7 +104,6 @@ impl Mover<'_> {
         for (weight, has_begun) in [(old, false), (new, true)].into_iter().filter(|it| it.0 > 0) {
             self.pairs.note(weight, digest_term(left, right), has_begun);
         }
-crate::blocks::course::stat(11, (new > 0 && old == 0).into()); // STAT
         let change = PairChange { left, right, old, new };
         self.post.send_about(Side::Left, self.layout.home(Side::Left, left), CHANGES, change);
         if (old > 0) != (new > 0) {

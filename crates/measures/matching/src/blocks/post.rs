@@ -14,7 +14,7 @@ use crate::word::Word;
 /// A run begins with its topic and side (1), and its length in bytes (2).
 const HEAD_BYTES: usize = 3;
 /// A letter is cut only between runs, so they are short.
-pub const RUN_BYTES_MAX: usize = 512;
+const RUN_BYTES_MAX: usize = 512;
 
 /// A kind of record. All are listed in `records`.
 #[derive(Clone, Copy)]
@@ -80,9 +80,9 @@ pub struct Post {
 
 impl Post {
     /// For inboxes of about `inbox_bytes`.
-    pub fn new(layout: Layout, inbox_bytes: usize) -> Self {
+    pub fn new(layout: Layout, inbox_bytes: u64) -> Self {
         let letters = Vec::from_iter(layout.grid.cells().map(|_| Letter::default()));
-        let letter_bytes_max = (inbox_bytes / letters.len()).max(2 * RUN_BYTES_MAX);
+        let letter_bytes_max = (inbox_bytes as usize / letters.len()).max(2 * RUN_BYTES_MAX);
         Self { layout, letters, letter_bytes_max, bytes: 0, has_written: false }
     }
 

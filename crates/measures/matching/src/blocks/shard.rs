@@ -9,8 +9,9 @@ use super::records::{
     ADOPTED, Address, BOOKINGS, Booked, FREED, JOINS, LEAVES, Order, PairChange, Posting, Price, Priced, REFRESHES,
     Refresh, Wish,
 };
-use crate::facts::Facts;
+use crate::facts::{Facts, Method};
 use crate::layout::{Layout, Side};
+use crate::lists::push;
 use crate::solver::{Tenure, UNIT};
 use crate::store::{Slot, Sum};
 use crate::weight::Weight;
@@ -22,12 +23,14 @@ pub struct Shard<W> {
     pub copies: Copies,
     /// The claims on its edges.
     pub claims: Sum,
+    /// How many resting pairs the batch has ended, until that is told.
+    pub freed_count: u64,
 }
 
 impl<W: Weight> Shard<W> {
     pub fn new(layout: Layout, here: CellId, unmatched_cost: Option<u32>) -> Self {
         let facts = Facts::new(layout, layout.positions(here), unmatched_cost);
-        Self { layout, here, facts, copies: Copies::new(here), claims: Sum::default() }
+        Self { layout, here, facts, copies: Copies::new(here), claims: Sum::default(), freed_count: 0 }
     }
 
     pub fn ids(&self, slots: [Slot; 2]) -> [u64; 2] {
@@ -51,7 +54,7 @@ impl<W: Weight> Shard<W> {
             }
             self.set_claimed(load, false);
             if let Some(carrier) = new.carrier() {
-                crate::facts::Method::adopt(&mut self.copies, [load, carrier]);
+                self.copies.adopt([load, carrier]);
                 self.set_claimed(load, true);
             }
         }
@@ -96,6 +99,7 @@ impl<W: Weight> Shard<W> {
             self.end_pair(load, mover);
             self.copies.sides[Side::Left][load].address = Address::HOME;
             mover.post.send_home(Side::Left, ids[0], FREED, ids[0]);
+            self.freed_count += 1;
         } else if new != old {
             let is_claimed = self.copies.sides[Side::Left][load].is(Flag::Claimed);
             self.set_claimed(load, false);
@@ -172,7 +176,7 @@ impl<W: Weight> Shard<W> {
                 let need = self.need(side, slot);
                 self.copies.set_cover(side, slot, need);
                 self.copies.sides[side][slot].set(Flag::Joined, true);
-                crate::lists::push(&mut joined, (side, slot, Price::new(need)));
+                push(&mut joined, (side, slot, Price::new(need)));
                 self.copies.queues[side].unjoined.clear(slot);
                 post.send_home(side, id, JOINS, Priced { id, price: Price::new(need) });
             }
@@ -183,7 +187,8 @@ impl<W: Weight> Shard<W> {
     /// The sum of the raises, less what the homes count for those copies that have just `joined`.
     pub fn raises(&self, joined: &[(Side, Slot, Price)]) -> i128 {
         let counted = |&(side, slot, need): &(Side, Slot, Price)| {
-            i128::from(need.get().min(self.copies.sides[side][slot].raise())) * i128::from(self.copies.capacity(side, slot))
+            i128::from(need.get().min(self.copies.sides[side][slot].raise()))
+                * i128::from(self.copies.capacity(side, slot))
         };
         self.copies.raises - joined.iter().map(counted).sum::<i128>()
     }
@@ -224,7 +229,8 @@ impl<W: Weight> Shard<W> {
     }
 
     #[inline]
-    pub fn hear_posting(&mut self, side: Side, slot: Slot, posting: Posting) {
+    pub fn hear_posting(&mut self, side: Side, posting: Posting) {
+        let Some(slot) = self.joined(side, posting.id) else { return };
         self.copies.hear(side, slot, posting);
         if side == Side::Left && { posting.address } == Address::edge(self.here) {
             self.copies.set_tenure(slot, Tenure::of(posting.extra));
@@ -233,7 +239,8 @@ impl<W: Weight> Shard<W> {
 
     /// Follows what a block has done to a pair on one of this cell's edges.
     pub fn hear_mate(&mut self, PairChange { left, right, new, .. }: PairChange) {
-        let [load, carrier] = Side::BOTH.map(|side| self.facts.slot(side, [left, right][side]).expect("it was an edge"));
+        let [load, carrier] =
+            Side::BOTH.map(|side| self.facts.slot(side, [left, right][side]).expect("it was an edge"));
         let is_claimed = self.copies.sides[Side::Left][load].is(Flag::Claimed);
         if !is_claimed && (new > 0 || self.copies.mate(load) == Some(carrier)) {
             self.copies.set_mate(load, (new > 0).then_some(Mate { carrier, weight: new }));
@@ -251,12 +258,16 @@ impl<W: Weight> Shard<W> {
         let goes = [!ends[0].is(Flag::Claimed), self.copies.titled(carrier) == Some(load)];
         let may_go = |side: Side| ends[side].is(Flag::Known) && mover.post.has_room_along(side, ids[side]);
         if goes[side] && Side::BOTH.into_iter().all(may_go) && mover.books(block, 2) {
-crate::blocks::course::stat(2, 1); // STAT
             let reaches = side.arrange(0, wish.reach.saturating_sub(1));
             let title = goes[1].then_some((reaches[1], 0));
             mover.send_carrier(block, (ids[1], ends[1].price.get()), goes[0].into(), title);
             if goes[0] {
-                mover.send_load(block, (ids[0], ends[0].price.get()), Some((ids[1], weight, ends[0].tenure())), reaches[0]);
+                mover.send_load(
+                    block,
+                    (ids[0], ends[0].price.get()),
+                    Some((ids[1], weight, ends[0].tenure())),
+                    reaches[0],
+                );
             }
             for side in Side::BOTH.into_iter().filter(|&side| goes[side]) {
                 self.copies.sides[side][slots[side]].address = Address::block(block);
@@ -273,7 +284,9 @@ crate::blocks::course::stat(2, 1); // STAT
         {
             let Some(carrier) = self.copies.resting(load) else { continue };
             let (slots, value) = ([load, carrier], i64::from(self.copies.mates[load].weight) * UNIT);
-            for side in Side::BOTH.into_iter().filter(|&side| side == Side::Left || self.copies.titled(carrier) == Some(load)) {
+            for side in
+                Side::BOTH.into_iter().filter(|&side| side == Side::Left || self.copies.titled(carrier) == Some(load))
+            {
                 let (id, copy) = (self.facts.id(side, slots[side]), self.copies.sides[side][slots[side]]);
                 if copy.is(Flag::Known) && copy.price.get() != value && mover.post.has_room_along(side, id) {
                     mover.post(side, (id, value), copy.address, Order::NONE, false, copy.tenure() as u8);

@@ -5,18 +5,20 @@
 
 use std::collections::BTreeMap;
 
-use roundhouse_model::CellId;
+use roundhouse_rounds::View;
 
 use super::copies::{Flag, Mate};
+use super::hearing::show_claim;
+use super::homes::Homes;
 use super::moves::Mover;
 use super::post::{Post, Run};
-use super::records::{Address, HOLDINGS, Holding, LIMITS, Limit, REFUSALS, REQUESTS, Request, TAKEN, VOUCHERS};
+use super::records::{Address, Booked, HOLDINGS, Holding, LIMITS, Limit, REFUSALS, REQUESTS, Request, TAKEN, VOUCHERS};
 use super::shard::Shard;
 use crate::claims::Reason;
 use crate::facts::judge;
 use crate::layout::Side;
 use crate::lists::push;
-use crate::messages::{Refusal, Voucher};
+use crate::messages::{ClaimedPair, Refusal, Voucher};
 use crate::store::Slot;
 use crate::weight::Weight;
 
@@ -80,7 +82,8 @@ impl<W: Weight> Shard<W> {
             ids.sort_unstable();
             ids.dedup();
         }
-        let is_taken = |&id: &u64| self.facts.slot(Side::Left, id).is_some_and(|it| self.facts.booking(it).carrier().is_some());
+        let is_taken =
+            |&id: &u64| self.facts.slot(Side::Left, id).is_some_and(|it| self.facts.booking(it).carrier().is_some());
         loads.into_iter().filter(is_taken).for_each(|id| post.send_all(TAKEN, id));
         carriers.into_iter().for_each(|carrier| self.count_pairs(carrier, post));
     }
@@ -148,7 +151,13 @@ impl<W: Weight> Shard<W> {
                 share.1 -= grants.iter().filter(|it| { it.holder } == share.0).count() as u32;
             }
             let claims = claims(carrier) + grants.len() as u32;
-            let mut count = Count { carrier, pairs: claims, spare: capacity.saturating_sub(claims), kept_in_block: 0, ended_here: 0 };
+            let mut count = Count {
+                carrier,
+                pairs: claims,
+                spare: capacity.saturating_sub(claims),
+                kept_in_block: 0,
+                ended_here: 0,
+            };
             for &(holder, held) in shares.iter().rev() {
                 let kept = held.min(count.spare);
                 (count.pairs, count.spare) = (count.pairs + kept, count.spare - kept);
@@ -202,7 +211,9 @@ impl<W: Weight> Shard<W> {
     /// A load that is `claimed` gets its owner by that.
     fn end_lightest(&mut self, count: &Count, claimed: &[u64], mover: &mut Mover) {
         let carrier = self.facts.slot(Side::Right, count.carrier).expect("it has pairs here");
-        let is_loose = |&load: &Slot| self.copies.resting(load).is_some() && !self.copies.sides[Side::Left][load].is(Flag::Claimed);
+        let is_loose = |&load: &Slot| {
+            self.copies.resting(load).is_some() && !self.copies.sides[Side::Left][load].is(Flag::Claimed)
+        };
         let mut loads = Vec::from_iter(self.loads_of(carrier).filter(is_loose));
         loads.sort_unstable_by_key(|&load| (self.copies.mates[load].weight, load));
         for &load in &loads[..count.ended_here as usize] {
@@ -214,8 +225,28 @@ impl<W: Weight> Shard<W> {
     }
 }
 
-impl Request {
-    pub fn cell(&self, layout: &crate::layout::Layout) -> CellId {
-        layout.cell_of(self.claim.pair.left, self.claim.pair.right)
+impl Verdicts {
+    /// Enters the granted claims, and the counts of places, for the vertices whose home is the cell of `shard`.
+    pub fn enter_at_homes<W: Weight>(&self, shard: &Shard<W>, homes: &mut Homes, view: &mut dyn View) {
+        for ClaimedPair { left, right, owner, .. } in self.granted.iter().map(|request| request.claim.pair) {
+            for (side, id) in Side::BOTH.into_iter().zip([left, right]) {
+                if shard.layout.home(side, id) != shard.here {
+                    continue;
+                }
+                let slot = homes.enter(side, id, || shard.capacity_of(id));
+                homes.edit(side, slot, |_, ledger| ledger.claims += 1);
+                if side == Side::Left {
+                    homes.hear_pair(side, slot, shard.layout.cell_of(left, right));
+                    show_claim(Booked { left, right, owner, has_begun: 1 }, view);
+                }
+            }
+        }
+        for &Count { carrier, pairs, spare, .. } in &self.counts {
+            if let Some(slot) = homes.find(Side::Right, carrier) {
+                homes.edit(Side::Right, slot, |entry, ledger| {
+                    ledger.lent = pairs + entry.address.in_block().map_or(0, |_| spare)
+                });
+            }
+        }
     }
 }

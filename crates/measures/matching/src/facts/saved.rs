@@ -57,9 +57,7 @@ impl<W: Weight> Facts<W> {
         self.sums = loader.record()?;
         self.fit_marks();
         let [loads, carriers] = &mut self.sides;
-        [&mut loads.vacant, &mut carriers.vacant, &mut self.doomed]
-            .into_iter()
-            .try_for_each(|it| it.load(loader))?;
+        [&mut loads.vacant, &mut carriers.vacant, &mut self.doomed].into_iter().try_for_each(|it| it.load(loader))?;
         self.claims = Claims::load(loader)?;
         Ok(())
     }

@@ -161,6 +161,9 @@ impl Solver {
     /// Gives a restored solver the floors that were saved with it.
     pub fn restore_floors(&mut self, floors: [Vec<i64>; 2]) -> io::Result<()> {
         self.floors = floors;
-        ensure(Side::BOTH.iter().all(|&side| self.floors[side].len() == self.tags[side].len()), "its floors are of other vertices")
+        ensure(
+            Side::BOTH.iter().all(|&side| self.floors[side].len() == self.tags[side].len()),
+            "its floors are of other vertices",
+        )
     }
 }

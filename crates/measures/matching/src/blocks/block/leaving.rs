@@ -1,20 +1,29 @@
 //! How vertices leave a block: for another that has wished for them, or to rest.
 
+use std::cmp::Reverse;
+
 use roundhouse_model::CellId;
 
-use super::{Block, FETCH_CYCLES, HELD, MARKED};
-use crate::blocks::course::Terms;
+use super::{Block, HELD, MARKED, UNPOSTED};
 use crate::blocks::moves::Mover;
-use crate::blocks::records::{Address, Order, Wish};
+use crate::blocks::records::{Address, Order, Price, Wish};
 use crate::blocks::roster::Roster;
+use crate::blocks::terms::Terms;
 use crate::layout::Side;
-use crate::solver::{Graph, Tenure};
+use crate::lists::push;
+use crate::solver::{Graph, Tenure, UNIT};
 use crate::store::Slot;
 
 /// So many of a fleet's pairs go with its title. The others stay behind, as a guest's.
 const ESCORT_MAX: usize = 4;
 /// A block that takes no new business sends a vertex to rest when that has not mattered for so many cycles.
 const IDLE_CYCLES: u32 = 6;
+/// What a wish fetches is in the block after so many cycles, and matters for so many.
+const FETCH_CYCLES: u32 = 2;
+const HOT_CYCLES: u32 = 4;
+/// A vertex takes up to so many further pairs along, and so many edges of each are tried.
+const WAY_PAIRS_MAX: u32 = 3;
+const WAY_EDGES_MAX: usize = 16;
 
 impl Block {
     pub(super) fn dismiss(&mut self, side: Side, slot: Slot) {
@@ -55,29 +64,30 @@ impl Block {
 
     /// Gives so many of those to pairs that rest. Says whether it has the title.
     pub fn give_places_up(&mut self, carrier: u64, count: u32) -> bool {
-        let slot = self.members.sides[Side::Right].find(carrier).filter(|&it| self.member(Side::Right, it).has_title == 1);
+        let slot =
+            self.members.sides[Side::Right].find(carrier).filter(|&it| self.member(Side::Right, it).has_title == 1);
         slot.inspect(|&slot| {
             self.set_places(slot, self.members.places(slot) - count);
-            self.queue(Side::Right, slot, super::UNPOSTED);
+            self.queue(Side::Right, slot, UNPOSTED);
         })
         .is_some()
     }
 
-    /// Grants a wish, if the vertex is here and can be spared.
+    /// Grants a wish, if the vertex is here and can be spared. The pairs by which it could be made free go with it.
     pub fn grant(&mut self, side: Side, wish: Wish, mover: &mut Mover) -> bool {
         let has_title = |&slot: &Slot| self.member(side, slot).has_title == 1;
         let Some(slot) = self.members.sides[side].find(wish.id).filter(has_title) else { return false };
         let (terms, block) = (mover.terms, CellId(wish.block));
-        let is_hot = terms.cycle - self.member(side, slot).used <= terms.hot_cycles;
         let may_go = match (self.has_spare(side, slot), side) {
             (false, _) if wish.is_own == 1 => false,
             (true, Side::Left) => true,
-            (true, Side::Right) if self.members.places(slot) == 1 && !terms.keeps_free => true,
+            (true, Side::Right) if self.members.places(slot) == 1 => true,
             // Two blocks that each want the other's vertex must not just swap them.
-            _ => !is_hot || terms.rank(block) < terms.rank(self.here),
+            _ => terms.age(self.member(side, slot).used) > HOT_CYCLES || terms.rank(block) < terms.rank(self.here),
         };
         if block != self.here && may_go {
-            let way = self.way_to_spare(side, slot, terms.escort).filter(|it| it.0 <= terms.detour).map(|it| it.1).unwrap_or_default();
+            let way =
+                self.way_to_spare(side, slot, WAY_PAIRS_MAX).filter(|it| it.0 <= terms.near).unwrap_or_default().1;
             for slot in [slot].into_iter().chain(way.into_iter().rev()) {
                 if !self.members.sides[side].is_vacant(slot) && self.member(side, slot).has_title == 1 {
                     self.send(side, slot, Some((block, wish.reach.saturating_sub(1))), mover);
@@ -98,12 +108,15 @@ impl Block {
             Side::Right => self.solver.partner(side, slot)?,
         };
         let price = self.solver.price_of(side.other(), partner).filter(|_| depth > 0)?;
-        let lengths = self.members.edges(side.other(), partner).take(16).filter(|it| it.0 != slot).filter_map(|(next, weight)| {
-            let length = price + self.solver.price_of(side, next)? - i64::from(weight) * crate::solver::UNIT;
-            let (rest, mut way) = self.way_to_spare(side, next, depth - 1)?;
-            way.push(next);
-            Some((length.max(0) + rest, way))
-        });
+        let lengths =
+            self.members.edges(side.other(), partner).take(WAY_EDGES_MAX).filter(|it| it.0 != slot).filter_map(
+                |(next, weight)| {
+                    let length = price + self.solver.price_of(side, next)? - i64::from(weight) * UNIT;
+                    let (rest, mut way) = self.way_to_spare(side, next, depth - 1)?;
+                    way.push(next);
+                    Some((length.max(0) + rest, way))
+                },
+            );
         lengths.min_by_key(|it| (it.0, it.1.len()))
     }
 
@@ -125,10 +138,14 @@ impl Block {
             return;
         }
         let terms = mover.terms;
-crate::blocks::course::stat(if to.is_some() {3} else {6}, 1); // STAT
-crate::blocks::course::stat(7, u64::from(to.is_none() && self.members.sides[side].queues[HELD].has(slot))); // STAT
         let tagged = |side, slot| (self.id(side, slot), self.asking(side, slot, terms));
-        let right = carrier.map(|it| if member.has_title == 1 { tagged(Side::Right, it) } else { (self.id(Side::Right, it), member.posted.get()) });
+        let right = carrier.map(|it| {
+            if member.has_title == 1 {
+                tagged(Side::Right, it)
+            } else {
+                (self.id(Side::Right, it), member.posted.get())
+            }
+        });
         let reach = to.map_or(0, |it| it.1);
         let reaches = if carrier.is_none() { [reach; 2] } else { side.arrange(0, reach) };
         if let (Some(right), Some((block, _))) = (right, to) {
@@ -146,13 +163,20 @@ crate::blocks::course::stat(7, u64::from(to.is_none() && self.members.sides[side
         }
         if let Some(right) = right.filter(|_| takes_title && to.is_none()) {
             (spare > 0).then(|| mover.return_places(right.0, spare, false));
-            mover.post(Side::Right, right, if spare > 0 { Address::HOME } else { resting_place }, Order::NONE, spare > 0, 0);
+            mover.post(
+                Side::Right,
+                right,
+                if spare > 0 { Address::HOME } else { resting_place },
+                Order::NONE,
+                spare > 0,
+                0,
+            );
         }
         loads.iter().for_each(|&load| self.dismiss(Side::Left, load));
         if let (Some(carrier), Some((_, price))) = (carrier, right) {
             let member = self.member_mut(Side::Right, carrier);
             if takes_title {
-                (member.has_title, member.posted) = (0, crate::blocks::records::Price::new(price));
+                (member.has_title, member.posted) = (0, Price::new(price));
             }
             let places = member.places - spare - loads.len() as u32;
             match (places, member.has_title) {
@@ -166,39 +190,40 @@ crate::blocks::course::stat(7, u64::from(to.is_none() && self.members.sides[side
     pub fn make_room(&mut self, mover: &mut Mover) -> u32 {
         let terms = mover.terms;
         let (most, edges) = (terms.block_vertices, self.members.links[Side::Left].link_count());
-        let is_crowded = self.len() > most / 8 * terms.full || edges > self.edges_max(terms) / 4 * 3;
-        let target = if is_crowded { (most / 8 * (terms.full - 1)).min(self.len() / 8 * 7) } else { most };
-        let is_open = terms.is_open(self.here);
-        let mut idle = Vec::new();
-        let mut hot_count = 0;
-        for side in Side::BOTH {
-            let members = &self.members.sides[side];
+        let is_crowded = self.len() > most / 8 * 5 || edges > self.edges_max(terms) / 4 * 3;
+        let target = if is_crowded { (most / 2).min(self.len() / 8 * 7) } else { most };
+        let age_max = if terms.is_open(self.here) { u32::MAX } else { IDLE_CYCLES };
+        let (mut idle, mut hot_count) = (Vec::new(), 0);
+        for (side, members) in Side::BOTH.into_iter().zip(&self.members.sides) {
             for slot in members.occupied() {
                 let member = members.values[slot];
-                let age = terms.cycle - member.used;
-                hot_count += u32::from(age <= FETCH_CYCLES + 1);
+                let age = terms.age(member.used);
+                hot_count += u32::from(age < HOT_CYCLES);
                 let least_age = if terms.urgency > 0 && !members.queues[HELD].has(slot) { 0 } else { FETCH_CYCLES };
-                let must_bid = terms.is_closing && side == Side::Left && self.has_spare(side, slot); 
-                if must_bid {
-                    crate::lists::push(&mut idle, (0, side, slot));
-                } else if member.has_title == 1 && ((is_crowded && age >= least_age) || (!is_open && age >= IDLE_CYCLES)) {
-                    crate::lists::push(&mut idle, (member.used, side, slot));
+                // Only a load that rests at home can bid.
+                let age =
+                    if terms.is_closing && side == Side::Left && self.has_spare(side, slot) { u32::MAX } else { age };
+                if member.has_title == 1 && ((is_crowded && age >= least_age) || age >= age_max) {
+                    push(&mut idle, (Reverse(age), side, slot));
                 }
             }
         }
         idle.sort_unstable();
-        for (used, side, slot) in idle {
-            if used > 0 && self.len() <= target && (is_open || terms.cycle - used < IDLE_CYCLES) {
+        for (Reverse(age), side, slot) in idle {
+            if self.len() <= target && age < age_max {
                 break;
             }
             if self.members.sides[side].is_vacant(slot) || self.member(side, slot).has_title == 0 {
                 continue;
             }
-            // A pair leaves when its later end's turn has come. A fleet's loads go one by one.
-            let is_later = |side, slot| self.member(side, slot).used > used;
+            // A pair leaves when its younger end's turn has come. A fleet's loads go one by one.
+            let is_younger = |side, slot| terms.age(self.member(side, slot).used) < age;
             let must_wait = match side {
-                Side::Left => self.solver.pair_of(slot).is_some_and(|it| self.members.places(it.carrier) == 1 && is_later(Side::Right, it.carrier)),
-                Side::Right => self.pairs_of(slot).any(|(load, _)| is_later(Side::Left, load)),
+                Side::Left => self
+                    .solver
+                    .pair_of(slot)
+                    .is_some_and(|it| self.members.places(it.carrier) == 1 && is_younger(Side::Right, it.carrier)),
+                Side::Right => self.pairs_of(slot).any(|(load, _)| is_younger(Side::Left, load)),
             };
             if !must_wait {
                 self.send(side, slot, None, mover);
@@ -211,7 +236,10 @@ crate::blocks::course::stat(7, u64::from(to.is_none() && self.members.sides[side
     pub fn tidy(&mut self, terms: &Terms) {
         let [loads, carriers] = self.members.sides.each_ref().map(Roster::vacancies);
         let is_lopsided = loads.abs_diff(carriers) > terms.block_vertices / 8;
-        if is_lopsided || loads + carriers > self.slots() / 4 * 3 || (self.slots() > terms.block_vertices && loads + carriers > 0) {
+        if is_lopsided
+            || loads + carriers > self.slots() / 4 * 3
+            || (self.slots() > terms.block_vertices && loads + carriers > 0)
+        {
             let gaps = self.members.sides.each_mut().map(Roster::close_gaps);
             for side in Side::BOTH {
                 let (own, other) = (&gaps[side], &gaps[side.other()]);
@@ -221,4 +249,3 @@ crate::blocks::course::stat(7, u64::from(to.is_none() && self.members.sides[side
         }
     }
 }
-

@@ -5,10 +5,10 @@ mod saved;
 
 use roundhouse_model::CellId;
 
-use super::course::Terms;
 use super::moves::Mover;
 use super::records::{Address, CarrierArrival, Edge, LoadArrival, Order, Price, Priced, Refresh};
 use super::roster::Roster;
+use super::terms::{Resort, Terms};
 use super::verdicts::Verdicts;
 use crate::facts::Method;
 use crate::layout::{Layout, Position, Side};
@@ -19,8 +19,8 @@ use crate::word::packed;
 
 /// A block keeps so many edges for each vertex that it has room for.
 const EDGES_PER_VERTEX: u64 = 3;
-/// What a wish fetches is in the block after so many cycles.
-const FETCH_CYCLES: u32 = 2;
+/// Its solver looks at up to so many edges in a cycle.
+const LOOKS_PER_CYCLE: u64 = 2_000_000;
 
 /// The vertices whose floors are to be set.
 const UNFLOORED: usize = 0;
@@ -36,14 +36,13 @@ packed! {
         posted: Price,
         /// The most that an edge which leaves the block would leave it.
         outlook: Price,
-        /// The cycle in which it last mattered, and in which its line was last asked for its best edges.
+        /// The cycle in which it last mattered.
         used: u32,
-        asked: u32,
         /// A carrier's, in this block.
         places: u32,
         /// Without that, a carrier is a *guest*: it has only the places of some pairs here, and no other edges.
         has_title: u8,
-        /// For how many fetches in a row it has been held.
+        /// For how many cycles in a row it has been at or near its floor.
         strain: u8,
         tenure: u8,
         /// Whether its line takes it to have a spare place.
@@ -85,7 +84,7 @@ impl Graph for Members {
 
 pub struct Block {
     layout: Layout,
-    pub here: CellId,
+    here: CellId,
     members: Members,
     solver: Solver,
     /// Whether its last search ran out of work.
@@ -136,7 +135,7 @@ impl Block {
 
     fn admit(&mut self, side: Side, id: u64, price: Price, cycle: u32) -> Slot {
         let line = self.layout.line(side, id);
-        let member = Member { posted: price, used: cycle, asked: cycle, line, ..Member::default() };
+        let member = Member { posted: price, used: cycle, line, ..Member::default() };
         let slot = self.members.sides[side].admit(id, member);
         if slot == self.members.links[side].slots() {
             self.members.links[side].add_slot();
@@ -154,13 +153,17 @@ impl Block {
         }
     }
 
-    pub fn hear_carrier(&mut self, CarrierArrival { id, price, places, has_title, has_spare }: CarrierArrival, cycle: u32) {
+    pub fn hear_carrier(
+        &mut self,
+        CarrierArrival { id, price, places, has_title, has_spare }: CarrierArrival,
+        cycle: u32,
+    ) {
         let known = self.members.sides[Side::Right].find(id);
         let slot = known.unwrap_or_else(|| self.admit(Side::Right, id, price, cycle));
         let member = self.member_mut(Side::Right, slot);
         let had_none = known.is_some() && member.places == 0;
         if has_title == 1 {
-            (member.has_title, member.posted, member.outlook, member.asked) = (1, price, Price::default(), cycle);
+            (member.has_title, member.posted, member.outlook) = (1, price, Price::default());
             member.has_spare = has_spare;
         } else if member.has_title == 0 {
             member.posted = price;
@@ -204,7 +207,8 @@ impl Block {
     /// Drops those edges of a vertex that are no published pair, and whose other end `goes`.
     fn unlink_where(&mut self, side: Side, slot: Slot, goes: impl Fn(Member) -> bool) {
         let edges = self.members.links[side].links(slot).map(|link| side.arrange(slot, link.neighbour()));
-        let is_pair = |[load, carrier]: [Slot; 2]| self.solver.pair_of(load).is_some_and(|pair| pair.carrier == carrier);
+        let is_pair =
+            |[load, carrier]: [Slot; 2]| self.solver.pair_of(load).is_some_and(|pair| pair.carrier == carrier);
         let doomed = edges.filter(|&edge| !is_pair(edge) && goes(self.member(side.other(), edge[side.other()])));
         doomed.collect::<smallvec::SmallVec<[_; 16]>>().into_iter().for_each(|edge| self.unlink(edge));
     }
@@ -222,13 +226,13 @@ impl Block {
     }
 
     pub fn hear_edge(&mut self, Edge { left, right, weight }: Edge, terms: &Terms) {
-        let edge = Side::BOTH.map(|side| self.members.sides[side].find([left, right][side]).expect("both ends are here"));
+        let edge =
+            Side::BOTH.map(|side| self.members.sides[side].find([left, right][side]).expect("both ends are here"));
         if self.members.places(edge[1]) == 0 {
             self.member_mut(Side::Right, edge[1]).strain = 1;
             self.queue(Side::Right, edge[1], UNPOSTED);
         }
         if self.members.links[Side::Left].link_count() < self.edges_max(terms) && self.members.weight(edge).is_none() {
-crate::blocks::course::stat(12, 1); // STAT
             self.link(edge, weight);
             self.solver.note_edge(edge, Some(weight));
         }
@@ -270,7 +274,8 @@ crate::blocks::course::stat(12, 1); // STAT
         for count in &verdicts.counts {
             if let Some(carrier) = self.members.sides[Side::Right].find(count.carrier) {
                 let has_title = self.member(Side::Right, carrier).has_title == 1;
-                let (was_closed, posted) = (self.members.places(carrier) == 0, self.member(Side::Right, carrier).posted);
+                let (was_closed, posted) =
+                    (self.members.places(carrier) == 0, self.member(Side::Right, carrier).posted);
                 self.set_places(carrier, count.kept_in_block + if has_title { count.spare } else { 0 });
                 was_closed.then(|| self.solver.set_floor(Side::Right, carrier, posted.get()));
                 self.queue(Side::Right, carrier, UNFLOORED);
@@ -294,17 +299,25 @@ crate::blocks::course::stat(12, 1); // STAT
             while let Some(slot) = self.members.sides[side].queues[UNFLOORED].pop() {
                 let Member { outlook, posted, has_title, strain, .. } = self.member(side, slot);
                 let slack = terms.slack(strain, self.solver.spare_places(side, slot));
-                let floor = if has_title == 1 || terms.is_safe { outlook.get() - slack } else { posted.get() };
-                let price = self.solver.price_of(side, slot).filter(|_| terms.lifts == 0).unwrap_or(i64::MAX);
+                let floor = if has_title == 1 || terms.is_safe() { outlook.get() - slack } else { posted.get() };
+                // A floor raises no price. Each neighbour of one search would start two more.
+                let price = self.solver.price_of(side, slot).unwrap_or(i64::MAX);
                 self.solver.set_floor(side, slot, floor.min(price).max(terms.base[side]));
             }
         }
         let (Self { members, solver, .. }, mut changed) = (&mut *self, Vec::new());
-        let tenure = |load| if terms.is_thawed { Tenure::Old } else { Tenure::of(members.sides[Side::Left].values[load].tenure) };
-        let (is_behind, binding) = solver.improve(members, (terms.switch_cost, terms.solver_looks), tenure, &mut |load, pairs| {
-            members.publish(load, pairs, mover);
-            push(&mut changed, load);
-        });
+        let tenure = |load| {
+            if terms.resort >= Resort::Thawed {
+                Tenure::Old
+            } else {
+                Tenure::of(members.sides[Side::Left].values[load].tenure)
+            }
+        };
+        let (is_behind, binding) =
+            solver.improve(members, (terms.switch_cost, LOOKS_PER_CYCLE), tenure, &mut |load, pairs| {
+                members.publish(load, pairs, mover);
+                push(&mut changed, load);
+            });
         self.is_behind = is_behind;
         for load in changed {
             self.set_tenure(load, Tenure::New);
@@ -317,12 +330,13 @@ crate::blocks::course::stat(12, 1); // STAT
     /// The price that a vertex should have outside. What a pair weighs beyond its prices is shared out, so that its edge is covered.
     fn asking(&self, side: Side, slot: Slot, terms: &Terms) -> i64 {
         let Some(price) = self.solver.price_of(side, slot) else { return self.member(side, slot).posted.get() };
-        if terms.is_safe {
+        if terms.is_safe() {
             return self.safe_price(side, slot);
         }
         let load = if side == Side::Left { Some(slot) } else { self.solver.partner(side, slot) };
         let pair = load.and_then(|load| Some((load, self.solver.pair_of(load)?)));
-        let Some((load, Pair { carrier, weight })) = pair.filter(|it| side == Side::Left || it.1.carrier == slot) else {
+        let Some((load, Pair { carrier, weight })) = pair.filter(|it| side == Side::Left || it.1.carrier == slot)
+        else {
             return price;
         };
         let prices = [self.solver.price_of(Side::Left, load), self.solver.price_of(Side::Right, carrier)];
@@ -383,15 +397,16 @@ crate::blocks::course::stat(12, 1); // STAT
             while let Some(slot) = self.members.sides[side].queues[UNPOSTED].next(&mut lap) {
                 let (id, member) = (self.id(side, slot), self.member(side, slot));
                 let (price, spare) = (self.asking(side, slot, terms), self.solver.spare_places(side, slot));
-                let is_held = spare > 0 && price > terms.base[side] && !terms.is_safe;
+                let is_held = spare > 0 && price > terms.base[side] && !terms.is_safe();
                 // A carrier whose pairs are all elsewhere needs one of them, if loads here want it.
                 let is_wanted = side == Side::Right && member.places == 0 && member.strain > 0;
                 // A search stops at one floor, but the others of its tree are close behind.
-                let is_pressed = price < member.posted.get() && price < member.outlook.get() - terms.pressed;
+                let is_pressed = price < member.posted.get() && price < member.outlook.get() - terms.grain;
                 let is_strained = is_held || is_pressed;
-                let asks = (is_strained || is_wanted) && !terms.is_closing && terms.cycle - member.asked >= if is_held { terms.fetch } else { 1 };
+                let asks = (is_strained || is_wanted) && !terms.is_closing;
                 let has_spare = self.has_spare(side, slot);
-                let has_moved = terms.is_worth_posting(member.posted.get(), price, side) || has_spare != (member.has_spare == 1);
+                let has_moved =
+                    terms.is_worth_posting(side, member.posted.get(), price) || has_spare != (member.has_spare == 1);
                 if member.has_title == 1 && (asks || has_moved) && !mover.post.has_room_along(side, id) {
                     continue;
                 }
@@ -399,18 +414,15 @@ crate::blocks::course::stat(12, 1); // STAT
                 if member.has_title == 0 {
                     continue;
                 }
-crate::blocks::course::stat(8, is_held.into()); // STAT
-crate::blocks::course::stat(9, has_moved.into()); // STAT
-crate::blocks::course::stat(10, asks.into()); // STAT
                 is_held.then(|| self.queue(side, slot, HELD));
                 let member = self.member_mut(side, slot);
                 member.strain = if is_strained { member.strain.saturating_add(asks.into()) } else { 0 };
                 if asks {
-                    (member.asked, member.outlook) = (terms.cycle, Price::default());
+                    member.outlook = Price::default();
                 }
                 if asks || has_moved {
                     (member.posted, member.used, member.has_spare) = (Price::new(price), terms.cycle, has_spare.into());
-                    let order = if asks { Order::new(if is_held { terms.held_reach } else { 0 }, spare) } else { Order::NONE };
+                    let order = if asks { Order::new(is_held.into(), spare) } else { Order::NONE };
                     asks.then(|| self.queue(side, slot, UNFLOORED));
                     mover.post(side, (id, price), Address::block(self.here), order, has_spare, 0);
                 }
@@ -430,7 +442,9 @@ impl Members {
     fn publish(&self, load: Slot, [old, new]: [Option<Pair>; 2], mover: &mut Mover) {
         let ids = |pair: Pair| [self.sides[Side::Left].id(load), self.sides[Side::Right].id(pair.carrier)];
         match (old, new) {
-            (Some(old), Some(new)) if old.carrier == new.carrier => mover.change_pair(ids(old), [old.weight, new.weight], true),
+            (Some(old), Some(new)) if old.carrier == new.carrier => {
+                mover.change_pair(ids(old), [old.weight, new.weight], true)
+            }
             _ => {
                 old.into_iter().for_each(|old| mover.change_pair(ids(old), [old.weight, 0], true));
                 new.into_iter().for_each(|new| mover.change_pair(ids(new), [0, new.weight], true));

@@ -17,7 +17,10 @@ impl Stored for Members {
     }
 
     fn striped_mut(&mut self) -> impl Iterator<Item = &mut dyn Striped> {
-        self.sides.iter_mut().flat_map(Roster::striped_mut).chain(self.links.iter_mut().map(|it| it as &mut dyn Striped))
+        self.sides
+            .iter_mut()
+            .flat_map(Roster::striped_mut)
+            .chain(self.links.iter_mut().map(|it| it as &mut dyn Striped))
     }
 }
 
