@@ -35,6 +35,7 @@ mod pick;
 mod record;
 mod scenario;
 mod simulation;
+mod snapshots;
 mod stalls;
 mod sweep;
 mod tenants;
@@ -51,5 +52,6 @@ pub use record::{
 };
 pub use scenario::Scenario;
 pub use simulation::{Report, Simulation};
+pub use snapshots::Snapshot;
 pub use stalls::run_with_gap_limit;
 pub use sweep::{Failure, sweep};

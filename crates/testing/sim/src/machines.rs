@@ -20,6 +20,8 @@ pub struct Machines {
     pub world: World,
     /// What the nodes are started from.
     pub plan: Arc<Plan>,
+    /// The configurations that some have got back with an old disk, and start from instead.
+    pub(crate) own_plans: BTreeMap<NodeId, Arc<Plan>>,
     /// The layouts that they have been told of.
     pub layouts: Layouts,
     /// The nodes that will never be started again.
@@ -52,6 +54,7 @@ impl Machines {
         let mut machines = Self {
             world: World::new(seed),
             plan,
+            own_plans: BTreeMap::new(),
             layouts: Layouts::default(),
             lost: BTreeSet::new(),
             replay_plan: None,
@@ -109,7 +112,8 @@ impl Machines {
             return;
         }
         let usual = || kinds(self.plan.cluster()).with(BetweennessKind(self.effort));
-        let (plan, mut kinds) = (self.plan.clone(), self.kinds.clone().unwrap_or_else(usual));
+        let plan = self.own_plans.get(&node).unwrap_or(&self.plan).clone();
+        let (is_founder, mut kinds) = (plan.log_nodes() == [node], self.kinds.clone().unwrap_or_else(usual));
         if let Some(other) = &self.replay_plan {
             kinds = kinds.with(Reseeded(other.cluster().seed.unwrap_or_default()));
         }
@@ -118,7 +122,7 @@ impl Machines {
         self.sequencers.extend(started.sequencer.borrow().clone().map(|sequencer| (node, sequencer)));
         self.departures.insert(node, started.departure);
         self.stopping.remove(&node);
-        if self.plan.log_nodes() == [node] {
+        if is_founder {
             self.outgrown.insert(node, self.world.spawn(node, |_| async { drop(started.outgrown.await) }));
         }
         self.layouts.follow(node, started.placement);
@@ -165,6 +169,7 @@ impl Machines {
         let generation = Generation { number, lost: lost.iter().copied().chain(left).collect(), above: None };
         let cluster = Cluster { generation, ..self.plan.cluster().clone() };
         self.plan = Arc::new(Plan::new(&cluster).expect("the configuration is sound"));
+        self.own_plans.clear();
         self.nodes().into_iter().for_each(|node| self.world.kill(node));
         // A real node names its generation when it connects, and is turned away by every other.
         self.world.lose_frames_in_flight();
