@@ -46,33 +46,12 @@ Two rules of time differ between formats 15 and 16, and stay with the facts. No 
 
 ## Timelines
 
-A *timeline* is 64 random bits, which a leader draws when it takes office. A *position* is a timeline and an index. The cluster state lists where each timeline began, so one function can say whether
-two positions are *before*, *after* or *forked*.
-
-| where the bits go | |
-|---|---|
-| in the first entry of each leader | no change to Raft. But Raft still matches entries by term and index, so two logs can be spliced before anything above it looks |
-| a chain of hashes | it cannot answer for entries that were cut |
-| **in the term, as its least significant part** | equal ids then mean equal bytes, for replication and mending too. Older entries read as bits of 0 |
-
-Whether openraft takes such a term is not tried. If it does not, each append must carry the timeline of the entry before it, which the receiver checks first.
-
-Every file begins with its cluster, graph, definition, layout, cell, batch and position. Connections between cells, witnesses and bookmarks carry a position too.
-If both sides of a fork have committed entries, most voters decide, and never the higher term. Without a majority, the operator names a timeline.
-
-A checkpoint is stable only once a *manifest*, which is the cluster state at or after its position, lies on three workers. A forced recovery, a salvage and a restore are then one procedure:
-
-1. Choose a timeline, and take its latest manifest or log.
-2. For each graph, take the latest whole set of files that is not forked from that.
-3. Import their facts and pairs, and apply whatever log follows.
-4. Begin a new timeline.
-
-A node deletes a file only if a position after the file's own has made it needless. Any other goes to the [quarantine](quarantine.md).
+They have [a note of their own](timelines.md).
 
 ## What is built
 
 - `Facts` holds a whole graph in one cell, and saves a section of its own. A test replays it alone from an old base, and gets the bytes that it has under [the solver](exact-solver.md).
 - The rules for deadlines and for judging claims are written once, and the auction uses them too. The auction still keeps its facts among its own records.
-- The quarantine. Until positions exist, a worker holds its files against the placement once after each forced recovery.
+- [The quarantine](quarantine.md) and [timelines](timelines.md).
 
-Not built: facts on a grid, sorted lists, the three files, the conversion, timelines and manifests. The solver's state is saved whole, and facts by the stripes of format 16.
+Not built: facts on a grid, sorted lists, the three files, the conversion and manifests. The solver's state is saved whole, and facts by the stripes of format 16.

@@ -9,7 +9,7 @@ The rule is now that a node deletes a file only if a later entry of that file's 
 
 | option | outcome |
 |---|---|
-| each file has a position, and one function compares it with the log's | That is the [design of timelines](facts-and-timelines.md), and not built. The files of released formats have none |
+| each file has a position, and one function compares it with the log's | Added later, with [timelines](timelines.md). The files of released formats have none |
 | judge each file at its deletion, by the recovery that its provenance names | Not built. A quiet graph keeps a checkpoint from before a recovery for ever, so an ordinary drop of it would fill the quarantine. The notes that a salvage needs are also rewritten by then |
 | keep all checkpoints at every recovery | Not built. It doubles every worker's disk, also when nothing was lost |
 | **sort the files once, at the first placement after a recovery** | Built. It needs one small note, and the old rule for deleting is then sound again |
@@ -19,9 +19,9 @@ At first that also put files aside in an upgrade from 0.1.0, long after a recove
 That cannot tell after a restore, so such an upgrade may still leave a needless quarantine.
 
 Checkpoints are copied, and the originals are left to the usual rule. A second recovery can so still take a stranded graph on from them, and a chain that shares files with the stable checkpoint needs no special case.
-Each copy is one whole file. Only [after a run on old copies](bugs/checkpoints-of-two-histories-meet.md) are the originals removed at once. Logs are renamed.
+Each copy is one whole file. An original of another history is never loaded, as its position gives it away. Logs are renamed.
 
-A cluster on old copies has forced no recovery, so nothing is sorted. There a witness removes nothing until a leader has accepted its bookmark.
+A cluster on old copies has forced no recovery, so nothing is sorted. There a worker removes no file whose position the placement lacks, and a witness none until a leader has accepted its bookmark.
 
 ## Lots
 
@@ -42,7 +42,5 @@ Nothing is ever removed from the quarantine but by the operator, so it grows by 
 
 ## What is left
 
-- A worker that was only cut off, and not restarted, still deletes for a cluster that runs on old copies, until that stops.
 - Raft still overwrites the end of a log that was not named as lost.
 - The end of a lost log can be salvaged only while its checkpoint exists. If the recovery went on from that one, the next checkpoint replaces it.
-- With timelines, `is_accounted_for` becomes the comparison of two positions, and the placement's `fork` and the note `sorted` can go. The lots stay.

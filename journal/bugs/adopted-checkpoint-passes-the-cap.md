@@ -21,6 +21,6 @@ for that moment. And updates that are replayed on another grid than they were sa
 which are expected to fail. No process was seen to pass its cap. Keeping the first room would stop all inserts on a node for as long as a file is missing, which may be for good.
 The only safe figure for the second is the sum over all old cells in each new one, with which a graph that fits would wait for room.
 
-A need in the file would mend only the first, and only for new files. It belongs in the header that [format 17's files](../facts-and-timelines.md) are to get, whose manifest also names the grid to replay on.
+A need in the file would mend only the first, and only for new files. A [manifest](../timelines.md#manifests) would name the grid to replay on.
 
 **Test.** `an_adopted_checkpoint_waits_for_room_…` in `testing/sim/tests/forced/adopted.rs`, and the two `an_adopted_checkpoint_…` in `log/cluster-state/tests/cluster_state/adoption.rs`.

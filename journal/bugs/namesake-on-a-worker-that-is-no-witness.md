@@ -5,18 +5,12 @@ The status reported two different results for a while, and was then healthy.
 
 **Cause.** Two of the three were no witnesses, and the log still listed them for that cell. [Nothing told their checkpoints](checkpoints-of-two-histories-meet.md) from the log's own of the same name.
 
-**Fix.** A worker renews a bookmark whenever it is to make or keep a newer checkpoint. So its return stops the cluster, it removes no file meanwhile, and the recovery knows its side.
+**Fix.** Each file [says where it comes from](../timelines.md). So the worker's return stops the cluster, it removes no file meanwhile, and the recovery knows its side.
 
 | other option | why not |
 |---|---|
 | prefer the copies of witnesses | in a large cluster, most cells have none |
 | compare the files' fingerprints | only first cells have one, and the log forgets it once the checkpoint is stable |
-
-**Cost.** One call to the leader and one synced note for each checkpoint of a worker. Its pause is a second, and one more for every 64 nodes, so the leader hears about 64 in a second at most.
-Each such worker also asks once at its start. This was not measured.
-
-**Left.** A worker whose bookmark is from before the fork, as it was stopped within that pause, or had not left 0.3.0.
+| each worker renews a bookmark at each checkpoint | Built first, and deleted. It cost a call and a synced note each time, needed √N go-betweens, and lagged by a second or more |
 
 **Test.** `a_recovery_after_a_rollback_uses_no_namesake_from_a_worker_that_is_no_witness` in `sim`.
-
-At first every such worker asked the leader itself, which gave that 575 peers among 576 nodes. From 32 nodes up they now ask through √N others.

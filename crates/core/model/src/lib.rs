@@ -20,6 +20,7 @@ mod name;
 pub mod payload;
 mod records;
 mod shape;
+mod timeline;
 mod update;
 
 pub use decimal::Decimal;
@@ -34,4 +35,5 @@ pub use name::{
 };
 pub use records::{Lane, LaneSet, Record, Records, RecordsBuilder};
 pub use shape::{Fields, Rules, Shape, op_named};
+pub use timeline::{Ancestry, Lineage, Order, Position, Timeline};
 pub use update::{Op, Term, Update};

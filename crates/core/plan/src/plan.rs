@@ -257,7 +257,7 @@ impl Plan {
             members_version: 1,
             moved_versions: BTreeMap::new(),
             conversions: BTreeMap::new(),
-            fork: None,
+            descent: Default::default(),
             eras: Vec::new(),
             formats: vec![(Batch(0), FormatVersion::OLDEST)],
         }

@@ -1,7 +1,7 @@
 //! Between the log and the cells: updates go down, and outcomes come up.
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, CellId, FormatVersion, LaneSet, LayoutId, Records};
+use roundhouse_model::{Batch, CellId, FormatVersion, LaneSet, LayoutId, Position, Records};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +49,9 @@ pub struct Feed {
     pub through: LogIndex,
     /// How long the log node kept the call. The rest of its time was the network's.
     pub held_ms: u32,
+    /// The entry that has closed the job which it ends in, if it does.
+    #[serde(with = "roundhouse_model::Since::<17>")]
+    pub closed_at: Option<Position>,
 }
 
 /// One thing that the cells must act on.

@@ -37,6 +37,7 @@ mod archive;
 mod bookmarks;
 mod catalogue;
 mod changes;
+mod descent;
 mod dropped;
 mod edges;
 mod eras;
@@ -63,12 +64,13 @@ mod zones;
 pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
 pub use archive::{BatchEnd, GraphNotes, ListBatches, ListedBatches, NoteArchived};
-pub use bookmarks::{Bookmark, ForwardRenewal, HasLost, KeptBookmark, RenewBookmark};
+pub use bookmarks::{Bookmark, HasLost, KeptBookmark, RenewBookmark};
 pub use catalogue::{
     CreateError, CreateGraph, Created, DropError, DropGraph, FIRST_GRAPHS, GetGraph, GraphEntry, GraphInfo, Life,
     Placing, SetQuota, SetQuotaWithTicket, VoidTicket, Watch, Watched,
 };
 pub use changes::PackedChanges;
+pub use descent::{Birth, Descent, Served, ShowPosition, Shown};
 pub use dropped::{
     DropAndKeep, DroppedGraph, FindFormer, FormerGraph, ListDropped, Purge, PurgeWithTicket, Undrop, UndropError,
 };
@@ -89,7 +91,7 @@ pub use news::{Amendment, PlacementNews};
 pub use pieces::{ExportPart, FetchExport, FetchPiece, HoldLog, Lease, PartStart, Piece, Recheck};
 pub use placement::{Checkpoint, Conversion, GetPlacement, Holding, LayoutPlacement, NodeEntry, Placement, Roles};
 pub use prices::{FindPrices, PricePage, ReadPrices};
-pub use quarantine::{Fork, GetKeptBookmark, NoteQuarantine};
+pub use quarantine::NoteQuarantine;
 pub use read::{Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage, trim_results};
 pub use roundhouse_environment::Vitals;
 pub use sources::{

@@ -85,7 +85,7 @@ pub struct Page {
     pub fence: u64,
     /// Set if the cell is to be weighed after them, to the entry that asks for it.
     pub weigh: Option<LogIndex>,
-    /// Set on a job's last page.
+    /// Set on a job's last page. From format 17, the [position](roundhouse_model::Position) of that close follows the page.
     pub close: Option<(Job, FormatVersion)>,
 }
 

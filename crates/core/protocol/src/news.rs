@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, LayoutId, NodeId};
+use roundhouse_model::{Batch, LayoutId, Lineage, NodeId, Position, Since};
 use serde::{Deserialize, Serialize};
 
-use crate::{Checkpoint, Placement, Sender};
+use crate::{Checkpoint, Descent, Placement, Sender};
 
 /// Brings an older placement up to date.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,12 @@ pub struct Amendment {
     /// Each measure's stable and pending checkpoint, and the job after which it is idle.
     checkpoints: Vec<(Checkpoint, Option<Batch>, Option<Batch>)>,
     moved: Vec<Moved>,
+    /// The entry that made the newer one.
+    #[serde(with = "Since::<17>")]
+    last: Option<Position>,
+    /// The log's timelines, if they have changed, with the version that did that.
+    #[serde(with = "Since::<17>")]
+    timelines: Option<(Arc<Lineage>, u64)>,
 }
 
 /// Where a cell or a relay is now.
@@ -55,10 +61,16 @@ impl PlacementNews {
 
     /// The placement that follows `known`. `None` if this is old news, or was meant for a newer placement than that.
     pub fn update(self, known: Option<&Placement>) -> Option<Arc<Placement>> {
-        match self {
-            Self::Whole(placement) => known.is_none_or(|known| known.version < placement.version).then_some(placement),
-            Self::Amendment(amendment) => amendment.apply_to(known?).map(Arc::new),
+        let (last, mut placement) = match self {
+            Self::Whole(placement) if known.is_some_and(|known| known.version >= placement.version) => return None,
+            Self::Whole(placement) => (placement.descent.ancestry.last(), placement),
+            Self::Amendment(amendment) => (amendment.last, Arc::new(amendment.apply_to(known?)?)),
+        };
+        // Versions say which is the later only within one history.
+        if let Some(known) = known.filter(|_| last.is_some()) {
+            placement.follow(known, last);
         }
+        Some(placement)
     }
 }
 
@@ -72,7 +84,10 @@ impl Amendment {
             };
             Moved { what: (measure, sender), version, replica_nodes, checkpoint_replicas }
         };
+        let Descent { ancestry, timelines_version, .. } = &placement.descent;
         Self {
+            last: ancestry.last(),
+            timelines: (*timelines_version > since_version).then(|| (ancestry.timelines.clone(), *timelines_version)),
             since_version,
             version: placement.version,
             checkpoints: placement.measures.values().map(|part| (part.stable, part.pending, part.idle_after)).collect(),
@@ -88,7 +103,10 @@ impl Amendment {
     /// It suits any placement between its two versions, as it says where things are and not how they got there.
     fn apply_to(self, known: &Placement) -> Option<Placement> {
         let mut placement = (self.since_version..self.version).contains(&known.version).then(|| known.clone())?;
-        placement.version = self.version;
+        (placement.version, placement.descent.ancestry.end) = (self.version, self.last.map_or(0, |it| it.index));
+        if let Some(timelines) = self.timelines {
+            (placement.descent.ancestry.timelines, placement.descent.timelines_version) = timelines;
+        }
         for (part, checkpoints) in placement.measures.values_mut().zip(self.checkpoints) {
             (part.stable, part.pending, part.idle_after) = checkpoints;
         }

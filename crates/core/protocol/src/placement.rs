@@ -7,7 +7,7 @@ use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId, NodeId, Since};
 use serde::{Deserialize, Serialize};
 
-use crate::{Era, Fork, FromLeader, GraphEntry, LogIndex, Migration, Sender};
+use crate::{Descent, Era, FromLeader, GraphEntry, LogIndex, Migration, Sender};
 
 /// The committed assignment of work. Safety never rests on a node having the newest: an old one only wastes effort.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,9 +37,9 @@ pub struct Placement {
     /// Where the batches' numbers have skipped, the oldest first.
     #[serde(with = "Since::<16>")]
     pub eras: Vec<Era>,
-    /// The last forced recovery that has followed a run on old copies of the log's disks.
+    /// What it follows from.
     #[serde(with = "Since::<17>")]
-    pub fork: Option<Arc<Fork>>,
+    pub descent: Descent,
 }
 
 impl Placement {

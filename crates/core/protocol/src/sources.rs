@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use roundhouse_model::{Batch, LayoutId, Since};
+use roundhouse_model::{Batch, LayoutId, Position, Since};
 use serde::{Deserialize, Serialize};
 
 use crate::{FromLeader, Receipt};
@@ -73,6 +73,9 @@ pub struct Provenance {
     /// The latest requests of the graph's last producers, as the cluster state encodes them.
     #[serde(with = "Since::<16>")]
     pub writers: Vec<u8>,
+    /// The entry that closed its job. Every cell fills that in.
+    #[serde(with = "Since::<17>")]
+    pub position: Option<Position>,
 }
 
 /// Asks any log node for the positions that belong in a layout's checkpoint, and the rest of its [`Provenance`].

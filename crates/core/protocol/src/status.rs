@@ -102,6 +102,12 @@ pub struct Inventory {
     /// The eras of the last history that it has worked for.
     #[serde(with = "Since::<16>")]
     pub eras: Vec<Era>,
+    /// Where each file comes from, if it says so.
+    #[serde(with = "Since::<17>")]
+    pub births: Vec<(Holding, crate::Birth)>,
+    /// Which way that history had gone.
+    #[serde(with = "Since::<17>")]
+    pub served: Option<crate::Served>,
 }
 
 /// Asks a worker to load one file of an adopted checkpoint, weigh the cell, and drop it again. It is repeated until that is done.

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, LayoutId, NodeId, Since};
+use roundhouse_model::{Batch, LayoutId, Lineage, NodeId, Since};
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{AdminError, FeedError, Finished, GraphEntry, LogIndex, Placement, Progress, Publishing};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
-use crate::admission::lineage::Lineage;
+use crate::admission::lineage;
 use crate::admission::producers::{MINUTE_MS, Producers};
 use crate::admission::tickets::Tickets;
 use crate::batches::clock::Clock;
@@ -19,6 +19,7 @@ use crate::graphs::graph_state::GraphState;
 use crate::graphs::layout_state::LayoutState;
 use crate::memory::when_full::WhenFull;
 use crate::placement::PlacementState;
+use crate::recovery::Course;
 use crate::retention::cuts::{Cuts, Point};
 use crate::retention::skips::Skips;
 use crate::totals::Memo;
@@ -78,6 +79,8 @@ pub struct ClusterState {
     pub(crate) strays: BTreeMap<Assignment, NodeId>,
     #[serde(with = "Since::<16>")]
     pub(crate) when_full: WhenFull,
+    #[serde(with = "Since::<17>")]
+    pub(crate) course: Course,
     #[serde(skip)]
     pub(crate) memo: Memo,
 }
@@ -132,6 +135,7 @@ impl ClusterState {
             lineage: Lineage::default(),
             carriers: Carriers::default(),
             rollback_witness: None,
+            course: Course::default(),
             ticket_lineage: Lineage::default(),
             #[cfg(feature = "planted-bugs")]
             applies_retries_twice: false,
@@ -171,6 +175,7 @@ impl ClusterState {
             clock: self.clock.clone(),
             lineage: Lineage::default(),
             ticket_lineage: Lineage::default(),
+            course: self.course.clone(),
             carriers: self.carriers.clone(),
             cuts: self.cuts.clone(),
             fences: self.fences.clone(),
@@ -216,7 +221,7 @@ impl ClusterState {
             self.states.graphs.values_mut().for_each(|graph| graph.writers.sweep(entry.stamp.at_ms));
         }
         self.now_ms = self.now_ms.max(entry.stamp.at_ms);
-        let last_ticket = self.tickets.newest;
+        let (last_ticket, last_version) = (self.tickets.newest, self.placement().version);
         if self.producers.sweep(self.now_ms) {
             self.tickets.void_all();
         }
@@ -228,7 +233,7 @@ impl ClusterState {
         // Requests are judged by the log before their entry, or one larger than the log's cap could never be saved.
         let mut answer = Answer::Noted;
         if let Command::Save(requests) = &entry.command {
-            self.lineage.note(self.position + 1, stamp.mark);
+            lineage::note(&mut self.lineage, self.position + 1, stamp.mark);
             answer = Answer::Saved(self.save(requests, index));
         } else {
             self.read_clock(stamp);
@@ -269,7 +274,8 @@ impl ClusterState {
             Command::SaveExport(from, moves) => self.save_export(*from, moves),
             Command::Resize(nodes) => answer = if self.resize(nodes) { Answer::Noted } else { Answer::Declined },
             Command::Found(first) if !self.is_founded => {
-                *self = Self { is_founded: true, end: self.end, cuts: self.cuts.clone(), ..Self::clone(first) };
+                let (cuts, course) = (self.cuts.clone(), self.course.clone());
+                *self = Self { is_founded: true, end: self.end, cuts, course, ..Self::clone(first) };
                 self.read_clock(stamp);
             }
             Command::NoteFull => self.note_full(),
@@ -310,7 +316,7 @@ impl ClusterState {
             self.close_if_owed();
         }
         if self.tickets.newest > last_ticket && self.has_format_16() {
-            self.ticket_lineage.note(last_ticket + 1, stamp.mark);
+            lineage::note(&mut self.ticket_lineage, last_ticket + 1, stamp.mark);
         }
         match self.memo.totals.get().filter(|_| is_quick) {
             Some(totals) => self.cut_before(totals.first_read, totals.state_bytes),
@@ -320,6 +326,7 @@ impl ClusterState {
                 self.forget_totals();
             }
         }
+        self.note_course(stamp, last_version);
         answer
     }
 

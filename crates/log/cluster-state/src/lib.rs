@@ -47,6 +47,6 @@ pub use memory::resize::Resized;
 pub use placement::fences::Fences;
 pub use placement::member::{Assignment, Task};
 pub use placement::{Membership, Move};
-pub use recovery::{AdoptedNeed, Base, Draft, Fit, Form, Holder, Recovery, Remains, Revival, Salvageable};
+pub use recovery::{AdoptedNeed, Base, Draft, Fit, Form, Recovery, Remains, Revival, Salvageable, keep_one_side};
 pub use retention::carry::{Carrier, Carriers, CarryPlan, CarryRead};
 pub use retention::trail::{Mark, Stretch};

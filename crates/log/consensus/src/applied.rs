@@ -9,6 +9,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::copy::files::Body;
 use crate::state_machine::AnyStateMachine;
+use crate::term::position;
 use crate::types::{EntryId, ORIGIN, Term};
 
 pub(crate) struct AppliedLog {
@@ -18,6 +19,8 @@ pub(crate) struct AppliedLog {
     /// The index and the term of the last entry applied.
     pub index: watch::Sender<u64>,
     pub term: Mutex<Term>,
+    /// The latest entry that is known to have been committed in its own term.
+    pub proved: Mutex<Option<EntryId>>,
     /// The cut point that the state machine has given up the entries through.
     pub wanted_cut: watch::Sender<u64>,
     /// Is told when that term changes.
@@ -27,7 +30,7 @@ pub(crate) struct AppliedLog {
 impl AppliedLog {
     pub fn new(state: Arc<dyn AnyStateMachine>, origin: Bytes, news: Arc<Notify>) -> Self {
         let (index, term, wanted_cut) = (watch::Sender::new(0), Mutex::new(ORIGIN.leader_id), watch::Sender::new(0));
-        Self { state, origin, index, term, wanted_cut, news }
+        Self { state, origin, index, term, proved: Mutex::default(), wanted_cut, news }
     }
 
     pub fn id(&self) -> EntryId {
@@ -37,6 +40,7 @@ impl AppliedLog {
     pub fn set(&self, id: EntryId) {
         self.index.send_replace(id.index);
         if std::mem::replace(&mut *self.term.lock(), id.leader_id) != id.leader_id {
+            self.state.enter(position(id));
             self.news.notify_one();
         }
     }

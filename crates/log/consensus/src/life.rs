@@ -20,7 +20,7 @@ use crate::recovery::{Recovery, forced};
 use crate::replace::Replacer;
 use crate::store::Unread;
 use crate::types::{EntryId, ORIGIN};
-use crate::{Status, election, observe, outgrown, transfer};
+use crate::{Status, election, forks, observe, outgrown, transfer};
 
 /// A node whose disk keeps failing waits longer each time, up to the second of these, before it joins in again.
 const FIRST_REST: Duration = Duration::from_millis(200);
@@ -95,6 +95,7 @@ async fn live(
     // The state goes back first: what it has applied says nothing about this copy's entries.
     go_back_to_cut(node, &copy).await?;
     copy.name(node.state.history().filter(|_| copy.cut_index() > 0));
+    forks::find_proof(node, &copy).await;
     // Others may need this node's report in order to start, so it gives one even while it rests.
     node.life.lock().copy = Some(copy.clone());
     node.applied.wanted_cut.send_replace(0);

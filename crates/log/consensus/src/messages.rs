@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::copy::Record;
 use crate::pieces::Piece;
-use crate::recovery::rule::{History, Report};
+use crate::recovery::rule::{History, Line, Report};
 use crate::types::{EntryId, Types, Vote};
 
 /// Proof that a log has been committed through some entry. Its leader tells it to the witnesses.
@@ -140,9 +140,9 @@ pub(crate) struct AskSightings;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskReport;
 
-/// Asks the leader to commit an empty entry, and to say which. It refuses a node whose log is of another history.
+/// Asks the leader to commit an empty entry, and to say which. It refuses a node whose log is of another history, or has forked.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct AskBarrier(pub History);
+pub(crate) struct AskBarrier(pub History, #[serde(with = "roundhouse_model::Since::<17>")] pub Option<Line>);
 
 /// Asks any node for an entry that is damaged here.
 #[derive(Serialize, Deserialize)]

@@ -130,7 +130,7 @@ mod tests {
     fn a_log_that_is_damaged_before_the_growth_is_not_outgrown() {
         let log =
             |count| Report { voters: vec![(0..count).map(NodeId).collect()], has_beginning: true, ..Report::default() };
-        let damaged = Report { held_before_damage: Some(EntryId::new(Term { term: 1, node_id: 0 }, 99)), ..log(1) };
+        let damaged = Report { held_before_damage: Some(EntryId::new(Term::of(1, 0), 99)), ..log(1) };
         let verdicts =
             [log(1), damaged].map(|own| is_outgrown(NodeId(0), &[(NodeId(0), own), (NodeId(1), log(3))].into()));
         assert_eq!(verdicts, [true, false]);
@@ -138,7 +138,7 @@ mod tests {
 
     /// A second log of term 9 that is sound up to an entry of `term`, and the `others` of three logs of the group, in term 3.
     fn second_log_sound_through(term: u64, others: &[u32]) -> BTreeMap<NodeId, Report> {
-        let entry = |term| EntryId::new(Term { term, node_id: 0 }, 10 * term);
+        let entry = |term| EntryId::new(Term::of(term, 0), 10 * term);
         let log = |count, term| {
             let voters = vec![(0..count).map(NodeId).collect()];
             let mut report = Report { voters, has_beginning: true, ..Report::default() };

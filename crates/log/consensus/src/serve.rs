@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use openraft::raft::{AppendError, VoteResponse};
 use roundhouse_environment::{Call, Host};
-use roundhouse_model::NodeId;
+use roundhouse_model::{NodeId, Timeline};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
@@ -15,7 +15,7 @@ use crate::messages::{
 };
 use crate::node::{Life, Node};
 use crate::pieces::{Added, Assembly};
-use crate::recovery::rule::Report;
+use crate::recovery::rule::{Line, Report};
 use crate::timing::PROPOSAL_TIMEOUT;
 use crate::types::{EntryId, ORIGIN, Types};
 use crate::{outgrown, recovery};
@@ -140,9 +140,16 @@ async fn install(node: Arc<Node>, Install { vote, piece }: Install) -> Option<In
     }
 }
 
-async fn barrier(node: Arc<Node>, AskBarrier(history): AskBarrier) -> Option<EntryId> {
-    node.life().copy.filter(|copy| history.fits(copy.history()))?;
-    Some(node.life().raft.filter(|_| node.may_append())?.write_blank().await.ok()?.log_id)
+async fn barrier(node: Arc<Node>, AskBarrier(history, line): AskBarrier) -> Option<EntryId> {
+    let copy = node.life().copy.filter(|copy| history.fits(copy.history()))?;
+    let may_follow = match (Line::of(&node, &copy), &line) {
+        (Some(own), Some(line)) => !own.is_forked_from(line),
+        // It has asked in an older format, and learns this one from the refusal.
+        (Some(_), None) => node.state.format() < Timeline::FORMAT,
+        (None, _) => true,
+    };
+    let id = node.life().raft.filter(|_| may_follow && node.may_append())?.write_blank().await.ok()?.log_id;
+    Some(id).filter(|&id| line.is_none_or(|line| !line.has_passed_over(id)))
 }
 
 async fn fetch(node: Arc<Node>, Fetch { id, offset }: Fetch) -> Option<Fetched> {

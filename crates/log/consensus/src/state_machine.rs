@@ -1,12 +1,13 @@
 //! What the log replicates.
 
 use std::io::{self, Write};
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use parking_lot::RwLock;
 use postcard::de_flavors;
 use postcard::ser_flavors::Flavor;
-use roundhouse_model::{FormatVersion, payload};
+use roundhouse_model::{FormatVersion, Lineage, Position, payload};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -50,6 +51,14 @@ pub trait StateMachine: Serialize + DeserializeOwned + Send + Sync + 'static {
         0
     }
 
+    /// Notes a position that the log has reached. It is told the first of each term, after any command there.
+    fn enter(&mut self, _position: Position) {}
+
+    /// The timelines of all positions that it has been told. A state that keeps none is not protected against forks.
+    fn timelines(&self) -> Option<Arc<Lineage>> {
+        None
+    }
+
     /// The version in which it is saved, and in which the next command is written. Any earlier one may have to be read.
     fn format(&self) -> FormatVersion {
         FormatVersion::FIRST
@@ -61,6 +70,8 @@ pub(crate) trait AnyStateMachine: Send + Sync {
     fn apply(&self, index: u64, command: &Bytes) -> postcard::Result<Applied>;
     fn history(&self) -> Option<u64>;
     fn committed_before(&self, command: &[u8]) -> u64;
+    fn enter(&self, position: Position);
+    fn timelines(&self) -> Option<Arc<Lineage>>;
     fn format(&self) -> FormatVersion;
     fn save(&self) -> Bytes;
     /// The same bytes, but never all in memory.
@@ -97,6 +108,14 @@ impl<M: StateMachine> AnyStateMachine for RwLock<M> {
 
     fn committed_before(&self, command: &[u8]) -> u64 {
         FormatVersion::decode(command).map_or(0, |command| M::committed_before(&command))
+    }
+
+    fn enter(&self, position: Position) {
+        self.write().enter(position);
+    }
+
+    fn timelines(&self) -> Option<Arc<Lineage>> {
+        self.read().timelines()
     }
 
     fn format(&self) -> FormatVersion {

@@ -57,6 +57,12 @@ pub enum Obstacle {
     /// No history has a majority. With it comes which node has which.
     #[error("the logs are of different clusters or starts: take the foreign files away. They are {0}")]
     Foreign(String),
+    /// The logs of these two sets of nodes have gone different ways, and neither has most voters.
+    #[error(
+        "the cluster has run on old copies of its disks, so that the logs of nodes {:?} and {:?} have different writes: give \
+         up one side with `roundhouse force-recovery --lost`", .0[0], .0[1]
+    )]
+    Forked([Vec<u32>; 2]),
     /// More than a minority of the logs are gone.
     #[error("most of the log's disks are empty or unreadable: put them back, or force a recovery")]
     Lost,

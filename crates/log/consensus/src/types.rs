@@ -7,13 +7,14 @@ use bytes::Bytes;
 use roundhouse_model::payload;
 use serde::{Deserialize, Serialize};
 
+use crate::raft::runtime::Runtime;
+pub use crate::term::Term;
+
 openraft::declare_raft_types!(
     /// Our choice of types. None depends on the state machine, so openraft is compiled once, in this crate.
-    pub(crate) Types: D = Command, R = Answer, NodeId = u32, Node = ()
+    pub(crate) Types: D = Command, R = Answer, NodeId = u32, Node = (), LeaderId = Term, AsyncRuntime = Runtime
 );
 
-/// A term number and the node that leads or campaigns in it. Terms are totally ordered, so votes never split.
-pub type Term = openraft::impls::leader_id_adv::LeaderId<u64, u32>;
 /// The term and the index of an entry. Two logs that share one are equal up to it.
 pub type EntryId = openraft::LogId<Term>;
 
@@ -24,7 +25,7 @@ pub(crate) type Members = openraft::Membership<u32, ()>;
 pub(crate) type StoredMembers = openraft::StoredMembership<Term, Members>;
 
 /// The entry that every log starts after. It stands for the first state and the first voters, and is never stored.
-pub const ORIGIN: EntryId = EntryId { leader_id: Term { term: 0, node_id: 0 }, index: 0 };
+pub const ORIGIN: EntryId = EntryId { leader_id: Term::of(0, 0), index: 0 };
 
 /// A state machine's command, encoded, and the [history](crate::StateMachine::history) that its proposer had.
 #[derive(Clone, Default, Serialize, Deserialize)]

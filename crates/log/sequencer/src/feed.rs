@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use roundhouse_cluster_state::{Fences, Mark, Stretch};
 use roundhouse_consensus::Status;
-use roundhouse_model::{Lane, RecordsBuilder};
+use roundhouse_model::{Lane, Lineage, RecordsBuilder, Timeline};
 use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, FollowThrough, LogIndex, Placement};
 use roundhouse_rounds::Measure;
 use tokio::sync::Semaphore;
@@ -62,6 +62,7 @@ struct Picking {
 struct Terms {
     fences: Fences,
     placement: Arc<Placement>,
+    timelines: Arc<Lineage>,
 }
 
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
@@ -88,7 +89,9 @@ impl Feeder {
         stretch.through = stretch.through.min(last);
         let (items, through) = self.read(&call, &stretch, &terms).await?;
         (cursor.through, cursor.is_behind) = (through, through < stretch.through);
-        Ok(Feed { items, after: call.after, through, held_ms: arrived.elapsed().as_millis() as u32 })
+        let is_closed = matches!(items.last(), Some(FeedItem::Close(_, format)) if *format >= Timeline::FORMAT);
+        let closed_at = terms.timelines.at(through.0).filter(|_| is_closed);
+        Ok(Feed { items, after: call.after, through, held_ms: arrived.elapsed().as_millis() as u32, closed_at })
     }
 
     /// Waits until there is enough to answer with, or the call has waited long enough.
@@ -108,7 +111,11 @@ impl Feeder {
                 match (is_recovered || is_stale) && self.log_node.is_current(cluster_state) {
                     true => Ok((
                         cluster_state.stretch(call.measure, call.after)?,
-                        Terms { fences: cluster_state.fences().clone(), placement: cluster_state.placement().clone() },
+                        Terms {
+                            fences: cluster_state.fences().clone(),
+                            placement: cluster_state.placement().clone(),
+                            timelines: cluster_state.ancestry().timelines,
+                        },
                     )),
                     false => Err(FeedError::Unable),
                 }

@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
-use roundhouse_cluster_state::{ClusterState, Command, Draft, Holder, Membership, Remains};
+use roundhouse_cluster_state::{ClusterState, Command, Draft, Membership, Remains, keep_one_side};
 use roundhouse_model::{Grid, NodeId};
 use roundhouse_plan::REPLICAS;
-use roundhouse_protocol::{Fork, GetKeptBookmark, Holding, Inventory, KeptBookmark, ListCheckpoints};
+use roundhouse_protocol::{Holding, Inventory, ListCheckpoints};
 
 use crate::adopted_room;
 use crate::log_node::LogNode;
@@ -25,8 +25,6 @@ const WORKERS_AT_ONCE: usize = 16;
 struct Answers {
     remains: Remains,
     holders: BTreeMap<Holding, Vec<NodeId>>,
-    /// After a rollback, the files of the log's own side.
-    kept: Option<BTreeMap<NodeId, Vec<Holding>>>,
     /// How many were named as lost. They are in neither of the next two sets.
     lost_count: usize,
     silent: BTreeSet<u32>,
@@ -40,7 +38,7 @@ impl Answers {
         let Self { silent, without_notes, checking, .. } = self;
         let unsure_count = silent.len() + without_notes.len();
         let may_hide_one = unsure_count + self.lost_count >= draft.cluster_state().replicas();
-        let needs_all = may_hide_one || draft.strands_a_graph || purges_a_graph || self.kept.is_some();
+        let needs_all = may_hide_one || draft.strands_a_graph || purges_a_graph;
         Some(if !checking.is_empty() {
             format!("the forced recovery is waiting while nodes {checking:?} check their checkpoints")
         } else if needs_all && !silent.is_empty() {
@@ -107,12 +105,12 @@ impl LogNode {
             (self.plan.cluster(), &ListCheckpoints(self.read(|cluster_state| cluster_state.placement().history)));
         let workers =
             Vec::from_iter(cluster.present().map(|node| node.id).filter(|&node| self.plan.roles(node).worker));
-        let is_forked = self.read(|cluster_state| cluster_state.rollback_witness().is_some());
-        let ask = |node| async move { (node, self.ask_worker(node, call, is_forked).await.unzip()) };
-        let mut sides = Vec::new();
-        let (mut replies, mut answers) =
-            (stream::iter(workers).map(ask).buffer_unordered(WORKERS_AT_ONCE), Answers::default());
-        while let Some((node, (reply, bookmark))) = replies.next().await {
+        let ask = |node| async move { (node, self.host.call(node, call, ASK_TIMEOUT).await.ok().flatten()) };
+        let (mut replies, mut answers): (Vec<_>, _) =
+            (stream::iter(workers).map(ask).buffer_unordered(WORKERS_AT_ONCE).collect().await, Answers::default());
+        let mut inventories = Vec::from_iter(replies.iter_mut().filter_map(|(_, reply)| reply.as_mut()));
+        self.read(|cluster_state| keep_one_side(Some(cluster_state), &mut inventories));
+        for (node, reply) in replies {
             let is_lost = cluster.generation.lost.contains(&node);
             match &reply {
                 _ if is_lost => answers.lost_count += 1,
@@ -122,28 +120,9 @@ impl LogNode {
             let inventory = reply.unwrap_or_default();
             answers.checking.extend(inventory.is_checking.then_some(node.0));
             inventory.checkpoints.iter().for_each(|&file| answers.holders.entry(file).or_default().push(node));
-            sides.extend(is_forked.then(|| (node, bookmark.flatten(), inventory.clone())));
             if is_lost { answers.remains.add_given_up(inventory) } else { answers.remains.add(inventory) }
         }
-        let holders = Vec::from_iter(sides.iter().map(|&(node, bookmark, ref inventory)| Holder {
-            node: Some(node),
-            bookmark,
-            inventory,
-        }));
-        let own_side = self.read(|cluster_state| cluster_state.own_side(&holders));
-        answers.kept = own_side.map(|files| sides.iter().map(|side| side.0).zip(files).collect());
         answers
-    }
-
-    /// What a worker has, with its bookmark if the history `is_forked`.
-    async fn ask_worker(
-        &self,
-        node: NodeId,
-        call: &ListCheckpoints,
-        is_forked: bool,
-    ) -> Option<(Inventory, Option<KeptBookmark>)> {
-        let bookmark = if is_forked { self.host.call(node, &GetKeptBookmark, ASK_TIMEOUT).await.ok()?? } else { None };
-        Some((self.host.call(node, call, ASK_TIMEOUT).await.ok()??, bookmark))
     }
 
     /// Whether a worker has checkpoints that are of no use without the notes that it cannot read.
@@ -167,7 +146,6 @@ impl LogNode {
         let draft = self.read(|it| (it.stamp().committed == index + 1).then(|| Draft::of(it)))?;
         let (mut draft, number) = (self.merged(draft, &answers.remains, cut), self.plan.cluster().generation.number);
         self.plan.cluster().generation.above.into_iter().for_each(|batch| draft.go_above(batch));
-        answers.kept.clone().into_iter().for_each(|kept| draft.choose_side(Fork { recovery: number, kept }));
         let holders = |file| answers.holders.get(&file).cloned().unwrap_or_default();
         draft.fit(number, &adopted_room::measure(self, draft.cluster_state(), holders).await);
         Some(draft.finish(number))

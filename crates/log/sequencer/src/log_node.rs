@@ -9,7 +9,7 @@ use roundhouse_cluster_state::leader::{FreeingWaits, Intake, Roll, Waiters, Wait
 use roundhouse_cluster_state::{Answer, ClusterState, Command, Entry, Obstacle, Timestamp};
 use roundhouse_consensus::{Failure, Log, StateMachine, Status};
 use roundhouse_environment::{Call, Host};
-use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId, mix};
+use roundhouse_model::{Batch, FormatVersion, LayoutId, Lineage, NodeId, Position, Timeline};
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{FromLeader, MeasureStatus, NotServed};
 use roundhouse_rounds::Kinds;
@@ -57,6 +57,14 @@ impl StateMachine for Replicated {
 
     fn committed_before(entry: &Entry) -> u64 {
         entry.stamp.committed
+    }
+
+    fn enter(&mut self, position: Position) {
+        self.0.enter(position);
+    }
+
+    fn timelines(&self) -> Option<Arc<Lineage>> {
+        Some(self.0.ancestry().timelines)
     }
 
     fn format(&self) -> FormatVersion {
@@ -267,7 +275,7 @@ impl LogNode {
 
     /// A random number for [bookmarks](roundhouse_protocol::Bookmark). A leader of the same term on a copy of this disk has another.
     pub fn mark(&self, tenure: &Tenure) -> u32 {
-        (mix(mix(self.host.incarnation()) ^ tenure.term) as u32).max(1)
+        Timeline::drawn(self.host.incarnation(), tenure.term).0
     }
 
     /// Stamps a command and commits it.

@@ -85,8 +85,7 @@ impl Node {
         roundhouse_sequencer::serve_probes(&host);
         roundhouse_sequencer::serve_as_witness(&host, cluster.generation.number, placement.clone());
         let sighting = roundhouse_sequencer::keep_sightings(&host);
-        let is_in_step =
-            roundhouse_sequencer::keep_bookmark(host.clone(), log.clone(), sighting.clone(), placement.clone());
+        let is_in_step = roundhouse_sequencer::keep_bookmark(host.clone(), log.clone(), sighting.clone());
         tokio::spawn(roundhouse_sequencer::report_quarantine(host.clone(), log.clone()));
         let outgrown = tokio::spawn(until_outgrown(host.clone(), sequencer.borrow().clone()));
         roundhouse_worker::serve_as_go_between(&host);

@@ -5,7 +5,7 @@
 //! has the history as well as the cell so that old results stay readable without keeping the log back to the oldest of them.
 //! Every copy of a cell writes the same bytes, so a checkpoint can be fetched from any node that has it.
 //!
-//! Only the first cell's provenance says anything. It is for a forced recovery whose log ends before the checkpoint.
+//! Only the first cell's provenance says more than where the file comes from. That is for a forced recovery whose log ends before the checkpoint.
 
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::ops::Range;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use roundhouse_environment::{Disk, File};
 use roundhouse_model::CellId;
-use roundhouse_protocol::{Holding, Inventory};
+use roundhouse_protocol::{Birth, Holding, Inventory};
 
 use crate::chain::Chain;
 use crate::checkpoint::{self, SUFFIX};
@@ -73,6 +73,16 @@ pub fn open_sound(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<A
     chain.verify().and_then(|()| chain.joined(None))
 }
 
+/// Where the checkpoint in `file` comes from. Nothing if it is of a format that does not say.
+pub fn read_birth(file: &dyn File, which: Holding) -> io::Result<Option<Birth>> {
+    if export::is_export(file)? { Ok(None) } else { Ok(checkpoint::read_provenance(file, which)?.birth()) }
+}
+
+/// The same for the file that `disk` has under the name of `which`.
+pub fn birth_on(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Option<Birth>> {
+    read_birth(&*disk.open(&file_name(history, which))?, which)
+}
+
 /// What `disk` has of `history`. It reads only the ends of the files, and so lists none as damaged.
 pub fn take(disk: &dyn Disk, history: u64) -> io::Result<Inventory> {
     let (checkpoints, open) = (list(disk, history)?, |which| disk.open(&file_name(history, which)));
@@ -83,6 +93,8 @@ pub fn take(disk: &dyn Disk, history: u64) -> io::Result<Inventory> {
         provenances: checkpoints.iter().filter(|it| it.cell == CellId(0)).filter_map(provenance).collect(),
         layouts: layouts::read(disk, history).ok(),
         eras: layouts::read_eras(disk, history).unwrap_or_default(),
+        births: checkpoints.iter().filter_map(|&it| Some((it, birth_on(disk, history, it).ok()??))).collect(),
+        served: layouts::read_served(disk, history).unwrap_or_default(),
         checkpoints,
         ..Inventory::default()
     })

@@ -3,13 +3,14 @@
 use std::io;
 
 use roundhouse_environment::{Disk, is_damage};
-use roundhouse_model::FormatVersion;
-use roundhouse_protocol::{Era, NotedLayout};
+use roundhouse_model::{FormatVersion, Timeline};
+use roundhouse_protocol::{Era, NotedLayout, Served};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const LAYOUTS: &str = "layouts";
 const ERAS: &str = "eras";
+const SERVED: &str = "timelines";
 const SORTED: &str = "sorted";
 /// The files without which checkpoints cannot be salvaged.
 pub(crate) const NOTES: [&str; 2] = [LAYOUTS, ERAS];
@@ -42,6 +43,16 @@ pub fn write_eras(disk: &dyn Disk, format: FormatVersion, history: u64, eras: &[
 /// The eras that have been noted.
 pub fn read_eras(disk: &dyn Disk, history: u64) -> io::Result<Vec<Era>> {
     read_note(disk, ERAS, history)
+}
+
+/// Replaces the note of the history that the node serves.
+pub fn write_served(disk: &dyn Disk, history: u64, served: Served) -> io::Result<()> {
+    write_note(disk, SERVED, Timeline::FORMAT, history, &[served])
+}
+
+/// The one that has been noted.
+pub(crate) fn read_served(disk: &dyn Disk, history: u64) -> io::Result<Option<Served>> {
+    Ok(read_note(disk, SERVED, history)?.pop())
 }
 
 /// Notes that the checkpoints have been held against the outcome of the forced `recovery`.

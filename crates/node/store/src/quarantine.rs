@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use roundhouse_environment::quarantine::{Reason, put};
 use roundhouse_environment::{Disk, File, is_damage};
-use roundhouse_model::{Batch, NodeId};
+use roundhouse_model::Batch;
 use roundhouse_protocol::{Holding, Placement};
 
 use crate::{inventory, layouts};
@@ -26,37 +26,41 @@ pub fn set_checkpoints_aside(disk: &dyn Disk) -> io::Result<()> {
 /// Keeps the checkpoints of `node` that the forced `recovery` has gone on without, unless that has been done.
 ///
 /// They are copied, as a further recovery may still take them, and each may share files with one that is in use.
-pub fn sort_after_recovery(disk: &dyn Disk, placement: &Placement, node: NodeId, recovery: u16) -> io::Result<()> {
+pub fn sort_after_recovery(disk: &dyn Disk, placement: &Placement, recovery: u16) -> io::Result<()> {
     let history = placement.history;
     let sorted = if recovery == 0 { 0 } else { layouts::read_sorted(disk, history)? };
     if sorted >= recovery {
         return Ok(());
     }
-    let fork = placement.fork.as_ref().filter(|fork| fork.recovery > sorted);
-    let is_kept = |file: Holding| match fork {
-        Some(fork) => fork.kept.get(&node).into_iter().flatten().any(|&kept| may_build_on(kept, file)),
+    let mut given_up = Vec::new();
+    for which in inventory::list(disk, history)? {
         // Releases before 0.3.0 note nothing, so their files may be from long after the recovery.
-        None => is_accounted_for(placement, file) || (sorted == 0 && is_made_since(recovery, file.batch)),
-    };
+        let is_named = is_accounted_for(placement, which) || (sorted == 0 && is_made_since(recovery, which.batch));
+        let birth = inventory::birth_on(disk, history, which).unwrap_or_default();
+        if !is_named || birth.is_some_and(|birth| placement.order(which, birth.position).is_lacking()) {
+            given_up.push(which);
+        }
+    }
+    keep_copies(disk, history, Reason::Recovery(recovery), &given_up)?;
+    layouts::write_sorted(disk, history, recovery)
+}
+
+/// Puts a whole copy of each of these `checkpoints` into the quarantine. It can be done again.
+pub fn keep_copies(disk: &dyn Disk, history: u64, reason: Reason, checkpoints: &[Holding]) -> io::Result<()> {
     let (mut copied, mut moved) = (Vec::new(), Vec::new());
-    for which in inventory::list(disk, history)?.into_iter().filter(|&which| !is_kept(which)) {
+    for &which in checkpoints {
         let name = inventory::file_name(history, which);
         match inventory::open_sound(disk, history, which) {
             Ok(whole) => copied.push((name, whole)),
             // No copy can be made of what cannot be read.
-            Err(_) => moved.push(name),
+            Err(_) => moved.extend(disk.list()?.into_iter().filter(|it| *it == name)),
         }
     }
-    if !(copied.is_empty() && moved.is_empty()) {
-        copied.extend(notes(disk)?);
-        put(disk, Reason::Recovery(recovery), &moved, &copied)?;
+    if copied.is_empty() && moved.is_empty() {
+        return Ok(());
     }
-    // The other side's would pass for the chosen one's.
-    let is_misleading =
-        |name: &&String| fork.is_some() && parse(name).is_some_and(|(owner, file)| owner == history && !is_kept(file));
-    disk.list()?.iter().filter(is_misleading).try_for_each(|name| disk.remove(name))?;
-    disk.sync_names()?;
-    layouts::write_sorted(disk, history, recovery)
+    copied.extend(notes(disk)?);
+    put(disk, reason, &moved, &copied)
 }
 
 /// Whether the history of `placement` has this checkpoint, or has gone on from it to one that was made before the recovery.
@@ -70,10 +74,6 @@ fn is_accounted_for(placement: &Placement, which: Holding) -> bool {
 /// Whether `batch` has the generation of `recovery`, and no restore can have given it that.
 fn is_made_since(recovery: u16, batch: Batch) -> bool {
     batch.generation() == recovery && batch.in_generation(0).0 < Batch::RESTORED_FROM
-}
-
-fn may_build_on(checkpoint: Holding, file: Holding) -> bool {
-    (checkpoint.measure, checkpoint.cell) == (file.measure, file.cell) && file.batch <= checkpoint.batch
 }
 
 fn parse(name: &str) -> Option<(u64, Holding)> {

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use roundhouse_conversion::Replay;
 use roundhouse_environment::{Crew, contain_panic};
-use roundhouse_model::{Batch, CellId, FormatVersion, Round, Update, payload};
+use roundhouse_model::{Batch, CellId, FormatVersion, Position, Round, Update, payload};
 use roundhouse_protocol::{
     CellFailure, CheckpointOrder, Conversion, Finished, Holding, Job, Message, Page, Provenance, Sender, Stage, Stamp,
 };
@@ -64,6 +64,8 @@ pub(crate) struct RunningCell<'a> {
     may_have_old_peers: bool,
     /// That of its latest job. All copies must compute and write the same, whichever program runs them.
     format: FormatVersion,
+    /// The entry that has closed its latest job, if that runs in a format with timelines.
+    closed_at: Option<Position>,
     /// As of its latest job. See [`Finished::cell_per_change`].
     cell_per_change: u32,
     state: Arc<Mutex<State>>,
@@ -122,6 +124,7 @@ pub(crate) async fn run(
         has_pages: false,
         may_have_old_peers,
         format,
+        closed_at: None,
         cell_per_change: 0,
         state: Arc::new(Mutex::new(state)),
         poster,
@@ -263,7 +266,9 @@ impl RunningCell<'_> {
         loop {
             let (stamp, began) = (Stamp { after, stage: Stage::Page(number) }, Instant::now());
             let body = self.collector.receive(stamp, &relay).await.remove(0);
-            let page: Page = payload::sharing(&body, || postcard::from_bytes(&body)).expect("a relay sends pages");
+            let (page, rest): (Page, _) =
+                payload::sharing(&body, || postcard::take_from_bytes(&body)).expect("a relay sends pages");
+            self.closed_at = postcard::from_bytes(rest).ok();
             drop(body);
             self.shared.until_acted_on(page.fence).await;
             idle += began.elapsed();
@@ -399,9 +404,13 @@ impl RunningCell<'_> {
         });
         match written.await {
             Ok(None) => {}
-            Ok(Some((write_lock, draft))) => {
-                drop(tokio::spawn(checkpoints::finish_in_turn(self.shared.clone(), write_lock, draft, known)))
-            }
+            Ok(Some((write_lock, draft))) => drop(tokio::spawn(checkpoints::finish_in_turn(
+                self.shared.clone(),
+                write_lock,
+                draft,
+                known,
+                self.closed_at,
+            ))),
             Err(error) => self.shared.degradation.note_disk_error("writing a checkpoint", &error),
         }
     }

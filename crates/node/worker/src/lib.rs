@@ -117,6 +117,7 @@ impl Worker {
                     supervisor::run(&shared),
                     checkpoints::keep(&shared),
                     checkpoints::scrub(&shared),
+                    checkpoints::report_strays(&shared),
                     shared.starvation.run(&shared.host),
                     watching
                 )

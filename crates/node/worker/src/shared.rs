@@ -39,6 +39,7 @@ pub(crate) struct Shared {
     pub(crate) is_in_step: watch::Receiver<bool>,
     pub(crate) round_delay: Duration,
     pub(crate) checkpoint_files: Arc<CheckpointFiles>,
+    pub(crate) strays: crate::checkpoints::Strays,
     pub(crate) fetch_turns: FetchTurns,
     /// The copies that run here. Only the supervisor changes it.
     pub(crate) handles: Mutex<BTreeMap<(LayoutId, Sender), Arc<CopyHandle>>>,
@@ -80,6 +81,7 @@ impl Shared {
             is_crowded: parts.is_crowded,
             checkpoint_files_max: parts.checkpoint_files_max,
             recovery: parts.recovery,
+            strays: Default::default(),
             is_in_step: parts.is_in_step,
             early_bytes: EarlyBytes::with_further(parts.mail_bytes),
             large_fetch: Default::default(),

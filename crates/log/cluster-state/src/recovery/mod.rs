@@ -7,6 +7,7 @@
 //! |---|---|
 //! | [`remains`] | which sets of files are whole? |
 //! | [`bases`] | how does each stand to the log? A [`salvage`] needs no more |
+//! | [`course`] | which way has the log gone? |
 //! | [`sides`] | which are of the log's own side, after a run on old copies? |
 //! | [`adoption`] | how does a graph go on from a later one than the log names? |
 //! | [`revival`] | how does a graph come back that the log has never heard of? |
@@ -18,6 +19,7 @@
 mod adopted_room;
 mod adoption;
 mod bases;
+mod course;
 mod first_release;
 mod generation;
 mod names;
@@ -31,16 +33,17 @@ use std::mem::take;
 
 use roundhouse_model::{Batch, FormatVersion, LayoutId, Since};
 use roundhouse_plan::Policy;
-use roundhouse_protocol::{Fork, GraphEntry, Life, NotedLayout, Provenance};
+use roundhouse_protocol::{GraphEntry, Life, NotedLayout, Provenance};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
 pub use self::adopted_room::AdoptedNeed;
 pub use self::bases::{Base, Fit, Form};
+pub(crate) use self::course::Course;
 pub use self::remains::Remains;
 pub use self::revival::Revival;
 pub use self::salvage::Salvageable;
-pub use self::sides::Holder;
+pub use self::sides::keep_one_side;
 use crate::graphs::States;
 use crate::{ClusterState, Command};
 
@@ -120,6 +123,7 @@ impl Draft {
             let Some((policy, empty)) = blank(graph).filter(|_| is_due) else { continue };
             let revival = Revival { noted, batch, provenance: remains.provenance(layout, batch), policy, empty };
             after.revive(&revival);
+            after.note_adopted(layout, revival.provenance.as_ref());
             self.unread = self.unread.or(revival.provenance.is_none().then_some((layout, batch)));
         }
         if self.after.format() >= Life::FORMAT {
@@ -137,6 +141,7 @@ impl Draft {
     /// Has the graph under `measure` go on from the checkpoint of the `noted` layout at `batch`.
     pub fn adopt(&mut self, measure: LayoutId, noted: &NotedLayout, batch: Batch, provenance: Option<Provenance>) {
         let after = &mut self.after;
+        after.note_adopted(noted.measure, provenance.as_ref());
         if after.is_left_pending(measure, noted, batch) {
             return after.stabilize(noted.measure, batch);
         }
@@ -152,11 +157,6 @@ impl Draft {
         self.least_generation = self.least_generation.max(batch.generation());
     }
 
-    /// Has the nodes give up all checkpoints but those that the `fork` keeps.
-    pub fn choose_side(&mut self, fork: Fork) {
-        self.after.placement_state.edit_whole().fork = Some(fork.into());
-    }
-
     /// Notes what the adopted checkpoints were `found` to need in the recovery `number`.
     pub fn fit(&mut self, number: u16, found: &[AdoptedNeed]) {
         self.after.fit_adopted(number, found, &self.displaced);
@@ -166,6 +166,7 @@ impl Draft {
     pub fn finish(self, number: u16) -> Command {
         let (before, mut cluster_state) = (self.before.states, self.after);
         cluster_state.catch_up_with_restores(&self.used);
+        cluster_state.forget_adopted();
         let open_batch = cluster_state.open_batch;
         cluster_state.open_batch = open_batch.max(open_batch.in_generation(self.least_generation));
         // A graph's state goes only together with its layout's, as the format of release 0.1.0 has the two in one record.
@@ -190,6 +191,7 @@ impl ClusterState {
             next.states.graphs.extend(recovery.unchanged.iter().filter_map(|id| graphs.remove_entry(id)));
             next.states.layouts.extend(recovery.unchanged.iter().filter_map(|id| layouts.remove_entry(id)));
             (next.end, next.producers, next.skips) = (self.end, take(&mut self.producers), take(&mut self.skips));
+            next.course = take(&mut self.course);
             *self = next;
             self.begin(recovery.number);
             for &measure in &recovery.displaced {

@@ -1,51 +1,57 @@
-//! Telling the checkpoints of two histories apart, after the cluster has run on old copies of its log's disks.
+//! Leaving out the checkpoints of another side, after a cluster has run on old copies of its log's disks.
 //!
-//! Both have used the same names, so only the node that has a file says anything about it. This log's side made each of its stable
-//! checkpoints on the nodes that it lists for that. Any other copy serves only if those have none, as it may be from before the fork.
+//! Both sides have used the same names, but each file says which entry it comes from. A forced recovery and a salvage both choose here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use roundhouse_model::NodeId;
-use roundhouse_protocol::{Holding, Inventory, KeptBookmark};
+use roundhouse_model::{Order, Position};
+use roundhouse_protocol::{Birth, Holding, Inventory};
 
 use crate::ClusterState;
 
-/// What one disk shows of the side that it is on.
-pub struct Holder<'a> {
-    /// Whose it is, if that is known.
-    pub node: Option<NodeId>,
-    /// What it has kept as a witness.
-    pub bookmark: Option<KeptBookmark>,
-    /// Its checkpoints.
-    pub inventory: &'a Inventory,
+/// Takes out of the `inventories` all that cannot go with `log`, or with each other. Says of each whether its node was on another side.
+pub fn keep_one_side(log: Option<&ClusterState>, inventories: &mut [&mut Inventory]) -> Vec<bool> {
+    let is_own = |file, birth: Birth| log.is_some_and(|log| log.has_made(file, birth.position));
+    let mut other_sides = Vec::new();
+    for inventory in &mut *inventories {
+        let is_other_side = log.is_some_and(|log| log.is_other_side(inventory));
+        let is_stable = |file: Holding| {
+            let part = log.and_then(|log| log.placement().measures.get(&file.measure));
+            part.is_some_and(|part| part.has_checkpoint() && part.stable.batch == file.batch)
+        };
+        inventory.retain(|file, birth| is_own(file, birth) || !(is_other_side || is_stable(file)));
+        if is_other_side {
+            inventory.layouts = Some(Vec::new());
+        }
+        other_sides.push(is_other_side);
+    }
+    // Two histories that are both lost may have used one name too, and their cells must not meet.
+    let mut cells = BTreeMap::<_, BTreeMap<_, BTreeSet<_>>>::new();
+    for &(file, birth) in inventories.iter().flat_map(|inventory| &inventory.births) {
+        let namesakes = cells.entry((file.measure, file.batch)).or_default();
+        namesakes.entry((is_own(file, birth), birth.position)).or_default().insert(file.cell);
+    }
+    let best = |file: Holding| {
+        let namesakes = cells[&(file.measure, file.batch)].iter();
+        namesakes.map(|(&(is_own, position), cells)| (is_own, cells.len(), position)).max().map(|(.., it)| it)
+    };
+    inventories.iter_mut().for_each(|it| it.retain(|file, birth| best(file) == Some(birth.position)));
+    other_sides
 }
 
 impl ClusterState {
-    /// For each of the `holders`, its files that count as this log's stable checkpoints. Nothing, unless the log has noted a rollback.
-    pub fn own_side(&self, holders: &[Holder<'_>]) -> Option<Vec<Vec<Holding>>> {
-        self.rollback_witness()?;
-        let ranked = Vec::from_iter(holders.iter().map(|holder| self.ranked(holder)));
-        let mut best = BTreeMap::new();
-        for &(file, rank) in ranked.iter().flatten() {
-            best.entry(file).and_modify(|best: &mut [bool; 3]| *best = rank.max(*best)).or_insert(rank);
-        }
-        let best_of = |files: Vec<(Holding, _)>| {
-            files.into_iter().filter(|(file, rank)| best[file] == *rank).map(|it| it.0).collect()
-        };
-        Some(ranked.into_iter().map(best_of).collect())
+    /// Whether this history has made the `file` that comes from `position`, or has gone on from it.
+    fn has_made(&self, file: Holding, position: Position) -> bool {
+        !self.placement().order_in(&self.ancestry(), file, position).is_lacking()
     }
 
-    /// The files of `holder` that are named like a stable checkpoint's, each with how far it can be trusted.
-    fn ranked(&self, &Holder { node, bookmark, inventory }: &Holder<'_>) -> Vec<(Holding, [bool; 3])> {
-        let is_of_other_side = bookmark.is_some_and(|kept| self.has_lost_any_of(&kept))
-            || inventory.checkpoints.iter().any(|file| file.batch > self.open_batch);
-        let rank = |&file: &Holding| {
-            let part = self.placement().measures.get(&file.measure).filter(|part| part.stable.batch == file.batch)?;
-            let is_listed = node.is_some_and(|node| {
-                part.checkpoint_replicas.get(file.cell.index()).is_some_and(|it| it.contains(&node))
-            });
-            Some((file, [!is_of_other_side, !inventory.damaged.contains(&file), is_listed]))
+    /// Whether a node has gone another way than what this log has committed, and no forced recovery lies between them.
+    fn is_other_side(&self, Inventory { births, served, .. }: &Inventory) -> bool {
+        let (proved, recovery) = (self.proved_ancestry(), self.recovery_number());
+        let is_forked = |&(file, birth): &(Holding, Birth)| {
+            birth.recovery == recovery && self.placement().order_in(&proved, file, birth.position) == Order::Forked
         };
-        inventory.checkpoints.iter().filter_map(rank).collect()
+        served.as_ref().is_none_or(|served| served.recovery == recovery)
+            && (births.iter().any(is_forked) || served.as_ref().is_some_and(|it| it.ancestry.is_forked_from(&proved)))
     }
 }

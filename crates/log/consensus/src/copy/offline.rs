@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roundhouse_environment::{Disk, is_damage};
-use roundhouse_model::{FormatVersion, NodeId};
+use roundhouse_model::{FormatVersion, NodeId, Position};
 use serde::de::DeserializeOwned;
 
 use super::inspect::read_record;
@@ -17,7 +17,7 @@ use super::record::Owner;
 use super::{Point, files};
 use crate::messages::Sighting;
 use crate::store::Store;
-use crate::types::{EntryId, Members, ORIGIN, Payload, Term};
+use crate::types::{EntryId, Members, ORIGIN, Payload, Term, encode};
 use crate::witness;
 
 /// What one disk has of a log.
@@ -68,6 +68,15 @@ impl StoredLog {
         Ok(unless_damaged(files::read(disk, name))?.map(|(note, _)| note))
     }
 
+    /// The id of each entry that can be read, with a checksum of it and of the id before it.
+    pub fn checksums(&self) -> io::Result<Vec<(EntryId, u32)>> {
+        let checksum = |&(id, previous): &(EntryId, EntryId)| {
+            let entry = read_record(&*self.disk, &self.store, id.index)?.entry;
+            Ok((id, crc32fast::hash(&encode(&(previous, entry)))))
+        };
+        self.links.iter().map(checksum).collect()
+    }
+
     /// The state at its cut, if it has one.
     pub fn cut_state<S: DeserializeOwned>(&self) -> io::Result<Option<S>> {
         self.cut.as_ref().map(|(_, state)| FormatVersion::decode(state).map_err(io::Error::other)).transpose()
@@ -81,8 +90,8 @@ fn unless_damaged<T>(read: io::Result<T>) -> io::Result<Option<T>> {
 /// The newest log without a hole that some disks have together. Its last entries may never have been committed.
 pub struct JoinedLog {
     logs: Vec<StoredLog>,
-    /// For each entry's index, which of them has it.
-    holders: BTreeMap<u64, usize>,
+    /// For each entry's index, its term and which of them has it.
+    holders: BTreeMap<u64, (Term, usize)>,
     /// The oldest of their cuts that it goes through.
     start: EntryId,
     end: EntryId,
@@ -107,7 +116,7 @@ impl JoinedLog {
         let changes = BTreeMap::from_iter(logs.iter().flat_map(|log| log.members.iter().cloned()));
         let (mut holders, end, mut members) = (BTreeMap::new(), last, changes.get(&last));
         while let Some((previous, holder)) = links.remove(&last) {
-            holders.insert(last.index, holder);
+            holders.insert(last.index, (last.leader_id, holder));
             last = previous;
             members = members.or(changes.get(&last));
         }
@@ -137,14 +146,16 @@ impl JoinedLog {
         holder.map_or(Ok(None), StoredLog::cut_state)
     }
 
-    /// The indexes of the entries after that state.
-    pub fn replayed(&self) -> impl Iterator<Item = u64> {
-        self.holders.range(self.start.index + 1..).map(|(&index, _)| index)
+    /// The entries after that state.
+    pub fn replayed(&self) -> impl Iterator<Item = Position> {
+        self.holders
+            .range(self.start.index + 1..)
+            .map(|(&index, (term, _))| Position { timeline: term.timeline, index })
     }
 
     /// The command in the entry `index`, unless that is one of Raft's own.
     pub fn command<C: DeserializeOwned>(&self, index: u64) -> io::Result<Option<C>> {
-        let log = &self.logs[*self.holders.get(&index).ok_or(io::ErrorKind::NotFound)?];
+        let log = &self.logs[self.holders.get(&index).ok_or(io::ErrorKind::NotFound)?.1];
         match read_record(&*log.disk, &log.store, index)?.entry.payload {
             Payload::Normal(command) => FormatVersion::decode(&command.0).map(Some).map_err(io::Error::other),
             _ => Ok(None),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use roundhouse_model::NodeId;
+use roundhouse_model::{FormatVersion, NodeId, Position, Timeline};
 
 use super::record::Point;
 use crate::types::{Command, Entry, EntryId, Members, Payload, Term};
@@ -17,6 +17,8 @@ pub(crate) struct Outline {
     members: BTreeMap<u64, Members>,
     /// The index of the first command after the point.
     first_command: Option<u64>,
+    /// Whether it has had a command in a format with timelines.
+    has_new_command: bool,
 }
 
 impl Outline {
@@ -25,7 +27,7 @@ impl Outline {
         let Point { id, members } = point;
         let terms = BTreeMap::from([(id.index, id.leader_id)]);
         let members = BTreeMap::from([(id.index, members.membership().clone())]);
-        Self { purged: *id, last: *id, terms, members, first_command: None }
+        Self { purged: *id, last: *id, terms, members, first_command: None, has_new_command: false }
     }
 
     pub fn purged(&self) -> EntryId {
@@ -39,6 +41,17 @@ impl Outline {
     /// Whether it has the command that began its history, or a cut in the place of that.
     pub fn has_beginning(&self) -> bool {
         self.purged.index > 0 || self.first_command.is_some()
+    }
+
+    /// Whether its entries show that all members can read timelines.
+    pub fn has_timelines(&self) -> bool {
+        self.has_new_command || self.last.leader_id.timeline != Timeline::FIRST
+    }
+
+    /// Where each term begins that it has after the point.
+    pub fn firsts_of_terms(&self) -> Vec<Position> {
+        let later = self.terms.range(self.purged.index + 1..);
+        later.map(|(&index, term)| Position { timeline: term.timeline, index }).collect()
     }
 
     /// The newest membership, committed or not.
@@ -73,7 +86,8 @@ impl Outline {
         if let Payload::Membership(members) = &entry.payload {
             self.members.insert(id.index, members.clone());
         }
-        if matches!(entry.payload, Payload::Normal(_)) {
+        if let Payload::Normal(command) = &entry.payload {
+            self.has_new_command |= FormatVersion::untag(&command.0).is_ok_and(|(it, _)| it >= Timeline::FORMAT);
             self.first_command.get_or_insert(id.index);
         }
         self.last = id;

@@ -123,6 +123,10 @@ impl RaftStateMachine<Types> for Applier {
             }
             left = left.saturating_sub(1);
         }
+        // No later leader has been heard, so it is the entry's own that has said so.
+        if self.copy.vote().leader_id == self.applied.id.leader_id && self.copy.vote().committed {
+            *self.log.proved.lock() = Some(self.applied.id);
+        }
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 
 pub(crate) mod apply;
 mod network;
+pub(crate) mod runtime;
 mod storage;
 
 use std::io;
@@ -11,6 +12,7 @@ use openraft::{Config, SnapshotPolicy};
 
 use self::apply::{Applier, Raft};
 use crate::copy::LocalCopy;
+use crate::forks;
 use crate::node::Node;
 use crate::timing::{HEARTBEAT, LOYALTY};
 
@@ -38,5 +40,7 @@ pub(crate) async fn start(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> io::Result
     };
     let network = network::Peers { node: node.clone(), copy: copy.clone() };
     let (store, applier) = (storage::LogStore(copy.clone()), Applier::new(&node.host, &node.applied, copy));
-    Raft::new(node.host.id().0, Arc::new(config), network, store, applier).await.map_err(io::Error::other)
+    let (raft, node, copy) =
+        (Raft::new(node.host.id().0, Arc::new(config), network, store, applier), node.clone(), copy.clone());
+    runtime::drawing_by(Arc::new(move |term| forks::draw(&node, &copy, term)), raft).await.map_err(io::Error::other)
 }

@@ -24,7 +24,7 @@ use crate::copy::{LocalCopy, entry_bytes};
 use crate::messages::{Append, AskVote, Install, Installed, Ping};
 use crate::node::Node;
 use crate::timing::{BEHIND_CUT, CALL_TIMEOUT, HEARTBEAT_RESEND, SILENCE, transfer_timeout};
-use crate::types::{Types, Vote};
+use crate::types::{Term, Types, Vote};
 
 /// No more is sent to a follower while its share of the buffer, or this many messages, await its answer.
 const WINDOW_MESSAGES: usize = 16;
@@ -92,8 +92,9 @@ impl Link {
     /// One that was kept from another history may name this node. openraft would take it for its own campaign, and go on leading.
     fn deposing(&self, vote: Vote) -> Vote {
         let is_own = vote.leader_id.node_id == self.peers.node.host.id().0;
-        match is_own && vote.leader_id.term > self.peers.copy.vote().leader_id.term {
-            true => Vote::new(vote.leader_id.term, self.to.0),
+        let own = self.peers.copy.vote().leader_id;
+        match is_own && vote.leader_id > own {
+            true => Vote { leader_id: Term::of(vote.leader_id.term.max(own.term + 1), self.to.0), committed: false },
             false => vote,
         }
     }

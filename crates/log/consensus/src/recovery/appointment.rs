@@ -13,10 +13,10 @@ use roundhouse_model::{Generation, NodeId};
 use tokio::sync::oneshot;
 
 use super::rule::{Report, first_term};
-use crate::Listing;
 use crate::copy::LocalCopy;
 use crate::node::{Ending, Node};
 use crate::types::{Entry, EntryId, Members, Payload, Term};
+use crate::{Listing, forks};
 
 /// A log with fewer voters is still growing.
 const FULL_SIZE_MIN: usize = 3;
@@ -74,7 +74,8 @@ impl Appointment {
             return Err(Ending::Reopen);
         }
         tracing::warn!(voters = ?self.voters, "the forced recovery goes on from this node's log");
-        let term = Term { term: term_number(&node.settings.generation), node_id: self.keeper.0 };
+        let number = term_number(&node.settings.generation);
+        let term = Term { term: number, node_id: self.keeper.0, timeline: forks::draw(node, copy, number) };
         copy.settle(term).await?;
         let log_id = EntryId::new(term, copy.outline(|outline| outline.last().index) + 1);
         let voters = Members::new_with_defaults(vec![self.voters.iter().map(|voter| voter.0).collect()], []);
@@ -103,7 +104,7 @@ mod tests {
             ..Listing::default()
         };
         let report = |&id: &u32| {
-            let holds = Floor::of_barrier(EntryId::new(Term { term: 1, node_id: 0 }, (id == answering[0]).into()));
+            let holds = Floor::of_barrier(EntryId::new(Term::of(1, 0), (id == answering[0]).into()));
             (NodeId(id), Report { holds, voters: vec![logged.map(NodeId).into()], ..Report::default() })
         };
         let generation = Generation { number: 1, lost: Vec::new(), above: None };

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use roundhouse_model::NodeId;
 
 use super::rule::Report;
+use crate::forks;
 use crate::history::History;
 
 /// The group's history: the only one in `reports`, or else the one that a majority of its own voters has, and most nodes.
@@ -32,9 +33,10 @@ pub(crate) fn of_group(reports: &BTreeMap<NodeId, Report>) -> Result<History, Ve
     supported.first().filter(|&&(count, _)| count >= least).map(|&(_, history)| history).ok_or_else(missing)
 }
 
-/// `reports`, with an empty disk's in place of each that is not of the group's history.
+/// `reports`, with an empty disk's in place of each that is not of the group's history, or has been [outvoted](forks::is_outvoted).
 pub(crate) fn vetted(reports: &BTreeMap<NodeId, Report>) -> Result<BTreeMap<NodeId, Report>, Vec<NodeId>> {
     let history = of_group(reports)?;
-    let vet = |report: &Report| if report.history.fits(history) { report.clone() } else { Report::default() };
+    let fits = |report: &Report| report.history.fits(history) && !forks::is_outvoted(report, reports);
+    let vet = |report: &Report| if fits(report) { report.clone() } else { Report::default() };
     Ok(reports.iter().map(|(&node, report)| (node, vet(report))).collect())
 }

@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep};
 use self::appointment::Appointment;
 use self::rule::{EntryId, Floor, ORIGIN, Report, Sweep, Term, generation_of};
 use crate::copy::LocalCopy;
+use crate::forks::{self, Line};
 use crate::messages::{AskBarrier, AskReport};
 use crate::node::{Ending, Node};
 use crate::store::Unread;
@@ -57,7 +58,7 @@ pub(crate) fn report(node: &Node, copy: &LocalCopy) -> Report {
     let held_before_damage = copy.damage().map(|damage| damage.reached);
     let is_end_unread = copy.unread() == Unread::End;
     // No entry is of a later term than the node has promised.
-    let last_term = copy.found_term().map_or(Term { term: u64::MAX, node_id: 0 }, |_| vote.leader_id);
+    let last_term = copy.found_term().map_or(Term::of(u64::MAX, 0), |_| vote.leader_id);
     let unread_through = held_before_damage
         .filter(|_| copy.unread() != Unread::Nothing)
         .map(|reached| EntryId::new(last_term, if is_end_unread { u64::MAX } else { reached.index }));
@@ -76,6 +77,7 @@ pub(crate) fn report(node: &Node, copy: &LocalCopy) -> Report {
         voters,
         has_beginning,
         history,
+        line: Line::of(node, copy),
     }
 }
 
@@ -185,7 +187,8 @@ impl<'a> Recovery<'a> {
         let ask = |peer| async move {
             // The sweeps are usually quicker, and leave no entry behind.
             sleep(PAUSE).await;
-            (peer, self.node.host.call(peer, &AskBarrier(self.copy.history()), PROPOSAL_TIMEOUT / 4).await)
+            let call = AskBarrier(self.copy.history(), Line::of(self.node, self.copy));
+            (peer, self.node.host.call(peer, &call, PROPOSAL_TIMEOUT / 4).await)
         };
         loop {
             replies.extend(self.peers().into_iter().filter(|&peer| asked.insert(peer)).map(ask));
@@ -235,6 +238,7 @@ impl<'a> Recovery<'a> {
             if self.node.life().raft.is_none() && outgrown::is_outgrown(self.node.host.id(), &reports) {
                 return Err(Ending::Outgrown);
             }
+            self.set_aside_if_outvoted(&reports).await?;
             let is_in_doubt = self.node.life().raft.is_none() && outgrown::is_in_doubt(self.node.host.id(), &reports);
             let vetted = history::vetted(&reports);
             if let Ok(vetted) = &vetted {
@@ -251,6 +255,7 @@ impl<'a> Recovery<'a> {
                     forced::set_aside_if_useless(self.node, self.copy, vetted).await?;
                 }
             }
+            let is_forked = vetted.as_ref().is_ok_and(|vetted| forks::sides(vetted).is_some());
             let (mut vetted, settings) = (vetted.and_then(|vetted| self.if_complete(vetted)), &self.node.settings);
             let appointment = vetted.as_mut().ok().and_then(|vetted| {
                 let due = Appointment::due(&settings.listing, &settings.generation, vetted)?;
@@ -261,7 +266,7 @@ impl<'a> Recovery<'a> {
             let (missing, objection) = match (swept, appointment.filter(|_| is_last)) {
                 (Ok(sweep), _) if objection(sweep).is_some() => (Vec::new(), witnessed),
                 // Raft would take the sound part of a second log for the beginning of the group's.
-                (Ok(_), _) if is_in_doubt => (Vec::new(), None),
+                (Ok(_), _) if is_in_doubt || is_forked => (Vec::new(), None),
                 (Ok(_), Some(due)) => due.make(self.node, self.copy).await.map(|()| (vec![due.keeper], None))?,
                 (Ok(sweep), None) => return Ok((sweep, reports)),
                 (Err(missing), _) => (missing, None),
@@ -269,7 +274,7 @@ impl<'a> Recovery<'a> {
             self.explain(self.obstacle(&reports, &missing, objection), &mut warned_at);
             let is_held_up = !missing.is_empty() && began_at.elapsed() >= STALE_AFTER;
             let is_forced = forced::is_due(&self.node.settings.generation, &reports);
-            if is_held_up && !is_forced && stale::may_show(self.node.host.id(), &reports) {
+            if is_held_up && !is_forced && !is_forked && stale::may_show(self.node.host.id(), &reports) {
                 self.may_show_stale.notify_one();
             }
             self.node.acquaintances.lock().extend(missing);
@@ -287,6 +292,10 @@ impl<'a> Recovery<'a> {
         if let Some(part) = self.copy.unread_part().filter(|_| forced::is_due(&self.node.settings.generation, reports))
         {
             Obstacle::Unread(part)
+        } else if let Some(sides) =
+            history::vetted(reports).ok().filter(|_| missing.is_empty()).and_then(|it| forks::sides(&it))
+        {
+            Obstacle::Forked(sides)
         } else if let Some((entry, witness)) = objection {
             Obstacle::OldCopies { witness, index: entry.index }
         } else if history::of_group(reports).is_err() {
@@ -356,6 +365,19 @@ impl<'a> Recovery<'a> {
         Ok(())
     }
 
+    /// Ends this life without its log, if most voters have gone another way.
+    async fn set_aside_if_outvoted(&self, reports: &BTreeMap<NodeId, Report>) -> Result<(), Ending> {
+        if self.node.life().raft.is_some() || !forks::is_outvoted(&reports[&self.node.host.id()], reports) {
+            return Ok(());
+        }
+        if is_alone(self.node, self.copy) {
+            return Err(Ending::Outgrown);
+        }
+        tracing::error!("most log nodes have gone another way than this node's log, so it is kept in quarantine/");
+        self.copy.set_aside(Reason::Foreign).await?;
+        Err(Ending::GivenUp)
+    }
+
     /// Mends what can be had from those who have just answered. That ends this life. Otherwise it says whether all have shown that nothing can.
     async fn mend(&self, reports: &BTreeMap<NodeId, Report>) -> Result<bool, Ending> {
         // Another node's cut would be written over this one, which may be the later of the two and have no other copy.
@@ -366,16 +388,15 @@ impl<'a> Recovery<'a> {
         let generation = |report: &Report| generation_of(report.held_before_damage.unwrap_or(report.holds.entry));
         let newest = reports.values().map(generation).max();
         let sources = reports.iter().filter(|(_, it)| !it.voters.is_empty() && Some(generation(it)) == newest);
-        // A second log has other entries under the same ids.
+        // A second log of an earlier format has other entries under the same ids.
         let has_grown = reports.values().any(|it| it.voters.iter().any(|voters| voters.len() > 1));
         let sources = sources.filter(|&(&peer, it)| peer != self.node.host.id() && !(has_grown && it.is_alone(peer)));
+        // This one may be a second log, which must go into the quarantine as it is.
+        let (is_alone, reached) = (is_alone(self.node, self.copy), self.copy.reached());
+        let sources = sources.filter(|(_, it)| !is_alone || it.line.as_ref().is_some_and(|it| it.leads_to(reached)));
         let peers = BTreeSet::from_iter(sources.map(|(&peer, _)| peer));
-        let (host, mut answering) = (&self.node.host, peers.clone());
-        let end = match is_alone(self.node, self.copy) {
-            true => mend::last_shared(host, self.copy, reports, &mut answering).await,
-            false => u64::MAX,
-        };
-        if mend::mend(host, self.copy, end, &mut answering).await? {
+        let mut answering = peers.clone();
+        if mend::mend(&self.node.host, self.copy, &mut answering).await? {
             return Err(Ending::Reopen);
         }
         let is_beyond = self.copy.damage().is_some() && answering == peers && forced::has_all_logs(self.node, reports);

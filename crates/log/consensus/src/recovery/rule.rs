@@ -30,12 +30,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use roundhouse_model::{Generation, NodeId};
 use serde::{Deserialize, Serialize};
 
+pub use crate::forks::Line;
 pub use crate::history::History;
 pub use crate::types::{EntryId, ORIGIN, Term};
 
 /// The first term of a generation. The lost history used none as high, so its entries are never mistaken for newer ones.
 pub(crate) fn first_term(generation: &Generation) -> Term {
-    Term { term: u64::from(generation.number) << 32, node_id: 0 }
+    Term::of(u64::from(generation.number) << 32, 0)
 }
 
 /// The generation in which `entry` was made.
@@ -82,6 +83,9 @@ pub struct Report {
     pub has_beginning: bool,
     /// Whose its log is.
     pub history: History,
+    /// Which way its log has gone.
+    #[serde(with = "roundhouse_model::Since::<17>")]
+    pub line: Option<Line>,
 }
 
 impl Report {
@@ -203,7 +207,7 @@ mod tests {
     const LEARNER: u32 = 9;
 
     fn entry(index: u64) -> EntryId {
-        EntryId::new(Term { term: 1, node_id: 0 }, index)
+        EntryId::new(Term::of(1, 0), index)
     }
 
     /// The last index of the floor from nodes given as (id, last index, last index before damage, members).
@@ -238,7 +242,7 @@ mod tests {
         assert_eq!(sweep(&[0, 1, 2], &[3, 4], entry(7)), Some(1 << 32));
         assert_eq!(sweep(&[0, 1, 2], &[4], entry(7)), None);
         assert_eq!(sweep(&[0, 1], &[2, 3, 4], entry(7)), None);
-        assert_eq!(sweep(&[0, 1, 2], &[3, 4], EntryId::new(Term { term: (1 << 32) + 1, node_id: 0 }, 8)), None);
+        assert_eq!(sweep(&[0, 1, 2], &[3, 4], EntryId::new(Term::of((1 << 32) + 1, 0), 8)), None);
     }
 
     #[test]

@@ -30,7 +30,7 @@ impl From<Place> for EntryId {
 
 impl From<Ballot> for Term {
     fn from(Ballot(number, node): Ballot) -> Self {
-        Self { term: number.into(), node_id: node.into() }
+        Self::of(number.into(), node.into())
     }
 }
 

@@ -10,8 +10,8 @@ use roundhouse_protocol::{Era, GraphEntry, Holding, Life, NotedLayout, Placement
 use roundhouse_store::layouts;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::RETRY_PAUSE;
 use super::fetch::{fetch_pending, fetch_stable};
+use super::{RETRY_PAUSE, strays};
 use crate::handle::CopyHandle;
 use crate::shared::Shared;
 
@@ -26,10 +26,15 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
     loop {
         sleep(RETRY_PAUSE).await;
         let Some(placement) = placements.borrow_and_update().clone() else { continue };
+        strays::survey(shared, placement.history).await;
+        if strays::is_astray(shared) {
+            continue;
+        }
         let is_in_step = *shared.is_in_step.borrow();
         if is_in_step {
             note_layouts(shared, &placement, &mut noted).await;
             note_eras(shared, &placement, &mut noted_era).await;
+            strays::note_served(shared, &placement).await;
         }
         let wanted = wanted(&placement, shared.host.id());
         // With an older one, only the changes since have to be fetched.
@@ -38,7 +43,10 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
         let needless = files.held().into_iter().chain(files.unproved());
         let needless =
             needless.filter(|&which| is_in_step && is_needless(&placement, which) && !bases.contains(&which));
-        let (leased, free): (Vec<_>, Vec<_>) = needless.partition(|&which| files.leases.cover(which, Instant::now()));
+        let mut needless = Vec::from_iter(needless);
+        strays::keep_removable(shared, &placement, &mut needless);
+        let (leased, free): (Vec<_>, Vec<_>) =
+            needless.into_iter().partition(|&which| files.leases.cover(which, Instant::now()));
         for which in free {
             let files = files.clone();
             shared.host.blocking(move || files.discard(which)).await;
@@ -120,7 +128,7 @@ fn will_make(shared: &Shared, copy: &CopyHandle, which: Holding) -> bool {
 
 /// This is safe on any placement, however old: stable only moves forward, and a dropped graph's number is never used again.
 ///
-/// Whatever a forced recovery has gone on without is in the quarantine by now.
+/// That holds only within one history, so a file must also be [removable](strays::keep_removable).
 fn is_needless(placement: &Placement, which: Holding) -> bool {
     // A forced recovery cannot go on from an export. So a layout that is being left keeps what it has until the move is over.
     if placement.migration_from(which.measure).is_some() {

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_environment::File;
-use roundhouse_model::FormatVersion;
+use roundhouse_model::{FormatVersion, Position};
 use roundhouse_protocol::{CheckpointPositions, Era, Holding, Provenance};
 use roundhouse_store::checkpoint::Draft;
 use tokio::time::{Instant, sleep};
 
-use super::{RETRY_PAUSE, WriteLock};
+use super::{RETRY_PAUSE, WriteLock, strays};
 use crate::shared::Shared;
 
 /// All cells checkpoint together, and may share a machine's cores and disk. So they take turns to begin, at about this
@@ -28,6 +28,7 @@ pub(crate) async fn finish_in_turn(
     write_lock: WriteLock,
     draft: Draft,
     known: Option<Provenance>,
+    position: Option<Position>,
 ) {
     let cell_count = shared.with_placement(write_lock.which.measure, |placement| placement.replica_nodes.len() as u64);
     let sharing_count = cell_count.min(shared.neighbour_count as u64 - 1);
@@ -43,6 +44,7 @@ pub(crate) async fn finish_in_turn(
     while shared.with_whole_placement(|it| it.format().max(FormatVersion::OLDEST)) < draft.format() {
         sleep(RETRY_PAUSE).await;
     }
+    provenance.position = position;
     provenance.recovery = shared.with_whole_placement(|it| Era::recovery_before(&it.eras, write_lock.which.batch));
     match shared.host.blocking(move || draft.finish(&provenance)).await {
         Ok(file) => commit_gently(shared, write_lock, file).await,
@@ -84,6 +86,7 @@ pub(crate) async fn commit_gently(shared: Arc<Shared>, write_lock: WriteLock, fi
             let Some(pause) = shared.degradation.sync(&shared.host, move || file.write_back()).await? else { break };
             sleep(pause).await;
         }
+        strays::until_in_step(&shared).await;
         shared.degradation.sync(&shared.host, move || write_lock.commit(&file)).await
     };
     if let Err(error) = commit.await {

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::WriteLock;
 use super::commit::commit_gently;
+use super::strays::is_stray;
 use crate::shared::Shared;
 
 /// The most pieces that are asked for at once: of one file, or the first of each source's.
@@ -132,14 +133,19 @@ async fn download(
         let (Some(piece), file) = (piece, file.clone()) else { return Ok(None) };
         shared.host.blocking(move || file.append(&piece.bytes)).await?;
     }
-    let verified = shared.host.blocking(move || Chain::begin(&file, which)?.verify().map(|()| file)).await;
+    let placement = shared.placement.borrow().clone();
+    let verify = move || {
+        Chain::begin(&file, which)?.verify()?;
+        Ok::<_, io::Error>((!is_stray(placement.as_deref(), &*file, which)?).then_some(file))
+    };
+    let verified = shared.host.blocking(verify).await;
     if let Err(error) = &verified {
         tracing::warn!(%error, %source, "fetched a damaged checkpoint");
         // Until its own scrub, the source would count as a replica, and send the same bytes again and again.
         let (host, call) = (shared.host.clone(), Recheck(which));
         tokio::spawn(async move { host.call(source, &call, PIECE_TIMEOUT).await });
     }
-    Ok(verified.ok())
+    Ok(verified.ok().flatten())
 }
 
 async fn piece(shared: &Shared, source: NodeId, call: FetchPiece, attempts: usize) -> Option<Piece> {

@@ -9,6 +9,7 @@ mod fetch;
 mod files;
 mod kept_views;
 mod leases;
+mod strays;
 mod weigh;
 
 use std::sync::{Arc, OnceLock};
@@ -25,6 +26,7 @@ pub(crate) use commit::{commit_gently, finish_in_turn};
 pub(crate) use fetch::FetchTurns;
 pub(crate) use files::{CheckpointFiles, WriteLock};
 pub(crate) use kept_views::KeptViews;
+pub(crate) use strays::{Strays, report as report_strays};
 pub(crate) use weigh::serve_weights;
 
 /// The time between two tries for a checkpoint that could not be had.
@@ -73,19 +75,20 @@ pub(crate) async fn find_existing(shared: &Shared) {
     loop {
         let (checkpoint_files, disk, placement) =
             (shared.checkpoint_files.clone(), shared.host.disk().clone(), placement.clone());
-        let (node, recovery) = (shared.host.id(), shared.recovery);
+        let recovery = shared.recovery;
         let find = move || {
-            quarantine::sort_after_recovery(&*disk, &placement, node, recovery)?;
+            quarantine::sort_after_recovery(&*disk, &placement, recovery)?;
             checkpoint_files.find_existing(placement.history)
         };
         let Err(error) = shared.host.blocking(find).await else { break };
         shared.degradation.note_disk_error("looking for checkpoints", &error);
         sleep(4 * RETRY_PAUSE).await;
     }
+    strays::survey(shared, placement.history).await;
     prove(shared).await;
 }
 
-/// Checks the files that do not count, and holds those that are sound.
+/// Checks the files that do not count, and holds those that are sound and of this history.
 async fn prove(shared: &Shared) {
     for which in shared.checkpoint_files.unproved() {
         // Locked first, or the file could be discarded between its check and its being held.
@@ -94,8 +97,15 @@ async fn prove(shared: &Shared) {
         else {
             continue;
         };
-        match shared.host.blocking(move || checkpoint_files.verify(which)).await {
-            Ok(file) => {
+        let (placement, disk) = (shared.placement.borrow().clone(), shared.host.disk().clone());
+        let check = move || {
+            let file = inventory::open_part(&*disk, placement.as_ref().map_or(0, |it| it.history), which)?;
+            let is_stray = strays::is_stray(placement.as_deref(), &*file, which)?;
+            (!is_stray).then(|| checkpoint_files.verify(which)).transpose()
+        };
+        match shared.host.blocking(check).await {
+            Ok(None) => {}
+            Ok(Some(file)) => {
                 if let Err(error) = shared.degradation.sync(&shared.host, move || write_lock.adopt(&*file)).await {
                     shared.degradation.note_disk_error("syncing a checkpoint", &error);
                 }
@@ -108,6 +118,7 @@ async fn prove(shared: &Shared) {
 /// A stable checkpoint, from this disk or else from another, however long that takes.
 pub(crate) async fn obtain(shared: &Arc<Shared>, which: Holding) -> Arc<dyn File> {
     loop {
+        strays::until_in_step(shared).await;
         if let Some(file) = shared.checkpoint_files.borrow(which) {
             return file;
         }

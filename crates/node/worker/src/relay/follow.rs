@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::select_all;
 use roundhouse_model::{LaneSet, LayoutId, NodeId};
-use roundhouse_protocol::{FeedItem, Follow, LogIndex};
+use roundhouse_protocol::{Feed, Follow, LogIndex};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::line::Line;
@@ -34,7 +34,7 @@ impl<'a> Follower<'a> {
 
     /// The next stretch of the log. If that has been cut this waits for ever, and the supervisor starts a new relay.
     /// It is safe to cancel.
-    pub(super) async fn next(&mut self) -> Vec<FeedItem> {
+    pub(super) async fn next(&mut self) -> Feed {
         let first_choice = self.preferences().next();
         let mut patience = if self.line.is_some() { HEDGE_AFTER } else { FIRST_HEDGE_AFTER };
         let mut lines = Vec::from_iter(self.line.take().filter(|line| Some(line.node) == first_choice));
@@ -62,7 +62,7 @@ impl<'a> Follower<'a> {
             self.stand_in = Some((line.node, Instant::now() + STAND_IN_FOR));
         }
         (self.call.after, self.line) = (feed.through, Some(line));
-        feed.items
+        feed
     }
 
     fn open_line(&self, node: NodeId) -> Line<'a> {

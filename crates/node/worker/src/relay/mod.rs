@@ -11,7 +11,7 @@ use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 
-use roundhouse_protocol::{Checkpoint, FeedItem, Job};
+use roundhouse_protocol::{Checkpoint, Feed, FeedItem, Job};
 
 use crate::handle::CopyHandle;
 use crate::messaging::Poster;
@@ -33,11 +33,12 @@ pub(crate) async fn run(shared: &Arc<Shared>, handle: &Arc<CopyHandle>, from: Ch
     let published = shared.published(handle.measure).await;
     loop {
         shared.until_idle(handle.measure, handle.reached(), false).await;
-        let items = tokio::select! {
+        let Feed { items, closed_at, .. } = tokio::select! {
             biased;
-            items = follower.next() => items,
+            feed = follower.next() => feed,
             () = shared.until_idle(handle.measure, handle.reached(), true) => continue,
         };
+        pager.closed_at = closed_at;
         for item in items {
             let close = match item {
                 FeedItem::Updates(..) | FeedItem::Weigh(_) => None,

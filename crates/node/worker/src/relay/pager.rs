@@ -4,7 +4,7 @@
 //! end, so every copy of a relay cuts the same pages.
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, FormatVersion, Lane, RecordsBuilder};
+use roundhouse_model::{Batch, FormatVersion, Lane, Position, RecordsBuilder};
 use roundhouse_protocol::{FeedItem, Job, LogIndex, Page, Stage, Stamp};
 use roundhouse_rounds::Setup;
 
@@ -34,6 +34,8 @@ pub(super) struct Pager {
     fence: u64,
     pending_bytes: usize,
     pages_bytes: usize,
+    /// The entry of the next close that it is to take. It follows that job's last pages.
+    pub(super) closed_at: Option<Position>,
 }
 
 impl Pager {
@@ -48,7 +50,17 @@ impl Pager {
             }
         }
         let (all_cells, cells) = (0..lanes.len()).map(|place| (place, RecordsBuilder::default())).unzip();
-        Self { cells, audiences, all_cells, after, number: 0, fence: 0, pending_bytes: 0, pages_bytes: PAGES_BYTES }
+        Self {
+            cells,
+            audiences,
+            all_cells,
+            after,
+            number: 0,
+            fence: 0,
+            pending_bytes: 0,
+            pages_bytes: PAGES_BYTES,
+            closed_at: None,
+        }
     }
 
     /// The same, with pages that suit the graph's grid and its cells.
@@ -93,10 +105,11 @@ impl Pager {
         (self.after, self.number) = close.map_or((self.after, self.number + 1), |(job, _)| (job.batch, 0));
         self.pending_bytes = 0;
         // A relay that starts from a checkpoint knows of no earlier fence.
-        let fence = std::mem::take(&mut self.fence);
+        let (fence, closed_at) = (std::mem::take(&mut self.fence), close.and(self.closed_at));
         let body = |records: &mut RecordsBuilder| {
             let page = Page { records: std::mem::take(records).finish(), fence, weigh, close };
-            postcard::to_stdvec(&page).expect("a page is plain data").into_boxed_slice().into()
+            let bytes = closed_at.map_or_else(|| postcard::to_stdvec(&page), |at| postcard::to_stdvec(&(&page, at)));
+            bytes.expect("a page is plain data").into_boxed_slice().into()
         };
         Pages { stamp, bodies: self.cells.iter_mut().map(body).collect() }
     }

@@ -45,7 +45,7 @@ pub(super) fn all() -> Target {
         calls![Submit, SubmitEach, CloseBatch, Follow, Finished, Heartbeats, Holders, MayStop, Newest, GetStatus],
         calls![GetHttpAddress, RenewBookmark, roundhouse_protocol::CompareClocks],
         calls![roundhouse_protocol::CloseIfAwaited, roundhouse_protocol::IsCloseAwaited],
-        calls![roundhouse_protocol::ForwardRenewal, GetKeptBookmark, NoteQuarantine],
+        calls![roundhouse_protocol::ShowPosition, NoteQuarantine],
         calls![AskWitness, GetLogObstacle, ListCheckpoints, GetStalePlacement, WatchStale, WeighCheckpoint, Recheck],
         calls![WhoLeads, Admin, Lookup, Scan, Resend, FetchPiece, Forward<Resend>, Forward<FetchPiece>],
         calls![CreateGraph, DropGraph, GetGraph, Watch, ReadEdges, Probe, FetchExport, CountFor],

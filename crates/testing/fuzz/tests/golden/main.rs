@@ -96,7 +96,7 @@ fn messages() -> String {
     calls![Submit, CloseBatch, CloseForAll, Follow, Finished, Weigh, Heartbeats, Holders, Newest, GetStatus, GetVitals];
     calls![MayStop, RenewBookmark, GetHttpAddress];
     calls![ReadClock, CompareClocks, GetBatchTime, HasLost, SubmitEach, CloseIfAwaited, IsCloseAwaited];
-    calls![ForwardRenewal, GetKeptBookmark, NoteQuarantine];
+    calls![ShowPosition, NoteQuarantine];
     calls![AskWitness, ListCheckpoints, Recheck, WhoLeads, Admin, Lookup, Scan, Resend, FetchPiece, FetchExport];
     calls![Forward<Resend>, Forward<FetchPiece>, Forward<FetchExport>, CreateGraph, DropGraph, GetGraph, Watch];
     calls![ReadEdges, ReadNames, FindNames, Probe, CountFor, GetPlacement, Lease, HoldLog];

@@ -5,4 +5,5 @@ pub(crate) mod increments;
 mod scrub;
 mod second_log;
 mod space;
+mod timelines;
 mod troubles;

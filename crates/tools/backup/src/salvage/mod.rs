@@ -9,11 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use roundhouse_cluster_state::{ClusterState, Command, Entry, Fit, Holder, Remains, Salvageable};
+use roundhouse_cluster_state::{ClusterState, Command, Entry, Fit, Remains, Salvageable, keep_one_side};
 use roundhouse_consensus::{JoinedLog, StoredLog};
 use roundhouse_environment::quarantine::{self, Lot};
 use roundhouse_environment::{Disk, is_damage};
-use roundhouse_model::{Batch, NodeId};
+use roundhouse_model::{Batch, NodeId, Position};
 use roundhouse_protocol::{Holding, Inventory, KeptBookmark, Status};
 use roundhouse_rounds::Kinds;
 use roundhouse_store::inventory;
@@ -85,21 +85,23 @@ impl Salvage {
             }
             let found = inventory::take(&*stopped.disk, history).with_context(|| unreadable(stopped))?;
             ensure!(found.layouts.is_some(), "{}: a read of layouts fails", unreadable(stopped));
-            findings.push((stopped, bookmark, found));
+            let has_lost = |(log, kept): (&ClusterState, _)| log.has_lost_any_of(&kept);
+            findings.push((stopped, cluster_state.as_ref().zip(bookmark).is_some_and(has_lost), found));
         }
         for (stopped, cluster_state) in helpers.iter().filter_map(|it| Some((it, cluster_state.as_ref()?))) {
-            let mut checkpoints = inventory::list(&*stopped.disk, history).with_context(|| unreadable(stopped))?;
+            let Inventory { mut checkpoints, births, .. } =
+                inventory::take(&*stopped.disk, history).with_context(|| unreadable(stopped))?;
             let parts = &cluster_state.placement().measures;
             checkpoints.retain(|it| parts.get(&it.measure).is_some_and(|part| part.stable.batch == it.batch));
-            findings.push((stopped, None, Inventory { checkpoints, ..Inventory::default() }));
+            findings.push((stopped, false, Inventory { checkpoints, births, ..Inventory::default() }));
         }
-        let sides = Vec::from_iter(findings.iter().map(|&(stopped, bookmark, ref inventory)| Holder {
-            node: stopped.node,
-            bookmark,
-            inventory,
-        }));
-        let own_side = cluster_state.as_ref().and_then(|cluster_state| cluster_state.own_side(&sides));
-        findings.iter_mut().zip(own_side.into_iter().flatten()).for_each(|((.., found), own)| found.checkpoints = own);
+        let mut inventories = Vec::from_iter(findings.iter_mut().map(|(.., found)| found));
+        let other_sides = disks.iter().zip(keep_one_side(cluster_state.as_ref(), &mut inventories));
+        if cluster_state.as_ref().is_some_and(|it| it.rollback_witness().is_none()) {
+            witnesses.extend(other_sides.filter(|&(_, is_other)| is_other).map(|(stopped, _)| stopped.name.clone()));
+        }
+        // The files of formats before 17 do not say their side, so those beside a lost bookmark are the last resort.
+        findings.sort_by_key(|&(_, has_lost_bookmark, _)| has_lost_bookmark);
 
         let (mut remains, mut holders) = (Remains::default(), BTreeMap::new());
         for (stopped @ StoppedDisk { disk, .. }, _, mut found) in findings {
@@ -241,12 +243,17 @@ fn only_history(disks: &[StoppedDisk], logs: &[StoredLog]) -> Result<u64> {
 /// The cluster state at the end of `log`, if that has a beginning.
 fn replay(log: &JoinedLog) -> Result<Option<ClusterState>> {
     let mut cluster_state = log.first_state::<ClusterState>()?;
-    for index in log.replayed() {
+    let mut unnoted = Vec::new();
+    for position @ Position { index, .. } in log.replayed() {
+        unnoted.push(position);
         let Some(entry) = log.command::<Entry>(index)? else { continue };
         if let Command::Found(first) = &entry.command {
             cluster_state.get_or_insert_with(|| ClusterState::clone(first));
         }
-        cluster_state.iter_mut().for_each(|cluster_state| drop(cluster_state.apply(index, &entry)));
+        if let Some(cluster_state) = &mut cluster_state {
+            unnoted.drain(..).for_each(|position| cluster_state.enter(position));
+            cluster_state.apply(index, &entry);
+        }
     }
     Ok(cluster_state)
 }
