@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, LayoutId, NodeId, Since};
+use roundhouse_model::{Batch, LayoutId, Lineage, NodeId, Since};
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{AdminError, FeedError, Finished, GraphEntry, LogIndex, Placement, Progress, Publishing};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
-use crate::admission::lineage::Lineage;
+use crate::admission::lineage;
 use crate::admission::producers::{MINUTE_MS, Producers};
 use crate::admission::tickets::Tickets;
 use crate::batches::clock::Clock;
@@ -20,6 +20,7 @@ use crate::graphs::graph_state::GraphState;
 use crate::graphs::layout_state::LayoutState;
 use crate::memory::when_full::WhenFull;
 use crate::placement::PlacementState;
+use crate::recovery::Course;
 use crate::retention::cuts::{Cuts, Point};
 use crate::retention::skips::Skips;
 use crate::totals::Memo;
@@ -84,6 +85,8 @@ pub struct ClusterState {
     pub(crate) purged_through: Batch,
     #[serde(with = "Since::<17>")]
     pub(crate) refused_groups: RefusedGroups,
+    #[serde(with = "Since::<17>")]
+    pub(crate) course: Course,
     #[serde(skip)]
     pub(crate) memo: Memo,
 }
@@ -140,6 +143,7 @@ impl ClusterState {
             lineage: Lineage::default(),
             carriers: Carriers::default(),
             rollback_witness: None,
+            course: Course::default(),
             ticket_lineage: Lineage::default(),
             #[cfg(feature = "planted-bugs")]
             applies_retries_twice: false,
@@ -180,6 +184,7 @@ impl ClusterState {
             refused_groups: RefusedGroups::default(),
             lineage: Lineage::default(),
             ticket_lineage: Lineage::default(),
+            course: self.course.clone(),
             carriers: self.carriers.clone(),
             cuts: self.cuts.clone(),
             fences: self.fences.clone(),
@@ -225,7 +230,7 @@ impl ClusterState {
             self.states.graphs.values_mut().for_each(|graph| graph.writers.sweep(entry.stamp.at_ms));
         }
         self.now_ms = self.now_ms.max(entry.stamp.at_ms);
-        let last_ticket = self.tickets.newest;
+        let (last_ticket, last_version) = (self.tickets.newest, self.placement().version);
         if self.producers.sweep(self.now_ms) {
             self.tickets.void_all();
         }
@@ -237,7 +242,7 @@ impl ClusterState {
         // Requests are judged by the log before their entry, or one larger than the log's cap could never be saved.
         let mut answer = Answer::Noted;
         if let Command::Save(requests) = &entry.command {
-            self.lineage.note(self.position + 1, stamp.mark);
+            lineage::note(&mut self.lineage, self.position + 1, stamp.mark);
             answer = Answer::Saved(self.save(requests, index));
         } else {
             self.read_clock(stamp);
@@ -281,7 +286,8 @@ impl ClusterState {
             Command::SaveExport(from, moves) => self.save_export(*from, moves),
             Command::Resize(nodes) => answer = if self.resize(nodes) { Answer::Noted } else { Answer::Declined },
             Command::Found(first) if !self.is_founded => {
-                *self = Self { is_founded: true, end: self.end, cuts: self.cuts.clone(), ..Self::clone(first) };
+                let (cuts, course) = (self.cuts.clone(), self.course.clone());
+                *self = Self { is_founded: true, end: self.end, cuts, course, ..Self::clone(first) };
                 self.read_clock(stamp);
             }
             Command::NoteFull => self.note_full(),
@@ -322,7 +328,7 @@ impl ClusterState {
             self.close_if_owed();
         }
         if self.tickets.newest > last_ticket && self.has_format_16() {
-            self.ticket_lineage.note(last_ticket + 1, stamp.mark);
+            lineage::note(&mut self.ticket_lineage, last_ticket + 1, stamp.mark);
         }
         match self.memo.totals.get().filter(|_| is_quick) {
             Some(totals) => self.cut_before(totals.first_read, totals.state_bytes),
@@ -332,6 +338,7 @@ impl ClusterState {
                 self.forget_totals();
             }
         }
+        self.note_course(stamp, last_version);
         answer
     }
 
