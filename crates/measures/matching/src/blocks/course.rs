@@ -130,7 +130,8 @@ packed! {
         switch_cost: i64,
         pairs: Sum,
         heaviest: u32,
-        /// The mean weight or cost of a pair, in [`UNIT`](crate::solver::UNIT)s.
+        /// See [`scale_of`](super::terms::scale_of).
+        top: u32,
         scale: i64,
         /// New business goes to so many blocks.
         open_count: u16,

@@ -228,7 +228,7 @@ impl Homes {
         for _ in 0..=terms.block_vertices / 64 {
             let Some(slot) = carriers.queues[STRANDED].next(&mut lap) else { return };
             if let (id, Owner::Edge(owner)) = (carriers.id(slot), carriers.values[slot].address.owner()) {
-                let wish = Wish { id, block: terms.block_for(id).0, reach: 1, urge: Money(u16::MAX), is_own: 0 };
+                let wish = Wish { id, block: terms.block_for(id).0, reach: 1, urge: Money(u16::MAX), is_own: 0, is_seed: 0 };
                 post.send_about(Side::Right, owner, WISHES, wish);
             }
         }
@@ -318,6 +318,7 @@ impl Homes {
     /// Sees to the entries that are due, as far as the post and the blocks have room.
     pub fn act(&mut self, mover: &mut Mover) {
         let mut laps = self.sides.each_ref().map(|side| Some(side.queues[DUE].lap()));
+        mover.begins_business(true);
         let mut misses_left = mover.terms.block_vertices / 4 + 64;
         // The sides take turns, or blocks would fill up with one of them.
         while laps.iter().any(Option::is_some) && misses_left > 0 && !mover.post.is_full() {

@@ -8,7 +8,7 @@ use super::cell::State;
 use super::course::{News, Patience, Totals};
 use super::hearing::Heard;
 use super::post::{Post, has_more, runs};
-use super::terms::{Resort, Terms};
+use super::terms::{Resort, Terms, scale_of};
 use crate::applied::Applied;
 use crate::layout::Side;
 use crate::solver::UNIT;
@@ -18,7 +18,9 @@ use crate::{Batching, Exact, Exactness, Summary};
 
 /// A batch that adds one edge for so many is a bulk load, whose job takes up to so many cycles though it is proved sooner.
 const BULK_SHARE: u64 = 8;
-const BULK_CYCLES: u32 = 4;
+const BULK_CYCLES: u32 = 8;
+/// It ends once a cycle has gained less than this share of the bound.
+const BULK_GAIN_SHARE: u64 = 50;
 /// A job that has thawed goes on for up to so many cycles after its proof, which mends nearly all changes that do not pay.
 const MENDING_CYCLES: u32 = 16;
 /// A vertex that wants a block brings about so many there, and blocks are opened to be two fifths full of those that matter.
@@ -170,9 +172,7 @@ impl Job {
             course.patience = if news.updates > 0 { Patience::FRESH } else { course.patience };
         }
         let sample = if { course.pairs }.count > 0 { course.pairs } else { news.edges };
-        let mean = u128::from(sample.weight) * UNIT as u128 / u128::from(sample.count.max(1));
-        let mean = measure.unmatched_cost.map_or(mean as i64, |cost| i64::from(cost) * UNIT - mean as i64);
-        course.scale = mean.max(UNIT);
+        (course.top, course.scale) = scale_of(sample, measure.unmatched_cost, news.heaviest, course.switch_cost);
         let wanted = (course.demand + VERTICES_PER_SEED * news.seeds) * ROOM_TENTHS / 10;
         let open_count = wanted.div_ceil(super::block_vertices(self.working_bytes).into());
         course.open_count = open_count.min(measure.setup.grid.cell_count() as u64) as u16;
@@ -207,6 +207,7 @@ impl Job {
         block.settle(None);
         block.tidy(&self.terms);
         course.patience = course.patience.after(weight, by_prices, bound.saturating_sub(weight).min(weight) / 256);
+        let is_gaining = self.cycle_count < 2 || weight > { course.pairs }.weight.saturating_add(self.bound / BULK_GAIN_SHARE);
         course.cycle = course.cycle.wrapping_add(1);
         (course.pairs, course.demand, course.block_slots) = (totals.pairs, totals.demand, totals.block_slots);
 
@@ -215,12 +216,12 @@ impl Job {
         let has_work = (news.busy + totals.busy > 0 && !self.terms.is_closing) || news.waiting + totals.has_spoken > 0;
         let is_hurried = measure.batching == Batching::Stream
             && (resort < Resort::Thawed || self.proved_count > MENDING_CYCLES)
-            && (!self.is_bulk || self.cycle_count >= BULK_CYCLES);
-        if totals.overdrawn == 0 && (news.imported > 0 || (is_proved && (is_hurried || !has_work))) {
+            && !(self.is_bulk && self.cycle_count < BULK_CYCLES && is_gaining);
+        if totals.overdrawn == 0 && if news.imported > 0 { news.unjoined == 0 } else { is_proved && (is_hurried || !has_work) } {
             return Some(self.finish(state, (news, totals), has_work, view));
         }
         let (mut urgency, mut next, old_switch_cost) = (0, resort.min(Resort::Thawed), course.switch_cost);
-        if !is_proved {
+        if !is_proved && news.imported == 0 {
             let mean_weight = { news.edges }.weight / { news.edges }.count.max(1);
             let enough = (self.bound / 1024).min(mean_weight.saturating_mul(self.terms.block_vertices.into()) / 16);
             self.patience = self.patience.after(weight, self.bound, enough);

@@ -24,6 +24,8 @@ pub struct Mover<'a> {
     pub pairs: &'a mut Sum,
     /// How many more vertices this cell may send to each block in this cycle.
     credits: Vec<u32>,
+    /// So many of those are kept for searches that are under way, while it sends new business.
+    reserve: u32,
     /// How many could not go for want of that.
     pub refused: u64,
 }
@@ -36,12 +38,18 @@ impl<'a> Mover<'a> {
         pairs: &'a mut Sum,
         credits: Vec<u32>,
     ) -> Self {
-        Self { layout, post, terms, pairs, credits, refused: 0 }
+        Self { layout, post, terms, pairs, credits, reserve: 0, refused: 0 }
+    }
+
+    /// Says whether the coming moves begin new business. Too many searches at once would only drive each other out of the blocks.
+    pub fn begins_business(&mut self, is_new: bool) {
+        let share = self.terms.block_vertices / 4 / self.credits.len() as u32;
+        self.reserve = if is_new && self.terms.urgency == 0 { share } else { 0 };
     }
 
     /// Takes room in a block for so many vertices, if there is any.
     pub fn books(&mut self, block: CellId, vertices: u32) -> bool {
-        let has_room = self.credits[block.index()] >= vertices && self.post.has_room(block);
+        let has_room = self.credits[block.index()] >= vertices + self.reserve && self.post.has_room(block);
         match has_room {
             true => self.credits[block.index()] -= vertices,
             false => self.refused += u64::from(vertices),

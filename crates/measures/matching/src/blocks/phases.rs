@@ -111,12 +111,13 @@ impl Job {
         if heard.news.imported == 0 {
             let turn = |from: CellId| (u32::from(from.0) + terms.salt % cell_count) % cell_count;
             wishes.sort_unstable_by_key(|&(side, from, it)| {
-                (Reverse(it.urge), turn(from), side, it.id, it.block, it.reach, it.is_own)
+                (Reverse(it.urge), turn(from), side, it.id, it.block, it.reach, it.is_own, it.is_seed)
             });
             // Neither defects nor wishes may take all room in the blocks from the others.
             let are_defects_first = terms.cycle % 2 == 0;
             are_defects_first.then(|| homes.act(&mut mover));
             for (side, _, wish) in wishes {
+                mover.begins_business(wish.is_seed == 1);
                 _ = block.grant(side, wish, &mut mover)
                     || shard.grant(side, wish, &mut mover)
                     || homes.grant(side, wish, &mut mover);

@@ -188,8 +188,8 @@ packed! {
 packed! {
     /// Asks that a vertex be moved to a `block`. Those with the greatest `urge` are granted first.
     ///
-    /// One that `is_own` is a free load's wish to go itself, and lapses if that has got a pair.
-    Wish { id: u64, block: u16, reach: u8, urge: Money, is_own: u8 }
+    /// One that `is_own` is a free load's wish to go itself, and lapses if that has got a pair. No block has asked for one that `is_seed`.
+    Wish { id: u64, block: u16, reach: u8, urge: Money, is_own: u8, is_seed: u8 }
 }
 
 packed! {

@@ -378,7 +378,7 @@ impl<'a, W: Weight> Scout<'a, W> {
         let block = blocks[host].or(blocks[host.other()]).unwrap_or_else(fresh);
         self.found.seeds += 1;
         for side in Side::BOTH.into_iter().filter(|&side| blocks[side] != Some(block)) {
-            self.wish(side, edge[side], block, Ask::Fetch(1), excess);
+            self.wish(side, edge[side], block, Ask::Meet, excess);
         }
     }
 
@@ -388,22 +388,25 @@ impl<'a, W: Weight> Scout<'a, W> {
             Owner::Home => self.shard.layout.home(side, id),
             Owner::Edge(cell) | Owner::Block(cell) => cell,
         };
-        let (reach, is_own) = if let Ask::Fetch(reach) = ask { (reach, 0) } else { (1, 1) };
+        let reach = if let Ask::Fetch(reach) = ask { reach } else { 1 };
+        let [is_own, is_seed] = [Ask::Go, Ask::Meet].map(|it| (ask == it).into());
         self.found.wishes += 1;
         if self.post.has_room(owner) {
             let urge = Money::at_least(urge.max(0) as u64);
-            self.post.send_about(side, owner, WISHES, Wish { id, block: block.0, reach, urge, is_own });
+            self.post.send_about(side, owner, WISHES, Wish { id, block: block.0, reach, urge, is_own, is_seed });
         }
     }
 }
 
 /// Why a vertex is to move.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Ask {
     /// Another wants it, and its partner's neighbours so many pairs deep, itself included.
     Fetch(u8),
     /// It is a free load, and wants a carrier there.
     Go,
+    /// It is an end of an edge that breaks a rule.
+    Meet,
 }
 
 fn worth(edge: Option<Ranked>) -> i64 {

@@ -6,6 +6,7 @@ use super::course::Course;
 use crate::Matching;
 use crate::layout::Side;
 use crate::solver::UNIT;
+use crate::store::Sum;
 
 /// An edge or a pair may miss the rules by so many hundredths of the scale, which is the mean weight or cost of a pair.
 const TOLERANCE: i64 = 2;
@@ -48,6 +49,19 @@ impl Resort {
     }
 }
 
+/// The weight from which costs are counted, or 0, and the mean weight or cost of a `sample` of pairs, in [`UNIT`]s.
+///
+/// Weights that all lie just under the `heaviest` are costs too, as far as the switch cost lets their differences matter.
+pub fn scale_of(sample: Sum, unmatched_cost: Option<u32>, heaviest: u32, switch_cost: i64) -> (u32, i64) {
+    let mean = (u128::from(sample.weight) * UNIT as u128 / u128::from(sample.count.max(1))) as i64;
+    let cost = |top: u32| i64::from(top) * UNIT - mean;
+    match (unmatched_cost, cost(heaviest).max(switch_cost)) {
+        (Some(top), _) => (top, cost(top).max(UNIT)),
+        (None, scale) if scale > 0 && scale * 2 * RANGE < mean && heaviest > 1 => (heaviest, scale.max(UNIT)),
+        _ => (0, mean.max(UNIT)),
+    }
+}
+
 /// All amounts are in [`UNIT`]s.
 #[derive(Clone, Debug, Default)]
 pub struct Terms {
@@ -79,7 +93,7 @@ impl Terms {
         let (block_vertices, scale) = (super::block_vertices(working_bytes), course.scale);
         let hundredths = |count: i64| (scale * count / 100).max(1);
         let is_stalled = resort >= Resort::Stalled;
-        let unmatched_cost = i64::from(measure.unmatched_cost.filter(|_| !is_stalled).unwrap_or(0)) * UNIT;
+        let top = if is_stalled { 0 } else { i64::from(course.top) * UNIT };
         let room = u64::from(block_vertices) * measure.setup.grid.cell_count() as u64;
         // A graph that one block can hold with all its edges is solved to the end.
         let is_small = course.items <= u64::from(block_vertices);
@@ -91,7 +105,7 @@ impl Terms {
             resort,
             is_closing: course.patience.idle_cycles >= RESTING_CYCLES && urgency == 0,
             block_vertices,
-            base: [(unmatched_cost - RANGE * scale).max(0), 0],
+            base: [(top - RANGE * scale).max(0), 0],
             grain: hundredths(GRAIN),
             near: hundredths(SLACK),
             tolerance: if is_small || resort == Resort::Safe { 0 } else { hundredths(TOLERANCE) },

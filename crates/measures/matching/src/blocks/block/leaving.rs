@@ -199,7 +199,11 @@ impl Block {
                 let member = members.values[slot];
                 let age = terms.age(member.used);
                 hot_count += u32::from(age < HOT_CYCLES);
-                let least_age = if terms.urgency > 0 && !members.queues[HELD].has(slot) { 0 } else { FETCH_CYCLES };
+                let least_age = match terms.urgency {
+ 0 => HOT_CYCLES,
+ _ if members.queues[HELD].has(slot) => FETCH_CYCLES,
+ _ => 0,
+};
                 // Only a load that rests at home can bid.
                 let age =
                     if terms.is_closing && side == Side::Left && self.has_spare(side, slot) { u32::MAX } else { age };
