@@ -6,6 +6,6 @@
 
 **Fix.** It moves in the first batch that really takes its cell past a mark. A close that may do so has the cell weigh the batch first, and waits for the move.
 
-**Cost.** Such a close waits for the earlier jobs. Under manual batches a graph is exact only up to 30% of a node's room, and not 60%. While a node has just died it waits up to a minute, as the grid would otherwise depend on the fault. If other graphs have taken that room, the moment can still differ.
+**Cost.** Such a close waits for the earlier jobs. Under manual batches a graph is exact only up to 30% of a node's room, and not 60%. If other graphs have taken that room, the moment can still differ.
 
 **Test.** `p6_manual_batches_outgrow_the_exact_method_alike_however_they_are_cut_into_requests`.

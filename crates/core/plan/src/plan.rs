@@ -202,7 +202,7 @@ impl Plan {
     }
 
     /// What a cell could take on each worker, were it alone there.
-    fn lone_cell_quotas_bytes(&self) -> impl Iterator<Item = u64> {
+    pub(crate) fn lone_cell_quotas_bytes(&self) -> impl Iterator<Item = u64> {
         self.founders.iter().filter(|node| node.roles.worker).map(|node| self.budget_for(node).quota_bytes(1, 0))
     }
 
@@ -229,6 +229,7 @@ impl Plan {
             is_lean: false,
             claims_min: 0,
             method: Method::Distributed,
+            has_real_charges: false,
         }
     }
 

@@ -112,6 +112,9 @@ pub struct Layout {
     /// How its results are computed.
     #[serde(with = "Since::<17>")]
     pub method: Method,
+    /// Whether its cells are charged what they take, however large they may become. Older layouts charge more in large cells.
+    #[serde(with = "Since::<17>")]
+    pub has_real_charges: bool,
 }
 
 impl Layout {
@@ -126,6 +129,7 @@ impl Layout {
             is_lean: false,
             claims_min: 0,
             method: Method::Distributed,
+            has_real_charges: false,
         }
     }
 }

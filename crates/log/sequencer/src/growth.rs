@@ -38,7 +38,7 @@ pub(crate) fn start(log_node: &Arc<LogNode>) {
 
 /// Looks at once if a graph is flooded and might be split, as every moment adds to what must then be moved.
 pub(crate) fn heed_floods(log_node: &LogNode) {
-    let split_count = log_node.plan.split_shape().map_or(0, |(_, policy)| policy.grid.cell_count());
+    let split_count = log_node.plan.split_grid().map_or(0, |grid| grid.cell_count());
     let is_due = |cluster_state: &ClusterState| {
         let cell_count = |id| cluster_state.placement().measures[&id].graph.layout.setup.grid.cell_count();
         cluster_state.flooded_graphs().any(|id| cell_count(id) < split_count)
@@ -148,17 +148,22 @@ async fn look(log_node: &LogNode) -> FromLeader<()> {
             std::mem::take(&mut tenure.growth.refused),
         )
     })?;
-    if !is_settled {
-        let due = log_node.lead(|cluster_state, tenure| {
-            let survey = Survey::new(cluster_state, &tenure.roll, tenure.now_ms());
-            // Under manual batches, a fault must not decide which grid a graph gets.
-            let ids = refused.iter().map(|it| it.measure).filter(|_| !log_node.plan.cluster().manual_batches);
-            let all = ids.filter_map(|id| layouts(log_node, cluster_state, &survey).yielding_in_place(id));
-            let is_open =
-                |it: &Prospect| tenure.growth.setbacks.of(it, tenure.now_ms()).is_none_or(|it| it == Hindrance::NotYet);
-            Vec::from_iter(all.filter(|it| survey.is_still() && is_open(it)))
-        })?;
-        return try_each(log_node, due.into_iter()).await.map(drop);
+    let regardless = log_node.lead(|cluster_state, tenure| {
+        let survey = Survey::new(cluster_state, &tenure.roll, tenure.now_ms());
+        let layouts = || layouts(log_node, cluster_state, &survey);
+        // Under manual batches, a fault must not decide which grid a graph gets.
+        let outgrown = |step| if let BeforeClose::Move(id) = step { layouts().before_close(id) } else { None };
+        let all = match log_node.plan.cluster().manual_batches {
+            true => Vec::from_iter(cluster_state.before_close().filter_map(outgrown)),
+            false if is_settled => Vec::new(),
+            false => refused.iter().filter_map(|it| layouts().yielding_in_place(it.measure)).collect(),
+        };
+        let is_open =
+            |it: &Prospect| tenure.growth.setbacks.of(it, tenure.now_ms()).is_none_or(|it| it == Hindrance::NotYet);
+        Vec::from_iter(all.into_iter().filter(|it| survey.is_still() && is_open(it)))
+    })?;
+    if !is_settled || !regardless.is_empty() {
+        return try_each(log_node, regardless.into_iter()).await.map(drop);
     }
     if let Some(nodes) = &resized {
         fit(log_node, nodes).await?;
@@ -310,7 +315,8 @@ async fn begin(log_node: &LogNode, migration_plan: MigrationPlan) -> FromLeader<
     let graph = log_node.lead(|cluster_state, tenure| {
         let survey = Survey::new(cluster_state, &tenure.roll, tenure.now_ms());
         let was_exact = cluster_state.placement().measures.get(&from)?.graph.layout.method == Method::Exact;
-        let may_begin = survey.is_settled() || (was_exact && grid.cell_count() == 1 && survey.is_still());
+        let ignores_faults = was_exact && (grid.cell_count() == 1 || log_node.plan.cluster().manual_batches);
+        let may_begin = survey.is_settled() || (ignores_faults && survey.is_still());
         (may_begin && cluster_state.has(from)).then(|| cluster_state.name(from).to_owned())
     })?;
     let Some(graph) = graph else { return Ok(false) };

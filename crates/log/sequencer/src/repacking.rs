@@ -31,7 +31,17 @@ pub(crate) async fn makes_room(log_node: &LogNode, request: &Request) -> FromLea
 /// The same for the dropped graph `measure`.
 pub(crate) async fn makes_room_for_undrop(log_node: &LogNode, measure: LayoutId) -> FromLeader<bool> {
     Ok(growth::sheds_replicas(log_node, None)?
-        || repack(log_node, measure, u64::MAX, move |survey| survey.shifts_for_undrop(measure)).await?)
+        || repack(log_node, measure, u64::MAX, move |survey| survey.shifts_for_undrop(measure)).await?
+        || exact_graphs_yield(log_node).await?)
+}
+
+/// Whether exact graphs are about to give up their method, for the sake of a graph that has no cells yet.
+async fn exact_graphs_yield(log_node: &LogNode) -> FromLeader<bool> {
+    let (has_exact, next) = log_node.read(|it| {
+        let is_exact = |id| it.placement().measures[&id].graph.layout.method == Method::Exact;
+        (it.graphs().any(is_exact), it.placement().next_measure)
+    });
+    Ok(has_exact && Box::pin(growth::makes_room(log_node, Refused::of_creation(next))).await?)
 }
 
 /// The same for a new graph. For one that a restore wants on certain nodes, unused graphs give up their cells first.
@@ -39,9 +49,7 @@ pub(crate) async fn makes_room_for_undrop(log_node: &LogNode, measure: LayoutId)
 pub(crate) async fn makes_room_for_placing(log_node: &LogNode, new: &NewGraph) -> FromLeader<bool> {
     let (measure, new) = (log_node.read(|cluster_state| cluster_state.placement().next_measure), new.clone());
     if new.placing.is_none() {
-        let has_exact =
-            log_node.read(|it| it.placement().measures.values().any(|it| it.graph.layout.method == Method::Exact));
-        return Ok(has_exact && growth::makes_room(log_node, Refused::of_creation(measure)).await?);
+        return exact_graphs_yield(log_node).await;
     }
     Ok(growth::makes_room(log_node, Refused::of_placing(measure)).await?
         || repack(log_node, measure, u64::MAX, move |survey| survey.shifts_for_placing(&new)).await?)

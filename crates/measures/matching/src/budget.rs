@@ -3,6 +3,9 @@
 //! A cell's room is a fixed part, a charge for each record and each edge, and *working memory*: its inbox, its outbox and
 //! the scratch space of one step. Everything that a cell sends has a quota, which is a share of the working memory. What
 //! does not fit waits in a queue for a later step. `tests/room.rs` holds all this against the allocator.
+//!
+//! A cell of gigabytes must be full before its slots run out. With *real charges* it pays for memory alone until two thirds of some
+//! table's slots are taken, and a *surcharge* for each further one. Without them, every slot costs an equal share of the cell's room.
 
 use roundhouse_rounds::{Ramp, Setup};
 
@@ -22,13 +25,18 @@ const VIABLE_RESERVATION_BYTES: u64 = 384;
 const FLEET_BYTES: u64 = 60;
 /// A deadline's entry (24) with a mark, and its place in an index at its emptiest (7.7).
 const DEADLINE_BYTES: u64 = 32;
+/// No slot takes less.
+const SLOT_BYTES_MIN: u64 = 29;
+/// So many slots of each table have no surcharge. The more there are, the more a request must reserve, as it may take the last ones.
+const PLAIN_SLOTS: u64 = SLOTS_MAX as u64 / 3 * 2;
 
 /// The charges that follow from a [`Setup`].
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
     /// How many words of four bytes a link has.
     link_words: u64,
-    record_bytes_min: u64,
+    cell_bytes_max: u64,
+    pub has_real_charges: bool,
     working_bytes_first: u64,
     working_bytes_max: u64,
     cell_count: u64,
@@ -48,8 +56,8 @@ impl Budget {
         let working_bytes_max = (quota_bytes / 6).clamp(working_bytes_min, WORKING_BYTES_MAX);
         Self {
             link_words: 1 + u64::from(is_weighted),
-            // A cell of gigabytes must be full before its slots run out.
-            record_bytes_min: setup.cell_bytes_max.div_ceil(SLOTS_MAX.into()),
+            cell_bytes_max: setup.cell_bytes_max,
+            has_real_charges: false,
             working_bytes_first: working_bytes_max.min(WORKING_BYTES_FIRST).max(working_bytes_min),
             working_bytes_max,
             cell_count: setup.grid.cell_count() as u64,
@@ -64,18 +72,46 @@ impl Budget {
         claims_max * 4 * VIABLE_RESERVATION_BYTES * 6
     }
 
-    /// A load's record and a carrier's.
+    /// The least that any slot is charged.
+    fn slot_bytes_min(&self) -> u64 {
+        if self.has_real_charges { 0 } else { self.cell_bytes_max.div_ceil(SLOTS_MAX.into()) }
+    }
+
+    /// The surcharge for one slot.
+    fn scarce_slot_bytes(&self) -> u64 {
+        let lacking_bytes = self.cell_bytes_max.saturating_sub(SLOT_BYTES_MIN * u64::from(SLOTS_MAX));
+        if self.has_real_charges { lacking_bytes.div_ceil(u64::from(SLOTS_MAX) - PLAIN_SLOTS) } else { 0 }
+    }
+
+    /// The surcharge of a cell whose fullest table has so many `slots`.
+    pub fn surcharge_bytes(&self, slots: u64) -> u64 {
+        slots.saturating_sub(PLAIN_SLOTS) * self.scarce_slot_bytes()
+    }
+
+    /// The most that so many `joins` of each side add to a cell which is charged `stored_bytes`.
+    pub fn joins_bytes(&self, stored_bytes: u64, joins: [u64; 2]) -> u64 {
+        let ([load_bytes, carrier_bytes], slots) = (self.plain_record_bytes(), stored_bytes / SLOT_BYTES_MIN);
+        let surcharge_bytes = self.surcharge_bytes(slots + joins[0].max(joins[1])) - self.surcharge_bytes(slots);
+        joins[0] * load_bytes + joins[1] * carrier_bytes + surcharge_bytes
+    }
+
+    /// The most that one more record of a load adds, and one of a carrier.
+    pub fn record_bytes(&self) -> [u64; 2] {
+        self.plain_record_bytes().map(|bytes| bytes + self.scarce_slot_bytes())
+    }
+
+    /// A load's record and a carrier's, without a surcharge.
     ///
     /// Both have an id (8), a record (9), a head (4), the index at its emptiest (5.7), seventeen marks (2.1) and their pages.
     /// A load has a mate (5) with a mark of its own. Weights add to the head and the mate.
-    pub fn record_bytes(&self) -> [u64; 2] {
+    pub fn plain_record_bytes(&self) -> [u64; 2] {
         [26 + 8 * self.link_words, 25 + 4 * self.link_words]
-            .map(|bytes| (bytes + self.method_bytes).max(self.record_bytes_min))
+            .map(|bytes| (bytes + self.method_bytes).max(self.slot_bytes_min()))
     }
 
     /// Whether records are charged for their slots, and not for their memory. More memory then holds no more of them.
     pub fn is_short_of_slots(&self) -> bool {
-        self.record_bytes()[0] == self.record_bytes_min
+        self.plain_record_bytes()[0] == self.slot_bytes_min()
     }
 
     /// Two links, and their share of the slack in lists and leaves.
@@ -92,9 +128,13 @@ impl Budget {
         self.record_bytes()[1] + FLEET_BYTES
     }
 
-    /// A deadline has a slot, as a record has.
+    /// The most that one more deadline adds. It has a slot, as a record has.
     pub fn deadline_bytes(&self) -> u64 {
-        DEADLINE_BYTES.max(self.record_bytes_min)
+        self.plain_deadline_bytes() + self.scarce_slot_bytes()
+    }
+
+    fn plain_deadline_bytes(&self) -> u64 {
+        DEADLINE_BYTES.max(self.slot_bytes_min())
     }
 
     /// What so many lists of links take. A vertex's only link is in its head.
@@ -107,12 +147,13 @@ impl Budget {
         // Partly filled pages, and the buffers of a checkpoint.
         let fixed_bytes =
             (64 << 10) * self.link_words + self.claims_max.max(self.listed_claims_min) * RESERVATION_BYTES;
-        let [load_bytes, carrier_bytes] = self.record_bytes();
+        let [load_bytes, carrier_bytes] = self.plain_record_bytes();
         fixed_bytes
             + records[0] * load_bytes
             + records[1] * carrier_bytes
             + fleets * FLEET_BYTES
-            + deadlines * self.deadline_bytes()
+            + deadlines * self.plain_deadline_bytes()
+            + self.surcharge_bytes(records[0].max(records[1]).max(deadlines))
     }
 
     /// What a cell needs for `contents`.

@@ -118,7 +118,7 @@ impl Share {
 pub fn need(Matching { layout, budget, .. }: &Matching, sums: &[u64]) -> Option<Need> {
     let shares: &[[Share; 2]] = bytemuck::try_cast_slice(sums).ok()?;
     let side_bytes = |side: Side, Share { records, links, lists, listed_links, vertices, .. }| {
-        let record_bytes = budget.record_bytes()[side];
+        let record_bytes = budget.plain_record_bytes()[side];
         let all_listed_bytes = budget.links_bytes(vertices.min(links / 2), links);
         let by_cells = records * record_bytes + budget.links_bytes(lists, listed_links).min(all_listed_bytes);
         by_cells.min(vertices * record_bytes + all_listed_bytes)
@@ -129,7 +129,9 @@ pub fn need(Matching { layout, budget, .. }: &Matching, sums: &[u64]) -> Option<
             deadlines: loads.deadlines,
             ..Contents::default()
         });
-        fixed_bytes + side_bytes(Side::Left, loads) + side_bytes(Side::Right, carriers)
+        let slots = [loads, carriers].map(|share| share.records.min(share.vertices)).into_iter().fold(0, u64::max);
+        let surcharge_bytes = budget.surcharge_bytes(slots).saturating_sub(budget.surcharge_bytes(loads.deadlines));
+        fixed_bytes + side_bytes(Side::Left, loads) + side_bytes(Side::Right, carriers) + surcharge_bytes
     };
     let inserted_max = shares.iter().map(|[loads, carriers]| loads.links + carriers.fleets).max()?;
     let items_max = inserted_max * layout.grid.cell_count() as u64;

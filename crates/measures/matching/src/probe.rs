@@ -48,19 +48,20 @@ impl Probe {
 
 /// Adds up the probes of all cells.
 pub fn need(Matching { layout, budget, .. }: &Matching, probes: &[Bytes]) -> Option<Need> {
-    let mut stored_bytes = vec![0; layout.grid.cell_count()];
+    let mut cells = vec![(0, [0; 2]); layout.grid.cell_count()];
     let (mut items, mut inserted_max) = (0, 0);
     for cell in layout.grid.cells() {
         let probe: Probe = postcard::from_bytes(probes.get(cell.index())?).ok()?;
         (items, inserted_max) = (probe.items, probe.inserted.max(inserted_max));
-        stored_bytes[cell.index()] += probe.stored_bytes;
+        cells[cell.index()].0 = probe.stored_bytes;
         for side in Side::BOTH {
             for (home, &joins) in layout.cells_of(side, layout.positions(cell)[side.other()]).zip(&probe.joins[side]) {
-                stored_bytes[home.index()] += u64::from(joins) * budget.record_bytes()[side];
+                cells[home.index()].1[side] += u64::from(joins);
             }
         }
     }
     let items_max = items + inserted_max * layout.grid.cell_count() as u64;
-    let cell_bytes = stored_bytes.into_iter().max()? + budget.working_bytes(items_max, 0);
+    let stored_bytes = cells.into_iter().map(|(bytes, joins)| bytes + budget.joins_bytes(bytes, joins));
+    let cell_bytes = stored_bytes.max()? + budget.working_bytes(items_max, 0);
     Some(Need { cell_bytes, ramp: budget.ramp(items_max) })
 }

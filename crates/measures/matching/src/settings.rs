@@ -90,6 +90,13 @@ impl Matching {
         Self { is_weighted, ..self }.budgeted()
     }
 
+    /// The same, and if `has_real_charges` a vertex of a large cell is charged only its memory while slots are plentiful.
+    #[must_use]
+    pub fn with_real_charges(mut self, has_real_charges: bool) -> Self {
+        self.budget.has_real_charges = has_real_charges;
+        self
+    }
+
     /// The same with costs.
     ///
     /// With an `unmatched_cost`, an edge weighs that less its cost, and digests have the cost. An unclaimed pair is undone only
@@ -110,7 +117,9 @@ impl Matching {
     }
 
     fn budgeted(mut self) -> Self {
+        let has_real_charges = self.budget.has_real_charges;
         self.budget = Budget::new(self.setup, self.quota_bytes, self.is_weighted);
+        self.budget.has_real_charges = has_real_charges;
         self.budget.method_bytes = self.exact.map_or(0, |_| crate::solver::VERTEX_BYTES);
         self
     }

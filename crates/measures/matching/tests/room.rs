@@ -346,6 +346,36 @@ fn a_moved_graph_fits_its_forecast_and_nearly_fills_it() {
     });
 }
 
+#[test]
+fn with_real_charges_a_cell_of_gigabytes_is_charged_what_a_small_one_is_and_keeps_to_it() {
+    side_by_side(SHAPES, |shape| {
+        let grid = |bytes| Weighed::of(Weighed::new(2, 2, bytes).measure.with_real_charges(true));
+        let (edges, [mut small, mut large]) = (Vec::from_iter((0..30_000).map(shape)), [256 << 20, 4 << 30].map(grid));
+        for grid in [&mut small, &mut large] {
+            grid.run(&each(Update::insert, edges.iter().copied()));
+            grid.rest();
+        }
+        assert_eq!([large.outcome.cell_bytes, large.weighed_bytes], [small.outcome.cell_bytes, small.weighed_bytes]);
+        fill_and_drain(grid(4 << 30), &edges);
+    });
+}
+
+/// Whatever a cell has, it and the requests that would take the rest of one side's slots are charged more than its room.
+#[test]
+fn with_real_charges_a_cell_is_still_full_before_its_slots_run_out() {
+    for cell_bytes_max in [400 << 20, 600 << 20, 1 << 30, 4 << 30, 64 << 30] {
+        let measure = Weighed::new(1, 1, cell_bytes_max).measure.with_real_charges(true);
+        let mut reserved = [0];
+        measure.reserve(&each(Update::insert, (0..1 << 12).map(|right| (0, right))), &mut reserved);
+        for parts in 0..=16 {
+            let count: u64 = (parts << 20).max(1);
+            let need = measure.typical_need(count, [1, count]).unwrap();
+            let bytes = need.reservation_bytes(reserved[0] * ((16 - parts) << 8));
+            assert!(bytes > cell_bytes_max, "{bytes} of {cell_bytes_max} with {count} carriers");
+        }
+    }
+}
+
 /// A cell can number 2^24 vertices of a side. Only the price of a record keeps it from being given more.
 #[test]
 fn a_forecast_for_a_cell_of_gigabytes_passes_its_room_before_its_slots_run_out() {

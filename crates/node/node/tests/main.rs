@@ -1,4 +1,5 @@
 //! The tests of the measures as a node builds them, as one program.
 
 mod capacity;
+mod targets;
 mod text_ids;

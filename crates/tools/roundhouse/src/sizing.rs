@@ -8,15 +8,13 @@ use roundhouse_bench::parse_count;
 use roundhouse_cluster_state::{ClusterState, Limits};
 use roundhouse_model::{Grid, RecordsBuilder, Update, mix};
 use roundhouse_plan::budget::MIB;
-use roundhouse_plan::{Cluster, GAINING_PERCENT_MAX, Plan, Policy, REPLICAS, SecondReplica};
+use roundhouse_plan::{Cluster, Demand, GAINING_PERCENT_MAX, Plan, Policy, REPLICAS, SecondReplica};
 use roundhouse_rounds::{Definition, Layout, Measure, Outcome};
 use serde::Serialize;
 
 const USUAL_MEMORIES_MIB: [u64; 5] = [64, 256, 1 << 10, 4 << 10, 16 << 10];
 /// The rest is for hubs, for growth, and for what deletes free only at the next checkpoint.
 const FULLNESS_MAX: f64 = 0.8;
-/// A graph is split only if it then takes at most half of the room.
-const SPLIT_FULLNESS_MAX: f64 = 0.5;
 /// For how long an insert has room reserved: until its batch closes, and then until its job ends.
 const RESERVED_S: f64 = 0.5;
 /// The most nodes that the widest grid can use, with three replicas.
@@ -102,6 +100,10 @@ impl Sizing {
         Ok(())
     }
 
+    fn definition(&self) -> Definition {
+        Definition { has_text_ids: self.ids == "text", ..Definition::new("matching", self.weighted) }
+    }
+
     fn sides(&self) -> [u64; 2] {
         let rights = self.right.unwrap_or(self.vertices / 2);
         [self.vertices.saturating_sub(rights) as u64, rights as u64]
@@ -148,13 +150,14 @@ impl Sizing {
         self.fit_as(&plan, (layout, policy))
     }
 
-    /// The grid that the graph would move to: a split one if it has much room, and a smaller one if it lacks spare room.
+    /// The grid that the graph would move to: its target on large nodes, and on others a smaller one if it lacks spare room.
     /// If it is full there too, it gives up working memory.
     fn shape(&self, plan: &Plan) -> Result<(Layout, Policy)> {
-        if let Some(split) = plan.split_shape()
-            && self.fit_as(plan, split)?.fullness <= SPLIT_FULLNESS_MAX
-        {
-            return Ok(split);
+        if plan.has_large_nodes() {
+            let (kinds, definition) = (roundhouse_node::kinds(plan.cluster()), self.definition());
+            let kind = kinds.get("matching").context("there is no matching")?;
+            let demand = Demand::new(&**kind, &definition, self.edges as u64, self.sides());
+            return Ok(plan.bounded_shape(plan.grid_after_loading(&demand)));
         }
         let widest = self.fit_as(plan, plan.widest_shape(true))?;
         let smaller = plan.grids(true).into_iter().filter(|grid| grid.cell_count() < plan.worker_count());
@@ -171,16 +174,18 @@ impl Sizing {
         let cluster = Cluster { matching_grid: Some(grid), ..plan.cluster().clone() };
         let (plan, kinds, rate) =
             (Plan::new(&cluster)?, roundhouse_node::kinds(&cluster), self.rate.unwrap_or(0) as f64);
-        let definition = Definition { has_text_ids: self.ids == "text", ..Definition::new("matching", self.weighted) };
         let kind = kinds.get("matching").context("there is no matching")?;
         let is_lean = layout.is_lean && kind.gains_by_being_lean(layout.setup);
-        let matching = kind.build(&definition, &Layout { is_lean, ..layout });
+        let matching = kind.build(&self.definition(), &Layout { is_lean, ..layout });
         let [_, routes] = plan.first_measures(&kinds);
         let need = matching.typical_need(self.edges as u64, self.sides()).context("the matching has no estimate")?;
         let (reserved_bytes, logged_bytes) = self.costs_of_an_insert(&*matching);
         let cell_bytes = need.reservation_bytes((reserved_bytes * rate / 2.0 * RESERVED_S) as u64);
         let cluster_state = ClusterState::new(&plan, &[Outcome { cell_bytes, ..Outcome::default() }, routes.empty()]);
         let state_bytes = need.reservation_bytes(0) * grid.cell_count() as u64;
+        // A cell can outgrow its layout on a node that has room left.
+        let cell_fullness = cell_bytes as f64 / layout.setup.cell_bytes_max as f64;
+        let fullness = cluster_state.fullness().max(if cell_fullness > 1.0 { cell_fullness } else { 0.0 });
         Ok(Fit {
             nodes: cluster.nodes.len() as u32,
             node_memory_bytes: cluster.memory_bytes,
@@ -188,9 +193,8 @@ impl Sizing {
             columns: grid.columns,
             replicas: copies,
             graph_memory_bytes: state_bytes * copies as u64,
-            fullness: cluster_state.fullness(),
-            survives_node_loss: cluster_state.fullness() <= 1.0
-                && cluster_state.single_point_of_failure(|_| true).is_none(),
+            fullness,
+            survives_node_loss: fullness <= 1.0 && cluster_state.single_point_of_failure(|_| true).is_none(),
             log_bytes_per_second: (logged_bytes * rate) as u64,
             log_bytes_max: Limits::of(&cluster).log_bytes_max(state_bytes),
         })

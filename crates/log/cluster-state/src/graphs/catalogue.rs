@@ -122,10 +122,20 @@ impl ClusterState {
         let (mut layout, policy) = match self.is_manual && self.graphs().count() < WIDE_GRAPHS_MAX {
             _ if method == Method::Exact => plan.exact_shape(),
             true => plan.widest_shape(is_urgent),
-            false => plan.shape(is_urgent, Grid::new(1, 1)),
+            false => self.shape_on(&plan, is_urgent, Grid::new(1, 1)),
         };
         (layout.setup.seed, layout.claims_min) = (self.seed(), self.claims_min());
         (layout, policy)
+    }
+
+    /// Whether new layouts of such a graph have [bounded cells](Plan::bounded_shape).
+    pub(crate) fn bounds_cells(&self, plan: &Plan, is_urgent: bool) -> bool {
+        is_urgent && plan.has_large_nodes() && self.format() >= FormatVersion(17)
+    }
+
+    /// A new layout on `grid`, and its policy.
+    pub(crate) fn shape_on(&self, plan: &Plan, is_urgent: bool, grid: Grid) -> (Layout, Policy) {
+        if self.bounds_cells(plan, is_urgent) { plan.bounded_shape(grid) } else { plan.shape(is_urgent, grid) }
     }
 
     /// The method for a small graph of this kind. A configuration that says how graphs are to be spread rules the exact one out.
@@ -154,15 +164,22 @@ impl ClusterState {
     /// grid.
     pub fn shape_like(&self, plan: &Plan, kind: &dyn Kind, placing: &Placing) -> Option<(Layout, Policy)> {
         let (plan, is_urgent) = (plan.for_members(self.staying_members()), kind.is_urgent());
-        let grid = plan.grids(is_urgent).into_iter().find(|&grid| grid == placing.grid)?;
-        let (mut layout, policy) = plan.shape(is_urgent, grid);
+        let is_bounded = self.bounds_cells(&plan, is_urgent);
+        let grids = if is_bounded { plan.bounded_grids() } else { plan.grids(is_urgent) };
+        let grid = grids.into_iter().find(|&grid| grid == placing.grid)?;
+        let (mut layout, policy) = self.shape_on(&plan, is_urgent, grid);
+        // The cells of an older layout may be larger than any bounded one.
+        let copy_count = placing.replica_nodes.iter().map(Vec::len).sum::<usize>().max(grid.cell_count());
+        if placing.memory_bytes / copy_count as u64 > layout.setup.cell_bytes_max {
+            layout = plan.shape(is_urgent, grid).0;
+        }
+        if placing.method == Method::Exact && grid.cell_count() == 1 && self.best_method(&plan, kind) == Method::Exact {
+            layout = plan.exact_shape().0;
+        }
         // A graph that was full when it spread has kept the working memory of a smaller grid.
         let least_bytes = placing.working_quota_bytes.max(plan.working_quota_bytes(Grid::new(1, 1)));
         (layout.setup.seed, layout.working_quota_bytes) = (self.seed(), layout.working_quota_bytes.min(least_bytes));
         layout.claims_min = placing.claims_min.min(self.claims_min());
-        if grid.cell_count() == 1 && self.best_method(&plan, kind) == Method::Exact {
-            layout.method = placing.method;
-        }
         Some((Layout { is_lean: placing.is_lean, ..layout }, policy))
     }
 

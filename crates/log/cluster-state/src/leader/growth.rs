@@ -4,7 +4,7 @@
 //! what the other graphs have reserved. A graph moves to the grid of most capacity that it fits, if it has a reason to move and
 //! gains enough by it. One graph moves at a time, those aside that have halted, and none while nodes are coming and going.
 //!
-//! A graph whose jobs take long is [split](splits) among its workers' cores, although that gains it no capacity.
+//! On large nodes a matching has many cells on each, and goes to its [target](targets) instead.
 //! One that a single cell can keep up with is [solved exactly](methods). A small one with few updates is [narrowed](narrowing), to save messages.
 //!
 //! While [room is kept spare](crate::memory::spare), a cell without a peer replica can have only what another node could take over. So a graph
@@ -14,8 +14,9 @@
 
 mod methods;
 mod narrowing;
+mod placing;
 mod settling;
-mod splits;
+mod targets;
 mod trials;
 
 use std::cmp::Reverse;
@@ -25,7 +26,7 @@ use std::sync::Arc;
 use roundhouse_model::{Grid, LayoutId, NodeId, mix};
 use roundhouse_plan::budget::{Budget, MIB};
 use roundhouse_plan::{Plan, Policy, SecondReplica};
-use roundhouse_protocol::{NodeEntry, Placing, Request};
+use roundhouse_protocol::{NodeEntry, Request};
 use roundhouse_rounds::{Definition, Kind, Kinds, Layout, Measure};
 
 use self::trials::Trial;
@@ -33,7 +34,7 @@ use super::{Prospect, Survey};
 use crate::memory::needs::Depth;
 use crate::memory::reservations::{MARGIN_PARTS, Reservations};
 use crate::placement::member::Member;
-use crate::{Assignment, ClusterState, MigrationPlan, Resized, Task};
+use crate::{Assignment, ClusterState, MigrationPlan, Task};
 
 /// A graph is large once each cell stores this much, or a sixth of a node if that is less.
 const LARGE_BYTES: u64 = 8 * MIB;
@@ -132,7 +133,7 @@ impl Reason {
     fn quota_percent_max(self) -> Option<u64> {
         match self {
             Self::Full | Self::Oversized | Self::Unlucky => None,
-            Self::Busy => Some(splits::BUSY_PERCENT_MAX),
+            Self::Busy => Some(targets::BUSY_PERCENT_MAX),
             _ => Some(100),
         }
     }
@@ -177,6 +178,8 @@ pub struct Layouts<'a> {
     is_for_restore: bool,
     /// The graph that has.
     full: Option<LayoutId>,
+    /// Whether workers that are away count as if they were back.
+    counts_on_absent: bool,
 }
 
 /// A layout that a graph is known to fit, and that has no nodes yet.
@@ -233,7 +236,17 @@ impl<'a> Layouts<'a> {
             keeps_spare_room,
             is_for_restore,
             full,
+            counts_on_absent: false,
         }
+    }
+
+    /// The layouts that the exact graph `id` would go to if all workers were up, as its manual batch has outgrown that method.
+    ///
+    /// No fault decides which those are, so the batch's close need not wait for nodes that come and go.
+    pub fn before_close(mut self, id: LayoutId) -> Option<Prospect> {
+        self.counts_on_absent = true;
+        let graph = self.survey.has_live_cells(id).then(|| self.subject(id))??;
+        self.worthwhile(&graph, Reason::Large).into_iter().next()
     }
 
     /// How many replicas the graph `id` has that it would not give up for room.
@@ -258,7 +271,8 @@ impl<'a> Layouts<'a> {
         let subjects = self.survey.cluster_state.graphs().filter_map(|id| self.subject(id));
         let due = subjects.filter_map(|graph| {
             let reason = self.reason(&graph, full)?;
-            Some(self.staying_small(&graph, reason).into_iter().chain(self.worthwhile(&graph, reason)))
+            let grids = self.towards_target(&graph, reason).unwrap_or_else(|| self.worthwhile(&graph, reason));
+            Some(self.staying_small(&graph, reason).into_iter().chain(grids))
         });
         let last_resorts = refused.into_iter().flat_map(|it| match it.is_restore {
             true => self.shrinking_the_unused_for(it.measure).into_iter().chain(self.afresh(it.measure)).collect(),
@@ -531,7 +545,7 @@ impl<'a> Layouts<'a> {
                 true => self.has_outgrown_solver(graph),
                 false => (has_grown && self.stored_bytes(graph) >= self.large_bytes(graph)) || self.is_strained(graph),
             };
-            (is_large && !self.survey.cluster_state.has_promises()).then_some(Reason::Large)
+            (is_large && !self.stays_put(graph) && !self.survey.cluster_state.has_promises()).then_some(Reason::Large)
         }
     }
 
@@ -559,9 +573,11 @@ impl<'a> Layouts<'a> {
         let copies = self.lasting_copies(graph.id);
         let [here_bytes, there_bytes] = [Reason::Full, reason]
             .map(|it| self.free_bytes_beside(graph.id, it.reservations(self.survey.cluster_state)));
+        // Another grid's cells would be bounded too.
+        let cell_bytes_max = if graph.layout.has_real_charges { u64::MAX } else { setup.cell_bytes_max };
         let [present, present_memory] =
             [allowance_bytes(&here_bytes, setup.grid, copies), share_bytes(&here_bytes, setup.grid, copies)]
-                .map(|bytes| setup.grid.cell_count() as u64 * bytes.min(setup.cell_bytes_max));
+                .map(|bytes| (setup.grid.cell_count() as u64).saturating_mul(bytes.min(cell_bytes_max)));
         // The same memory holds more with any other method.
         let [present, present_memory] = if graph.is_exact() { [0; 2] } else { [present, present_memory] };
         let step_max = GROWTH_MAX * setup.grid.cell_count();
@@ -638,19 +654,18 @@ impl<'a> Layouts<'a> {
                 .for_each(|task| member.give(Assignment { measure: id, task, number: 0 }));
             member.quota_bytes().saturating_sub(reservations.on(&member))
         };
-        let workers = survey
-            .cluster_state
-            .placement_state
-            .members
-            .iter()
-            .filter(|&(&node, _)| survey.is_reliable(node, Task::Run));
+        let placement_state = &survey.cluster_state.placement_state;
+        let counts = |node| {
+            if self.counts_on_absent { placement_state.is_worker(node) } else { survey.is_reliable(node, Task::Run) }
+        };
+        let workers = placement_state.members.iter().filter(|&(&node, _)| counts(node));
         let mut free_bytes = Vec::from_iter(workers.map(|(&node, member)| (free(member.clone()), node)));
         free_bytes.sort_unstable_by_key(|&(bytes, _)| Reverse(bytes));
         free_bytes
     }
 
     fn shape(&self, graph: &Subject, grid: Grid) -> (Layout, Policy) {
-        let (layout, policy) = self.plan.shape(graph.kind.is_urgent(), grid);
+        let (layout, policy) = self.survey.cluster_state.shape_on(&self.plan, graph.kind.is_urgent(), grid);
         self.rehashed(graph, (Layout { is_lean: graph.layout.is_lean, ..layout }, policy))
     }
 
@@ -694,97 +709,4 @@ fn share_bytes(free_bytes: &[(u64, NodeId)], grid: Grid, copies: usize) -> u64 {
     let count = grid.cell_count() * copies;
     let tightest_bytes = free_bytes[..count.min(free_bytes.len())].last();
     tightest_bytes.map_or(0, |(bytes, _)| bytes / count.div_ceil(free_bytes.len()) as u64)
-}
-
-impl Survey<'_> {
-    /// Finds nodes for a new layout, if there is room. It tries for those that leave each cell most of its allowance.
-    pub fn place_candidate(&self, candidate: Candidate) -> Option<MigrationPlan> {
-        let cluster_state = self.cluster_state;
-        let (from, to) = (
-            Some(candidate.migration_plan.from).filter(|&id| cluster_state.has(id))?,
-            cluster_state.placement().next_measure,
-        );
-        let need_bytes = cluster_state.need_by_now(&candidate.migration_plan).reservation_bytes(0);
-        let wanted_bytes = need_bytes.max(candidate.allowance_bytes / 5 * 4);
-        let place = |members: &BTreeMap<NodeId, Member>, old_bytes, new_bytes, placing: Option<&Placing>| {
-            let reservations = candidate
-                .reason
-                .reservations_with_headroom(cluster_state, candidate.is_for_restore)
-                .with(from, old_bytes)
-                .with(to, new_bytes);
-            self.place_among(members.clone(), reservations, candidate.migration_plan.policy, placing)
-                .filter(|placement| self.passes_trial(&candidate, placement, need_bytes))
-        };
-        let without_old = cluster_state.members_without(from);
-        // Beside the old cells, a node must have room for both now, and for what is wanted once they have gone.
-        let beside_bytes = (cluster_state.reservations().of(from) + need_bytes).saturating_sub(wanted_bytes);
-        let mut resized = without_old.clone();
-        for &(node, budget) in &candidate.budgets {
-            resized.entry(node).and_modify(|member| member.budget = budget);
-        }
-        let placement = (Some(&resized).filter(|_| !candidate.budgets.is_empty()))
-            .and_then(|resized| place(resized, 0, need_bytes, None))
-            .or_else(|| place(&cluster_state.placement_state.members, beside_bytes, wanted_bytes, None))
-            .or_else(|| place(&without_old, 0, wanted_bytes, None))
-            .or_else(|| place(&without_old, 0, need_bytes, None))
-            .or_else(|| place(&without_old, 0, need_bytes, Some(&self.roomy_placing(&candidate, need_bytes)?)))?;
-        Some(MigrationPlan { placement, ..candidate.migration_plan })
-    }
-
-    /// The moves after which the graphs fit the `resized` nodes, if there are any. `options` has a list for each graph,
-    /// of its [`Layouts::prospects_to_fit`] that it fits. They are tried out on a copy of the cluster state.
-    ///
-    /// Graphs keep their grids if that is enough. If not they get fewer cells, as each cell has working memory of its own.
-    pub fn moves_to_fit(&self, resized: &[Resized], options: &[Vec<Candidate>]) -> Option<Vec<MigrationPlan>> {
-        let (cluster_state, reservations) = (self.cluster_state, self.cluster_state.reservations());
-        let mut options = Vec::from_iter(
-            options.iter().filter(|it| it.first().is_some_and(|it| cluster_state.has(it.migration_plan.from))),
-        );
-        let present = |list: &[Candidate]| {
-            (list[0].migration_plan.from, cluster_state.layout_state(list[0].migration_plan.from).policy)
-        };
-        let present_bytes = |list: &[Candidate]| {
-            let (id, policy) = present(list);
-            reservations.of(id) * (policy.grid.cell_count() * policy.copies) as u64
-        };
-        // The largest are the hardest to place, so they go first.
-        options.sort_by_key(|list| Reverse(present_bytes(list)));
-        let on_own_grid =
-            |list: &&Vec<Candidate>| (list[0].migration_plan.policy.grid == present(list).1.grid).then_some(0);
-        let mut chosen = Vec::from_iter(options.iter().map(on_own_grid));
-        loop {
-            let moves = options.iter().zip(&chosen).filter_map(|(list, &at)| Some(&list[at?]));
-            if let Some(migration_plans) = self.try_moves(resized, moves) {
-                return Some(migration_plans);
-            }
-            let saving = |graph: usize| {
-                let list = options[graph];
-                let (next, bytes) =
-                    chosen[graph].map_or((0, present_bytes(list)), |at| (at + 1, list[at].total_bytes()));
-                let smaller = (next..list.len()).find(|&at| list[at].total_bytes() < bytes)?;
-                Some((bytes - list[smaller].total_bytes(), graph, smaller))
-            };
-            let (_, graph, smaller) = (0..options.len()).filter_map(saving).max()?;
-            chosen[graph] = Some(smaller);
-        }
-    }
-
-    /// The first few of `moves` with their nodes, if the graphs fit the `resized` nodes after them.
-    fn try_moves<'c>(
-        &self,
-        resized: &[Resized],
-        moves: impl Iterator<Item = &'c Candidate>,
-    ) -> Option<Vec<MigrationPlan>> {
-        let (mut trial, mut migration_plans) = (self.cluster_state.without_producers(), Vec::new());
-        let mut waiting = Vec::from_iter(moves);
-        while !trial.can_resize(resized) {
-            // One that cannot be placed yet may be once another has made room.
-            let survey = Survey::new(&trial, self.roll, self.now_ms);
-            let place = |(at, &it): (usize, &&Candidate)| Some((at, survey.place_candidate(it.clone())?));
-            let (at, migration_plan) = waiting.iter().enumerate().find_map(place)?;
-            trial.assume_moved(&migration_plan).then(|| waiting.remove(at))?;
-            migration_plans.push(migration_plan);
-        }
-        Some(migration_plans)
-    }
 }

@@ -94,7 +94,7 @@ impl Layouts<'_> {
         prospects
     }
 
-    fn edge_count(&self, graph: &Subject) -> u64 {
+    pub(super) fn edge_count(&self, graph: &Subject) -> u64 {
         let summary = self.survey.cluster_state.graph(graph.id).results.newest_summary();
         graph.kind.figures(summary).map_or(0, |figures| figures.edges)
     }

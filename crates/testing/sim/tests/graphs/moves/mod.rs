@@ -2,6 +2,8 @@
 
 mod exports;
 mod flawed;
+mod large_nodes;
+mod method_changes;
 mod methods;
 mod neighbours;
 mod quotas;

@@ -1,0 +1,105 @@
+//! Finding nodes for a layout that a graph is known to fit, and the moves after which all graphs fit less memory.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use roundhouse_model::NodeId;
+use roundhouse_protocol::Placing;
+
+use super::Candidate;
+use crate::leader::Survey;
+use crate::placement::member::Member;
+use crate::{MigrationPlan, Resized};
+
+impl Survey<'_> {
+    /// Finds nodes for a new layout, if there is room. It tries for those that leave each cell most of its allowance.
+    pub fn place_candidate(&self, candidate: Candidate) -> Option<MigrationPlan> {
+        let cluster_state = self.cluster_state;
+        let (from, to) = (
+            Some(candidate.migration_plan.from).filter(|&id| cluster_state.has(id))?,
+            cluster_state.placement().next_measure,
+        );
+        let need_bytes = cluster_state.need_by_now(&candidate.migration_plan).reservation_bytes(0);
+        let wanted_bytes = need_bytes.max(candidate.allowance_bytes / 5 * 4);
+        let place = |members: &BTreeMap<NodeId, Member>, old_bytes, new_bytes, placing: Option<&Placing>| {
+            let reservations = candidate
+                .reason
+                .reservations_with_headroom(cluster_state, candidate.is_for_restore)
+                .with(from, old_bytes)
+                .with(to, new_bytes);
+            self.place_among(members.clone(), reservations, candidate.migration_plan.policy, placing)
+                .filter(|placement| self.passes_trial(&candidate, placement, need_bytes))
+        };
+        let without_old = cluster_state.members_without(from);
+        // Beside the old cells, a node must have room for both now, and for what is wanted once they have gone.
+        let beside_bytes = (cluster_state.reservations().of(from) + need_bytes).saturating_sub(wanted_bytes);
+        let mut resized = without_old.clone();
+        for &(node, budget) in &candidate.budgets {
+            resized.entry(node).and_modify(|member| member.budget = budget);
+        }
+        let placement = (Some(&resized).filter(|_| !candidate.budgets.is_empty()))
+            .and_then(|resized| place(resized, 0, need_bytes, None))
+            .or_else(|| place(&cluster_state.placement_state.members, beside_bytes, wanted_bytes, None))
+            .or_else(|| place(&without_old, 0, wanted_bytes, None))
+            .or_else(|| place(&without_old, 0, need_bytes, None))
+            .or_else(|| place(&without_old, 0, need_bytes, Some(&self.roomy_placing(&candidate, need_bytes)?)))?;
+        Some(MigrationPlan { placement, ..candidate.migration_plan })
+    }
+
+    /// The moves after which the graphs fit the `resized` nodes, if there are any. `options` has a list for each graph,
+    /// of its [`Layouts::prospects_to_fit`] that it fits. They are tried out on a copy of the cluster state.
+    ///
+    /// Graphs keep their grids if that is enough. If not they get fewer cells, as each cell has working memory of its own.
+    pub fn moves_to_fit(&self, resized: &[Resized], options: &[Vec<Candidate>]) -> Option<Vec<MigrationPlan>> {
+        let (cluster_state, reservations) = (self.cluster_state, self.cluster_state.reservations());
+        let mut options = Vec::from_iter(
+            options.iter().filter(|it| it.first().is_some_and(|it| cluster_state.has(it.migration_plan.from))),
+        );
+        let present = |list: &[Candidate]| {
+            (list[0].migration_plan.from, cluster_state.layout_state(list[0].migration_plan.from).policy)
+        };
+        let present_bytes = |list: &[Candidate]| {
+            let (id, policy) = present(list);
+            reservations.of(id) * (policy.grid.cell_count() * policy.copies) as u64
+        };
+        // The largest are the hardest to place, so they go first.
+        options.sort_by_key(|list| Reverse(present_bytes(list)));
+        let on_own_grid =
+            |list: &&Vec<Candidate>| (list[0].migration_plan.policy.grid == present(list).1.grid).then_some(0);
+        let mut chosen = Vec::from_iter(options.iter().map(on_own_grid));
+        loop {
+            let moves = options.iter().zip(&chosen).filter_map(|(list, &at)| Some(&list[at?]));
+            if let Some(migration_plans) = self.try_moves(resized, moves) {
+                return Some(migration_plans);
+            }
+            let saving = |graph: usize| {
+                let list = options[graph];
+                let (next, bytes) =
+                    chosen[graph].map_or((0, present_bytes(list)), |at| (at + 1, list[at].total_bytes()));
+                let smaller = (next..list.len()).find(|&at| list[at].total_bytes() < bytes)?;
+                Some((bytes - list[smaller].total_bytes(), graph, smaller))
+            };
+            let (_, graph, smaller) = (0..options.len()).filter_map(saving).max()?;
+            chosen[graph] = Some(smaller);
+        }
+    }
+
+    /// The first few of `moves` with their nodes, if the graphs fit the `resized` nodes after them.
+    fn try_moves<'c>(
+        &self,
+        resized: &[Resized],
+        moves: impl Iterator<Item = &'c Candidate>,
+    ) -> Option<Vec<MigrationPlan>> {
+        let (mut trial, mut migration_plans) = (self.cluster_state.without_producers(), Vec::new());
+        let mut waiting = Vec::from_iter(moves);
+        while !trial.can_resize(resized) {
+            // One that cannot be placed yet may be once another has made room.
+            let survey = Survey::new(&trial, self.roll, self.now_ms);
+            let place = |(at, &it): (usize, &&Candidate)| Some((at, survey.place_candidate(it.clone())?));
+            let (at, migration_plan) = waiting.iter().enumerate().find_map(place)?;
+            trial.assume_moved(&migration_plan).then(|| waiting.remove(at))?;
+            migration_plans.push(migration_plan);
+        }
+        Some(migration_plans)
+    }
+}
