@@ -111,4 +111,6 @@ def test_plan_shows_a_second_replica_on_a_few_large_nodes_while_it_has_room() ->
         words = [str(PROGRAM), "plan", "--nodes=3", "--memory=1GiB", "--vertices=1M", "--json", *flags]
         return int(json.loads(subprocess.check_output(words))["clusters"][0]["replicas"])
 
-    assert [replicas("--edges=10M"), replicas("--edges=10M", "--replicas=1"), replicas("--edges=70M")] == [2, 1, 1]
+    assert [replicas("--edges=10M"), replicas("--edges=10M", "--replicas=1")] == [2, 1]
+    # Two replicas would take 57% of the room, and 61%.
+    assert [replicas("--edges=70M"), replicas("--edges=75M")] == [2, 1]
