@@ -23,7 +23,7 @@ The exact method's vertices take 300 bytes, so it was enough to bound its cell a
 ## Which grid
 
 `plan/src/target.rs` is one pure function from a graph's demand and the workers' room to its grids, the best first. The leader and `roundhouse plan` both call it.
-On large nodes it has replaced the four rules by which a full, crowded or shrunken matching chose among split, merged and near-square grids.
+On large nodes it chooses the grid of a matching that is full and stores 8 MiB a cell, that no longer suits its nodes, or that lacks replicas.
 
 Nobody counts a graph's vertices. But the measure can estimate a cell from edges and vertices, and the leader knows the edges and the cell, so it solves for the vertices.
 That only ranks the grids. The cells still count before a move.
@@ -37,6 +37,10 @@ We first wanted the grid that would fill the cluster, at the first split, so tha
 | the same on nodes of 4 GiB; of 1 GiB; of 256 MiB | 55; 126; 574 | 19; 92; 574 |
 | 5B edges and 100M vertices, with 8 cores | 159 nodes of 256 GiB | 4 of 32 GiB, with one replica |
 
+One node of 1 GiB with two cores was filled with lone edges. It got 507 at 12.7M, with 81% of its memory resident. The old charges allow about 8M.
+One of 2 GiB passed the first surcharged slots and went from two cells to three, and was stopped for want of disk before it was full.
+For larger nodes there is only the arithmetic, by which a sparse graph really takes over 60% of their memory when it is full and no room is kept spare.
+
 ## Nodes that come and go
 
 Whole cells could always move without a pause. What stopped results was that added nodes were a reason for a larger grid. A graph of over 250,000 edges a cell now keeps its grid.
@@ -45,10 +49,11 @@ These are single runs of `planted` at 20,000 updates a second, with a debug buil
 
 | longest gap, s | at rest | `add` | `drain` | a pause | a kill |
 |---|--:|--:|--:|--:|--:|
-| 20M edges on 3×3 cells; three nodes of 4 GiB become six | 0.24 | 0.12 | 0.13 | 0.14 | 0.12 |
-| 10M edges on 6×6 cells; twelve nodes of 32 GiB in three zones gain one | 0.23 | 0.14 | 0.19 | 0.15 | 0.19 |
+| before: 20M edges on 3×3 cells; three nodes of 4 GiB become six, and the grid 4×4 | 0.25 | **4.52** | | | |
+| after: the same, and the grid stays | 0.24 | 0.12 | 0.13 | 0.14 | 0.12 |
+| after: 10M edges on 6×6 cells; twelve nodes of 32 GiB in three zones gain one | 0.23 | 0.14 | 0.19 | 0.15 | 0.19 |
 
-No victim held the log. In the second run the killed node's six cells went to six others. Cells of gigabytes were not run.
+No victim held the log. In the last run the killed node's six cells went to six others. Cells of gigabytes were not run.
 
 ## What is not built
 
