@@ -115,6 +115,9 @@ pub struct Layout {
     /// Whether a matching that is [distributed](Method::Distributed) is solved in blocks, and not by the auction.
     #[serde(with = "Since::<17>")]
     pub has_blocks: bool,
+    /// Whether its cells are charged what they take, however large they may become. Older layouts charge more in large cells.
+    #[serde(with = "Since::<17>")]
+    pub has_real_charges: bool,
 }
 
 impl Layout {
@@ -130,6 +133,7 @@ impl Layout {
             claims_min: 0,
             method: Method::Distributed,
             has_blocks: false,
+            has_real_charges: false,
         }
     }
 }
