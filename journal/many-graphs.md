@@ -80,6 +80,38 @@ An insert that needs more gets the exact verdict, so old logs replay as they did
 
 Closes and results still look at all graphs, and so does an insert in a cluster that is nearly full, or to a graph that was idle.
 
+## Hundreds of busy graphs
+
+The target was 1,000 graphs of 20,000 edges, each with 200 updates a second, on five large nodes, with a freshness p99 of 250 ms. A cluster took only 256 graphs, and its cap on results kept the jobs of 200 over a second apart.
+
+Both caps now grow with the memory of the smallest log node or gateway, from format 17. Results are paid for out of the allowance for the allocator's waste. Taking them from the cells' room would have left a full cluster unable to upgrade.
+The pause is also a millisecond for each busy graph, up to 125, or a few hundred graphs would fill all cores with tiny jobs.
+
+With the caps lifted, whatever looked at all graphs for each of them came to the top. Three profiles of 1,000 graphs, one after another, showed these. The shares are of all nodes' CPU. The changes were not timed one by one.
+
+| what | share | now |
+|---|--:|---|
+| Each result was an entry, and each entry woke every relay's call | foreseen | Reports share an entry. A write wakes only its graph's calls, and a few updates wait for their close. |
+| Each copy counted all earlier graphs' cells at each placement | 2.3% | It stops at two. |
+| The leader ranked nodes for every copy twice a second, and searched a list for each copy's version | 3.8%, all on its loop | Graphs take turns at balance, and the versions have an index. |
+| Each stable checkpoint was an entry and a placement, and all graphs saved at once | not told apart | They share an entry. A close has a few checkpoints, and waiting for other graphs is not counted as work. |
+| Each new relay asked for the whole status | not told apart | It asks for one number. |
+| The feed's cache added up all its entries for each new one, and held too few | 3.9%; 16% under small writes | It keeps a sum, and grows with memory. |
+| The headroom looked up each copy's graph three times, after most entries | 2.6% | It takes one list of those that are leaving, and outlasts a write. |
+
+A cluster state with over 16,384 results is also saved less often, as the log stands still for that.
+
+Five nodes of 32 GiB shared four cores with other work, at a load average of 75. Each graph had two writes a second. These are single runs of 20 and 25 s, and their results were not checked.
+
+| | cores | updates a second | acknowledgement p99, ms | freshness p50; p99, ms |
+|---|--:|--:|--:|--:|
+| 200 graphs, release 0.3.0 | 1.87 | 40,000 | 604 | 1,387; 2,563 |
+| 200 graphs, now | 1.86 | 40,000 | 65 | **95; 191** |
+| 1,000 graphs, now | 3.3, all there was | 99,000 of 200,000 | 12,600 | 6,900; 13,600 |
+
+**So the target is shown for 200 graphs, and not for 1,000.** Those would need about nine such cores. The leader's loop had 0.46 of one at 200, with its share of the cells and clients, so it may be the next limit.
+The last profile is flat, with switching threads at 11% and the matching's search at 2%. Each job is still a call for its feed, a page, a step and a report, for each replica. One feed and one report for a whole node would be the next step.
+
 ## What is left
 
 - Memory is shared without quotas. Before a gateway's [graphs took turns](intake.md), and beside 24 writers that flooded another graph on three nodes, a small

@@ -47,7 +47,7 @@ pub use disk::{Disk, File, FileReader, FileWriter, ReadOnly, Space, is_damage};
 pub use loop_turns::LoopTurns;
 pub use net::{FRAME_BYTES_MAX, HUSH_MAX, Hushed, Net};
 pub use panics::{contain_panic, is_panic_contained};
-pub use rpc::{Call, NoAnswer, Notice};
+pub use rpc::{Call, NoAnswer, Notice, is_away_from_home, send_from};
 pub use version::Version;
 pub use vitals::{READ_KIND_MIN, Vitals};
 
@@ -82,6 +82,10 @@ pub enum Crew {
     Syncs,
     /// Whichever gets a cell's step done soonest. The node's messages may be held up for a few milliseconds.
     Step,
+    /// As [`Crew::Step`], for a step that should take less time than handing it to another thread does.
+    BriefStep,
+    /// As [`Crew::Log`], for such a write.
+    BriefLog,
     /// Those that give way to all others on the machine.
     Background,
 }

@@ -4,6 +4,7 @@
 //! Messages to oneself take the same path, so a cluster
 //! of one runs the same code as any other.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -14,6 +15,7 @@ use parking_lot::{Mutex, RwLock};
 use roundhouse_model::{FormatVersion, NodeId, payload};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use crate::Host;
@@ -65,6 +67,20 @@ impl Switchboard {
             is_outdated: AtomicBool::default(),
         }
     }
+}
+
+thread_local! {
+    static HOME: OnceCell<Handle> = const { OnceCell::new() };
+}
+
+/// Has all that this thread sends leave from the node's own loop, `home`. So connections and handlers stay on that.
+pub fn send_from(home: Handle) {
+    HOME.with(|slot| drop(slot.set(home)));
+}
+
+/// Whether this thread [sends from another](send_from).
+pub fn is_away_from_home() -> bool {
+    HOME.with(|home| home.get().is_some())
 }
 
 /// Forgets a call when its caller stops waiting.
@@ -180,6 +196,10 @@ impl Host {
     }
 
     fn send(&self, to: NodeId, kind: u8, frame: &Bytes) {
+        if let Some(home) = HOME.with(|home| home.get().cloned()) {
+            let (host, frame) = (self.clone(), frame.clone());
+            return drop(home.spawn(async move { host.send(to, kind, &frame) }));
+        }
         if to == self.id() {
             return payload::sharing(frame, || self.deliver(to, frame));
         }

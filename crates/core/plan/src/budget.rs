@@ -19,7 +19,8 @@
 //!
 //! Half of the process's 12 is for the cluster state. The program's own pages have it only until the node nears its cap,
 //! and are then unmapped. What the cluster state promises clients fits that, on a node of any size. Beyond it, the cluster state has *leeway*
-//! for what only buys speed. The usual node takes that from its log's share, and the smallest has none.
+//! for what only buys speed. The usual node takes that from its log's share, and the smallest has none. Beyond 256 MiB, an eighth
+//! of the sixteenth, up to 256 MiB, is further leeway, for the results of many graphs.
 //!
 //! Among three workers, replicas leave a matching only one cell, and a node holds the whole graph. So in a cluster that asks for
 //! replicas, whatever size it begins with, 7 of the 12 of a log node's process are room.
@@ -63,6 +64,16 @@ pub fn mail_bytes(memory_bytes: u64) -> u64 {
 /// It has as much again for wide streams of names.
 pub fn body_bytes(memory_bytes: u64) -> u64 {
     ample_bytes(memory_bytes) / 4
+}
+
+/// What the cluster state and a gateway's copy of its results may take beyond their leeway, on a node with `memory_bytes`.
+pub fn further_leeway_bytes(memory_bytes: u64) -> u64 {
+    (memory_bytes.saturating_sub(AMPLE_FROM_BYTES) / 128).min(256 * MIB)
+}
+
+/// The most graphs of a cluster whose smallest log node or gateway has `memory_bytes`.
+pub fn graphs_max(memory_bytes: u64) -> usize {
+    (memory_bytes / (8 * MIB)).clamp(256, 1_024) as usize
 }
 
 /// One node's memory, by use. A part that the node has no role for is zero.

@@ -112,6 +112,11 @@ pub struct Finished {
 }
 call!(23, Finished => FromLeader<bool>);
 
+/// Asks the leader for a batch that a graph has surely published. It needs format 17.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetPublished(pub LayoutId);
+call!(199, GetPublished => FromLeader<Batch>);
+
 /// Asks a copy of a cell what the open batch has added to it. `None` if it does not soon come to that point of the log.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Weigh {

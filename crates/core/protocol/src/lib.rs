@@ -75,7 +75,8 @@ pub use dropped::{
 pub use edges::{CellEdges, ReadEdges, Terms};
 pub use eras::Era;
 pub use feed::{
-    CheckpointOrder, EndOfBatch, Feed, FeedError, FeedItem, Finished, Follow, FollowThrough, Job, LogIndex, Weigh,
+    CheckpointOrder, EndOfBatch, Feed, FeedError, FeedItem, Finished, Follow, FollowThrough, GetPublished, Job,
+    LogIndex, Weigh,
 };
 pub use forward::Forward;
 pub use heartbeat::{

@@ -262,6 +262,13 @@ impl ClusterState {
             }
             Command::Enrol(change) => answer = Answer::Enrolled(self.placement_state.enrol(change)),
             Command::Publish(report) => self.publish(report),
+            Command::PublishEach(reports) => {
+                for report in reports {
+                    if self.has(report.measure) {
+                        self.publish(report);
+                    }
+                }
+            }
             Command::MigrationPlan(migration_plan) => {
                 answer = if self.begin_migration(migration_plan) { Answer::Noted } else { Answer::Declined }
             }
@@ -275,6 +282,13 @@ impl ClusterState {
             Command::NoteFull => self.note_full(),
             Command::Halt(measure) => self.halt(*measure),
             Command::Stabilize(measure, batch) => self.stabilize(*measure, *batch),
+            Command::StabilizeEach(checkpoints) => {
+                for &(measure, batch) in checkpoints {
+                    if self.has(measure) {
+                        self.stabilize(measure, batch);
+                    }
+                }
+            }
             Command::Weigh(measure) => self.weigh(*measure),
             Command::Weighed(measure, at, need) => self.layout_state_mut(*measure).needs.end_usage_probe(at.0, *need),
             Command::Checkpoint(measure) => self.checkpoint_late(*measure),
@@ -317,7 +331,11 @@ impl ClusterState {
             None => {
                 self.note_idle();
                 self.cut_what_is_done();
-                self.forget_totals();
+                match entry.command {
+                    // The headroom depends on no time, and requests have kept it up to date.
+                    Command::Save(_) => drop(self.memo.totals.take()),
+                    _ => self.forget_totals(),
+                }
             }
         }
         answer
@@ -366,6 +384,12 @@ impl ClusterState {
     /// Whether the jobs of `measure` are short, so that a request may wait for one.
     pub fn is_urgent(&self, measure: LayoutId) -> bool {
         self.states.layouts.get(&measure).is_some_and(|layout_state| layout_state.policy.every_batch)
+    }
+
+    /// How many updates the open batch has for the diagonals of `measure`, if that is in the catalogue.
+    pub fn open_update_count(&self, measure: LayoutId) -> u64 {
+        let graph = self.has(measure).then(|| self.graph(measure));
+        graph.iter().flat_map(|graph| &graph.open_updates).copied().map(u64::from).sum()
     }
 
     /// The readable results of the graph under `measure` after some batch.

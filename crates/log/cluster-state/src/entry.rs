@@ -124,6 +124,10 @@ pub enum Command {
     NoteRollback(NodeId),
     /// Gives these layouts so many replicas, and makes the moves that start new ones. From format 17.
     SetReplicas(Vec<LayoutId>, usize, Vec<Move>),
+    /// Does as a [`Command::Publish`] of each report would. From format 17.
+    PublishEach(Vec<Finished>),
+    /// Does as a [`Command::Stabilize`] of each checkpoint would. From format 17.
+    StabilizeEach(Vec<(LayoutId, Batch)>),
 }
 
 /// What goes with the end of a batch.
@@ -189,6 +193,7 @@ impl Command {
         match self {
             Self::Save(requests) => requests.iter().map(Request::weight_bytes).sum(),
             Self::Carry(carrier) => 64 + carrier.weight_bytes(),
+            Self::PublishEach(reports) => 64 * reports.len() as u64,
             _ => 64,
         }
     }

@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use roundhouse_plan::budget::{CLUSTER_STATE_LEEWAY_BYTES_MAX, MIB};
+use roundhouse_plan::budget::{CLUSTER_STATE_LEEWAY_BYTES_MAX, MIB, further_leeway_bytes, graphs_max};
 use roundhouse_plan::{Cluster, Policy};
 use serde::{Deserialize, Serialize};
 
@@ -45,11 +45,11 @@ const EXACT_TRAILS_BYTES_MAX: RangeInclusive<usize> = 4 << 10..=1 << 20;
 /// What the notes of requests that were logged and not applied may take, at 2 to 11 bytes for an entry that has any.
 /// Requests are told to wait.
 pub(crate) const SKIPS_BYTES_MAX: usize = 800 << 10;
-/// The most graphs. A node's heartbeat lists its cells and checkpoints of them all. No more can be created.
-pub(crate) const GRAPHS_MAX: usize = 256;
 /// The most readable results of all graphs together, at about 130 bytes each on every log node and gateway. Batches are
 /// spaced out to stay below it, and a client that closes them is told to wait. The least lets two graphs keep the usual pace.
 const ALL_RESULTS_MAX: RangeInclusive<usize> = 1_536..=12_288;
+/// However small a node has joined, each graph has a place for so many.
+const RESULTS_PER_GRAPH_MIN: usize = 6;
 /// The most members. No more can be added.
 pub(crate) const NODES_MAX: usize = 4_096;
 
@@ -62,7 +62,24 @@ impl ClusterState {
     }
 
     pub(crate) fn all_results_max(&self) -> usize {
-        self.within_leeway(ALL_RESULTS_MAX)
+        self.within_leeway(ALL_RESULTS_MAX).max(RESULTS_PER_GRAPH_MIN * self.states.graphs.len())
+    }
+
+    /// The most graphs. A node's heartbeat lists its cells and checkpoints of them all. No more can be created.
+    pub(crate) fn graphs_max(&self) -> usize {
+        graphs_max(self.tightest_memory_bytes())
+    }
+
+    /// A checkpoint is due when this many entries depend on it. Many graphs make many entries, of which each has few.
+    pub(crate) fn checkpoint_every_entries(&self) -> u64 {
+        let graph_count = if self.has_format_17() { self.states.graphs.len() as u64 } else { 0 };
+        CHECKPOINT_EVERY_ENTRIES.max(64 * graph_count)
+    }
+
+    /// The memory of the smallest node that holds the log or serves clients. No cap grows with it before format 17.
+    fn tightest_memory_bytes(&self) -> u64 {
+        let holders = self.placement().nodes.iter().filter(|node| node.roles.log || node.roles.gateway);
+        holders.map(|node| node.memory_bytes).min().filter(|_| self.has_format_17()).unwrap_or(0)
     }
 
     /// How many times further apart than usual clients' closes must be, once the cluster state [is short of results](Self::is_short_of_results).
@@ -75,13 +92,14 @@ impl ClusterState {
         let holders = self.placement().nodes.iter().filter(|node| node.roles.log || node.roles.gateway);
         let leeways = holders
             .filter_map(|node| Some(self.placement_state.members.get(&node.id)?.budget.cluster_state_leeway_bytes));
-        let leeway_bytes = leeways.min().unwrap_or(CLUSTER_STATE_LEEWAY_BYTES_MAX);
+        let leeway_bytes = leeways.min().unwrap_or(CLUSTER_STATE_LEEWAY_BYTES_MAX)
+            + further_leeway_bytes(self.tightest_memory_bytes());
         range.start() + ((range.end() - range.start()) as u64 * leeway_bytes / CLUSTER_STATE_LEEWAY_BYTES_MAX) as usize
     }
 }
 
-/// A checkpoint is due when this many entries depend on it.
-pub(crate) const CHECKPOINT_EVERY_ENTRIES: u64 = 8_192;
+/// The least of [`ClusterState::checkpoint_every_entries`].
+const CHECKPOINT_EVERY_ENTRIES: u64 = 8_192;
 /// It is also due after this many jobs.
 pub(crate) const CHECKPOINT_EVERY_JOBS: u32 = 256;
 

@@ -20,6 +20,8 @@ pub(crate) struct AppliedLog {
     pub term: Mutex<Term>,
     /// The cut point that the state machine has given up the entries through.
     pub wanted_cut: watch::Sender<u64>,
+    /// The last entry whose commit [cannot wait](crate::StateMachine::can_wait).
+    pub awaited: watch::Sender<u64>,
     /// Is told when that term changes.
     news: Arc<Notify>,
 }
@@ -27,7 +29,7 @@ pub(crate) struct AppliedLog {
 impl AppliedLog {
     pub fn new(state: Arc<dyn AnyStateMachine>, origin: Bytes, news: Arc<Notify>) -> Self {
         let (index, term, wanted_cut) = (watch::Sender::new(0), Mutex::new(ORIGIN.leader_id), watch::Sender::new(0));
-        Self { state, origin, index, term, wanted_cut, news }
+        Self { state, origin, index, term, wanted_cut, awaited: watch::Sender::new(0), news }
     }
 
     pub fn id(&self) -> EntryId {

@@ -50,6 +50,11 @@ pub trait StateMachine: Serialize + DeserializeOwned + Send + Sync + 'static {
         0
     }
 
+    /// Whether followers may hear a moment late that `command` is committed.
+    fn can_wait(_command: &Self::Command) -> bool {
+        false
+    }
+
     /// The version in which it is saved, and in which the next command is written. Any earlier one may have to be read.
     fn format(&self) -> FormatVersion {
         FormatVersion::FIRST
@@ -77,6 +82,7 @@ pub(crate) struct Applied {
     pub answer: Answer,
     pub is_cut_point: bool,
     pub cut: u64,
+    pub can_wait: bool,
 }
 
 impl<M: StateMachine> AnyStateMachine for RwLock<M> {
@@ -88,7 +94,12 @@ impl<M: StateMachine> AnyStateMachine for RwLock<M> {
         if state.format() > FormatVersion::NEWEST {
             return Err(postcard::Error::DeserializeBadEncoding);
         }
-        Ok(Applied { answer, is_cut_point: state.cut_point() == index, cut: state.cut() })
+        Ok(Applied {
+            answer,
+            is_cut_point: state.cut_point() == index,
+            cut: state.cut(),
+            can_wait: M::can_wait(&command),
+        })
     }
 
     fn history(&self) -> Option<u64> {

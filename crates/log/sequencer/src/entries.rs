@@ -3,29 +3,39 @@
 //! Otherwise each relay costs a decoding of every entry, and a read from the disk once it is a little behind. That makes
 //! the feed slowest just when the relays most need it to be fast.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roundhouse_cluster_state::Entry;
 use roundhouse_consensus::Unreadable;
+use roundhouse_plan::budget::further_leeway_bytes;
 use roundhouse_protocol::FeedError;
 
 use crate::log_node::LogNode;
 
-/// The most entries that are kept, however small, so that a search is short.
-const KEPT_MAX: usize = 256;
+/// What a decoded entry takes beside its weight.
+const OVERHEAD_BYTES: u64 = 256;
 
 pub(crate) struct Entries {
-    /// In the order in which they were read. At the caps, the first go.
-    kept: Mutex<VecDeque<(u64, Arc<Entry>)>>,
+    kept: Mutex<Kept>,
     kept_bytes_max: u64,
+}
+
+#[derive(Default)]
+struct Kept {
+    by_index: BTreeMap<u64, Arc<Entry>>,
+    /// Their indexes and sizes, in the order in which they were read. At the cap, the first go.
+    order: VecDeque<(u64, u64)>,
+    bytes: u64,
 }
 
 impl Entries {
     pub fn new(log_node: &LogNode) -> Self {
-        let kept_bytes_max = log_node.plan.budget(log_node.host.id()).log_bytes / 6;
-        Self { kept: Mutex::default(), kept_bytes_max }
+        let (plan, id) = (&log_node.plan, log_node.host.id());
+        // The relays of many graphs read the same entries at different times.
+        let further_bytes = further_leeway_bytes(plan.cluster().memory_bytes_of(id)) / 8;
+        Self { kept: Mutex::default(), kept_bytes_max: plan.budget(id).log_bytes / 6 + further_bytes }
     }
 
     /// The committed entry at `index`, unless it is one of Raft's own.
@@ -41,18 +51,20 @@ impl Entries {
     }
 
     fn find(&self, index: u64) -> Option<Arc<Entry>> {
-        self.kept.lock().iter().rev().find(|(kept, _)| *kept == index).map(|(_, entry)| entry.clone())
+        self.kept.lock().by_index.get(&index).cloned()
     }
 
     fn keep(&self, index: u64, entry: Arc<Entry>) {
-        let mut kept = self.kept.lock();
-        kept.push_back((index, entry));
-        let mut total_bytes = 0;
-        let fits = |(_, entry): &&(u64, Arc<Entry>)| {
-            total_bytes += entry.command.weight_bytes();
-            total_bytes <= self.kept_bytes_max
-        };
-        let dropped_count = kept.len() - kept.iter().rev().take(KEPT_MAX).take_while(fits).count();
-        kept.drain(..dropped_count);
+        let (kept, bytes) = (&mut *self.kept.lock(), entry.command.weight_bytes() + OVERHEAD_BYTES);
+        if kept.by_index.insert(index, entry).is_none() {
+            kept.order.push_back((index, bytes));
+            kept.bytes += bytes;
+        }
+        while kept.bytes > self.kept_bytes_max
+            && let Some((index, bytes)) = kept.order.pop_front()
+        {
+            kept.by_index.remove(&index);
+            kept.bytes -= bytes;
+        }
     }
 }

@@ -12,8 +12,9 @@ use roundhouse_model::{Lane, RecordsBuilder};
 use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, FollowThrough, LogIndex, Placement};
 use roundhouse_rounds::Measure;
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
+use crate::bells::Bells;
 use crate::entries::Entries;
 use crate::log_node::LogNode;
 use crate::pipes::Pipes;
@@ -32,6 +33,8 @@ const INLINE_BYTES_MAX: u64 = 96 << 10;
 const LARGE_SIFT_BYTES: u64 = 1 << 20;
 /// How long a few updates wait for more before they are sent without a close. No job waits for that: a close ends it.
 const GATHER: Duration = Duration::from_millis(40);
+/// Fewer updates than this wait for their close, as reading them takes less than a call does.
+const GATHERED_UPDATES_MIN: u64 = 256;
 /// How long a call waits while the log moves with nothing for it. The answer shows the relay that this node is alive.
 const MOVING_WAIT: Duration = Duration::from_millis(200);
 /// How long it waits while the log is still.
@@ -41,6 +44,7 @@ struct Feeder {
     log_node: Arc<LogNode>,
     entries: Entries,
     pipes: Pipes,
+    bells: Arc<Bells>,
     reads: Semaphore,
     cores: usize,
     /// How much of the entries is gathered before it is sifted.
@@ -71,8 +75,9 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let read_count = if log_node.plan.roles(id).worker { read_count.max(READS_MAX) } else { READS_MAX };
     let (entries, reads) = (Entries::new(log_node), Semaphore::new(read_count));
     let sift_bytes = if read_count > READS_MAX { LARGE_SIFT_BYTES } else { 0 };
-    let feeder =
-        Arc::new(Feeder { log_node: log_node.clone(), entries, pipes: Pipes::default(), reads, cores, sift_bytes });
+    let (pipes, bells) = (Pipes::default(), Arc::new(Bells::default()));
+    tokio::spawn(bells.clone().ring(log_node.clone()));
+    let feeder = Arc::new(Feeder { log_node: log_node.clone(), entries, pipes, bells, reads, cores, sift_bytes });
     let bounded = feeder.clone();
     log_node.serve(|| Err(FeedError::Unable), move |call| feeder.clone().follow(call, LogIndex(u64::MAX)));
     log_node.serve_rare(|| Err(FeedError::Unable), move |FollowThrough(call, last)| bounded.clone().follow(call, last));
@@ -99,12 +104,14 @@ impl Feeder {
         arrived: Instant,
         is_behind: bool,
     ) -> Result<(Stretch, Terms), FeedError> {
-        let (began, mut news) = (Instant::now(), self.log_node.news());
+        let began = Instant::now();
         loop {
+            let (mut bell, mut has_few) = (self.bells.of(call.measure), false);
             let Status { is_recovered, is_stale, is_caught_up, .. } = *self.log_node.status.borrow();
             // A node that has not recovered feeds nobody. Its disk may be of another cluster, or of a history that a
             // forced recovery gave up.
             let (stretch, terms) = self.log_node.read(|cluster_state| {
+                has_few = cluster_state.open_update_count(call.measure) < GATHERED_UPDATES_MIN;
                 match (is_recovered || is_stale) && self.log_node.is_current(cluster_state) {
                     true => Ok((
                         cluster_state.stretch(call.measure, call.after)?,
@@ -117,6 +124,7 @@ impl Feeder {
             let wait = match stretch.marks.len() {
                 _ if stretch.through >= last => return Ok((stretch, terms)),
                 1.. if is_awaited || is_behind || stretch.is_full() => return Ok((stretch, terms)),
+                1.. if has_few => MOVING_WAIT,
                 1.. => GATHER,
                 0 if stretch.through > call.after => MOVING_WAIT,
                 0 if is_caught_up => STILL_WAIT,
@@ -124,8 +132,13 @@ impl Feeder {
                 // node has entries for it.
                 0 => return Err(FeedError::Unable),
             };
-            if !news.wait((began + wait).min(arrived + STILL_WAIT)).await {
+            let (now, until) = (Instant::now(), (began + wait).min(arrived + STILL_WAIT));
+            if until <= now {
                 return Ok((stretch, terms));
+            } else if now < began + MOVING_WAIT {
+                let _or_waited = timeout_at(until.min(began + MOVING_WAIT), bell.changed()).await;
+            } else {
+                self.log_node.news().wait(until).await;
             }
         }
     }

@@ -22,6 +22,8 @@ const FIRST_LOOK_PAUSE: Duration = Duration::from_millis(20);
 const FIRST_LOOKS_MS: u64 = 1_000;
 /// The longest that other news than a [stir](ClusterState::last_stir) waits to be heeded for the next close.
 const UNSTIRRED_PAUSE: Duration = Duration::from_millis(20);
+/// Even a stir waits a millisecond for every so many graphs.
+const GRAPHS_PER_TURN_MS: usize = 64;
 /// The time between two rounds of moves that can wait. Every node is told of each.
 const UPKEEP_PAUSE_MS: u64 = 500;
 /// For this long after an insert needed a checkpoint, jobs get one. It spans the pause of a measure that skips batches.
@@ -114,6 +116,10 @@ async fn close_batches(log_node: Arc<LogNode>) {
         // The turn looks at all graphs, so it is not worked out again for each entry of a busy one.
         let stirred = async {
             let (now, mut until) = (Instant::now(), Instant::now() + pause);
+            let least_ms = log_node.read(|it| it.placement().measures.len() / GRAPHS_PER_TURN_MS) as u64;
+            if least_ms > 0 {
+                sleep(pause.min(Duration::from_millis(least_ms))).await;
+            }
             while news.wait(until).await && log_node.read(ClusterState::last_stir) == stir {
                 until = until.min(now + UNSTIRRED_PAUSE);
             }
@@ -152,9 +158,12 @@ async fn do_chores(log_node: Arc<LogNode>) {
             // Many graphs make more checkpoints than there are looks, and the log is cut only once all are stable.
             let may_be_one_of_many =
                 matches!(command, Command::Stabilize(..) | Command::WindDown(_) | Command::Purge(_));
-            if carry_out(&log_node, command).await && may_be_one_of_many {
+            let drops_files = may_be_one_of_many || matches!(command, Command::StabilizeEach(_));
+            if carry_out(&log_node, command).await && drops_files {
                 has_dropped_files = true;
-                continue;
+                if may_be_one_of_many {
+                    continue;
+                }
             }
         }
         // A node that restarts without a leader serves stale reads from the entries that a later one proves committed.

@@ -16,6 +16,7 @@
 mod admin;
 mod adopted_room;
 mod archive;
+mod bells;
 mod bundler;
 mod calendar;
 mod calm;
@@ -37,6 +38,7 @@ mod log_node;
 mod pipes;
 #[cfg(feature = "planted-bugs")]
 pub mod planted;
+mod publisher;
 mod quarantine;
 mod reach;
 mod reclaim;
@@ -97,7 +99,7 @@ impl Sequencer {
             generation: plan.cluster().generation.clone(),
             buffer_bytes,
         };
-        let log = Log::start(host.clone(), settings, Replicated(cluster_state));
+        let log = Log::start(host.clone(), settings, Replicated(cluster_state, bells::Named::default()));
         let log_node = Arc::new(LogNode::new(host, plan, kinds, log));
         writes::serve(&log_node);
         closes::serve(&log_node);

@@ -11,12 +11,14 @@ use roundhouse_consensus::{Failure, Log, StateMachine, Status};
 use roundhouse_environment::{Call, Host};
 use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId, mix};
 use roundhouse_plan::Plan;
+use roundhouse_plan::budget::graphs_max;
 use roundhouse_protocol::{FromLeader, MeasureStatus, NotServed};
 use roundhouse_rounds::Kinds;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout_at};
 
+use crate::bells::Named;
 use crate::calendar::{Calendar, Look};
 use crate::volatile::{Growth, Inquiry, Order, Readings};
 
@@ -24,23 +26,34 @@ use crate::volatile::{Growth, Inquiry, Order, Readings};
 ///
 /// A leader that was paused, or whose clock jumped, must not expire results or take every node for silent.
 const CLOCK_STEP_MAX: Duration = Duration::from_millis(400);
-/// The most calls of one kind that are served at once. Others are turned away.
+/// The most calls of one kind that are served at once, on a small node. Others are turned away.
 const CALLS_MAX: usize = 1_024;
 /// The same for the kinds that any client can cause by the thousand, and that none needs at that rate.
 const RARE_CALLS_MAX: usize = 64;
+/// Relays are to have the updates of a larger entry at once.
+const SMALL_ENTRY_BYTES: u64 = 16 << 10;
 /// The most that a call's future may take, since there may be so many. A rare path that needs more is boxed.
 const TASK_BYTES_MAX: usize = 4 << 10;
 
 /// The cluster state, as the log's state machine.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Replicated(pub ClusterState);
+pub(crate) struct Replicated(pub ClusterState, #[serde(skip)] pub Named);
 
 impl StateMachine for Replicated {
     type Command = Entry;
     type Answer = Answer;
 
     fn apply(&mut self, index: u64, entry: &Entry) -> Answer {
-        self.0.apply(index, entry)
+        let open_batch = self.0.open_batch();
+        let answer = self.0.apply(index, entry);
+        self.1.note(index, &entry.command, self.0.open_batch() != open_batch);
+        answer
+    }
+
+    /// Only relays read a follower's state as it changes, and a job starts only with a close.
+    fn can_wait(entry: &Entry) -> bool {
+        let is_small = || entry.command.weight_bytes() <= SMALL_ENTRY_BYTES;
+        matches!(entry.command, Command::Save(_) | Command::Publish(_) | Command::PublishEach(_)) && is_small()
     }
 
     fn cut_point(&self) -> u64 {
@@ -329,7 +342,12 @@ impl LogNode {
         F: Future<Output = C::Reply> + Send + 'static,
     {
         debug_assert!(size_of::<F>() <= TASK_BYTES_MAX, "a call of kind {} takes {} bytes", C::KIND, size_of::<F>());
-        self.serve_up_to(CALLS_MAX, turned_away, handler);
+        self.serve_up_to(CALLS_MAX * self.largeness(), turned_away, handler);
+    }
+
+    /// How many times as many graphs this node can have as a small one.
+    pub fn largeness(&self) -> usize {
+        graphs_max(self.plan.cluster().memory_bytes_of(self.host.id())) / graphs_max(0)
     }
 
     /// The same for a kind of which a few at a time will do.

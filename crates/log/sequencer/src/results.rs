@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_cluster_state::{ClusterState, Command, Standing};
-use roundhouse_model::LayoutId;
-use roundhouse_protocol::{Finished, FromLeader, Newest, Publishing};
+use roundhouse_model::{Batch, LayoutId};
+use roundhouse_protocol::{Finished, FromLeader, GetPublished, Newest, Publishing};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use crate::growth;
 use crate::log_node::{LogNode, ask_again};
+use crate::publisher::Publisher;
 
 /// How long a report waits for the one before it, or for its peer replica's to commit.
 const REPORT_WAIT: Duration = Duration::from_millis(500);
@@ -22,10 +23,14 @@ const NEWEST_WAIT_MAX: Duration = Duration::from_secs(30);
 
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let server = log_node.clone();
-    let turns = Arc::new(Turns::default());
-    log_node.serve(ask_again, move |report| publish(server.clone(), turns.clone(), report));
+    let (turns, publisher) = (Arc::new(Turns::default()), Arc::new(Publisher::start(log_node.clone())));
+    log_node.serve(ask_again, move |report| publish(server.clone(), turns.clone(), publisher.clone(), report));
     let server = log_node.clone();
     log_node.serve(ask_again, move |call| newest(server.clone(), call));
+    let server = log_node.clone();
+    log_node.serve(ask_again, move |GetPublished(measure)| {
+        std::future::ready(server.lead(|it, _| if it.is_graph(measure) { it.newest(measure) } else { Batch(0) }))
+    });
 }
 
 /// A lock for each measure that is being reported on, so that the reports of replicas make one entry.
@@ -35,13 +40,20 @@ struct Turns(parking_lot::Mutex<BTreeMap<LayoutId, Arc<Mutex<()>>>>);
 impl Turns {
     fn of(&self, measure: LayoutId) -> Arc<Mutex<()>> {
         let mut turns = self.0.lock();
-        turns.retain(|_, turn| Arc::strong_count(turn) > 1);
+        if !turns.contains_key(&measure) && turns.len().is_power_of_two() {
+            turns.retain(|_, turn| Arc::strong_count(turn) > 1);
+        }
         turns.entry(measure).or_default().clone()
     }
 }
 
 /// Publishes a job's result.
-async fn publish(log_node: Arc<LogNode>, turns: Arc<Turns>, report: Finished) -> FromLeader<bool> {
+async fn publish(
+    log_node: Arc<LogNode>,
+    turns: Arc<Turns>,
+    publisher: Arc<Publisher>,
+    report: Finished,
+) -> FromLeader<bool> {
     let turn = turns.of(report.measure);
     let deadline = Instant::now() + REPORT_WAIT;
     log_node.lead_until(deadline, |cluster_state, _| cluster_state.standing(&report) != Standing::Early).await?;
@@ -58,7 +70,7 @@ async fn publish(log_node: Arc<LogNode>, turns: Arc<Turns>, report: Finished) ->
         let round_delay_ms = log_node.plan.cluster().round_delay_ms;
         log_node.lead(|cluster_state, tenure| tenure.intake.time_job(cluster_state, &report, round_delay_ms))?;
         let began = Instant::now();
-        log_node.propose(Command::Publish(report.clone())).await?;
+        publisher.commit(report.clone()).await?;
         log_node.lead(|_, tenure| tenure.intake.time_commit(began.elapsed().as_millis() as u64))?;
     }
     log_node.lead(|cluster_state, tenure| match cluster_state.standing(&report) {

@@ -32,7 +32,7 @@ const QUEUE_LOOK_PAUSE: Duration = Duration::from_millis(50);
 const SMALL_PARTS: u64 = 8;
 /// The most bytes of requests in hand, however much memory there is. With four followers each byte is held several times.
 const IN_FLIGHT_BYTES_MAX: u64 = 8 << 20;
-/// The most requests in hand that came several to a call.
+/// The most requests in hand that came several to a call, on a small node.
 const POOLED_MAX: usize = 512;
 
 struct Writes {
@@ -66,7 +66,7 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let served = writes.clone();
     log_node.serve(ask_again, move |Submit(request)| served.take(request));
     // The calls that are served at once must not have many times as many requests.
-    let places = Arc::new(Semaphore::new(POOLED_MAX));
+    let places = Arc::new(Semaphore::new(POOLED_MAX * log_node.largeness()));
     log_node.serve(ask_again, move |SubmitEach(requests)| {
         let places = places.clone().try_acquire_many_owned(requests.len() as u32);
         let work = places.map(|places| (places, join_all(requests.into_iter().map(|request| writes.take(request)))));

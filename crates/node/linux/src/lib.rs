@@ -53,7 +53,7 @@ impl std::fmt::Display for Identity {
 ///
 /// `thrift` is that of the current [`EventLoop`], if it has any.
 pub fn start(identity: Identity, folder: Folder, port: Port, network_bytes: usize, thrift: Option<Thrift>) -> Host {
-    let net = tcp::Tcp::new(identity, &port, network_bytes, thrift.as_ref().map(|thrift| thrift.doze.clone()));
+    let net = tcp::Tcp::new(identity, &port, network_bytes, thrift.as_ref().and_then(|it| it.doze.clone()));
     let machine = Machine {
         net: Arc::new(net.clone()),
         disk: Arc::new(folder),

@@ -48,6 +48,26 @@ fn a_step_is_done_in_place_and_the_node_goes_on_however_long_it_takes() {
 }
 
 #[test]
+fn a_node_with_other_roles_does_only_brief_work_in_place_and_only_while_it_has_time_to_spare() {
+    let event_loop = EventLoop::prompt(2).unwrap();
+    let (thrift, own_thread) = (event_loop.thrift(), thread::current().id());
+    event_loop.run(async {
+        let (identity, root) = (Identity { cluster: 1, node: NodeId(0) }, tempfile::tempdir().unwrap());
+        let (folder, port) = (Folder::open(root.path(), identity).unwrap(), Port::bind("127.0.0.1:0").await.unwrap());
+        let host = start(identity, folder, port, 1 << 20, thrift);
+        let is_in_place = async |crew| host.blocking_on(crew, || thread::current().id()).await == own_thread;
+        for crew in [Crew::BriefStep, Crew::BriefLog] {
+            while !is_in_place(crew).await {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        }
+        assert!(!is_in_place(Crew::Step).await && !is_in_place(Crew::Log).await);
+        thread::sleep(Duration::from_secs(1));
+        assert!(!is_in_place(Crew::BriefStep).await);
+    });
+}
+
+#[test]
 fn long_steps_in_the_background_hold_up_no_other() {
     let event_loop = EventLoop::thrifty().unwrap();
     let thrift = event_loop.thrift();

@@ -40,6 +40,10 @@ const ERROR_CHARS_MAX: usize = 200;
 /// All cells know a job's outcome, so the copies of one report it.
 const REPORTING_CELL: CellId = CellId(0);
 
+/// A lone cell's step is taken for brief if its page is no larger than this, and its last step took no longer than that.
+const BRIEF_PAGE_BYTES: usize = 4 << 10;
+const BRIEF_STEP: Duration = Duration::from_millis(2);
+
 /// All that computes, which is never done inside a task.
 pub(crate) struct State {
     pub(crate) cell: Box<dyn Cell>,
@@ -66,6 +70,7 @@ pub(crate) struct RunningCell<'a> {
     format: FormatVersion,
     /// As of its latest job. See [`Finished::cell_per_change`].
     cell_per_change: u32,
+    last_step: Duration,
     state: Arc<Mutex<State>>,
     poster: Poster<'a>,
     pub(crate) collector: Collector<'a>,
@@ -123,6 +128,7 @@ pub(crate) async fn run(
         may_have_old_peers,
         format,
         cell_per_change: 0,
+        last_step: Duration::MAX,
         state: Arc::new(Mutex::new(state)),
         poster,
         collector,
@@ -236,8 +242,17 @@ pub(crate) async fn stop_after_panic<T>(shared: &Shared, handle: &CopyHandle, er
 
 impl RunningCell<'_> {
     pub(crate) async fn compute<T: Send + 'static>(&self, work: impl FnOnce(&mut State) -> T + Send + 'static) -> T {
+        self.compute_on(Crew::Step, work).await
+    }
+
+    /// The same on the threads of `crew`, if the graph is urgent.
+    async fn compute_on<T: Send + 'static>(
+        &self,
+        crew: Crew,
+        work: impl FnOnce(&mut State) -> T + Send + 'static,
+    ) -> T {
         let is_urgent = self.handle.definition.is_urgent();
-        let (crew, state) = (if is_urgent { Crew::Step } else { Crew::Background }, self.state.clone());
+        let (crew, state) = (if is_urgent { crew } else { Crew::Background }, self.state.clone());
         let stepping = is_urgent.then(|| self.shared.starvation.begin_step());
         let contained = move || {
             let mut state = state.lock();
@@ -300,7 +315,10 @@ impl RunningCell<'_> {
             let (handle, page, scratch) = (self.handle.clone(), page.take(), scratch.0.clone());
             let stamp = Stamp { after, stage: stage(round) };
             let stable = self.shared.with_placement(handle.measure, |placement| placement.stable.batch);
-            let stepped = self.compute(move |state| {
+            let is_small = page.as_ref().is_none_or(|page| page.records.as_bytes().len() <= BRIEF_PAGE_BYTES);
+            let is_brief = peers.len() == 1 && is_small && self.last_step <= BRIEF_STEP;
+            let began = Instant::now();
+            let stepped = self.compute_on(if is_brief { Crew::BriefStep } else { Crew::Step }, move |state| {
                 if let Some(page) = page {
                     state.apply(&page);
                     state.is_within_job = true;
@@ -332,7 +350,9 @@ impl RunningCell<'_> {
                         .map(|()| Stepped::Done(outcome, state.lineage.cell_per_change(&mut *state.cell))),
                 }
             });
-            inbox = match stepped.await? {
+            let stepped = stepped.await?;
+            self.last_step = began.elapsed();
+            inbox = match stepped {
                 Stepped::Done(outcome, ratio) => {
                     self.cell_per_change = ratio;
                     return Ok((outcome, round));

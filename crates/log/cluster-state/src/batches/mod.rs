@@ -9,16 +9,22 @@ mod restore;
 pub(crate) mod results;
 mod setback;
 
+use std::collections::BTreeSet;
+
 use roundhouse_model::{Batch, FormatVersion, LayoutId};
 use roundhouse_protocol::{Checkpoint, LogIndex, Positions};
 
 use crate::graphs::graph_state::Tally;
 use crate::graphs::layout_state::{LayoutState, OrderedCheckpoint, Wear};
 use crate::limits::{
-    ALL_JOBS_SINCE_STABLE_MAX, CHECKPOINT_EVERY_ENTRIES, CHECKPOINT_EVERY_JOBS, ENTRIES_MAX, JOBS_IN_FLIGHT_MAX,
-    JOBS_SINCE_STABLE_MAX, MANUAL_JOBS_IN_FLIGHT_MAX, QUEUED_WORK_MS_MAX, RESULTS_MAX, checkpoint_every_work_ms,
+    ALL_JOBS_SINCE_STABLE_MAX, CHECKPOINT_EVERY_JOBS, ENTRIES_MAX, JOBS_IN_FLIGHT_MAX, JOBS_SINCE_STABLE_MAX,
+    MANUAL_JOBS_IN_FLIGHT_MAX, QUEUED_WORK_MS_MAX, RESULTS_MAX, checkpoint_every_work_ms,
 };
 use crate::{Closing, ClusterState, Obstacle};
+
+/// A cluster state with more results than this, as only large nodes allow, is saved only once for so much log for each.
+const MANY_RESULTS: u64 = 16_384;
+const LOG_BYTES_PER_SAVED_RESULT: u64 = 256;
 
 impl ClusterState {
     /// What keeps the open batch from being closed, if anything does.
@@ -123,9 +129,10 @@ impl ClusterState {
             self.clock.noted_end = self.has_format_16().then_some((batch, LogIndex(self.end.index)));
             self.graphs().for_each(|measure| self.graph_mut(measure).sources.note(batch));
         }
+        let joining = BTreeSet::from_iter(&closing.joining);
         for measure in self.graphs() {
             let graph = self.graph(measure);
-            let is_joining = closing.joining.contains(&measure) && self.job_obstacle(measure).is_none();
+            let is_joining = joining.contains(&measure) && self.job_obstacle(measure).is_none();
             if !bound.contains(&measure) && !graph.has_claims() && !is_joining {
                 continue;
             }
@@ -158,8 +165,18 @@ impl ClusterState {
         layout_state.close(graph, batch, time_ms, checkpoint, index, now_ms);
         if checkpoint {
             self.order_checkpoint(measure, batch, self.graph(measure).sources.positions());
-            self.cuts.lay(self.end);
+            if self.is_cut_point_worth_saving() {
+                self.cuts.lay(self.end);
+            }
         }
+    }
+
+    /// Whether the log has grown enough since the last cut point. At each, every log node stops to save the whole cluster state.
+    fn is_cut_point_worth_saving(&self) -> bool {
+        let result_count = self.states.graphs.values().map(|graph| graph.results.count() as u64).sum::<u64>();
+        !self.has_format_17()
+            || result_count < MANY_RESULTS
+            || self.end.bytes - self.cuts.newest().bytes >= result_count * LOG_BYTES_PER_SAVED_RESULT
     }
 
     fn lacks_job(&self, measure: LayoutId) -> bool {
@@ -190,7 +207,7 @@ impl ClusterState {
         // The whole log counts, not the measure's share: one update of a quiet measure would otherwise pin it for ever.
         let pins_log = wear.first_update.is_some_and(|first| {
             self.end.bytes - first.bytes >= self.limits.checkpoint_every_bytes(state_bytes)
-                || self.end.index - first.index >= CHECKPOINT_EVERY_ENTRIES
+                || self.end.index - first.index >= self.checkpoint_every_entries()
                 || self.loose_log_bytes() >= self.limits.log_bytes_max(state_bytes) / 2
                 || self.has_taken_of_its_share(measure, 2)
                 || self.log_entries() >= ENTRIES_MAX / 2
@@ -251,7 +268,7 @@ impl ClusterState {
         self.skips.drop_before(first_needed);
         let newest = self.cuts.newest();
         if self.end.bytes - newest.bytes >= 2 * self.limits.checkpoint_every_bytes(state_bytes)
-            || self.end.index - newest.index >= 2 * CHECKPOINT_EVERY_ENTRIES
+            || self.end.index - newest.index >= 2 * self.checkpoint_every_entries()
         {
             self.cuts.lay(self.end);
             self.cuts.advance(first_needed);

@@ -18,7 +18,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::graphs::graph_state::GraphState;
 use crate::graphs::layout_state::LayoutState;
-use crate::limits::GRAPHS_MAX;
 use crate::memory::reservations::Reservations;
 use crate::placement::member::Member;
 use crate::{Assignment, Closing, ClusterState, Task};
@@ -109,7 +108,8 @@ impl ClusterState {
             None if new.ticket.is_some_and(|ticket| !self.tickets.honours_for_name(ticket, &new.name)) => {
                 Some(Err(CreateError::Void(self.tickets.newest)))
             }
-            None => (self.graphs().count() >= GRAPHS_MAX).then_some(Err(CreateError::TooMany(GRAPHS_MAX as u32))),
+            None => (self.graphs().count() >= self.graphs_max())
+                .then_some(Err(CreateError::TooMany(self.graphs_max() as u32))),
         }
     }
 

@@ -18,7 +18,7 @@ use roundhouse_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::batches::clock::ONE_TIME_PER_BATCH;
-use crate::limits::{ENTRIES_MAX, GRAPHS_MAX};
+use crate::limits::ENTRIES_MAX;
 use crate::placement::member::Member;
 use crate::{Assignment, Closing, ClusterState, Command, FirstPlacement, Remains, Task};
 
@@ -194,7 +194,7 @@ impl ClusterState {
         let kept_bytes: u64 = dropped.iter().map(|&measure| self.layout_state(measure).state_bytes()).sum();
         let workers = self.placement_state.members.iter().filter(|&(&node, _)| self.placement_state.is_worker(node));
         let quota_bytes: u64 = workers.map(|(_, member)| member.quota_bytes()).sum();
-        dropped.len() + self.graphs().count() > GRAPHS_MAX || kept_bytes > CLUSTERFULS_MAX * quota_bytes
+        dropped.len() + self.graphs().count() > self.graphs_max() || kept_bytes > CLUSTERFULS_MAX * quota_bytes
     }
 
     /// Whether `measure` was stopped without its last checkpoint, and would soon have all writes refused.
@@ -274,7 +274,7 @@ impl ClusterState {
             (None, _) => Err(Err(UndropError::Missing)),
             _ if is_void(&call.name) || is_void(&call.new_name) => refused(CreateError::Void(self.tickets.newest)),
             (_, Some((_, graph))) => refused(CreateError::Taken(graph.definition.clone())),
-            _ if self.graphs().count() >= GRAPHS_MAX => refused(CreateError::TooMany(GRAPHS_MAX as u32)),
+            _ if self.graphs().count() >= self.graphs_max() => refused(CreateError::TooMany(self.graphs_max() as u32)),
             (Some(&measure), None) => Ok(measure),
         }
     }

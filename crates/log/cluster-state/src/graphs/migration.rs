@@ -10,7 +10,7 @@
 //! The old layout stays until the new one has a stable checkpoint. Until then a new cell that is lost needs the export
 //! again, and an export that is lost needs a replay of its old cell.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId};
@@ -47,7 +47,15 @@ pub struct MigrationPlan {
 impl ClusterState {
     /// The newest layout of each graph that is not dropped. Only these take updates.
     pub fn graphs(&self) -> impl Iterator<Item = LayoutId> + use<> {
-        Vec::from_iter(self.measures().filter(|&measure| self.is_graph(measure))).into_iter()
+        let leaving = self.leaving();
+        Vec::from_iter(self.states.layouts.keys().copied().filter(|id| !leaving.contains(id))).into_iter()
+    }
+
+    /// The other layouts: those of dropped graphs, and those that graphs are leaving.
+    pub(crate) fn leaving(&self) -> BTreeSet<LayoutId> {
+        let placement = self.placement();
+        let dropped = placement.measures.iter().filter(|(_, part)| part.graph.is_dropped()).map(|(&id, _)| id);
+        dropped.chain(placement.migrations.iter().map(|migration| migration.from)).collect()
     }
 
     /// Whether `measure` is one of [`ClusterState::graphs`].

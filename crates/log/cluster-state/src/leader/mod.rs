@@ -5,6 +5,7 @@
 //! between nodes. Apart from those, [`Pace`] says when a batch closes, [`Intake`] how much it takes, and [`Waiters`] which refused
 //! request goes first. [`Waits`] knows how long updates have waited for their results.
 
+mod crowd;
 mod demand;
 mod disks;
 mod freeing;

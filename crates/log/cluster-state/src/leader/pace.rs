@@ -40,6 +40,8 @@ const OWN_CORES_WORK_PER_REST: u64 = 8;
 /// What it can be, also if an operator sets it. A minute's results must fit their cap, and a second leaves time for a fault.
 const CLOSE_PAUSE_MS_MIN: u64 = 20;
 const CLOSE_PAUSE_MS_MAX: u64 = 1_000;
+/// It is also a millisecond for each busy graph, up to this, so that a few hundred graphs do not fill all cores with tiny jobs.
+const CROWDED_PAUSE_MS: u64 = 125;
 /// The least pause while the log cannot be cut and is running out of entries.
 const SPARING_PAUSE_MS: u64 = 500;
 /// While a straggler is helped, the cells get as long to rest as they worked, but closes are no further apart than this.
@@ -147,7 +149,8 @@ impl Pace<'_> {
                 let unworn =
                     bound.iter().chain(&joining).filter(|&&id| self.puts_checkpoint_off(cluster_state, id, pause_ms));
                 let saving = unworn.copied().filter(|measure| !early.contains(measure)).collect();
-                Turn::Close(Closing { joining, frees_room: self.wants_room, is_for_backup: false, saving, early })
+                let closing = Closing { joining, frees_room: self.wants_room, is_for_backup: false, saving, early };
+                Turn::Close(cluster_state.ration_checkpoints(closing))
             }
         }
     }
@@ -160,7 +163,11 @@ impl Pace<'_> {
             |graph: &GraphState| graph.closed_ms.is_some_and(|at_ms| cluster_state.now_ms < at_ms + BUSY_FOR_MS);
         let busy_count = cluster_state.states.graphs.values().filter(|graph| is_busy(graph)).count() as u64;
         let sharing_ms = busy_count * READABLE_MS / (cluster_state.all_results_max() as u64 / 8 * 7);
-        self.pause_ms.unwrap_or(0).clamp(least_ms, CLOSE_PAUSE_MS_MAX).max(sharing_ms)
+        self.pause_ms
+            .unwrap_or(0)
+            .clamp(least_ms, CLOSE_PAUSE_MS_MAX)
+            .max(sharing_ms)
+            .max(busy_count.min(CROWDED_PAUSE_MS))
     }
 
     /// From when another job would find the cells of the urgent `measure` free by the time it reached them.

@@ -1,11 +1,15 @@
 //! The cluster state and the heartbeats side by side: which nodes are really doing what the placement says.
 
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
+
 use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId, NodeId};
 use roundhouse_protocol::{CellFailure, Holding};
 
 use super::Roll;
 use super::roll::Heard;
 use super::spread::Spread;
+use crate::placement::member::Member;
 use crate::{Assignment, ClusterState, Command, Limits, Task};
 
 /// A copy has caught up if it has finished what was published this long before its heartbeat arrived, and all that was
@@ -44,13 +48,15 @@ pub struct Survey<'a> {
     rescue_slack_ms: u64,
     /// How widely each checkpoint must be spread.
     pub(super) least: Spread,
+    /// The members' versions of what they were given, in a crowd of graphs. Their own lists are too long to search.
+    given_versions: OnceCell<BTreeMap<(NodeId, Assignment), u64>>,
 }
 
 impl<'a> Survey<'a> {
     /// Looks at the cluster at `now_ms`.
     pub fn new(cluster_state: &'a ClusterState, roll: &'a Roll, now_ms: u64) -> Self {
-        let mut survey =
-            Self { cluster_state, roll, now_ms, slack_ms: 0, rescue_slack_ms: 0, least: Spread::default() };
+        let (least, given_versions) = Default::default();
+        let mut survey = Self { cluster_state, roll, now_ms, slack_ms: 0, rescue_slack_ms: 0, least, given_versions };
         let (placement_state, member_count) =
             (&cluster_state.placement_state, cluster_state.placement_state.members.len() as u64);
         let busy = || placement_state.members.iter().filter(|(_, member)| !member.assignments.is_empty());
@@ -78,16 +84,28 @@ impl<'a> Survey<'a> {
             cluster_state.now_ms + TICK_PAUSE_MS <= self.now_ms
                 && (is_ageing || cluster_state.producers.wants_sweep(self.now_ms))
         };
-        let stabilize = |measure| self.whole_checkpoint(measure).map(|batch| Command::Stabilize(measure, batch));
         (cluster_state.limits != limits)
             .then_some(Command::Limit(limits))
-            .or_else(|| cluster_state.measures().filter(|&measure| !self.is_log_held(measure)).find_map(stabilize))
+            .or_else(|| self.stabilization())
             .or_else(|| self.rescue_by_way_of_disks())
             .or_else(|| cluster_state.graphs().find(|&measure| self.cannot_load(measure)).map(Command::Strand))
             .or_else(|| self.newly_halted().map(Command::Halt))
             .or_else(|| cluster_state.dropped_chore(self.now_ms))
             .or_else(|| is_tick_wanted().then_some(Command::Tick))
             .or_else(|| self.shared_format().filter(|&format| format > cluster_state.format()).map(Command::Upgrade))
+    }
+
+    /// The entry that makes a checkpoint stable or, in a crowd of graphs, all that can be. Each such entry makes a new placement.
+    fn stabilization(&self) -> Option<Command> {
+        let cluster_state = self.cluster_state;
+        let pending = cluster_state.placement().measures.iter().filter(|(_, part)| part.pending.is_some());
+        let free = pending.map(|(&id, _)| id).filter(|&id| !self.is_log_held(id));
+        let mut whole = free.filter_map(|id| Some((id, self.whole_checkpoint(id)?)));
+        let first = whole.next()?;
+        Some(match cluster_state.crowd_count() > 0 && cluster_state.has_format_17() && !cluster_state.is_moving() {
+            true => Command::StabilizeEach([first].into_iter().chain(whole).collect()),
+            false => Command::Stabilize(first.0, first.1),
+        })
     }
 
     /// The newest format that all members know. None is sure unless all have just been heard, as a node may have gone back.
@@ -190,11 +208,8 @@ impl<'a> Survey<'a> {
     /// later. Otherwise one failure after another could keep a large cluster from ever having a stable checkpoint.
     fn whole_checkpoint(&self, measure: LayoutId) -> Option<Batch> {
         let batch = self.cluster_state.reported_checkpoint(measure)?;
-        let mut keeps = self
-            .cluster_state
-            .placement_state
-            .assignments()
-            .filter(|assignment| (assignment.measure, assignment.task) == (measure, Task::Keep));
+        let cell_count = self.cluster_state.placement().measures[&measure].checkpoint_replicas.len() as u16;
+        let mut keeps = (0..cell_count).map(|number| Assignment { measure, task: Task::Keep, number });
         let is_saved = |assignment| {
             let copies = self.holders_where(assignment, |node| self.keeps(node, assignment, batch));
             self.is_enough(&copies) || self.is_all_that_can_be(&copies)
@@ -373,7 +388,16 @@ impl<'a> Survey<'a> {
 
     /// The last heartbeat of `node`, if it knew of `assignment` by then.
     fn current(&self, node: NodeId, assignment: Assignment) -> Option<&'a Heard> {
-        let given_version = self.cluster_state.placement_state.members.get(&node)?.given_version(assignment);
+        let members = &self.cluster_state.placement_state.members;
+        let index = || {
+            let of =
+                |(&node, member): (&NodeId, &'a Member)| member.given().rev().map(move |(it, at)| ((node, it), at));
+            members.iter().flat_map(of).collect()
+        };
+        let given_version = match (members.get(&node)?, self.cluster_state.crowd_count()) {
+            (member, 0) => member.given_version(assignment),
+            _ => self.given_versions.get_or_init(index).get(&(node, assignment)).copied().unwrap_or(1),
+        };
         self.roll.heard(node).filter(|heard| heard.heartbeat.placement_version >= given_version)
     }
 }

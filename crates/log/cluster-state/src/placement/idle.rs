@@ -24,8 +24,9 @@ impl ClusterState {
         // It must be awake before anything runs out, as waking takes a heartbeat.
         let soon_ms = self.time_at(now_ms, None) + IDLE_AFTER_MS;
         let state = |measure| {
+            let batch = self.idle_after(measure, now_ms)?;
             let is_due_soon = self.graph(measure).deadline_ms.is_some_and(|ms| ms < soon_ms);
-            self.idle_after(measure, now_ms).filter(|_| !is_moving(measure) && !is_due_soon)
+            (!is_moving(measure) && !is_due_soon).then_some(batch)
         };
         let states = created.map(|(&measure, part)| (measure, part.idle_after, state(measure)));
         states.filter(|(_, said, state)| said != state).map(|(measure, _, state)| (measure, state)).collect()

@@ -127,6 +127,11 @@ impl Member {
         self.given_versions.iter().find(|&&(given, _)| given == assignment).map_or(1, |&(_, version)| version)
     }
 
+    /// All of those but the first placement's.
+    pub fn given(&self) -> impl DoubleEndedIterator<Item = (Assignment, u64)> {
+        self.given_versions.iter().copied()
+    }
+
     /// Whether the first placement gave it some cell of the same measure, but not this one.
     pub fn is_home_of_another(&self, assignment: Assignment) -> bool {
         !self.first_cells.contains(&assignment)

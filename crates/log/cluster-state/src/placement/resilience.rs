@@ -1,9 +1,9 @@
 //! Whether results would go on if one more worker were lost.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use roundhouse_model::NodeId;
+use roundhouse_model::{LayoutId, NodeId};
 use roundhouse_protocol::Placement;
 
 use crate::memory::reservations::Reservations;
@@ -48,9 +48,9 @@ impl Host<'_> {
 
 /// The workers that would take over from a lost one.
 pub(crate) struct Hosts<'a> {
-    cluster_state: &'a ClusterState,
     reservations: &'a Reservations,
     emptiest: Vec<Host<'a>>,
+    leaving: BTreeSet<LayoutId>,
 }
 
 impl<'a> Hosts<'a> {
@@ -60,18 +60,19 @@ impl<'a> Hosts<'a> {
         reservations: &'a Reservations,
         is_up: impl Fn(NodeId) -> bool,
     ) -> Self {
+        let leaving = cluster_state.leaving();
         let workers = members.iter().filter(|&(&node, _)| cluster_state.placement_state.is_worker(node) && is_up(node));
         let mut emptiest = Vec::from_iter(workers.map(|(&node, member)| {
             let empty = Host { node, member, cells: 0, relays: 0, taken_bytes: 0 };
             member
                 .assignments
                 .iter()
-                .filter(|assignment| cluster_state.goes_on_taking_room(assignment))
+                .filter(|assignment| goes_on_taking_room(&leaving, assignment))
                 .fold(empty, |host, &assignment| host.with(assignment, reservations))
         }));
         emptiest.sort_by_cached_key(|host| Reverse(host.free_bytes()));
         emptiest.truncate(HOSTS_MAX);
-        Self { cluster_state, reservations, emptiest }
+        Self { reservations, emptiest, leaving }
     }
 
     /// One of the `assignments` of the node `lost` that finds no room.
@@ -86,7 +87,7 @@ impl<'a> Hosts<'a> {
         assignments: impl Iterator<Item = Assignment>,
     ) -> impl Iterator<Item = (Assignment, Result<NodeId, u64>)> {
         let mut assignments =
-            Vec::from_iter(assignments.filter(|assignment| self.cluster_state.goes_on_taking_room(assignment)));
+            Vec::from_iter(assignments.filter(|assignment| goes_on_taking_room(&self.leaving, assignment)));
         assignments.sort_by_key(|assignment| (assignment.task, Reverse(self.reservations.of(assignment.measure))));
         let mut others =
             Vec::from_iter(self.emptiest.iter().copied().filter(|host| host.node != lost).take(assignments.len()));
@@ -110,7 +111,7 @@ impl<'a> Hosts<'a> {
         overhead_bytes: u64,
     ) -> u64 {
         let (mut count, mut all_bytes, mut largest_bytes) = (0_u64, 0_u64, 0);
-        for assignment in assignments.filter(|assignment| self.cluster_state.goes_on_taking_room(assignment)) {
+        for assignment in assignments.filter(|assignment| goes_on_taking_room(&self.leaving, assignment)) {
             let bytes = if assignment.task == Task::Run { self.reservations.of(assignment.measure) } else { 0 };
             (count, all_bytes, largest_bytes) = (count + 1, all_bytes.saturating_add(bytes), largest_bytes.max(bytes));
         }
@@ -130,12 +131,12 @@ impl<'a> Hosts<'a> {
     }
 }
 
-impl ClusterState {
-    /// That is not so for a dropped graph, or a layout that a graph is leaving. It is for a graph that is being created.
-    fn goes_on_taking_room(&self, assignment: &Assignment) -> bool {
-        assignment.task != Task::Keep && (self.is_graph(assignment.measure) || !self.has(assignment.measure))
-    }
+/// That is not so for a dropped graph, or a layout that a graph is leaving. It is for a graph that is being created.
+fn goes_on_taking_room(leaving: &BTreeSet<LayoutId>, assignment: &Assignment) -> bool {
+    assignment.task != Task::Keep && !leaving.contains(&assignment.measure)
+}
 
+impl ClusterState {
     /// The placement in which others run what only the node `missing` did, as far as they have the room. It has the same version.
     ///
     /// It is in no log, and serves stale reads while there is no leader to move anything.
@@ -157,8 +158,9 @@ impl ClusterState {
     pub fn single_point_of_failure(&self, is_up: impl Fn(NodeId) -> bool) -> Option<String> {
         let reservations = self.reservations();
         let hosts = Hosts::new(self, &self.placement_state.members, &reservations, &is_up);
+        let leaving = self.leaving();
         let is_stopped = |&it: &Assignment| {
-            self.goes_on_taking_room(&it) && !self.placement_state.holders(it).iter().any(|&node| is_up(node))
+            goes_on_taking_room(&leaving, &it) && !self.placement_state.holders(it).iter().any(|&node| is_up(node))
         };
         if let Some(stopped) = self.placement_state.assignments().find(is_stopped) {
             return Some(format!(

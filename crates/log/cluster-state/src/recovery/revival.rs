@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use super::adoption::policy_on;
 use crate::graphs::graph_state::GraphState;
 use crate::graphs::layout_state::LayoutState;
-use crate::limits::GRAPHS_MAX;
 use crate::{Base, ClusterState, Remains};
 
 /// All that the cluster state needs to bring back a graph that it has never heard of.
@@ -65,7 +64,7 @@ impl ClusterState {
     pub(super) fn has_place_for(&self, noted: &NotedLayout) -> bool {
         match self.has(noted.measure) {
             true => self.is_graph(noted.measure) && self.name(noted.measure) == noted.part.graph.name,
-            false => self.find(&noted.part.graph.name).is_some() || self.graphs().count() < GRAPHS_MAX,
+            false => self.find(&noted.part.graph.name).is_some() || self.graphs().count() < self.graphs_max(),
         }
     }
 

@@ -6,6 +6,7 @@ mod bench;
 mod carry;
 mod claims;
 mod crew;
+mod crowd;
 mod deadlines;
 mod dropped;
 mod feed;

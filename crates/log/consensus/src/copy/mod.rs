@@ -355,9 +355,17 @@ impl LocalCopy {
         self: &Arc<Self>,
         work: impl FnOnce(&dyn Disk, &Store) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
+        self.try_on_disk_by(Crew::Log, work).await
+    }
+
+    async fn try_on_disk_by<T: Send + 'static>(
+        self: &Arc<Self>,
+        crew: Crew,
+        work: impl FnOnce(&dyn Disk, &Store) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
         let (copy, in_use) = (self.clone(), self.in_use.clone().read_owned().await);
         self.host
-            .blocking_on(Crew::Log, move || {
+            .blocking_on(crew, move || {
                 let _in_use = in_use;
                 copy.check().and_then(|()| work(&**copy.host.disk(), &copy.store))
             })

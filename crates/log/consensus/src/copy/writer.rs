@@ -4,8 +4,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use roundhouse_environment::Crew;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::change::{Change, Done};
 use super::{LocalCopy, Record, entry_bytes, files};
@@ -14,11 +15,14 @@ use crate::types::encode;
 
 /// A write that takes this long has failed. A leader whose disk hangs would otherwise lead for ever, and save nothing.
 const HANG_SECONDS: u32 = 15;
+/// A write is taken for brief if it is no larger than this, and the last took no longer than that.
+const BRIEF_BYTES: usize = 4 << 10;
+const BRIEF_WRITE: Duration = Duration::from_millis(2);
 
 impl LocalCopy {
     /// Writes until a change fails. The queue is bounded by [`LocalCopy::room`] and by the leader's window.
     pub(super) async fn write(self: Arc<Self>, mut queue: UnboundedReceiver<(Change, Done)>) -> io::Result<()> {
-        let mut queued = Vec::new();
+        let (mut queued, mut last_write) = (Vec::new(), Duration::MAX);
         while queue.recv_many(&mut queued, usize::MAX).await > 0 {
             let mut changes = queued.drain(..).peekable();
             while let Some((mut change, done)) = changes.next() {
@@ -30,12 +34,14 @@ impl LocalCopy {
                     waiting.push(done);
                 }
                 self.write_times.lock().begin();
+                let began = Instant::now();
                 tokio::select! {
                     biased;
-                    outcome = self.carry_out(change) => outcome?,
+                    outcome = self.carry_out(change, last_write) => outcome?,
                     error = hang() => return Err(self.spoil(error)),
                 }
                 self.write_times.lock().end();
+                last_write = began.elapsed();
                 waiting.into_iter().for_each(|done| done());
                 if self.store.has_garbage() {
                     self.garbage_made.notify_one();
@@ -53,9 +59,9 @@ impl LocalCopy {
         }
     }
 
-    async fn carry_out(self: &Arc<Self>, change: Change) -> io::Result<()> {
+    async fn carry_out(self: &Arc<Self>, change: Change, last_write: Duration) -> io::Result<()> {
         match change {
-            Change::Append(records) => self.append_to_store(records).await,
+            Change::Append(records) => self.append_to_store(records, last_write).await,
             Change::Promise(term) => {
                 let promise = self.promise(term);
                 self.on_disk(move |disk, _| files::replace(disk, files::TERM, &promise, &[])).await
@@ -71,13 +77,15 @@ impl LocalCopy {
         }
     }
 
-    async fn append_to_store(self: &Arc<Self>, records: Vec<Record>) -> io::Result<()> {
+    async fn append_to_store(self: &Arc<Self>, records: Vec<Record>, last_write: Duration) -> io::Result<()> {
         let (Some(first), Some(last)) = (records.first(), records.last()) else { return Ok(()) };
         let (first, last) = (first.entry.log_id.index, last.entry.log_id);
         let bytes: usize = records.iter().map(|record| entry_bytes(&record.entry)).sum();
         let split = records.into_iter().map(Record::split);
         let parts: Vec<Parts> = split.map(|(head, command)| [encode(&head), command]).collect();
-        self.on_disk(move |_, store| store.append(first, &parts)).await?;
+        let crew = if bytes <= BRIEF_BYTES && last_write <= BRIEF_WRITE { Crew::BriefLog } else { Crew::Log };
+        let written = self.try_on_disk_by(crew, move |_, store| store.append(first, &parts)).await;
+        written.map_err(|error| self.spoil(error))?;
         self.unwritten_bytes.send_modify(|unwritten| *unwritten -= bytes);
         self.memory.lock().recent.shrink(self.buffer_bytes, *self.unwritten_bytes.borrow());
         self.synced.send_replace(last);

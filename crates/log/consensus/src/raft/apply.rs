@@ -67,6 +67,9 @@ impl Applier {
         };
         self.applied.id = entry.log_id;
         self.log.set(entry.log_id);
+        if !applied.as_ref().is_some_and(|applied| applied.can_wait) {
+            self.log.awaited.send_replace(index);
+        }
         let Some(applied) = applied else { return Ok(Answer::default()) };
         self.host.learn_format(self.log.state.format());
         self.copy.name(self.log.state.history());

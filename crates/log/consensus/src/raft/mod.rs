@@ -2,6 +2,7 @@
 
 pub(crate) mod apply;
 mod network;
+mod notices;
 mod storage;
 
 use std::io;

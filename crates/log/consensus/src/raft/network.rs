@@ -193,7 +193,8 @@ impl RaftNetworkV2<Types> for Link {
         let link = &*self;
         async move {
             link.get_in_touch().await?;
-            Ok(link.pipeline(requests).boxed())
+            let requests = super::notices::thinned(requests, link.peers.node.applied.awaited.subscribe());
+            Ok(link.pipeline(requests.boxed()).boxed())
         }
         .boxed()
     }

@@ -4,6 +4,8 @@
 //! its messages to another core's cache and back. But a few take seconds, nobody knows which beforehand, and the node
 //! must go on answering. So the thread leaves the loop, sets a timer, and does the step. If the timer goes off first,
 //! the understudy runs the loop until the thread is back.
+//!
+//! A node with other roles does this only for brief steps and writes of the log, and only while it has time to spare.
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -35,12 +37,12 @@ pub(super) struct InPlace {
     is_away: AtomicBool,
     has_stood_in: AtomicBool,
     is_back: Notify,
-    doze: Doze,
+    doze: Option<Doze>,
 }
 
 impl InPlace {
     /// Starts the understudy, which lasts as long as the process.
-    pub(super) fn start(runtime: Arc<Runtime>, doze: Doze) -> io::Result<Arc<Self>> {
+    pub(super) fn start(runtime: Arc<Runtime>, doze: Option<Doze>) -> io::Result<Arc<Self>> {
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         let (is_taken, offered, has_offer, is_away, has_stood_in, is_back) = Default::default();
         let shared = Arc::new(Self { is_taken, offered, has_offer, timer, is_away, has_stood_in, is_back, doze });
@@ -88,7 +90,7 @@ impl InPlace {
         self.is_away.store(false, SeqCst);
         if self.has_stood_in.swap(false, SeqCst) {
             self.is_back.notify_one();
-            self.doze.ring();
+            self.doze.iter().for_each(Doze::ring);
         }
     }
 

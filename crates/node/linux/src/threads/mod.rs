@@ -2,10 +2,11 @@
 
 mod doze;
 mod in_place;
+mod leisure;
 
 use std::io;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use roundhouse_environment::{Crew, Threads, Work, contain_panic};
@@ -15,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 pub(crate) use doze::{Doze, Watched};
 use in_place::InPlace;
+use leisure::Leisure;
 
 /// A node has this many beside one for each of its cores. A thousand nodes must fit one machine's process table.
 const FURTHER_THREADS: usize = 3;
@@ -43,20 +45,27 @@ static BACKGROUND_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
 /// The loop that runs all of a node's tasks.
 pub struct EventLoop {
     runtime: Arc<Runtime>,
-    thrift: Option<Thrift>,
+    thrift: Thrift,
 }
 
 /// An event loop's two ways of saving wake-ups: it dozes through hushed frames, and does a cell's steps itself.
 #[derive(Clone)]
 pub struct Thrift {
-    pub(crate) doze: Doze,
+    pub(crate) doze: Option<Doze>,
     in_place: Arc<InPlace>,
+    /// A loop that has this does only brief work itself.
+    leisure: Option<Arc<Leisure>>,
 }
 
 impl EventLoop {
     /// A loop that sees to everything at once, as the log and a gateway need, for a node with so many `cores`.
     pub fn prompt(cores: usize) -> io::Result<Self> {
-        Ok(Self { runtime: Arc::new(builder(cores).build()?), thrift: None })
+        let (leisure, mut builder) = (Arc::new(Leisure::new(Instant::now())), builder(cores));
+        let (before, after) = (leisure.clone(), leisure.clone());
+        builder.on_thread_park(move || before.fall_asleep(Instant::now()));
+        let runtime = Arc::new(builder.on_thread_unpark(move || after.wake(Instant::now())).build()?);
+        let in_place = InPlace::start(runtime.clone(), None)?;
+        Ok(Self { runtime, thrift: Thrift { doze: None, in_place, leisure: Some(leisure) } })
     }
 
     /// A loop that may let all but a round's progress wait a few milliseconds, for a node of one core that is only a worker.
@@ -64,24 +73,30 @@ impl EventLoop {
         let doze = Doze::new()?;
         let between_tasks = doze.clone();
         let runtime = Arc::new(builder(1).on_thread_park(move || between_tasks.sleep()).build()?);
-        let in_place = InPlace::start(runtime.clone(), doze.clone())?;
-        Ok(Self { runtime, thrift: Some(Thrift { doze, in_place }) })
+        let in_place = InPlace::start(runtime.clone(), Some(doze.clone()))?;
+        Ok(Self { runtime, thrift: Thrift { doze: Some(doze), in_place, leisure: None } })
     }
 
     /// What [`start`](crate::start) needs to know of this loop.
     pub fn thrift(&self) -> Option<Thrift> {
-        self.thrift.clone()
+        Some(self.thrift.clone())
     }
 
     /// Runs the tasks until `main` ends. Unlike them, `main` stands still while a step is done in place.
     pub fn run<T>(self, main: impl Future<Output = T>) -> T {
-        let outcome = match &self.thrift {
-            Some(thrift) => thrift.in_place.run(&self.runtime, main),
-            None => self.runtime.block_on(main),
-        };
+        let outcome = self.thrift.in_place.run(&self.runtime, main);
         // Dropping the tasks would run code that a crash does not, and wait for any computation under way.
         std::mem::forget(self);
         outcome
+    }
+}
+
+impl Thrift {
+    fn takes(&self, crew: Crew) -> bool {
+        match &self.leisure {
+            Some(leisure) => matches!(crew, Crew::BriefStep | Crew::BriefLog) && leisure.has_any(Instant::now()),
+            None => matches!(crew, Crew::Step | Crew::BriefStep),
+        }
     }
 }
 
@@ -89,11 +104,11 @@ impl EventLoop {
 pub(crate) fn crews(thrift: Option<Thrift>) -> Threads {
     Threads::Real(Box::new(move |crew, work| {
         let unstarted = match &thrift {
-            Some(thrift) if crew == Crew::Step => thrift.in_place.offer(work),
+            Some(thrift) if thrift.takes(crew) => thrift.in_place.offer(work),
             _ => Some(work),
         };
         if let Some(work) = unstarted {
-            hand_over(crew, work, thrift.as_ref().map(|thrift| thrift.doze.clone()));
+            hand_over(crew, work, thrift.as_ref().and_then(|thrift| thrift.doze.clone()));
         }
     }))
 }
@@ -104,8 +119,8 @@ fn hand_over(crew: Crew, work: Work, doze: Option<Doze>) {
         doze.inspect(Doze::ring);
     };
     match crew {
-        Crew::Usual | Crew::Step => start_on(&Handle::current(), || then_ring(work)),
-        Crew::Log => start_on(LOG_THREADS.handle(), || then_ring(work)),
+        Crew::Usual | Crew::Step | Crew::BriefStep => start_on(&Handle::current(), || then_ring(work)),
+        Crew::Log | Crew::BriefLog => start_on(LOG_THREADS.handle(), || then_ring(work)),
         Crew::Syncs => start_on(SYNC_THREADS.handle(), work),
         Crew::Background => drop(tokio::spawn(async {
             let (_turn, (ended, end)) = (BACKGROUND_TURNS.acquire().await, oneshot::channel::<()>());

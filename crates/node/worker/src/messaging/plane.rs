@@ -80,5 +80,5 @@ fn is_only_worker(placement: &Placement, node: NodeId) -> bool {
 /// with two of one grid it could sleep through a message without which the awaited one is never sent.
 fn is_first_cell(placement: &Placement, node: NodeId, measure: LayoutId) -> bool {
     let replica_nodes = placement.measures.range(..=measure).flat_map(|(_, part)| &part.replica_nodes);
-    replica_nodes.filter(|replica_nodes| replica_nodes.contains(&node)).count() == 1
+    replica_nodes.filter(|replica_nodes| replica_nodes.contains(&node)).take(2).count() == 1
 }

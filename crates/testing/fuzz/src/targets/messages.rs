@@ -43,6 +43,7 @@ pub(super) fn all() -> Target {
     }
     let plain = [
         calls![Submit, SubmitEach, CloseBatch, Follow, Finished, Heartbeats, Holders, MayStop, Newest, GetStatus],
+        calls![GetPublished],
         calls![GetHttpAddress, RenewBookmark, roundhouse_protocol::CompareClocks],
         calls![roundhouse_protocol::CloseIfAwaited, roundhouse_protocol::IsCloseAwaited],
         calls![roundhouse_protocol::ForwardRenewal, GetKeptBookmark, NoteQuarantine],

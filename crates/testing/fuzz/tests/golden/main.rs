@@ -102,7 +102,7 @@ fn messages() -> String {
     calls![ReadEdges, ReadNames, FindNames, Probe, CountFor, GetPlacement, Lease, HoldLog];
     calls![SkipPast, DropAndKeep, ListDropped, Undrop, Purge, SetQuota, PurgeWithTicket, SetQuotaWithTicket];
     calls![FindPrices, ReadPrices];
-    calls![FindFormer];
+    calls![FindFormer, GetPublished];
     calls![GetStalePlacement, WatchStale];
     calls![GetSource, ListSources, PositionsAt, CheckpointPositions, GetLogObstacle, WeighCheckpoint];
     calls![FollowThrough, EndOfBatch, ListBatches, NoteArchived];

@@ -199,7 +199,9 @@ impl<'a> Planner<'a> {
         let copies = survey.cluster_state.layout_state(assignment.measure).policy.copies;
         let doing = survey.dependable(assignment);
         // A cell of an adopted checkpoint may have no node. That is left to the rescues.
-        let Some(worst) = self.worst(assignment, holders) else { return };
+        if holders.is_empty() {
+            return;
+        }
         let is_trusted = |node| survey.is_trusted(node, assignment.task) && !survey.keeps_restarting(node, assignment);
         let is_due = |it: &Shift| it.assignment == assignment && (holders.len() == copies || holders.contains(&it.to));
         if survey.needs_successor(assignment) {
@@ -215,11 +217,16 @@ impl<'a> Planner<'a> {
             } else if holders.contains(&from) && without(&doing, from).len() >= copies {
                 self.take(from, assignment);
             }
-        } else if without(&doing, worst).len() >= copies && !survey.is_needed_for_pace(worst, assignment) {
+        } else if holders.len() > copies
+            && let Some(worst) = self.worst(assignment, holders)
+            && without(&doing, worst).len() >= copies
+            && !survey.is_needed_for_pace(worst, assignment)
+        {
             self.take(worst, assignment);
         } else if holders.len() == copies
             && doing.len() == copies
             && self.balance_tries > 0
+            && survey.is_turn_of(assignment.measure)
             && let Some(node) = holders.iter().find_map(|&holder| self.better_place(holder, assignment))
         {
             self.give_for_balance(node, assignment);
