@@ -18,7 +18,7 @@ use crate::coalesce::Coalesced;
 use crate::error::Error;
 use crate::graphs::Graphs;
 use crate::read::{Backlogs, Cells, EdgeReader, Names};
-use crate::routes::{TURNS_PER_FETCH, Traffic, WaitingClaims, WhatIfs};
+use crate::routes::{Editions, TURNS_PER_FETCH, Traffic, WaitingClaims, WhatIfs};
 use crate::write::Writer;
 use crate::{Limits, Parts};
 
@@ -42,6 +42,7 @@ pub(crate) struct Gateway {
     pub writer: Writer,
     pub claims: WaitingClaims,
     pub what_ifs: WhatIfs,
+    pub editions: Editions,
     pub closes: AwaitedCloses,
     /// For the followers of one vertex that fetch its rows or their names themselves.
     pub follower_turns: tokio::sync::Semaphore,
@@ -75,6 +76,7 @@ impl Gateway {
             graphs,
             claims: WaitingClaims::within(limits),
             what_ifs: WhatIfs::within(limits.what_if_bytes),
+            editions: Editions::within(limits),
             closes: AwaitedCloses::serve(&host),
             follower_turns: tokio::sync::Semaphore::new(limits.reads_max.div_ceil(8) * TURNS_PER_FETCH as usize),
             traffic: Traffic::default(),

@@ -113,6 +113,8 @@ struct Heard {
     through: Option<LogIndex>,
     version: u64,
     by_id: BTreeMap<LayoutId, Arc<Graph>>,
+    /// The first of those with each name.
+    by_name: BTreeMap<String, Arc<Graph>>,
     /// The graphs that have been dropped under their readers, until their names are taken again.
     dropped: Vec<(String, Weak<Results>)>,
     quotas: BTreeMap<String, u64>,
@@ -212,7 +214,7 @@ impl Graphs {
 
     /// The graph that was last heard to have `name`.
     pub fn known(&self, name: &str) -> Option<Arc<Graph>> {
-        let graph = self.heard.lock().by_id.values().find(|graph| graph.entry.name == name).cloned()?;
+        let graph = self.heard.lock().by_name.get(name).cloned()?;
         let _outside_a_route = FOUND.try_with(|found| found.set(Some(graph.clone())));
         Some(graph)
     }
@@ -339,10 +341,12 @@ impl Graphs {
                 dropped.results.end(Error::no_graph(&dropped.entry.name));
                 heard.dropped.push((dropped.entry.name.clone(), Arc::downgrade(&dropped.results)));
             }
-            let Heard { by_id, dropped, .. } = &mut *heard;
+            let Heard { by_id, by_name, dropped, .. } = &mut *heard;
+            by_name.clear();
+            by_name.extend(by_id.values().rev().map(|graph| (graph.entry.name.clone(), graph.clone())));
             dropped.retain(|(name, results)| {
                 let Some(results) = results.upgrade() else { return false };
-                let is_replaced = by_id.values().any(|graph| graph.entry.name == *name);
+                let is_replaced = by_name.contains_key(name);
                 if is_replaced {
                     results.amend_ending(Error::unavailable(format!(
                         "the graph {name} has just been replaced: ask again"

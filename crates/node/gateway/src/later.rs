@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 #[derive(Clone, Copy)]
 pub(crate) struct MayAnswerLater;
 
-/// An extension of a response that is the stream of one vertex. Thousands of those wait too, and the server gives each a small task.
+/// An extension of a response that is the stream of one vertex, or of a subscriber in the crowd. Thousands of those wait too, and the server gives each a small task.
 #[derive(Clone, Copy)]
 pub(crate) struct OfOneVertex;
 

@@ -83,8 +83,14 @@ impl Lender {
     /// The ticket from before a pause, if the request that is being routed may have waited that out.
     pub fn before_pause(&self) -> Option<u64> {
         let mut tickets = self.0.lock();
-        tickets.look();
-        tickets.before_pause.filter(|&(_, until)| arrival() < until).map(|(ticket, _)| ticket)
+        // A lane's look would hide that the node's own loop stands still.
+        let is_in_lane = roundhouse_environment::is_away_from_home();
+        let has_waited = is_in_lane && arrival().min(tickets.looked_at).elapsed() >= STALL;
+        if !is_in_lane {
+            tickets.look();
+        }
+        let noted = tickets.before_pause.filter(|&(_, until)| arrival() < until).map(|(ticket, _)| ticket);
+        noted.into_iter().chain(has_waited.then(|| tickets.at(arrival()))).min()
     }
 
     /// Has `ask` put a change of the catalogue to the log, with the ticket that its client has `shown`, or else with a lent one.
@@ -106,7 +112,7 @@ impl Lender {
     /// A ticket for the request that is being routed.
     fn lend(&self) -> Loan {
         let arrival = arrival();
-        let at_arrival = self.0.lock().heard.iter().find(|&&(_, at)| at <= arrival).map_or(0, |&(ticket, _)| ticket);
+        let at_arrival = self.0.lock().at(arrival);
         match self.before_pause() {
             None => Loan { ticket: at_arrival, fresh_until: arrival + STALL },
             Some(ticket) => Loan { ticket: ticket.min(at_arrival), fresh_until: arrival },
@@ -115,6 +121,11 @@ impl Lender {
 }
 
 impl Tickets {
+    /// The newest that had been heard of by `then`.
+    fn at(&self, then: Instant) -> u64 {
+        self.heard.iter().find(|&&(_, at)| at <= then).map_or(0, |&(ticket, _)| ticket)
+    }
+
     /// Notices a pause, and returns the time. Every use begins with this, since after a pause any task may be the first to run.
     fn look(&mut self) -> Instant {
         let now = Instant::now();

@@ -13,6 +13,10 @@ pub const BODY_BYTES_MAX: usize = 1 << 20;
 const USEFUL_BYTES_MAX: u64 = 32 * MIB;
 /// What a wide stream takes with the longest names.
 const WIDE_STREAM_BYTES: usize = 3 << 20;
+/// A gateway has a lane for each of these that it has for large bodies, up to the second figure. It takes about as much
+/// again, from the same part of the allocator's allowance as those.
+const LANE_BYTES: usize = 3 << 20;
+const LANES_MAX: usize = 8;
 /// What a follower of one vertex takes, and what its TLS adds.
 const FOLLOWER_BYTES: u64 = 1_472;
 const TLS_BYTES: u64 = 5 << 10;
@@ -36,6 +40,12 @@ pub struct Limits {
     /// Followers of one vertex, beside those (128, and more as the node has memory to spare). They have the open files of
     /// idle connections. At the cap a new one gets 429.
     pub followers_max: usize,
+    /// How many of those may be further subscribers to a whole matching. Only large nodes have any.
+    pub crowd_max: usize,
+    /// The texts of recent changes, which subscribers share (256 KiB).
+    pub editions_bytes: usize,
+    /// Further threads for lookups and small writes. Only large nodes have any.
+    pub lanes: usize,
     /// Bodies and answers that wait in memory for a client (256 KiB). The rest wait on disk.
     pub spool_bytes: usize,
     /// Writes with a body or a position that are being worked on (96 of up to 8 KiB, and that position). More wait their turn.
@@ -79,6 +89,9 @@ impl Limits {
         limits.spool_bytes += body_bytes / 2;
         limits.packing_bytes += body_bytes / 2;
         limits.wide_streams_max = body_bytes / WIDE_STREAM_BYTES;
+        limits.editions_bytes += body_bytes / 4;
+        let cores = plan.cluster().node(node).map_or(1, |own| plan.cluster().cores_of(own));
+        limits.lanes = (cores - 1).min(body_bytes / LANE_BYTES).min(LANES_MAX);
         // That is a quarter of what the budget leaves for the allocator's waste.
         limits.what_if_bytes += (plan.cluster().memory_bytes_of(node).saturating_sub(USUAL_MEMORY_BYTES) / 64) as usize;
         // Followers have what is left of a large share. On a worker, they have the thirty-second of the room that only a restore
@@ -86,6 +99,7 @@ impl Limits {
         let spare_bytes = budget.gateway_bytes.saturating_sub(share_count * USEFUL_BYTES_MAX) + budget.work_bytes / 32;
         let more_count = (spare_bytes / (FOLLOWER_BYTES + (share_count - 1) * TLS_BYTES)) as usize;
         (limits.followers_max, limits.tls_max) = (limits.followers_max + more_count, limits.tls_max + more_count);
+        limits.crowd_max = if body_bytes > 0 { limits.followers_max / 2 } else { 0 };
         limits.within_files(plan.cluster().open_files_max.map_or(usize::MAX, |count| count as usize), share_count > 1)
     }
 
@@ -108,10 +122,12 @@ impl Limits {
         let affordable = busy.min(files / 2).min(if can_spare { beside_followers } else { busy });
         let waiting_max = self.waiting_max.min(for_clients - affordable);
         let scaled = |count: usize| (count * affordable / busy).max(1);
+        // A client has three files with TLS.
+        let followers_max = self.followers_max.min(waiting_max / 16 * 15 / if has_tokens { 3 } else { 1 });
         Self {
             waiting_max,
-            // A client has three files with TLS.
-            followers_max: self.followers_max.min(waiting_max / 16 * 15 / if has_tokens { 3 } else { 1 }),
+            followers_max,
+            crowd_max: self.crowd_max.min(followers_max / 2),
             uploads_max: scaled(self.uploads_max),
             downloads_max: scaled(self.downloads_max),
             streams_max: scaled(self.streams_max).max(2),
@@ -134,6 +150,9 @@ impl Limits {
             streams_max: scaled(160),
             subscriptions_max: scaled(128),
             followers_max: scaled(128),
+            crowd_max: 0,
+            editions_bytes: scaled(MIB / 4),
+            lanes: 0,
             spool_bytes: scaled(MIB / 4),
             writes_max: scaled(96),
             claims_max: scaled(1_024),

@@ -25,6 +25,10 @@ fn limits() -> Limits {
 
 /// A server with small caps. It lasts as long as the tests' process.
 fn start() -> SocketAddr {
+    start_within(limits())
+}
+
+fn start_within(limits: Limits) -> SocketAddr {
     let pieces = |last: fn() -> io::Result<&'static str>| {
         move || async move { Body::from_stream(stream::iter([Ok("one"), last()])) }
     };
@@ -40,6 +44,7 @@ fn start() -> SocketAddr {
         .route("/hello", get("hello"))
         .route("/echo", post(|body: Bytes| async { body }))
         .route("/v1/graphs/g/updates", post(std::future::pending::<()>))
+        .route("/v1/graphs/g/matching", get(async || format!("<{}>", std::thread::current().name().unwrap_or(""))))
         .route("/whole", get(pieces(|| Ok("two"))))
         .route("/broken", get(pieces(|| Err(io::Error::other("lost")))))
         .route("/events", get(events))
@@ -53,7 +58,7 @@ fn start() -> SocketAddr {
     let folder = Arc::new(Folder::open(&path, Identity { cluster: 1, node: NodeId(0) }).unwrap());
     std::thread::spawn(move || {
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-            serve(listener.try_into().unwrap(), router, None, limits(), folder).await.unwrap();
+            serve(listener.try_into().unwrap(), router, None, limits, folder).await.unwrap();
         })
     });
     address
@@ -106,6 +111,28 @@ fn a_client_that_connects_sends_and_closes_its_half_gets_its_answer_in_one_piece
     };
     // A busy machine may hold the server up for so long that it must ask whether the client is still there.
     assert!((0..300).any(|_| is_whole()));
+}
+
+#[test]
+fn a_busy_gateway_answers_lookups_on_further_threads_and_all_else_in_order_on_its_own() {
+    const LOOKUP: &str = "GET /v1/graphs/g/matching HTTP/1.1\r\n\r\n";
+    let address = start_within(Limits { lanes: 2, ..Limits::within(8 << 20) });
+    let bodies = |sent: String| {
+        let answers = rest(open(address, sent)).unwrap();
+        let answers = answers.split("HTTP/1.1 200 OK").skip(1);
+        Vec::from_iter(answers.map(|answer| answer.split_once("\r\n\r\n").unwrap().1)).join(" ")
+    };
+    let ask = || bodies(format!("{LOOKUP}{LOOKUP}{LOOKUP}{GET}{LOOKUP}{LOOKUP}{}ok", echo_head(2)));
+    assert_eq!(ask(), "<> <> <> hello <> <> ok");
+    let _held = [(); 16].map(|()| open(address, "POST /v1/graphs/g/updates HTTP/1.1\r\n\r\n"));
+    assert!((0..300).any(|_| ask() == "<> <lane> <lane> hello <> <lane> ok"));
+
+    // Requests that wait in the lanes take none of the turns that others need.
+    let _crowd = [(); 100].map(|()| {
+        let mut socket = open(address, format!("{LOOKUP}POST /v1/graphs/g/updates HTTP/1.1\r\n\r\n"));
+        socket.read_exact(&mut [0]).map(|()| socket).unwrap()
+    });
+    assert_eq!(bodies(format!("{}ok", echo_head(2))), "ok");
 }
 
 #[test]

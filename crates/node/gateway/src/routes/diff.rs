@@ -106,10 +106,6 @@ impl Diff {
         Self { offers: (offers.has_weights || offers.hides_claims).then(|| Box::new(offers)), ..self }
     }
 
-    pub fn subject(&self) -> Subject {
-        self.subject
-    }
-
     pub fn is_finished(&self) -> bool {
         self.is_finished
     }

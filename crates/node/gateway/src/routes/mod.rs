@@ -8,6 +8,7 @@ mod console;
 mod diff;
 mod dropped;
 mod edges;
+mod editions;
 mod explain;
 mod extract;
 mod fingerprints;
@@ -59,6 +60,7 @@ use crate::error::{Error, ErrorBody};
 
 pub(crate) use self::follow::{Followers, TURNS_PER_FETCH};
 pub(crate) use claims::WaitingClaims;
+pub(crate) use editions::Editions;
 pub(crate) use metrics::Traffic;
 pub(crate) use what_if::WhatIfs;
 

@@ -74,6 +74,9 @@ pub(super) async fn pair_in(
         return right_vertex(gateway, graph, batch, (id.clone(), number), patience).await;
     }
     let [pair, claim] = match number {
+        Some(id) if figures(result)?.claimed == 0 => {
+            [first_entry(gateway, graph, batch, Key::first(Table::PairsByLeft as u8, id), patience).await?, None]
+        }
         Some(id) => pair_and_claim(gateway, graph, batch, id, patience).await?,
         None => [None; 2],
     };

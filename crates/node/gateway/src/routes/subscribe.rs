@@ -1,7 +1,7 @@
 //! The matching as server-sent events: a snapshot, and then each batch's changes.
 //!
 //! A subscriber is a place in the readable results, and the next batch's changes are fetched only once it has taken
-//! the last. So a slow one costs no memory, and when its place expires it is dropped.
+//! the last. So a slow one costs no memory, and when its place expires it is dropped. Those who keep up share [their fetches](super::editions).
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -13,15 +13,17 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::Response;
-use futures::stream;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
 use roundhouse_matching::Side;
 use roundhouse_model::Batch;
 use roundhouse_protocol::Published;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
 
 use super::diff::{Diff, Subject};
+use super::editions::Admission;
 use super::extract::{GraphName, Params, ReadErrors, Sought, Which};
 use super::follow::Interest;
 use super::matching::{MatchingSummary, figures};
@@ -39,6 +41,8 @@ pub(super) const QUIET_MAX: Duration = Duration::from_secs(10);
 pub(super) const NO_NEWS: &[u8] = b": no news\n\n";
 /// How a line begins that only the older result has, and one that only the newer has.
 pub(super) const MARKS: [&str; 2] = ["data: -,", "data: +,"];
+/// No further batch is added to a text of this size.
+const TEXT_BYTES: usize = 32 << 10;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -103,7 +107,9 @@ pub(super) async fn subscribe(
             .follow(label, matches!(step, Step::Snapshot));
         return Ok(labelled(label, (head, Extension(OfOneVertex), events)));
     }
-    let subscriber = Subscriber { gateway, graph, wants_claims: claims, wants_bookmarks, previous: None, result, step };
+    let admission = gateway.editions.admit();
+    let is_in_crowd = admission.is_in_crowd;
+    let subscriber = Subscriber { gateway, graph, wants_claims: claims, wants_bookmarks, admission, result, step };
     let events = stream::unfold(Some(subscriber), |subscriber| async move {
         let mut subscriber = subscriber?;
         Some(match subscriber.next().await {
@@ -111,7 +117,7 @@ pub(super) async fn subscribe(
             Err(error) => (Ok(event("dropped", &ErrorBody { error })), None),
         })
     });
-    Ok(labelled(label, (head, Body::from_stream(events))))
+    Ok(labelled(label, (head, is_in_crowd.then_some(Extension(OfOneVertex)), Body::from_stream(events))))
 }
 
 struct Subscriber {
@@ -119,8 +125,7 @@ struct Subscriber {
     graph: Arc<Graph>,
     wants_claims: bool,
     wants_bookmarks: bool,
-    /// The result that it had before `result`.
-    previous: Option<Published>,
+    admission: Admission,
     /// The result that it has, or is being sent.
     result: Published,
     step: Step,
@@ -128,49 +133,106 @@ struct Subscriber {
 
 enum Step {
     Snapshot,
-    Send(Diff),
+    Send(BoxStream<'static, Result<Vec<u8>, Error>>),
     Conclude,
+    Rest,
     Wait,
 }
 
 impl Subscriber {
-    fn diff(&self, subject: Subject) -> Result<Diff, Error> {
-        Diff::between(&self.gateway, &self.graph, subject, self.previous.as_ref(), &self.result)
+    /// What begins to fetch the events that lead from `older` to its result, with their conclusion. Some of them may be empty.
+    fn fetch(&self, older: Option<Published>) -> impl FnOnce() -> BoxStream<'static, Result<Vec<u8>, Error>> + use<> {
+        let (gateway, graph, newer) = (self.gateway.clone(), self.graph.clone(), self.result.clone());
+        let subjects = [(Subject::Pairs, "event: changes\n"), (Subject::Claims, "event: claims\n")];
+        let subjects = subjects.into_iter().take(1 + usize::from(self.wants_claims));
+        let conclude = self.conclusion();
+        let events = move |(subject, head): (Subject, &'static str)| {
+            let diff = Diff::between(&gateway, &graph, subject, older.as_ref(), &newer);
+            stream::try_unfold(diff.map(Some), move |diff| async move {
+                let Some(mut diff) = diff? else { return Ok(None) };
+                let lines = diff.fetch_lines(Patience::LONG, MARKS).await?;
+                let text = if lines.is_empty() { lines } else { [head.as_bytes(), &lines, b"\n"].concat() };
+                Ok(Some((text, Ok(Some(diff).filter(|diff| !diff.is_finished())))))
+            })
+        };
+        move || stream::iter(subjects).flat_map(events).chain(stream::once(async { conclude() })).boxed()
+    }
+
+    fn fetch_alone(&self, older: Option<Published>) -> Step {
+        if !self.admission.is_in_crowd {
+            return Step::Send(self.fetch(older)());
+        }
+        let lost = || Some(Err(Error::unavailable("too slow for a gateway with so many subscribers: subscribe again")));
+        let pieces = self.gateway.editions.in_turn(self.fetch(older)).chain(stream::repeat_with(lost));
+        Step::Send(pieces.scan((), |(), piece| std::future::ready(piece)).boxed())
+    }
+
+    /// What makes the events that end those of its result.
+    fn conclusion(&self) -> impl FnOnce() -> Result<Vec<u8>, Error> + use<> {
+        let (gateway, graph, result) = (self.gateway.clone(), self.graph.clone(), self.result.clone());
+        let wants_bookmarks = self.wants_bookmarks;
+        move || Ok([bookmark_event(&gateway, wants_bookmarks), conclusion(&graph, &result)?].concat())
     }
 
     /// The next text to send, which may be empty.
     async fn next(&mut self) -> Result<Vec<u8>, Error> {
-        let results = &self.graph.results;
         match &mut self.step {
             Step::Snapshot => {
-                self.step = Step::Send(self.diff(Subject::Pairs)?);
-                Ok(event("snapshot", &MatchingSummary::of(&self.graph, &self.result)?))
+                self.step = self.fetch_alone(None);
+                return Ok(event("snapshot", &MatchingSummary::of(&self.graph, &self.result)?));
             }
-            Step::Send(diff) => {
-                let lines = diff.fetch_lines(Patience::LONG, MARKS).await?;
-                let is_of_pairs = diff.subject() == Subject::Pairs;
-                if diff.is_finished() {
-                    let has_more = is_of_pairs && self.wants_claims;
-                    self.step = if has_more { Step::Send(self.diff(Subject::Claims)?) } else { Step::Conclude };
-                }
-                let head = if is_of_pairs { "event: changes\n" } else { "event: claims\n" };
-                Ok(if lines.is_empty() { lines } else { [head.as_bytes(), &lines, b"\n"].concat() })
-            }
+            Step::Send(pieces) => match pieces.next().await {
+                Some(piece) => return piece,
+                None => self.step = Step::Wait,
+            },
             Step::Conclude => {
                 self.step = Step::Wait;
-                let bookmark = bookmark_event(&self.gateway, self.wants_bookmarks);
-                Ok([bookmark, conclusion(&self.graph, &self.result)?].concat())
+                return self.conclusion()();
+            }
+            Step::Rest => {
+                self.step = Step::Wait;
+                Box::pin(sleep(self.gateway.editions.rest())).await;
             }
             Step::Wait => {
+                let results = &self.graph.results;
                 let Ok(next) = timeout(QUIET_MAX, results.after(self.result.batch)).await else {
                     return Box::pin(results.ensure_in_touch()).await.map(|()| NO_NEWS.into());
                 };
                 let next = next.ok_or_else(|| too_slow(results))?;
-                self.previous = Some(std::mem::replace(&mut self.result, next));
-                self.step = Step::Send(self.diff(Subject::Pairs)?);
-                Ok(Vec::new())
+                return Box::pin(self.catch_up(next)).await;
             }
         }
+        Ok(Vec::new())
+    }
+
+    /// The events from `next` on, as far as those are at hand and shared.
+    async fn catch_up(&mut self, mut next: Published) -> Result<Vec<u8>, Error> {
+        let (mut text, wants) = (Vec::new(), [self.wants_claims, self.wants_bookmarks]);
+        loop {
+            let which = (self.graph.id, self.graph.entry.life, [self.result.batch, next.batch], wants);
+            let older = Some(std::mem::replace(&mut self.result, next));
+            match self.gateway.editions.get(which, self.fetch(older.clone())).await {
+                Ok(Some(changes)) => text.extend_from_slice(&changes),
+                shared => {
+                    self.step = match shared {
+                        Ok(_) => self.fetch_alone(older),
+                        Err(error) => Step::Send(stream::iter([Err(error)]).boxed()),
+                    };
+                    return Ok(text);
+                }
+            }
+            // Thousands must not each hold a text while they wait for another.
+            let later = self.graph.results.after(self.result.batch).now_or_never().flatten();
+            let is_ready =
+                |it: &Published| self.gateway.editions.has((which.0, which.1, [self.result.batch, it.batch], which.3));
+            match later.filter(is_ready) {
+                Some(later) if text.len() < TEXT_BYTES => next = later,
+                Some(_) => return Ok(text),
+                None if self.admission.is_in_crowd => break self.step = Step::Rest,
+                None => break,
+            }
+        }
+        Ok(text)
     }
 }
 

@@ -29,6 +29,8 @@ pub(super) struct Framing {
     pub expects_continue: bool,
     /// Whether it takes a write's turn. A body alone does not make a write: any reader can send one with a long poll.
     pub is_write: bool,
+    /// Whether it may be answered in a [lane](super::lanes).
+    pub suits_lane: bool,
     pub manners: Manners,
 }
 
@@ -96,7 +98,8 @@ pub(super) fn frame_small(bytes: &[u8]) -> Option<Result<Framing, Malformed>> {
     let bytes_max = if is_for_updates(bytes) { HEAD_BYTES_MAX } else { USUAL_HEAD_BYTES_MAX };
     let framing = match head.parse(&bytes[..bytes.len().min(bytes_max)]) {
         Ok(Status::Complete(head_bytes)) if !ends_lines_with_crlf(&bytes[..head_bytes]) => Err(Malformed::Syntax),
-        Ok(Status::Complete(head_bytes)) => frame(&head, head_bytes, is_for_updates(bytes)),
+        Ok(Status::Complete(head_bytes)) => frame(&head, head_bytes, is_for_updates(bytes))
+            .map(|framing| Framing { suits_lane: super::lanes::suits(bytes, framing), ..framing }),
         Ok(Status::Partial) if bytes.len() < bytes_max => return None,
         Ok(Status::Partial) | Err(httparse::Error::TooManyHeaders) => Err(Malformed::HeadTooLarge),
         Err(_) => Err(Malformed::Syntax),
@@ -146,6 +149,7 @@ fn frame(head: &httparse::Request, head_bytes: usize, is_for_updates: bool) -> R
         body_bytes,
         expects_continue,
         is_write: is_for_updates || (!is_read && body_bytes != Some(0)),
+        suits_lane: false,
         manners,
     })
 }

@@ -9,6 +9,7 @@
 mod chunks;
 mod followers;
 mod head;
+mod lanes;
 mod lazy;
 mod lobby;
 mod presence;
@@ -38,6 +39,7 @@ use tower::ServiceExt;
 
 use self::followers::FollowerSlots;
 use self::head::{Framing, Manners};
+use self::lanes::Lanes;
 use self::lazy::Socket;
 use self::lobby::{Arrival, Lobby};
 use self::presence::{Door, Newcomers};
@@ -79,6 +81,7 @@ struct Server {
     downloads: Places,
     streams: Streams,
     followers: FollowerSlots,
+    lanes: Lanes,
     /// For each [`kind`] of request.
     turns: [Turns; 3],
     /// Behind TLS, the turns for [`send::with_length`].
@@ -124,6 +127,7 @@ async fn serve_behind(
         downloads: Places::new(limits.downloads_max),
         streams: Streams::within(limits),
         followers: FollowerSlots::new(limits.followers_max),
+        lanes: Lanes::within(limits),
         turns: [limits.reads_max, limits.writes_max, ANONYMOUS_TURNS]
             .map(|count| Turns::new(count, limits.heads_bytes)),
         collecting: has_tls.then(|| Semaphore::new(COLLECTING_TURNS)),
@@ -144,7 +148,7 @@ async fn serve_behind(
             biased;
             _ = entrants.recv_many(&mut sockets, usize::MAX) => {
                 let queued: usize = queues[..2].iter().map(|queue| waiting_max - queue.capacity()).sum();
-                let count_max = waiting_max.saturating_sub(queued + server.followers.taken_count());
+                let count_max = waiting_max.saturating_sub(queued + server.followers.taken_count() + server.lanes.taken_count());
                 sockets.drain(..).for_each(|(socket, trust)| lobby.admit(socket, trust, count_max));
             }
             arrivals = lobby.arrivals() => {
@@ -193,6 +197,7 @@ impl Server {
     /// Answers a request, and sends its connection back to the lobby if it can take another.
     async fn attend(self: Arc<Self>, socket: IdleSocket, trust: Trust, mut stage: Stage) -> io::Result<()> {
         let socket = Socket::from(socket);
+        let suits_lane = matches!(&stage, Stage::Asking(Start::Whole(framing, _), _) if framing.suits_lane);
         loop {
             let (mut response, manners, is_refused) = match stage {
                 Stage::Asking(start, arrival) => self.route(&socket, trust, start, arrival).await?,
@@ -210,24 +215,36 @@ impl Server {
                 Some(Err(refusal)) => response = refusal.into_response(),
                 None => {}
             }
-            let mut client = Client::new(&socket, trust, &self.downloads);
-            response = client.admit(&self.streams, response);
-            let (response, _turn) = match self.collecting.as_ref().filter(|_| !manners.knows_chunks) {
-                Some(turns) => Box::pin(send::with_length(&mut client, &self.spooler, turns, response)).await?,
-                None => (response, None),
-            };
-            send::respond(&mut client, &self.spooler, response, manners).await?;
-            if is_refused || (!manners.keeps_alive && client.has_sent_more()) {
-                client.hear_out().await?;
-            }
-            if !manners.keeps_alive {
+            if !self.answer(&socket, trust, response, manners, is_refused).await? {
                 return Ok(());
             }
             let Some(start) = Start::left_over(&socket) else { break };
             stage = Stage::Asking(start, Instant::now());
         }
-        let _ = self.to_lobby.send((socket.into_std(), trust));
+        self.await_request(socket.into_std(), trust, suits_lane);
         Ok(())
+    }
+
+    /// Sends `response`, and says whether the connection can take another request.
+    async fn answer(
+        &self,
+        socket: &Socket,
+        trust: Trust,
+        response: Response,
+        manners: Manners,
+        is_refused: bool,
+    ) -> io::Result<bool> {
+        let mut client = Client::new(socket, trust, &self.downloads);
+        let response = client.admit(&self.streams, response);
+        let (response, _turn) = match self.collecting.as_ref().filter(|_| !manners.knows_chunks) {
+            Some(turns) => Box::pin(send::with_length(&mut client, &self.spooler, turns, response)).await?,
+            None => (response, None),
+        };
+        send::respond(&mut client, &self.spooler, response, manners).await?;
+        if is_refused || (!manners.keeps_alive && client.has_sent_more()) {
+            client.hear_out().await?;
+        }
+        Ok(manners.keeps_alive)
     }
 
     /// The response to the request that begins with `start`, and whether it was refused before it was all read.

@@ -15,6 +15,7 @@ pub(super) struct Turns {
     large_count: Arc<Semaphore>,
     heads: Arc<Semaphore>,
     heads_bytes: usize,
+    count_max: usize,
 }
 
 /// What a request keeps until its route has answered.
@@ -26,10 +27,14 @@ pub(super) struct Turn {
 }
 
 impl Turns {
-    pub fn new(count: usize, heads_bytes: usize) -> Self {
+    pub fn new(count_max: usize, heads_bytes: usize) -> Self {
         let [count, large_count, heads] =
-            [count, count - count / 4, heads_bytes].map(|permits| Arc::new(Semaphore::new(permits)));
-        Self { count, large_count, heads, heads_bytes }
+            [count_max, count_max - count_max / 4, heads_bytes].map(|permits| Arc::new(Semaphore::new(permits)));
+        Self { count, large_count, heads, heads_bytes, count_max }
+    }
+
+    pub fn taken_count(&self) -> usize {
+        self.count_max - self.count.available_permits()
     }
 
     pub async fn take(&self, framing: Framing) -> io::Result<Turn> {

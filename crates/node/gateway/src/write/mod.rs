@@ -52,6 +52,8 @@ const FULL_DISK_FREE_BYTES: u64 = 4 << 20;
 const INLINE_BYTES_MAX: usize = 32 << 10;
 /// How long a claim waits for others to share its call, while they keep coming. It is answered only after its job anyway.
 const CLAIMS_PAUSE: Duration = Duration::from_millis(8);
+/// A write whose records take no more than this shares its call with those to its graph that have come at the same moment.
+const POOLED_BYTES_MAX: usize = 256;
 
 /// The first format that has groups of claims, `decline` and closures.
 const TICKS: FormatVersion = FormatVersion(17);
@@ -90,12 +92,14 @@ pub(crate) struct Writer {
     graphs: Arc<Graphs>,
     queue: Queue,
     claims: Pool<LayoutId, Request, Fate>,
+    small_writes: Pool<LayoutId, Request, Fate>,
 }
 
 impl Writer {
     pub fn new(host: Host, log: LogClient, graphs: Arc<Graphs>, memory_bytes: usize) -> Self {
         let claims = Pool::new(SubmitEach::COUNT_MAX, CLAIMS_PAUSE);
-        Self { host, log, graphs, queue: Queue::new(memory_bytes), claims }
+        let small_writes = Pool::new(SubmitEach::COUNT_MAX, Duration::ZERO);
+        Self { host, log, graphs, queue: Queue::new(memory_bytes), claims, small_writes }
     }
 
     /// Waits for the memory for `body`, and for the `made_bytes` that one of its length becomes. Only then is it read.
@@ -191,10 +195,19 @@ impl Writer {
         Ok(self.log.ask(&Submit(Request::of_producer(producer)), LOG_TIMEOUT).await?.ok().map(|(receipt, _)| receipt))
     }
 
+    /// Where `request` may share a call. That is answered with its last request, so those that wait for another stay out.
+    fn pool_for(&self, request: &Request) -> Option<&Pool<LayoutId, Request, Fate>> {
+        if request.job_share > 0 {
+            return (request.update_count == 1).then_some(&self.claims);
+        }
+        let may_wait = matches!(request.ticket, Some(Ticket::Renewal | Ticket::Held(1..))) || request.source.is_some();
+        (request.records.as_bytes().len() <= POOLED_BYTES_MAX && !may_wait).then_some(&self.small_writes)
+    }
+
     /// Has the leader serve `submit` at most once.
     async fn offer(&self, submit: &Submit, deadline: Instant) -> Fate {
         let Submit(request) = submit;
-        if request.job_share > 0 && request.update_count == 1 {
+        if let Some(pool) = self.pool_for(request) {
             let log = self.log.clone();
             let call = move |requests: Vec<Request>| {
                 let (log, count) = (log.clone(), requests.len());
@@ -202,7 +215,7 @@ impl Writer {
                     log.ask_once(&SubmitEach(requests), LOG_TIMEOUT).await.unwrap_or_else(|why| vec![Err(why); count])
                 }
             };
-            let pooled = timeout_at(deadline, self.claims.ask(request.measure, request.clone(), call)).await;
+            let pooled = timeout_at(deadline, pool.ask(request.measure, request.clone(), call)).await;
             match pooled.ok().and_then(Result::ok).unwrap_or(Err(NotServed::Unsure)) {
                 // The node has stopped leading in the middle of the call.
                 Err(NotServed::NotLeader(_)) => {}

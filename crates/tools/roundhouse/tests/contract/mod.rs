@@ -4,6 +4,7 @@ mod bounds;
 mod claims;
 mod client;
 mod cluster;
+mod crowds;
 mod edges;
 mod extremes;
 mod floods;
