@@ -67,4 +67,7 @@ That commit has the quarantine, held steps of clocks, admission by priority, pri
 | CPU-s a million updates in the stream | 19.2, 18.7, 18.2 | 18.7, 17.7, 19.1 |
 | CPU-s of the whole run, by the host | 1000, 931, 901 | 1119, 1081, 1133 |
 
-The stream costs the same, but the whole run took a fifth more CPU. That includes the load, the rest after it and the benchmark itself. Which of them it was is not known.
+The stream costs the same, but the whole run took a fifth more CPU. That includes the load, the rest after it and the benchmark itself. Which of them it was is not known at this size.
+
+One pair of profiles with 4M edges on 32 nodes points to the benchmark. The nodes took 18.8 CPU-s with release 0.3.0 and 17.9 later, and the load 11 with both. The benchmark's own process took 12.5 and 17.0.
+Two thirds of that difference is in inserting into B-trees. The code of its checks has not changed, so why they took longer is still open, and a busy machine's caches may be all of it.

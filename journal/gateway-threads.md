@@ -2,7 +2,7 @@
 
 **Problem.** A gateway answered 24,000 lookups a second on its node's one loop, however many cores the node had. It held 160 subscribers to whole graphs, and each fetched every batch for itself.
 
-The runs below had four cores that other work shared, at a load average of 55 to 90, which more than halves every rate. The load generator ran on the same cores. Each figure is from one run.
+The runs below had four cores that other work shared, at a load average of 25 to 90, which can halve a rate. The load generator ran on the same cores. Each figure is from one run.
 
 ## Lookups
 
@@ -22,8 +22,10 @@ A connection moves to a lane only while sixteen requests are in hand, so a quiet
 | before | 10,200 | 76 | |
 | without asking for a claim where a result has none | 10,800 | 65 | |
 | and with lanes | 20,600 | 12.5 | 61 |
+| release 0.3.0, in a calmer minute | 16,300 | 60 | |
+| now, in the next, built with debug assertions | **40,500** | 10.7 | 53 |
 
-The last run was short of cores. Its loop would be full at six times the old rate, and eight lanes at ten times. On a calm machine that is about 150,000 a second. **That is reckoned, and the target of 300,000 is missed even so.**
+The runs with lanes were short of cores. By the last row, the loop would be full at 93,000 a second on such cores, and eight lanes at 150,000. **Eight cores were not tried, and the target of 300,000 is missed.**
 What is left on the loop is reading the views and sending. Lanes could read a view of their own node themselves.
 
 **A first version starved clients.** The lanes took the server's own turns. Hundreds of connections then stood in that line, and the lobby's one queue had a single place in it. Of 512 writers, 145 got next to no answer
@@ -31,9 +33,16 @@ in five seconds, and the percentiles did not show it. The lanes now have turns o
 
 ## Small writes
 
-Writes to one graph that come at the same moment now share a call to the leader, as claims did. With lanes, that took the gateway's loop from 94 µs a write to 28 to 32. The two were not measured apart.
-The leader's loop still took about 50 µs, for 7,500 writes a second on the four cores. **The target of 150,000 is missed by far.** It allows the leader 6 µs.
-At these rates an entry has few requests, and each entry costs every log node a sync, messages and openraft's work. The next step is a bundler that waits a millisecond while writes keep coming.
+Writes to one graph that come at the same moment now share a call to the leader, as claims did. That and the lanes were not measured apart.
+
+| 512 connections to one gateway | writes a second | the gateway's loop, µs for each | the leader's loop |
+|---|--:|--:|--:|
+| release 0.3.0 | 11,600 | 83 | 57 |
+| now, built with debug assertions | **25,400** | 14 | 23 |
+| the same beside 250 idle graphs | 23,900 | 17 | 28 |
+
+The four cores were full. **The target of 150,000 is missed,** as it allows the leader 6 µs. Each entry costs every log node a sync, messages and openraft's work, and holds 64 requests at most.
+A bundler that waits a millisecond while writes keep coming was not tried.
 
 ## Subscribers
 
@@ -45,7 +54,10 @@ Writing each batch to each of them would fill the loop, so a member rests betwee
 | 100 pairs change every 0.1 s | admitted | MB/s sent | the gateway's loop, cores | all nodes |
 |---|--:|--:|--:|--:|
 | before, 500 ask | 160 | 4.9 | 0.64 | 1.30 |
-| now, 500 ask | 500 | 14.6 | 0.49 | 1.13 |
-| now, 5,000 ask | 5,000 | 48.4 | 0.66 | 1.13 |
+| with shared changes, 500 ask | 500 | 14.6 | 0.49 | 1.13 |
+| the same, 5,000 ask | 5,000 | 48.4 | 0.66 | 1.13 |
+| with the `batch` event shared too, 500 ask | 500 | 10.6 | 0.50 | 1.35 |
+| the same, 5,000 ask | 5,000 | 89.6 | 0.67 | 1.40 |
 
-The last run lasted five seconds, and sent each subscriber a third of the bytes that the others did. It does not show that 5,000 keep up with twenty batches a second on such a core.
+At first each subscriber formatted its own `batch` event, and 5,000 fell behind: each got a third of the bytes that one of 500 did. Now it gets 85% in the first five seconds, which include connecting.
+The last two rows were built with debug assertions, and had fewer batches. No longer run was made.

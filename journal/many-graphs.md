@@ -108,6 +108,7 @@ Five nodes of 32 GiB shared four cores with other work, at a load average of 75.
 | 200 graphs, release 0.3.0 | 1.87 | 40,000 | 604 | 1,387; 2,563 |
 | 200 graphs, now | 1.86 | 40,000 | 65 | **95; 191** |
 | 1,000 graphs, now | 3.3, all there was | 99,000 of 200,000 | 12,600 | 6,900; 13,600 |
+| the same at a load average of 43 | 3.7, all there was | 192,000 | 1,350 | 883; 2,209 |
 
 **So the target is shown for 200 graphs, and not for 1,000.** Those would need about nine such cores. The leader's loop had 0.46 of one at 200, with its share of the cells and clients, so it may be the next limit.
 The last profile is flat, with switching threads at 11% and the matching's search at 2%. Each job is still a call for its feed, a page, a step and a report, for each replica. One feed and one report for a whole node would be the next step.
