@@ -130,6 +130,10 @@ pub enum Command {
     PurgeOnceArchived(LayoutId),
     /// Ends that wait.
     EndFarewell(LayoutId),
+    /// Does as a [`Command::Publish`] of each report would. From format 17.
+    PublishEach(Vec<Finished>),
+    /// Does as a [`Command::Stabilize`] of each checkpoint would. From format 17.
+    StabilizeEach(Vec<(LayoutId, Batch)>),
 }
 
 /// What goes with the end of a batch.
@@ -195,6 +199,7 @@ impl Command {
         match self {
             Self::Save(requests) => requests.iter().map(Request::weight_bytes).sum(),
             Self::Carry(carrier) => 64 + carrier.weight_bytes(),
+            Self::PublishEach(reports) => 64 * reports.len() as u64,
             _ => 64,
         }
     }

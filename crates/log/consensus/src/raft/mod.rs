@@ -3,6 +3,7 @@
 pub(crate) mod apply;
 mod network;
 pub(crate) mod runtime;
+mod notices;
 mod storage;
 
 use std::io;
