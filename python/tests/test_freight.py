@@ -146,6 +146,22 @@ def test_closures_and_demand_outlast_a_move_and_a_restart(start: Start) -> None:
         assert check(client) == digest
 
 
+@pytest.mark.parametrize("ids", ["number", "text"])
+def test_lone_vertices_outlast_a_backup(start: Start, tmp_path: Path, ids: Any) -> None:
+    cluster, vertex = start(3), str if ids == "text" else int
+    with cluster.client() as client:
+        client.create_graph("city", "betweenness", ids=ids, decimals=2)
+        lines = b"p sp 10 2\na 1 2 1.5\na 2 3 1\n"
+        cluster.run("load", "-", "--graph", "city", "--wait", stdin=lines)
+        before = client.betweenness(graph="city")
+        cluster.run("backup", tmp_path / "backup")
+        cluster.run("drop", "city")
+        cluster.run("restore", tmp_path / "backup", "--graph", "city")
+        after = client.betweenness(graph="city", after=client.apply("city", [("insert_vertex", vertex(10))]))
+        assert (after.vertices, after.edges, after.graph_digest) == (10, 2, before.graph_digest)
+        assert client.score(vertex(2), graph="city").score == pytest.approx(2 / 90)
+
+
 def test_updates_that_do_not_suit_a_graph_are_refused(start: Start) -> None:
     with start(1).client() as client:
         client.create_graph("city", "betweenness", demand=True)
@@ -157,6 +173,8 @@ def test_updates_that_do_not_suit_a_graph_are_refused(start: Start) -> None:
             ("routes", ("demand", 1, 2, 5)),
             ("compat", ("close", 1, 2)),
             ("counts", ("close", 1, 2)),
+            ("compat", ("insert_vertex", 1)),
+            ("counts", ("insert_vertex", 1)),
         ]
         for graph, update in wrong:
             with pytest.raises(Refused) as refusal:

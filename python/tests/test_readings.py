@@ -142,15 +142,12 @@ def path_and_lone_vertices() -> "networkx.Graph[int]":
 
 
 @pytest.mark.parametrize("is_sparse", [False, True])
-def test_the_factor_for_lone_vertices_gives_the_scores_of_the_whole_graph(client: Client, is_sparse: bool) -> None:
-    network = path_and_lone_vertices()
-    with pytest.warns(UserWarning, match="5 of 10 vertices have no edge") as said:
-        receipt = client.insert("routes", networkx.to_scipy_sparse_array(network) if is_sparse else network)
-    factor = float(str(said[0].message).split()[-1])
-    assert client.score(2, after=receipt).score * factor == pytest.approx(8 / 90, rel=1e-5)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
-@pytest.mark.filterwarnings("ignore:.*have no edge")
-def test_lone_vertices_count_in_the_scores(client: Client) -> None:
-    assert client.score(2, after=client.insert("routes", path_and_lone_vertices())).score == pytest.approx(8 / 90)
+@pytest.mark.parametrize("ids", ["number", "text"])
+def test_lone_vertices_count_in_the_scores(client: Client, is_sparse: bool, ids: Any) -> None:
+    network, vertex = path_and_lone_vertices(), str if ids == "text" else int
+    client.create_graph("g", "betweenness", ids=ids)
+    receipt = client.insert("g", networkx.to_scipy_sparse_array(network) if is_sparse else network)
+    assert client.score(vertex(2), graph="g", after=receipt).score == pytest.approx(8 / 90)
+    assert client.what_if([("insert_vertex", vertex(10))], graph="g").after.vertices == 11
+    result = client.betweenness(graph="g", after=client.apply("g", [("delete_vertex", vertex(9))]))
+    assert (result.vertices, result.edges) == (9, 4)

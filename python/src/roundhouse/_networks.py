@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import numbers
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Any
 
 import pyarrow as pa
@@ -11,6 +12,12 @@ import pyarrow as pa
 from ._arrays import OWN_NAMES, read_ends, read_ids, with_graphs_ids
 from ._ids import Vertex, text_of
 from ._results import Definition
+
+
+Lone = Callable[[Callable[[], Definition]], pa.Table]
+"""Gives the ids of some vertices without edges, as the graph with this definition has them."""
+
+_LONE_MAX = 10_000_000
 
 
 def graph_ends(
@@ -34,6 +41,36 @@ def graph_ends(
         ids = [node_ids(sides, None)] * 2
     columns = {end: pa.array([ids[at][pair[at]] for pair in pairs], pa.string()) for at, end in enumerate(OWN_NAMES)}
     return with_graphs_ids(pa.table({end: read_ends(columns, end) for end in columns}), OWN_NAMES, definition)
+
+
+def lone_nodes(pairs: list[tuple[Vertex, Vertex]], nodes: Iterable[Vertex]) -> Lone | None:
+    """Those of a NetworkX graph's `nodes` that no pair joins to another, if there are any."""
+    joined = {node for pair in pairs if pair[0] != pair[1] for node in pair}
+    lone = [node for node in nodes if node not in joined]
+    return partial(_vertices, lambda: node_ids(lone, None).values()) if lone else None
+
+
+def lone_indices(matrix: Any) -> Lone | None:
+    """The same for a sparse array of coordinates, if it is square."""
+    is_edge, count = matrix.row != matrix.col, matrix.shape[0]
+    joined = {*matrix.row[is_edge].tolist(), *matrix.col[is_edge].tolist()}
+    if len(set(matrix.shape)) > 1 or len(joined) == count:
+        return None
+
+    def ids() -> Iterable[str]:
+        if count > _LONE_MAX + len(joined):
+            raise ValueError(
+                f"the array has {count - len(joined)} vertices without an edge, which would all count in the scores. "
+                "If its indices are only ids, insert the columns {'src': array.row, 'dst': array.col, 'weight': array.data}"
+            )
+        return (str(index) for index in range(count) if index not in joined)
+
+    return partial(_vertices, ids)
+
+
+def _vertices(ids: Callable[[], Iterable[str]], definition: Callable[[], Definition]) -> pa.Table:
+    column = read_ends({"src": pa.array(list(ids()), pa.string())}, "src")
+    return with_graphs_ids(pa.table({"src": column}), OWN_NAMES, definition)
 
 
 def _left_first(pair: tuple[Vertex, Vertex], sides: dict[Vertex, Any], is_directed: bool) -> tuple[Vertex, Vertex]:

@@ -39,7 +39,7 @@ from ._guesses import (
 from ._ids import Vertex
 from ._matrices import cells_of
 from ._mixed import columns_of_lines
-from ._networks import graph_ends, node_ids
+from ._networks import graph_ends, lone_indices, lone_nodes, node_ids
 from ._results import Definition, Objective
 from ._roles import DELETES, INSERTS, Role, are_vertices, role_of
 from ._sense import ensure_suits, may_not_suit
@@ -108,8 +108,8 @@ class Rows:
     """Spare columns of which nothing is known. They are refused last, as the graph may have better advice on them."""
     is_absent: pa.Array | None = None
     """If they are the cells of a matrix: which of them have no edge."""
-    vertex_count: int = 0
-    """How many vertices its source has, if that lists those without edges too."""
+    lone: Callable[[Callable[[], Definition]], pa.Table] | None = None
+    """If its source has vertices without edges: those, as the column `src`."""
 
 
 def read_edges(
@@ -135,9 +135,8 @@ def read_edges(
         pairs = [(one, other) for one, other, _ in given]
         ends = partial(graph_ends, pairs, sides, network.is_directed(), repeats is not None or op != "insert")
         weights, is_directed = read_weights(attributes_of(given, weight), weight), network.is_directed()
-        return Rows(
-            op, ends, weights, repeats, is_two_way=not is_directed, has_directions=is_directed, vertex_count=len(sides)
-        )
+        lone = lone_nodes(pairs, sides)
+        return Rows(op, ends, weights, repeats, is_two_way=not is_directed, has_directions=is_directed, lone=lone)
     if hasattr(edges, "tocoo"):
         matrix = summed(edges) if repeats is None else edges.tocoo(copy=True)
         nonzero = matrix.copy()
@@ -147,8 +146,7 @@ def read_edges(
         has_directions = len(set(matrix.shape)) == 1 and not is_symmetric(matrix)
         is_triangle = has_directions and ((matrix.row <= matrix.col).all() or (matrix.row >= matrix.col).all())
         rows = replace(read(columns_of_matrix(nonzero)), with_zeros=with_zeros, has_directions=has_directions)
-        vertex_count = matrix.shape[0] if len(set(matrix.shape)) == 1 else 0
-        return replace(rows, doubt="triangle" if is_triangle else None, vertex_count=vertex_count)
+        return replace(rows, doubt="triangle" if is_triangle else None, lone=lone_indices(nonzero))
     columns = columns_of(edges, ends=(src, dst))
     for name in [] if isinstance(ignore, bool) else [ignore] if isinstance(ignore, str) else ignore:
         if name not in columns or name in (src, dst, weight):
@@ -258,7 +256,7 @@ def edge_updates(
     if rows.doubt and rows.op == "insert":
         ensure_no_doubt(rows.doubt, definition(), is_new=False)
     _ensure_suits(rows, definition)
-    vertex_count, may_have_twins = rows.vertex_count, rows.may_have_twins
+    lone, may_have_twins = rows.lone, rows.may_have_twins
     if rows.with_zeros and definition().objective == "min_cost":
         rows = rows.with_zeros
     table = rows.table(definition)
@@ -283,8 +281,6 @@ def edge_updates(
         warnings.warn(f"self-loops left out, as they are on no shortest path: {count}", stacklevel=4)
         table = table.filter(pc.invert(loops))
         lengths.add(len(table))
-    if rows.op == "insert" and vertex_count and definition().measure == "betweenness":
-        _warn_of_lone_vertices(table, vertex_count)
     if rows.is_two_way and definition().directed:
         back = table.rename_columns(["dst", "src", *table.column_names[2:]]).select(table.column_names)
         table = pa.concat_tables([table, back])
@@ -294,6 +290,8 @@ def edge_updates(
     if weights is not None:
         masks = [it for it in (rows.is_absent, worthless(table["weight"], definition)) if it is not None]
         table = _without_edges(table, reduce(pc.or_, masks), has_claims) if masks else table
+    if rows.op == "insert" and lone and definition().measure == "betweenness":
+        return _with_vertices(table, lone(definition)), False
     return table if rows.op == "insert" else _with_op(rows.op, table), lengths == {len(table)} and not rows.is_spread
 
 
@@ -323,14 +321,11 @@ def _ensure_suits(rows: Rows, definition: Callable[[], Definition]) -> None:
         ensure_suits(label if definition().weighted else None, definition(), rows.objective)
 
 
-def _warn_of_lone_vertices(edges: pa.Table, count: int) -> None:
-    kept = pc.count_distinct(pa.chunked_array([*edges["src"].chunks, *edges["dst"].chunks], edges["src"].type)).as_py()
-    if 0 < kept < count:
-        warnings.warn(
-            f"{count - kept} of {count} vertices have no edge, and a graph holds only those with one. The ranks are "
-            f"the same. For the scores of all {count}, multiply by {kept * (kept - 1) / (count * (count - 1)):.6g}",
-            stacklevel=6,
-        )
+def _with_vertices(inserts: pa.Table, lone: pa.Table) -> pa.Table:
+    """Scores are shares of all pairs of vertices, so those without an edge must be in the graph too."""
+    edges = inserts if "op" in inserts.column_names else _with_op("insert", inserts)
+    vertices = _with_op("insert_vertex", lone)
+    return pa.concat_tables([edges, vertices], promote_options="default") if len(edges) else vertices
 
 
 def is_network(edges: Edges) -> bool:

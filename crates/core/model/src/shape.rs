@@ -11,6 +11,7 @@ pub fn op_named(name: &[u8]) -> Result<Op, &'static str> {
         b"delete_left" => Ok(Op::DeleteLeft),
         b"delete_right" => Ok(Op::DeleteRight),
         b"delete_vertex" => Ok(Op::DeleteVertex),
+        b"insert_vertex" => Ok(Op::InsertVertex),
         b"close" => Ok(Op::Close),
         b"open" => Ok(Op::Open),
         b"demand" => Ok(Op::Demand),
@@ -27,7 +28,7 @@ pub fn op_named(name: &[u8]) -> Result<Op, &'static str> {
         b"expire_claim" => Ok(Op::ExpireClaim),
         b"delete_on_release" => Ok(Op::DeleteOnRelease),
         _ => Err("the op is not insert, delete, delete_left, delete_right, delete_vertex, capacity, release, block, \
-                  decline, close, open, demand, or clear, expire or retire with _left or _right"),
+                  decline, insert_vertex, close, open, demand, or clear, expire or retire with _left or _right"),
     }
 }
 
@@ -200,6 +201,7 @@ impl Shape {
             (Op::DeleteVertex, _) if has_sides => Err("this graph takes delete_left and delete_right instead"),
             (Op::DeleteLeft | Op::DeleteRight, _) if !has_sides => Err("this graph takes delete_vertex instead"),
             (Op::Capacity | Op::Release, _) if !has_sides => Err("only a matching has capacities and claims"),
+            (Op::InsertVertex, _) if has_sides => Err("only a graph of betweenness has vertices without edges"),
             _ if has_sides && op.is_of_freight() => Err("only a graph of betweenness has closures and demand"),
             _ if !has_sides && !op.is_of_freight() && !matches!(op, Op::Insert | Op::Delete | Op::DeleteVertex) => {
                 Err("only a matching clears, expires, retires and blocks")

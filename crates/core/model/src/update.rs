@@ -60,6 +60,8 @@ pub enum Op {
     Open,
     /// Set the amount that travels from `src` to `dst`. With 0, none does.
     Demand,
+    /// Make `src` count as a vertex of a graph of betweenness, with or without edges, until it is deleted. From format 17 on.
+    InsertVertex,
 }
 
 /// How long an update holds.
@@ -104,7 +106,7 @@ impl fmt::Display for Term {
 
 impl Op {
     /// Every operation, in the order of their codes.
-    pub const ALL: [Op; 27] = [
+    pub const ALL: [Op; 28] = [
         Op::Insert,
         Op::Delete,
         Op::DeleteLeft,
@@ -132,6 +134,7 @@ impl Op {
         Op::Close,
         Op::Open,
         Op::Demand,
+        Op::InsertVertex,
     ];
 
     /// Whether it names no vertex, and goes to every cell.
@@ -143,7 +146,10 @@ impl Op {
     /// Whether it names an edge, and so has a `dst`.
     #[inline]
     pub fn is_on_edge(self) -> bool {
-        !self.is_on_left() && !self.is_on_right() && self != Op::DeleteVertex && !self.is_for_all()
+        !self.is_on_left()
+            && !self.is_on_right()
+            && !matches!(self, Op::DeleteVertex | Op::InsertVertex)
+            && !self.is_for_all()
     }
 
     /// Whether it is on the left vertex `src`.
@@ -190,7 +196,7 @@ impl Op {
 
     /// Whether only a graph of betweenness takes it.
     pub fn is_of_freight(self) -> bool {
-        matches!(self, Op::Close | Op::Open | Op::Demand)
+        matches!(self, Op::Close | Op::Open | Op::Demand | Op::InsertVertex)
     }
 
     /// What a request calls it.
@@ -223,6 +229,7 @@ impl Op {
             Op::Close => "close",
             Op::Open => "open",
             Op::Demand => "demand",
+            Op::InsertVertex => "insert_vertex",
         }
     }
 }
@@ -388,6 +395,7 @@ impl Update {
         match self.op {
             Op::Capacity => self.weight != 1,
             Op::Demand => self.weight > 0,
+            Op::InsertVertex => true,
             op => op == Op::Insert || (op.needs_term() && op != Op::ExpireClaim),
         }
     }

@@ -44,6 +44,11 @@ pub trait Kind: Send + Sync {
     /// What an [`Outcome::summary`](crate::Outcome::summary) says, or `None` if it is not this kind's.
     fn figures(&self, summary: &[u8]) -> Option<Figures>;
 
+    /// How many edges a summary counts, with all else that it tells of and that takes the room of one.
+    fn stored_edges(&self, summary: &[u8]) -> u64 {
+        self.figures(summary).map_or(0, |figures| figures.edges)
+    }
+
     /// If a summary is that of a poor result: what is wrong with it, and what would help. The status shows this.
     fn warning(&self, _summary: &[u8]) -> Option<String> {
         None

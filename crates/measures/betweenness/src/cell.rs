@@ -45,7 +45,7 @@ impl Cell for RoutesCell {
         store.finish_deletions();
         store
             .changes()
-            .filter(|edge| !edge.is_demand())
+            .filter(|edge| !edge.is_demand() && !edge.is_vertex())
             .for_each(|edge| visit([edge.a, edge.b], !edge.is_new(), edge.weight));
     }
 

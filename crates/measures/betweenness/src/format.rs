@@ -13,3 +13,9 @@ pub(crate) fn is_format_15() -> bool {
 pub(crate) fn lists_all_edges() -> bool {
     FormatVersion::in_use() >= FormatVersion(17)
 }
+
+/// Whether the running job's graph may have vertices that were inserted by themselves.
+#[inline]
+pub(crate) fn has_lone_vertices() -> bool {
+    FormatVersion::in_use() >= FormatVersion(17)
+}

@@ -83,10 +83,10 @@ impl Measure for Betweenness {
     }
 
     fn lane(&self, update: &Update) -> Lane {
-        if update.op.is_on_edge() {
-            Lane(self.layout.store_of(update.src, update.dst) as u16)
-        } else {
-            self.lane_of_all()
+        match update.op {
+            Op::InsertVertex => Lane(self.layout.store_of(update.src, update.src) as u16),
+            op if op.is_on_edge() => Lane(self.layout.store_of(update.src, update.dst) as u16),
+            _ => self.lane_of_all(),
         }
     }
 
@@ -114,13 +114,15 @@ impl Measure for Betweenness {
     }
 
     fn reserve(&self, request: &[Update], cell_bytes: &mut [u64]) {
-        // A demand is stored as an edge is.
-        let inserts =
-            request.iter().filter(|update| update.op == Op::Insert || (update.op == Op::Demand && update.weight > 0));
+        // A demand or a lone vertex is stored as an edge is.
+        let inserts = request.iter().filter(|update| {
+            matches!(update.op, Op::Insert | Op::InsertVertex) || (update.op == Op::Demand && update.weight > 0)
+        });
         let (layout, mut loads_bytes) = (&self.layout, vec![0; self.layout.cells]);
         // A hub is in most lines of its request, and is charged only once if it is still remembered here.
         let mut recent = [None; 256];
-        for &Update { src, dst, .. } in inserts.clone() {
+        for &Update { op, src, dst, .. } in inserts.clone() {
+            let dst = if op.is_on_edge() { dst } else { src };
             loads_bytes[layout.store_of(src, dst)] += Shape::load_bytes(1, 0);
             for end in [src, dst] {
                 if recent[layout.shelf(end) % recent.len()].replace(end) != Some(end) {

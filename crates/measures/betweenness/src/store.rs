@@ -5,6 +5,7 @@
 //!
 //! A closed edge stays, with a mark. A demand is stored as one more edge, with another mark, whose weight is its amount.
 //! So it is counted, reserved for and numbered like any other, and no search follows either.
+//! A vertex that was inserted by itself is stored as a closed loop.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,7 +18,7 @@ use crate::layout::Layout;
 use crate::table::{HASHED_SHELVES, Keyed, Table};
 use crate::way::Ways;
 
-/// The table of the views that has the closed edges, by their ends.
+/// The table of the views that has the closed edges, by their ends. A loop is a vertex that was inserted by itself.
 pub const CLOSED_TABLE: u8 = 6;
 /// The one that has each demand's amount, by its origin and its destination.
 pub const DEMAND_TABLE: u8 = 7;
@@ -68,6 +69,9 @@ impl Keyed for Stored {
 impl Stored {
     /// What an insert or a demand sets, in a graph with these `ways`.
     pub fn of(update: &Update, ways: Ways) -> Self {
+        if update.op == Op::InsertVertex {
+            return Self { a: update.src, b: update.src, weight: 1, marks: CLOSED, ..Self::zeroed() };
+        }
         let (is_demand, ends) = (update.op == Op::Demand, [update.src, update.dst]);
         let [a, b] = if is_demand { ends } else { ways.ordered(ends) };
         let marks = (DEMAND * u8::from(is_demand)) | (CLOSED * u8::from(update.is_closed_insert()));
@@ -78,6 +82,7 @@ impl Stored {
     pub fn update(&self) -> Update {
         match Update::weighted(self.a, self.b, self.weight) {
             _ if self.is_demand() => Update::demand(self.a, self.b, self.weight),
+            _ if self.is_vertex() => Update::on_vertex(Op::InsertVertex, self.a),
             insert if self.is_closed() => insert.closed(),
             insert => insert,
         }
@@ -92,6 +97,11 @@ impl Stored {
     #[inline]
     pub fn length(&self) -> u32 {
         if self.marks & (CLOSED | DEMAND) == 0 { self.weight } else { 0 }
+    }
+
+    /// Whether it only makes its one end a vertex.
+    pub fn is_vertex(&self) -> bool {
+        self.a == self.b
     }
 
     pub fn is_closed(&self) -> bool {
@@ -213,10 +223,11 @@ impl Store {
         let (shelf, key) = (self.layout.shelf(self.layout.edge_key(a, b)), named.key());
         match update.op {
             Op::Demand if !self.layout.has_demand => {}
-            Op::Insert | Op::Demand if a != b && update.weight > 0 => {
+            Op::Insert | Op::Delete | Op::Close | Op::Open | Op::Demand if a == b => {}
+            Op::Insert | Op::InsertVertex | Op::Demand if named.weight > 0 => {
                 let edge = self.table.entry(shelf, Stored { weight: 0, ..named });
                 let stays_closed = edge.is_closed() && !edge.is_doomed(&self.doomed);
-                edge.set_weight(update.weight);
+                edge.set_weight(named.weight);
                 edge.set_closed(stays_closed || named.is_closed());
                 edge.stamp = self.deletions;
             }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 #[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Summary {
-    /// How many vertices have an edge.
+    /// How many vertices have an edge, or were inserted by themselves.
     pub vertices: u64,
     /// How many edges the graph has.
     pub edges: u64,
@@ -26,8 +26,8 @@ pub struct Summary {
     pub contraction_work: u64,
     /// See [`Summary::method`] and [`Summary::has_all_edges`].
     pub(crate) method: u32,
-    /// See [`Summary::is_rough`].
-    pub(crate) is_rough: u32,
+    /// The lowest bit is [`Summary::is_rough`], and the others are [`Summary::inserted_vertices`].
+    pub(crate) details: u32,
 }
 
 /// What the result of a graph with demand says besides its [`Summary`].
@@ -104,7 +104,12 @@ impl Summary {
 
     /// Whether `error_bound` is more than half of the best vertex's score, so that the ranking may say little.
     pub fn is_rough(&self) -> bool {
-        self.is_rough != 0
+        self.details & 1 != 0
+    }
+
+    /// How many vertices were inserted by themselves. Each takes the room of an edge.
+    pub fn inserted_vertices(&self) -> u64 {
+        (self.details >> 1).into()
     }
 
     /// The same for any ranking of this result that begins with `best_score`.

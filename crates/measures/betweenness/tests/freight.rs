@@ -1,4 +1,4 @@
-//! All scores, closures, demand and what-ifs, on metered cells and against a plain reference.
+//! All scores, closures, lone vertices, demand and what-ifs, on metered cells and against a plain reference.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
@@ -19,7 +19,7 @@ type Scores = BTreeMap<[u64; 2], f64>;
 #[derive(Clone, Default)]
 struct Reference {
     is_directed: bool,
-    /// Each weight, and whether the edge is closed.
+    /// Each weight, and whether the edge is closed. A vertex that was inserted by itself is a closed loop.
     edges: BTreeMap<[u64; 2], (u32, bool)>,
     demand: Option<BTreeMap<[u64; 2], u32>>,
 }
@@ -43,6 +43,7 @@ impl Reference {
             let key = self.key([src, dst]);
             match op {
                 Op::Insert => self.edges.entry(key).or_default().0 = weight,
+                Op::InsertVertex => _ = self.edges.insert([src; 2], (1, true)),
                 Op::Delete => _ = self.edges.remove(&key),
                 Op::DeleteVertex => self.edges.retain(|ends, _| !ends.contains(&src)),
                 Op::Demand if weight == 0 => _ = self.demand.as_mut().unwrap().remove(&[src, dst]),
@@ -54,6 +55,10 @@ impl Reference {
 
     fn vertices(&self) -> BTreeSet<u64> {
         self.edges.keys().flatten().copied().collect()
+    }
+
+    fn edge_count(&self) -> u64 {
+        self.edges.keys().filter(|[a, b]| a != b).count() as u64
     }
 
     fn digest(&self) -> u64 {
@@ -124,7 +129,7 @@ impl Reference {
         let (truth, true_freight) = self.solve();
         assert_eq!(
             (summary.vertices, summary.edges, summary.graph_digest),
-            (self.vertices().len() as u64, self.edges.len() as u64, self.digest())
+            (self.vertices().len() as u64, self.edge_count(), self.digest())
         );
         assert_eq!(*freight, self.demand.as_ref().map(|_| true_freight));
         assert!(summary.has_all_edges() && (self.demand.is_none() || summary.method() == Method::Exact));
@@ -148,7 +153,8 @@ fn mixed(count: u64, vertices: u64, has_demand: bool, coin: Coin) -> Vec<Update>
         let draw = |what, bound| coin.with(at).below(what, bound);
         let (a, step) = (draw(0, vertices), 1 + draw(1, 3));
         let [a, b] = if draw(2, 2) == 0 { [a, (a + step) % vertices] } else { [(a + step) % vertices, a] };
-        match draw(3, 20) {
+        match draw(3, 21) {
+            20 => Update::on_vertex(Op::InsertVertex, (a + 5) % (vertices + 9)),
             0 => Update::on_vertex(Op::DeleteVertex, a),
             1 => Update::delete(a, b),
             2..6 => Update::on_edge(Op::Close, a, b),
@@ -161,7 +167,7 @@ fn mixed(count: u64, vertices: u64, has_demand: bool, coin: Coin) -> Vec<Update>
             _ => Update::weighted(a, b, 1 + draw(6, 3) as u32),
         }
     };
-    (0..count).map(update).filter(|it| it.op == Op::DeleteVertex || it.src != it.dst).collect()
+    (0..count).map(update).filter(|it| !it.op.is_on_edge() || it.src != it.dst).collect()
 }
 
 const KINDS: [(bool, bool); 4] = [(false, false), (false, true), (true, false), (true, true)];
@@ -228,6 +234,17 @@ fn every_way_of_searching_lists_all_edges_and_keeps_paths_off_the_closed_ones() 
         let first = run([inserts(routes.clone()), all(Op::Close)].concat());
         run(Vec::from_iter(first.top_edges[..3].iter().map(|it| Update::on_edge(Op::Close, it.ends[0], it.ends[1]))));
         run(all(Op::Open)[..8].to_vec());
+        // Vertices are inserted by themselves, some of which have edges, and then a few are deleted.
+        let on = |op, count| {
+            Vec::from_iter(
+                (0..count).map(|at| Update::on_vertex(op, if at % 9 == 8 { routes[at as usize].0 } else { !at })),
+            )
+        };
+        run(on(Op::InsertVertex, 10));
+        if method != Method::Exact {
+            run(on(Op::InsertVertex, 2_000));
+        }
+        run(on(Op::DeleteVertex, 10));
     });
 }
 
@@ -268,7 +285,7 @@ fn a_what_if_equals_making_the_change_and_keeps_to_its_memory() {
         rig.run(&load);
         let entry =
             |table, [id, second]: [u64; 2], new| Change { key: Key { table, id, second }, old: None, new: Some(new) };
-        let ways = before.edges.iter().flat_map(|(&[a, b], edge)| {
+        let ways = before.edges.iter().filter(|([a, b], _)| a != b).flat_map(|(&[a, b], edge)| {
             [([a, b], edge.0), ([b, a], edge.0)].into_iter().take(2 - usize::from(is_directed))
         });
         let mut entries = Vec::from_iter(ways.map(|(ends, weight)| entry(EDGES_TABLE, ends, weight.into())));
@@ -292,7 +309,7 @@ fn a_what_if_equals_making_the_change_and_keeps_to_its_memory() {
             for ((version, reference), (_, freight)) in answer.versions.iter().zip([&before, &after]).zip(&truths) {
                 assert_eq!(
                     (version.vertices, version.edges),
-                    (reference.vertices().len() as u64, reference.edges.len() as u64)
+                    (reference.vertices().len() as u64, reference.edge_count())
                 );
                 assert_eq!(version.freight, has_demand.then_some(*freight));
             }

@@ -31,7 +31,7 @@ pub(crate) async fn tally(archive: &Archive, contents: &Contents, is_undirected:
             }
             let term = term(line, is_undirected, is_weighted, places, ids);
             last = term.with_context(|| format!("{graph} has the line {line}"))?;
-            anyhow::Ok((edges + u64::from(line.starts_with("insert")), digest.wrapping_add(last)))
+            anyhow::Ok((edges + u64::from(line.starts_with("insert,")), digest.wrapping_add(last)))
         })
     };
     let of_part = |number| async move {
@@ -51,17 +51,19 @@ pub(crate) async fn tally(archive: &Archive, contents: &Contents, is_undirected:
 fn term(line: &str, is_undirected: bool, is_weighted: bool, places: u8, ids: Ids) -> Option<u64> {
     let (op, fields) = line.split_once(',')?;
     let (one, rest) = leading_csv_field(fields.as_bytes()).ok()?;
-    let (other, rest) = leading_csv_field(rest.strip_prefix(b",")?).ok()?;
+    let (other, rest) =
+        if op == "insert_vertex" { (one.clone(), rest) } else { leading_csv_field(rest.strip_prefix(b",")?).ok()? };
     let number = |field: &[u8], ids| Id::from_written(str::from_utf8(field).ok()?, ids).map(|id| id.digest_id());
     let other_ids = if op == "capacity" { Ids::Number } else { ids };
     let (one, other) = (number(&one, ids)?, number(&other, other_ids)?);
-    let places = if op == "demand" { 0 } else { places };
+    let places = if matches!(op, "demand" | "insert_vertex") { 0 } else { places };
     let weight = Decimal::parse(rest.strip_prefix(b",").unwrap_or(b"1"))?.scaled(places)?;
     let with = |first, second| mix(mix(first).wrapping_add(second));
     let edge = if is_undirected { with(one.min(other), one.max(other)) } else { with(one, other) };
     match op {
         "capacity" => Some(with(!one, other)),
         "demand" => Some(mix(with(!one, other).wrapping_add(weight))),
+        "insert_vertex" => Some(mix(!mix(edge.wrapping_add(1)))),
         "insert" => Some(if is_weighted { mix(edge.wrapping_add(weight)) } else { edge }),
         _ => None,
     }

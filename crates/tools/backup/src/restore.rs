@@ -403,7 +403,7 @@ async fn held_by(client: &Client, graph: Graph, state: &GraphState) -> Result<Op
     ];
     let counted = counts.iter().find(|&&(count, _)| count > 0).map(|(count, what)| format!("{count} {what}"));
     let counted = counted.or_else(|| state.has_deadlines.then(|| "deadlines that are still running".into()));
-    Ok(counted.or_else(|| (result.graph_digest != 0).then(|| "capacities or demand".into())))
+    Ok(counted.or_else(|| (result.graph_digest != 0).then(|| "capacities, demand or lone vertices".into())))
 }
 
 /// The numbers of `count` parts, taken evenly from all over if they are unordered.

@@ -26,7 +26,7 @@ pub struct WhatIf<I = u64> {
 /// One side of a [`WhatIf`]. Its fields are as in a [ranking](crate::Betweenness).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WhatIfSide {
-    /// How many vertices have an edge.
+    /// How many vertices have an edge, or were inserted by themselves.
     pub vertices: u64,
     /// How many edges there are.
     pub edges: u64,

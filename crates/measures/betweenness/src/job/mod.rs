@@ -66,9 +66,9 @@ struct Job<'a> {
 /// Brings `share` up to date, but for its ranking.
 pub(crate) async fn run(share: &mut Share, link: &mut Link, scratch: Arc<dyn Scratch>, batch: Batch) -> Result<Ending> {
     let opening = Opening::close(share);
-    link.post(opening);
+    opening.post(link, share);
     let roads = small::exchange(share, link, opening.tally.edges).await;
-    let openings = Openings::new(link.notices(), share);
+    let openings = Openings::new(link, share);
     let total = openings.total;
     if total.changed == 0 {
         share.summary.contraction_work = 0;
@@ -89,8 +89,10 @@ pub(crate) async fn run(share: &mut Share, link: &mut Link, scratch: Arc<dyn Scr
     // The shape also has the vertices that only a demand names. Exact scores have a sample for each of the others.
     let vertices = if job.share.layout.has_demand { samples } else { job.share.shape.vertices };
     let method = method as u32 | mark;
-    let summary = Summary { vertices, samples, error_bound, confidence, method, ..job.summary };
-    share.summary = Summary { is_rough: summary.is_rough_beside(best_score).into(), ..summary };
+    let edges = job.summary.edges - openings.loops;
+    let summary = Summary { vertices, edges, samples, error_bound, confidence, method, ..job.summary };
+    share.summary =
+        Summary { details: (openings.loops as u32) << 1 | u32::from(summary.is_rough_beside(best_score)), ..summary };
     Ok(Ending { scores: Some(scores), peak_bytes: openings.peak_bytes(share.shape) })
 }
 

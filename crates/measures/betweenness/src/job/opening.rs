@@ -3,6 +3,8 @@
 use bytemuck::{Pod, Zeroable};
 
 use crate::allowance::Allowance;
+use crate::format::has_lone_vertices;
+use crate::link::Link;
 use crate::room::{Room, Shape};
 use crate::share::Share;
 use crate::store::Tally;
@@ -23,6 +25,11 @@ pub(super) struct Opening {
     new_ends_max: u64,
 }
 
+/// The same, and how many of its stored edges only stand for a vertex.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct WithLoops(Opening, u64);
+
 impl Opening {
     /// Ends the updates of a job.
     pub fn close(share: &mut Share) -> Self {
@@ -39,21 +46,33 @@ impl Opening {
             new_ends_max: new_ends.into_iter().max().unwrap_or(0),
         }
     }
+
+    /// Sends it with the next exchange.
+    pub fn post(self, link: &mut Link, share: &Share) {
+        let loops = || share.store.present().filter(|edge| edge.is_vertex()).count() as u64;
+        if has_lone_vertices() { link.post(WithLoops(self, loops())) } else { link.post(self) }
+    }
 }
 
 /// What all cells have said.
 pub(super) struct Openings {
     cells: Vec<Opening>,
     pub total: Tally,
+    /// How many of its edges only stand for a vertex.
+    pub loops: u64,
     /// The graph of the last job.
     before: Shape,
     room: Room,
 }
 
 impl Openings {
-    pub fn new(cells: Vec<Opening>, share: &Share) -> Self {
+    pub fn new(link: &Link, share: &Share) -> Self {
+        let (cells, loops): (Vec<Opening>, Vec<u64>) = match has_lone_vertices() {
+            true => link.notices().into_iter().map(|WithLoops(opening, loops)| (opening, loops)).unzip(),
+            false => (link.notices(), Vec::new()),
+        };
         let total = cells.iter().fold(Tally::default(), |sum, cell| sum + cell.tally);
-        Self { cells, total, before: share.shape, room: share.layout.room }
+        Self { cells, total, loops: loops.iter().sum(), before: share.shape, room: share.layout.room }
     }
 
     pub fn max(&self, figure: fn(&Opening) -> u64) -> usize {

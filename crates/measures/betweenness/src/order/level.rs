@@ -118,7 +118,7 @@ impl Level {
         let hubs =
             directory.look_up(link, store.table().iter(), |id| u8::from(directory.get(id).degree > DEGREE_MAX)).await;
         let mut arcs = Vec::with_capacity(Self::first_arcs_max(edges_max));
-        let notes = store.table().iter().flat_map(|edge| {
+        let notes = store.table().iter().filter(|edge| !edge.is_vertex()).flat_map(|edge| {
             let [a_is_hub, b_is_hub] = hubs.of(edge).map(|flag| flag == 1);
             [(edge.a, a_is_hub, edge.b, b_is_hub), (edge.b, b_is_hub, edge.a, a_is_hub)].map(|way| match way {
                 (_, true, _, _) => None,

@@ -25,14 +25,20 @@ impl Regions {
         let (layout, is_new) = (self.layout, std::mem::take(&mut self.is_new));
         let edges = || store.table().iter().filter(move |edge| is_new || edge.has_changed());
         let ends: Ends<Place> = directory.look_up(link, edges(), |id| directory.get(id).place).await;
-        let of_edges = edges().flat_map(|edge| {
+        // A vertex that is no longer there by itself may still have edges. If not, its home says so.
+        let of_edges = edges().filter(|edge| !edge.is_vertex() || edge.weight > 0).flat_map(|edge| {
             let news = News { road: Road { weight: edge.weight, ..edge.road() }, places: ends.of(edge) };
-            let holder = Place::of_edge(news.places, layout.edge_key(edge.a, edge.b)).cell(layout.cells);
+            let place = if edge.is_vertex() {
+                news.places[0]
+            } else {
+                Place::of_edge(news.places, layout.edge_key(edge.a, edge.b))
+            };
+            let holder = place.cell(layout.cells);
             // An end in another cell has to be pinned there. A hub is already, and must not hear of all its edges.
             let far_ends = news.places.map(|place| Some(place.cell(layout.cells)).filter(|_| !place.is_hub()));
             let far_end = far_ends.into_iter().flatten().find(|&cell| cell != holder && edge.weight > 0);
             // A closed edge comes and goes, which leaves its ends as members.
-            let closure = edge.is_closed().then(|| (holder, News { road: edge.road(), ..news }));
+            let closure = (edge.is_closed() && !edge.is_vertex()).then(|| (holder, News { road: edge.road(), ..news }));
             [Some(holder), far_end].into_iter().flatten().map(move |cell| (cell, news)).chain(closure)
         });
         let residents = directory.table().iter();
@@ -55,7 +61,7 @@ impl Regions {
         if a == b {
             match road.weight {
                 0 => drop(self.members.remove(self.layout.shelf(a), a)),
-                _ => self.raise(a, places[0], PINNED),
+                _ => self.raise(a, places[0], if places[0].is_hub() { PINNED } else { 0 }),
             }
             return;
         }

@@ -48,7 +48,7 @@ impl HowMany {
 struct Estimate {
     /// The result reflects exactly the graph through this batch.
     batch: u64,
-    /// How many vertices have an edge.
+    /// How many vertices have an edge, or were inserted by themselves.
     vertices: u64,
     /// How many edges the graph has.
     edges: u64,

@@ -100,7 +100,7 @@ impl From<roundhouse_protocol::Receipt> for Receipt {
 /// Save updates.
 ///
 /// All of a request is applied, in one batch, or none of it. The ops are `insert` and `delete` on every graph,
-/// and `delete_vertex`, `close`, `open` and `demand` on one of betweenness. A matching also takes `delete_left`, `delete_right`, `capacity`, `release`, `clear_left`,
+/// and `insert_vertex`, `delete_vertex`, `close`, `open` and `demand` on one of betweenness. A matching also takes `delete_left`, `delete_right`, `capacity`, `release`, `clear_left`,
 /// `clear_right`, `expire_left`, `expire_right`, `retire_left`, `retire_right`, `block`, `expire_claim` and `delete_on_release`.
 #[utoipa::path(
     post, path = "/v1/graphs/{graph}/updates", tag = "write",

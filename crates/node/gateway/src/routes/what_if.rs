@@ -73,7 +73,7 @@ struct WhatIfAnswer {
 /// The graph without the updates, or with them.
 #[derive(Serialize, ToSchema)]
 struct WhatIfSide {
-    /// How many vertices have an edge.
+    /// How many vertices have an edge, or were inserted by themselves.
     vertices: u64,
     /// How many edges it has.
     edges: u64,
@@ -137,7 +137,7 @@ pub(super) async fn what_if(
         let names = gateway.names.at(&graph, batch, Patience::USUAL);
         let newcomers = number(&mut updates, texts, names).await?;
         // The cells of a new graph may not run yet.
-        let is_empty = summary.edges == 0 && demand.unwrap_or(0) == 0;
+        let is_empty = summary.vertices == 0 && demand.unwrap_or(0) == 0;
         let comparison = work.compare(&graph, Some(batch).filter(|_| !is_empty), updates, count).await?;
         let Comparison { versions: versions @ [before, _], method, shifts: [gains, losses] } = comparison;
         if (before.edges, before.freight.map(|it| it.demand)) != (summary.edges, demand) {

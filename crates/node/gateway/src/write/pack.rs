@@ -97,6 +97,9 @@ impl Packer {
         let mut fault = None;
         parse_updates(format, self.rules, body, |update: Update| match update.op {
             Op::Close | Op::Open if !self.takes_closures => fault = Some("only a graph of betweenness has closures"),
+            Op::InsertVertex if !self.takes_closures => {
+                fault = Some("only a graph of betweenness has vertices without edges")
+            }
             Op::Demand if !self.takes_demand => {
                 fault = Some(r#"only a graph that is defined with "demand": true takes demand"#)
             }

@@ -60,6 +60,10 @@ impl Kind for BetweennessKind {
         ))
     }
 
+    fn stored_edges(&self, summary: &[u8]) -> u64 {
+        Summary::decode(summary).map_or(0, |summary| summary.edges + summary.inserted_vertices())
+    }
+
     fn figures(&self, summary: &[u8]) -> Option<Figures> {
         Summary::decode(summary).map(|Summary { edges, graph_digest, .. }| Figures {
             edges,

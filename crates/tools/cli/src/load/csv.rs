@@ -302,6 +302,10 @@ impl Table for CsvTable {
         self.opening.is_none() && self.quoted(0).is_none() && matches!(self.row.get(0), Some([b'#' | b'%', ..]))
     }
 
+    fn vertex_count(&self) -> Option<u64> {
+        self.opening.as_ref()?.vertex_count
+    }
+
     fn has_arcs(&self) -> bool {
         self.opening.as_ref().is_some_and(Opening::has_arcs)
     }

@@ -27,6 +27,7 @@ pub struct Opening {
     /// What the format calls its weights, if it has any.
     weights: Option<&'static str>,
     pub row_count: Option<u64>,
+    pub vertex_count: Option<u64>,
 }
 
 impl Opening {
@@ -38,7 +39,7 @@ impl Opening {
                 ["%%matrixmarket" | "%matrixmarket", ref kind @ ..] => {
                     return Self::matrix_market(kind, lines).map(Some);
                 }
-                ["p", problem, _, count] if count.parse::<u64>().is_ok() => {
+                ["p", problem, vertices, count] if count.parse::<u64>().is_ok() => {
                     ensure!(
                         matches!(problem, "sp" | "asn" | "edge" | "col"),
                         "of DIMACS's problems, sp, asn, edge and col are read, and not {problem}"
@@ -46,7 +47,12 @@ impl Opening {
                     lines.skip(at + 1)?;
                     let weights =
                         matches!(problem, "sp" | "asn").then_some(if problem == "sp" { "weight" } else { "cost" });
-                    return Ok(Some(Self { format: Format::Dimacs, weights, row_count: count.parse().ok() }));
+                    return Ok(Some(Self {
+                        format: Format::Dimacs,
+                        weights,
+                        row_count: count.parse().ok(),
+                        vertex_count: vertices.parse().ok(),
+                    }));
                 }
                 ["c", ..] if !line.trim_end().ends_with('}') => {}
                 _ if is_no_row(line.as_bytes()) && !is_tagged_edge(line.as_bytes()) => {}
@@ -56,6 +62,7 @@ impl Opening {
                         format: Format::EdgeList(list),
                         weights: has_weights.then_some("weight"),
                         row_count: None,
+                        vertex_count: None,
                     }));
                 }
             }
@@ -74,10 +81,16 @@ impl Opening {
         };
         let mut sizes = Vec::new();
         while lines.take(&mut sizes)? && is_no_row(&sizes) {}
-        let count = String::from_utf8_lossy(&sizes).split_whitespace().nth(2).and_then(|count| count.parse().ok());
+        let [rows, columns, count] =
+            [0, 1, 2].map(|at| String::from_utf8_lossy(&sizes).split_whitespace().nth(at)?.parse::<u64>().ok());
         let count = count.with_context(|| format!("line {} should have the matrix's three sizes", lines.number))?;
         let format = Format::MatrixMarket { is_symmetric: symmetry == "symmetric" };
-        Ok(Self { format, weights: (values != "pattern").then_some("weight"), row_count: Some(count) })
+        Ok(Self {
+            format,
+            weights: (values != "pattern").then_some("weight"),
+            row_count: Some(count),
+            vertex_count: rows.filter(|_| rows == columns),
+        })
     }
 
     /// Of DIMACS's problems, those with weights list arcs, and the others edges.

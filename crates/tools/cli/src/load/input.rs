@@ -71,6 +71,11 @@ pub trait Table {
         None
     }
 
+    /// How many vertices its format announces.
+    fn vertex_count(&self) -> Option<u64> {
+        None
+    }
+
     /// Whether its format says that each row goes one way.
     fn has_arcs(&self) -> bool {
         false

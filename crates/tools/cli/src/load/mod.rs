@@ -14,6 +14,7 @@ mod ids;
 mod input;
 mod layout;
 mod lines;
+mod lone;
 mod matrix;
 mod names;
 mod numbers;

@@ -14,6 +14,7 @@ use super::csv::Dialect;
 use super::directions::Directions;
 use super::input::{self, Place, Table};
 use super::layout::Layout;
+use super::lone::Lone;
 use super::matrix::Matrix;
 use super::names::Seen;
 use super::numbers::decimal;
@@ -225,7 +226,8 @@ impl Source {
         }
         layout.mark.has_fractions = self.decimals.is_some_and(|places| places >= 3 || !table.has_semicolons());
         say(layout.describe(table.heading(), self.graph));
-        let outcome = self.read_rows(&mut *table, &layout, progress, take);
+        let lone = Lone::new(&*table, &layout, definition.measure == "betweenness");
+        let outcome = self.read_rows(&mut *table, &layout, lone, progress, take);
         table.passed_over().into_iter().for_each(say);
         outcome
     }
@@ -313,6 +315,7 @@ impl Source {
         &self,
         table: &mut dyn Table,
         layout: &Layout,
+        mut lone: Option<Lone>,
         progress: &ProgressBar,
         mut take: impl FnMut(Row) -> bool,
     ) -> Result<()> {
@@ -327,14 +330,18 @@ impl Source {
             }
             let update = layout.update(table, self.dialect.decimal_point || table.is_graph_format(), &mut sides)?;
             directions.iter_mut().zip(&update).for_each(|(directions, insert)| directions.note(insert));
+            lone.iter_mut().zip(&update).for_each(|(lone, insert)| lone.note(insert));
             twins.iter_mut().zip(&update).try_for_each(|(twins, named)| twins.ensure_none(named, table))?;
             anyhow::Ok(update)
         };
         let exact = |table: &dyn Table, layout: &Layout| {
             decimal(table.field(layout.weight.filter(|_| self.repeats == Some(Rule::Sum))?)?)
         };
-        for skipped in 0..self.skip {
-            let layout = ways.advance(table)?.with_context(|| format!("it has only {skipped} rows to skip"))?;
+        let mut skipped = 0;
+        while skipped < self.skip
+            && let Some(layout) = ways.advance(table)?
+        {
+            skipped += 1;
             // They still count as earlier rows, so that a load in two parts ends as one does.
             let Ok(Some(mut insert)) = update(table, layout) else { continue };
             if let Some(repeats) = &mut repeats {
@@ -344,7 +351,9 @@ impl Source {
         let mut seen = Vec::from_iter(layout.unknown.iter().map(|&at| Seen::of(table.heading().role(at))));
         let (mut count, mut bad_count) = (0, 0);
         let mut next_row = || {
-            let Some(way) = ways.advance(table)? else { return Ok(None) };
+            let Some(way) = (skipped == self.skip).then(|| ways.advance(table)).transpose()?.flatten() else {
+                return Ok(None);
+            };
             count += 1;
             layout.ensure_not_deleted(table, &mut seen)?;
             ways::ensure_not_belied(layout, table)?;
@@ -408,7 +417,13 @@ impl Source {
             });
         }
         ensure!(bad_count == 0 || bad_count < self.skip + count, "every row is bad");
-        directions.map_or(Ok(()), Directions::ensure_both_ways)
+        directions.map_or(Ok(()), Directions::ensure_both_ways)?;
+        // They count as further rows.
+        let mut lone = lone.map(Lone::into_updates).transpose()?.into_iter().flatten();
+        skipped += lone.by_ref().take((self.skip - skipped) as usize).count() as u64;
+        ensure!(skipped == self.skip, "it has only {skipped} rows to skip");
+        lone.all(|vertex| take(Row::Update(vertex)));
+        Ok(())
     }
 
     /// What keeps track of the edges' weights or the vertices' capacities, unless the last of them counts anyway.

@@ -275,6 +275,17 @@ fn a_file_as_people_save_it_gives_the_rows_of_a_clean_one() {
 }
 
 #[test]
+fn the_vertices_that_a_file_announces_count_in_betweenness() {
+    let (dimacs, market) = ("p sp 4 1\na 1 3 5\n", "%%MatrixMarket matrix coordinate pattern general\n3 3 1\n0 2\n");
+    check(&[
+        ("--graph routes", dimacs, "insert,1,3,5 insert_vertex,2 insert_vertex,4"),
+        ("--graph routes --skip 2", dimacs, "insert_vertex,4"),
+        ("--graph routes", market, "insert,0,2 insert_vertex,1"),
+        ("--graph routes --delete", market, "delete,0,2"),
+    ]);
+}
+
+#[test]
 fn the_ends_of_a_route_are_not_taken_for_those_of_a_matching() {
     let text = "shipment,truck,origin,destination\n1,2,3,4\n";
     check_starts(&[("", text, "! choose columns"), ("--graph routes --delete", text, "delete,3,4")]);

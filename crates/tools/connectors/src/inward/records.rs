@@ -532,7 +532,7 @@ impl Decoder {
             }
             // A backlog keeps only the last update of each pair of vertices.
             _ if op.is_of_freight() => {
-                return Err("a connector takes no close, open or demand: send it with a client".into());
+                return Err("a connector takes no insert_vertex, close, open or demand: send it with a client".into());
             }
             Op::Capacity => fields.capacity = number("capacity", &mapping.dst)?,
             Op::Release => fields.owner = number("owner", "weight")?,

@@ -26,7 +26,7 @@ const NOISE: f64 = 1e-11;
 /// The graph on one side of the updates.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Version {
-    /// How many vertices have an edge.
+    /// How many vertices have an edge, or were inserted by themselves.
     pub vertices: u64,
     /// How many edges it has.
     pub edges: u64,

@@ -71,9 +71,9 @@ pub(super) struct Intake {
 
 impl Intake {
     pub fn new(layout: Layout, updates: Vec<Update>, memory: &Memory) -> Result<Self> {
-        let of = |is_on_edge| updates.iter().filter(move |update| update.op.is_on_edge() == is_on_edge);
-        let named = of(true).map(|update| Stored::of(update, layout.ways).key()).collect();
-        let deleted = of(false).filter(|update| update.op == Op::DeleteVertex).map(|update| update.src).collect();
+        let of = |is_deletion| updates.iter().filter(move |update| (update.op == Op::DeleteVertex) == is_deletion);
+        let named = of(false).map(|update| Stored::of(update, layout.ways).key()).collect();
+        let deleted = of(true).map(|update| update.src).collect();
         let facts = Sequence::new(FACTS_MAX, memory, 0)?;
         Ok(Self { ways: layout.ways, updates, named, deleted, store: Store::new(layout), facts })
     }
@@ -81,6 +81,7 @@ impl Intake {
     pub fn take(&mut self, Change { key, new, .. }: Change) -> Result<()> {
         let insert = Update::weighted(key.id, key.second, new.unwrap_or(0) as u32);
         let update = match key.table {
+            CLOSED_TABLE if key.id == key.second => Update::on_vertex(Op::InsertVertex, key.id),
             CLOSED_TABLE => insert.closed(),
             DEMAND_TABLE => Update { op: Op::Demand, ..insert },
             // The views have it by either end.
@@ -179,7 +180,7 @@ impl Sides {
         }
         (*self.edges.get_mut(self.edge_count)?, self.edge_count) = (row, self.edge_count + 1);
         for (side, version) in self.versions.iter_mut().enumerate().filter(|&(side, _)| is_present[side]) {
-            version.edges += 1;
+            version.edges += u64::from(row.ends[0] != row.ends[1]);
             for end in row.ends {
                 version.vertices += u64::from(std::mem::replace(&mut has_edge.get_mut(end as usize)?[side], 1) == 0);
             }
