@@ -176,7 +176,7 @@ impl Prospect {
     }
 
     fn published_edges(&self, cluster_state: &ClusterState) -> u64 {
-        self.kind.figures(cluster_state.graph(self.from).results.newest_summary()).map_or(0, |figures| figures.edges)
+        self.kind.stored_edges(cluster_state.graph(self.from).results.newest_summary())
     }
 
     fn with_seed(&self, seed: u64) -> Layout {
