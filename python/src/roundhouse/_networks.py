@@ -13,7 +13,6 @@ from ._arrays import OWN_NAMES, read_ends, read_ids, with_graphs_ids
 from ._ids import Vertex, text_of
 from ._results import Definition
 
-
 Lone = Callable[[Callable[[], Definition]], pa.Table]
 """Gives the ids of some vertices without edges, as the graph with this definition has them."""
 
@@ -61,7 +60,7 @@ def lone_indices(matrix: Any) -> Lone | None:
         if count > _LONE_MAX + len(joined):
             raise ValueError(
                 f"the array has {count - len(joined)} vertices without an edge, which would all count in the scores. "
-                "If its indices are only ids, insert the columns {'src': array.row, 'dst': array.col, 'weight': array.data}"
+                "If its indices are only ids, insert its row, col and data as the columns src, dst and weight"
             )
         return (str(index) for index in range(count) if index not in joined)
 

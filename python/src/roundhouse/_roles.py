@@ -36,7 +36,9 @@ FIELDS = {
     "release": ("src", "dst", "owner"),
     "decline": ("src", "dst", "owner", "ttl_ms"),
     **dict.fromkeys(["block", "expire_claim"], ("src", "dst", "ttl_ms")),
-    **dict.fromkeys(["delete_left", "delete_right", "delete_vertex", "insert_vertex", "clear_left", "clear_right"], ("src",)),
+    **dict.fromkeys(
+        ["delete_left", "delete_right", "delete_vertex", "insert_vertex", "clear_left", "clear_right"], ("src",)
+    ),
     **dict.fromkeys(["expire_left", "expire_right", "retire_left", "retire_right"], ("src", "ttl_ms")),
 }
 """What follows each op in its line of CSV."""
