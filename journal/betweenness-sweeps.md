@@ -9,7 +9,7 @@ Each row is `accuracy roads --vertices 1000000 --grid 4x5 --own-nodes --updates 
 
 | option | a warm job, over the old |
 |---|--:|
-| A hierarchy with sweeps for 16 sources at once. In a trial they took a 28th of the time, but building it on each of twenty cells would take 0.6 | not built |
+| A hierarchy with sweeps for 16 sources at once. In a trial they took a 28th of the time, but building it on each of twenty cells would take 0.6 | not built then. [One cell now builds it](betweenness-hierarchy.md) |
 | Scan each vertex's list in the last source's sequence, without branches, and count paths only towards ties | 0.63–0.77 |
 | The same, and read 64 lists ahead | 0.72–1.0 |
 | **Copy the edges into one array in such a sequence, and use it for about 15 sources** | 0.44 |

@@ -19,8 +19,8 @@ since whether an insert leaves an edge closed depends on the checkpoint.
 
 Every cell gathers the whole graph, and runs Brandes's algorithm from its share of the origins, in paged arrays. A search ends at its farthest destination. That is exact in any room.
 
-It is far from the target of a million pairs among 5,000 depots in one CPU-second. That needs the regions, with the depots kept in the core, and then a hierarchy on the core.
-It was not built. The order would have to ignore the demand's records, and the shares on the tapes are `f32`, whose errors add up near the one part in a million that is promised.
+That is now only the way of cells that have no room for [a hierarchy](betweenness-hierarchy.md). It is far from the target of a million pairs among 5,000 depots in one CPU-second. That needs the regions, with the depots kept in the core, and then a hierarchy on the core.
+The regions were not used. The order would have to ignore the demand's records, and the shares on the tapes are `f32`, whose errors add up near the one part in a million that is promised.
 
 ## All scores
 

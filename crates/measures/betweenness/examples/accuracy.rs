@@ -9,8 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use roundhouse_betweenness::Effort;
-use roundhouse_rounds::Measure;
+use roundhouse_betweenness::{Betweenness, Effort};
+use roundhouse_model::{Update, mix};
+use roundhouse_rounds::{Measure, Setup};
 use roundhouse_workload::reference::{Arcs, Network, recall};
 use roundhouse_workload::routes::{self, Route, Traffic};
 use rustix::time::{ClockId, clock_gettime};
@@ -44,6 +45,12 @@ struct Arguments {
     /// Make the graph directed, with so many percent of its edges one way. It takes `exact` or a file as --truth.
     #[arg(long)]
     one_way: Option<u64>,
+    /// Give it a demand between so many depots, of the second number of pairs.
+    #[arg(long, value_delimiter = ',')]
+    demand: Vec<u64>,
+    /// The most that a cell may take.
+    #[arg(long, default_value_t = 47)]
+    cell_mib: u64,
     /// Load the graph in jobs of so many edges.
     #[arg(long, default_value_t = usize::MAX)]
     chunk: usize,
@@ -142,12 +149,12 @@ fn cpu_s() -> f64 {
     time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
-fn run(rig: &mut Rig, updates: &[roundhouse_model::Update]) -> Published {
+fn run(rig: &mut Rig, updates: &[Update]) -> Published {
     let (start, result) = (cpu_s(), rig.run(updates));
     let ((peak, room), summary) = (rig.peak_and_quota_bytes(), result.summary);
     let megabytes = |bytes: u64| bytes as f64 / 1e6;
     eprintln!(
-        "{} updates: {} vertices, {} edges, {}, core {}, {} samples, bound {:.5}{}, best {:.5}, work {}, {} rounds, {:.1} CPU-s, \
+        "{} updates: {} vertices, {} edges, {}, core {}, {} samples, bound {:.5}{}, best {:.5}, work {}, {} rounds, {:.2} CPU-s, \
          sent {:.0} MB, peak {:.1} of {:.1} MB",
         updates.len(),
         summary.vertices,
@@ -186,7 +193,11 @@ fn main() -> Result<()> {
         None => truth(&arguments.truth, &routes)?,
     };
     for seed in (arguments.first_seed..).take(arguments.seeds as usize) {
-        let mut measure = support::measure(rows.parse()?, columns.parse()?, seed);
+        let setup = support::measure(rows.parse()?, columns.parse()?, seed).setup();
+        let mut measure = Betweenness::new(Setup { cell_bytes_max: arguments.cell_mib << 20, ..setup });
+        if !arguments.demand.is_empty() {
+            measure = measure.with_demand();
+        }
         if let Some(samples) = arguments.samples {
             measure = measure.with_effort(Effort { samples, ..Effort::USUAL });
         }
@@ -208,7 +219,16 @@ fn main() -> Result<()> {
         }
         let (mut rig, traffic) = (Rig::new(measure), Traffic::new(routes.clone(), 1));
         let mut traffic = if arguments.graph.contains("tiered") { traffic.with_closing_hub(0) } else { traffic };
-        let load = traffic.load(usize::MAX);
+        let mut load = traffic.load(usize::MAX);
+        if let [depots, pairs] = arguments.demand[..] {
+            let depots = Vec::from_iter((0..depots).map(|at| load[mix(at) as usize % load.len()].src));
+            let depot = |at| depots[mix(at) as usize % depots.len()];
+            load.extend(
+                (0..pairs)
+                    .map(|at| Update::demand(depot(at), depot(!at), 1 + at as u32 % 100))
+                    .filter(|it| it.src != it.dst),
+            );
+        }
         let mut result =
             load.chunks(arguments.chunk).fold(None, |_, chunk| Some(run(&mut rig, chunk))).context("no edges")?;
         truth.iter().for_each(|truth| judge(&result, truth));

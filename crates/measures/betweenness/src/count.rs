@@ -39,6 +39,11 @@ impl Count {
         Self::new(self.mantissa / whole.mantissa, self.scale - whole.scale).to_f64()
     }
 
+    /// Itself, unless it is 2^128 or more.
+    pub fn or_infinite(self) -> f64 {
+        if self.scale > 0 { f64::INFINITY } else { self.to_f64() }
+    }
+
     /// A number that is known to be below 2^128. One below 2^-128 becomes zero.
     #[inline]
     fn to_f64(self) -> f64 {

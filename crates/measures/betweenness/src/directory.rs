@@ -3,6 +3,7 @@
 use std::io;
 
 use bytemuck::{Pod, Zeroable};
+use roundhouse_model::Coin;
 use roundhouse_rounds::{Loader, Saver};
 
 use crate::fold::fold_runs;
@@ -55,9 +56,27 @@ pub(crate) struct Ends<T> {
 impl<T: Copy> Ends<T> {
     /// What they take for each edge, at most.
     pub const EDGE_BYTES: usize = Self::bytes(2);
+    pub const INDEX_BYTES: usize = 2 * size_of::<u32>();
 
     pub const fn bytes(vertices: usize) -> usize {
         vertices * (size_of::<u64>() + size_of::<T>())
+    }
+
+    /// The same as [`Ends::of`] with fewer waits for memory, for [`Ends::INDEX_BYTES`] more for each vertex.
+    pub fn indexed(&self, coin: Coin) -> impl Fn(&Stored) -> [T; 2] {
+        let mut slots = vec![u32::MAX; 2 * self.ids.len()];
+        let count = slots.len();
+        let probes = move |id: u64| (coin.below(id, count as u64) as usize..count).chain(0..count);
+        for (&id, at) in self.ids.iter().zip(0..) {
+            let free = probes(id).find(|&slot| slots[slot] == u32::MAX).expect("half of the slots stay free");
+            slots[free] = at;
+        }
+        move |edge| {
+            [edge.a, edge.b].map(|end| {
+                let at = probes(end).map(|slot| slots[slot] as usize).find(|&at| self.ids[at] == end);
+                self.answers[at.expect("every end was asked about")]
+            })
+        }
     }
 
     pub fn of(&self, edge: &Stored) -> [T; 2] {

@@ -19,3 +19,9 @@ pub(crate) fn lists_all_edges() -> bool {
 pub(crate) fn has_lone_vertices() -> bool {
     FormatVersion::in_use() >= FormatVersion(17)
 }
+
+/// Whether the running job may search a core by a hierarchy, which adds the same flows up in another order.
+#[inline]
+pub(crate) fn has_hierarchies() -> bool {
+    FormatVersion::in_use() >= FormatVersion(17)
+}

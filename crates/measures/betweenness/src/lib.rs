@@ -6,7 +6,8 @@
 //! 2. One sample vertex is drawn from each of a few thousand slices of that order.
 //! 3. Each region eliminates its inner vertices, keeping distances and numbers of shortest paths. Only the regions that
 //!    a batch touched are done again.
-//! 4. Every cell gathers the small core that is left, and follows the paths from its share of the samples to all others.
+//! 4. One cell, or a few, gather the small core that is left, and find the flows between the samples by a hierarchy of it.
+//!    If that does not fit, every cell gathers the core, and searches from its share of the samples.
 //! 5. The flows go back through the eliminations, which gives every vertex a score, and one cell picks the best.
 //!
 //! Up to 4,096 vertices all are sources, and the scores are exact. Such a job mostly takes three exchanges. Up to about
@@ -17,7 +18,8 @@
 //! In a directed graph each sampled source is searched forward and backward, which is what one search does in an undirected
 //! graph. So the estimates and their bounds are the same for both.
 //!
-//! A graph with demand counts the amounts that its clients set, and not all pairs. It is searched from every origin, exactly.
+//! A graph with demand counts the amounts that its clients set, and not all pairs. They are sent exactly, over a
+//! hierarchy of the whole graph if one cell has the room, and else by a search from every origin.
 //! A [`WhatIf`] does the same outside the cells, for a graph with some updates and without them.
 //!
 //! | modules, in the order to read them | |
@@ -26,6 +28,7 @@
 //! | `share`, `store`, `directory`, `layout` | what a cell keeps between jobs, and which cell keeps what |
 //! | `job`, `census` | one job, and how all cells choose the same way to search |
 //! | `order`, `regions`, `gathered`, `flow` | the five steps above |
+//! | `hierarchy` | flows between many origins and many destinations, in memory |
 //! | `plain`, `paged` | graphs that are searched as they are, and arrays that overflow to the disk |
 //! | `estimate`, `ranking`, `scores`, `summary` | the result |
 //! | `room`, `weight`, `allowance`, `effort` | the limits of memory and of work |
@@ -62,6 +65,7 @@ mod flow;
 mod fold;
 mod format;
 mod gathered;
+mod hierarchy;
 mod job;
 mod layout;
 mod link;

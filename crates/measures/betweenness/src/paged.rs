@@ -122,6 +122,11 @@ impl<T: Pod> Paged<T> {
         self.slots.is_empty()
     }
 
+    /// All records, if they are in memory.
+    pub fn as_slice(&self) -> Option<&[T]> {
+        self.is_in_memory().then_some(&self.records)
+    }
+
     /// Gives its memory back, and takes at most `percent` of what is then free.
     pub fn refit(&mut self, percent: usize) -> Result<()> {
         let (memory, all_bytes) = (self.lease.memory.clone(), self.len * size_of::<T>());

@@ -27,9 +27,9 @@ pub(super) struct Search {
 }
 
 impl Flows {
-    pub fn new(graph: &Graph, memory: &Memory) -> Result<Self> {
-        let edges = Paged::new(graph.counts.len(), Access::Random, memory, 100)?;
-        Ok(Self { vertices: vec![Flow::default(); graph.masses.len()], edges })
+    pub fn new(vertices: usize, edges: usize, memory: &Memory) -> Result<Self> {
+        let edges = Paged::new(edges, Access::Random, memory, 100)?;
+        Ok(Self { vertices: vec![Flow::default(); vertices], edges })
     }
 }
 

@@ -1,8 +1,11 @@
 //! Round compression for shortest paths: every cell gathers the whole core, and follows its share of the sources across
 //! thousands of hops without a word to the others. Three rounds: the core out, the flows back, the best to one cell.
+//!
+//! A hierarchy of the core gives the same flows for a tenth of the work, so that is [tried first](lifted), by few cells.
 
 mod brandes;
 mod graph;
+mod lifted;
 mod strata;
 mod sweep;
 mod tree;
@@ -16,6 +19,7 @@ use roundhouse_rounds::Scratch;
 
 use self::brandes::{Flows, Search};
 use self::graph::{Graph, Span};
+use self::lifted::Verdict;
 use self::strata::{Spread, Strata, pair_count};
 use self::sweep::Sweep;
 use crate::Method;
@@ -24,9 +28,11 @@ use crate::census::{Censuses, Part};
 use crate::count::Count;
 use crate::estimate::Estimate;
 use crate::flow::{Errors, Flow, Peaks};
+use crate::format::has_hierarchies;
+use crate::hierarchy::Hierarchy;
 use crate::layout::Layout;
 use crate::link::Link;
-use crate::paged::{Access, Memory, Paged, Result, VISITS_PER_TRANSFER};
+use crate::paged::{Access, Memory, Paged, Result, Spill, VISITS_PER_TRANSFER};
 use crate::ranking::Ties;
 use crate::regions::{Listed, Passed, Regions, Shortcut};
 use crate::room::Shape;
@@ -44,6 +50,8 @@ pub(crate) struct Windows {
     cache_bytes: Option<usize>,
     /// What is left for a second copy of them.
     sweep_bytes: usize,
+    /// What is left for a hierarchy, if that is worth trying.
+    hierarchy_bytes: Option<usize>,
     core_bytes: usize,
     flows_bytes: usize,
     best_bytes: usize,
@@ -58,6 +66,15 @@ struct Findings {
     peaks: Peaks,
     errors: Errors,
     best_score: f64,
+}
+
+/// The core as it has arrived.
+struct Core {
+    spans: Paged<Span>,
+    counts: Paged<Count>,
+    masses: Vec<u32>,
+    /// The number of each listed vertex, cell after cell.
+    numbers: Vec<u32>,
 }
 
 /// One search of the core.
@@ -94,6 +111,8 @@ impl Gathering {
     pub fn windows(&self, allowance: Allowance, may_use_disk: bool) -> Option<Windows> {
         let (cells, vertices, edges) = (self.layout.cells, self.total().vertices as usize, self.total().edges as usize);
         let sums_bytes = (0..cells).map(|cell| self.flow_count(cell)).max().unwrap_or(0) * size_of::<Flow>();
+        let hierarchy_bytes = Some(allowance.less(lifted::beside_bytes(vertices, edges)).free_bytes())
+            .filter(|&bytes| has_hierarchies() && bytes >= Hierarchy::<Flow>::bytes_min(vertices, edges));
         let allowance = allowance.less(vertices * size_of::<u32>());
         let vertex_bytes = Graph::vertex_bytes(self.layout.ways) + Search::VERTEX_BYTES + Strata::VERTEX_BYTES;
         let searching = allowance.less(vertices * (vertex_bytes + size_of::<Flow>()) + Sweep::EDGES_BYTES_MIN);
@@ -113,7 +132,8 @@ impl Gathering {
             allowance.window_beside((flows_bytes + sums_bytes).max(self.expansion_bytes + details_bytes))?;
         let scores_bytes = (flows_bytes - allowance.narrowest_window_bytes().min(flows_bytes)) / 2;
         let best_bytes = allowance.window_beside(details_bytes + scores_bytes)?;
-        Some(Windows { cache_bytes, sweep_bytes, core_bytes, flows_bytes, best_bytes, scores_bytes })
+        let hierarchy_bytes = hierarchy_bytes.filter(|_| cache_bytes.is_none());
+        Some(Windows { cache_bytes, sweep_bytes, hierarchy_bytes, core_bytes, flows_bytes, best_bytes, scores_bytes })
     }
 
     /// What the edges take during the search.
@@ -130,18 +150,10 @@ impl Gathering {
         regions: &mut Regions,
         listed: &[Listed],
     ) -> Result<Estimate> {
-        let memory = Memory::new(scratch.clone(), windows.cache_bytes.unwrap_or(usize::MAX / 100));
-        // A source moves each page that is not cached about three times. Only one counts as work, so that a cell that is
-        // short of memory gives up more time than sources.
-        let uncached_bytes = windows.cache_bytes.map_or(0, |bytes| self.edges_bytes() - bytes);
-        let disk_visits = (uncached_bytes / Access::Random as usize) as u64 * VISITS_PER_TRANSFER;
-        link.set_window(windows.core_bytes);
-        let (graph, numbers) = self.gather(link, listed, regions.core_edges(), &memory).await?;
-        let sweep_memory = Memory::new(scratch.clone(), windows.sweep_bytes);
-        let sweep = Sweep::new(numbers.len(), graph.counts.len(), self.layout.ways, &sweep_memory)?;
-        let (flows, spread) = self.search(graph, sweep, &numbers, regions.cut.batch, disk_visits, &memory)?;
-        link.set_window(windows.flows_bytes);
-        let own_flows = self.return_flows(link, flows, numbers).await?;
+        let (own_flows, spread) = match self.lift(link, &windows, &scratch, regions, listed).await? {
+            Some(found) => found,
+            None => self.search_each(link, &windows, &scratch, regions, listed).await?,
+        };
 
         let memory = Memory::new(scratch, windows.scores_bytes);
         let members = listed.iter().map(|vertex| u64::from(vertex.mass)).sum();
@@ -181,15 +193,92 @@ impl Gathering {
         })
     }
 
-    /// Returns the graph, and the number in it of each listed vertex, cell after cell.
+    /// The flows of this cell's part of the core, by a hierarchy, unless any cell gives that up.
+    async fn lift(
+        &self,
+        link: &mut Link,
+        windows: &Windows,
+        scratch: &Arc<dyn Scratch>,
+        regions: &mut Regions,
+        listed: &[Listed],
+    ) -> Result<Option<(Vec<Flow>, Spread)>> {
+        let Some(bytes) = windows.hierarchy_bytes else { return Ok(None) };
+        let memory = Memory::new(scratch.clone(), usize::MAX / 100);
+        let cells = lifted::cell_count(u64::from(regions.cut.strata) * self.layout.cells as u64, self.layout);
+        link.set_window(windows.core_bytes);
+        let mut core = self.gather(link, cells, listed, regions.core_edges(), &memory).await?;
+        let (mut verdict, mut flows, mut parking) = (Verdict::zeroed(), None, None);
+        if link.me < cells {
+            let mut bytes = bytes;
+            if regions.cut.spills == 0 && lifted::is_cramped(core.spans.len(), bytes) {
+                bytes += regions.parked_bytes();
+                regions.park(parking.insert(Spill::new(scratch.clone())?))?;
+            }
+            let strata = self.strata(&core.numbers, &mut core.masses, regions.cut.batch, 0);
+            flows = lifted::flows(&core, &strata, self.layout, cells, bytes, &memory)?;
+            verdict = Verdict { has_given_up: flows.is_none().into(), spread: strata.spread(self.graph.vertices) };
+        }
+        let Core { numbers, .. } = { core };
+        parking.into_iter().try_for_each(|mut file| regions.unpark(&mut file))?;
+        link.set_window(windows.flows_bytes);
+        link.post(verdict);
+        let own_flows = self.return_flows(link, flows, numbers).await?;
+        let verdicts: Vec<Verdict> = link.notices();
+        Ok(verdicts.iter().all(|cell| cell.has_given_up == 0).then_some((own_flows, verdicts[0].spread)))
+    }
+
+    /// The same by a search from each source. Every cell has its share of those.
+    async fn search_each(
+        &self,
+        link: &mut Link,
+        windows: &Windows,
+        scratch: &Arc<dyn Scratch>,
+        regions: &Regions,
+        listed: &[Listed],
+    ) -> Result<(Vec<Flow>, Spread)> {
+        let Layout { me, cells, ways, .. } = self.layout;
+        let memory = Memory::new(scratch.clone(), windows.cache_bytes.unwrap_or(usize::MAX / 100));
+        // A source moves each page that is not cached about three times. Only one counts as work, so that a cell that is
+        // short of memory gives up more time than sources.
+        let uncached_bytes = windows.cache_bytes.map_or(0, |bytes| self.edges_bytes() - bytes);
+        let disk_visits = (uncached_bytes / Access::Random as usize) as u64 * VISITS_PER_TRANSFER;
+        link.set_window(windows.core_bytes);
+        let Core { spans, counts, masses, numbers } =
+            self.gather(link, cells, listed, regions.core_edges(), &memory).await?;
+        let (flows, spread) = {
+            let (vertex_count, edge_count) = (numbers.len(), counts.len());
+            let mut graph = Graph::new(spans, counts, masses, ways, &memory)?;
+            let sweep = Sweep::new(vertex_count, edge_count, ways, &Memory::new(scratch.clone(), windows.sweep_bytes))?;
+            let strata = self.strata(&numbers, &mut graph.masses, regions.cut.batch, disk_visits);
+            let (mut flows, mut search) = (Flows::new(vertex_count, edge_count, &memory)?, Search::new(graph, sweep));
+            for way in ways.each() {
+                for at in me * strata.count / cells..(me + 1) * strata.count / cells {
+                    memory.ensure_wanted()?;
+                    search.run(
+                        strata.source(at),
+                        way,
+                        &strata.unit(at).times(1.0 / ways.count() as f64),
+                        &mut flows,
+                    )?;
+                }
+            }
+            (flows, strata.spread(self.graph.vertices))
+        };
+        link.set_window(windows.flows_bytes);
+        Ok((self.return_flows(link, Some(flows), numbers).await?, spread))
+    }
+
+    /// Sends the core to the first so many `cells`. The others get an empty one.
     async fn gather(
         &self,
         link: &mut Link,
+        cells: usize,
         listed: &[Listed],
         edges: &[Shortcut],
         memory: &Memory,
-    ) -> Result<(Graph, Vec<u32>)> {
-        let (vertex_count, edge_count) = (self.total().vertices as usize, self.total().edges as usize);
+    ) -> Result<Core> {
+        let own = if link.me < cells { self.total() } else { Part::default() };
+        let (vertex_count, edge_count) = (own.vertices as usize, own.edges as usize);
         let mut spans = Paged::new(edge_count, Access::Random, memory, 15)?;
         let (mut counts, mut outcome) = (Paged::new(edge_count, Access::Random, memory, 15)?, Ok(()));
         let (mut numbers, mut masses) = (vec![0; vertex_count], vec![0; vertex_count]);
@@ -199,7 +288,7 @@ impl Gathering {
         // A vertex travels as a loop whose length is its mass, so that all goes in one stream.
         let loops = listed.iter().map(|vertex| Shortcut::of_edge(vertex.id, vertex.id, vertex.mass));
         let records = loops.chain(edges.iter().copied());
-        link.broadcast(records, |sender, Shortcut { ends, length, count }| {
+        link.multicast(0..cells, records, |sender, Shortcut { ends, length, count }| {
             let ends = ends.map(|id| {
                 let fresh = known.len() as u32;
                 *known.entry(id).or_insert(fresh)
@@ -218,45 +307,33 @@ impl Gathering {
             }
         })
         .await;
-        drop(known);
-        outcome?;
-        Ok((Graph::new(spans, counts, masses, self.layout.ways, memory)?, numbers))
+        outcome.map(|()| Core { spans, counts, masses, numbers })
     }
 
-    /// Follows this cell's share of the sources, which are drawn for the order that was made at `batch`.
-    fn search(
-        &self,
-        mut graph: Graph,
-        sweep: Sweep,
-        numbers: &[u32],
-        batch: u64,
-        disk_visits: u64,
-        memory: &Memory,
-    ) -> Result<(Flows, Spread)> {
-        let (Layout { me, cells, ways, .. }, Part { vertices, edges }) = (self.layout, self.total());
+    /// The sources and the targets for the order that was made at `batch`.
+    fn strata(&self, numbers: &[u32], masses: &mut [u32], batch: u64, disk_visits: u64) -> Strata {
+        let Part { vertices, edges } = self.total();
         // A directed graph needs as many sources as its streets would without directions, and takes twice as long for them.
-        let core_size = vertices + (edges + disk_visits) / ways.count() as u64;
-        let strata = Strata::new(numbers, &mut graph.masses, core_size, self.layout, batch);
-        let (mut flows, mut search) = (Flows::new(&graph, memory)?, Search::new(graph, sweep));
-        for way in ways.each() {
-            for at in me * strata.count / cells..(me + 1) * strata.count / cells {
-                memory.ensure_wanted()?;
-                search.run(strata.source(at), way, &strata.unit(at).times(1.0 / ways.count() as f64), &mut flows)?;
-            }
-        }
-        Ok((flows, strata.spread(self.graph.vertices)))
+        Strata::new(
+            numbers,
+            masses,
+            vertices + (edges + disk_visits) / self.layout.ways.count() as u64,
+            self.layout,
+            batch,
+        )
     }
 
     /// Adds up all cells' flows for what this one gave: its vertices, and then its edges.
-    async fn return_flows(&self, link: &mut Link, flows: Flows, numbers: Vec<u32>) -> Result<Vec<Flow>> {
-        let (edge_flows, outcome) = (&Mutex::new(flows.edges), &Mutex::new(Ok(())));
+    async fn return_flows(&self, link: &mut Link, flows: Option<Flows>, numbers: Vec<u32>) -> Result<Vec<Flow>> {
+        let (vertex_flows, edge_flows) = flows.map(|flows| (flows.vertices, flows.edges)).unzip();
+        let (edge_flows, outcome) = (&Mutex::new(edge_flows), &Mutex::new(Ok(())));
         let edge_flow = move |edge: u64| {
-            edge_flows.lock().get(edge as usize).copied().map_err(|error| *outcome.lock() = Err(error)).ok()
+            edge_flows.lock().as_mut()?.get(edge as usize).copied().map_err(|error| *outcome.lock() = Err(error)).ok()
         };
         let stream_for = |owner: usize| {
             let (start, end) = (self.starts[owner], self.starts[owner + 1]);
-            let vertices = numbers[start.vertices as usize..end.vertices as usize].iter();
-            vertices.map(|&vertex| flows.vertices[vertex as usize]).chain((start.edges..end.edges).map_while(edge_flow))
+            let vertex_flow = |at: u64| Some(vertex_flows.as_ref()?[numbers[at as usize] as usize]);
+            (start.vertices..end.vertices).map_while(vertex_flow).chain((start.edges..end.edges).map_while(edge_flow))
         };
         let mut sums = vec![Flow::default(); self.flow_count(link.me)];
         link.scatter(stream_for, |at, flow| sums[at].add(&flow, 1.0)).await;

@@ -7,6 +7,7 @@
 //!   end, so to the first order this errs exactly as the whole square does, for half of its searches.
 //! - If there is no time even for that, all samples are targets, and each run of them gives one source, drawn by mass.
 
+use bytemuck::{Pod, Zeroable};
 use roundhouse_model::Coin;
 
 use crate::estimate::{UNSEEN_CHANCE, UNSEEN_SAMPLES};
@@ -37,6 +38,8 @@ pub(super) struct Strata {
 }
 
 /// What the error bound needs to know of the strata.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
 pub(super) struct Spread {
     pub sources: u64,
     both_ends: f64,

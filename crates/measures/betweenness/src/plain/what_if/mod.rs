@@ -1,7 +1,8 @@
 //! What some updates would do to the scores of a published result's edges. No cell takes part, and nothing is saved.
 //!
 //! It is handed the graph as the views have it, and searches it twice from the same sources: as it is, and as it would be.
-//! All that grows with the graph is [paged](crate::paged), so less memory only makes it slower.
+//! All that grows with the graph is [paged](crate::paged), so less memory only makes it slower. With enough,
+//! a demand goes over a [hierarchy](crate::hierarchy).
 
 mod sides;
 
@@ -10,11 +11,12 @@ use std::sync::Arc;
 use roundhouse_model::{Coin, Update};
 use roundhouse_rounds::{Change, EDGES_TABLE, Scratch};
 
-use self::sides::{Intake, Sides};
+use self::sides::{Intake, Row, Sides};
 use super::evenly_spread;
 use super::lists::{EDGE, Sorter};
 use super::routing::Router;
 use crate::estimate::EXACT_VERTICES_MAX;
+use crate::hierarchy::{self, Edge, Hierarchy};
 use crate::paged::{Access, Memory, Paged, Result};
 use crate::ranking::{Best, RankedEdge, Ties, rounded};
 use crate::way::Ways;
@@ -94,7 +96,10 @@ impl WhatIf {
         let mut scores = |side| {
             let mut flows = Paged::<f64>::new(edges as usize, Access::Random, &memory, 15)?;
             let sources = Some(source_count as usize).filter(|_| !has_demand);
-            let freight = route(&mut sides, side, ways, sources, &mut flows, &memory)?;
+            let lifted =
+                has_demand.then(|| route_in_memory(&mut sides, side, ways, &mut flows, &memory)).transpose()?;
+            let freight =
+                lifted.flatten().map_or_else(|| route(&mut sides, side, ways, sources, &mut flows, &memory), Ok)?;
             flows.refit(0)?;
             let version = &mut sides.versions[side];
             version.freight = has_demand.then_some(freight);
@@ -148,6 +153,40 @@ fn route(
     let demands =
         (0..sides.demand_count).map(|at| sides.demands.get(at).map(|it| [it.ends[0], it.ends[1], it.weights[side]]));
     router.run_all(demands.filter(|demand| !matches!(demand, Ok([_, _, 0]))), credit)
+}
+
+/// The same for the demand, by a hierarchy. If that is given up, it has changed nothing.
+fn route_in_memory(
+    sides: &mut Sides,
+    side: usize,
+    ways: Ways,
+    flows: &mut Paged<f64>,
+    memory: &Memory,
+) -> Result<Option<Freight>> {
+    let lists_bytes = (sides.edge_count + sides.demand_count) * size_of::<[u32; 3]>();
+    if lists_bytes + Hierarchy::<f64>::bytes_min(sides.vertex_count, sides.edge_count) > memory.part_bytes(100) {
+        return Ok(None);
+    }
+    let _lease = memory.lease(lists_bytes, 100);
+    let list = |rows: &mut Paged<Row>, count| {
+        let mut list = Vec::with_capacity(count);
+        rows.for_each(0..count, |Row { ends: [a, b], weights }| {
+            list.push([a, b, weights[side]]);
+            Ok(())
+        })
+        .map(|()| list)
+    };
+    let (roads, mut demands) =
+        (list(&mut sides.edges, sides.edge_count)?, list(&mut sides.demands, sides.demand_count)?);
+    demands.retain(|demand| demand[2] > 0);
+    let edges = roads.iter().map(|&[a, b, length]| Edge::open([a, b], length));
+    let Some(routed) = hierarchy::route(sides.vertex_count, edges.clone().flatten(), ways, demands, memory)? else {
+        return Ok(None);
+    };
+    for (at, edge) in edges.enumerate() {
+        *flows.get_mut(at)? = edge.map_or(0.0, |edge| routed.flows.edge(edge));
+    }
+    Ok(Some(routed.freight))
 }
 
 /// The `count` edges whose scores change most in the direction of `sign`.
