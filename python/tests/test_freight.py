@@ -204,3 +204,17 @@ def test_a_reader_who_waits_for_a_tiny_graph_does_not_wait_for_its_usual_pause(s
             client.betweenness(after=client.insert("routes", [(vertex, vertex + 1)]))
             waits.append(time.monotonic() - began)
         assert statistics.median(waits) < 0.25
+
+
+@pytest.mark.parametrize("ids", ["number", "text"])
+def test_each_sampled_score_has_a_margin_of_its_own(start: Start, ids: Any) -> None:
+    cluster, count, vertex = start(1), 20_000, str if ids == "text" else int
+    with cluster.client() as client:
+        client.create_graph("line", "betweenness", ids=ids)
+        receipt = client.insert("line", [(vertex(n), vertex(n + 1)) for n in range(count - 1)])
+        result, edges = client.betweenness(10_000, graph="line", after=receipt), client.edge_betweenness(graph="line")
+    errors = [abs(score - 2 * int(n) * (count - 1 - int(n)) / count / (count - 1)) for n, score in result]
+    assert sum(error <= margin for error, margin in zip(errors, result.margins, strict=True)) >= 9_000
+    assert all(0 < margin < result.error_bound for margin in [*result.margins, *edges.margins])
+    assert cluster.json("top", "--graph", "line")["top"][0]["margin"] == result.margins[0]
+    assert f"± {edges.margins[0]:.6f}".encode() in cluster.run("top", "--edges", "--graph", "line").stdout

@@ -625,7 +625,8 @@ class Client:
                 RuntimeWarning,
                 stacklevel=3,
             )
-        return {**answer, "table": pa.Table.from_pylist(answer["top"], schema)}
+        margins = tuple(row.get("margin", answer["error_bound"]) for row in answer["top"])
+        return {**answer, "margins": margins, "table": pa.Table.from_pylist(answer["top"], schema)}
 
     def subscribe(
         self,

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, fields
 from decimal import Decimal
 from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias
@@ -227,6 +227,8 @@ class _Ranking(_Tabular):
     """The amounts that have no path."""
     cost: float | None = None
     """Each other amount, times the length of its path."""
+    margins: Sequence[float] = field(default=(), repr=False)
+    """For each row: with probability `confidence`, that one score is within this of the truth."""
 
 
 @dataclass(frozen=True)

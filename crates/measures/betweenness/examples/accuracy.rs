@@ -142,6 +142,15 @@ fn judge(result: &Published, truth: &BTreeMap<u64, f64>) {
         "  recall {recall:.3}, largest error {error:.5} = {:.2} of the bound, 1,000th score {score:.5}",
         error / bound
     );
+    let best = || result.top.iter().zip(&result.margins[0]).take(1_000);
+    let within =
+        best().filter(|&(it, &margin)| truth.get(&it.vertex).is_some_and(|truth| (it.score - truth).abs() <= margin));
+    let mean = best().map(|(_, margin)| margin).sum::<f64>() / best().count() as f64;
+    eprintln!(
+        "  {} of the top 1,000 are within their margins, which average {:.2} of the bound",
+        within.count(),
+        mean / bound
+    );
 }
 
 fn cpu_s() -> f64 {

@@ -25,3 +25,9 @@ pub(crate) fn has_lone_vertices() -> bool {
 pub(crate) fn has_hierarchies() -> bool {
     FormatVersion::in_use() >= FormatVersion(17)
 }
+
+/// Whether the running job gives each ranked score a margin of its own.
+#[inline]
+pub(crate) fn has_margins() -> bool {
+    FormatVersion::in_use() >= FormatVersion(17)
+}

@@ -30,7 +30,7 @@
 //! | `order`, `regions`, `gathered`, `flow` | the five steps above |
 //! | `hierarchy` | flows between many origins and many destinations, in memory |
 //! | `plain`, `paged` | graphs that are searched as they are, and arrays that overflow to the disk |
-//! | `estimate`, `ranking`, `scores`, `summary` | the result |
+//! | `estimate`, `ranking`, `margin`, `scores`, `summary` | the result |
 //! | `room`, `weight`, `allowance`, `effort` | the limits of memory and of work |
 //! | `format` | which jobs must run as an earlier release ran them |
 //! | `count`, `fold`, `queue`, `table`, `way` | small structures whose size is known |
@@ -69,6 +69,7 @@ mod hierarchy;
 mod job;
 mod layout;
 mod link;
+mod margin;
 mod measure;
 mod named;
 mod order;

@@ -1,7 +1,7 @@
 //! The best vertices and edges: how they are picked, and how they lie in the view.
 //!
 //! One table of one cell's view holds each ranking, word after word. The vertex of rank r (from 0) is at id 2r and its score at
-//! 2r + 1, so a scan of the first 2k ids reads the top k in order. An edge takes three ids.
+//! 2r + 1, so a scan of the first 2k ids reads the top k in order. An edge takes three ids. A score there is marked with its [`Margin`].
 
 use std::cmp::Ordering;
 
@@ -9,7 +9,8 @@ use bytemuck::{Pod, Zeroable};
 use roundhouse_model::CellId;
 use roundhouse_rounds::{Change, Key, NameTables, Side, View};
 
-use crate::format::is_format_15;
+use crate::format::{has_margins, is_format_15};
+use crate::margin::{self, Margin};
 use crate::way::Ways;
 
 /// The cell whose view has the ranking.
@@ -20,7 +21,7 @@ pub const RANKING_TABLE: u8 = 0;
 pub const RANKS_MAX: usize = 10_000;
 
 /// So many of a score's last bits are left by the order in which it was added up, and not by the graph.
-const NOISY_BITS: u32 = 10;
+const NOISY_BITS: u32 = margin::BITS;
 
 /// A vertex or an edge, with its score. The better of two has the higher score, or else the lower ids.
 pub trait Rank: Pod + Send {
@@ -38,7 +39,16 @@ pub trait Rank: Pod + Send {
 
     /// Reads the values of the ranking's table, from its first id on.
     fn from_view(values: &[u64]) -> impl Iterator<Item = Self> {
-        values.chunks_exact(Self::ENTRIES).map(|words| bytemuck::cast_slice(words)[0])
+        Self::with_margins(values, 0.0).map(|(ranked, _)| ranked)
+    }
+
+    /// The same with the margin of each score, for a result that has this `error_bound`.
+    fn with_margins(values: &[u64], error_bound: f64) -> impl Iterator<Item = (Self, f64)> {
+        values.chunks_exact(Self::ENTRIES).map(move |words| {
+            let marked: Self = bytemuck::cast_slice(words)[0];
+            let (score, margin) = Margin::split(marked.parts().0);
+            (marked.with_score(score), margin.within(error_bound))
+        })
     }
 }
 
@@ -94,7 +104,7 @@ impl Ties {
     /// The better of two is the lesser.
     fn order<T: Rank>(&self, one: &T, other: &T) -> Ordering {
         let [(score, ids), (other_score, other_ids)] = [one.parts(), other.parts()];
-        other_score.total_cmp(&score).then_with(|| {
+        Margin::split(other_score).0.total_cmp(&Margin::split(score).0).then_with(|| {
             let Some((tables, ways)) = &self.0 else { return ids.cmp(&other_ids) };
             let names = tables.read();
             let [own, others] =
@@ -136,11 +146,21 @@ impl<T: Rank> Best<T> {
 
     /// Takes note of one that no cell has offered before.
     pub fn offer(&mut self, ranked: T) {
+        self.offer_with(ranked, Margin::NONE);
+    }
+
+    /// The same for one that another cell has kept.
+    pub fn offer_marked(&mut self, marked: T) {
+        let (score, margin) = Margin::split(marked.parts().0);
+        self.offer_with(marked.with_score(score), margin);
+    }
+
+    pub fn offer_with(&mut self, ranked: T, margin: Margin) {
         let score = rounded(ranked.parts().0);
         if score <= 0.0 {
             return;
         }
-        let ranked = ranked.with_score(score);
+        let ranked = ranked.with_score(if has_margins() { margin.mark(score) } else { score });
         if self.kept.len() < self.len_max {
             self.kept.push(ranked);
             self.sift_up(self.kept.len() - 1);
@@ -170,7 +190,7 @@ impl<T: Rank> Best<T> {
     }
 
     pub fn score_max(&self) -> f64 {
-        self.kept.iter().map(|ranked| ranked.parts().0).fold(0.0, f64::max)
+        self.kept.iter().map(|ranked| Margin::split(ranked.parts().0).0).fold(0.0, f64::max)
     }
 
     /// Takes out those that the cell `me` has to send to the ranking's cell.
@@ -183,10 +203,11 @@ impl<T: Rank> Best<T> {
         let (mut ranking, order) = (self.kept, |one: &T, other: &T| Ties(None).order(one, other));
         ranking.sort_unstable_by(order);
         // Two equal sums can lie on both sides of the point where rounding turns, so the nearest neighbours are equal too.
-        let bits = |ranked: &T| ranked.parts().0.to_bits();
+        let split = |ranked: &T| Margin::split(ranked.parts().0);
+        let bits = |ranked: &T| split(ranked).0.to_bits();
         for equals in ranking.chunk_by_mut(|a, b| bits(a) - bits(b) <= 2 << NOISY_BITS) {
-            let score = equals[0].parts().0;
-            equals.iter_mut().for_each(|ranked| *ranked = ranked.with_score(score));
+            let (score, _) = split(&equals[0]);
+            equals.iter_mut().for_each(|ranked| *ranked = ranked.with_score(split(ranked).1.mark(score)));
             equals.sort_unstable_by(order);
         }
         ranking.shrink_to_fit();

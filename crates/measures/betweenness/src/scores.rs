@@ -12,6 +12,7 @@ use crate::census::Part;
 use crate::format::lists_all_edges;
 use crate::layout::Layout;
 use crate::link::{Link, Rounds};
+use crate::margin::Margin;
 use crate::paged::{Memory, Result, Sequence, Spill};
 use crate::ranking::{self, Best, RANKING_CELL, RANKS_MAX, Rank, Ranked, RankedEdge, Ties};
 use crate::room::Shape;
@@ -76,6 +77,11 @@ pub(crate) fn are_edges_unranked(edges: u64) -> bool {
 }
 
 impl Scores {
+    /// Leaves the edges with no margins of their own.
+    pub fn drop_margins_of_edges(&mut self) {
+        self.edges.iter_mut().for_each(|edge| edge.score = Margin::split(edge.score).0);
+    }
+
     /// Puts them in the place of the last job's, which had the ranking `old`. Returns the new ranking.
     pub fn publish(self, old: &[Ranked], view: &mut dyn View) -> Result<Vec<Ranked>> {
         ranking::publish(old, &self.ranking, view);
@@ -88,13 +94,15 @@ impl Scores {
         };
         let mut record_few = |scored| record([FEW_SCORES_TABLE, FEW_EDGE_SCORES_TABLE], scored);
         if !self.spread.as_ref().is_some_and(|spread| spread.has_vertices) {
-            self.ranking.iter().for_each(|it| record_few(RankedEdge { ends: [it.vertex; 2], score: it.score }));
+            self.ranking
+                .iter()
+                .for_each(|it| record_few(RankedEdge { ends: [it.vertex; 2], score: Margin::split(it.score).0 }));
         }
         if let Some((roads, scores)) = self.unranked {
             let edges = roads.into_iter().zip(scores).map(|(Road { ends, .. }, score)| RankedEdge { ends, score });
             edges.filter(|edge| edge.score > 0.0).for_each(record_few);
         } else if lists_all_edges() && !self.spread.as_ref().is_some_and(|spread| spread.has_edges) {
-            self.edges.into_iter().for_each(record_few);
+            self.edges.into_iter().for_each(|it| record_few(it.with_score(Margin::split(it.score).0)));
         }
         for scored in self.spread.into_iter().flat_map(|spread| spread.scores.into_records()) {
             record([SPREAD_SCORES_TABLE, SPREAD_EDGE_SCORES_TABLE], scored?);
@@ -138,13 +146,13 @@ impl Found {
         Ok(Self { vertices, edges, graph, spread: Spread::new(graph, own, memory, 50)? })
     }
 
-    pub fn note_vertex(&mut self, vertex: u64, score: f64) -> Result<()> {
-        self.vertices.offer(Ranked { vertex, score });
+    pub fn note_vertex(&mut self, vertex: u64, score: f64, margin: Margin) -> Result<()> {
+        self.vertices.offer_with(Ranked { vertex, score }, margin);
         self.spread.as_mut().map_or(Ok(()), |all| all.note(RankedEdge { ends: [vertex; 2], score }))
     }
 
-    pub fn note_edge(&mut self, ends: [u64; 2], score: f64) -> Result<()> {
-        self.edges.offer(RankedEdge { ends, score });
+    pub fn note_edge(&mut self, ends: [u64; 2], score: f64, margin: Margin) -> Result<()> {
+        self.edges.offer_with(RankedEdge { ends, score }, margin);
         self.spread.as_mut().map_or(Ok(()), |all| all.note(RankedEdge { ends, score }))
     }
 
@@ -196,8 +204,8 @@ impl Found {
             let records = strays.chain(vertices.map(for_ranking)).chain(edges.map(for_ranking));
             link.shuffle(records, |_, Sent { ends, score, table }| match (table, &mut self.spread) {
                 (SPREAD_SCORES_TABLE, Some(own)) => outcome = outcome.and(own.note(RankedEdge { ends, score })),
-                (RankedEdge::TABLE, ..) => self.edges.offer(RankedEdge { ends, score }),
-                _ => self.vertices.offer(Ranked { vertex: ends[0], score }),
+                (RankedEdge::TABLE, ..) => self.edges.offer_marked(RankedEdge { ends, score }),
+                _ => self.vertices.offer_marked(Ranked { vertex: ends[0], score }),
             })
             .await;
             outcome.map(|()| self.into_scores())

@@ -3,7 +3,7 @@
 use roundhouse_betweenness::{Effort, Method};
 use roundhouse_model::Update;
 use roundhouse_workload::reference::Arcs;
-use roundhouse_workload::routes::Route;
+use roundhouse_workload::routes::{self, Route};
 
 use crate::support::{Rig, inserts, measure, side_by_side};
 
@@ -82,4 +82,39 @@ fn pairs_cover_the_spokes_of_a_large_star() {
     };
     let misses = side_by_side(0..10, is_miss).into_iter().filter(|&it| it).count();
     assert!(misses <= 1, "{misses} misses in 10");
+}
+
+#[test]
+fn nine_listed_scores_in_ten_are_within_their_own_margins_which_are_well_below_the_bound() {
+    let (roads, few) = (routes::roads(6_000, 1), Effort::of_samples(512));
+    let cases = [
+        (roads.clone(), few, false, Method::Contraction),
+        (routes::one_way(&roads, 10, 1), few, true, Method::Contraction),
+        (routes::small_world(5_000, 2, 9, 1), PAIRS, false, Method::Pairs),
+        (routes::grid(5_000, 9, 1), SOURCES, false, Method::Sources),
+    ];
+    side_by_side(cases, |(routes, effort, is_directed, method)| {
+        let (mut arcs, updates) = (Arcs::new(is_directed), inserts(routes));
+        arcs.extend(updates.clone());
+        let (truth, mut misses, mut shares) = (arcs.betweenness(), [[0; 2]; 2], Vec::new());
+        for seed in 0..20 {
+            let measure = measure(1, 2, seed).on_own_nodes().with_effort(effort);
+            let result = Rig::new(if is_directed { measure.directed() } else { measure }).run(&updates);
+            assert!(result.summary.method() == method && result.is_sorted());
+            let errors = [
+                Vec::from_iter(result.top.iter().map(|it| it.score - truth.vertices[&it.vertex])),
+                Vec::from_iter(result.top_edges.iter().map(|it| it.score - truth.edges[&it.ends])),
+            ];
+            for (kind, (errors, margins)) in errors.iter().zip(&result.margins).enumerate() {
+                for (place, (error, &margin)) in errors.iter().zip(margins).enumerate().take(1_000) {
+                    misses[kind][usize::from(place >= 100)] += u32::from(error.abs() > margin);
+                    shares.push(margin / result.summary.error_bound);
+                }
+            }
+        }
+        shares.sort_by(f64::total_cmp);
+        // Of the first hundred ranks and of the next nine hundred, in twenty results.
+        assert!(misses.iter().all(|&[first, next]| first <= 200 && next <= 1_800), "{misses:?} by {method:?}");
+        assert!(shares[0] > 0.0 && shares[shares.len() / 2] < 0.6, "{} by {method:?}", shares[shares.len() / 2]);
+    });
 }

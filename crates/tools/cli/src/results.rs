@@ -272,15 +272,16 @@ impl ShowTop {
         }
         if self.edges {
             let result = client.edge_betweenness(self.k, at).await?;
-            let row = |edge: &EdgeScore<Id>| ([edge.src.clone(), edge.dst.clone()], edge.score);
+            let row = |edge: &EdgeScore<Id>| ([edge.src.clone(), edge.dst.clone()], edge.score, edge.margin);
             return Ok(if self.json {
                 write_json(out, &result)
             } else {
                 describe_top(out, &result, ["src", "dst"], row)
             }?);
         }
-        let (result, row) =
-            (client.betweenness(self.k, at).await?, |each: &Score<Id>| ([each.vertex.clone()], each.score));
+        let (result, row) = (client.betweenness(self.k, at).await?, |each: &Score<Id>| {
+            ([each.vertex.clone()], each.score, each.margin)
+        });
         Ok(if self.json { write_json(out, &result) } else { describe_top(out, &result, ["vertex"], row) }?)
     }
 }
@@ -306,12 +307,12 @@ async fn list_scores<T: Row + serde::Serialize>(
     Ok(())
 }
 
-/// Each `row` has an id under each of the `titles`, and a score.
+/// Each `row` has an id under each of the `titles`, a score, and perhaps a margin.
 fn describe_top<T, const IDS: usize>(
     out: &mut impl Write,
     result: &Betweenness<T>,
     titles: [&str; IDS],
-    row: impl Fn(&T) -> ([Id; IDS], f64),
+    row: impl Fn(&T) -> ([Id; IDS], f64, Option<f64>),
 ) -> io::Result<()> {
     let Betweenness { batch, vertices, edges, error_bound, confidence, top, .. } = result;
     write!(out, "Batch {batch}: {} vertices and {} edges. ", HumanCount(*vertices), HumanCount(*edges))?;
@@ -337,7 +338,8 @@ fn describe_top<T, const IDS: usize>(
     let lengths = top.iter().flat_map(|each| row(each).0).map(|id| id.to_string().chars().count());
     let width = lengths.chain(titles.map(str::len)).max().unwrap_or(0);
     writeln!(out, "\n rank  {}  betweenness", titles.map(|title| format!("{title:>width$}")).join("  "))?;
-    (1..).zip(top.iter().map(row)).try_for_each(|(rank, (ids, score))| {
-        writeln!(out, "{rank:5}  {}  {score:11.6}", ids.map(|id| format!("{id:>width$}")).join("  "))
+    (1..).zip(top.iter().map(row)).try_for_each(|(rank, (ids, score, margin))| {
+        let margin = margin.filter(|&margin| margin > 0.0).map(|margin| format!(" ± {margin:.6}")).unwrap_or_default();
+        writeln!(out, "{rank:5}  {}  {score:11.6}{margin}", ids.map(|id| format!("{id:>width$}")).join("  "))
     })
 }

@@ -143,6 +143,9 @@ pub struct Score<I = u64> {
     pub vertex: I,
     /// The share of shortest paths that pass through it.
     pub score: f64,
+    /// In a ranking: how far from the truth this one score may be, with the ranking's `confidence`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub margin: Option<f64>,
 }
 
 /// One edge's betweenness.
@@ -154,6 +157,9 @@ pub struct EdgeScore<I = u64> {
     pub dst: I,
     /// The share of shortest paths that use it.
     pub score: f64,
+    /// In a ranking: how far from the truth this one score may be, with the ranking's `confidence`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub margin: Option<f64>,
 }
 
 /// One vertex's betweenness at one batch.

@@ -58,7 +58,7 @@ impl<I: VertexId> Row for Score<I> {
     fn parse(line: &str, ids: Ids) -> Option<Self> {
         let (vertex, rest) = leading_csv_field(line.as_bytes()).ok()?;
         let score = str::from_utf8(rest.strip_prefix(b",")?).ok()?.parse().ok()?;
-        Some(Self { vertex: I::from_written(str::from_utf8(&vertex).ok()?, ids)?, score })
+        Some(Self { vertex: I::from_written(str::from_utf8(&vertex).ok()?, ids)?, score, margin: None })
     }
 }
 
@@ -66,7 +66,7 @@ impl<I: VertexId> Row for EdgeScore<I> {
     fn parse(line: &str, ids: Ids) -> Option<Self> {
         let (ends, score) = line.rsplit_once(',')?;
         let (src, dst) = Pair::<I>::parse(ends, ids)?;
-        Some(Self { src, dst, score: score.parse().ok()? })
+        Some(Self { src, dst, score: score.parse().ok()?, margin: None })
     }
 }
 

@@ -161,13 +161,14 @@ impl Gathering {
         let (mut found, mut outcome) = (Found::new(self.graph, members, &self.ties, &memory)?, Ok(()));
         let (mut peaks, mut errors) = (Peaks::default(), Errors::default());
         let mut credit = |passed: Passed, flow: &Flow| {
-            let score = flow.pairs / pair_count(self.graph.vertices);
+            let (score, margin) =
+                (flow.pairs / pair_count(self.graph.vertices), spread.margin(self.graph.vertices, flow));
             peaks.note(flow.noise);
             match passed {
-                Passed::Edge(ends) => outcome = outcome.and_then(|()| found.note_edge(ends, score)),
+                Passed::Edge(ends) => outcome = outcome.and_then(|()| found.note_edge(ends, score, margin)),
                 Passed::Vertex(vertex) => {
                     errors.note(score, flow);
-                    outcome = outcome.and_then(|()| found.note_vertex(vertex, score));
+                    outcome = outcome.and_then(|()| found.note_vertex(vertex, score, margin));
                 }
             }
         };

@@ -11,8 +11,9 @@ use bytemuck::{Pod, Zeroable};
 use roundhouse_model::Coin;
 
 use crate::estimate::{UNSEEN_CHANCE, UNSEEN_SAMPLES};
-use crate::flow::Flow;
+use crate::flow::{Flow, LANES};
 use crate::layout::{Layout, Purpose};
+use crate::margin::Margin;
 
 /// Fewer cells than this make a job slower and not its sample smaller, as a city needs that many for its best thousand.
 const CELLS_COUNTED_MIN: usize = 3;
@@ -145,6 +146,16 @@ fn halve(samples: &mut Vec<Sample>, masses: &mut [u32], coin: Coin) {
 }
 
 impl Spread {
+    /// Student's t for as many degrees of freedom as there are lanes, and 5% in each tail.
+    const DEVIATIONS: f64 = 1.94;
+
+    /// That of the score which has this `flow`, in a graph of `vertices`.
+    pub fn margin(&self, vertices: u64, flow: &Flow) -> Margin {
+        let variance = flow.noise.iter().map(|&noise| f64::from(noise) * f64::from(noise)).sum::<f64>() / LANES as f64;
+        // Two neighbouring sources that agree make no noise, though either may have missed some of its stratum.
+        Margin::new(Self::DEVIATIONS * self.both_ends * variance.sqrt() / pair_count(vertices) + self.coarseness)
+    }
+
     /// The bound for a graph of `vertices`, in which one more lane of noise would stay under `noise`.
     pub fn error_bound(&self, vertices: u64, noise: f64) -> f64 {
         // No noise shows the pairs within a stratum, or a small part of the graph that no sample fell in. That part

@@ -7,6 +7,7 @@ use super::scaling::Scaling;
 use crate::estimate::{CONFIDENCE, UNSEEN_SAMPLES};
 use crate::format::is_format_15;
 use crate::link::Link;
+use crate::margin::Margin;
 
 /// What one cell has drawn, or all together.
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
@@ -37,6 +38,26 @@ impl Drawn {
 
     pub fn samples(self) -> u64 {
         self.sources + self.pairs
+    }
+
+    /// That of a score whose shares have this `variance`, in a graph of so many `vertices`.
+    pub fn margin(self, variance: f64, vertices: usize) -> Margin {
+        /// A normal tail beyond this has 2.5%. The shares are skewed, so the other 5% is slack.
+        const DEVIATIONS: f64 = 1.96;
+        Margin::new(self.error(DEVIATIONS * DEVIATIONS, variance, vertices))
+    }
+
+    /// So many standard deviations, given as their `square`, and what may have gone unseen. It is zero if all was drawn.
+    fn error(self, square: f64, variance: f64, vertices: usize) -> f64 {
+        let (count, uncovered) = (self.samples() as f64, 1.0 - self.sources as f64 / vertices as f64);
+        if uncovered == 0.0 {
+            return 0.0;
+        }
+        let deviation = (square * variance * uncovered / (count - 1.0).max(1.0)).sqrt();
+        // What was not drawn may have the largest share there is. This does not shrink with `uncovered`: while any source is
+        // left out, it may be the one that a vertex has its whole score from.
+        let share_max = if self.sources > 0 { Scaling::SHARE_MAX } else { 1.0 };
+        (deviation + (UNSEEN_SAMPLES * share_max + self.unseen as f64) / count).min(1.0)
     }
 
     pub fn sum(cells: &[Self]) -> Self {
@@ -93,17 +114,26 @@ impl Findings {
         Self { weight_max: weight, stood_for: if weight > 1.0 { stood_for } else { 0.0 }, ..Self::default() }
     }
 
-    pub fn note(&mut self, moments: Moments, drawn: Drawn) {
+    /// Returns the variance of the shares, as the next does too.
+    pub fn note(&mut self, moments: Moments, drawn: Drawn) -> f64 {
         let (count, score) = (drawn.searches as f64, moments.mean(drawn.searches as f64));
         let variance = (f64::from(moments.squares) / count - score * score).max(0.0);
         // Squares are rounded up, and a revision does not take that back.
         let is_capped = drawn.pairs > 0 && drawn.unseen == 0 && !is_format_15();
-        self.measured.note(if is_capped { variance.min(variance_max(score)) } else { variance });
+        let variance = if is_capped { variance.min(variance_max(score)) } else { variance };
+        self.measured.note(variance);
+        variance
     }
 
-    pub fn note_edge_of_pairs(&mut self, score: f64) {
+    pub fn note_edge_of_pairs(&mut self, score: f64) -> f64 {
         self.inferred.note(variance_max(score));
         self.scores.note(score);
+        variance_max(score)
+    }
+
+    /// Whether any pair stands for others, so that an edge's variance may be greater than its score tells.
+    pub fn has_stand_ins(self) -> bool {
+        self.weight_max > 1.0
     }
 
     /// Sends them with the next exchange.
@@ -144,19 +174,11 @@ impl Findings {
 /// A union bound over normal tails. Those fall so fast with the variance that all vertices together are no more likely
 /// to pass it than `variance_sum / variance_max` vertices of the largest variance, however many there are.
 fn error_bound(drawn: Drawn, vertices: usize, variance_max: f64, variance_sum: f64) -> f64 {
-    let (count, uncovered) = ((drawn.sources + drawn.pairs) as f64, 1.0 - drawn.sources as f64 / vertices as f64);
-    if uncovered == 0.0 {
-        return 0.0;
-    }
     // This takes a tail to be exp(−z²/2). At z > 2.6 a normal one is under 15% of that, which is its share of misses.
     let tails = 2.0 * (variance_sum / variance_max).max(1.0) / (1.0 - CONFIDENCE);
     // The logarithm is taken in whole numbers, as a library's last bits may differ between machines.
     let logarithm = f64::from((tails as u64).ilog2() + 1) * std::f64::consts::LN_2;
-    let deviation = (2.0 * logarithm * variance_max * uncovered / (count - 1.0).max(1.0)).sqrt();
-    // What was not drawn may have the largest share there is. This does not shrink with `uncovered`: while any source is
-    // left out, it may be the one that a vertex has its whole score from.
-    let share_max = if drawn.sources > 0 { Scaling::SHARE_MAX } else { 1.0 };
-    (deviation + (UNSEEN_SAMPLES * share_max + drawn.unseen as f64) / count).min(1.0)
+    drawn.error(2.0 * logarithm, variance_max, vertices)
 }
 
 #[cfg(test)]

@@ -182,21 +182,24 @@ impl Sums {
         let own = plain.censuses.0[link.me].stored;
         let (mut found, count) = (Found::new(graph, own, plain.ties, &memory)?, drawn.searches as f64);
         for (resident, &moments) in plain.numbering.residents().zip(&self.vertices) {
-            findings.note(moments, drawn);
-            found.note_vertex(resident.id, moments.mean(count))?;
+            let variance = findings.note(moments, drawn);
+            found.note_vertex(resident.id, moments.mean(count), drawn.margin(variance, plain.vertices))?;
         }
         for (at, (edge, &sum)) in plain.store.table().iter().zip(&self.edges).enumerate() {
-            match self.edge_squares.get(at) {
+            let variance = match self.edge_squares.get(at) {
                 Some(&squares) => findings.note(Moments { sum, squares }, drawn),
                 None => findings.note_edge_of_pairs(sum / count),
-            }
-            found.note_edge([edge.a, edge.b], sum / count)?;
+            };
+            found.note_edge([edge.a, edge.b], sum / count, drawn.margin(variance, plain.vertices))?;
         }
         link.set_window(allowance.window_beside_vital(details_bytes));
         findings.best_score = found.score_max();
         findings.post(link);
-        let scores = found.merge(link).await?;
+        let mut scores = found.merge(link).await?;
         let findings = Findings::of_all(link);
+        if findings.has_stand_ins() {
+            scores.drop_margins_of_edges();
+        }
         let method = match drawn.sources {
             0 => Method::Pairs,
             all if all == plain.vertices as u64 => Method::Exact,

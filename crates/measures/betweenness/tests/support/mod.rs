@@ -32,6 +32,8 @@ pub struct Published {
     pub freight: Option<Freight>,
     pub top: Vec<Ranked>,
     pub top_edges: Vec<RankedEdge>,
+    /// Those of the vertices, and those of the edges.
+    pub margins: [Vec<f64>; 2],
     pub rounds: u32,
     pub sent_bytes: u64,
 }
@@ -149,6 +151,10 @@ impl Rig {
             freight: Freight::decode(&report.outcome.summary),
             top,
             top_edges,
+            margins: [
+                Ranked::with_margins(&vertices, summary.error_bound).map(|it| it.1).collect(),
+                RankedEdge::with_margins(&edges, summary.error_bound).map(|it| it.1).collect(),
+            ],
             rounds: report.exchanges + 1,
             sent_bytes: report.sent_bytes,
         }

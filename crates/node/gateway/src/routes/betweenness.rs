@@ -141,6 +141,9 @@ struct Scored {
     vertex: Id,
     /// The share of the shortest paths between two other vertices that pass through it, as a mean over all pairs.
     score: f64,
+    /// With probability `confidence`, this one score is within this of the truth. It is at most `error_bound`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    margin: Option<f64>,
 }
 
 /// The most central edges of one batch.
@@ -161,6 +164,9 @@ struct ScoredEdge {
     dst: Id,
     /// The share of the shortest paths that use it, as a mean over all ordered pairs, those of its own ends included.
     score: f64,
+    /// With probability `confidence`, this one score is within this of the truth. It is at most `error_bound`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    margin: Option<f64>,
 }
 
 /// One vertex's score.
@@ -179,18 +185,18 @@ struct VertexScore {
 /// What a ranking lists.
 pub(super) trait Listed: Rank {
     /// With `ids` for its own. A vertex has only the first.
-    fn shown(self, ids: [Id; 2]) -> impl Serialize;
+    fn shown(self, ids: [Id; 2], margin: Option<f64>) -> impl Serialize;
 }
 
 impl Listed for Ranked {
-    fn shown(self, [vertex, _]: [Id; 2]) -> impl Serialize {
-        Scored { vertex, score: self.score }
+    fn shown(self, [vertex, _]: [Id; 2], margin: Option<f64>) -> impl Serialize {
+        Scored { vertex, score: self.score, margin }
     }
 }
 
 impl Listed for RankedEdge {
-    fn shown(self, [src, dst]: [Id; 2]) -> impl Serialize {
-        ScoredEdge { src, dst, score: self.score }
+    fn shown(self, [src, dst]: [Id; 2], margin: Option<f64>) -> impl Serialize {
+        ScoredEdge { src, dst, score: self.score, margin }
     }
 }
 
@@ -209,7 +215,14 @@ pub(super) async fn top(
     let ranks = how_many.checked()?;
     let (result, summary) = choose(&graph, wanted).await?;
     let answer = |_| Betweenness { estimate: Estimate::of(&result, &summary, &graph), top: Vec::new() };
-    with_ranking::<Ranked, _>(&gateway, &graph, result.batch, answer, if summary.edges > 0 { ranks } else { 0 }).await
+    with_ranking::<Ranked, _>(
+        &gateway,
+        &graph,
+        (result.batch, Some(summary.error_bound)),
+        answer,
+        if summary.edges > 0 { ranks } else { 0 },
+    )
+    .await
 }
 
 /// The most central edges.
@@ -231,8 +244,14 @@ pub(super) async fn top_edges(
         gateway.graphs.note_edge_ranking(&graph, rough);
         EdgeBetweenness { estimate: Estimate { rough, ..Estimate::of(&result, &summary, &graph) }, top: Vec::new() }
     };
-    with_ranking::<RankedEdge, _>(&gateway, &graph, result.batch, answer, if summary.edges > 0 { ranks } else { 0 })
-        .await
+    with_ranking::<RankedEdge, _>(
+        &gateway,
+        &graph,
+        (result.batch, Some(summary.error_bound)),
+        answer,
+        if summary.edges > 0 { ranks } else { 0 },
+    )
+    .await
 }
 
 /// Any vertex's score.
@@ -268,11 +287,11 @@ pub(super) async fn choose(graph: &Graph, wanted: Wanted) -> Result<(Published, 
 }
 
 /// Sends the first `ranks` of one of the graph's rankings. They go in the last field of the `answer` for their best score,
-/// which is an empty list.
+/// which is an empty list. The scores of a result that has an `error_bound` get their margins.
 pub(super) async fn with_ranking<T: Listed, A: Serialize>(
     gateway: &Gateway,
     graph: &Graph,
-    batch: Batch,
+    (batch, error_bound): (Batch, Option<f64>),
     answer: impl FnOnce(f64) -> A,
     ranks: usize,
 ) -> Result<Response, Error> {
@@ -283,7 +302,8 @@ pub(super) async fn with_ranking<T: Listed, A: Serialize>(
         changes_max: ScanPage::CHANGES_MAX as u16,
     });
     let (head, values) = Default::default();
-    let mut ranking = Ranking { pager: graph.pager.clone(), scan, head, values, listed: 0, ranks: Some(ranks) };
+    let mut ranking =
+        Ranking { pager: graph.pager.clone(), scan, head, values, error_bound, listed: 0, ranks: Some(ranks) };
     let answer = async {
         let _turn = match graph.has_text_ids() {
             true => Some(gateway.names.turn(Holder::List, 2 * ranks + ScanPage::CHANGES_MAX / 2).await?),
@@ -301,6 +321,12 @@ pub(super) async fn with_ranking<T: Listed, A: Serialize>(
     answer.await.map_err(|error| graph.results.explain(batch, error))
 }
 
+/// Those in `values`, with their margins if there is an `error_bound`.
+fn ranked<T: Rank>(values: &[u64], error_bound: Option<f64>) -> impl Iterator<Item = (T, Option<f64>)> {
+    T::with_margins(values, error_bound.unwrap_or(0.0))
+        .map(move |(ranked, margin)| (ranked, error_bound.and(Some(margin))))
+}
+
 /// The vertices or edges of an answer that are still to come.
 struct Ranking {
     pager: Arc<Pager>,
@@ -310,6 +336,7 @@ struct Ranking {
     head: Vec<u8>,
     /// The entries of a vertex whose page ended early.
     values: Vec<u64>,
+    error_bound: Option<f64>,
     listed: usize,
     /// How many are wanted in all. `None` once the answer is complete.
     ranks: Option<usize>,
@@ -336,16 +363,17 @@ impl Ranking {
         label: Batch,
         ranks: usize,
     ) -> Result<Response, Error> {
-        let (names, mut best) = (gateway.names.at(graph, label, Patience::USUAL), Vec::<(T, [Id; 2])>::new());
+        let (names, mut best) =
+            (gateway.names.at(graph, label, Patience::USUAL), Vec::<((T, Option<f64>), [Id; 2])>::new());
         while self.scan.is_some() || self.values.len() >= T::ENTRIES {
             self.fetch::<T>(Patience::USUAL).await?;
-            let mut page = Vec::from_iter(T::from_view(&self.values));
+            let mut page = Vec::from_iter(ranked::<T>(&self.values, self.error_bound));
             self.values.drain(..page.len() * T::ENTRIES);
-            let last = best.iter().map(|(ranked, _)| ranked).chain(&page).nth(ranks - 1).map(|it| it.parts().0);
-            let wanted_count = page.partition_point(|ranked| Some(ranked.parts().0) >= last);
+            let last = best.iter().map(|(ranked, _)| ranked).chain(&page).nth(ranks - 1).map(|it| it.0.parts().0);
+            let wanted_count = page.partition_point(|(ranked, _)| Some(ranked.parts().0) >= last);
             self.scan.take_if(|_| wanted_count < page.len());
             page.truncate(wanted_count);
-            let numbers = Vec::from_iter(page.iter().flat_map(|it| it.parts().1.into_iter().take(T::ENTRIES - 1)));
+            let numbers = Vec::from_iter(page.iter().flat_map(|it| it.0.parts().1.into_iter().take(T::ENTRIES - 1)));
             let mut ids = names.ids(Side::Left, &numbers).await?.into_iter();
             for ranked in page {
                 let mut ends =
@@ -355,13 +383,15 @@ impl Ranking {
                 }
                 best.push((ranked, ends));
             }
-            best.sort_by(|(a, one), (b, other)| b.parts().0.total_cmp(&a.parts().0).then_with(|| one.cmp(other)));
+            best.sort_by(|((a, _), one), ((b, _), other)| {
+                b.parts().0.total_cmp(&a.parts().0).then_with(|| one.cmp(other))
+            });
             best.truncate(ranks);
         }
         let mut text = self.head;
-        for (place, (ranked, ids)) in best.into_iter().enumerate() {
+        for (place, ((ranked, margin), ids)) in best.into_iter().enumerate() {
             text.extend((place > 0).then_some(b','));
-            serde_json::to_writer(&mut text, &ranked.shown(ids)).expect("it is plain data");
+            serde_json::to_writer(&mut text, &ranked.shown(ids, margin)).expect("it is plain data");
         }
         text.extend(END);
         Ok(labelled(label, ([(CONTENT_TYPE, "application/json")], text)))
@@ -383,9 +413,9 @@ impl Ranking {
         let Some(ranks) = self.ranks else { return Ok(None) };
         self.fetch::<T>(patience).await?;
         let mut text = std::mem::take(&mut self.head);
-        for ranked in T::from_view(&self.values).take(ranks - self.listed) {
+        for (ranked, margin) in ranked::<T>(&self.values, self.error_bound).take(ranks - self.listed) {
             text.extend((self.listed > 0).then_some(b','));
-            serde_json::to_writer(&mut text, &ranked.shown(ranked.parts().1.map(Id::Number)))
+            serde_json::to_writer(&mut text, &ranked.shown(ranked.parts().1.map(Id::Number), margin))
                 .expect("it is plain data");
             self.listed += 1;
         }

@@ -61,8 +61,14 @@ pub(super) async fn result(
     };
     match answer.top {
         Some(_) => {
-            with_ranking::<Ranked, _>(&gateway, &graph, result.batch, |_| answer, if edges > 0 { ranks } else { 0 })
-                .await
+            with_ranking::<Ranked, _>(
+                &gateway,
+                &graph,
+                (result.batch, None),
+                |_| answer,
+                if edges > 0 { ranks } else { 0 },
+            )
+            .await
         }
         None => Ok(labelled(result.batch, Json(answer))),
     }
