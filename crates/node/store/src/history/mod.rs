@@ -5,6 +5,7 @@
 //! small runs. Merging also forgets what lies before the horizon. Runs never change, so readers need no lock.
 
 mod block;
+mod fresh;
 mod index;
 mod merge;
 mod migration;
@@ -17,9 +18,10 @@ use std::sync::Arc;
 
 use roundhouse_environment::Disk;
 use roundhouse_model::Batch;
-use roundhouse_rounds::{Change, Key, View};
+use roundhouse_rounds::{Change, View};
 
-use merge::{Merge, condense};
+use fresh::Fresh;
+use merge::condense;
 pub(crate) use migration::PackedVersions;
 pub use results::Results;
 use run::Run;
@@ -34,6 +36,7 @@ pub struct History {
     results: Results,
     job: Batch,
     unsorted: Vec<Change>,
+    fresh: Fresh,
     /// [`View::record`] cannot fail, so an error waits here for the end of the job.
     failure: Option<io::Error>,
 }
@@ -41,7 +44,14 @@ pub struct History {
 impl History {
     /// The view of the empty graph.
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, results: Results::default(), job: Batch(0), unsorted: Vec::new(), failure: None }
+        Self {
+            disk,
+            results: Results::default(),
+            job: Batch(0),
+            unsorted: Vec::new(),
+            fresh: Fresh::default(),
+            failure: None,
+        }
     }
 
     /// The same for a graph that was created at `batch`.
@@ -57,7 +67,7 @@ impl History {
 
     /// Makes the job's changes readable. After an error the history must be dropped.
     pub fn commit(&mut self) -> io::Result<()> {
-        self.failure.take().map_or_else(|| self.sort_into_run(), Err)?;
+        self.failure.take().map_or_else(|| self.settle(), Err)?;
         self.results.through = self.job;
         Ok(())
     }
@@ -103,31 +113,31 @@ impl History {
     }
 
     fn remove_table(&mut self, table: u8) -> io::Result<()> {
-        self.sort_into_run()?;
-        let (mut merge, batch) = (Merge::new(&self.results.runs, Key::first(table, 0))?, self.date());
-        let due = |merge: &Merge| merge.peek().map(|version| version.change).filter(|change| change.key.table == table);
-        if due(&merge).is_none() {
-            return Ok(());
+        if self.fresh.has(table) {
+            self.settle()?;
+        } else if self.unsorted.iter().any(|change| change.key.table == table) {
+            self.sort_into_runs()?;
         }
-        let removals = Run::write(&*self.disk, |push| {
-            while let Some(Change { key, new: old, .. }) = due(&merge) {
-                merge.advance()?;
-                if old.is_some() && due(&merge).is_none_or(|later| later.key != key) {
-                    push(&Version { batch, change: Change { key, old, new: None } })?;
-                }
-            }
-            Ok(())
-        })?;
-        self.add_run(removals)
+        self.fresh.clear(table);
+        Ok(())
     }
 
-    fn sort_into_run(&mut self) -> io::Result<()> {
+    /// Puts all changes so far into the runs.
+    fn settle(&mut self) -> io::Result<()> {
+        self.sort_into_runs()?;
+        let changes = std::mem::take(&mut self.fresh).into_changes(&*self.disk, &self.results.runs, self.date())?;
+        changes.map_or(Ok(()), |run| self.add_run(run))
+    }
+
+    fn sort_into_runs(&mut self) -> io::Result<()> {
         let mut changes = std::mem::take(&mut self.unsorted);
+        let are_last = changes.len() < UNSORTED_MAX;
+        // Stable, because a key's changes must stay in order.
+        changes.sort_by_key(|change| change.key);
+        self.fresh.take_from(&mut changes, &*self.disk, are_last)?;
         if changes.is_empty() {
             return Ok(());
         }
-        // Stable, because a key's changes must stay in order.
-        changes.sort_by_key(|change| change.key);
         let batch = self.date();
         let mut versions = changes.into_iter().map(|change| Version { batch, change });
         let run = Run::write(&*self.disk, |push| versions.try_for_each(|version| push(&version)))?;
@@ -155,7 +165,7 @@ impl View for History {
     fn record(&mut self, change: Change) {
         self.unsorted.push(change);
         if self.unsorted.len() == UNSORTED_MAX
-            && let Err(error) = self.sort_into_run()
+            && let Err(error) = self.sort_into_runs()
         {
             self.failure = Some(error);
         }
@@ -170,6 +180,7 @@ impl View for History {
 
 #[cfg(test)]
 mod tests {
+    use roundhouse_rounds::Key;
     use roundhouse_sim_machine::SimDisk;
 
     use super::*;
@@ -192,6 +203,33 @@ mod tests {
         for job in 1..=5 {
             assert!((0..9_000).step_by(7).all(|id| read(job, 1, id) == value(job, id)), "job {job}");
             assert_eq!([0, 2].map(|table| read(5, table, job)), [Some(job); 2]);
+        }
+    }
+
+    #[test]
+    fn a_table_that_is_written_anew_keeps_only_its_differences_also_if_it_is_cleared_twice() {
+        const COUNT: u64 = 80_000;
+        let (mut history, key) = (History::new(SimDisk::new(0).mount()), |at| Key::first(1, roundhouse_model::mix(at)));
+        let value = |job, at| if at < 10 { job } else { at };
+        let write = |history: &mut History, job| {
+            history.clear(1);
+            (0..COUNT).for_each(|at| history.record(Change { key: key(at), old: None, new: Some(value(job, at)) }));
+        };
+        for job in 1..=3 {
+            history.begin(Batch(job));
+            write(&mut history, job);
+            history.commit().unwrap();
+        }
+        assert_eq!(history.results.runs.iter().map(|run| run.version_count).sum::<u64>(), COUNT + 20);
+
+        history.begin(Batch(4));
+        for stray in [COUNT, COUNT + 1] {
+            history.record(Change { key: key(stray), old: None, new: Some(0) });
+            write(&mut history, 4);
+        }
+        history.commit().unwrap();
+        for (job, at) in (1..=4).flat_map(|job| [0, 9, 10, COUNT - 1, COUNT, COUNT + 1].map(|at| (job, at))) {
+            assert_eq!(history.results.lookup(Batch(job), key(at)).unwrap(), (at < COUNT).then(|| value(job, at)));
         }
     }
 

@@ -68,6 +68,13 @@ impl Run {
         Ok(Self { body, roots: index.finish(), len_bytes, newest, version_count, dated_count })
     }
 
+    /// The same in a file, however small it is.
+    pub(super) fn on_disk(self, disk: &dyn Disk) -> io::Result<Self> {
+        let Body::Memory(bytes) = &self.body else { return Ok(self) };
+        let file = disk.scratch()?;
+        file.append(bytes).map(|()| Self { body: Body::File(file), ..self })
+    }
+
     pub(super) fn len_bytes(&self) -> u64 {
         self.len_bytes
     }
