@@ -677,3 +677,19 @@ def test_the_keyboard_keeps_its_place_and_a_wrong_owner_is_explained(page: Page,
     option(page, 41).get_by_role("button").press("Enter")
     expect(option(page, 41).get_by_role("button")).to_have_text("Release")
     expect(option(page, 41)).to_be_focused()
+
+
+def test_a_graph_with_demand_shows_its_busiest_roads_and_what_a_closure_would_cost(page: Page, client: Client) -> None:
+    client.create_graph("city", "betweenness", demand=True, ids="text")
+    client.insert("city", [('a,"b', "hub", 10), ("hub", "shop", 10), ('a,"b', "shop", 45)])
+    client.betweenness(graph="city", after=client.set_demand("city", [('a,"b', "shop", 600), ("shop", "isle", 7)]))
+    page.goto("/?betweenness=city")
+    expect(page.locator("#freight .note")).to_contain_text("demand 607 · without a path 7 · cost 12,000")
+    row = page.locator("#freight tr", has_text='a,"b')
+    expect(row.get_by_role("cell").nth(1)).to_have_text("600")
+    row.get_by_role("button").click()
+    expect(page.locator("#freight output")).to_contain_text("the cost would rise by 15,000")
+    assert client.betweenness(graph="city").cost == 12_000
+    page.goto("/")
+    await_refresh(page)
+    expect(page.locator("#freight")).to_be_hidden()

@@ -11,8 +11,12 @@ export const get = (path) => read(path, (text) => JSON.parse(text), TIMEOUT_MS);
  * The same for an answer about vertices. Their ids become strings, because a JavaScript number cannot hold 64 bits.
  * It is not for an answer that has the names of graphs as keys, since a graph may be called `owner`.
  */
-export const getWithIds = (path) =>
-  read(path, (text) => JSON.parse(text.replace(IDS, (string, field) => field?.replace(/\d+/g, '"$&"') ?? string)), TIMEOUT_MS);
+export const getWithIds = (path) => read(path, withIds, TIMEOUT_MS);
+
+/** The same for a read that is asked with some `lines` of updates. */
+export const postLines = (path, lines, timeoutMs) => read(path, withIds, timeoutMs, { method: "POST", headers: { "Content-Type": "text/csv" }, body: lines });
+
+const withIds = (text) => JSON.parse(text.replace(IDS, (string, field) => field?.replace(/\d+/g, '"$&"') ?? string));
 
 /** A route's CSV as `{ lines }`, or its error. */
 export const getLines = (path, timeoutMs) => read(path, (text) => ({ lines: text.split("\n") }), timeoutMs);
@@ -23,9 +27,9 @@ export const getGraph = (path) => read(path, (text, headers) => ({ ...JSON.parse
 /** A vertex as the end of a path, and the start of a query. A browser would take `.` and `..` for steps. */
 export const lastSegment = (id) => ([".", ".."].includes(id) ? `-?vertex=${id}&` : `${encodeURIComponent(id)}?`);
 
-async function read(path, parse, timeoutMs) {
+async function read(path, parse, timeoutMs, request = {}) {
   try {
-    const response = await fetch(path, { signal: AbortSignal.timeout(timeoutMs) });
+    const response = await fetch(path, { ...request, signal: AbortSignal.timeout(timeoutMs) });
     // A text id may begin with a byte order mark, which `text()` would drop.
     const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(await response.arrayBuffer());
     if (response.ok) return parse(text, response.headers);

@@ -1,6 +1,7 @@
 // The console. It polls the public routes of the gateway that served it, and keeps a minute of figures.
 
 import { get, getGraph, getWithIds } from "/api.js";
+import { showFreight } from "/freight.js";
 import { showHealth } from "/health.js";
 import { clearLookUp, lookUp, onNewLookUp } from "/lookup.js";
 import { showNodes } from "/nodes.js";
@@ -204,7 +205,7 @@ function showDepots({ error, batch, vertices, error_bound: bound, rough, top }, 
   const rows = keyedChildren($("#depots tbody"), top.map(({ vertex }) => vertex), newRow);
   rows.forEach((row, place) => {
     setText(row.cells[0], place + 1);
-    setText(row.cells[2], top[place].score.toFixed(4));
+    setText(row.cells[2], top[place].score.toFixed(4) + (top[place].margin > 0 ? ` ± ${top[place].margin.toPrecision(1)}` : ""));
   });
 }
 
@@ -238,6 +239,7 @@ async function refresh() {
   showGraphs(status);
   learnMeasures(status);
   if (samples.length === 1) await refreshLookUp();
+  await showFreight(route("betweenness"), depots);
 }
 
 async function poll() {

@@ -4,12 +4,13 @@ use axum::Router;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::routing::get;
 
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     ("/console.css", "text/css; charset=utf-8", include_str!("../../console/console.css")),
     ("/console.js", "text/javascript; charset=utf-8", include_str!("../../console/console.js")),
     ("/api.js", "text/javascript; charset=utf-8", include_str!("../../console/api.js")),
     ("/booking.js", "text/javascript; charset=utf-8", include_str!("../../console/booking.js")),
+    ("/freight.js", "text/javascript; charset=utf-8", include_str!("../../console/freight.js")),
     ("/health.js", "text/javascript; charset=utf-8", include_str!("../../console/health.js")),
     ("/lookup.js", "text/javascript; charset=utf-8", include_str!("../../console/lookup.js")),
     ("/nodes.js", "text/javascript; charset=utf-8", include_str!("../../console/nodes.js")),
