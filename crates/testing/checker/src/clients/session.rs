@@ -47,6 +47,8 @@ pub struct Session {
     pub loads: u64,
     /// Whether a graph of rides is among those.
     pub has_rides: bool,
+    /// Whether graphs of freight come and go too.
+    pub has_freight: bool,
     /// What the vertices of the other named graphs are called by.
     pub ids: Ids,
     /// How many claims have been answered.
@@ -78,6 +80,7 @@ impl Session {
             speaks_arrow: false,
             loads: 0,
             has_rides: false,
+            has_freight: false,
             ids: Ids::Numbers,
             claims: AtomicU64::new(0),
             gateways: Mutex::new(gateways),

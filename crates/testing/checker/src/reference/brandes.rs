@@ -18,7 +18,28 @@ pub fn betweenness(routes: &Routes) -> BTreeMap<u64, f64> {
 
 /// The same for any `edges`, and for those too.
 pub fn scores(edges: Vec<(Pair, u32)>, is_directed: bool) -> Scores {
-    let ids = BTreeSet::from_iter(edges.iter().flat_map(|&((u, v), _)| [u, v]));
+    flows(edges, is_directed, None).0
+}
+
+/// What a demand comes to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Service {
+    /// All amounts together.
+    pub demand: u64,
+    /// Those without a path.
+    pub unserved: u64,
+    /// Each of the others, times its distance.
+    pub cost: u128,
+}
+
+/// The shares of a `demand`, or else of one unit between each two vertices.
+pub(super) fn flows(
+    edges: Vec<(Pair, u32)>,
+    is_directed: bool,
+    demand: Option<&BTreeMap<Pair, u32>>,
+) -> (Scores, Service) {
+    let ends = edges.iter().map(|edge| &edge.0).chain(demand.into_iter().flat_map(BTreeMap::keys));
+    let ids = BTreeSet::from_iter(ends.flat_map(|&(u, v)| [u, v]));
     let index: BTreeMap<u64, usize> = ids.iter().copied().zip(0..).collect();
     let mut neighbours = vec![Vec::new(); ids.len()];
     for (edge, &((u, v), weight)) in (ids.len()..).zip(&edges) {
@@ -26,16 +47,32 @@ pub fn scores(edges: Vec<(Pair, u32)>, is_directed: bool) -> Scores {
         neighbours[index[&v]].extend((!is_directed).then(|| (index[&u], u64::from(weight), edge)));
     }
     let mut sums = vec![0.0; ids.len() + edges.len()];
-    for source in 0..neighbours.len() {
-        add_dependencies(&neighbours, source, &mut sums);
+    let mut service = Service::default();
+    for (source, &from) in ids.iter().enumerate() {
+        let amount =
+            |&to: &u64| demand.map_or(u32::from(from != to), |demand| demand.get(&(from, to)).copied().unwrap_or(0));
+        let amounts = Vec::from_iter(ids.iter().map(amount));
+        for (distance, &amount) in add_dependencies(&neighbours, source, &amounts, &mut sums).into_iter().zip(&amounts)
+        {
+            service.demand += u64::from(amount);
+            if distance == u64::MAX {
+                service.unserved += u64::from(amount)
+            } else {
+                service.cost += u128::from(amount) * u128::from(distance)
+            }
+        }
     }
-    let n = neighbours.len() as f64;
-    let mut scores = sums.into_iter().map(|sum| sum / (n * (n - 1.0)));
-    (ids.into_iter().zip(&mut scores).collect(), edges.into_iter().map(|edge| edge.0).zip(scores).collect())
+    let mut scores = sums.into_iter().map(|sum| sum / service.demand.max(1) as f64);
+    ((ids.into_iter().zip(&mut scores).collect(), edges.into_iter().map(|edge| edge.0).zip(scores).collect()), service)
 }
 
-/// `sums` has those of the vertices, and then those of the edges.
-fn add_dependencies(neighbours: &[Vec<(usize, u64, usize)>], source: usize, sums: &mut [f64]) {
+/// `sums` has those of the vertices, and then those of the edges. Returns the distances.
+fn add_dependencies(
+    neighbours: &[Vec<(usize, u64, usize)>],
+    source: usize,
+    amounts: &[u32],
+    sums: &mut [f64],
+) -> Vec<u64> {
     let mut distance = vec![u64::MAX; neighbours.len()];
     let mut paths = vec![0.0; neighbours.len()];
     let mut settled = Vec::new();
@@ -60,13 +97,14 @@ fn add_dependencies(neighbours: &[Vec<(usize, u64, usize)>], source: usize, sums
     for &u in settled.iter().rev() {
         for &(v, weight, edge) in &neighbours[u] {
             if distance[u] + weight == distance[v] {
-                let targets = paths[u] / paths[v] * (1.0 + dependency[v]);
+                let targets = paths[u] / paths[v] * (f64::from(amounts[v]) + dependency[v]);
                 dependency[u] += targets;
                 sums[edge] += targets;
             }
         }
         sums[u] += if u == source { 0.0 } else { dependency[u] };
     }
+    distance
 }
 
 #[cfg(test)]

@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::assignment::{heaviest_matching, heaviest_of_size};
-use super::brandes::{Scores, scores};
+use super::brandes::{Scores, Service, scores};
+use super::freight::{Freight, FreightLine};
 use super::{Ids, Pair, Update, mix, pair_digest};
 
 /// What a load without a pair costs in a graph of rides.
@@ -25,6 +26,8 @@ pub enum Kind {
     Directed,
     /// A matching with text ids, and costs of two decimals. The record has numbers for the ids, and the costs in cents.
     Rides,
+    /// Betweenness without directions, with demand, closures and vertices that are inserted by themselves.
+    Freight,
 }
 
 impl Kind {
@@ -70,6 +73,8 @@ pub enum Line {
     Release(Claim),
     /// The removal of a vertex's unclaimed edges.
     Clear(Side, u64),
+    /// A line of a graph of freight.
+    Freight(FreightLine),
 }
 
 /// The graph after some lines and grants.
@@ -81,6 +86,7 @@ pub struct NamedGraph {
     reversed: BTreeSet<Pair>,
     capacities: BTreeMap<u64, u32>,
     claims: BTreeMap<u64, Claim>,
+    freight: Freight,
     digest: u64,
     changes: u64,
     removed: Vec<Pair>,
@@ -89,8 +95,19 @@ pub struct NamedGraph {
 impl NamedGraph {
     /// An empty graph.
     pub fn new(kind: Kind, ids: Ids) -> Self {
-        let (weights, reversed, capacities, claims) = Default::default();
-        NamedGraph { kind, ids, weights, reversed, capacities, claims, digest: 0, changes: 0, removed: Vec::new() }
+        let (weights, reversed, capacities, claims, freight) = Default::default();
+        NamedGraph {
+            kind,
+            ids,
+            weights,
+            reversed,
+            capacities,
+            claims,
+            freight,
+            digest: 0,
+            changes: 0,
+            removed: Vec::new(),
+        }
     }
 
     /// Applies one line.
@@ -98,7 +115,12 @@ impl NamedGraph {
         match line {
             Line::Edges(Update::Insert(src, dst, weight)) => self.set_weight(self.key(src, dst), Some(weight)),
             Line::Edges(Update::Delete(src, dst)) => self.set_weight(self.key(src, dst), None),
+            Line::Freight(line) => {
+                self.freight.apply(line, &self.weights);
+                self.changes += 1;
+            }
             Line::Edges(Update::DeleteVertex(id)) => {
+                self.freight.vertices.remove(&id);
                 [Side::Left, Side::Right].into_iter().for_each(|side| self.delete_vertex(side, id))
             }
             Line::Edges(Update::DeleteLeft(id)) => self.delete_vertex(Side::Left, id),
@@ -131,7 +153,7 @@ impl NamedGraph {
     }
 
     fn key(&self, src: u64, dst: u64) -> Pair {
-        if self.kind == Kind::Undirected { (src.min(dst), src.max(dst)) } else { (src, dst) }
+        if matches!(self.kind, Kind::Undirected | Kind::Freight) { (src.min(dst), src.max(dst)) } else { (src, dst) }
     }
 
     fn set_weight(&mut self, edge @ (left, right): Pair, weight: Option<u32>) {
@@ -143,6 +165,7 @@ impl NamedGraph {
             if self.claim_on(left).is_some_and(|claim| claim.right == right) {
                 self.claims.remove(&left);
             }
+            self.freight.closed.remove(&edge);
             self.weights.remove(&edge)
         };
         let plain = pair_digest(self.key(self.ids.in_digests(left), self.ids.in_digests(right)));
@@ -165,7 +188,9 @@ impl NamedGraph {
         let out = self.weights.range(all.clone()).map(|(&(_, other), &weight)| (id, other, weight));
         let back = self.reversed.range(all).map(|&(_, other)| (other, id, self.weights[&(other, id)]));
         let mut edges = match (self.kind, side) {
-            (Kind::Undirected, _) => Vec::from_iter(out.chain(back.map(|(other, _, weight)| (id, other, weight)))),
+            (Kind::Undirected | Kind::Freight, _) => {
+                Vec::from_iter(out.chain(back.map(|(other, _, weight)| (id, other, weight))))
+            }
             (_, Side::Left) => out.collect(),
             (_, Side::Right) => back.collect(),
         };
@@ -175,7 +200,20 @@ impl NamedGraph {
 
     /// The exact betweenness of its vertices and edges.
     pub fn betweenness(&self) -> Scores {
+        if self.kind == Kind::Freight {
+            return self.freight.route(&self.weights).0;
+        }
         scores(self.weights.iter().map(|(&ends, &weight)| (ends, weight)).collect(), self.kind == Kind::Directed)
+    }
+
+    /// What its demand comes to, if it is a graph of freight.
+    pub fn service(&self) -> Option<Service> {
+        (self.kind == Kind::Freight).then(|| self.freight.route(&self.weights).1)
+    }
+
+    /// How many vertices have an edge, or were inserted by themselves.
+    pub fn vertex_count(&self) -> u64 {
+        BTreeSet::from_iter(self.weights.keys().flat_map(|(a, b)| [a, b]).chain(&self.freight.vertices)).len() as u64
     }
 
     /// An edge's weight, if it exists.
@@ -210,7 +248,7 @@ impl NamedGraph {
 
     /// `graph_digest`, and the number of edges.
     pub fn fingerprint(&self) -> (u64, u64) {
-        (self.digest, self.weights.len() as u64)
+        (self.digest.wrapping_add(self.freight.digest(&self.weights, self.ids)), self.weights.len() as u64)
     }
 
     /// The edges that have been removed since the last call, and are still absent.

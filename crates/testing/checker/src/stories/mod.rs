@@ -79,6 +79,9 @@ pub struct Load {
     /// Adds one more such graph, with text ids and costs, which meets storms with hubs and has its pairs outbid.
     #[arg(long, requires = "loads")]
     pub rides: bool,
+    /// Adds graphs that come and go with demand, closures and vertices without edges.
+    #[arg(long, requires = "loads")]
+    pub freight: bool,
     /// Gives the named graphs text ids.
     #[arg(long)]
     pub text_ids: bool,
@@ -222,6 +225,7 @@ impl Run {
         session.followers = if self.load.followers { FOLLOWERS_HERE } else { &[] };
         (session.speaks_arrow, session.loads) = (self.load.arrow, self.load.loads);
         (session.has_rides, session.ids) = (self.load.rides, self.load.ids());
+        session.has_freight = self.load.freight;
         session.note(&Event::Settings(self.settings()?));
         session.note(&Event::Layout(cluster.layout()));
         self.spread_from.into_iter().try_for_each(|bytes| cluster.spread_from(bytes, &session))?;
@@ -264,7 +268,7 @@ impl Run {
 impl fmt::Display for Run {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let story = self.story.to_possible_value().ok_or(fmt::Error)?;
-        let Load { seed, seconds, side, depots, loads, rides, text_ids, followers, arrow } = self.load;
+        let Load { seed, seconds, side, depots, loads, rides, freight, text_ids, followers, arrow } = self.load;
         write!(out, "run {} --nodes {} --seed {seed} --seconds {seconds}", story.get_name(), self.nodes)?;
         write!(out, " --side {side} --depots {depots} --loads {loads}")?;
         let Ballast { storms, worlds } = self.ballast;
@@ -275,6 +279,7 @@ impl fmt::Display for Run {
         self.next_binary.iter().try_for_each(|path| write!(out, " --next-binary {path}"))?;
         let switches = [
             ("--rides", rides),
+            ("--freight", freight),
             ("--text-ids", text_ids),
             ("--followers", followers),
             ("--arrow", arrow),

@@ -75,6 +75,7 @@ pub fn record_remote(remote: &Remote) -> Result<()> {
     session.followers = if remote.load.followers { FOLLOWERS_ELSEWHERE } else { &[] };
     (session.speaks_arrow, session.loads) = (remote.load.arrow, remote.load.loads);
     (session.has_rides, session.ids) = (remote.load.rides, remote.load.ids());
+    session.has_freight = remote.load.freight;
     let has_healed = thread::scope(|scope| {
         remote.ballast.lay(scope, &session, &mut rng).map(|()| {
             eprintln!("the load is on for {} s: make the faults now", remote.load.seconds);

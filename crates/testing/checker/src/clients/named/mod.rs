@@ -64,7 +64,13 @@ pub fn serve(session: &Session, _: Shape, mut rng: Rng) {
         });
         for tenant in 0..TENANTS {
             let caller = Caller::new(session, &mut rng);
-            scope.spawn(move || tenant::come_and_go(caller, tenant));
+            scope.spawn(move || {
+                tenant::come_and_go(
+                    caller,
+                    tenant,
+                    &[Kind::Weighted, Kind::Undirected, Kind::Unweighted, Kind::Directed],
+                )
+            });
         }
         let graphs = [
             ("bids", Kind::Weighted, DISPATCHERS / 2),
@@ -79,6 +85,10 @@ pub fn serve(session: &Session, _: Shape, mut rng: Rng) {
                 (Named { name: name.to_owned(), generation: 0, kind, ids }, Caller::new(session, &mut rng));
             let shared = Shared { graph, market: Market { kind, loads: session.loads }, saved: AtomicU64::new(0) };
             scope.spawn(move || shared.run(caller, dispatchers));
+        }
+        if session.has_freight {
+            let caller = Caller::new(session, &mut rng);
+            scope.spawn(move || tenant::come_and_go(caller, TENANTS, &[Kind::Freight]));
         }
     });
 }

@@ -8,10 +8,10 @@ use crate::answers::Closed;
 use crate::record::{At, Call, Named, View};
 use crate::reference::{Kind, Line, Side, Update};
 
-pub fn come_and_go(mut caller: Caller, tenant: usize) {
+pub fn come_and_go(mut caller: Caller, tenant: usize, kinds: &[Kind]) {
     let (mut names, mut last_id) = (0, None);
     for generation in 0.. {
-        let kind = [Kind::Weighted, Kind::Undirected, Kind::Unweighted, Kind::Directed][caller.rng.usize(..4)];
+        let kind = kinds[caller.rng.usize(..kinds.len())];
         let graph = Named { name: format!("tenant_{tenant}-{names}"), generation, kind, ids: caller.session.ids };
         // A creation or drop that is still on its way could strike the next graph of that name, and rightly so.
         names += u32::from(live_once(&mut caller, &graph, &mut last_id) != Some(false));

@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 
 use crate::clients::http::{CSV, JSON, Method, Wire, fields, with_query};
 use crate::record::{Call, Named, View};
-use crate::reference::{Claim, Ids, Kind, Line, Side, UNMATCHED_CENTS, text_id};
+use crate::reference::{Claim, FreightLine, Ids, Kind, Line, Side, UNMATCHED_CENTS, text_id};
 
 pub fn wire(graph: &Named, call: &Call) -> Wire {
     let root = format!("/v1/graphs/{}", graph.name);
@@ -15,6 +15,7 @@ pub fn wire(graph: &Named, call: &Call) -> Wire {
                 Kind::Unweighted => json!({"measure": "matching"}),
                 Kind::Weighted => json!({"measure": "matching", "weighted": true}),
                 Kind::Undirected => json!({"measure": "betweenness"}),
+                Kind::Freight => json!({"measure": "betweenness", "demand": true}),
                 Kind::Directed => json!({"measure": "betweenness", "directed": true, "refresh_ms": "60000"}),
                 Kind::Rides => json!({"measure": "matching", "decimals": 2, "objective": "min_cost",
                                       "unmatched_cost": UNMATCHED_CENTS / 100}),
@@ -52,7 +53,7 @@ pub fn wire(graph: &Named, call: &Call) -> Wire {
 fn route(&Named { kind, ids, .. }: &Named, view: View) -> (String, Option<String>) {
     let name = |side| match (kind, side) {
         (Kind::Directed, Side::Right) => "incoming=true&vertex",
-        (Kind::Undirected | Kind::Directed, _) => "vertex",
+        (Kind::Undirected | Kind::Directed | Kind::Freight, _) => "vertex",
         (_, Side::Left) => "left",
         (_, Side::Right) => "right",
     };
@@ -97,6 +98,12 @@ fn line_fields(&Named { kind, ids, .. }: &Named, line: Line) -> Vec<(&'static st
         }
         Line::Capacity(right, capacity) => ("capacity", right, None, Some(("capacity", capacity.into()))),
         Line::Release(Claim { left, right, owner }) => ("release", left, Some(right), Some(("owner", owner.into()))),
+        Line::Freight(FreightLine::Close(a, b)) => ("close", a, Some(b), None),
+        Line::Freight(FreightLine::Open(a, b)) => ("open", a, Some(b), None),
+        Line::Freight(FreightLine::Demand(from, to, amount)) => {
+            ("demand", from, Some(to), Some(("weight", amount.into())))
+        }
+        Line::Freight(FreightLine::InsertVertex(id)) => ("insert_vertex", id, None, None),
         Line::Clear(Side::Left, left) => ("clear_left", left, None, None),
         Line::Clear(Side::Right, right) => ("clear_right", right, None, None),
     };

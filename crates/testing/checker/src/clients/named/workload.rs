@@ -3,7 +3,7 @@
 use fastrand::Rng;
 
 use crate::clients::vertex;
-use crate::reference::{Claim, Kind, Line, Pair, Side, UNMATCHED_CENTS, Update, mix};
+use crate::reference::{Claim, FreightLine, Kind, Line, Pair, Side, UNMATCHED_CENTS, Update, mix};
 
 const BUSY_LOADS: u64 = 40;
 const BUSY_TRUCKS: u64 = 8;
@@ -25,6 +25,7 @@ impl Market {
         let mut lines = Vec::from_iter(edges.map(|edge| self.insert(edge, rng)));
         let trucks = (0..self.trucks()).step_by(2).filter(|_| self.kind.is_matching());
         lines.extend(trucks.map(|truck| Line::Capacity(vertex(truck), rng.u32(2..5))));
+        lines.extend((0..self.loads).filter(|_| self.kind == Kind::Freight).map(|_| self.demand(rng)));
         lines
     }
 
@@ -72,7 +73,11 @@ impl Market {
         let edge @ (left, right) = self.edge(rng.u64(..loads), rng.u64(..CHOICES));
         match (self.kind, rng.u8(..200)) {
             (_, 0..30) => Line::Edges(Update::Delete(left, right)),
-            (Kind::Undirected | Kind::Directed, 30..33) => Line::Edges(Update::DeleteVertex(left)),
+            (Kind::Undirected | Kind::Directed | Kind::Freight, 30..33) => Line::Edges(Update::DeleteVertex(left)),
+            (Kind::Freight, 33..70) => Line::Freight(FreightLine::Close(left, right)),
+            (Kind::Freight, 70..95) => Line::Freight(FreightLine::Open(right, left)),
+            (Kind::Freight, 95..105) => Line::Freight(FreightLine::InsertVertex(vertex(rng.u64(..2 * self.loads)))),
+            (Kind::Freight, 105..150) => self.demand(rng),
             (Kind::Undirected | Kind::Directed, _) | (_, 70..) => self.insert(edge, rng),
             (_, 30..35) => Line::Edges(Update::DeleteLeft(left)),
             (_, 35) => Line::Edges(Update::DeleteRight(right)),
@@ -80,6 +85,12 @@ impl Market {
             (_, 37..52) => Line::Capacity(right, rng.u32(..5)),
             _ => Line::Release(Claim { left, right, owner: vertex(rng.u64(..OWNERS)) }),
         }
+    }
+
+    /// A few warehouses ship, also to places that have no road.
+    fn demand(self, rng: &mut Rng) -> Line {
+        let (from, to) = (rng.u64(..BUSY_TRUCKS), BUSY_TRUCKS + rng.u64(..self.loads));
+        Line::Freight(FreightLine::Demand(vertex(from), vertex(to), [0, 1, 70, 1_000_000][rng.usize(..4)]))
     }
 
     fn trucks(self) -> u64 {

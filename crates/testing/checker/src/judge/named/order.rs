@@ -9,7 +9,7 @@ use crate::answers::Closed;
 use crate::judge::history::RunningMax;
 use crate::judge::{Rule, Verdict};
 use crate::record::{At, Call, Exchange, SECOND_US, View};
-use crate::reference::{Kind, Line, Update};
+use crate::reference::{FreightLine, Kind, Line, Update};
 
 const RETENTION_US: u64 = 60 * SECOND_US;
 
@@ -58,7 +58,14 @@ fn check_refusals(life: &Life, entry: &Entry, verdict: &mut Verdict) {
         Call::Write { sender, .. } | Call::Claim(sender, _) => Some(sender.clone()),
         _ => None,
     };
-    let adds = |line: &Line| matches!(line, Line::Edges(Update::Insert(..)) | Line::Capacity(_, 0 | 2..));
+    let adds = |line: &Line| {
+        matches!(
+            line,
+            Line::Edges(Update::Insert(..))
+                | Line::Capacity(_, 0 | 2..)
+                | Line::Freight(FreightLine::Demand(_, _, 1..) | FreightLine::InsertVertex(_))
+        )
+    };
     for attempt in entry.attempts.iter().filter(|attempt| matches!(attempt.status(), Some(409 | 429 | 507))) {
         let next = sender(entry.call).map(|(producer, seq)| (producer, seq + 1));
         let is_latest = !life.calls.iter().any(|(other, call)| other.sent_us < attempt.done_us && sender(call) == next);

@@ -50,6 +50,7 @@ impl Batch<'_> {
                 require(first.shown == read.shown, Rule::P2Labelled, || format!("{} showed otherwise", first.exchange))
             };
             verdict.count(match read.view {
+                _ if self.life.graph.kind == Kind::Freight => "reads of freight",
                 View::Edges(..) => "reads of edges",
                 View::Prices => "reads of prices",
                 _ => "named reads",
@@ -84,6 +85,13 @@ impl Batch<'_> {
             (Shown::Summary(summary), _) => self.check_summary(summary, epsilon_thousandths),
             (Shown::Ranked(ranked), view) => {
                 self.check_fingerprint((ranked.graph_digest, ranked.edges))?;
+                let truth = self.graph.service().map(|it| {
+                    (self.graph.vertex_count(), Some(it.demand), Some(it.unserved), u64::try_from(it.cost).ok())
+                });
+                let stated = (ranked.vertices, ranked.demand, ranked.unserved, ranked.cost);
+                require(truth.is_none_or(|truth| truth == stated), Rule::Betweenness, || {
+                    format!("the vertices, the demand, the unserved and the cost are {truth:?}, not {stated:?}")
+                })?;
                 self.check_scores(&ranked.top, view)
             }
             (Shown::Score(found), view) => self.check_scores(std::slice::from_ref(found), view),

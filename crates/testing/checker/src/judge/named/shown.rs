@@ -67,6 +67,10 @@ impl<'de> Deserialize<'de> for IfShown {
 /// What matters here of a result of betweenness.
 #[derive(Debug, PartialEq, Deserialize)]
 pub struct Ranked {
+    pub vertices: u64,
+    pub demand: Option<u64>,
+    pub unserved: Option<u64>,
+    pub cost: Option<u64>,
     pub edges: u64,
     #[serde(deserialize_with = "digest")]
     pub graph_digest: u64,
