@@ -111,8 +111,9 @@ def test_all_scores_of_a_graph_that_is_larger_than_its_ranking_and_a_second_what
         assert [post("close,v1,v2\n" * n) for n in (1000, 1001)] == [200, 413]
         assert post("block,v1,v2,5") == 400
         slow = urllib3.connection.HTTPConnection(cluster.nodes[0]["http"])
-        lines = "".join(f"demand,v{n},v{count},1\n" for n in range(1000))
-        slow.request("POST", url[url.index("/v1") :], lines.encode(), {"Content-Type": "text/csv"})
+        # Without demand, it searches from each of these vertices, twice.
+        client.betweenness(after=client.insert("routes", [(n, n + 1) for n in range(3_000)]))
+        slow.request("POST", "/v1/graphs/routes/betweenness/what-if", b"close,0,1\n", {"Content-Type": "text/csv"})
         time.sleep(0.1)
         assert post("close,v1,v2") == 429
         assert slow.getresponse().status == 200

@@ -249,6 +249,19 @@ fn every_way_of_searching_lists_all_edges_and_keeps_paths_off_the_closed_ones() 
 }
 
 #[test]
+fn pairs_are_drawn_among_vertices_whose_edges_are_all_closed() {
+    let effort = Effort { samples: 0, visits_per_cell: 2_000_000, pairs_max: 5_000, ..Effort::USUAL };
+    let islands =
+        (0..2_000).flat_map(|at| [Update::insert(!at, !at - 9_000), Update::on_edge(Op::Close, !at, !at - 9_000)]);
+    let updates = Vec::from_iter(inserts(routes::tiered(5_000, Tiers::USUAL, 1)).into_iter().chain(islands));
+    side_by_side([measure(1, 2, 1), measure(1, 2, 1).directed()], |measure| {
+        let result = Rig::new(measure.with_effort(effort)).run(&updates);
+        assert!(result.summary.method() == Method::Pairs && result.summary.vertices > 8_000, "{:?}", result.summary);
+        assert!(!result.top.is_empty() && result.top.iter().all(|it| it.vertex < 1 << 63));
+    });
+}
+
+#[test]
 fn the_demand_of_a_large_graph_is_exact_in_the_least_room() {
     side_by_side([cramped(2, 2, 1), cramped(2, 3, 1).lean(), cramped(1, 1, 1)], |measure| {
         let (routes, coin) = (routes::roads(14_000, 1), Coin::new(1));

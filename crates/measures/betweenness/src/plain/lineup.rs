@@ -146,12 +146,13 @@ impl Forest {
         Ok(0)
     }
 
-    /// The branch of `vertex`, or if that is of the fringe, of its first neighbour.
+    /// The branch of `vertex`, or if that is of the fringe, of its first neighbour. One that has none hangs from the root.
     fn nearest_kept(graph: &mut Reduced, vertex: usize) -> Result<u32> {
         let Some(of_fringe) = vertex.checked_sub(graph.kept.count()) else { return Ok(vertex as u32 + 1) };
-        // If no edge leaves it, this is where those begin that reach it.
-        let first = graph.fringe.places(of_fringe as u32, Way::Forward)?.start;
-        Ok(graph.fringe.hops.get(first)?.to + 1)
+        // Those that reach it follow those that leave it.
+        let [leaving, reaching] = Way::BOTH.map(|way| graph.fringe.places(of_fringe as u32, way));
+        let mut places = leaving?.start..reaching?.end;
+        places.next().map_or(Ok(0), |first| Ok(graph.fringe.hops.get(first)?.to + 1))
     }
 
     /// The first of `count` places in the part of the line that belongs to one branch. Ranks rise, so this nests under 100 deep.
