@@ -13,6 +13,7 @@ So three promises cannot hold together by storing: 150 bytes an edge, a minute f
 | option | why not |
 |---|---|
 | Pack the views better | On paper. It could gain up to tenfold of the 1.3 MB that a result takes, and would still be over the promise |
+| Keep only the scores that have changed | Built, as it spares writing each entry many times. The same map still had 50 MiB after 31 results, since 30 new weights change nearly every score and rank |
 | Round the scores | On paper. Those 37 results would fit with 24 bits each, but scores of small graphs are promised exact, and a graph of half the size has more results in half the room |
 | Put results off while the files are over their share | On paper. This map would have two results a minute, or 21 with perfect packing, also for a reader that waits |
 | Keep the views in files that have names | They would no longer count as temporary, and take the same disk |

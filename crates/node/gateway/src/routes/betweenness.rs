@@ -218,7 +218,7 @@ pub(super) async fn top(
     with_ranking::<Ranked, _>(
         &gateway,
         &graph,
-        (result.batch, Some(summary.error_bound)),
+        (result.batch, bound_of_margins(&summary)),
         answer,
         if summary.edges > 0 { ranks } else { 0 },
     )
@@ -247,7 +247,7 @@ pub(super) async fn top_edges(
     with_ranking::<RankedEdge, _>(
         &gateway,
         &graph,
-        (result.batch, Some(summary.error_bound)),
+        (result.batch, bound_of_margins(&summary)),
         answer,
         if summary.edges > 0 { ranks } else { 0 },
     )
@@ -278,6 +278,11 @@ pub(super) async fn vertex(
         score = pages[0].changes.iter().find_map(|entry| entry.new).map_or(0.0, f64::from_bits);
     }
     Ok(labelled(batch, Json(VertexScore { batch: batch.0, vertex, score, error_bound })))
+}
+
+/// A result that an earlier release has published is listed as it was, without margins.
+fn bound_of_margins(summary: &Summary) -> Option<f64> {
+    summary.has_all_edges().then_some(summary.error_bound)
 }
 
 pub(super) async fn choose(graph: &Graph, wanted: Wanted) -> Result<(Published, Summary), Error> {
