@@ -48,12 +48,19 @@ A job after 100 changes on twenty cells then took 5.1 and 5.9, where it had take
 One cell is sent the whole graph and all demand, and builds the hierarchy of that. A million pairs among 5,000 depots on Moscow take 2.9, with 123 MB in that cell. The pairs themselves are a sixth of it.
 The rest goes to numbering and sending 1.4 million records, ordering 404,060 vertices, and writing the scores, all anew in each job.
 
-AequilibraE 1.7.2 took 155 for an all-or-nothing assignment of such a demand on one core, and 4.4 to prepare its graph.
+On three real nodes of 1 GiB, in the development build, a result after 100 changes took 2.6 to 3.4 in all.
+AequilibraE 1.7.2 took 155 for an all-or-nothing assignment of the same demand on one core, and 4.4 to prepare its graph. Both came to a cost of 1,680,442,544,295.
 
-A what-if takes the same way on its gateway, if that has the memory.
+A what-if takes the same way on its gateway, if that has the memory. A gateway of 1 GiB has not: it gives a what-if 17 MB, and we gave one on Moscow up after about a minute.
 
 **What is left.** A cell without the room for a whole graph still searches from every origin. Keeping the depots in the core of the regions would mend that, and save the ordering too.
 It needs regions that ignore the demand's records, and shares on their tapes that are finer than `f32`.
+
+## What a result writes
+
+A table that each job writes anew now joins the views' history as one run of its differences. That gained less than we had hoped.
+For three results of Moscow on three nodes of 256 MiB, the nodes wrote 758, 434 and 233 MB, where they had written 819, 459 and 238. The last two took 3.1 and 3.4 CPU-seconds, for 3.1 and 3.8.
+Those figures are all that the processes wrote, with checkpoints and messages, and the first may include work left from the load. We have not divided them up.
 
 ## Margins
 
