@@ -688,7 +688,7 @@ def test_a_graph_with_demand_shows_its_busiest_roads_and_what_a_closure_would_co
     row = page.locator("#freight tr", has_text='a,"b')
     expect(row.get_by_role("cell").nth(1)).to_have_text("600")
     row.get_by_role("button").click()
-    expect(page.locator("#freight output")).to_contain_text("the cost would rise by 15,000")
+    expect(page.locator("#freight .answer")).to_contain_text("the cost would rise by 15,000")
     assert client.betweenness(graph="city").cost == 12_000
     page.goto("/")
     await_refresh(page)

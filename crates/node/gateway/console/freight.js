@@ -15,7 +15,7 @@ const road = ({ src, dst }) => `${spelt(src)} – ${spelt(dst)}`;
 let askedCount = 0;
 
 async function askAbout(route, edge) {
-  const [turn, output] = [++askedCount, $("#freight output")];
+  const [turn, output] = [++askedCount, $("#freight .answer")];
   setText(output, `Working out a closure of ${road(edge)} …`);
   const line = ["close", ...[edge.src, edge.dst].map((id) => (/^\d+$/.test(id) ? id : `"${id.replaceAll('"', '""')}"`))].join(",");
   const { error, batch, before, after, gains } = await postLines(`${route}/what-if?k=1`, `${line}\n`, WHAT_IF_MS);
@@ -33,7 +33,7 @@ async function askAbout(route, edge) {
 export async function showFreight(route, ranking) {
   if (ranking.error && ranking.error.code !== "not_found") return;
   $("#freight").hidden = ranking.demand === undefined;
-  if ($("#freight").hidden) return setText($("#freight output"), "");
+  if ($("#freight").hidden) return setText($("#freight .answer"), "");
   const { error, batch, demand, unserved, cost, top } = await getWithIds(`${route}/edges?k=${ROADS}&min_batch=0`);
   if (error || demand === undefined) return;
   setText($("#freight .note"), `batch ${count(batch)} · demand ${count(demand)} · without a path ${count(unserved)} · cost ${amount(cost)}`);
