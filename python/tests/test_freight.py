@@ -111,8 +111,9 @@ def test_all_scores_of_a_graph_that_is_larger_than_its_ranking_and_a_second_what
         assert [post("close,v1,v2\n" * n) for n in (1000, 1001)] == [200, 413]
         assert post("block,v1,v2,5") == 400
         slow = urllib3.connection.HTTPConnection(cluster.nodes[0]["http"])
-        lines = "".join(f"demand,v{n},v{count},1\n" for n in range(1000))
-        slow.request("POST", url[url.index("/v1") :], lines.encode(), {"Content-Type": "text/csv"})
+        # Without demand, it searches from each of these vertices, twice.
+        client.betweenness(after=client.insert("routes", [(n, n + 1) for n in range(3_000)]))
+        slow.request("POST", "/v1/graphs/routes/betweenness/what-if", b"close,0,1\n", {"Content-Type": "text/csv"})
         time.sleep(0.1)
         assert post("close,v1,v2") == 429
         assert slow.getresponse().status == 200
@@ -146,6 +147,22 @@ def test_closures_and_demand_outlast_a_move_and_a_restart(start: Start) -> None:
         assert check(client) == digest
 
 
+@pytest.mark.parametrize("ids", ["number", "text"])
+def test_lone_vertices_outlast_a_backup(start: Start, tmp_path: Path, ids: Any) -> None:
+    cluster, vertex = start(3), str if ids == "text" else int
+    with cluster.client() as client:
+        client.create_graph("city", "betweenness", ids=ids, decimals=2)
+        lines = b"p sp 10 2\na 1 2 1.5\na 2 3 1\n"
+        cluster.run("load", "-", "--graph", "city", "--wait", stdin=lines)
+        before = client.betweenness(graph="city")
+        cluster.run("backup", tmp_path / "backup")
+        cluster.run("drop", "city")
+        cluster.run("restore", tmp_path / "backup", "--graph", "city")
+        after = client.betweenness(graph="city", after=client.apply("city", [("insert_vertex", vertex(10))]))
+        assert (after.vertices, after.edges, after.graph_digest) == (10, 2, before.graph_digest)
+        assert client.score(vertex(2), graph="city").score == pytest.approx(2 / 90)
+
+
 def test_updates_that_do_not_suit_a_graph_are_refused(start: Start) -> None:
     with start(1).client() as client:
         client.create_graph("city", "betweenness", demand=True)
@@ -157,6 +174,8 @@ def test_updates_that_do_not_suit_a_graph_are_refused(start: Start) -> None:
             ("routes", ("demand", 1, 2, 5)),
             ("compat", ("close", 1, 2)),
             ("counts", ("close", 1, 2)),
+            ("compat", ("insert_vertex", 1)),
+            ("counts", ("insert_vertex", 1)),
         ]
         for graph, update in wrong:
             with pytest.raises(Refused) as refusal:
@@ -186,3 +205,17 @@ def test_a_reader_who_waits_for_a_tiny_graph_does_not_wait_for_its_usual_pause(s
             client.betweenness(after=client.insert("routes", [(vertex, vertex + 1)]))
             waits.append(time.monotonic() - began)
         assert statistics.median(waits) < 0.25
+
+
+@pytest.mark.parametrize("ids", ["number", "text"])
+def test_each_sampled_score_has_a_margin_of_its_own(start: Start, ids: Any) -> None:
+    cluster, count, vertex = start(1), 20_000, str if ids == "text" else int
+    with cluster.client() as client:
+        client.create_graph("line", "betweenness", ids=ids)
+        receipt = client.insert("line", [(vertex(n), vertex(n + 1)) for n in range(count - 1)])
+        result, edges = client.betweenness(10_000, graph="line", after=receipt), client.edge_betweenness(graph="line")
+    errors = [abs(score - 2 * int(n) * (count - 1 - int(n)) / count / (count - 1)) for n, score in result]
+    assert sum(error <= margin for error, margin in zip(errors, result.margins, strict=True)) >= 9_000
+    assert all(0 < margin < result.error_bound for margin in [*result.margins, *edges.margins])
+    assert cluster.json("top", "--graph", "line")["top"][0]["margin"] == result.margins[0]
+    assert f"± {edges.margins[0]:.6f}".encode() in cluster.run("top", "--edges", "--graph", "line").stdout

@@ -62,6 +62,8 @@ pub enum Op {
     Demand,
     /// Remove an edge at once, or when its claim ends if it has one. From format 17 on.
     Withdraw,
+    /// Make `src` count as a vertex of a graph of betweenness, with or without edges, until it is deleted. From format 17 on.
+    InsertVertex,
 }
 
 /// How long an update holds.
@@ -135,6 +137,7 @@ impl Op {
         Op::Open,
         Op::Demand,
         Op::Withdraw,
+        Op::InsertVertex,
     ];
 
     /// Whether it names no vertex, and goes to every cell.
@@ -146,7 +149,10 @@ impl Op {
     /// Whether it names an edge, and so has a `dst`.
     #[inline]
     pub fn is_on_edge(self) -> bool {
-        !self.is_on_left() && !self.is_on_right() && self != Op::DeleteVertex && !self.is_for_all()
+        !self.is_on_left()
+            && !self.is_on_right()
+            && !matches!(self, Op::DeleteVertex | Op::InsertVertex)
+            && !self.is_for_all()
     }
 
     /// Whether it is on the left vertex `src`.
@@ -193,7 +199,7 @@ impl Op {
 
     /// Whether only a graph of betweenness takes it.
     pub fn is_of_freight(self) -> bool {
-        matches!(self, Op::Close | Op::Open | Op::Demand)
+        matches!(self, Op::Close | Op::Open | Op::Demand | Op::InsertVertex)
     }
 
     /// What a request calls it.
@@ -227,6 +233,7 @@ impl Op {
             Op::Open => "open",
             Op::Demand => "demand",
             Op::Withdraw => "withdraw",
+            Op::InsertVertex => "insert_vertex",
         }
     }
 }
@@ -392,6 +399,7 @@ impl Update {
         match self.op {
             Op::Capacity => self.weight != 1,
             Op::Demand => self.weight > 0,
+            Op::InsertVertex => true,
             op => op == Op::Insert || (op.needs_term() && op != Op::ExpireClaim),
         }
     }

@@ -13,3 +13,21 @@ pub(crate) fn is_format_15() -> bool {
 pub(crate) fn lists_all_edges() -> bool {
     FormatVersion::in_use() >= FormatVersion(17)
 }
+
+/// Whether the running job's graph may have vertices that were inserted by themselves.
+#[inline]
+pub(crate) fn has_lone_vertices() -> bool {
+    FormatVersion::in_use() >= FormatVersion(17)
+}
+
+/// Whether the running job may search a core by a hierarchy, which adds the same flows up in another order.
+#[inline]
+pub(crate) fn has_hierarchies() -> bool {
+    FormatVersion::in_use() >= FormatVersion(17)
+}
+
+/// Whether the running job gives each ranked score a margin of its own.
+#[inline]
+pub(crate) fn has_margins() -> bool {
+    FormatVersion::in_use() >= FormatVersion(17)
+}
