@@ -3,6 +3,8 @@
 A log node trusts nothing on its disk at a start, so it needs [a leader or all other members](recovery-rule.md). Stress runs showed two outages from that.
 With one log node dead, the mere restart of a second stopped everything. And after a restart of all nodes that one log node missed, even stale reads got 503.
 
+Standbys now [vote all the time](even-voters.md). This note is from when they only borrowed a vote.
+
 ## Four of five may not start by themselves
 
 We gave the model the rule `AllButOne`, in which both sweeps do without any one member. It loses a committed entry in 11 steps, after 78,137 states, with a single lost disk:

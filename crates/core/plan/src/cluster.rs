@@ -69,7 +69,7 @@ pub struct Cluster {
     /// Whether inserts must leave room for the work of any one node. Unset, they must, unless batches are manual.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub spare_room: Option<bool>,
-    /// Whether a standby in its zone takes the vote of a dead log node, until that returns. Unset, one does.
+    /// Whether standbys vote beside the log nodes, and a dead log node loses its vote until it returns. Unset, they do.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub log_standbys: Option<bool>,
     /// How long the log node must have been dead for that. Unset, it is 45 s, which is longer than a restart takes.
@@ -271,7 +271,7 @@ impl Cluster {
         self.spare_room.unwrap_or(!self.manual_batches)
     }
 
-    /// How long a log node may be dead before a standby takes its vote, if one ever does.
+    /// How long a log node may be dead before it loses its vote, if there are standbys at all.
     pub fn log_standby_patience_ms(&self) -> Option<u64> {
         (self.log_standbys != Some(false)).then(|| self.log_standby_after_ms.unwrap_or(45_000))
     }

@@ -23,9 +23,11 @@ mod policy;
 mod seating;
 mod second_replica;
 mod shape;
+mod voters;
 mod zones;
 
 pub use cluster::{Cluster, NodeConfig, Pending, PlanError};
 pub use plan::{BETWEENNESS, MATCHING, Plan, REPLICAS};
 pub use policy::Policy;
 pub use second_replica::{GAINING_PERCENT_MAX, SecondReplica};
+pub use voters::Electorate;

@@ -1,6 +1,6 @@
 //! What every node works out from the configuration.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use roundhouse_model::{Batch, FormatVersion, Grid, LayoutId, NodeId, mix};
@@ -9,7 +9,7 @@ use roundhouse_rounds::{Definition, Kinds, Layout, Measure, Method, Setup};
 
 use crate::budget::{Budget, MEMORY_BYTES_MIN};
 use crate::seating::Seating;
-use crate::{Cluster, NodeConfig, Pending, PlanError, Policy, shape};
+use crate::{Cluster, Electorate, NodeConfig, Pending, PlanError, Policy, shape};
 
 /// The `compat` graph that a new cluster has.
 pub const MATCHING: LayoutId = LayoutId(0);
@@ -86,12 +86,19 @@ impl Plan {
         {
             by_zone.entry(&node.zone).and_modify(|first| *first = node.id.min(*first)).or_insert(node.id);
         }
-        by_zone.into_values().collect()
+        BTreeSet::from_iter(by_zone.into_values()).into_iter().collect()
     }
 
-    /// The nodes that are likely to be lent the vote of a dead log node in their zone. The leader decides, by the cluster state.
+    /// The nodes that are likely to vote beside the log nodes, or in the place of a dead one. The leader decides, by the cluster state.
     pub fn log_standbys(&self) -> &[NodeId] {
         &self.log_standbys
+    }
+
+    /// The nodes that vote while all run, as far as the configuration knows.
+    pub fn voters(&self) -> BTreeSet<NodeId> {
+        let entries = |nodes: &[NodeId]| Vec::from_iter(nodes.iter().filter_map(|&node| self.entry(node)));
+        let (owners, standbys) = (entries(&self.log_contacts()), entries(&self.log_standbys));
+        Electorate { owners: owners.iter().collect(), standbys: standbys.iter().collect(), may_grow: true }.whole()
     }
 
     /// The configuration.

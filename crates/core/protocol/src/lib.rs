@@ -98,8 +98,8 @@ pub use sources::{
 };
 pub use stale::{GetStalePlacement, StaleAnswer, StalePlacement, WatchStale};
 pub use status::{
-    AskWitness, CheckpointWeight, GetHttpAddress, GetLogObstacle, GetStatus, GetVitals, Inventory, ListCheckpoints,
-    LogObstacle, MeasureStatus, NotedLayout, Status, Testimony, WeighCheckpoint,
+    AskWitness, CheckpointWeight, GetHttpAddress, GetLogObstacle, GetStatus, GetVitals, GiveUp, Inventory,
+    ListCheckpoints, LogObstacle, MeasureStatus, NotedLayout, Status, Testimony, WeighCheckpoint,
 };
 pub use time::{BatchTime, ClockReading, CompareClocks, GetBatchTime, HeldStep, ReadClock};
 pub use write::{

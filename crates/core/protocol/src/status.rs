@@ -48,12 +48,17 @@ pub struct Status {
 pub struct GetLogObstacle;
 call!(86, GetLogObstacle => Option<LogObstacle>);
 
+/// Tells a log node that has long been waiting for this one that it is gone for good, and so is one of the disks that may be lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GiveUp(pub NodeId);
+call!(166, GiveUp => ());
+
 /// The answer to [`GetLogObstacle`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LogObstacle {
     /// What is wrong and what would help.
     pub words: String,
-    /// Whether it will stay even when all nodes run.
+    /// Whether it will stay unless somebody acts.
     pub needs_operator: bool,
 }
 

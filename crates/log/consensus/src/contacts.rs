@@ -1,12 +1,18 @@
 //! Whom this node has heard from lately.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use roundhouse_model::NodeId;
 use tokio::time::Instant;
 
+use crate::Frailty;
 use crate::timing::{ABSTENTION, SILENCE};
 use crate::types::Members;
+
+/// A heartbeat is late if it takes this much more than twice the usual time. Its link is then unsteady for a while.
+const LATE_BEAT: Duration = Duration::from_millis(40);
+const UNSTEADY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Contacts {
     own_id: NodeId,
@@ -18,6 +24,12 @@ pub(crate) struct Contacts {
     pub voted_at: Option<Instant>,
     /// When it last gave up the lead of its own accord.
     pub gave_way_at: Option<Instant>,
+    /// When it last handed the lead over for a fault of its own.
+    pub handed_over_at: Option<Instant>,
+    /// The last leader that did so to this node, with its fault and the time.
+    pub predecessor: Option<(NodeId, Frailty, Instant)>,
+    /// How long heartbeats to each node usually take, and when one was last late.
+    beats: BTreeMap<NodeId, (Duration, Option<Instant>)>,
 }
 
 struct Peer {
@@ -27,13 +39,29 @@ struct Peer {
 
 impl Contacts {
     pub fn new(own_id: NodeId) -> Self {
-        Self { own_id, peers: BTreeMap::new(), leader: None, voted_at: None, gave_way_at: None }
+        let (peers, leader, voted_at, gave_way_at, handed_over_at, predecessor, beats) = Default::default();
+        Self { own_id, peers, leader, voted_at, gave_way_at, handed_over_at, predecessor, beats }
     }
 
     /// Notes an answer from `node`. Only some answers say whether it has recovered.
     pub fn heard(&mut self, node: NodeId, is_recovered: Option<bool>) {
         let is_recovered = is_recovered.unwrap_or(self.is_recovered(node));
         self.peers.insert(node, Peer { heard_at: Instant::now(), is_recovered });
+    }
+
+    /// Notes how long a heartbeat to `node` took. The usual time falls at once, and rises slowly.
+    pub fn beat_took(&mut self, node: NodeId, took: Duration) {
+        let (usual, late_at) = self.beats.entry(node).or_insert((took, None));
+        if took > 2 * *usual + LATE_BEAT {
+            *late_at = Some(Instant::now());
+        }
+        *usual = took.min((*usual * 63 + took) / 64);
+    }
+
+    /// How long heartbeats to `node` take, unless it is silent or one was late just now.
+    pub fn steady_trip(&self, node: NodeId) -> Option<Duration> {
+        let &(usual, late_at) = self.beats.get(&node)?;
+        (self.has_heard(node) && late_at.is_none_or(|at| at.elapsed() >= UNSTEADY)).then_some(usual)
     }
 
     pub fn heard_leader(&mut self, committed: u64) {

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::copy::LocalCopy;
 use crate::node::Node;
 use crate::raft::apply::Raft;
-use crate::timing::{ABSTENTION, CAMPAIGN_PAUSE, PATIENCE, RELUCTANCE};
+use crate::timing::{ABSTENTION, CAMPAIGN_PAUSE, DEFERENCE, PATIENCE, RELUCTANCE};
 
 const DOUBLINGS_MAX: u64 = 3;
 
@@ -23,9 +23,11 @@ pub(crate) async fn campaign_when_due(node: &Node, copy: &LocalCopy, raft: &Raft
     let mut term = copy.vote().leader_id;
     let (mut term_began_at, mut last_led_term) = (None, term.term);
     let is_alone = copy.outline(|outline| outline.members().voter_ids().eq([node.host.id().0]));
+    let is_standby = node.settings.listing.standbys.contains(&node.host.id());
+    let deference = if is_standby { DEFERENCE } else { Duration::ZERO };
     for round in 0.. {
         if round > 0 || !is_alone {
-            sleep(draw(coin, 2 * round, CAMPAIGN_PAUSE)).await;
+            sleep(draw(coin, 2 * round, CAMPAIGN_PAUSE) + deference).await;
         }
         loop {
             let vote = copy.vote();
@@ -36,7 +38,7 @@ pub(crate) async fn campaign_when_due(node: &Node, copy: &LocalCopy, raft: &Raft
                 last_led_term = term.term;
             }
             let doublings = (term.term - last_led_term).saturating_sub(1).min(DOUBLINGS_MAX);
-            let patience = draw(coin, 2 * round + 1, PATIENCE) * (1 << doublings);
+            let patience = draw(coin, 2 * round + 1, PATIENCE) * (1 << doublings) + deference;
             let (heard_at, voted_at, gave_way_at) = {
                 let contacts = node.contacts.lock();
                 (contacts.leader_heard_at(), contacts.voted_at, contacts.gave_way_at)

@@ -20,7 +20,7 @@ use crate::recovery::{Recovery, forced};
 use crate::replace::Replacer;
 use crate::store::Unread;
 use crate::types::{EntryId, ORIGIN};
-use crate::{Status, election, observe, outgrown, transfer};
+use crate::{Status, election, fitness, observe, outgrown, transfer};
 
 /// A node whose disk keeps failing waits longer each time, up to the second of these, before it joins in again.
 const FIRST_REST: Duration = Duration::from_millis(200);
@@ -35,6 +35,7 @@ const HELP_WAIT: Duration = Duration::from_secs(5);
 /// A future is compiled in the crate that spawns it. Spawned from generic code, this one would take all of openraft there.
 #[inline(never)]
 pub(crate) fn start(node: Arc<Node>) {
+    tokio::spawn(crate::fence::lower_fences(node.clone()));
     tokio::spawn(run(node));
 }
 
@@ -159,6 +160,7 @@ async fn take_part(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> Result<Infallible
         error = copy.scrub(node.applied.index.subscribe()) => Err(error.into()),
         never = replacer.leave_when_replaced() => never,
         never = transfer::leave_slow_disk(node, copy) => never,
+        never = fitness::lead_from_the_best(node, copy) => never,
         never = observe::keep_status(node, copy, &raft) => never,
     }
 }

@@ -1,5 +1,6 @@
 //! The handle through which a node uses the log.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -19,8 +20,8 @@ use crate::proofs::Proofs;
 use crate::raft::apply::Raft;
 use crate::replace::Replacer;
 use crate::timing::{CALL_TIMEOUT, PROPOSAL_TIMEOUT, ROLL_CALL};
-use crate::types::{COMMAND_BYTES_MAX, Command, Payload, Term, Types};
-use crate::{Failure, Obstacle, Settings, Sighting, StateMachine, Status, Unreadable, transfer};
+use crate::types::{COMMAND_BYTES_MAX, Command, Members, Payload, Term, Types};
+use crate::{Failure, Frailty, Obstacle, Settings, Sighting, StateMachine, Status, Unreadable, transfer};
 
 /// How many proposals are in openraft's hands at once. Each takes tens of KiB there. The others wait their turn, in order.
 const PROPOSALS_MAX: usize = 32;
@@ -128,6 +129,15 @@ impl<M: StateMachine> Log<M> {
         self.0.node.obstacle.lock().clone()
     }
 
+    /// Counts `member` as one of the minority that may lose their disks, if this node is [stranded](Obstacle::Stranded) without it.
+    ///
+    /// That is as safe as starting it with an empty disk, and holds until this node has recovered.
+    pub fn give_up(&self, member: NodeId) {
+        if matches!(self.obstacle(), Some(Obstacle::Stranded { nodes, .. }) if nodes.contains(&member.0)) {
+            self.0.node.given_up.lock().insert(member);
+        }
+    }
+
     /// Returns if this node has led a second log, and has given that up. Its process must then start again.
     pub async fn until_outgrown(&self) {
         let _ = self.0.node.is_outgrown.subscribe().wait_for(|&is_outgrown| is_outgrown).await;
@@ -181,6 +191,11 @@ impl<M: StateMachine> Log<M> {
         futures::future::join_all(others.map(ask)).await.into_iter().flatten().collect()
     }
 
+    /// The leader that has handed over to this node in the last minute for a fault of its own, and that fault.
+    pub fn frail_predecessor(&self) -> Option<(NodeId, Frailty)> {
+        transfer::predecessor(&self.0.node)
+    }
+
     /// Stops leading, and lets the others elect one of themselves. If they cannot, this node soon leads again.
     pub fn give_way(&self) {
         self.0.node.contacts.lock().gave_way_at = Some(Instant::now());
@@ -194,7 +209,7 @@ impl<M: StateMachine> Log<M> {
         if let Some(copy) = node.life().copy
             && let Some(successor) = transfer::find_successor(node, Duration::MAX).await
         {
-            transfer::hand_over(node, &copy, successor).await;
+            transfer::hand_over(node, &copy, successor, None).await;
         }
     }
 
@@ -204,6 +219,13 @@ impl<M: StateMachine> Log<M> {
     /// both nodes are voters or neither is. It fails, and gives `new` no vote, once `is_wanted` says no.
     pub async fn replace_voter(&self, old: NodeId, new: NodeId, is_wanted: impl Fn() -> bool) -> Result<bool, Failure> {
         self.change_members(async |replacer| replacer.replace_voter(old, new, is_wanted).await).await
+    }
+
+    /// Makes exactly `voters` the members, in one step once the new ones have caught up. Only the leader can.
+    ///
+    /// It is safe to repeat. It fails, and changes no vote, once `is_wanted` says no.
+    pub async fn set_voters(&self, voters: &BTreeSet<NodeId>, is_wanted: impl Fn() -> bool) -> Result<(), Failure> {
+        self.change_members(async |replacer| replacer.set_voters(voters, is_wanted).await).await
     }
 
     /// Makes the running node `new` one more voter, and says how many there are then. Only the leader can.
@@ -232,9 +254,16 @@ impl<M: StateMachine> Log<M> {
         copy.map_or(Vec::new(), |copy| copy.outline(|it| it.members().nodes().map(|(&id, ())| NodeId(id)).collect()))
     }
 
-    /// Whether `node` runs and can open its log, so that a restart of the others would not wait for it.
-    pub async fn is_answering(&self, node: NodeId) -> bool {
-        matches!(self.0.node.host.call(node, &AskReport, CALL_TIMEOUT).await, Ok(Some(_)))
+    /// Whether no change of members is under way, or was left halfway, by this node's newest entry.
+    pub fn is_settled(&self) -> bool {
+        let is_settled =
+            |it: &Members| it.get_joint_config().len() == 1 && it.nodes().count() == it.voter_ids().count();
+        self.0.node.life().copy.is_some_and(|copy| copy.outline(|outline| is_settled(outline.members())))
+    }
+
+    /// Whether `node` can open its log, or `None` if it is silent.
+    pub async fn is_ready(&self, node: NodeId) -> Option<bool> {
+        self.0.node.host.call(node, &AskReport, CALL_TIMEOUT).await.ok().map(|report| report.is_some())
     }
 
     /// Ends a change of members that was left halfway, while `is_abandoned`: the voters stay as they were to become, and all others go.

@@ -1,14 +1,18 @@
 //! What log nodes say to each other. An answer of `None` means that the node takes no part just now.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
     VoteRequest, VoteResponse,
 };
+use roundhouse_model::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::Frailty;
 use crate::copy::Record;
+use crate::fitness::Timings;
 use crate::pieces::Piece;
 use crate::recovery::rule::{History, Report};
 use crate::types::{EntryId, Types, Vote};
@@ -54,6 +58,9 @@ calls! {
     8: AskSightings => Option<Vec<Sighting>>,
     14: AskSlowestWrite => Option<Duration>,
     15: TakeLead => Option<()>,
+    165: AskFenced => Option<FencedReport>,
+    167: AskRoundTrips => Option<Timings>,
+    168: NoteFrailty => (),
 }
 
 /// Entries from the leader, or none as a heartbeat.
@@ -128,6 +135,14 @@ pub(crate) struct AskRecovered;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskSlowestWrite;
 
+/// Asks a voter to time its round trips to these others.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskRoundTrips(pub Vec<NodeId>);
+
+/// Tells a follower why it is about to be handed the lead.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct NoteFrailty(pub Frailty);
+
 /// Tells a follower to campaign as soon as it has synced the leader's last entry.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct TakeLead(pub TransferLeaderRequest<Types>);
@@ -139,6 +154,18 @@ pub(crate) struct AskSightings;
 /// Asks any node, suspect or not, what it holds.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskReport;
+
+/// The same, once the node has fenced these members off. From format 17.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskFenced(pub BTreeSet<NodeId>);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FencedReport {
+    pub report: Report,
+    pub is_recovered: bool,
+    /// All its [fences](crate::fence::Fences::list).
+    pub fences: BTreeMap<NodeId, Option<u64>>,
+}
 
 /// Asks the leader to commit an empty entry, and to say which. It refuses a node whose log is of another history.
 #[derive(Serialize, Deserialize)]

@@ -13,6 +13,7 @@ use tokio::sync::{Notify, watch};
 use crate::applied::AppliedLog;
 use crate::contacts::Contacts;
 use crate::copy::{LocalCopy, Outline, Point, Saved};
+use crate::fence::Fences;
 use crate::pieces::Assembly;
 use crate::raft::apply::Raft;
 use crate::recovery::rule::Floor;
@@ -40,6 +41,9 @@ pub(crate) struct Node {
     pub is_beyond_mending: Mutex<bool>,
     /// Why its latest sweep could not end.
     pub obstacle: Mutex<Option<Obstacle>>,
+    /// The silent members that an operator has called lost since it last recovered.
+    pub given_up: Mutex<BTreeSet<NodeId>>,
+    pub fences: Fences,
     /// What has come of a leader's cut.
     pub incoming_cut: Mutex<Assembly>,
     pub applied: Arc<AppliedLog>,
@@ -108,6 +112,8 @@ impl Node {
             unstarted: Mutex::new(settings.listing.unstarted.iter().copied().collect()),
             is_beyond_mending: Mutex::default(),
             obstacle: Mutex::default(),
+            given_up: Mutex::default(),
+            fences: Fences::default(),
             incoming_cut: Mutex::default(),
             status: watch::Sender::new(Status { voters: settings.first_voters.clone(), ..Status::default() }),
             news,

@@ -1,4 +1,4 @@
-//! Adding and replacing a voter.
+//! Adding, removing and replacing voters.
 //!
 //! A node that recovers asks only the members that the longest log names. So a voter must stay a member for as long as
 //! it could win an election: otherwise the recovering node could forget a vote that it gave it, and help to commit an
@@ -12,6 +12,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
 use roundhouse_model::NodeId;
@@ -70,6 +71,26 @@ impl Replacer<'_> {
         }
         let count = voters.len();
         self.change(voters.into()).await.map(|()| count)
+    }
+
+    /// Has all newcomers copy the log, and then changes to `wanted` at once. A set on the way might not survive the loss of a zone.
+    pub async fn set_voters(&self, wanted: &BTreeSet<NodeId>, is_wanted: impl Fn() -> bool) -> Result<(), Failure> {
+        let before = self.voters();
+        let is_due = || self.voters() == before && is_wanted();
+        let newcomers = || wanted.iter().copied().filter(|node| !before.contains(&node.0));
+        self.dismiss(|learner| !wanted.contains(&learner) && is_due()).await?;
+        try_join_all(newcomers().map(|new| self.teach(new, is_due))).await?;
+        let _alone = self.node.changing_members.lock().await;
+        newcomers().try_for_each(|new| self.check_taught(new, || true))?;
+        if !is_due() {
+            return Err(Failure::Unsure);
+        }
+        // An earlier change was left halfway.
+        if self.members().get_joint_config().len() > 1 {
+            self.change(before.clone().into()).await?;
+        }
+        self.change(BTreeSet::from_iter(wanted.iter().map(|node| node.0)).into()).await?;
+        self.remove_learners(|_| true).await
     }
 
     /// Takes `node` out of the group if it has no vote, and if so waits for `then` before any other change is made.

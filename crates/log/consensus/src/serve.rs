@@ -9,16 +9,17 @@ use roundhouse_model::NodeId;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
+use crate::fence::{Fences, Refusal};
 use crate::messages::{
-    Append, AppendReply, AskBarrier, AskRecovered, AskReport, AskSlowestWrite, AskVote, Fetch, Fetched, Install,
-    Installed, Ping, TakeLead,
+    Append, AppendOutcome, AppendReply, AskBarrier, AskFenced, AskRecovered, AskReport, AskSlowestWrite, AskVote,
+    FencedReport, Fetch, Fetched, Install, Installed, NoteFrailty, Ping, TakeLead,
 };
 use crate::node::{Life, Node};
 use crate::pieces::{Added, Assembly};
 use crate::recovery::rule::Report;
 use crate::timing::PROPOSAL_TIMEOUT;
-use crate::types::{EntryId, ORIGIN, Types};
-use crate::{outgrown, recovery};
+use crate::types::{EntryId, ORIGIN, Types, Vote};
+use crate::{fitness, outgrown, recovery};
 
 /// Takes all calls of this crate. Each caller has only a few under way, and none is kept waiting for ever.
 pub(crate) fn serve(node: &Arc<Node>) {
@@ -30,6 +31,13 @@ pub(crate) fn serve(node: &Arc<Node>) {
     handle(node, take_lead);
     handle(node, |node, AskSlowestWrite| async move { Some(as_candidate(&node)?.copy?.write_times().slowest()) });
     handle(node, report);
+    handle(node, fenced_report);
+    handle(node, fitness::time_trips);
+    let told = node.clone();
+    node.host.serve(move |from, NoteFrailty(frailty)| {
+        told.contacts.lock().predecessor = Some((from, frailty, Instant::now()));
+        std::future::ready(())
+    });
     let asked = node.clone();
     node.host.serve(move |_, AskRecovered| std::future::ready(asked.life.lock().is_recovered()));
     let pinged = node.clone();
@@ -45,13 +53,14 @@ pub fn until_called(host: &Host) -> impl Future<Output = ()> + use<> {
         });
     }
     let called = Arc::new(Notify::new());
-    for decline in [decline::<AskReport>, decline::<AskVote>, decline::<Append>] {
+    for decline in [decline::<AskReport>, decline::<AskFenced>, decline::<AskVote>, decline::<Append>] {
         decline(host, called.clone());
     }
     let host = host.clone();
     async move {
         called.notified().await;
         host.stop_serving::<AskReport>();
+        host.stop_serving::<AskFenced>();
         host.stop_serving::<AskVote>();
         host.stop_serving::<Append>();
     }
@@ -77,6 +86,11 @@ async fn report(node: Arc<Node>, AskReport: AskReport) -> Option<Report> {
     Some(own)
 }
 
+async fn fenced_report(node: Arc<Node>, AskFenced(absent): AskFenced) -> Option<FencedReport> {
+    let is_recovered = Fences::raise(&node, &absent).then(|| node.life.lock().is_recovered())?;
+    Some(FencedReport { fences: node.fences.list(), is_recovered, report: report(node, AskReport).await? })
+}
+
 async fn append(node: Arc<Node>, Append(request): Append) -> Option<AppendReply> {
     if outgrown::leads_alone(&node) {
         outgrown::hear_rival(&node, &request);
@@ -84,8 +98,14 @@ async fn append(node: Arc<Node>, Append(request): Append) -> Option<AppendReply>
     }
     let life = node.life();
     let (raft, vote) = (life.raft?, life.copy?.vote());
-    // Noted on arrival: a follower that waits for its own disk has no reason to doubt the leader.
-    if request.vote.leader_id >= vote.leader_id {
+    let leader = request.vote;
+    if leader.leader_id >= vote.leader_id {
+        if let Some(refusal) = node.fences.refusal(&leader) {
+            // It may have a majority without this node, which could then never follow. So its term is ended.
+            let outcome = AppendOutcome::HigherVote(Vote::new(leader.leader_id.term + 1, node.host.id().0));
+            return matches!(refusal, Refusal::TooOld).then_some(AppendReply { outcome, is_recovered: false });
+        }
+        // Noted on arrival: a follower that waits for its own disk has no reason to doubt the leader.
         node.contacts.lock().heard_leader(request.leader_commit.map_or(0, |id| id.index));
     }
     let (is_new_leader, has_entries) = (request.vote != vote, !request.entries.is_empty());
@@ -97,13 +117,16 @@ async fn append(node: Arc<Node>, Append(request): Append) -> Option<AppendReply>
     if is_new_leader && !matches!(result, Err(AppendError::HigherVote(_))) {
         node.news.notify_one();
     }
-    Some(AppendReply { outcome: result.into(), is_recovered: node.life.lock().is_recovered() })
+    let may_answer = matches!(result, Err(AppendError::HigherVote(_))) || node.fences.refusal(&leader).is_none();
+    may_answer.then(|| AppendReply { outcome: result.into(), is_recovered: node.life.lock().is_recovered() })
 }
 
 async fn vote(node: Arc<Node>, AskVote { request, is_trial }: AskVote) -> Option<VoteResponse<Types>> {
     let life = node.life();
     let raft = life.raft?;
-    if life.floor.is_some_and(|floor| !floor.is_reached_by(request.last_log_id.unwrap_or(ORIGIN))) {
+    let (candidate, last) = (request.vote, request.last_log_id.unwrap_or(ORIGIN));
+    let is_fenced = || node.fences.refusal(&candidate).is_some();
+    if life.floor.is_some_and(|floor| !floor.is_reached_by(last)) || is_fenced() {
         return None;
     }
     if is_trial {
@@ -113,12 +136,12 @@ async fn vote(node: Arc<Node>, AskVote { request, is_trial }: AskVote) -> Option
     if response.vote_granted {
         node.contacts.lock().voted_at = Some(Instant::now());
     }
-    Some(response)
+    Some(response).filter(|_| !is_fenced())
 }
 
 /// The node's life, if the node may campaign. It may not before it has recovered: it could have voted for another in
 /// this term and lost that with its disk, and would now vote for itself as well.
-fn as_candidate(node: &Node) -> Option<Life> {
+pub(crate) fn as_candidate(node: &Node) -> Option<Life> {
     Some(node.life()).filter(|life| life.is_recovered() && !node.is_retiring.load(Ordering::Relaxed))
 }
 
@@ -127,13 +150,14 @@ async fn take_lead(node: Arc<Node>, TakeLead(request): TakeLead) -> Option<()> {
 }
 
 async fn install(node: Arc<Node>, Install { vote, piece }: Install) -> Option<Installed> {
-    let life = Some(node.life()).filter(|_| !outgrown::leads_alone(&node))?;
+    let life = Some(node.life()).filter(|_| !outgrown::leads_alone(&node) && node.fences.refusal(&vote).is_none())?;
     let (raft, copy) = (life.raft?, life.copy?);
     let added = node.incoming_cut.lock().add(&**node.host.disk(), piece);
     match added.map_err(|error| copy.spoil(error)).ok()? {
         Added::Done(point, state) => {
             let snapshot = crate::raft::apply::snapshot(point, Some(state));
-            raft.install_full_snapshot(vote, snapshot).await.ok().map(Installed::Wholly)
+            let response = raft.install_full_snapshot(vote, snapshot).await.ok()?;
+            node.fences.refusal(&vote).is_none().then_some(Installed::Wholly(response))
         }
         Added::WantsMore => Some(Installed::Partly),
         Added::Stray => None,

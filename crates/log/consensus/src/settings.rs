@@ -34,8 +34,10 @@ pub struct Listing {
     pub joining: Vec<NodeId>,
     /// The replacements that are under way, each as the old node and the new. Both are present.
     pub replacements: Vec<[NodeId; 2]>,
-    /// The nodes that run the log only to take a dead voter's place. A node that starts asks them too.
+    /// The other nodes that may have been given a vote. A node that starts asks them too.
     pub standbys: Vec<NodeId>,
+    /// How many of the log's disks may be lost while all its nodes vote. As many are feared while fewer do.
+    pub losses_max: usize,
     /// The nodes that are told how far the log has come: see [`keep_sightings`](crate::keep_sightings).
     pub witnesses: Vec<NodeId>,
 }

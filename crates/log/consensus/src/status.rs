@@ -1,6 +1,7 @@
 //! What the log tells its users about itself.
 
 use roundhouse_model::NodeId;
+use serde::{Deserialize, Serialize};
 
 /// One node's view of the log.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -31,6 +32,14 @@ pub enum Obstacle {
     /// There is no leader, and these members have not answered, or are not ready.
     #[error("it cannot recover without a leader or nodes {0:?}: start them, even with empty folders")]
     Missing(Vec<u32>),
+    /// The same has lasted too long for a restart.
+    #[error("it cannot recover without a leader or nodes {nodes:?}: start them, even with empty folders{}", advice(*.replaceable))]
+    Stranded {
+        /// The members that have not answered.
+        nodes: Vec<u32>,
+        /// One of them that the others could do without, if an operator [called it lost](crate::Log::give_up).
+        replaceable: Option<u32>,
+    },
     /// The node's folder is a copy, and these witnesses have not said whether it is an old one.
     #[error(
         "its folder is a copy, so it waits up to 5 min for nodes {0:?}, which may know of later writes: start them, even \
@@ -62,11 +71,29 @@ pub enum Obstacle {
     Lost,
 }
 
+fn advice(replaceable: Option<u32>) -> String {
+    let advice = |node| {
+        format!(". If node {node} is gone for good, run `roundhouse replace --id {node}`, and stop no other node")
+    };
+    replaceable.map(advice).unwrap_or_default()
+}
+
 impl Obstacle {
-    /// Whether it will stay even when all nodes run.
+    /// Whether it will stay unless somebody acts.
     pub fn needs_operator(&self) -> bool {
         !matches!(self, Self::Missing(_) | Self::Unwitnessed(_) | Self::Foreign(_))
     }
+}
+
+/// What was wrong with a leader that has handed over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Frailty {
+    /// Its writes took a second, and the others' far less.
+    #[error("its disk is slow or hangs")]
+    Disk,
+    /// Its round trips took far longer than the others'.
+    #[error("it answers far more slowly than the others: look at its CPU and its network")]
+    Slow,
 }
 
 /// Why a proposal, or another call that needs the leader, came to nothing.

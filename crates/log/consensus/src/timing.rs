@@ -17,6 +17,8 @@ pub(crate) const LOYALTY: Duration = Duration::from_millis(500);
 pub(crate) const PATIENCE: Range<Duration> = Duration::from_millis(550)..Duration::from_millis(650);
 /// A node that has just recovered, or has found too few voters, tries after some time in this range.
 pub(crate) const CAMPAIGN_PAUSE: Range<Duration> = Duration::from_millis(50)..Duration::from_millis(150);
+/// A standby has other work, and so campaigns this much later than a log node would.
+pub(crate) const DEFERENCE: Duration = Duration::from_millis(150);
 /// A node that has not been heard for this long is out of touch.
 pub(crate) const SILENCE: Duration = Duration::from_millis(700);
 /// How long a voter has to say whether it is still recovered.

@@ -1,4 +1,4 @@
-//! Handing the lead to a follower without waiting for an election timeout: before a planned stop, or from a slow disk.
+//! Handing the lead to a follower without waiting for an election timeout: before a planned stop, or from a slow disk or node.
 //!
 //! The leader holds new proposals back, and tells one follower to campaign at once. That is an ordinary election, so it is
 //! as safe as any. openraft's own trigger is not used: it leaves a leader unable to write for good if its successor fails.
@@ -7,25 +7,30 @@
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::{OptionFuture, join};
 use futures::stream::FuturesUnordered;
 use openraft::raft::TransferLeaderRequest;
 use roundhouse_model::NodeId;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::Frailty;
 use crate::copy::LocalCopy;
-use crate::messages::{AskSlowestWrite, TakeLead};
+use crate::messages::{AskSlowestWrite, NoteFrailty, TakeLead};
 use crate::node::Node;
 use crate::timing::{CALL_TIMEOUT, ROLL_CALL};
 
 /// A leader looks for a successor once one write has taken this long.
 ///
 /// Its followers can commit without it, but only until its buffer of unwritten entries is full.
-const SLOW_WRITE: Duration = Duration::from_secs(1);
+pub(crate) const SLOW_WRITE: Duration = Duration::from_secs(1);
 /// A successor's slowest recent write must be this many times faster. So if all disks are slow, the lead stays.
-const FASTER_BY: u32 = 3;
+pub(crate) const FASTER_BY: u32 = 3;
 const LOOK_PAUSE: Duration = Duration::from_millis(250);
 /// Each attempt holds writes up, so a failed one is not repeated at once.
 const RETRY_PAUSE: Duration = Duration::from_secs(3);
+const NOTE_ATTEMPTS: u32 = 4;
+/// How long a successor remembers why it leads.
+const REMEMBERED: Duration = Duration::from_secs(60);
 
 /// Hands the lead over whenever this node's disk is slow, and a majority has far faster ones.
 pub(crate) async fn leave_slow_disk(node: &Node, copy: &LocalCopy) -> ! {
@@ -36,7 +41,7 @@ pub(crate) async fn leave_slow_disk(node: &Node, copy: &LocalCopy) -> ! {
             && let Some(successor) = find_successor(node, took / FASTER_BY).await
         {
             tracing::warn!(?took, %successor, "the log's disk is slow, so this node hands over the lead");
-            hand_over(node, copy, successor).await;
+            hand_over(node, copy, successor, Some(Frailty::Disk)).await;
             sleep(RETRY_PAUSE).await;
         }
     }
@@ -55,8 +60,23 @@ pub(crate) async fn find_successor(node: &Node, write_max: Duration) -> Option<N
     fit.iter().min().filter(|_| fit.len() == majority).map(|&(_, voter)| voter)
 }
 
-/// Returns once `successor` has campaigned, or has failed to.
-pub(crate) async fn hand_over(node: &Node, copy: &LocalCopy, successor: NodeId) {
+/// The leader that has lately handed over to this node for a fault of its own, and that fault.
+pub(crate) fn predecessor(node: &Node) -> Option<(NodeId, Frailty)> {
+    let (predecessor, frailty, at) = node.contacts.lock().predecessor?;
+    (at.elapsed() < REMEMBERED).then_some((predecessor, frailty))
+}
+
+/// Returns once `successor` has campaigned, or has failed to. It is told of this node's `frailty`, if that is the reason.
+pub(crate) async fn hand_over(node: &Node, copy: &LocalCopy, successor: NodeId, frailty: Option<Frailty>) {
+    let note = OptionFuture::from(frailty.map(async |frailty| {
+        node.contacts.lock().handed_over_at = Some(Instant::now());
+        // The fault may be that its messages get lost.
+        for _ in 0..NOTE_ATTEMPTS {
+            if node.host.call(successor, &NoteFrailty(frailty), CALL_TIMEOUT / NOTE_ATTEMPTS).await.is_ok() {
+                break;
+            }
+        }
+    }));
     let attempt = async {
         // The proposals under way end first, so that none has an unknown outcome.
         let _alone = node.appending.write().await;
@@ -65,5 +85,5 @@ pub(crate) async fn hand_over(node: &Node, copy: &LocalCopy, successor: NodeId) 
         node.host.call(successor, &TakeLead(request), CALL_TIMEOUT).await.ok()??;
         node.status.subscribe().wait_for(|status| !status.is_leading).await.ok().map(drop)
     };
-    let _or_it_leads_on = timeout(CALL_TIMEOUT, attempt).await;
+    let _or_it_leads_on = join(note, timeout(CALL_TIMEOUT, attempt)).await;
 }

@@ -9,8 +9,8 @@ use roundhouse_cluster_state::{Answer, ClusterState, Command, Membership};
 use roundhouse_model::{FormatVersion, NodeId};
 use roundhouse_plan::REPLICAS;
 use roundhouse_protocol::{
-    Admin, AdminError, FromLeader, GetLogObstacle, GetStatus, GetVitals, Leadership, LogObstacle, NodeEntry, Progress,
-    Status, WhoLeads,
+    Admin, AdminError, FromLeader, GetLogObstacle, GetStatus, GetVitals, GiveUp, Leadership, LogObstacle, NodeEntry,
+    Progress, Status, WhoLeads,
 };
 use tokio::time::timeout;
 
@@ -39,6 +39,11 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
         let reasons = Vec::from_iter(obstacle.map(|it| it.to_string()).into_iter().chain(disk_error).chain(rollback));
         let words = format!("log node {}: {}", server.host.id(), reasons.join("; "));
         std::future::ready((!reasons.is_empty()).then_some(LogObstacle { needs_operator, words }))
+    });
+    let log = log_node.log.clone();
+    log_node.host.serve(move |_, GiveUp(lost)| {
+        log.give_up(lost);
+        std::future::ready(())
     });
     let server = log_node.clone();
     log_node.serve(ask_again, move |GetStatus| status(server.clone()));
@@ -70,12 +75,12 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
              missing node, or run `roundhouse replace` if it is gone for good"
         ),
     });
-    let of_votes = standby::warnings(&log_node, &log.voters, &lagging);
+    let of_votes = standby::warnings(&log_node, &log.voters);
+    let of_lead =
+        log_node.log.frail_predecessor().map(|(node, why)| format!("node {node} has handed over the lead, as {why}"));
     let lagging = lagging.iter().map(|node| format!("log node {node} is silent or catching up"));
     let log_problems = lagging.chain(log.disk_error.map(|error| format!("the disk of the log's leader: {error}")));
-    let lent = standby::enlisted_standby(&log_node)
-        .map(|node| format!("node {node} holds the log in place of a silent log node: start that one, or replace it"));
-    let log_problems = log_problems.chain(lent).chain(log_node.long_waits());
+    let log_problems = log_problems.chain(standby::problems(&log_node, &log.voters)).chain(log_node.long_waits());
     let (clock_offset_ms, of_clocks) = crate::clock_report::report(&log_node);
     let (archive_lag_ms, of_archive) = log_node.archives.report();
     log_node.lead(|cluster_state, tenure| {
@@ -90,6 +95,7 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
                 .into_iter()
                 .chain(no_spare_room)
                 .chain(of_votes)
+                .chain(of_lead)
                 .chain(of_archive)
                 .chain(of_clocks)
                 .chain(rollback::warning(tenure))
@@ -174,6 +180,10 @@ async fn withdraw(log_node: &LogNode, NodeEntry { id, address, .. }: NodeEntry) 
     let is_same = log_node.read(|cluster_state| {
         cluster_state.placement().nodes.iter().find(|it| it.id == id).map(|it| it.address == address)
     });
+    // A standby loses its vote by being drained. A repeat then does the rest.
+    if is_same == Some(true) && !is_log_node(log_node, id) && log_node.log.members().contains(&id) {
+        return drain(log_node, id).await;
+    }
     if log_node.log.voters().map_err(not_served)?.contains(&id) || standby::lender(log_node, None) == Some(id) {
         return Ok(Err(AdminError::Votes(id)));
     }
@@ -253,16 +263,14 @@ async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Pro
     log_node.confirm().await?;
     if !holds_log(old) {
         // Another node may have taken the place while `new` was listed for it.
-        let holder = vote_holder(log_node, new_id, old);
-        let is_made = holds_log(new_id) && log_node.log.voters().map_err(not_served)?.contains(&holder);
+        let is_made = holds_log(new_id) && has_seat(log_node, new_id, old)?;
         return if is_made { drain_replaced(log_node, old).await } else { Ok(Err(AdminError::NotLogNode(old))) };
     }
     if old == new_id {
         return Ok(Err(AdminError::Taken(new_id)));
     }
-    let holder = vote_holder(log_node, old, new_id);
     // The placement also lists a node whose own joining was given up, and that never voted.
-    if !log_node.log.voters().map_err(not_served)?.iter().any(|&voter| voter == holder || voter == new_id) {
+    if !has_seat(log_node, old, new_id)? && !log_node.log.voters().map_err(not_served)?.contains(&new_id) {
         return Ok(Err(AdminError::NotLogNode(old)));
     }
     let (address, machine) = (new.address.clone(), new.machine.clone());
@@ -270,21 +278,31 @@ async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Pro
         return Ok(Err(error));
     }
     log_node.host.net().learn(new_id, &address);
-    // A vote that was left changing hands would stay halfway, with a member that nobody removes.
-    let is_halfway = || standby::enlisted_standby(log_node).is_some() && !log_node.log.members().contains(&new_id);
+    // Another change that was left halfway would stay so, with a member that nobody removes.
+    let is_halfway = || !log_node.log.is_settled() && !log_node.log.members().contains(&new_id);
     if is_halfway() {
         log_node.log.settle_members(is_halfway).await.map_err(not_served)?;
     }
-    let holder = vote_holder(log_node, old, new_id);
+    let (log, voters) = (&log_node.log, log_node.log.voters().map_err(not_served)?);
+    // A standby makes way for a log node on its machine.
     let is_beside =
-        |it| log_node.read(|cluster_state| cluster_state.member(it).is_some_and(|it| it.machine == machine));
-    if let Some(standby) = standby::voting_standby(log_node).filter(|&it| it != holder && is_beside(it)) {
-        return Ok(Err(AdminError::Votes(standby)));
-    }
-    let is_replaced = standby::move_vote(log_node, holder, new_id, || holds_log(new_id)).await;
-    if is_replaced == Ok(false) && vote_holder(log_node, old, new_id) != holder {
-        return ask_again();
-    }
+        |&voter: &NodeId| log_node.read(|it| it.member(voter).is_some_and(|it| !it.roles.log && it.machine == machine));
+    let beside = voters.iter().copied().find(is_beside);
+    let is_lender = standby::lender(log_node, Some(new_id)) == Some(old);
+    let is_replaced = if voters.contains(&new_id) && is_lender {
+        Ok(false)
+    } else if voters.contains(&new_id) || (beside.is_none() && !is_lender) {
+        standby::while_answering(log_node, new_id, log.replace_voter(old, new_id, || holds_log(new_id))).await
+    } else {
+        let staying = voters.iter().copied().filter(|&voter| voter != old && Some(voter) != beside);
+        let wanted = BTreeSet::from_iter(staying.chain([new_id]));
+        let is_needed = wanted.len() < standby::full_count(log_node)
+            || (standby::lender(log_node, Some(new_id)).is_some() && !is_lender);
+        if let Some(standby) = beside.filter(|_| is_needed) {
+            return Ok(Err(AdminError::Votes(standby)));
+        }
+        standby::while_answering(log_node, new_id, log.set_voters(&wanted, || holds_log(new_id))).await.map(|()| true)
+    };
     if is_called_off(log_node, new_id)? {
         return Ok(Err(AdminError::CalledOff(new_id)));
     }
@@ -297,11 +315,10 @@ async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Pro
     }
 }
 
-/// The node that has the vote of `owner`. `partner` is the other node of a replacement.
-fn vote_holder(log_node: &LogNode, owner: NodeId, partner: NodeId) -> NodeId {
-    standby::voting_standby(log_node)
-        .filter(|_| standby::lender(log_node, Some(partner)) == Some(owner))
-        .unwrap_or(owner)
+/// Whether `owner` votes, or will again when it returns. `partner` is the other node of a replacement.
+fn has_seat(log_node: &LogNode, owner: NodeId, partner: NodeId) -> FromLeader<bool> {
+    let has_vote = log_node.log.voters().map_err(not_served)?.contains(&owner);
+    Ok(has_vote || standby::lender(log_node, Some(partner)) == Some(owner))
 }
 
 /// How far `node` has come in leaving. Whoever hears that it is done may destroy the node, so nothing else says that.

@@ -50,7 +50,6 @@ mod volatile;
 mod writes;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use roundhouse_cluster_state::ClusterState;
 use roundhouse_consensus::{Listing, Log, Settings};
@@ -121,8 +120,7 @@ impl Sequencer {
         if !log_node.plan.cluster().generation.is_first() {
             tokio::spawn(adopted_room::measure_latecomers(log_node.clone()));
         }
-        let patience = log_node.plan.cluster().log_standby_patience_ms().map(Duration::from_millis);
-        tokio::spawn(standby::lend_votes(log_node.clone(), patience));
+        standby::start(&log_node);
         growth::start(&log_node);
         reclaim::start(&log_node);
         Self(log_node)
@@ -178,6 +176,7 @@ fn listing(plan: &Plan, own: NodeId) -> Listing {
         joining: plan.cluster().present().filter(|node| node.pending.is_some()).map(|node| node.id).collect(),
         replacements,
         standbys,
+        losses_max: plan.voters().len().saturating_sub(1) / 2,
         witnesses,
     }
 }

@@ -85,6 +85,7 @@ pub(crate) struct LogNode {
     pub looked: watch::Sender<()>,
     /// Held by whoever gives one node's vote to another. Two such changes would dismiss each other's learners.
     pub changing_votes: tokio::sync::Mutex<()>,
+    pub attendance: Mutex<crate::standby::Attendance>,
     /// The last other node that this one saw leading, until it leads itself.
     followed: Mutex<Option<NodeId>>,
     tenure: Mutex<Option<Tenure>>,
@@ -185,6 +186,7 @@ impl LogNode {
             move_asked: Notify::new(),
             looked: watch::Sender::new(()),
             changing_votes: tokio::sync::Mutex::default(),
+            attendance: Mutex::default(),
             followed: Mutex::new(None),
             tenure: Mutex::new(None),
             waits: Mutex::default(),

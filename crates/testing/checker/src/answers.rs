@@ -76,6 +76,9 @@ pub struct Status {
     pub healthy: bool,
     #[serde(default)]
     pub problems: Vec<String>,
+    #[serde(default)]
+    pub warnings: Vec<String>,
+    pub leader: Option<usize>,
 }
 
 #[derive(Deserialize)]

@@ -38,6 +38,8 @@ pub(crate) struct Network {
     pub(crate) cuts: BTreeSet<(NodeId, NodeId)>,
     /// The nodes that are far away, with the extra delay of all that they send and receive.
     pub(crate) distances_ms: BTreeMap<NodeId, u64>,
+    /// The nodes with a bad link, and the share of all that they send and receive that is lost.
+    pub(crate) losses: BTreeMap<NodeId, f64>,
     /// A hash of every packet so far and of its time.
     pub(crate) trace: u64,
     pub(crate) sent_count: u64,
@@ -48,8 +50,8 @@ pub(crate) struct Network {
 
 impl Network {
     pub(crate) fn new(rng: Rng) -> Self {
-        let (cuts, distances_ms, in_flight) = Default::default();
-        Self { weather: Weather::CALM, cuts, distances_ms, trace: 0, sent_count: 0, rng, in_flight }
+        let (cuts, distances_ms, losses, in_flight) = Default::default();
+        Self { weather: Weather::CALM, cuts, distances_ms, losses, trace: 0, sent_count: 0, rng, in_flight }
     }
 
     pub(crate) fn send(&mut self, now_ms: u64, packet: Packet) {
@@ -57,7 +59,8 @@ impl Network {
         let facts = [now_ms, packet.from.0.into(), packet.to.0.into(), checksum.into()];
         self.trace = facts.into_iter().fold(self.trace, |trace, fact| mix(trace ^ fact));
         self.sent_count += 1;
-        if self.cuts.contains(&(packet.from, packet.to)) || self.rng.f64() < self.weather.loss {
+        let losses = [packet.from, packet.to].into_iter().filter_map(|node| self.losses.get(&node).copied());
+        if self.cuts.contains(&(packet.from, packet.to)) || self.rng.f64() < losses.fold(self.weather.loss, f64::max) {
             return;
         }
         let distance_ms = self.distances_ms.get(&packet.from).max(self.distances_ms.get(&packet.to)).unwrap_or(&0);

@@ -151,6 +151,11 @@ impl World {
         self.network.distances_ms.insert(node, ms);
     }
 
+    /// Loses this `share` of the frames that a node sends and receives.
+    pub fn set_loss(&mut self, node: NodeId, share: f64) {
+        self.network.losses.insert(node, share);
+    }
+
     /// The true time since the world began.
     pub fn now(&self) -> Duration {
         Duration::from_millis(self.now_ms)

@@ -51,5 +51,5 @@ pub use record::{
 };
 pub use scenario::Scenario;
 pub use simulation::{Report, Simulation};
-pub use stalls::run_with_gap_limit;
+pub use stalls::{run_with_gap_limit, run_with_gap_limit_and};
 pub use sweep::{Failure, sweep};

@@ -84,6 +84,12 @@ impl Machines {
         self.nodes().into_iter().filter(|&node| self.plan.roles(node).log).collect()
     }
 
+    /// The log nodes, and the standbys that vote while all nodes run.
+    pub fn voters(&self) -> Vec<NodeId> {
+        let voters = self.plan.voters();
+        self.nodes().into_iter().filter(|node| voters.contains(node)).collect()
+    }
+
     /// The nodes that are in the zone of `node`, which without zones is that node alone.
     pub fn zone_of(&self, node: NodeId) -> Vec<NodeId> {
         let zone = |node| self.plan.cluster().node(node).and_then(|node| node.zone.as_ref());
@@ -178,13 +184,17 @@ impl Machines {
         log
     }
 
-    /// Forces a recovery from `log` on `node` alone. All other files stay as they are.
+    /// Forces a recovery from `log` on `node` alone. The standbys lose their logs, and all other files stay as they are.
     pub fn recover_from(&mut self, node: NodeId, log: DiskCopy) {
-        self.world.cut_power(node);
-        let mut files = self.world.disk(node).copy();
-        files.0.retain(|name, _| !name.starts_with("log-"));
-        files.0.extend(log.0);
-        self.world.disk(node).restore(&files);
+        for other in self.nodes() {
+            if other == node || !(self.plan.roles(other).log || self.log_of(other).0.is_empty()) {
+                self.world.cut_power(other);
+                let mut files = self.world.disk(other).copy();
+                files.0.retain(|name, _| !name.starts_with("log-"));
+                files.0.extend(log.0.clone().into_iter().filter(|_| other == node));
+                self.world.disk(other).restore(&files);
+            }
+        }
         self.force_recovery(&Vec::from_iter(self.log_nodes().into_iter().filter(|&other| other != node)));
     }
 

@@ -56,11 +56,17 @@ struct Episode {
 
 /// Runs the cluster and the faults of `seed`, and checks the gaps and every promise.
 pub fn run_with_gap_limit(seed: u64) -> Result<Report, Broken> {
+    run_with_gap_limit_and(seed, true)
+}
+
+/// The same, with or without standbys. No two voters fail together, so without them more pairs of nodes may.
+pub fn run_with_gap_limit_and(seed: u64, has_standbys: bool) -> Result<Report, Broken> {
     let rng = &mut Rng::with_seed(mix(seed));
     let cluster = Cluster {
         seed: Some(rng.u64(..)),
         twins: pick(rng, &[None, None, Some(false), Some(true)]),
         checkpoint_every_bytes: pick(rng, &[None, Some(50_000)]),
+        log_standbys: Some(has_standbys),
         ..Cluster::of_size(pick(rng, &[3, 4, 5, 5, 9, 9, 16]))
     };
     tracing::info!(nodes = cluster.nodes.len(), twins = ?cluster.twins, "the cluster");
@@ -82,12 +88,12 @@ fn stalled(evidence: String) -> Broken {
 
 impl Episode {
     fn draw(sim: &Simulation, leader: Option<NodeId>, rng: &mut Rng) -> Self {
-        let (mut nodes, log_nodes) = (sim.machines.nodes(), sim.machines.log_nodes());
+        let (mut nodes, voters) = (sim.machines.nodes(), sim.machines.voters());
         let first = leader.filter(|_| rng.u8(..3) == 0).unwrap_or_else(|| pick(rng, &nodes));
         let fault = if rng.bool() { pick(rng, &CRASHES) } else { pick(rng, &[Terminate, SlowDisk, Throttle]) };
         let at = sim.machines.world.now() + Duration::from_millis(rng.u64(500..5000));
         let mut blows = vec![(at, fault, first)];
-        nodes.retain(|node| *node != first && !(log_nodes.contains(node) && log_nodes.contains(&first)));
+        nodes.retain(|node| *node != first && !(voters.contains(node) && voters.contains(&first)));
         if let Some(second) = rng.choice(nodes).filter(|_| CRASHES.contains(&fault)) {
             let apart_ms_max = pick(rng, &[0, 500, 2000]);
             blows.push((at + Duration::from_millis(rng.u64(..=apart_ms_max)), pick(rng, &CRASHES), second));

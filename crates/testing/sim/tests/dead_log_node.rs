@@ -35,7 +35,9 @@ fn stale_reads_go_on_when_all_nodes_restart_and_a_log_node_stays_away() {
     let without_replicas = [(3, 3, false), (3, 300, false), (6, 300, false)];
     for (size, batch_count, twins) in [(4, 3, true), (9, 300, true), (16, 3, true)].into_iter().chain(without_replicas)
     {
-        let mut sim = Simulation::start(&Cluster { twins: Some(twins), ..Cluster::of_size(size) }, 1);
+        // A standby would let the log start.
+        let cluster = Cluster { twins: Some(twins), log_standbys: Some(false), ..Cluster::of_size(size) };
+        let mut sim = Simulation::start(&cluster, 1);
         let batch = (0..batch_count).map(|id| publish(&mut sim, id)).max().unwrap();
         sim.run_for(2 * SECOND);
         stop_all(&mut sim);
@@ -204,7 +206,7 @@ fn the_vote_goes_back_although_the_standby_has_died_with_it() {
 #[test]
 fn stale_reads_go_on_when_two_nodes_crash_and_one_returns() {
     for (size, returning) in [(3, 1), (3, 2), (5, 2)] {
-        let mut sim = Simulation::start(&Cluster::of_size(size), 1);
+        let mut sim = Simulation::start(&Cluster { log_standbys: Some(false), ..Cluster::of_size(size) }, 1);
         let batch = (0..30).map(|id| publish(&mut sim, id)).max().unwrap();
         sim.run_for(2 * SECOND);
         [DEAD, NodeId(returning)].into_iter().for_each(|node| sim.machines.world.cut_power(node));

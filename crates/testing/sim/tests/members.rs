@@ -144,6 +144,9 @@ fn a_lone_node_that_has_grown_has_the_replicas_that_it_was_started_with() {
 fn a_standby_that_cannot_write_is_given_up_once_the_log_node_is_back() {
     let mut sim = started(&Cluster::of_size(4));
     sim.machines.world.disk(NodeId(3)).set_trouble(Some(Trouble::Full));
+    // Until it has lost its vote, it is the one voter that the log can do without.
+    publish(&mut sim, 1);
+    sim.run_for(50 * SECOND);
     problems_a_minute_after_losing(&mut sim, 0);
     sim.machines.start(NodeId(0));
     sim.run_for(15 * SECOND);
@@ -151,7 +154,7 @@ fn a_standby_that_cannot_write_is_given_up_once_the_log_node_is_back() {
     assert!(!problems.contains("in place of"), "{problems}");
 }
 
-fn get(sim: &mut Simulation, node: u32, path: &str) -> (u16, String) {
+pub fn get(sim: &mut Simulation, node: u32, path: &str) -> (u16, String) {
     let mut task = sim.machines.send_plain(NodeId(node), Method::GET, path, String::new()).unwrap();
     let reply = std::iter::repeat_with(|| sim.step()).find_map(|()| task.poll());
     reply.flatten().flatten().map(|(status, _, body)| (status, body)).unwrap()

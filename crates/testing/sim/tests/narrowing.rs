@@ -9,6 +9,11 @@ use roundhouse_sim::Simulation;
 /// The fewest that have a grid of 16 cells.
 const WIDE_SIZE: u32 = 35;
 
+/// A standby has less room than the other workers, and the graph would leave it out.
+fn wide() -> Cluster {
+    Cluster { log_standbys: Some(false), ..Cluster::of_size(WIDE_SIZE) }
+}
+
 /// Saves an edge every second, and returns the cells of each grid that `compat` has moved to.
 fn trickle(sim: &mut Simulation, seconds: u64) -> Vec<usize> {
     for id in 0..seconds {
@@ -20,7 +25,7 @@ fn trickle(sim: &mut Simulation, seconds: u64) -> Vec<usize> {
 
 #[test]
 fn a_small_graph_is_narrowed_in_a_trickle_and_spreads_again_when_it_is_large() {
-    let mut sim = Simulation::start(&Cluster { spread_from_bytes: Some(64 << 10), ..Cluster::of_size(WIDE_SIZE) }, 1);
+    let mut sim = Simulation::start(&Cluster { spread_from_bytes: Some(64 << 10), ..wide() }, 1);
     sim.await_health();
     assert_eq!(trickle(&mut sim, 25), [0; 0]);
     assert_eq!(trickle(&mut sim, 10), [4]);
@@ -31,7 +36,7 @@ fn a_small_graph_is_narrowed_in_a_trickle_and_spreads_again_when_it_is_large() {
 
 #[test]
 fn a_narrowed_graph_spreads_again_when_its_cells_cannot_keep_up() {
-    let mut sim = Simulation::start(&Cluster::of_size(WIDE_SIZE), 1);
+    let mut sim = Simulation::start(&wide(), 1);
     sim.await_health();
     assert_eq!(trickle(&mut sim, 35), [4]);
     (3..WIDE_SIZE).for_each(|node| sim.machines.world.set_slowness(NodeId(node), 10));

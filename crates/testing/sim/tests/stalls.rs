@@ -44,12 +44,12 @@ fn publish(sim: &mut Simulation) -> Duration {
 }
 
 /// Keeps publishing for `duration`, and returns the longest that an update waited.
-fn work(sim: &mut Simulation, duration: Duration) -> Duration {
+pub fn work(sim: &mut Simulation, duration: Duration) -> Duration {
     let end = sim.machines.world.now() + duration;
     std::iter::from_fn(|| (sim.machines.world.now() < end).then(|| publish(sim))).max().unwrap()
 }
 
-fn status(sim: &mut Simulation) -> Health {
+pub fn status(sim: &mut Simulation) -> Health {
     let Answer::Health(health) = sim.ask(NodeId(0), Ask::Status) else { panic!("there is no status") };
     health
 }
@@ -281,7 +281,7 @@ fn no_worker_loses_its_cell_if_all_are_slow() {
 #[test]
 fn an_election_and_the_replay_of_a_small_cell_together_take_under_two_seconds() {
     for seed in [116, 335] {
-        roundhouse_sim::run_with_gap_limit(seed).unwrap();
+        roundhouse_sim::run_with_gap_limit_and(seed, false).unwrap();
     }
 }
 
@@ -289,6 +289,6 @@ fn an_election_and_the_replay_of_a_small_cell_together_take_under_two_seconds() 
 #[test]
 fn the_peers_of_a_cell_that_has_moved_wait_for_no_heartbeat_to_learn_where() {
     for seed in [742, 955] {
-        roundhouse_sim::run_with_gap_limit(seed).unwrap();
+        roundhouse_sim::run_with_gap_limit_and(seed, false).unwrap();
     }
 }

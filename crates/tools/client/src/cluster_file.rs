@@ -33,6 +33,9 @@ pub struct NodeEntry {
     pub data_dir: PathBuf,
     /// Any of `gateway`, `log` and `worker`.
     pub roles: Vec<String>,
+    /// Whether it has the role `log` only as a standby, whose vote the cluster may give to another node.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub standby: bool,
     /// A program and its arguments, which run the node again in the foreground.
     pub command: Vec<String>,
 }

@@ -29,7 +29,7 @@ const CHECKPOINT_REPLICA_PATIENCE_MS: u64 = 30_000;
 /// A node is no straggler once it has kept up for this long. A slow one seems to for a moment after each checkpoint.
 const FORGIVEN_MS: u64 = 10_000;
 /// A starved node is quarantined once it has held results up for this much longer than it has not. One pause does not last so long.
-const STARVED_MS_MAX: u64 = 4_000;
+const STARVED_MS_MAX: u64 = 2_500;
 /// One review counts for no more than this.
 const REVIEW_MS_MAX: u64 = 1_000;
 /// Jobs that are faster than this are not worth a move.

@@ -49,7 +49,7 @@ pub enum Membership {
     LeaveLog(NodeId),
     /// Notes that the log has grown to this many voters, so that every checkpoint gets as many copies.
     Replicate(usize),
-    /// Notes whose vote a standby is about to take. From format 16.
+    /// Notes which dead log node is about to lose its vote. From format 16.
     Lend(NodeId),
     /// Gives a member the address, machine and zone of this entry. From format 16.
     Relocate(NodeEntry),
@@ -63,7 +63,7 @@ pub(crate) struct PlacementState {
     pub replicas: usize,
     /// The nodes that have left the log, or were withdrawn before they came. A late request must not bring them back.
     retired: BTreeSet<NodeId>,
-    /// The log node whose vote was lent last.
+    /// The log node that was the last to lose its vote.
     #[serde(with = "Since::<16>")]
     lender: Option<NodeId>,
 }

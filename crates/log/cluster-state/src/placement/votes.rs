@@ -21,20 +21,24 @@ impl ClusterState {
         self.member(node).is_some_and(|node| node.roles.log)
     }
 
-    /// The node that may borrow the vote of `owner`: the first in its zone that is not leaving, and whose machine has no log node.
+    /// The nodes that may vote beside those: in each zone the first that `is_fit`, is not leaving, and whose machine has no log node.
     ///
-    /// Any other could give one machine or zone two of three votes, and its loss would lose data.
-    pub fn standby_for(&self, owner: NodeId) -> Option<NodeId> {
-        let zone = &self.member(owner)?.zone;
-        let stays = |node: &NodeEntry| {
+    /// Any other could give one machine two votes, and its loss would stop the log.
+    pub fn standbys(&self, is_fit: impl Fn(&NodeEntry) -> bool) -> Vec<&NodeEntry> {
+        let stays = |node: &&NodeEntry| {
             (node.roles.gateway || self.placement_state.is_worker(node.id))
                 && !self.placement_state.retired.contains(&node.id)
         };
-        let mut near = self.placement().nodes.iter().filter(|node| node.zone == *zone && stays(node));
-        near.find(|node| self.log_nodes().all(|it| it.machine != node.machine)).map(|node| node.id)
+        let (log_nodes, mut standbys) = (Vec::from_iter(self.log_nodes()), Vec::<&NodeEntry>::new());
+        for node in self.placement().nodes.iter().filter(|node| log_nodes.iter().all(|it| it.machine != node.machine)) {
+            if standbys.iter().all(|it| it.zone != node.zone) && stays(&node) && is_fit(node) {
+                standbys.push(node);
+            }
+        }
+        standbys
     }
 
-    /// The log node whose vote a standby among `voters` has.
+    /// The log node that has lost its vote, if the `voters` have too few log nodes. Some standby is then among them.
     ///
     /// Format 15 and a forced recovery note no lender. It is then the only one without a vote that is not `ruled_out`.
     pub fn lender(&self, voters: &[NodeId], ruled_out: Option<NodeId>) -> Option<NodeId> {

@@ -100,7 +100,7 @@ impl Link {
 
     /// Sends a heartbeat again and again until one is answered, so that losing a few does not start an election.
     async fn beat(&self, heartbeat: Append) -> Appended {
-        let heartbeat = &heartbeat;
+        let (heartbeat, began_at) = (&heartbeat, Instant::now());
         let attempt = |delay: Duration| async move {
             if !delay.is_zero() {
                 sleep(delay).await;
@@ -112,7 +112,9 @@ impl Link {
         };
         let delays = (0..).map(|count| HEARTBEAT_RESEND * count).take_while(|&delay| delay < SILENCE);
         let mut replies = delays.map(attempt).collect::<FuturesUnordered<_>>().filter_map(std::future::ready);
-        timeout(SILENCE, replies.next()).await.ok().flatten().ok_or_else(|| self.silent().into())
+        let reply = timeout(SILENCE, replies.next()).await.ok().flatten().ok_or_else(|| self.silent())?;
+        self.peers.node.contacts.lock().beat_took(self.to, began_at.elapsed());
+        Ok(reply)
     }
 
     /// Sends `requests` without waiting for each answer, and yields the answers in order.

@@ -52,6 +52,12 @@ impl Appointment {
             if voters.contains(&node) {
                 continue;
             }
+            // A standby that votes beside all the log nodes has borrowed nothing, and only one ever has.
+            let is_lacking =
+                voters.iter().any(|it| !has_vote(it)) && voters.iter().all(|it| listing.present.contains(it));
+            if node != keeper && !listing.present.contains(&node) && !is_lacking {
+                continue;
+            }
             let replaced = listing.replacements.iter().find(|[_, new]| *new == node).map(|&[old, _]| old);
             let weakest =
                 voters.iter().copied().min_by_key(|it| (*it == keeper, has_vote(it), reports.contains_key(it)));

@@ -2,10 +2,12 @@
 //!
 //! Only answers to this life's own calls are used: the host drops those that were meant for an earlier one.
 
+mod absence;
 mod appointment;
 pub(crate) mod forced;
 pub(crate) mod history;
 mod mend;
+mod round;
 pub mod rule;
 mod stale;
 
@@ -15,15 +17,17 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use roundhouse_environment::quarantine::Reason;
 use roundhouse_model::NodeId;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use self::appointment::Appointment;
+use self::round::Round;
 use self::rule::{EntryId, Floor, ORIGIN, Report, Sweep, Term, generation_of};
 use crate::copy::LocalCopy;
-use crate::messages::{AskBarrier, AskReport};
+use crate::messages::AskBarrier;
 use crate::node::{Ending, Node};
 use crate::store::Unread;
 use crate::timing::{CALL_TIMEOUT, PROPOSAL_TIMEOUT};
@@ -102,6 +106,9 @@ pub(crate) struct Recovery<'a> {
     node: &'a Node,
     copy: &'a Arc<LocalCopy>,
     may_show_stale: Notify,
+    began_at: Instant,
+    /// The members that the next round of questions is to do without.
+    absent: Mutex<BTreeSet<NodeId>>,
 }
 
 impl<'a> Recovery<'a> {
@@ -118,7 +125,7 @@ impl<'a> Recovery<'a> {
         if is_alone(node, copy) {
             note_invited(node, copy);
         }
-        Self { node, copy, may_show_stale: Notify::new() }
+        Self { node, copy, may_show_stale: Notify::new(), began_at: Instant::now(), absent: Mutex::default() }
     }
 
     /// Waits for a floor, by either way.
@@ -159,9 +166,11 @@ impl<'a> Recovery<'a> {
         let mut synced = self.copy.synced();
         loop {
             let later = async {
-                // A standby is sent no entries until it is needed, and so may be short of its floor for ever.
-                let is_standby = self.node.settings.listing.standbys.contains(&self.node.host.id());
-                sleep(if is_standby { STANDBY_PAUSE } else { 5 * PAUSE }).await;
+                // A standby without a vote is sent no entries, and so may be short of its floor for ever.
+                let own_id = self.node.host.id();
+                let is_idle = self.node.settings.listing.standbys.contains(&own_id)
+                    && !self.copy.outline(|outline| outline.can_lead(own_id));
+                sleep(if is_idle { STANDBY_PAUSE } else { 5 * PAUSE }).await;
                 self.sweep_twice().await
             };
             floor = tokio::select! {
@@ -173,6 +182,7 @@ impl<'a> Recovery<'a> {
         }
         self.node.life.lock().floor = None;
         *self.node.obstacle.lock() = None;
+        self.node.given_up.lock().clear();
         self.node.news.notify_one();
         tokio::spawn(witness::note_birth(self.node.host.clone()));
         tracing::info!(floor = %floor.entry, "this log node has recovered");
@@ -217,7 +227,7 @@ impl<'a> Recovery<'a> {
         (is_suspect || (is_emptied && reports.values().any(outgrown::shows_growth))).then_some(founder)
     }
 
-    /// Asks until all members answer in one round, and one of them has the entry that some node has `witnessed`.
+    /// Asks until enough members answer in one round, and one of them has the entry that some node has `witnessed`.
     ///
     /// A forced recovery writes nothing until the witnesses have been heard, so only the sweep that `is_last` appoints its voters.
     async fn sweep(
@@ -228,7 +238,9 @@ impl<'a> Recovery<'a> {
         let [began_at, mut warned_at] = [Instant::now(); 2];
         let objection = |sweep: Sweep| witnessed.filter(|&(entry, _)| !sweep.covers(entry));
         loop {
-            let reports = self.gather(|sweep| objection(sweep).is_none()).await;
+            let round = self.gather(|sweep| objection(sweep).is_none()).await;
+            let reports = round.reports.clone();
+            self.plan_next_round(&round);
             self.excuse_unstarted(&reports, began_at.elapsed());
             self.set_aside_if_foreign(&reports).await?;
             // One that has a floor may just be catching up from the first entry.
@@ -251,7 +263,7 @@ impl<'a> Recovery<'a> {
                     forced::set_aside_if_useless(self.node, self.copy, vetted).await?;
                 }
             }
-            let (mut vetted, settings) = (vetted.and_then(|vetted| self.if_complete(vetted)), &self.node.settings);
+            let (mut vetted, settings) = (vetted.and_then(|it| self.counted(it, &round.absence)), &self.node.settings);
             let appointment = vetted.as_mut().ok().and_then(|vetted| {
                 let due = Appointment::due(&settings.listing, &settings.generation, vetted)?;
                 vetted.values_mut().for_each(|report| report.members.clone_from(&due.voters));
@@ -266,7 +278,7 @@ impl<'a> Recovery<'a> {
                 (Ok(sweep), None) => return Ok((sweep, reports)),
                 (Err(missing), _) => (missing, None),
             };
-            self.explain(self.obstacle(&reports, &missing, objection), &mut warned_at);
+            self.explain(self.obstacle(&round, &missing, objection, began_at.elapsed()), &mut warned_at);
             let is_held_up = !missing.is_empty() && began_at.elapsed() >= STALE_AFTER;
             let is_forced = forced::is_due(&self.node.settings.generation, &reports);
             if is_held_up && !is_forced && stale::may_show(self.node.host.id(), &reports) {
@@ -277,13 +289,15 @@ impl<'a> Recovery<'a> {
         }
     }
 
-    /// Why `reports` do not end a sweep.
+    /// Why `round` does not end a sweep that has `waited` so long.
     fn obstacle(
         &self,
-        reports: &BTreeMap<NodeId, Report>,
+        round: &Round,
         missing: &[NodeId],
         objection: Option<(EntryId, NodeId)>,
+        waited: Duration,
     ) -> Obstacle {
+        let reports = &round.reports;
         if let Some(part) = self.copy.unread_part().filter(|_| forced::is_due(&self.node.settings.generation, reports))
         {
             Obstacle::Unread(part)
@@ -295,7 +309,7 @@ impl<'a> Recovery<'a> {
         } else if missing.is_empty() {
             Obstacle::Lost
         } else {
-            Obstacle::Missing(missing.iter().map(|node| node.0).collect())
+            self.lack_of(missing, round, waited)
         }
     }
 
@@ -309,26 +323,6 @@ impl<'a> Recovery<'a> {
             _ => return,
         }
         *warned_at = Instant::now();
-    }
-
-    /// One round of questions. It ends once all have answered or timed out, or sooner if the rest have left the group.
-    async fn gather(&self, is_enough: impl Fn(Sweep) -> bool) -> BTreeMap<NodeId, Report> {
-        let ask = |peer| async move { (peer, self.node.host.call(peer, &AskReport, CALL_TIMEOUT).await) };
-        let mut replies: FuturesUnordered<_> = self.peers().into_iter().map(ask).collect();
-        let mut reports = BTreeMap::from([(self.node.host.id(), report(self.node, self.copy))]);
-        let sweep = |reports: &_| Sweep::of(&self.if_complete(history::vetted(reports)?)?);
-        while !sweep(&reports).is_ok_and(&is_enough)
-            && let Some((peer, reply)) = replies.next().await
-        {
-            reports.extend(reply.ok().flatten().map(|report| (peer, report)));
-        }
-        reports
-    }
-
-    /// `reports`, or else the nodes that a forced recovery is still waiting for.
-    fn if_complete(&self, reports: BTreeMap<NodeId, Report>) -> Result<BTreeMap<NodeId, Report>, Vec<NodeId>> {
-        let awaited = forced::awaited(self.node, &reports);
-        if awaited.is_empty() { Ok(reports) } else { Err(awaited) }
     }
 
     /// Stops waiting for nodes that never ran, and so cannot have joined.

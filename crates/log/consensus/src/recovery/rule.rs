@@ -19,6 +19,7 @@
 //! **Two sweeps** over *all* other members, suspect or not. Every promise was made to one of them, and every committed
 //! entry is on one whose disk is sound. This is how a full restart, and the very first start, come up. One sweep is not
 //! enough: between two of its answers a leader may commit an entry with the node's old acknowledgement, and forget it.
+//! From four voters up, a sweep may [do without](Absence) some members.
 //!
 //! Both rest on a majority of the disks being sound. Where it shows that they are not, the sweeps never end. That they
 //! are old copies shows only to a witness: see [`keep_sightings`](crate::keep_sightings).
@@ -30,6 +31,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use roundhouse_model::{Generation, NodeId};
 use serde::{Deserialize, Serialize};
 
+pub use super::absence::Absence;
 pub use crate::history::History;
 pub use crate::types::{EntryId, ORIGIN, Term};
 
@@ -96,7 +98,7 @@ impl Report {
     }
 
     /// Whether it has no sign of ever having taken part.
-    fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         self.holds == Floor::default() && self.held_before_damage.is_none()
     }
 }

@@ -29,7 +29,11 @@ struct Chaos {
 
 impl Chaos {
     fn start(seed: u64) -> Self {
-        let group = Group::start(seed, [3, 5, 3, 1, 3, 5][seed as usize % 6]);
+        Self::among(seed, [3, 5, 3, 1, 3, 5][seed as usize % 6])
+    }
+
+    fn among(seed: u64, size: u32) -> Self {
+        let group = Group::start(seed, size);
         let (tasks, old_disks, losers) = Default::default();
         Self { nodes: group.first_voters.clone(), group, rng: Rng::with_seed(seed), tasks, old_disks, losers }
     }
@@ -88,7 +92,7 @@ impl Chaos {
     }
 
     fn lose_data(&mut self, node: NodeId) {
-        if !self.losers.contains(&node) && 2 * (self.losers.len() + 1) > self.group.first_voters.len() {
+        if !self.losers.contains(&node) && 2 * (self.losers.len() + 1) >= self.group.first_voters.len() {
             return;
         }
         self.losers.insert(node);
@@ -157,6 +161,50 @@ fn run_replacement(seed: u64) {
     chaos.heal();
 }
 
+/// Has four voters or six, and one of them away until each spell of faults ends.
+fn run_even(seed: u64) {
+    let mut chaos = Chaos::among(seed, [4, 6][seed as usize % 2]);
+    chaos.group.write(1, 0);
+    for _ in 0..2 {
+        chaos.group.wait_for_health();
+        (0..5).for_each(|_| chaos.load_and_fault());
+        let absent = chaos.nodes.swap_remove(chaos.rng.usize(..chaos.nodes.len()));
+        chaos.group.world.set_paused(absent, true);
+        for _ in 0..4 {
+            (0..5).for_each(|_| chaos.load_and_fault());
+            chaos.load(2 * SECOND);
+        }
+        chaos.nodes.push(absent);
+        chaos.heal();
+    }
+}
+
+/// Keeps asking for other voters while nodes fail: three become four or six, and then one or two of those leave.
+fn run_growth(seed: u64) {
+    let (mut chaos, size) = (Chaos::among(seed, 3), [4, 6][seed as usize % 2]);
+    chaos.group.write(1, 0);
+    chaos.nodes.extend((3..size).map(NodeId));
+    for wanted in [0..size, size / 3..size].map(|ids| BTreeSet::from_iter(ids.map(NodeId))) {
+        chaos.heal();
+        let spawn = |group: &Group, leader| {
+            let (log, wanted) = (group.log(leader), wanted.clone());
+            group.world.spawn(leader, |_| async move { log.set_voters(&wanted, || true).await })
+        };
+        let mut attempts = Vec::new();
+        for round in 0..12 {
+            attempts.extend(chaos.group.leader().filter(|_| round >= seed % 8).map(|it| spawn(&chaos.group, it)));
+            chaos.load_and_fault();
+        }
+        chaos.heal();
+        let leader = chaos.group.wait_for_leader();
+        let mut last = spawn(&chaos.group, leader);
+        assert_eq!(chaos.group.run_until(10 * SECOND, |_| last.poll()), Some(Some(Ok(()))));
+    }
+    chaos.nodes.iter().for_each(|&node| chaos.group.world.cut_power(node));
+    chaos.nodes.retain(|node| node.0 >= size / 3);
+    chaos.heal();
+}
+
 fn assert_all_pass(default_seeds: &str, run: fn(u64)) {
     let seeds = std::env::var("SEEDS").unwrap_or(default_seeds.to_owned());
     let (first, end) = seeds.split_once("..").expect("SEEDS is a range");
@@ -174,6 +222,16 @@ fn faults_never_cost_an_acknowledged_command() {
 #[test]
 fn faults_cost_no_acknowledged_command_while_a_voter_is_replaced() {
     assert_all_pass("0..60", run_replacement);
+}
+
+#[test]
+fn faults_cost_no_acknowledged_command_while_one_of_an_even_number_is_away() {
+    assert_all_pass("0..60", run_even);
+}
+
+#[test]
+fn faults_cost_no_acknowledged_command_while_the_voters_grow_and_shrink() {
+    assert_all_pass("0..40", run_growth);
 }
 
 #[test]

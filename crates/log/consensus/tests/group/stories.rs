@@ -236,3 +236,26 @@ fn a_deposed_leader_never_says_of_a_discarded_entry_that_nothing_was_done() {
         assert!(matches!(answer, Some(Err(Failure::Unsure))), "seed {seed}: {answer:?}");
     }
 }
+
+/// It may still count an acknowledgement from the restarted node's earlier life.
+#[test]
+fn a_leader_that_a_sweep_has_done_without_never_leads_in_its_term_again() {
+    let mut group = Group::start(9, 6);
+    group.write(1, 0);
+    let old = group.wait_for_health();
+    let (term, others) = (group.status(old).term, group.others(old));
+    let (restarted, rest) = (others[0], &others[1..]);
+    group.world.set_paused(old, true);
+    // None of the rest reaches another, so they elect nobody.
+    group.world.cut(rest, rest);
+    group.reboot_on(restarted, &DiskCopy::default());
+    let has_floor = |group: &mut Group| (group.status(restarted).term == term).then_some(());
+    group.run_until(5 * SECOND, has_floor).expect("it does without the leader");
+    group.world.cut_power(restarted);
+    group.world.set_paused(old, false);
+    group.run_for(5 * SECOND);
+    assert!(group.status(old).is_leading && group.status(old).term > term, "{:?}", group.status(old));
+    group.world.heal();
+    group.boot(restarted);
+    group.assert_nothing_lost();
+}

@@ -5,7 +5,13 @@
 pub struct Members {
     pub size: u8,
     pub replacement: Option<Replacement>,
+    /// In place of a replacement: the group at first, and after each change.
+    pub stages: &'static [Stage],
 }
+
+/// Two sets of voters, which differ while they are being changed, and the members.
+#[derive(Clone, Copy, Debug)]
+pub struct Stage(pub [u8; 2], pub u8);
 
 /// A replacement whose joint configuration has committed. The first change takes the leaver's vote.
 #[derive(Clone, Copy, Debug)]
@@ -28,7 +34,7 @@ impl Replacement {
 
 impl Members {
     pub const fn fixed(size: u8) -> Self {
-        Self { size, replacement: None }
+        Self { size, replacement: None, stages: &[] }
     }
 
     pub fn each(self, nodes: u8) -> impl Iterator<Item = u8> {
@@ -37,29 +43,43 @@ impl Members {
 
     /// Whether `nodes` can elect or commit after so many `changes`.
     pub fn is_quorum(self, nodes: u8, changes: u8) -> bool {
-        let is_majority_of = |voters: u8| 2 * (nodes & voters).count_ones() > voters.count_ones();
-        let Some((Replacement { leaver, joiner, .. }, changes)) = self.current(changes) else {
-            return is_majority_of(self.all());
-        };
-        is_majority_of(self.all() ^ 1 << leaver) && (changes > 0 || is_majority_of(self.all() ^ 1 << joiner))
+        self.voters(changes).iter().all(|voters| 2 * (nodes & voters).count_ones() > voters.count_ones())
+    }
+
+    /// The two sets of voters after so many `changes`.
+    pub fn voters(self, changes: u8) -> [u8; 2] {
+        match self.current(changes) {
+            Some((Replacement { leaver, joiner, .. }, made)) => {
+                [leaver, if made > 0 { leaver } else { joiner }].map(|node| self.all() ^ 1 << node)
+            }
+            None => self.stages.get(usize::from(changes)).map_or([self.all(); 2], |stage| stage.0),
+        }
+    }
+
+    pub fn is_fixed(self) -> bool {
+        self.replacement.is_none() && self.stages.is_empty()
     }
 
     /// The members after so many `changes`.
     pub fn after(self, changes: u8) -> u8 {
+        if let Some(stage) = self.stages.get(usize::from(changes)) {
+            return stage.1;
+        }
         self.all() ^ self.current(changes).filter(|&(it, made)| it.changes == made).map_or(0, |(it, _)| 1 << it.leaver)
     }
 
     pub fn has_vote(self, node: u8, changes: u8) -> bool {
-        self.current(changes).is_none_or(|(it, made)| made == 0 || it.leaver != node)
+        self.voters(changes).iter().any(|voters| voters & 1 << node != 0)
     }
 
     /// Whether `node` votes, or did until the last change, which may not be committed.
     pub fn can_lead(self, node: u8, changes: u8) -> bool {
-        self.has_vote(node, changes.saturating_sub(1))
+        self.has_vote(node, changes.saturating_sub(1)) || (!self.stages.is_empty() && self.has_vote(node, changes))
     }
 
     pub fn is_settled(self, changes: u8) -> bool {
-        self.current(changes).is_none_or(|(it, made)| it.changes == made && !it.is_loan)
+        usize::from(changes) + 1 >= self.stages.len()
+            && self.current(changes).is_none_or(|(it, made)| it.changes == made && !it.is_loan)
     }
 
     fn current(self, changes: u8) -> Option<(Replacement, u8)> {

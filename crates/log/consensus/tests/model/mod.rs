@@ -1,7 +1,8 @@
 //! Model-checks the recovery rule, and shows that no part of it can be left out.
 //!
-//! The model calls the rule's own code. It has no damage: `tests/group` covers that.
+//! The model calls the rule's own code. Its only damage is that to a log's end, and it mends none: `tests/group` covers the rest.
 
+mod absences;
 mod members;
 mod state;
 mod steps;
@@ -10,17 +11,20 @@ use crate::cases::side_by_side;
 use members::{Members, Replacement};
 use state::Budget;
 use stateright::{Checker, Model};
-use steps::{Group, Rule};
+use steps::{Group, Outcome, Rule};
 
-const LITTLE: Budget = Budget { campaigns: 1, appends: 1, restarts: 1, backups: 0, later_floors: 0, late_entries: 0 };
+const LITTLE: Budget =
+    Budget { campaigns: 1, appends: 1, restarts: 1, backups: 0, later_floors: 0, late_entries: 0, damages: 0 };
 
 const THREE: Group = Group {
     rule: Rule::Whole,
     members: Members::fixed(3),
     budget: LITTLE,
     restarting: &[0, 1, 2],
+    outcomes: &[Outcome::Kept, Outcome::Wiped, Outcome::RolledBack, Outcome::Damaged],
     campaigning: &[0, 1, 2],
     asked: &[0b001, 0b010, 0b100],
+    absent: &[0],
 };
 
 /// All answer at once, or all but one of those that may restart or campaign.
@@ -34,7 +38,8 @@ const FIVE: Group = Group {
 
 /// Node 2 joins three voters, and `leaver` leaves in so many `changes`. Node 1 may lose its disk meanwhile.
 fn replacing(leaver: u8, changes: u8, campaigning: &'static [u8]) -> Group {
-    let members = Members { size: 4, replacement: Some(Replacement { leaver, joiner: 2, changes, is_loan: false }) };
+    let members =
+        Members { replacement: Some(Replacement { leaver, joiner: 2, changes, is_loan: false }), ..Members::fixed(4) };
     Group { members, restarting: &[1], campaigning, asked: &[0b0001, 0b0100, 0b1000], ..THREE }
 }
 
@@ -83,7 +88,7 @@ fn lending(changes: u8, campaigning: &'static [u8], asked: &'static [u8]) -> Gro
     let replacement = Some(Replacement { leaver: 3, joiner: 2, changes, is_loan: true });
     // The changes are entries enough.
     let budget = Budget { appends: 0, ..LITTLE };
-    Group { members: Members { size: 4, replacement }, asked, budget, ..replacing(3, changes, campaigning) }
+    Group { members: Members { replacement, ..Members::fixed(4) }, asked, budget, ..replacing(3, changes, campaigning) }
 }
 
 #[test]

@@ -135,6 +135,13 @@ pub struct Inquiry {
     pub seen: Bound,
     /// The end of the longest log in this sweep, and how many changes of the members it has.
     pub longest: (Place, u8),
+    /// The members that this sweep does without, as bits.
+    pub absent: u8,
+    /// Of those that have answered it, the ones that had not recovered, and the ones that were damaged.
+    pub suspects: u8,
+    pub damaged: u8,
+    /// The most that damage has taken from any of them.
+    pub feared: Place,
     pub is_second_sweep: bool,
     /// The entry that a leader has appended for it.
     pub barrier: Option<Place>,
@@ -146,6 +153,10 @@ pub struct Node {
     pub role: Role,
     pub standing: Standing,
     pub inquiry: Inquiry,
+    /// How far its log went before damage shortened it, until it has recovered.
+    pub held_before_damage: Option<Place>,
+    /// The leaders and candidates that it has fenced off, as bits.
+    pub fenced: u8,
 }
 
 impl Node {
@@ -165,6 +176,8 @@ pub struct Budget {
     pub later_floors: u8,
     /// Entries that arrive after their leader has crashed.
     pub late_entries: u8,
+    /// Restarts at which a log's last entry is found damaged.
+    pub damages: u8,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -177,6 +190,8 @@ pub struct State {
     pub dead_leader: Option<Disk>,
     /// The nodes that have lost their disks, as bits.
     pub losers: u8,
+    /// The nodes whose logs have been damaged, as bits.
+    pub damaged: u8,
     /// The longest log that any leader has found on a majority.
     pub committed: Log,
     pub has_two_histories: bool,

@@ -1,8 +1,8 @@
 //! What may happen in the model: Raft, restarts, and the recovery rule or a weakened form of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use roundhouse_consensus::rule::{Floor, Report, Sweep};
+use roundhouse_consensus::rule::{Absence, Floor, Report, Sweep};
 use roundhouse_model::NodeId;
 use stateright::{Model, Property};
 
@@ -33,6 +33,16 @@ pub enum Rule {
     UncommittedBarrier,
     /// A sweep leaves out the log of a node that may not campaign, even if it leads.
     OnlyCampaigners,
+    /// Nobody fences off the members that a sweep does without.
+    NoFence,
+    /// A node that starts takes over no fences.
+    NoInheritance,
+    /// A sweep that does without members takes all others for recovered.
+    NoSuspects,
+    /// It takes no notice of damage.
+    NoDamage,
+    /// While the voters change, it looks only at the old ones.
+    OnlyOldVoters,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,10 +66,11 @@ pub enum Step {
     Restart(u8, Outcome),
     /// All nodes restart, and these, as bits, are wiped.
     Blackout(u8),
-    /// Some nodes, as bits, answer a sweep.
+    /// Some nodes, as bits, answer a sweep that does without the `absent`.
     Ask {
         asker: u8,
         asked: u8,
+        absent: u8,
     },
     AskBarrier {
         asker: u8,
@@ -74,6 +85,7 @@ pub enum Outcome {
     Kept,
     Wiped,
     RolledBack,
+    Damaged,
 }
 
 /// A group in which node 0 leads at first.
@@ -84,9 +96,13 @@ pub struct Group {
     pub budget: Budget,
     /// Which nodes may restart. The others differ only in their numbers, so leaving them out loses little.
     pub restarting: &'static [u8],
+    /// What a restart may do to their disks.
+    pub outcomes: &'static [Outcome],
     pub campaigning: &'static [u8],
     /// The sets of nodes, as bits, that may answer a sweep at one moment.
     pub asked: &'static [u8],
+    /// The sets of nodes, as bits, that a sweep may try to do without.
+    pub absent: &'static [u8],
 }
 
 impl Model for Group {
@@ -108,10 +124,12 @@ impl Model for Group {
         }
         for &node in self.restarting {
             if !matches!(self.rule, Rule::AllButOneAfterBlackout(_)) {
-                steps.extend([Outcome::Kept, Outcome::Wiped, Outcome::RolledBack].map(|how| Step::Restart(node, how)));
+                steps.extend(self.outcomes.iter().map(|&how| Step::Restart(node, how)));
             }
             steps.extend([Step::BackUp(node), Step::TakeBarrier(node)]);
-            steps.extend(self.asked.iter().map(|&asked| Step::Ask { asker: node, asked }));
+            for &absent in self.absent {
+                steps.extend(self.asked.iter().map(|&asked| Step::Ask { asker: node, asked, absent }));
+            }
         }
         for (own, node) in (0..self.members.size).zip(&state.nodes) {
             steps.push(Step::ReplicateFromDeadLeader(own));
@@ -149,9 +167,14 @@ impl Model for Group {
                 others.for_each(|(_, len)| *len = 0);
             }
             if matches!(node.standing, Standing::Short(floor) if self.is_reached(floor, node)) {
-                (node.standing, node.inquiry) = Default::default();
+                (node.standing, node.inquiry, node.held_before_damage) = Default::default();
             }
         }
+        // A fence holds only against the lead or the campaign that its member had when it was raised.
+        let ambitious = self.members.each(!0).filter(|&node| next.nodes[node as usize].role != Role::Follower);
+        let began = if let Step::Campaign(own) = step { 1 << own } else { 0 };
+        let lasting = ambitious.map(|node| 1 << node).sum::<u8>() & !began;
+        next.nodes.iter_mut().for_each(|node| node.fenced &= lasting);
         // Many steps repeat an earlier one, and comparing is far cheaper than looking the state up.
         (next != *state).then_some(next)
     }
@@ -205,7 +228,7 @@ impl Group {
                 let outcome = |own: u8| if wiped >> own & 1 == 1 { Outcome::Wiped } else { Outcome::Kept };
                 (0..self.members.size).try_for_each(|own| self.restart(state, own, outcome(own)))?;
             }
-            Step::Ask { asker, asked } => self.ask(state, asker, asked)?,
+            Step::Ask { asker, asked, absent } => self.ask(state, asker, asked, absent)?,
             Step::AskBarrier { asker, leader } => {
                 let Node { standing, inquiry, .. } = state.nodes[asker as usize];
                 require(standing == Standing::Suspect && inquiry == Inquiry::default())?;
@@ -236,6 +259,7 @@ impl Group {
             Standing::Short(floor) => self.is_reached(floor, &asking),
             Standing::Recovered => voter != candidate,
         })?;
+        require(node.fenced & 1 << candidate == 0)?;
         require(asking.disk.term >= node.disk.term && asking.disk.log.last() >= node.disk.log.last())?;
         (node.disk.term, node.role) = (asking.disk.term, Role::Follower);
         let Role::Candidate(votes) = &mut state.nodes[candidate as usize].role else { return None };
@@ -247,6 +271,8 @@ impl Group {
         let Disk { term, log } = state.nodes[leader as usize].disk;
         let (changes, log) = (log.change_count(), log.prefix(len));
         if to != leader {
+            require(self.members.stages.is_empty() || self.members.after(changes) & 1 << to != 0)?;
+            require(state.nodes[to as usize].fenced & 1 << leader == 0)?;
             follow(&mut state.nodes[to as usize], Disk { term, log })?;
         }
         // The leader never hears that a follower has lost what it acknowledged, which is the worst case.
@@ -262,7 +288,7 @@ impl Group {
 
     fn restart(&self, state: &mut State, own: u8, outcome: Outcome) -> Option<()> {
         spend(&mut state.budget.restarts)?;
-        let Node { mut disk, role, .. } = state.nodes[own as usize];
+        let Node { mut disk, role, mut held_before_damage, .. } = state.nodes[own as usize];
         if let Role::Leader(synced) = role {
             state.dead_leader = Some(disk).filter(|_| state.budget.late_entries > 0);
             // Only its own entries can be unsynced.
@@ -274,31 +300,49 @@ impl Group {
             Outcome::Kept => disk,
             Outcome::Wiped => Disk::default(),
             Outcome::RolledBack => state.backup.take().filter(|&(owner, _)| owner == own)?.1,
+            Outcome::Damaged => {
+                spend(&mut state.budget.damages)?;
+                held_before_damage = held_before_damage.max(Some(disk.log.last()));
+                Disk { log: disk.log.prefix(disk.log.len.checked_sub(1)?), ..disk }
+            }
         };
-        state.losers |= u8::from(outcome != Outcome::Kept) << own;
+        let is_lost = matches!(outcome, Outcome::Wiped | Outcome::RolledBack);
+        state.losers |= u8::from(is_lost) << own;
+        state.damaged |= u8::from(outcome == Outcome::Damaged) << own;
         let standing = if self.rule == Rule::TrustTheDisk { Standing::Recovered } else { Standing::Suspect };
-        state.nodes[own as usize] = Node { disk, standing, ..Node::default() };
-        require(2 * state.losers.count_ones() < self.members.size.into())
+        let held_before_damage = held_before_damage.filter(|_| !is_lost);
+        state.nodes[own as usize] = Node { disk, standing, held_before_damage, ..Node::default() };
+        // Damage shows, so by itself it must do no harm even to most disks.
+        require(state.losers == 0 || 2 * (state.losers | state.damaged).count_ones() < self.members.size.into())
     }
 
-    fn ask(&self, state: &mut State, asker: u8, asked: u8) -> Option<()> {
-        let Node { standing, inquiry, .. } = state.nodes[asker as usize];
+    fn ask(&self, state: &mut State, asker: u8, asked: u8, absent: u8) -> Option<()> {
+        let Node { standing, mut inquiry, .. } = state.nodes[asker as usize];
         require(standing != Standing::Recovered && inquiry.barrier.is_none())?;
         if standing != Standing::Suspect && inquiry == Inquiry::default() {
             spend(&mut state.budget.later_floors)?;
         }
-        let asked = asked & !inquiry.answered & !(1 << asker);
+        require(absent & 1 << asker == 0 && (inquiry.answered == 0 || inquiry.absent == absent))?;
+        inquiry.absent = absent;
+        let asked = asked & !inquiry.answered & !(1 << asker) & !absent;
         let others: Vec<_> = self.members.each(asked).map(|other| state.nodes[other as usize]).collect();
         require(!others.is_empty())?;
         let (mut floor, mut longest) = (Floor::from(inquiry.seen), inquiry.longest);
         for id in self.members.each(asked | 1 << asker) {
             let node = state.nodes[id as usize];
+            state.nodes[id as usize].fenced |= if self.rule == Rule::NoFence { 0 } else { absent };
+            if standing == Standing::Suspect && self.rule != Rule::NoInheritance {
+                state.nodes[asker as usize].fenced |= node.fenced & !(1 << asker);
+            }
+            inquiry.suspects |= u8::from(absent != 0 && node.standing != Standing::Recovered) << id;
+            inquiry.damaged |= u8::from(node.held_before_damage.is_some()) << id;
+            inquiry.feared = inquiry.feared.max(node.held_before_damage.unwrap_or_default());
             let changes = node.disk.log.change_count();
             let leads = matches!(node.role, Role::Leader(_)) && self.rule != Rule::OnlyCampaigners;
             let report =
                 Report { can_lead: leads || self.members.can_lead(id, changes), ..self.report(node.holds(), changes) };
             floor = Floor::of_whoever_answered([&report, &self.report(floor.into(), changes)]);
-            if self.members.replacement.is_some() {
+            if !self.members.is_fixed() {
                 longest = longest.max((node.disk.log.last(), changes));
             }
         }
@@ -317,13 +361,17 @@ impl Group {
         let (heard, all) = (answered | 1 << asker, self.members.after(longest.1));
         let is_excused =
             matches!(self.rule, Rule::AllButOne | Rule::AllButOneAfterBlackout(_)) && (all & !heard).count_ones() == 1;
-        match self.sweep(if is_excused { all } else { heard }, seen, longest.1) {
+        let inquiry = Inquiry { answered, seen, longest, ..inquiry };
+        match self.sweep(asker, if is_excused { all } else { heard }, inquiry) {
             _ if is_enough => self.learn(node, floor),
-            None => node.inquiry = Inquiry { answered, seen, longest, ..inquiry },
+            None => node.inquiry = inquiry,
             Some(both) if inquiry.is_second_sweep || self.rule == Rule::OneSweep => {
                 self.learn(node, Floor::of_sweeps(both, both));
             }
-            Some(_) => node.inquiry = Inquiry { seen, is_second_sweep: true, ..Inquiry::default() },
+            Some(first) => {
+                let seen = Floor::of_sweeps(first, first).into();
+                node.inquiry = Inquiry { seen, is_second_sweep: true, ..Inquiry::default() };
+            }
         }
         Some(())
     }
@@ -340,14 +388,34 @@ impl Group {
         node.inquiry = Inquiry::default();
     }
 
-    fn sweep(&self, answered: u8, seen: Bound, changes: u8) -> Option<Sweep> {
-        let reports = self.members.each(answered).map(|node| (NodeId(node.into()), self.report(seen, changes)));
-        Sweep::of(&BTreeMap::from_iter(reports)).ok()
+    fn sweep(&self, asker: u8, answered: u8, inquiry: Inquiry) -> Option<Sweep> {
+        let (Inquiry { absent, suspects, damaged, feared, .. }, changes) = (inquiry, inquiry.longest.1);
+        require(self.members.after(changes) & !answered & !absent == 0)?;
+        let mut summed = Report { has_beginning: true, ..self.report(inquiry.seen, changes) };
+        let sets = self.members.voters(changes).into_iter().take(if self.rule == Rule::OnlyOldVoters { 1 } else { 2 });
+        summed.voters = sets.map(|voters| self.ids(voters)).collect();
+        let report = |node: u8| {
+            let is_damaged = damaged & 1 << node != 0 && (self.rule != Rule::NoDamage || absent == 0);
+            (NodeId(node.into()), Report { held_before_damage: is_damaged.then(|| feared.into()), ..summed.clone() })
+        };
+        let mut reports = BTreeMap::from_iter(self.members.each(answered).map(report));
+        let recovered = self.ids(if self.rule == Rule::NoSuspects { !0 } else { !suspects });
+        Absence { fenced: self.ids(absent), recovered, ..Absence::default() }
+            .excuse(NodeId(asker.into()), &mut reports);
+        Sweep::of(&reports).ok()
     }
 
     fn report(&self, holds: Bound, changes: u8) -> Report {
-        let members = self.members.each(self.members.after(changes)).map(|node| NodeId(node.into())).collect();
-        Report { holds: holds.into(), can_lead: true, members, ..Report::default() }
+        Report {
+            holds: holds.into(),
+            can_lead: true,
+            members: self.ids(self.members.after(changes)),
+            ..Report::default()
+        }
+    }
+
+    fn ids(&self, nodes: u8) -> BTreeSet<NodeId> {
+        self.members.each(nodes).map(|node| NodeId(node.into())).collect()
     }
 
     fn is_reached(&self, floor: Bound, by: &Node) -> bool {

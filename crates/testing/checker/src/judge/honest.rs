@@ -96,6 +96,17 @@ fn spans(events: &[Event], holds: impl Fn(&State) -> bool) -> Vec<Range<u64>> {
     spans
 }
 
+/// Whether `log_count` log nodes are no majority, even with the help of every standby that could take part.
+///
+/// The record does not say who votes. A standby may lose its vote, or any other node of its zone may take that.
+fn is_outvoted(log_count: usize, takes_part: impl Fn(&NodeId) -> bool, layout: &Layout) -> bool {
+    let can_help = |node: &NodeId| !layout.log.contains(node) && takes_part(node);
+    // A single standby only ever makes up half.
+    let helping_count =
+        layout.zones.iter().filter(|zone| layout.standbys.len() > 1 && zone.iter().any(can_help)).count();
+    2 * log_count + helping_count <= layout.log.len()
+}
+
 /// The faults in force.
 #[derive(Default)]
 struct State<'a> {
@@ -140,11 +151,12 @@ impl<'a> State<'a> {
         let has_standby =
             |peer: NodeId| self.lent.is_some_and(|[dead, standby]| dead == peer && is_within_reach(&standby));
         let within_reach = layout.log.iter().filter(|peer| is_within_reach(peer) || has_standby(**peer));
-        within_reach.count() <= layout.log.len() / 2
+        is_outvoted(within_reach.count(), is_within_reach, layout)
     }
 
     fn lacks_syncs(&self, layout: &Layout) -> bool {
-        layout.log.iter().filter(|node| !self.unsynced.contains(node)).count() <= layout.log.len() / 2
+        let syncs = |node: &NodeId| !self.unsynced.contains(node);
+        is_outvoted(layout.log.iter().filter(|node| syncs(node)).count(), syncs, layout)
     }
 
     fn lacks_replica(&self, layout: &Layout) -> bool {

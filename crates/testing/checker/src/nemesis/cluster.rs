@@ -35,6 +35,8 @@ struct Node {
     http: Option<String>,
     data_dir: PathBuf,
     roles: Vec<String>,
+    #[serde(default)]
+    standby: bool,
     zone: Option<usize>,
     command: Vec<String>,
 }
@@ -189,14 +191,16 @@ impl Cluster {
     }
 
     pub fn layout(&self) -> Layout {
-        let with = |role: &str| {
+        let with = |role: &str| -> Vec<_> {
             (0..self.nodes.len()).filter(|&node| self.nodes[node].roles.iter().any(|it| it == role)).collect()
         };
         let count = self.nodes.iter().filter_map(|node| node.zone).max().map_or(0, |last| last + 1);
         let zone = |zone| (0..self.nodes.len()).filter(|&node| self.nodes[node].zone == Some(zone)).collect();
+        let (standbys, log) = with("log").into_iter().partition(|&node| self.nodes[node].standby);
         Layout {
             nodes: self.nodes.len(),
-            log: with("log"),
+            log,
+            standbys,
             workers: with("worker"),
             zones: (0..count).map(zone).collect(),
         }

@@ -13,6 +13,7 @@ use crate::record::Direction;
 
 /// Nodes listen below Linux's range of ephemeral ports, so a packet to such a port belongs to a call of its sender.
 const EPHEMERAL_PORT_MIN: u16 = 32768;
+const SOMETIMES: &str = "numgen random mod 20 < 3";
 
 static IS_PERMITTED: LazyLock<bool> = LazyLock::new(|| {
     let outcome = Cut::with_rules("");
@@ -35,13 +36,14 @@ pub struct Cut(Child);
 impl Cut {
     /// Puts a cut in force, unless this machine does not allow it.
     pub fn make(one: &[&str], other: &[&str], direction: Direction) -> Result<Option<Cut>> {
-        let rule = |from: &[&str], to: &[&str], ports: &str| {
-            format!("ip saddr {{ {} }} ip daddr {{ {} }} {ports} drop;", from.join(","), to.join(","))
+        let rule = |from: &[&str], to: &[&str], only: &str| {
+            format!("ip saddr {{ {} }} ip daddr {{ {} }} {only} drop;", from.join(","), to.join(","))
         };
         let rules = match direction {
             Direction::Both => rule(one, other, "") + &rule(other, one, ""),
             Direction::OneWay => rule(one, other, ""),
             Direction::Calls => rule(one, other, &format!("tcp dport < {EPHEMERAL_PORT_MIN}")),
+            Direction::Lossy => rule(one, other, SOMETIMES) + &rule(other, one, SOMETIMES),
         };
         IS_PERMITTED.then(|| Cut::with_rules(&rules)).transpose()
     }

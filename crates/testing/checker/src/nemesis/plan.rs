@@ -226,7 +226,13 @@ mod tests {
     use crate::nemesis::{frenzy, lasting, rest};
 
     fn layout(nodes: usize) -> Layout {
-        Layout { nodes, log: (0..nodes.min(5)).collect(), workers: (0..nodes).collect(), zones: Vec::new() }
+        Layout {
+            nodes,
+            log: (0..nodes.min(5)).collect(),
+            standbys: Vec::new(),
+            workers: (0..nodes).collect(),
+            zones: Vec::new(),
+        }
     }
 
     /// At most one disk is harmed between two healthy states, and every node is back in the end.

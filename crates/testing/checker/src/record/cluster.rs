@@ -9,8 +9,11 @@ use super::NodeId;
 pub struct Layout {
     /// How many nodes there are.
     pub nodes: usize,
-    /// The nodes that hold the update log.
+    /// The log nodes.
     pub log: Vec<NodeId>,
+    /// The nodes that vote beside those. Another node of the same zone may take each one's place.
+    #[serde(default)]
+    pub standbys: Vec<NodeId>,
     /// The nodes that hold part of a graph.
     pub workers: Vec<NodeId>,
     /// The nodes of each zone, if there are zones.
@@ -19,7 +22,7 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// The workers that hold no log.
+    /// The workers that are no log nodes.
     pub fn plain_workers(&self) -> Vec<NodeId> {
         self.workers.iter().copied().filter(|node| !self.log.contains(node)).collect()
     }

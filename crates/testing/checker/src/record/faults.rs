@@ -149,4 +149,6 @@ pub enum Direction {
     OneWay,
     /// Only those of connections that the first group opens: it can still be called, and can answer.
     Calls,
+    /// Three in twenty, both ways.
+    Lossy,
 }

@@ -116,6 +116,10 @@ pub enum Story {
     FailedSyncs,
     /// A log node stays dead until a standby has its vote. Then a second is away, and all nodes restart.
     DeadLogNode,
+    /// A log node or its zone is lost, and others restart. Results have to be back within 5 s.
+    LostVoter,
+    /// The leader is starved, its syncs hang, or it loses packets. It has to hand over, and be named.
+    HalfDead,
     /// Planned stops, slow disks, a restart during a replay and a starved worker, with a limit on the gap between results.
     Stalls,
     /// One node after another changes to `--next-binary`, amid faults, with a limit on the gap between results.
@@ -179,6 +183,8 @@ impl Story {
             Story::FailedSyncs => UnderLoad(disks::failed_syncs),
             Story::Upgrade => UnderLoad(upgrade::upgrade),
             Story::DeadLogNode => UnderLoad(faults::dead_log_node),
+            Story::LostVoter => UnderLoad(super::voters::lost_voter),
+            Story::HalfDead => UnderLoad(super::voters::half_dead),
             Story::Stalls => UnderLoad(stalls::stalls),
             Story::TwoMoves => Alone(moves::two_moves),
             Story::HubsMeet => Alone(moves::hubs_meet),

@@ -57,7 +57,7 @@ pub fn forced_behind(stage: &mut Stage) -> Result<()> {
     stage.tell_under_load(faults::chaos)
 }
 
-/// After a calm load, kills a minority of the log. Gives the last batch that this surely has, and the other log nodes.
+/// After a calm load, kills a minority of the log. Gives the last batch that this surely has, and the other voters.
 fn leave_minority_behind(stage: &mut Stage) -> Result<(u64, Vec<NodeId>)> {
     let (session, mut log) = (stage.session, stage.cluster.layout().log);
     stage.tell_under_load(|stage| stage.perform(&[Step::Sleep(5000)]))?;
@@ -66,7 +66,7 @@ fn leave_minority_behind(stage: &mut Stage) -> Result<(u64, Vec<NodeId>)> {
     let (survivors, lost) = log.split_at(log.len() / 2);
     stage.perform(&[Step::AwaitHealthy, Step::Kill(survivors.to_vec())])?;
     session.set_gateways(stage.cluster.gateways().into_iter().filter(|it| !survivors.contains(&it.node)).collect());
-    Ok((kept, lost.to_vec()))
+    Ok((kept, [lost, &stage.cluster.layout().standbys].concat()))
 }
 
 /// Gives the node that lost its disk, and another that was given up, whose disk was copied first.

@@ -25,6 +25,7 @@ mod stalls;
 mod stragglers;
 mod throng;
 mod upgrade;
+mod voters;
 
 use std::fmt;
 use std::fs;
@@ -239,7 +240,7 @@ impl Run {
             next_binary: self.next_binary.as_deref(),
             rng: Rng::with_seed(self.load.seed),
         };
-        let limits_gaps = matches!(self.story, Story::Stalls | Story::Upgrade);
+        let limits_gaps = matches!(self.story, Story::Stalls | Story::Upgrade | Story::LostVoter | Story::HalfDead);
         stage.cluster.gives_sessions = limits_gaps;
         let (outcome, notes) = thread::scope(|scope| {
             let (running, end) = mpsc::channel();

@@ -11,6 +11,7 @@ impl Run {
     /// The cores that it needs to itself, for its nodes and its clients. With those, a missed time is the cluster's fault.
     fn cores(&self) -> usize {
         let for_story = match self.story {
+            Story::LostVoter | Story::HalfDead => 4,
             Story::Stalls | Story::Upgrade | Story::FullOfRoutes | Story::GreatBatches => 4,
             _ => 2,
         };

@@ -43,7 +43,7 @@ pub(super) fn all() -> Target {
     }
     let plain = [
         calls![Submit, SubmitEach, CloseBatch, Follow, Finished, Heartbeats, Holders, MayStop, Newest, GetStatus],
-        calls![GetHttpAddress, RenewBookmark, roundhouse_protocol::CompareClocks],
+        calls![GetHttpAddress, RenewBookmark, roundhouse_protocol::CompareClocks, roundhouse_protocol::GiveUp],
         calls![roundhouse_protocol::CloseIfAwaited, roundhouse_protocol::IsCloseAwaited],
         calls![roundhouse_protocol::ForwardRenewal, GetKeptBookmark, NoteQuarantine],
         calls![AskWitness, GetLogObstacle, ListCheckpoints, GetStalePlacement, WatchStale, WeighCheckpoint, Recheck],

@@ -168,7 +168,7 @@ impl Nemesis {
     /// Leaves a minority of the log behind. Then one of the others forgets what it knows, just as the rest go silent.
     /// Chance alone seldom lines that up.
     fn plan_ambush(&mut self, machines: &Machines) {
-        let (mut nodes, now) = (machines.log_nodes(), machines.world.now());
+        let (mut nodes, now) = (machines.voters(), machines.world.now());
         self.rng.shuffle(&mut nodes);
         let (turn, stale_count) = (now + self.up_to_ms(2500), (nodes.len() - 1) / 2);
         for (place, node) in nodes.into_iter().enumerate() {

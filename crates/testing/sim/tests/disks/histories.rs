@@ -28,6 +28,11 @@ pub fn cutting(node_count: u32) -> Cluster {
     Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(node_count) }
 }
 
+/// `cluster` with the log on its log nodes alone, so that the other nodes are only witnesses.
+pub fn without_standbys(cluster: Cluster) -> Cluster {
+    Cluster { log_standbys: Some(false), ..cluster }
+}
+
 pub fn stop_all(sim: &mut Simulation) {
     sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
 }
@@ -191,7 +196,7 @@ fn put_back_most(sim: &mut Simulation, is_all_stopped: bool) -> (u64, [(NodeId, 
 #[test]
 fn with_most_of_its_disks_put_back_from_old_copies_the_log_waits_for_a_forced_recovery() {
     for (node_count, is_all_stopped) in [(4, true), (4, false), (9, true)] {
-        let mut sim = Simulation::start(&Cluster::of_size(node_count), 1);
+        let mut sim = Simulation::start(&without_standbys(Cluster::of_size(node_count)), 1);
         let (last, _) = put_back_most(&mut sim, is_all_stopped);
         sim.machines.start_all();
         assert_waits(&mut sim);
@@ -297,7 +302,7 @@ fn a_node_that_knows_better_stops_a_cluster_that_has_long_run_on_old_disks() {
 
 /// The log nodes run on old copies. The others are down, and one has a whole checkpoint of what has been lost.
 fn on_old_copies_without_the_workers(earlier_count: u64) -> Simulation {
-    let (mut sim, log_nodes) = (Simulation::start(&cutting(5), 1), [0, 1, 2].map(NodeId));
+    let (mut sim, log_nodes) = (Simulation::start(&without_standbys(cutting(5)), 1), [0, 1, 2].map(NodeId));
     publish(&mut sim, 0..2);
     let old_disks = log_nodes.map(|node| (node, sim.machines.world.disk(node).copy()));
     publish(&mut sim, 2..2 + earlier_count);
@@ -417,7 +422,7 @@ fn a_node_that_knows_only_of_a_lost_drop_stops_the_cluster() {
 #[test]
 fn a_log_in_copied_folders_waits_minutes_for_the_nodes_that_may_know_better() {
     side_by_side([true, false], |is_old| {
-        let mut sim = Simulation::start(&Cluster::of_size(4), 1);
+        let mut sim = Simulation::start(&without_standbys(Cluster::of_size(4)), 1);
         (0..4).for_each(|node| sim.machines.world.disk(NodeId(node)).set_birth(SECOND));
         let (_, newest_disks) = put_back_most(&mut sim, true);
         for (node, newest) in newest_disks {

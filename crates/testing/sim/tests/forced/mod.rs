@@ -17,6 +17,9 @@ use roundhouse_sim_machine::DiskCopy;
 
 use crate::salvage::assert_salvage_keeps_as_much;
 
+/// The fourth voter, from four nodes up.
+const STANDBY: NodeId = NodeId(3);
+
 /// Edges that share no vertex, so that a right matching is all of them.
 fn edges(ids: std::ops::Range<u64>) -> Vec<Update> {
     ids.map(|id| Update::insert(id, id)).collect()
@@ -73,7 +76,7 @@ fn what_the_survivors_never_heard_of_is_gone_from_every_result() {
     [a, b].into_iter().for_each(|node| sim.machines.world.cut_power(node));
     sim.machines.world.disk(b).restore(&old_disk);
     sim.machines.world.heal();
-    sim.machines.force_recovery(&[a]);
+    sim.machines.force_recovery(&[a, STANDBY]);
     carry_on(&mut sim, &lost);
 }
 
@@ -88,7 +91,7 @@ fn a_survivors_uncommitted_close_does_not_give_a_batch_a_second_result() {
     [b, c].into_iter().for_each(|node| sim.machines.world.cut_power(node));
     sim.machines.world.disk(b).restore(&old_disk);
     sim.machines.world.heal();
-    sim.machines.force_recovery(&[c]);
+    sim.machines.force_recovery(&[c, STANDBY]);
     carry_on(&mut sim, &lost);
 }
 

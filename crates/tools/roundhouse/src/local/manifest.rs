@@ -34,6 +34,8 @@ pub(super) fn entry(dir: &Path, plan: &Plan, node: &NodeConfig) -> Result<NodeEn
     let mut command = vec![std::env::current_exe()?.display().to_string()];
     command.extend(node::arguments(&super::config_path(dir), dir, node.id));
     command.extend(["--output".into(), super::output_path(dir, node.id).display().to_string()]);
+    let may_vote = || plan.log_standbys().contains(&node.id) && plan.voters().contains(&node.id);
+    let listed_roles = listed.map_or_else(|| names(Roles { log: roles.log || may_vote(), ..roles }), |it| it.roles);
     Ok(NodeEntry {
         id: node.id,
         pid: 0,
@@ -41,7 +43,8 @@ pub(super) fn entry(dir: &Path, plan: &Plan, node: &NodeConfig) -> Result<NodeEn
         http: roles.gateway.then(|| node.http_address()),
         zone: plan.cluster().zones().iter().position(|&zone| Some(zone) == node.zone.as_deref()),
         data_dir: node::data_dir(dir, node.id),
-        roles: listed.map_or_else(|| names(roles), |listed| listed.roles),
+        standby: !roles.log && listed_roles.iter().any(|role| role == "log"),
+        roles: listed_roles,
         command,
     })
 }
@@ -73,9 +76,10 @@ fn list_votes(dir: &Path, voters: &[NodeId]) -> Result<()> {
         // Nodes may have joined since this one read the file.
         let plan = Plan::new(&config::read(&super::config_path(dir)).ok()?).ok()?;
         for standby in manifest.nodes.iter_mut().filter(|node| plan.entry(node.id).is_some_and(|it| !it.roles.log)) {
-            let roles = names(Roles { log: voters.contains(&standby.id), ..plan.roles(standby.id) });
+            let worker = standby.has_role("worker");
+            let roles = names(Roles { log: voters.contains(&standby.id), worker, ..plan.roles(standby.id) });
             has_changed |= standby.roles != roles;
-            standby.roles = roles;
+            (standby.roles, standby.standby) = (roles, voters.contains(&standby.id));
         }
         has_changed.then_some(manifest)
     };

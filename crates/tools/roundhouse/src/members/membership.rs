@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use roundhouse_model::{FormatVersion, NodeId, mix};
 use roundhouse_plan::{Cluster, NodeConfig, Pending, Plan};
-use roundhouse_protocol::{Admin, AdminError, GetPlacement, GetStatus, NodeEntry, Progress, Roles, WhoLeads};
+use roundhouse_protocol::{Admin, AdminError, GetPlacement, GetStatus, GiveUp, NodeEntry, Progress, Roles, WhoLeads};
 
 use super::Place;
 use crate::connect::{self, Target};
@@ -14,6 +14,8 @@ use crate::security::host_names;
 use crate::{config, local};
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(10);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
+const NO_LEADER: &str = "no progress (waiting for a leader of the log); it is safe to ask again";
 const ASK_PAUSE: Duration = Duration::from_millis(250);
 
 /// A cluster's configuration, while it is being changed.
@@ -102,6 +104,24 @@ impl Membership {
         self.plan.cluster().present().filter_map(|node| Some((self.plan.entry(node.id)?, node.pending?))).collect()
     }
 
+    /// Waits for a leader of the log. Until there is one, it tells the voters not to wait for the node `lost`.
+    pub fn give_up(&self, lost: NodeId) -> Result<()> {
+        connect::as_guest(&self.plan, &self.path, async |host, log| {
+            let (began, mut has_said) = (Instant::now(), false);
+            let others = [&self.plan.log_contacts()[..], self.plan.log_standbys()].concat();
+            while log.ask(&GetPlacement, LEADER_TIMEOUT.min(self.patience)).await.is_err() {
+                if !std::mem::replace(&mut has_said, true) {
+                    remark!("waiting for a leader of the log");
+                }
+                ensure!(began.elapsed() < self.patience, NO_LEADER);
+                for &node in others.iter().filter(|&&node| node != lost) {
+                    let _or_the_next_time = host.call(node, &GiveUp(lost), LEADER_TIMEOUT).await;
+                }
+            }
+            Ok(())
+        })
+    }
+
     /// Has the log take in a listed node. If it refuses, the node is listed no more.
     pub fn finish(&mut self, new: &NodeEntry, pending: Pending) -> Result<()> {
         if self.plan.cluster().node(new.id).is_some_and(|node| node.unstarted) {
@@ -187,8 +207,7 @@ impl Membership {
         if earlier == Some(hash_of_place(node)) {
             return Ok(());
         }
-        let (format, listed) =
-            self.listing(node.id).context("no progress (waiting for a leader of the log); it is safe to ask again")?;
+        let (format, listed) = self.listing(node.id).context(NO_LEADER)?;
         if listed.is_some_and(|listed| Some(hash_of_place(&listed)) == earlier) {
             self.change(&Admin::Relocate(node.clone()))?;
         }

@@ -137,9 +137,14 @@ impl Replace {
     pub fn run(self) -> Result<()> {
         let (mut members, old) = (Membership::open(self.target)?, NodeId(self.id));
         let roles = members.roles(old)?;
+        ensure!(
+            roles.log || !members.plan.voters().contains(&old),
+            "node {old} is a standby, whose vote another node takes by itself: `drain` it to be rid of it"
+        );
         ensure!(roles.log, "node {old} does not hold the log");
         let old_zone = members.plan.entry(old).and_then(|old| old.zone).filter(|_| self.place.address.is_none());
         let new = members.enlist(Place { zone: self.place.zone.or(old_zone), ..self.place }, Pending::Replace(old))?;
+        members.give_up(old)?;
         members.finish(&new, Pending::Replace(old))?;
         say!("node {} has taken the place of node {old}", new.id);
         Ok(())

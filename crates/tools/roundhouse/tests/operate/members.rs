@@ -37,7 +37,7 @@ async fn the_first_two_nodes_that_join_a_lone_one_hold_the_log_and_serve_clients
     succeeds(&dir, "add --count 3");
     assert!(!fs::read_to_string(dir.0.path().join("config.json")).unwrap().contains("unstarted"));
     let nodes = up(&dir);
-    assert_eq!(Vec::from_iter(nodes.iter().map(|node| node["roles"].as_array().unwrap().len())), [3, 3, 3, 1]);
+    assert_eq!(Vec::from_iter(nodes.iter().map(|node| node["roles"].as_array().unwrap().len())), [3, 3, 3, 2]);
     kill(&nodes[0]);
     fs::remove_dir_all(nodes[0]["data_dir"].as_str().unwrap()).unwrap();
     assert_eq!(insert(&up(&dir)[..1], 2).await, 2);
@@ -217,10 +217,27 @@ fn a_standby_is_listed_as_holding_the_log_for_as_long_as_it_votes() {
     dir.up("--nodes 4");
     succeeds(&dir, "down");
     edit_config(&dir, |config| config["log_standby_after_ms"] = 1_000.into());
-    kill(&up(&dir)[0]);
-    await_log_roles(&dir, &[0, 1, 2, 3]);
-    up(&dir);
+    let nodes = up(&dir);
+    assert_eq!([&nodes[3]["roles"][0], &nodes[3]["standby"]], [&Value::from("log"), &Value::from(true)]);
+    kill(&nodes[3]);
     await_log_roles(&dir, &[0, 1, 2]);
+    up(&dir);
+    await_log_roles(&dir, &[0, 1, 2, 3]);
+}
+
+#[tokio::test]
+async fn replace_gets_three_nodes_going_that_wait_for_a_lost_one_and_stops_no_other() {
+    let dir = Dir::new();
+    let nodes = dir.up("--nodes 3");
+    insert(&nodes, 1).await;
+    nodes[..2].iter().for_each(kill);
+    let command = Vec::from_iter(nodes[1]["command"].as_array().unwrap().iter().map(|word| word.as_str().unwrap()));
+    let mut restarted = std::process::Command::new(command[0]).args(&command[1..]).spawn().unwrap();
+    succeeds(&dir, "replace --id 0");
+    assert_eq!(restarted.try_wait().unwrap(), None);
+    assert_eq!(insert(&nodes[2..], 2).await, 2);
+    succeeds(&dir, "down");
+    restarted.wait().unwrap();
 }
 
 fn edit_config(dir: &Dir, edit: impl FnOnce(&mut Value)) {

@@ -90,7 +90,13 @@ fn honest() -> Vec<Event> {
     let path = [Insert(2, 1, 9), Insert(1, 2, 5), Insert(3, 2, 5)].into();
     let path = Write { graph: Graph::Routes, sender: None, spelling: Spelling::Csv, updates: path };
     vec![
-        Event::Layout(Layout { nodes: 3, log: vec![0, 1, 2], workers: vec![0, 1, 2], zones: Vec::new() }),
+        Event::Layout(Layout {
+            nodes: 3,
+            log: vec![0, 1, 2],
+            standbys: Vec::new(),
+            workers: vec![0, 1, 2],
+            zones: Vec::new(),
+        }),
         at(1, write(Some(1), &FIRST_EDGES.map(|(left, right)| Insert(left, right, 1))), receipt(1, 10)),
         at(2, Request::Write(path), receipt(1, 11)),
         shows(3, Route::Summary, At::Plain, summary(1, &FIRST_EDGES, &FIRST_PAIRS)),

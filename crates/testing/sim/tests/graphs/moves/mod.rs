@@ -155,11 +155,7 @@ impl Story {
         // Frames on their way would reach the next generation here, which a real connection rules out.
         self.sim.run_for(SECOND);
         let machines = &mut self.sim.machines;
-        let mut files = machines.world.disk(kept).copy();
-        files.0.retain(|name, _| !name.starts_with("log-"));
-        files.0.extend(old_log.0);
-        machines.world.disk(kept).restore(&files);
-        machines.force_recovery(&Vec::from_iter((0..3).map(NodeId).filter(|&node| node != kept)));
+        machines.recover_from(kept, old_log);
         machines.start_all();
     }
 

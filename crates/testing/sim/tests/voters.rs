@@ -1,0 +1,189 @@
+//! With one voter gone for good, the others restart without an operator from four machines up, and with one command on three.
+
+use std::time::Duration;
+
+use roundhouse_model::{NodeId, Update};
+use roundhouse_plan::Cluster;
+use roundhouse_protocol::GiveUp;
+use roundhouse_sim::{Answer, Change, Simulation};
+use roundhouse_sim_machine::DiskCopy;
+
+use crate::cases::side_by_side;
+use crate::dead_log_node::{publish, stop_all};
+use crate::members::{get, started, status};
+
+const SECOND: Duration = Duration::from_secs(1);
+const GAP_MAX: Duration = Duration::from_secs(5);
+
+fn clusters() -> [Cluster; 4] {
+    [Cluster::of_size(4), Cluster::of_size(16), Cluster::of_size(6).in_zones(3), Cluster::of_size(9).in_zones(4)]
+}
+
+/// Restarts `nodes`, and says how long it then takes to save an update.
+fn gap_after_restart(sim: &mut Simulation, nodes: &[NodeId]) -> Duration {
+    let began = sim.machines.world.now();
+    nodes.iter().for_each(|&node| sim.machines.world.cut_power(node));
+    nodes.iter().for_each(|&node| sim.machines.start(node));
+    // A client that happened on the dead gateway would wait for its own timeout.
+    let write = sim.draft(vec![Update::insert(0, 0)]);
+    while !matches!(sim.ask(NodeId(1), write), Answer::Saved(_)) {
+        assert!(sim.machines.world.now() < began + 60 * SECOND, "nothing is saved");
+        sim.run_for(SECOND / 20);
+    }
+    sim.machines.world.now() - began
+}
+
+fn all_but(nodes: impl IntoIterator<Item = NodeId>, absent: &[NodeId]) -> Vec<NodeId> {
+    nodes.into_iter().filter(|node| !absent.contains(node)).collect()
+}
+
+#[test]
+fn without_any_one_voter_each_other_and_all_together_restart_within_five_seconds() {
+    side_by_side(clusters(), |cluster| {
+        for dead in [0, 3].map(NodeId) {
+            let mut sim = started(&cluster);
+            // It is silent, which takes longer to find out than a refused connection.
+            sim.machines.world.set_paused(dead, true);
+            let (all, voters) = (all_but(sim.machines.nodes(), &[dead]), all_but(sim.machines.plan.voters(), &[dead]));
+            for nodes in [&all[..]].into_iter().chain(voters.chunks(1)) {
+                let gap = gap_after_restart(&mut sim, nodes);
+                println!("{} nodes without {dead}: {gap:?} after {} restart", cluster.nodes.len(), nodes.len());
+                assert!(gap < GAP_MAX, "{gap:?} after {nodes:?} have restarted without {dead}");
+            }
+            sim.finish().unwrap();
+        }
+    });
+}
+
+#[test]
+fn without_a_zone_any_voter_restarts_within_five_seconds_and_all_do_after_a_minute() {
+    let mut sim = started(&Cluster::of_size(9).in_zones(3));
+    let zone = sim.machines.zone_of(NodeId(0));
+    zone.iter().for_each(|&node| sim.machines.world.cut_power(node));
+    for voter in all_but(sim.machines.plan.voters(), &zone) {
+        assert!(gap_after_restart(&mut sim, &[voter]) < GAP_MAX);
+    }
+    sim.run_for(60 * SECOND);
+    let rest = all_but(sim.machines.nodes(), &zone);
+    assert!(gap_after_restart(&mut sim, &rest) < GAP_MAX);
+    sim.finish().unwrap();
+}
+
+/// Saves a second edge while the `late` nodes are down, and stops all. The `aged` nodes then get disks from before that, or empty ones.
+fn with_an_edge_on_few_disks(cluster: &Cluster, late: &[u32], aged: &[u32], is_emptied: bool) -> Simulation {
+    let mut sim = started(cluster);
+    let copies = Vec::from_iter(aged.iter().map(|&node| sim.machines.world.disk(NodeId(node)).copy()));
+    late.iter().for_each(|&node| sim.machines.world.cut_power(NodeId(node)));
+    sim.save(vec![Update::insert(1, 1)]);
+    stop_all(&mut sim);
+    for (&node, copy) in aged.iter().zip(copies) {
+        sim.machines.world.disk(NodeId(node)).restore(&if is_emptied { DiskCopy::default() } else { copy });
+    }
+    sim
+}
+
+fn start(sim: &mut Simulation, absent: &[u32]) {
+    let absent = Vec::from_iter(absent.iter().copied().map(NodeId));
+    all_but(sim.machines.nodes(), &absent).into_iter().for_each(|node| sim.machines.start(node));
+}
+
+#[test]
+fn an_edge_survives_on_the_one_voter_that_is_neither_absent_nor_late_nor_old() {
+    let cases: [(_, &[u32], &[u32]); 2] =
+        [(Cluster::of_size(5), &[2], &[1]), (Cluster::of_size(9).in_zones(3), &[2, 5], &[1, 4])];
+    side_by_side(cases, |(cluster, late, aged)| {
+        for is_emptied in [false, true] {
+            let mut sim = with_an_edge_on_few_disks(&cluster, late, aged, is_emptied);
+            start(&mut sim, &[0]);
+            sim.save(vec![Update::insert(2, 2)]);
+            start(&mut sim, &[]);
+            let batch = publish(&mut sim, 3);
+            assert_eq!(sim.summary_through(batch).edges, 4);
+            sim.finish().unwrap();
+        }
+    });
+}
+
+#[test]
+fn the_log_waits_and_names_the_command_if_the_absent_may_have_the_only_copy() {
+    let cases: [(_, &[u32], &[u32], &[u32]); 2] =
+        [(Cluster::of_size(3), &[2], &[1], &[0]), (Cluster::of_size(9).in_zones(3), &[2, 5], &[1, 4], &[0, 3])];
+    side_by_side(cases, |(cluster, late, aged, absent)| {
+        let mut sim = with_an_edge_on_few_disks(&cluster, late, aged, false);
+        start(&mut sim, absent);
+        sim.run_for(5 * SECOND);
+        assert!(get(&mut sim, 2, "/v1/status").1.contains(r#""needs_operator":false"#));
+        sim.run_for(10 * SECOND);
+        let (_, body) = get(&mut sim, 2, "/v1/status");
+        assert!(body.contains(r#""needs_operator":true"#) && body.contains("`roundhouse replace --id 0`"), "{body}");
+        sim.finish().unwrap();
+    });
+}
+
+#[test]
+fn three_voters_go_on_without_one_that_an_operator_gives_up() {
+    let (mut sim, lost) = (started(&Cluster::of_size(3)), NodeId(0));
+    let give_up = |sim: &mut Simulation| {
+        let call =
+            |host: roundhouse_environment::Host| async move { host.call(NodeId(1), &GiveUp(lost), SECOND).await };
+        sim.machines.world.run(NodeId(2), call).unwrap();
+    };
+    sim.machines.world.cut_power(lost);
+    publish(&mut sim, 1);
+    sim.machines.world.kill(NodeId(1));
+    sim.machines.start(NodeId(1));
+    // This early, the silent node may just be restarting.
+    sim.run_for(3 * SECOND);
+    give_up(&mut sim);
+    sim.run_for(10 * SECOND);
+    assert!(get(&mut sim, 2, "/v1/status").1.contains(r#""needs_operator":true"#));
+    give_up(&mut sim);
+    sim.make(Change::ReplaceLogNode(lost));
+    sim.await_health();
+    let batch = publish(&mut sim, 2);
+    assert_eq!(sim.summary_through(batch).edges, 3);
+    sim.finish().unwrap();
+}
+
+#[test]
+fn another_node_takes_the_vote_of_a_standby_that_is_lost_or_drained() {
+    side_by_side([false, true], |is_drained| {
+        let mut sim = started(&Cluster::of_size(6));
+        match is_drained {
+            true => sim.make(Change::Drain(NodeId(3))),
+            false => sim.machines.world.cut_power(NodeId(3)),
+        }
+        sim.run_for(15 * SECOND);
+        assert!(!status(&mut sim).problems.concat().contains("log"));
+        sim.machines.world.cut_power(NodeId(0));
+        assert!(gap_after_restart(&mut sim, &[1, 2, 4, 5].map(NodeId)) < GAP_MAX);
+        sim.finish().unwrap();
+    });
+}
+
+/// The fourth zone's only node is a gateway for that reason.
+#[test]
+fn a_standby_that_serves_clients_can_be_drained() {
+    let mut sim = started(&Cluster::of_size(4).in_zones(4));
+    sim.make(Change::Drain(NodeId(3)));
+    publish(&mut sim, 1);
+    sim.finish().unwrap();
+}
+
+#[test]
+fn a_standby_keeps_everything_for_a_forced_recovery_when_all_log_nodes_are_emptied() {
+    let mut sim = started(&Cluster::of_size(9));
+    stop_all(&mut sim);
+    sim.machines.log_nodes().into_iter().for_each(|node| sim.machines.world.disk(node).wipe());
+    start(&mut sim, &[3]);
+    sim.run_for(2 * SECOND);
+    start(&mut sim, &[]);
+    sim.run_for(10 * SECOND);
+    let (_, body) = get(&mut sim, 2, "/v1/status");
+    assert!(body.contains("most of the log's disks are empty"), "{body}");
+    sim.machines.force_recovery(&[]);
+    sim.change_producer();
+    let batch = publish(&mut sim, 1);
+    assert_eq!(sim.summary_through(batch).edges, 2);
+    sim.await_health();
+}

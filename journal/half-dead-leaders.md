@@ -1,0 +1,43 @@
+# A leader that is alive, and should not lead
+
+Raft keeps a leader for as long as a heartbeat gets through every half second. So one that ran a tenth of the time still led after 50 s, and writes took 210 ms for 4.
+One that lost 15% of its packets raised no warning. With zones 30 to 80 ms apart, a write took 63 or 124 ms, by who had won the election.
+
+## How to tell
+
+| option | outcome |
+|---|---|
+| the leader times its heartbeats | not enough, on paper. A starved leader sends and hears within one slice of its time, so its own round trips look prompt |
+| the worker's meter of starvation | not built. From 16 nodes up a log node is no worker, and the meter sees neither loss nor distance |
+| shorter election timeouts | not built. They cannot tell one starved node from a starved machine |
+| all voters ping each other all the time | not built: 300 more calls a second among six, also at rest |
+| **a survey on suspicion** | built, in `consensus/src/fitness.rs` |
+
+A late timer, late heartbeats or a distant majority make the leader ask all voters for ten round trips to each other, within half a second. A link counts as the slower of its two ends has
+measured it. Each voter's figure is its time to a majority.
+
+- A leader is *slow* if three trips in ten take 100 ms, and four times as long as another voter's. Two surveys in a row must agree.
+- It is *far* if its fastest trips take a quarter and 5 ms longer than another's slow ones. That compares its best with the other's worst, so jitter moves nothing.
+
+Three things guard against false alarms. All figures are relative and of one moment, so equal starvation moves nothing. A leader whose timers are late although it has half a core
+is busy, and its successor would be too. And a leader that took over from a slow one needs eight surveys for the next minute.
+
+## Figures
+
+In the simulation, on 3, 5 and 9 nodes with three seeds each, a successor leads 1.7 to 2.4 s after the leader is throttled to a tenth, and 1.1 to 1.3 s after its syncs hang.
+With 15% of its frames lost it takes 4 to 15 s (18 runs). There no frame is sent again, so surveys and handovers fail too.
+With all nodes throttled to a fifth, or 5% loss on all links, the lead stays for 55 s.
+
+On three real nodes, on busy cores, one run each:
+
+| fault | 0.3.0 | now |
+|---|---|---|
+| the leader runs a tenth of the time | it leads on; a write takes 210 ms | it hands over; the median write takes 8 ms |
+| it loses 15% of its packets | no warning | it hands over and is named; the median write takes 7 ms |
+| zones 30, 60 and 80 ms apart | a write takes 63 or 124 ms | 65 ms |
+
+## What is left
+
+A node whose every write hangs also holds up its cell. That is seen as starvation, which had to last 4 s and now 2.5 s. The gap was 5.4 s with the former.
+
+A lossy node keeps its cells, so claims still took 350 ms. Its successor could quarantine it, but a false alarm would then move large cells on a machine that is already short of CPU. That was not built.
