@@ -37,10 +37,11 @@ It now has absent members, fences, damage to a log's end, and any sequence of me
 | 3 | anybody, taking the rest for recovered | | loses in 9 steps |
 | 4 | the leader, a candidate or a follower | an old copy and a late entry; two restarts, damage and a second floor; two campaigns | safe, in up to 1.2 million states |
 | 4 | the leader, heedless of damage | two damaged logs | loses in 14 steps |
-| 5 | the leader or a candidate | two wiped disks | safe |
-| 6 | the leader, or its zone with a candidate | two wiped disks | safe |
+| 5 | the leader or a candidate | two wiped disks | safe, in 435,605 states |
+| 6 | the leader, or its zone with a candidate | two wiped disks | safe, in 1,159,168 and 883,838 states |
 | 6 | the leader without the fence, or a zone beside two suspects | two wiped disks | each loses |
 | 3 to 4, and 4 to 3 | the leader, or the node that comes or goes | | safe, in up to a million states |
+| 3 to 6, and 6 to 4 | the leader, a newcomer or the zone that goes | | safe, in 2,164,696 and 1,716,427 states |
 | 4 to 3 | the leader, by the old voters alone | | loses in 14 steps |
 
 We had expected four voters to lose an entry if a sweep did without two. They cannot with one lost disk, as any two majorities share two nodes. It takes two damaged disks to show a wrong rule there.
@@ -69,7 +70,7 @@ The nodes heed that only after 10 s of waiting, so a `replace` of a living node 
 ## Figures
 
 In the simulation, with one voter silent, a write is saved 2.2 to 2.3 s after any or all of the others restart, on 4, 6, 9 and 16 nodes. One second of that is the wait for all members, and one the wait for all witnesses.
-On five real nodes under the checker's load, the longest gap between results was 2.4 s (one run, on busy cores).
+On five real nodes under the checker's load, the longest gap between results was 2.4 s, and on nine in three zones 4.0 s (one run each, on busy cores).
 
 ## What it costs
 

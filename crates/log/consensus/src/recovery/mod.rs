@@ -109,6 +109,8 @@ pub(crate) struct Recovery<'a> {
     began_at: Instant,
     /// The members that the next round of questions is to do without.
     absent: Mutex<BTreeSet<NodeId>>,
+    /// Whether any answer has shown a log with a beginning.
+    has_seen_log: Mutex<bool>,
 }
 
 impl<'a> Recovery<'a> {
@@ -125,7 +127,8 @@ impl<'a> Recovery<'a> {
         if is_alone(node, copy) {
             note_invited(node, copy);
         }
-        Self { node, copy, may_show_stale: Notify::new(), began_at: Instant::now(), absent: Mutex::default() }
+        let (absent, has_seen_log) = Default::default();
+        Self { node, copy, may_show_stale: Notify::new(), began_at: Instant::now(), absent, has_seen_log }
     }
 
     /// Waits for a floor, by either way.

@@ -76,9 +76,11 @@ impl Recovery<'_> {
     ) -> Result<BTreeMap<NodeId, Report>, Vec<NodeId>> {
         if !forced::is_due(&self.node.settings.generation, &reports) {
             // Emptied log nodes look like a new cluster's, and do not know that a standby has the log.
-            let is_new = !reports.values().any(|it| it.has_beginning) && self.began_at.elapsed() < PATIENCE_OF_THE_NEW;
+            let (is_begun, mut has_seen_log) = (reports.values().any(|it| it.has_beginning), self.has_seen_log.lock());
+            *has_seen_log |= is_begun;
+            let is_wary = !is_begun && (*has_seen_log || self.began_at.elapsed() < PATIENCE_OF_THE_NEW);
             let standbys = self.node.settings.listing.standbys.iter().copied();
-            let silent = Vec::from_iter(standbys.filter(|standby| is_new && !reports.contains_key(standby)));
+            let silent = Vec::from_iter(standbys.filter(|standby| is_wary && !reports.contains_key(standby)));
             if !silent.is_empty() {
                 return Err(silent);
             }
