@@ -24,6 +24,7 @@ mod seating;
 mod second_replica;
 mod shape;
 mod target;
+mod voters;
 mod zones;
 
 pub use cluster::{Cluster, NodeConfig, Pending, PlanError};
@@ -31,3 +32,4 @@ pub use plan::{BETWEENNESS, MATCHING, Plan, REPLICAS};
 pub use policy::Policy;
 pub use second_replica::{GAINING_PERCENT_MAX, SecondReplica};
 pub use target::{Demand, Room, Target};
+pub use voters::Electorate;
