@@ -156,8 +156,10 @@ async fn do_chores(log_node: Arc<LogNode>) {
         });
         if let Ok(Some(command)) = chore {
             // Many graphs make more checkpoints than there are looks, and the log is cut only once all are stable.
-            let may_be_one_of_many =
-                matches!(command, Command::Stabilize(..) | Command::WindDown(_) | Command::Purge(_) | Command::EndFarewell(_));
+            let may_be_one_of_many = matches!(
+                command,
+                Command::Stabilize(..) | Command::WindDown(_) | Command::Purge(_) | Command::EndFarewell(_)
+            );
             let drops_files = may_be_one_of_many || matches!(command, Command::StabilizeEach(_));
             if carry_out(&log_node, command).await && drops_files {
                 has_dropped_files = true;

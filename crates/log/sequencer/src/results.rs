@@ -15,8 +15,8 @@ use tokio::time::Instant;
 
 use crate::growth;
 use crate::log_node::{LogNode, ask_again};
-use crate::sources::read_confirmed;
 use crate::publisher::Publisher;
+use crate::sources::read_confirmed;
 
 /// How long a report waits for the one before it, or for its peer replica's to commit.
 const REPORT_WAIT: Duration = Duration::from_millis(500);

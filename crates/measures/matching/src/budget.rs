@@ -118,7 +118,8 @@ impl Budget {
 
     /// The most that so many `joins` of each side add to a cell which is charged `stored_bytes`.
     pub fn joins_bytes(&self, stored_bytes: u64, joins: [u64; 2]) -> u64 {
-        let ([load_bytes, carrier_bytes], slots) = (self.entry_bytes.unwrap_or(self.plain_record_bytes()), stored_bytes / SLOT_BYTES_MIN);
+        let ([load_bytes, carrier_bytes], slots) =
+            (self.entry_bytes.unwrap_or(self.plain_record_bytes()), stored_bytes / SLOT_BYTES_MIN);
         let surcharge_bytes = self.surcharge_bytes(slots + joins[0].max(joins[1])) - self.surcharge_bytes(slots);
         joins[0] * load_bytes + joins[1] * carrier_bytes + surcharge_bytes
     }

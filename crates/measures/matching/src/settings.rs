@@ -122,7 +122,7 @@ impl Matching {
     #[must_use]
     pub fn solved_exactly(self, exact: Exact) -> Self {
         assert_eq!(self.setup.grid.cell_count(), 1, "the exact solver needs the whole graph");
-        Self { exact: Some(exact), ..self }.budgeted()
+        Self { exact: Some(exact), blocks: None, ..self }.budgeted()
     }
 
     /// The same with blocks in place of the auction.

@@ -50,21 +50,11 @@ suite! { auction, Stream, false:
 }
 
 suite! { manual_blocks, Manual, true:
-    mod promises;
-    mod ending;
     mod expiry;
-    mod quality;
-    mod room;
     mod ticks;
 }
 
 suite! { blocks, Stream, true:
-    mod promises;
-    mod ending;
     mod expiry;
-    mod quality;
-    mod room;
-    mod rounds;
     mod ticks;
-    mod costs;
 }

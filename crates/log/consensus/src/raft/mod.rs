@@ -2,8 +2,8 @@
 
 pub(crate) mod apply;
 mod network;
-pub(crate) mod runtime;
 mod notices;
+pub(crate) mod runtime;
 mod storage;
 
 use std::io;

@@ -31,8 +31,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use roundhouse_model::{Generation, NodeId};
 use serde::{Deserialize, Serialize};
 
-pub use crate::forks::Line;
 pub use super::absence::Absence;
+pub use crate::forks::Line;
 pub use crate::history::History;
 pub use crate::types::{EntryId, ORIGIN, Term};
 

@@ -228,7 +228,8 @@ impl Homes {
         for _ in 0..=terms.block_vertices / 64 {
             let Some(slot) = carriers.queues[STRANDED].next(&mut lap) else { return };
             if let (id, Owner::Edge(owner)) = (carriers.id(slot), carriers.values[slot].address.owner()) {
-                let wish = Wish { id, block: terms.block_for(id).0, reach: 1, urge: Money(u16::MAX), is_own: 0, is_seed: 0 };
+                let wish =
+                    Wish { id, block: terms.block_for(id).0, reach: 1, urge: Money(u16::MAX), is_own: 0, is_seed: 0 };
                 post.send_about(Side::Right, owner, WISHES, wish);
             }
         }

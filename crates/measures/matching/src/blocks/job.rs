@@ -207,7 +207,8 @@ impl Job {
         block.settle(None);
         block.tidy(&self.terms);
         course.patience = course.patience.after(weight, by_prices, bound.saturating_sub(weight).min(weight) / 256);
-        let is_gaining = self.cycle_count < 2 || weight > { course.pairs }.weight.saturating_add(self.bound / BULK_GAIN_SHARE);
+        let is_gaining =
+            self.cycle_count < 2 || weight > { course.pairs }.weight.saturating_add(self.bound / BULK_GAIN_SHARE);
         course.cycle = course.cycle.wrapping_add(1);
         (course.pairs, course.demand, course.block_slots) = (totals.pairs, totals.demand, totals.block_slots);
 
@@ -217,7 +218,9 @@ impl Job {
         let is_hurried = measure.batching == Batching::Stream
             && (resort < Resort::Thawed || self.proved_count > MENDING_CYCLES)
             && !(self.is_bulk && self.cycle_count < BULK_CYCLES && is_gaining);
-        if totals.overdrawn == 0 && if news.imported > 0 { news.unjoined == 0 } else { is_proved && (is_hurried || !has_work) } {
+        if totals.overdrawn == 0
+            && if news.imported > 0 { news.unjoined == 0 } else { is_proved && (is_hurried || !has_work) }
+        {
             return Some(self.finish(state, (news, totals), has_work, view));
         }
         let (mut urgency, mut next, old_switch_cost) = (0, resort.min(Resort::Thawed), course.switch_cost);

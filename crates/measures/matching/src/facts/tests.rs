@@ -47,7 +47,7 @@ fn saved(facts: &Facts<u32>) -> Vec<u8> {
 
 #[test]
 fn facts_that_are_replayed_alone_from_an_old_base_are_the_same_bytes_as_under_a_method() {
-    let new = || Facts::<u32>::new(Layout::new(1, Grid::new(1, 1)), None);
+    let new = || Facts::<u32>::new(Layout::new(1, Grid::new(1, 1)), [0; 2], None);
     let (mut served, mut solver, mut alone) = (new(), Solver::default(), new());
     let (mut claims_max, mut compactions) = (0, 0);
     for batch in 0..200 {

@@ -66,7 +66,9 @@ impl Kind for MatchingKind {
             .with_real_charges(layout.has_real_charges)
             .working_within(if layout.is_lean { lean_bytes } else { quota_bytes });
         let matching = match layout.method {
-            Method::Distributed if layout.has_blocks => matching.solved_in_blocks(Blocks { switch_cost: definition.switch_cost }),
+            Method::Distributed if layout.has_blocks => {
+                matching.solved_in_blocks(Blocks { switch_cost: definition.switch_cost })
+            }
             Method::Distributed => matching,
             Method::Exact => matching.solved_exactly(Exact { switch_cost: definition.switch_cost, ..Exact::default() }),
         };

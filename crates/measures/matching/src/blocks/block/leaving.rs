@@ -200,10 +200,10 @@ impl Block {
                 let age = terms.age(member.used);
                 hot_count += u32::from(age < HOT_CYCLES);
                 let least_age = match terms.urgency {
- 0 => HOT_CYCLES,
- _ if members.queues[HELD].has(slot) => FETCH_CYCLES,
- _ => 0,
-};
+                    0 => HOT_CYCLES,
+                    _ if members.queues[HELD].has(slot) => FETCH_CYCLES,
+                    _ => 0,
+                };
                 // Only a load that rests at home can bid.
                 let age =
                     if terms.is_closing && side == Side::Left && self.has_spare(side, slot) { u32::MAX } else { age };
