@@ -319,7 +319,6 @@ impl Homes {
     /// Sees to the entries that are due, as far as the post and the blocks have room.
     pub fn act(&mut self, mover: &mut Mover) {
         let mut laps = self.sides.each_ref().map(|side| Some(side.queues[DUE].lap()));
-        mover.begins_business(true);
         let mut misses_left = mover.terms.block_vertices / 4 + 64;
         // The sides take turns, or blocks would fill up with one of them.
         while laps.iter().any(Option::is_some) && misses_left > 0 && !mover.post.is_full() {
@@ -369,6 +368,7 @@ impl Homes {
         }
         let wants_block =
             !mover.terms.is_closing && spare > 0 && entry.price.get() > mover.terms.base[side] && entry.copies > 0;
+        mover.begins_business({ entry.address } == Address::HOME);
         match entry.address.owner() {
             Owner::Home if wants_block && self.send(side, slot, mover.terms.block_for(id), 1, mover) => {
                 return true;
@@ -396,7 +396,7 @@ impl Homes {
 
     /// Whether [`Homes::tidy`] would give room back.
     pub fn has_gaps(&self) -> bool {
-        self.sides.iter().any(|side| side.vacancies() > side.slots() / GAPS_SHARE + 32)
+        self.sides.iter().any(|side| side.vacancies() > side.slots() / GAPS_SHARE)
     }
 
     pub fn tidy(&mut self) {

@@ -44,7 +44,7 @@ impl<'a> Mover<'a> {
     /// Says whether the coming moves begin new business. Too many searches at once would only drive each other out of the blocks.
     pub fn begins_business(&mut self, is_new: bool) {
         let share = self.terms.block_vertices / 4 / self.credits.len() as u32;
-        self.reserve = if is_new && self.terms.urgency == 0 { share } else { 0 };
+        self.reserve = if is_new && self.terms.urgency == 0 && self.terms.is_swamped() { share } else { 0 };
     }
 
     /// Takes room in a block for so many vertices, if there is any.

@@ -346,7 +346,8 @@ impl<'a, W: Weight> Scout<'a, W> {
             }
             match goes(self, neighbour).filter(|_| self.shard.copies.capacity(side.other(), neighbour) > 1) {
                 Some(other) => self.wish(side, slot, other, Ask::Go, excess + terms.near),
-                None => self.wish(side.other(), neighbour, block, Ask::Fetch(order.reach()), excess + terms.near),
+                None if order.reach() > 0 || !terms.is_swamped() => self.wish(side.other(), neighbour, block, Ask::Fetch(order.reach()), excess + terms.near),
+                None => self.wish(side.other(), neighbour, block, Ask::Meet, excess + terms.near),
             }
         }
     }

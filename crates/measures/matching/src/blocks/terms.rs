@@ -120,6 +120,11 @@ impl Terms {
         self.resort == Resort::Safe
     }
 
+    /// Whether far more vertices want a block than all have room for.
+    pub fn is_swamped(&self) -> bool {
+        self.pressure >= 24
+    }
+
     /// How many cycles ago another one was.
     pub fn age(&self, cycle: u32) -> u32 {
         self.cycle.wrapping_sub(cycle)
@@ -178,7 +183,7 @@ impl Terms {
     /// Whether the lot falls on an `edge`, which is one of so many that a line has `ranked` for a vertex with `spare` places.
     pub fn draws(&self, edge: u32, ranked: u64, spare: u64) -> bool {
         let dice = u64::from((edge ^ self.salt).wrapping_mul(0x9e37_79b9) >> 16);
-        (dice * 10 * ranked) >> 16 < WISHED_TENTHS * (1 + spare.saturating_sub(1) / 2) * 8 / (8 + self.pressure)
+        (dice * 10 * ranked) >> 16 < WISHED_TENTHS * (1 + spare.saturating_sub(1) / 2) * 8 / (8 + self.pressure.min(4))
     }
 
     /// The block for new business with a vertex.

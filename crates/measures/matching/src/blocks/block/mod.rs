@@ -232,7 +232,10 @@ impl Block {
             self.member_mut(Side::Right, edge[1]).strain = 1;
             self.queue(Side::Right, edge[1], UNPOSTED);
         }
-        if self.members.links[Side::Left].link_count() < self.edges_max(terms) && self.members.weight(edge).is_none() {
+        // The last of the room is for edges that may end a search.
+        let ends_search = Side::BOTH.into_iter().any(|side| self.has_spare(side, edge[side]));
+        let most = if ends_search { self.edges_max(terms) } else { self.edges_max(terms) / 8 * 7 };
+        if self.members.links[Side::Left].link_count() < most && self.members.weight(edge).is_none() {
             self.link(edge, weight);
             self.solver.note_edge(edge, Some(weight));
         }
