@@ -214,7 +214,8 @@ impl Job {
 
         let (is_proved, resort) = (measure.is_near_enough(weight, self.bound), self.terms.resort);
         (self.cycle_count, self.proved_count) = (self.cycle_count + 1, self.proved_count + u32::from(is_proved));
-        let has_work = (news.busy + totals.busy > 0 && !self.terms.is_closing) || news.waiting + totals.has_spoken + totals.demand > 0;
+        let has_work = (news.busy + totals.busy > 0 && !self.terms.is_closing)
+            || news.waiting + totals.has_spoken + totals.demand > 0;
         let is_hurried = measure.batching == Batching::Stream
             && (resort < Resort::Thawed || self.proved_count > MENDING_CYCLES)
             && !(self.is_bulk && self.cycle_count < BULK_CYCLES && is_gaining);

@@ -185,6 +185,9 @@ impl<'a, W: Weight> Scout<'a, W> {
             (None, Some(block)) if side == Side::Right && own.order != Order::NONE && own.order.spare() == 0 => {
                 self.wish(Side::Left, neighbour, block, Ask::Fetch(own.order.reach()), self.terms.grain);
             }
+            (None, Some(block)) if side == Side::Left && own.order.reach() > 0 => {
+                self.wish(Side::Right, neighbour, block, Ask::Fetch(1), self.terms.grain);
+            }
             _ => {}
         }
     }
@@ -346,7 +349,9 @@ impl<'a, W: Weight> Scout<'a, W> {
             }
             match goes(self, neighbour).filter(|_| self.shard.copies.capacity(side.other(), neighbour) > 1) {
                 Some(other) => self.wish(side, slot, other, Ask::Go, excess + terms.near),
-                None if order.reach() > 0 || !terms.is_swamped() => self.wish(side.other(), neighbour, block, Ask::Fetch(order.reach()), excess + terms.near),
+                None if order.reach() > 0 || !terms.is_swamped() => {
+                    self.wish(side.other(), neighbour, block, Ask::Fetch(order.reach()), excess + terms.near)
+                }
                 None => self.wish(side.other(), neighbour, block, Ask::Meet, excess + terms.near),
             }
         }

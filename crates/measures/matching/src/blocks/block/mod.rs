@@ -302,7 +302,11 @@ impl Block {
             while let Some(slot) = self.members.sides[side].queues[UNFLOORED].pop() {
                 let Member { outlook, posted, has_title, strain, .. } = self.member(side, slot);
                 let slack = terms.slack(strain, self.solver.spare_places(side, slot));
-                let floor = if has_title == 1 || terms.is_safe() { outlook.get() - slack } else { posted.get() };
+                let floor = if has_title == 1 || terms.is_safe() {
+                    outlook.get() - slack
+                } else {
+                    posted.get() - slack * i64::from(strain.min(1))
+                };
                 // A floor raises no price. Each neighbour of one search would start two more.
                 let price = self.solver.price_of(side, slot).unwrap_or(i64::MAX);
                 self.solver.set_floor(side, slot, floor.min(price).max(terms.base[side]));
@@ -373,6 +377,13 @@ impl Block {
         self.members.edges(Side::Right, carrier).filter(is_pair)
     }
 
+    /// The guest that a load would leave, and whose place no search can fill without its title.
+    fn guest_left_by(&self, load: Slot) -> Option<Slot> {
+        let carrier = self.solver.pair_of(load)?.carrier;
+        let is_left = self.solver.partner(Side::Left, load) != Some(carrier);
+        (is_left && self.member(Side::Right, carrier).has_title == 0).then_some(carrier)
+    }
+
     /// Has every price posted and every floor set again.
     pub fn reconsider(&mut self) {
         for side in Side::BOTH {
@@ -405,7 +416,8 @@ impl Block {
                 let is_wanted = side == Side::Right && member.places == 0 && member.strain > 0;
                 // A search stops at one floor, but the others of its tree are close behind.
                 let is_pressed = price < member.posted.get() && price < member.outlook.get() - terms.grain;
-                let is_strained = is_held || is_pressed;
+                let is_leaving_guest = side == Side::Left && self.guest_left_by(slot).is_some();
+                let is_strained = is_held || is_pressed || is_leaving_guest;
                 let asks = (is_strained || is_wanted) && !terms.is_closing;
                 let has_spare = self.has_spare(side, slot);
                 let has_moved =
@@ -417,7 +429,11 @@ impl Block {
                 if member.has_title == 0 {
                     continue;
                 }
-                is_held.then(|| self.queue(side, slot, HELD));
+                (is_held || is_leaving_guest).then(|| self.queue(side, slot, HELD));
+                if let Some(guest) = is_leaving_guest.then(|| self.guest_left_by(slot)).flatten() {
+                    self.member_mut(Side::Right, guest).strain = member.strain;
+                    self.queue(Side::Right, guest, UNFLOORED);
+                }
                 let member = self.member_mut(side, slot);
                 member.strain = if is_strained { member.strain.saturating_add(asks.into()) } else { 0 };
                 if asks {
@@ -425,7 +441,8 @@ impl Block {
                 }
                 if asks || has_moved {
                     (member.posted, member.used, member.has_spare) = (Price::new(price), terms.cycle, has_spare.into());
-                    let order = if asks { Order::new(is_held.into(), spare) } else { Order::NONE };
+                    let order =
+                        if asks { Order::new((is_held || is_leaving_guest).into(), spare) } else { Order::NONE };
                     asks.then(|| self.queue(side, slot, UNFLOORED));
                     mover.post(side, (id, price), Address::block(self.here), order, has_spare, 0);
                 }
