@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, LayoutId, Lineage, NodeId, Since};
+use roundhouse_model::{Batch, FormatVersion, LayoutId, Lineage, NodeId, Since};
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{AdminError, FeedError, Finished, GraphEntry, LogIndex, Placement, Progress, Publishing};
 use roundhouse_rounds::Outcome;
@@ -158,6 +158,10 @@ impl ClusterState {
     #[must_use]
     pub fn provisional(mut self, history: u64) -> Self {
         Arc::make_mut(&mut self.placement_state.placement).history = history;
+        // The founding entry is written in this state's format, which must have a place for all that it says.
+        if self.placement().measures.values().any(|part| part.graph.layout.has_blocks) {
+            self.upgrade(FormatVersion(17));
+        }
         Self { is_founded: false, ..self }
     }
 

@@ -49,7 +49,7 @@ struct Flags {
     #[arg(long)]
     cores: bool,
     /// Solves matchings in blocks, and not by the auction.
-    #[arg(long)]
+    #[arg(long, conflicts_with = "stalls")]
     blocks: bool,
     /// Makes half of the faults the loss of a worker for good.
     #[arg(long)]
@@ -131,7 +131,7 @@ fn main() -> ExitCode {
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let run = |seed| match () {
         _ if stalls => run_with_gap_limit(seed),
-        _ if undrops => run_with_undrops(seed),
+        _ if undrops => run_with_undrops(seed, blocks),
         _ => scenario(seed).run(),
     };
     let outcomes = sweep(seed..seed + count, threads, run);

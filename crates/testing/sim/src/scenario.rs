@@ -187,7 +187,8 @@ impl Scenario {
     #[must_use]
     pub fn with_blocks(mut self) -> Self {
         self.cluster.blocks = true;
-        self
+        // Their empty cells take more room.
+        if self.cluster.quota_bytes_max.is_some() { self.cramped() } else { self }
     }
 
     /// The same, but half of its faults are the loss of a worker for good.

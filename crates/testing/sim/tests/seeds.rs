@@ -54,6 +54,11 @@ fn every_promise_is_kept_while_dispatchers_race_for_few_trucks() {
 }
 
 #[test]
+fn every_promise_is_kept_by_blocks() {
+    assert_pass_as(|seed| Scenario::with_dispatchers(seed).with_blocks(), 0..10);
+}
+
+#[test]
 fn every_promise_is_kept_while_offers_and_vertices_run_out_and_calendars_are_wrong() {
     assert_pass_as(|seed| Scenario::with_dispatchers(seed).with_deadlines(), 0..12);
 }
