@@ -194,7 +194,7 @@ impl Run {
 
     /// What the judge has to know of the flags for `roundhouse up`.
     fn settings(&self) -> Result<Settings> {
-        let mut settings = Settings::default();
+        let mut settings = Settings { has_blocks: self.flags.iter().any(|it| it == "--blocks"), ..Settings::default() };
         for (flag, value) in self.flags.iter().zip(self.flags.iter().skip(1)) {
             match flag.as_str() {
                 "--memory" => settings.memory_kib = value.parse::<ByteSize>().map_err(Error::msg)?.as_u64() / 1024,

@@ -11,13 +11,14 @@ mod labelled;
 mod live;
 mod repeatable;
 mod saved;
+mod steady;
 mod timely;
 mod truth;
 
 use crate::Simulation;
 use truth::Truth;
 
-/// A promise of the contract, P1 to P9.
+/// A promise of the contract, P1 to P10.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Promise {
     /// An acknowledged update is never lost, and is applied exactly once, in the batch that its receipt names.
@@ -38,6 +39,8 @@ pub enum Promise {
     Live,
     /// A granted pair is its owner's alone until the claim ends, and a claim is refused only for a true reason.
     Exclusive,
+    /// Pairs change only where that gains the switch cost.
+    Steady,
     /// A batch's time never falls, and is right while a majority's clocks are.
     Timely,
 }
@@ -87,7 +90,8 @@ pub(crate) fn check_all(sim: &mut Simulation) -> Result<(), Broken> {
         edges::check_labelled(record, &truth).map_err(of(Promise::Labelled))?;
         let standings = exclusive::check(record, &truth).map_err(of(Promise::Exclusive))?;
         good::check(&truth, &standings, plan).map_err(of(Promise::Good))?;
-        repeatable::check(&truth, plan, &sim.machines.layouts).map_err(of(Promise::Repeatable))?;
+        let results = repeatable::check(&truth, plan, &sim.machines.layouts).map_err(of(Promise::Repeatable))?;
+        steady::check(&truth, &results).map_err(of(Promise::Steady))?;
     }
     liveness
 }

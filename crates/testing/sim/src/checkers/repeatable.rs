@@ -4,22 +4,31 @@
 
 use std::collections::BTreeSet;
 
-use roundhouse_matching::Table;
+use roundhouse_matching::{Exactness, Table};
 use roundhouse_model::{Batch, Update};
 use roundhouse_node::kinds;
 use roundhouse_plan::Plan;
-use roundhouse_rounds::Lockstep;
+use roundhouse_rounds::{JobReport, Lockstep};
 use roundhouse_workload::Edge;
 
+use super::require;
 use super::truth::Truth;
-use super::{Verdict, require};
 use crate::{Ask, Content, Layouts, Mate, Summary, What};
 
-pub(super) fn check(truth: &Truth, plan: &Plan, layouts: &Layouts) -> Verdict {
+/// A batch's result without faults.
+pub(super) struct CalmResult {
+    pub(super) pairs: BTreeSet<Edge>,
+    pub(super) claims: BTreeSet<Edge>,
+    pub(super) exactness: Option<Exactness>,
+    pub(super) exchanges: u32,
+}
+
+/// Returns the result of every batch, with which all that clients were shown agrees.
+pub(super) fn check(truth: &Truth, plan: &Plan, layouts: &Layouts) -> Result<Vec<CalmResult>, String> {
     let (kinds, mut layouts) = (kinds(plan.cluster()), layouts.of_compat().peekable());
     let [matching, _] = plan.first_measures(&kinds);
     let (mut calm, mut outcome) = (Lockstep::new(matching.clone()), matching.empty());
-    let mut matchings: Vec<BTreeSet<Edge>> = Vec::new();
+    let (mut results, mut exchanges) = (Vec::new(), 0);
     for batch in &truth.batches {
         while let Some(next) = layouts.next_if(|next| next.since.0 < batch.number) {
             let successor = next.measure(&kinds).expect("it is a matching");
@@ -30,14 +39,12 @@ pub(super) fn check(truth: &Truth, plan: &Plan, layouts: &Layouts) -> Verdict {
             };
         }
         if batch.number > 0 {
-            outcome = calm
-                .run(
-                    Batch(batch.number),
-                    &Vec::from_iter(batch.time_ms.map(Update::time).into_iter().chain(batch.sent.iter().copied())),
-                )
-                .outcome;
+            let updates = Vec::from_iter(batch.time_ms.map(Update::time).into_iter().chain(batch.sent.iter().copied()));
+            JobReport { outcome, exchanges, .. } = calm.run(Batch(batch.number), &updates);
         }
-        matchings.push(calm.entries(Table::PairsByLeft as u8).map(|(left, right, _)| (left, right)).collect());
+        let [pairs, claims] = [Table::PairsByLeft, Table::Claims]
+            .map(|table| calm.entries(table as u8).map(|(left, right, _)| (left, right)).collect());
+        results.push(CalmResult { pairs, claims, exactness: Exactness::decode(&outcome.summary), exchanges });
         let figures = roundhouse_matching::Summary::decode(&outcome.summary).expect("a summary decodes");
         for &(exchange, content) in &batch.shown {
             let Ask::Read(what, _) = exchange.ask else { continue };
@@ -50,21 +57,21 @@ pub(super) fn check(truth: &Truth, plan: &Plan, layouts: &Layouts) -> Verdict {
                     matching_digest: format!("{:016x}", figures.matching_digest),
                     ..shown.clone()
                 }),
-                _ => part(what, &matchings, &calm),
+                _ => part(what, &results, &calm),
             };
             require!(*content == expected, "without faults it is {expected:?}: {exchange:?}");
         }
     }
-    Ok(())
+    Ok(results)
 }
 
-/// One part of the last of `matchings`, which is what `calm` has now.
-fn part(what: What, matchings: &[BTreeSet<Edge>], calm: &Lockstep) -> Content {
-    let pairs = &matchings[matchings.len() - 1];
+/// One part of the last of `results`, which is what `calm` has now.
+fn part(what: What, results: &[CalmResult], calm: &Lockstep) -> Content {
+    let pairs = &results[results.len() - 1].pairs;
     match what {
         What::Summary | What::Pairs => Content::Pairs(pairs.iter().copied().collect()),
         What::Changes(from) => {
-            let before = &matchings[from as usize];
+            let before = &results[from as usize].pairs;
             Content::Changes(before.difference(pairs).copied().collect(), pairs.difference(before).copied().collect())
         }
         What::Left(id) => {

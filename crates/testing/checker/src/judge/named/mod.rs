@@ -13,7 +13,7 @@ use rayon::prelude::*;
 
 use super::{History, Rule, Verdict};
 use crate::answers::Outcome;
-use crate::record::{Call, Exchange, Request};
+use crate::record::{Call, Exchange, Request, Settings};
 use crate::reference::{Claim, Line, NamedGraph};
 use life::Life;
 use results::Batch;
@@ -26,7 +26,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     let judge = |life: &Life| {
         let mut verdict = Verdict::default();
         order::check(life, &mut verdict);
-        replay(life, history.settings.epsilon_thousandths, &mut verdict);
+        replay(life, history.settings, &mut verdict);
         verdict
     };
     let verdicts: Vec<_> = lives(history, verdict).par_iter().map(judge).collect();
@@ -76,7 +76,7 @@ fn count_moves(history: &History, verdict: &mut Verdict) {
     }
 }
 
-fn replay(life: &Life, epsilon_thousandths: u64, verdict: &mut Verdict) {
+fn replay(life: &Life, Settings { epsilon_thousandths, has_blocks, .. }: Settings, verdict: &mut Verdict) {
     let mut writes = life.log().into_iter().peekable();
     let (bids, repeats) = (claims::bids(life), repeats(life));
     let batches = BTreeSet::from_iter(life.reads.keys().chain(repeats.keys()).copied());
@@ -84,7 +84,7 @@ fn replay(life: &Life, epsilon_thousandths: u64, verdict: &mut Verdict) {
         (NamedGraph::new(life.graph.kind, life.graph.ids), bids.iter().peekable(), Vec::new());
     // Each right vertex's earlier capacities, with the batches that replaced them.
     let mut replaced = BTreeMap::<u64, Vec<(u64, usize)>>::new();
-    let (mut unchanged, mut since_optimum, mut past) = (None, 0, steady::Past::default());
+    let (mut unchanged, mut since_optimum, mut past) = (None, 0, steady::Past::new(has_blocks));
     for &batch in batches.range(..=life.horizon()) {
         while let Some((saved, lines, _)) = writes.next_if(|&(saved, ..)| saved <= batch) {
             for &line in lines {

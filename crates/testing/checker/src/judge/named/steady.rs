@@ -9,6 +9,9 @@ use crate::judge::{Rule, Verdict};
 use crate::record::{At, Call, View};
 use crate::reference::{Claim, Pair, Side, UNMATCHED_CENTS};
 
+/// A job of blocks that has had more exchanges may give P10 up for P4.
+const STEADY_ROUNDS_MAX: u64 = 20;
+
 /// What a replay remembers, so that it can hold a result against the one before.
 #[derive(Default)]
 pub struct Past {
@@ -18,6 +21,7 @@ pub struct Past {
     last: Option<(u64, Option<Vec<Claim>>)>,
     /// How much may be spent on optima, of which one costs the square of the number of edges.
     allowance: u64,
+    has_blocks: bool,
 }
 
 impl Life<'_> {
@@ -34,6 +38,10 @@ impl Life<'_> {
 }
 
 impl Past {
+    pub fn new(has_blocks: bool) -> Self {
+        Self { has_blocks, ..Self::default() }
+    }
+
     /// Judges the next `result`. `highest` gives the greatest capacity of a right vertex that was replaced from some batch on.
     pub fn check(
         &mut self,
@@ -63,11 +71,14 @@ impl Past {
             let is_exempt = |&(left, right): &Pair| {
                 exempt.contains(&(Side::Left, left)) || exempt.contains(&(Side::Right, right)) || is_lowered(right)
             };
+            // The contract's exceptions. The auction publishes chains of evictions that it has not finished.
+            let may_lose = steadiness.hundredths() == 0
+                && !steadiness.exact
+                && (!self.has_blocks || summary.summary.rounds > STEADY_ROUNDS_MAX);
             for part in parts(&standing, &missing(new, old)).iter().filter(|it| !it.iter().flatten().any(is_exempt)) {
                 (!part[0].is_empty() && steadiness.hundredths() > 0).then(|| verdict.count("switches"));
                 match result.check_switch(part, steadiness) {
-                    // The contract's one exception. The auction publishes chains of evictions that it has not finished.
-                    Err(_) if steadiness.hundredths() == 0 && !steadiness.exact => verdict.count("changes for a loss"),
+                    Err(_) if may_lose => verdict.count("changes for a loss"),
                     finding => findings.push(finding),
                 }
             }

@@ -33,6 +33,14 @@ fn p10_catches_a_change_that_gains_less_than_the_switch_cost() {
 }
 
 #[test]
+fn p10_lets_no_short_job_of_blocks_change_for_a_loss() {
+    let loss = released(&[], &[(1, 7), (3, 8)], 0.0, false);
+    assert_breaks(&[], &loss);
+    let blocks = Event::Settings(Settings { has_blocks: true, ..Settings::default() });
+    assert_breaks(&[P10Steady], &[vec![blocks], loss].concat());
+}
+
+#[test]
 fn p10_leaves_out_a_pair_only_if_a_request_left_its_edge_absent() {
     let [gone, back] = [Delete(2, 7), Insert(2, 7, 6)].map(Line::Edges);
     assert_breaks(&[], &released(&[&[gone], &[back]], &SWITCHED, 9.0, false));

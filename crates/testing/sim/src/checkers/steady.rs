@@ -1,0 +1,37 @@
+//! P10: each connected part of a change gains the switch cost for every pair that it undoes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use roundhouse_workload::Edge;
+use roundhouse_workload::reference::Switch;
+
+use super::repeatable::CalmResult;
+use super::truth::Truth;
+use super::{Verdict, require};
+
+/// A job of blocks that has had more exchanges may give P10 up for P4.
+const STEADY_EXCHANGES_MAX: u32 = 20;
+
+/// The auction states no switch cost, so its results are not judged.
+pub(super) fn check(truth: &Truth, results: &[CalmResult]) -> Verdict {
+    let mut graph = truth.empty_graph();
+    for (batch, [old, new]) in truth.batches.iter().skip(1).zip(results.array_windows()) {
+        let (capacities, mut interrupted) = (BTreeMap::from_iter(graph.capacities()), BTreeSet::new());
+        batch.updates.iter().for_each(|&update| graph.apply_watching(update, |edge| _ = interrupted.insert(edge)));
+        let Some(exactness) = new.exactness.filter(|_| new.exchanges <= STEADY_EXCHANGES_MAX) else { continue };
+        // A claim may have ended and been granted again within the batch, and that changes no pair.
+        let (lefts, rights): (BTreeSet<_>, BTreeSet<_>) = new.claims.difference(&old.claims).copied().unzip();
+        let old_claims = |right| old.claims.iter().filter(|claim| claim.1 == right).count() as u32;
+        let is_lowered = |right| graph.capacity(right) < old_claims(right).max(*capacities.get(&right).unwrap_or(&1));
+        let is_exempt = |(left, right): Edge| lefts.contains(&left) || rights.contains(&right) || is_lowered(right);
+        let standing = BTreeSet::from_iter(old.pairs.iter().copied().filter(|it| graph.contains(it.0, it.1)));
+        // Cells cannot tell where requests end, so the promise must hold however the batch was cut into those.
+        for old_pairs in [&standing - &interrupted, standing] {
+            for switch in Switch::between(&old_pairs, &new.pairs).iter().filter(|it| !it.pairs().any(is_exempt)) {
+                let owed = exactness.switch_cost_hundredths as i64 * switch.undone.len() as i64;
+                require!(100 * switch.gain(&graph) >= owed, "batch {} has {switch:?} at {exactness:?}", batch.number);
+            }
+        }
+    }
+    Ok(())
+}
