@@ -38,8 +38,10 @@ pub struct FormatVersion(pub u8);
 impl FormatVersion {
     /// That of release 0.1.0, whose bytes have no tag. Every later program reads its files.
     pub const FIRST: Self = Self(14);
-    /// The oldest that this program can run a cluster in.
-    pub const OLDEST: Self = Self(15);
+    /// That of release 0.2.0. A cluster state begins in it, and its founding entry raises that.
+    pub const FIRST_TAGGED: Self = Self(15);
+    /// The oldest that this program can run a cluster in. It keeps only the facts and pairs of an older one.
+    pub const OLDEST: Self = Self(17);
     /// The newest.
     pub const NEWEST: Self = Self(17);
     /// The length of a tag.

@@ -259,7 +259,7 @@ impl Plan {
             conversions: BTreeMap::new(),
             fork: None,
             eras: Vec::new(),
-            formats: vec![(Batch(0), FormatVersion::OLDEST)],
+            formats: vec![(Batch(0), FormatVersion::FIRST_TAGGED)],
         }
     }
 }

@@ -75,6 +75,7 @@ impl Seating {
             stable: Checkpoint::default(),
             pending: None,
             idle_after: None,
+            rebuild: None,
         }
     }
 

@@ -51,12 +51,6 @@ pub struct CellFailure {
     pub error: String,
 }
 
-impl CellFailure {
-    /// The `error` of a cell that holds a stuck job. A leader of release 0.2.0 shows it as it is.
-    pub const AWAITS_UPGRADE: &str =
-        "it has come to a standstill that release 0.2.0 cannot end, and waits until all nodes are upgraded";
-}
-
 impl Heartbeat {
     /// The time between two of a node's heartbeats.
     pub const PAUSE_MS: u64 = 250;

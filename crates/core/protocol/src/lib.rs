@@ -87,7 +87,9 @@ pub use migration::{CountFor, Migration};
 pub use names::{FindNames, ReadNames};
 pub use news::{Amendment, PlacementNews};
 pub use pieces::{ExportPart, FetchExport, FetchPiece, HoldLog, Lease, PartStart, Piece, Recheck};
-pub use placement::{Checkpoint, Conversion, GetPlacement, Holding, LayoutPlacement, NodeEntry, Placement, Roles};
+pub use placement::{
+    Checkpoint, Conversion, GetPlacement, Holding, LayoutPlacement, NodeEntry, Placement, Rebuild, Roles,
+};
 pub use prices::{FindPrices, PricePage, ReadPrices};
 pub use quarantine::{Fork, GetKeptBookmark, NoteQuarantine};
 pub use read::{Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage, trim_results};

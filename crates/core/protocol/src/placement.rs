@@ -120,6 +120,20 @@ pub struct LayoutPlacement {
     pub pending: Option<Batch>,
     /// Its last job, if it has had neither jobs nor updates for a while. Copies that have finished that ask for nothing more.
     pub idle_after: Option<Batch>,
+    /// The jobs since `stable` that another release's method has published, if there may be any.
+    #[serde(with = "Since::<17>")]
+    pub rebuild: Option<Arc<Rebuild>>,
+}
+
+/// How a graph's cells get past the jobs of an older method. They run those with their own, and nobody is shown the results.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rebuild {
+    /// The last of those jobs. The cells must come to its edges, its digest and its claims.
+    pub through: Batch,
+    /// Its summary, unless a forced recovery has lost that.
+    pub summary: Option<Bytes>,
+    /// The last job that had been closed. The older method may have left a checkpoint under its name, or an earlier one's.
+    pub closed: Batch,
 }
 
 /// How a graph's cells get past the jobs of release 0.1.0, which no later program can run again.
@@ -148,6 +162,7 @@ impl LayoutPlacement {
             stable,
             pending: None,
             idle_after: None,
+            rebuild: None,
         }
     }
 

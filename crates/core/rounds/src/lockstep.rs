@@ -15,8 +15,6 @@ pub struct JobReport {
     pub outcome: Outcome,
     /// How many exchanges the cells had.
     pub exchanges: u32,
-    /// Whether they ever said that they were [stuck](Cell::is_stuck).
-    pub was_stuck: bool,
     /// The size of all messages together.
     pub sent_bytes: u64,
     /// The size of the largest inbox.
@@ -126,7 +124,7 @@ impl Lockstep {
     ) -> JobReport {
         self.apply(updates);
         let mut inboxes = vec![Vec::new(); self.seats.len()];
-        let (mut sent_bytes, mut inbox_bytes_max, mut was_stuck) = (0, 0, false);
+        let (mut sent_bytes, mut inbox_bytes_max) = (0, 0);
         let mut at = Moment { batch, round: Round(0) };
         loop {
             (0..).zip(&inboxes).for_each(|(cell, inbox)| watch(CellId(cell), at, inbox));
@@ -138,17 +136,8 @@ impl Lockstep {
             }
             if let Step::Done(outcome) = &steps[0] {
                 assert!(steps.iter().all(|step| step == &steps[0]), "the cells disagree at {at:?}");
-                return JobReport {
-                    outcome: outcome.clone(),
-                    exchanges: at.round.0,
-                    was_stuck,
-                    sent_bytes,
-                    inbox_bytes_max,
-                };
+                return JobReport { outcome: outcome.clone(), exchanges: at.round.0, sent_bytes, inbox_bytes_max };
             }
-            let is_stuck = self.seats[0].cell.is_stuck();
-            assert!(self.seats.iter().all(|seat| seat.cell.is_stuck() == is_stuck), "only some are stuck at {at:?}");
-            was_stuck |= is_stuck;
             inboxes = self.deliver(steps);
             for inbox in &inboxes {
                 let inbox_bytes = inbox.iter().map(|message| message.len() as u64).sum();

@@ -177,12 +177,6 @@ pub trait Cell: Send {
     /// empty, and all the job's updates have been applied.
     fn step(&mut self, at: Moment, inbox: Vec<Bytes>, view: &mut dyn View) -> Step;
 
-    /// Whether its job has stood still for so long that the next step may take a way out which release 0.2.0 lacks.
-    /// All cells must say so in the same round.
-    fn is_stuck(&self) -> bool {
-        false
-    }
-
     /// Writes the cell out between two jobs, as a [`Saver`](crate::Saver)'s stream. Equal histories give equal bytes.
     fn save(&self, out: &mut dyn Write) -> io::Result<()>;
 

@@ -295,6 +295,7 @@ impl ClusterState {
                 self.replay_recovery_step(step)
             }
             Command::Upgrade(format) => self.apply_upgrade(*format),
+            Command::Rebuild(format) => self.rebuild(*format),
             Command::NoteRollback(witness) => self.note_rollback(*witness),
             Command::Begin(generation) => self.begin(*generation),
             Command::Precede(contender) if self.may_precede(*contender, self.now_ms) => {

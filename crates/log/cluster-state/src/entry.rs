@@ -124,6 +124,8 @@ pub enum Command {
     NoteRollback(NodeId),
     /// Gives these layouts so many replicas, and makes the moves that start new ones. From format 17.
     SetReplicas(Vec<LayoutId>, usize, Vec<Move>),
+    /// As [`Command::Upgrade`], from a format whose methods the members lack. No cell is running.
+    Rebuild(FormatVersion),
 }
 
 /// What goes with the end of a batch.

@@ -1,10 +1,12 @@
-//! Raising the cluster's format, and leaving that of release 0.1.0.
+//! Raising the cluster's format, and leaving one whose methods this program lacks.
 //!
 //! Every start applies the log's tail again, and its requests must get the verdicts that their clients were told. So an entry is
 //! applied by the rules of the format that the cluster state has at that point: a changed rule must ask for [`ClusterState::format`].
 
+use std::sync::Arc;
+
 use roundhouse_model::{Batch, FormatVersion, LayoutId};
-use roundhouse_protocol::Conversion;
+use roundhouse_protocol::{Conversion, Rebuild};
 
 use crate::memory::needs::Depth;
 use crate::{ClusterState, Command};
@@ -52,9 +54,46 @@ impl ClusterState {
         self.graphs().filter(|_| self.format() == FormatVersion::FIRST).filter(may_have_deadlines).collect()
     }
 
-    /// The entry that leaves the format of 0.1.0, if all nodes that have connected know the format `shared`.
-    pub fn first_upgrade(&self, shared: FormatVersion) -> Command {
-        Command::Upgrade(if self.untimed().is_empty() { FormatVersion::OLDEST } else { shared })
+    /// The entry that leaves a format which this program cannot run.
+    pub fn first_upgrade(&self) -> Command {
+        match self.format() {
+            FormatVersion::FIRST => Command::Upgrade(FormatVersion::OLDEST),
+            _ => Command::Rebuild(FormatVersion::OLDEST),
+        }
+    }
+
+    /// Applies a [`Command::Rebuild`].
+    ///
+    /// Edges, claims and deadlines never depend on the pairs. So the cells load their stable checkpoints, and run the jobs since
+    /// with the methods that they have. They come to other pairs than were published, so all results so far are withdrawn.
+    pub(crate) fn rebuild(&mut self, format: FormatVersion) {
+        if format <= self.format() {
+            return;
+        }
+        self.give_up_exports();
+        self.measures().for_each(|measure| self.rebuild_layout(measure));
+        self.owe_first_results();
+        self.upgrade(format);
+    }
+
+    fn rebuild_layout(&mut self, measure: LayoutId) {
+        let (is_adopted, closed, index) = (self.has_adopted(measure), self.newest_job(measure), self.end.index);
+        let through = if is_adopted { self.stable(measure) } else { self.newest(measure) };
+        // A history that a forced recovery has lost may have published the jobs in flight.
+        let withdrawn = if closed.generation() < self.generation() { through.max(closed) } else { through };
+        let results = &mut self.graph_mut(measure).results;
+        if !results.is_withheld(withdrawn) {
+            results.withhold_before(withdrawn.next(), index);
+        }
+        let summary = results.get(through).filter(|_| !is_adopted).map(|it| it.summary.clone());
+        let migration = self.placement().migration_from(measure);
+        if self.is_importing(measure) || migration.is_some_and(|it| !self.placement().runs_old_cells(it)) {
+            return;
+        }
+        self.layout_state_mut(measure).postpone_checkpoint();
+        let part = self.placement_state.edit(measure);
+        part.pending = migration.and_then(|it| it.saved_as);
+        part.rebuild = Some(Arc::new(Rebuild { through, summary, closed }));
     }
 
     /// Applies a [`Command::Upgrade`]. From format 16 on, an [untimed](Self::untimed) graph shows no result until it is told the time.
@@ -88,10 +127,16 @@ impl ClusterState {
     }
 
     /// Has each graph's cells rebuilt from their files, since this program cannot compute what 0.1.0 has published.
-    ///
-    /// No cell is running, as nothing is served before this entry. But some nodes may have files of checkpoints or exports that were
-    /// under way. Those must not be mixed with new ones, so their names are never used again.
     fn convert_all(&mut self) {
+        self.give_up_exports();
+        self.measures().for_each(|measure| self.convert(measure));
+        self.share_graph_states();
+        self.owe_first_results();
+    }
+
+    /// No cell is running, as nothing is served before this entry. But some nodes may have files of exports that were
+    /// under way. Those must not be mixed with new ones, so their names are never used again.
+    fn give_up_exports(&mut self) {
         for migration in self.placement().migrations.clone() {
             if let Some(old_name) = migration.saved_as.filter(|_| self.placement().runs_old_cells(migration)) {
                 let saved_as = Some(old_name.next());
@@ -104,9 +149,10 @@ impl ClusterState {
             }
             self.reimport(migration.to);
         }
-        self.measures().for_each(|measure| self.convert(measure));
-        self.share_graph_states();
-        // Only a client may say where its updates' manual batch ends, but an empty one is nobody's.
+    }
+
+    /// Only a client may say where its updates' manual batch ends, but an empty one is nobody's.
+    fn owe_first_results(&mut self) {
         self.is_job_owed |= self.is_manual && self.states.graphs.values().all(|graph| !graph.has_updates);
     }
 

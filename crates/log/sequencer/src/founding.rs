@@ -109,7 +109,7 @@ impl LogNode {
             // Nodes of an older format cannot connect to this one, so there is nobody to wait for.
             true if self.read(|cluster_state| self.has_begun(cluster_state)) => {
                 // The entry after it is the first whose format has a place for the time.
-                vec![self.read(|it| it.first_upgrade(self.host.net().shared_format())), Command::Tick]
+                vec![self.read(ClusterState::first_upgrade), Command::Tick]
             }
             true => self.recovery_entries().await,
         };

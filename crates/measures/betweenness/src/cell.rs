@@ -9,7 +9,6 @@ use parking_lot::Mutex;
 use roundhouse_model::Update;
 use roundhouse_rounds::{Cell, Measure, MemoryScratch, Moment, NameTables, Outcome, Scratch, Step, View};
 
-use crate::format::lists_all_edges;
 use crate::job::{self, Ending};
 use crate::link::{Link, Mailbox, Rounds};
 use crate::paged::Result;
@@ -71,10 +70,8 @@ impl Cell for RoutesCell {
 
     fn step(&mut self, at: Moment, inbox: Vec<Bytes>, view: &mut dyn View) -> Step {
         if let Some(mut share) = self.resting.take() {
-            if lists_all_edges() {
-                share.store.finish_deletions();
-                share.store.publish_marks(view);
-            }
+            share.store.finish_deletions();
+            share.store.publish_marks(view);
             let mut link = Link::new(share.layout.me, share.layout.cells, self.mailbox.clone());
             let scratch = self.scratch.clone();
             self.running = Some(Box::pin(async move {

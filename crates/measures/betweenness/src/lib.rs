@@ -60,7 +60,6 @@ mod effort;
 mod estimate;
 mod flow;
 mod fold;
-mod format;
 mod gathered;
 mod job;
 mod layout;

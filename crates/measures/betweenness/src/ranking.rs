@@ -9,7 +9,6 @@ use bytemuck::{Pod, Zeroable};
 use roundhouse_model::CellId;
 use roundhouse_rounds::{Change, Key, NameTables, Side, View};
 
-use crate::format::is_format_15;
 use crate::way::Ways;
 
 /// The cell whose view has the ranking.
@@ -127,11 +126,7 @@ impl<T: Rank> Best<T> {
 
     pub fn new(count: u64, ties: &Ties) -> Self {
         let len_max = RANKS_MAX.min(count as usize);
-        Self {
-            kept: Vec::with_capacity(len_max),
-            len_max,
-            ties: if is_format_15() { Ties(None) } else { ties.clone() },
-        }
+        Self { kept: Vec::with_capacity(len_max), len_max, ties: ties.clone() }
     }
 
     /// Takes note of one that no cell has offered before.

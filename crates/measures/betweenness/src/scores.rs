@@ -9,7 +9,6 @@ use bytemuck::{Pod, Zeroable};
 use roundhouse_rounds::{Change, Key, View};
 
 use crate::census::Part;
-use crate::format::lists_all_edges;
 use crate::layout::Layout;
 use crate::link::{Link, Rounds};
 use crate::paged::{Memory, Result, Sequence, Spill};
@@ -72,7 +71,7 @@ impl Spread {
 
 /// Whether a graph has more `edges` than the ranking holds, and all their scores are wanted.
 pub(crate) fn are_edges_unranked(edges: u64) -> bool {
-    edges > RANKS_MAX as u64 && lists_all_edges()
+    edges > RANKS_MAX as u64
 }
 
 impl Scores {
@@ -81,7 +80,7 @@ impl Scores {
         ranking::publish(old, &self.ranking, view);
         [RankedEdge::TABLE, FEW_SCORES_TABLE, SPREAD_SCORES_TABLE].into_iter().for_each(|table| view.clear(table));
         ranking::publish(&[], &self.edges, view);
-        EDGE_SCORE_TABLES.into_iter().filter(|_| lists_all_edges()).for_each(|table| view.clear(table));
+        EDGE_SCORE_TABLES.into_iter().for_each(|table| view.clear(table));
         let mut record = |[of_vertices, of_edges]: [u8; 2], RankedEdge { ends: [id, second], score }| {
             let key = if id == second { Key::first(of_vertices, id) } else { Key { table: of_edges, id, second } };
             view.record(Change { key, old: None, new: Some(ranking::rounded(score).to_bits()) });
@@ -93,7 +92,7 @@ impl Scores {
         if let Some((roads, scores)) = self.unranked {
             let edges = roads.into_iter().zip(scores).map(|(Road { ends, .. }, score)| RankedEdge { ends, score });
             edges.filter(|edge| edge.score > 0.0).for_each(record_few);
-        } else if lists_all_edges() && !self.spread.as_ref().is_some_and(|spread| spread.has_edges) {
+        } else if !self.spread.as_ref().is_some_and(|spread| spread.has_edges) {
             self.edges.into_iter().for_each(record_few);
         }
         for scored in self.spread.into_iter().flat_map(|spread| spread.scores.into_records()) {

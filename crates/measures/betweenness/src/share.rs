@@ -16,6 +16,8 @@ use crate::store::Store;
 use crate::{Freight, Summary};
 
 const FORMAT: Format = *b"routes/4";
+/// Marks saved pairs that a bound can be proved from. Those of release 0.2.0 have a 1, and are dropped.
+const SOUND_PAIRS: u64 = 2;
 
 pub(crate) struct Share {
     pub layout: Layout,
@@ -74,7 +76,7 @@ impl Share {
         let mut saver = Saver::new(out, FORMAT)?;
         saver.record(self.summary)?;
         saver.record(self.shape)?;
-        let retained = self.retained.as_ref().map_or(0, |it| if it.is_of_format_15 { 1 } else { 2 });
+        let retained = if self.retained.is_some() { SOUND_PAIRS } else { 0 };
         saver.record([self.patience, self.setbacks, self.regions.is_some().into(), retained])?;
         saver.list(&self.ranking)?;
         self.store.save(&mut saver)?;
@@ -92,7 +94,8 @@ impl Share {
         let (ranking, store) = (loader.list()?, Store::load(layout, &mut loader)?);
         let directory = Directory::load(layout, &mut loader)?;
         let regions = if has_regions == 1 { Some(Regions::load(layout, &mut loader)?) } else { None };
-        let retained = if retained > 0 { Some(Retained::load(&mut loader, retained == 1)?) } else { None };
+        let retained =
+            (retained > 0).then(|| Retained::load(&mut loader)).transpose()?.filter(|_| retained == SOUND_PAIRS);
         let freight = layout.has_demand.then(|| loader.record()).transpose()?;
         loader.finish()?;
         Ok(Self {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use roundhouse_betweenness::{
     Betweenness, CLOSED_TABLE, DEMAND_TABLE, EDGE_SCORE_TABLES, Effort, Freight, Method, SCORE_TABLES, WhatIf,
 };
-use roundhouse_model::{Coin, FormatVersion, Op, Update, mix};
+use roundhouse_model::{Coin, Op, Update, mix};
 use roundhouse_rounds::{Change, EDGES_TABLE, Key};
 use roundhouse_workload::routes::{self, Tiers};
 
@@ -243,13 +243,6 @@ fn the_demand_of_a_large_graph_is_exact_in_the_least_room() {
         let result = rig.run(&updates);
         reference.judge(&rig, &result);
     });
-}
-
-#[test]
-fn a_job_of_format_16_says_that_it_has_not_listed_all_edges() {
-    let mut rig = Rig::new(measure(1, 2, 1));
-    let result = FormatVersion(16).applying_to(|| rig.run(&inserts(complete(5, 3))));
-    assert!(!result.summary.has_all_edges() && rig.all_scores(EDGE_SCORE_TABLES).is_empty());
 }
 
 #[test]

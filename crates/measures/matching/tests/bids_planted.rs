@@ -6,18 +6,15 @@ use super::common::{Checked, ROOMY, TINY, inserts, lighter_bidders, matching, se
 use super::planted::{fuzz, outbidding, seeds};
 use rayon::prelude::*;
 use roundhouse_matching::planted::{Bug, plant, scramble_lines};
-use roundhouse_model::{Batch, Coin, FormatVersion, Round, Update};
+use roundhouse_model::{Batch, Coin, Round, Update};
 use roundhouse_rounds::{Change, Measure, Moment, Setup, Step, View};
-
-/// The last resort is an ascending auction in the first, and swaps in the second.
-const FORMATS: [FormatVersion; 2] = [FormatVersion(15), FormatVersion::NEWEST];
 
 /// Jobs that need evictions then stall, and must fall back on the last resort.
 #[test]
 fn every_job_ends_even_if_only_the_last_resort_may_evict() {
     seeds(100).for_each(|seed| {
         plant(Some(Bug::NoOpenEvictions));
-        FORMATS.into_iter().for_each(|format| format.applying_to(|| fuzz(seed)));
+        fuzz(seed);
         plant(None);
     });
 }
@@ -25,10 +22,6 @@ fn every_job_ends_even_if_only_the_last_resort_may_evict() {
 /// In the least room, so that it would show if any quota could starve an eviction.
 #[test]
 fn outbid_pairs_give_way_in_the_least_room_even_if_only_the_last_resort_may_evict() {
-    FORMATS.into_iter().for_each(|format| format.applying_to(outbid_in_the_least_room));
-}
-
-fn outbid_in_the_least_room() {
     plant(Some(Bug::NoOpenEvictions));
     for (seed, shape) in (0..60).zip([(1, 1), (1, 3), (3, 1), (2, 2), (3, 4), (7, 7)].into_iter().cycle()) {
         let mut grid = Checked::with_weights(Setup { epsilon_thousandths: 0, ..setup(seed, shape, TINY) }, true);

@@ -1,7 +1,7 @@
 //! Every job ends, and a repair leaves the rest of the graph alone.
 
 use roundhouse_matching::Batching;
-use roundhouse_model::{Batch, CellId, Coin, FormatVersion, Op, Update};
+use roundhouse_model::{Batch, CellId, Coin, Op, Update};
 use roundhouse_rounds::JobReport;
 
 use super::common::{Checked, ROOMY, TINY, setup};
@@ -43,25 +43,6 @@ fn job_beside_a_spot_market() -> JobReport {
 fn a_fleet_with_more_spare_places_than_a_bid_can_say_holds_no_job_up() {
     let exchanges = job_beside_a_spot_market().exchanges;
     assert!(exchanges <= EXCHANGES_MAX, "{exchanges}");
-}
-
-#[test]
-fn an_auction_of_format_15_that_stands_still_without_a_proof_is_ended() {
-    let JobReport { exchanges, was_stuck, .. } = FormatVersion(15).applying_to(job_beside_a_spot_market);
-    assert!(exchanges > 512, "it did not come to a standstill: {exchanges}");
-    assert!(was_stuck);
-}
-
-#[test]
-fn a_long_job_that_moves_is_not_stuck() {
-    FormatVersion(15).applying_to(|| {
-        let mut grid = Checked::with_weights(setup(1, (1, 3), TINY), true);
-        let loads = (0..13_000).map(|load| Update::weighted(load, 0, 1 + Coin::new(1).below(load, 1000) as u32));
-        grid.run(&Vec::from_iter([Update::capacity(0, 1_000_000)].into_iter().chain(loads)));
-        grid.rest();
-        let job = grid.run(&[Update::capacity(0, 1)]);
-        assert!(job.exchanges > 512 && !job.was_stuck, "{job:?}");
-    });
 }
 
 #[test]

@@ -217,9 +217,3 @@ fn a_job_does_not_wait_for_the_bids_of_cancelled_loads() {
     let exchanges = exchanges_with_cancelled_bidders();
     assert!(exchanges <= 40, "{exchanges}");
 }
-
-#[test]
-fn a_job_of_format_15_that_waits_for_them_is_ended() {
-    let exchanges = roundhouse_model::FormatVersion(15).applying_to(exchanges_with_cancelled_bidders);
-    assert!(exchanges > 512, "it did not come to a standstill: {exchanges}");
-}

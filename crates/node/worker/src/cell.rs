@@ -18,7 +18,7 @@ use roundhouse_conversion::Replay;
 use roundhouse_environment::{Crew, contain_panic};
 use roundhouse_model::{Batch, CellId, FormatVersion, Round, Update, payload};
 use roundhouse_protocol::{
-    CellFailure, CheckpointOrder, Conversion, Finished, Holding, Job, Message, Page, Provenance, Sender, Stage, Stamp,
+    CheckpointOrder, Conversion, Finished, Holding, Job, Message, Page, Provenance, Rebuild, Sender, Stage, Stamp,
 };
 use roundhouse_rounds::{Cell, EdgeSource, Moment, NameTables, Outcome, Step};
 use roundhouse_store::checkpoint::{Lineage, SavedCell};
@@ -60,8 +60,6 @@ pub(crate) struct RunningCell<'a> {
     pub(crate) id: CellId,
     /// Whether it has applied any page since its last job.
     has_pages: bool,
-    /// Whether a node of release 0.2.0 may have run since this copy began.
-    may_have_old_peers: bool,
     /// That of its latest job. All copies must compute and write the same, whichever program runs them.
     format: FormatVersion,
     /// As of its latest job. See [`Finished::cell_per_change`].
@@ -80,13 +78,9 @@ impl Drop for AbandonOnDrop {
     }
 }
 
-fn rules_out_old_peers(format: &FormatVersion) -> bool {
-    *format > FormatVersion(15)
-}
-
 enum Stepped {
     /// A message for each peer, and what the cell says to itself.
-    Sent { messages: Vec<Message>, own: Bytes, is_stuck: bool },
+    Sent { messages: Vec<Message>, own: Bytes },
     /// With [`Finished::cell_per_change`].
     Done(Outcome, u32),
 }
@@ -97,10 +91,9 @@ pub(crate) async fn run(
     handle: &Arc<CopyHandle>,
     id: CellId,
     mut after: Batch,
-    conversion: Option<Conversion>,
+    (conversion, rebuild): (Option<Conversion>, Option<Arc<Rebuild>>),
     lease: Lease,
 ) -> io::Result<Infallible> {
-    let may_have_old_peers = !rules_out_old_peers(&shared.host.format());
     let (loaded, first) = match &conversion {
         Some(conversion) => (handle.graph.created, conversion.through),
         None => (after, after.max(handle.graph.since)),
@@ -120,7 +113,6 @@ pub(crate) async fn run(
         handle,
         id,
         has_pages: false,
-        may_have_old_peers,
         format,
         cell_per_change: 0,
         state: Arc::new(Mutex::new(state)),
@@ -153,7 +145,11 @@ pub(crate) async fn run(
             taken = copy.take_pages(after) => taken,
         };
         let (outcome, exchanges) = copy.run_rounds(after, job, last_page, Stage::Round).await?;
-        if let Some(reporter) = &reporter {
+        if let Some(rebuild) = rebuild.as_ref().filter(|it| job.batch <= it.through) {
+            if job.batch == rebuild.through {
+                copy.check_rebuilt(rebuild.summary.as_deref(), &outcome.summary).await;
+            }
+        } else if let Some(reporter) = &reporter {
             // The report is one. What a lone cell says to itself passes between no nodes.
             let rounds = 1 + if handle.receivers.len() > 1 { exchanges.0 } else { 0 };
             let [idle_ms, busy_ms] = [idle, began.elapsed() - idle].map(|time| time.as_millis() as u32);
@@ -244,7 +240,7 @@ impl RunningCell<'_> {
             // Without the undo log, nobody reads edges from a cell that was left half changed.
             contain_panic(|| work(&mut state)).inspect_err(|_| state.undo = None)
         };
-        let format = self.format;
+        let format = self.format.max(FormatVersion::OLDEST);
         let outcome = self.shared.host.blocking_on(crew, move || format.applying_to(contained)).await;
         // A copy that has failed waits for ever, and must not pass for one that wants to run.
         drop(stepping);
@@ -295,6 +291,7 @@ impl RunningCell<'_> {
         let (peers, _turn) = (&self.handle.receivers, self.handle.turn.lock().await);
         let own_place = peers.binary_search(&self.id).expect("a cell is its own peer");
         let (mut page, mut inbox, mut round) = (Some(last_page), Vec::new(), Round(0));
+        let (format, is_import) = (self.format, after < job.batch && job.batch == self.handle.graph.since);
         let scratch = AbandonOnDrop(Arc::new(DiskScratch::new(self.shared.host.disk().clone())));
         loop {
             let (handle, page, scratch) = (self.handle.clone(), page.take(), scratch.0.clone());
@@ -305,9 +302,11 @@ impl RunningCell<'_> {
                     state.apply(&page);
                     state.is_within_job = true;
                     state.cell.use_scratch(scratch.clone());
-                    match job.checkpoint.filter(|_| job.batch == handle.graph.since) {
-                        Some(order) => state.history.begin_again(order.horizon, job.batch),
-                        None => state.history.begin(job.batch),
+                    // An upgrade takes an import's checkpoint away, and withdraws the results before it.
+                    let horizon = job.checkpoint.map_or(job.batch, |order| order.horizon);
+                    match is_import {
+                        true => state.history.begin_again(horizon, job.batch),
+                        false => state.history.begin(job.batch),
                     }
                     let State { cell, history, .. } = state;
                     if let Some(source) = handle.definition.edge_source() {
@@ -317,15 +316,16 @@ impl RunningCell<'_> {
                     }
                     handle.outbox.trim(stable);
                 }
-                let step = state.cell.step(Moment { batch: job.batch, round }, inbox, &mut state.history);
+                // What an old job makes of claims and deadlines goes by its own format.
+                let at = Moment { batch: job.batch, round };
+                let step = format.applying_to(|| state.cell.step(at, inbox, &mut state.history));
                 scratch.check()?;
                 state.prover.note(&*state.cell, round, matches!(step, Step::Done(_)), &handle.prices)?;
                 match step {
                     Step::Send(mut bodies) => {
                         // A replay makes this one again, so it is neither kept nor posted.
                         let own = std::mem::take(&mut bodies[own_place]);
-                        let is_stuck = state.cell.is_stuck();
-                        handle.outbox.append(stamp, bodies).map(|messages| Stepped::Sent { messages, own, is_stuck })
+                        handle.outbox.append(stamp, bodies).map(|messages| Stepped::Sent { messages, own })
                     }
                     Step::Done(outcome) => state
                         .finish(&handle, job)
@@ -337,24 +337,10 @@ impl RunningCell<'_> {
                     self.cell_per_change = ratio;
                     return Ok((outcome, round));
                 }
-                Stepped::Sent { messages, own, is_stuck } => {
-                    let inbox = self.exchange(stamp, messages, own).await;
-                    if is_stuck && self.may_have_old_peers { self.outwait_old_peers().await } else { inbox }
-                }
+                Stepped::Sent { messages, own } => self.exchange(stamp, messages, own).await,
             };
             round = round.next();
         }
-    }
-
-    /// Holds a stuck job while a peer may run release 0.2.0, and then replays it, to forget what such peers have sent.
-    async fn outwait_old_peers<T>(&self) -> T {
-        if !rules_out_old_peers(&self.shared.host.format()) {
-            tracing::warn!(graph = self.handle.graph.name, "a stuck job waits until all nodes are upgraded");
-            self.handle.failure.get_or_init(|| CellFailure::AWAITS_UPGRADE.into());
-            drop(self.shared.host.formats().wait_for(rules_out_old_peers).await);
-        }
-        self.handle.ask_for_restart("all nodes can end its job now");
-        std::future::pending().await
     }
 
     /// Posts `messages`, and returns what all peers have sent at `stamp`, with the cell's `own` message in its place.

@@ -1,6 +1,8 @@
-//! A cell's first start after an upgrade from release 0.1.0, in place of loading and replaying.
+//! A cell's first start after an upgrade from a release whose methods it lacks.
 //!
-//! It works out what the published jobs left, and imports that in a job which nobody is shown. Nothing is saved until the next
+//! It can load the checkpoints of 0.2.0 and later, so it only replays, and checks where that has led.
+//!
+//! For 0.1.0 it works out what the published jobs left, and imports that in a job which nobody is shown. Nothing is saved until the next
 //! checkpoint, and the old files go only once that is stable. A copy that is lost before then does all this again.
 
 use std::io;
@@ -26,7 +28,7 @@ impl State {
 impl RunningCell<'_> {
     /// Brings an empty cell from the checkpoint `stable` to the end of the jobs that 0.1.0 has published.
     pub(crate) async fn convert(&mut self, stable: Batch, conversion: Conversion) -> io::Result<()> {
-        let (shared, handle, began) = (self.shared, self.handle, tokio::time::Instant::now());
+        let (shared, handle) = (self.shared, self.handle);
         if self.load_if_converted(stable).await? {
             handle.reach(stable);
             return Ok(());
@@ -46,12 +48,25 @@ impl RunningCell<'_> {
         let page = Page { records: Records::default(), fence: 0, weigh: None, close: None };
         let stage = |Round(round)| Stage::Conversion(exchange_count + round);
         let (outcome, _) = self.run_rounds(job.batch, job, page, stage).await?;
-        if let Some(error) = conversion.summary.and_then(|published| mismatch(&**kind, &published, &outcome.summary)) {
-            return stop_after_panic(shared, handle, &error).await;
-        }
-        tracing::info!(graph = handle.graph.name, cell = %self.id, took = ?began.elapsed(), "converted");
+        let published = conversion.summary.and_then(|summary| Contents::of(kind.name(), &summary));
+        self.check(published, contents(&**kind, &outcome.summary)).await;
         handle.reach(job.batch);
         Ok(())
+    }
+
+    /// Stops for good, unless the `summary` of the last old job has the graph of the one that was `published`.
+    pub(crate) async fn check_rebuilt(&self, published: Option<&[u8]>, summary: &[u8]) {
+        let kind = self.shared.kinds.get(&self.handle.graph.definition.measure).expect("its measure has been built");
+        self.check(published.and_then(|it| contents(&**kind, it)), contents(&**kind, summary)).await;
+    }
+
+    /// To go on from another graph than was published would lose the difference for good.
+    async fn check(&self, published: Option<Contents>, found: Option<Contents>) {
+        if let Some((published, found)) = published.zip(found).filter(|(published, found)| published != found) {
+            let error = format!("the upgrade found {found:?} for {published:?}");
+            return stop_after_panic(self.shared, self.handle, &error).await;
+        }
+        tracing::info!(graph = self.handle.graph.name, cell = %self.id, "converted");
     }
 
     /// Loads the checkpoint `stable` if a later release wrote it, and says whether that is so.
@@ -137,10 +152,7 @@ impl RunningCell<'_> {
     }
 }
 
-/// How a converted graph differs from the last result of 0.1.0. To go on would lose the difference for good.
-fn mismatch(kind: &dyn Kind, published: &[u8], summary: &[u8]) -> Option<String> {
-    let (expected, figures) = (Contents::of(kind.name(), published)?, kind.figures(summary)?);
-    let claims = kind.claims(summary).map_or(0, |claims| claims.count);
-    let found = Contents { edges: figures.edges, digest: figures.graph_digest, claims };
-    (found != expected).then(|| format!("the upgrade found {found:?} for {expected:?}"))
+fn contents(kind: &dyn Kind, summary: &[u8]) -> Option<Contents> {
+    let (figures, claims) = (kind.figures(summary)?, kind.claims(summary).map_or(0, |claims| claims.count));
+    Some(Contents { edges: figures.edges, digest: figures.graph_digest, claims })
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roundhouse_environment::Disk;
-use roundhouse_model::{Batch, FormatVersion, Round};
+use roundhouse_model::{Batch, Round};
 use roundhouse_protocol::{ExportPart, PricePage, ReadError, ReadPrices};
 use roundhouse_rounds::{Cell, Tariff, Witness, Witnesses};
 use roundhouse_store::{PriceList, SortedPrices, export};
@@ -62,10 +62,7 @@ impl Prover {
 
     /// The prices that go into the export of `cell`.
     pub(crate) fn exported(&self, cell: &dyn Cell) -> io::Result<Option<(Tariff, PriceList)>> {
-        match self.kept() {
-            None if FormatVersion::in_use() >= FormatVersion(17) => self.standing(cell),
-            kept => Ok(kept),
-        }
+        self.kept().map_or_else(|| self.standing(cell), |kept| Ok(Some(kept)))
     }
 
     /// Those that `cell` itself has for its last result, if it has any.
@@ -95,8 +92,7 @@ impl Prover {
 
     /// The prices that go into a checkpoint, which all replicas have.
     pub(crate) fn kept(&self) -> Option<(Tariff, PriceList)> {
-        let is_kept = self.is_kept && FormatVersion::in_use() >= FormatVersion(17);
-        self.witnesses.result().filter(|_| is_kept).cloned()
+        self.witnesses.result().filter(|_| self.is_kept).cloned()
     }
 
     /// Shows readers the prices of the job of `batch`, which was the last.

@@ -136,11 +136,11 @@ fn start(
     shared.handles.lock().insert((measure, sender), handle.clone());
     let (lease, leases) = mpsc::channel(1);
     let task = tokio::spawn({
-        let (shared, handle) = (shared.clone(), handle.clone());
+        let (shared, handle, rebuild) = (shared.clone(), handle.clone(), part.rebuild.clone());
         async move {
             let error = match sender {
                 Sender::Relay(_) => relay::run(&shared, &handle, from).await,
-                Sender::Cell(id) => cell::run(&shared, &handle, id, from.batch, conversion, lease).await,
+                Sender::Cell(id) => cell::run(&shared, &handle, id, from.batch, (conversion, rebuild), lease).await,
             };
             let Err(error) = error;
             shared.degradation.note_disk_error("running a copy", &error);

@@ -71,12 +71,15 @@ impl Source {
         }
     }
 
-    /// The result that the graph's cells begin with, if that may be one of release 0.1.0.
+    /// The result that the graph's cells begin with, if that may be one of an older release.
     ///
     /// Readers are not shown it, and an open manual batch puts off the next. But the converted cells have its claims.
     fn unconverted_result(&self, (measure, part): Chosen<'_>, placement: &Placement) -> Result<Option<Headline>> {
         let (graph, kind) = (&part.graph, &**self.kind(&part.graph)?);
         let empty = Headline::of(kind, graph.created, &self.measure(graph)?.empty().summary)?;
+        if let Some(rebuild) = &part.rebuild {
+            return rebuild.summary.as_ref().map(|summary| Headline::of(kind, rebuild.through, summary)).transpose();
+        }
         let Some(conversion) = placement.due_conversion(measure) else { return Ok(Some(empty)) };
         let old =
             conversion.summary.as_ref().and_then(|summary| roundhouse_conversion::Contents::of(kind.name(), summary));

@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roundhouse_model::{CellId, FormatVersion, NamePiece, NameReader, Naming, Op, Purpose, Round, Update};
+use roundhouse_model::{CellId, NamePiece, NameReader, Naming, Op, Purpose, Round, Update};
 use serde::{Deserialize, Serialize};
 
 use super::claims::{End, HeldClaims};
@@ -183,7 +183,7 @@ impl NamedCell {
         let mut shards = Vec::new();
         if is_bipartite {
             shards = self.carried.sweeps[side as usize].next_shards(table, heard);
-        } else if heard.mentions > 0 || (heard.admitted > 0 && FormatVersion::in_use() > FormatVersion(15)) {
+        } else if heard.mentions > 0 || heard.admitted > 0 {
             // A request that deletes what it has inserted does not mention the names again.
             // Such a cell has no index by vertex, and its job goes through all edges anyway. This ends its deletions.
             self.inner.changed_edges(&mut |_, _, _| {});
@@ -379,10 +379,6 @@ impl Cell for NamedCell {
 
     /// It has its own.
     fn use_names(&mut self, _: NameTables) {}
-
-    fn is_stuck(&self) -> bool {
-        self.inner.is_stuck()
-    }
 
     fn use_scratch(&mut self, scratch: Arc<dyn Scratch>) {
         self.inner.use_scratch(scratch);

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use roundhouse_model::{CellId, FormatVersion, Update};
+use roundhouse_model::{CellId, Update};
 
 use super::table::Table;
 use super::{Named, SIDES};
@@ -104,10 +104,7 @@ impl View for WatchedView<'_> {
             let change: PairChange = [left, right, side as u64, if new.is_some() { 1 } else { u64::MAX }];
             let (PairChanges { own_error, others }, change) = (&mut *self.changes, bytemuck::bytes_of(&change));
             match self.errors.measure.cell_of(left, right) {
-                // In format 15, a cell sends these to itself.
-                cell if cell == self.here && FormatVersion::in_use() > FormatVersion(15) => {
-                    *own_error = own_error.wrapping_add(self.errors.of_pairs(change))
-                }
+                cell if cell == self.here => *own_error = own_error.wrapping_add(self.errors.of_pairs(change)),
                 cell => others.entry(cell).or_default().extend(change),
             }
         }

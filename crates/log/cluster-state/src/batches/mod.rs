@@ -226,7 +226,7 @@ impl ClusterState {
         let (graph, layout_state) = self.states_mut(measure);
         let closed_at = layout_state.stabilize(graph, batch);
         let placement = self.placement_state.edit(measure);
-        (placement.stable, placement.pending) = (Checkpoint { batch, closed_at }, None);
+        (placement.stable, placement.pending, placement.rebuild) = (Checkpoint { batch, closed_at }, None, None);
         if let Some(migration) = self.placement().migration_to(measure) {
             self.remove_layout_state(migration.from);
             self.layout_state_mut(measure).is_halted = false;

@@ -46,12 +46,6 @@ impl Survey<'_> {
             .filter(|&assignment| !self.is_new(assignment))
             .filter_map(|assignment| self.shortfall(assignment));
         let failures = self.failures().map(|(node, CellFailure { measure, cell, error })| {
-            if error == CellFailure::AWAITS_UPGRADE {
-                return format!(
-                    "the job of graph {} is held in cell {cell}: {error}",
-                    self.cluster_state.name(*measure)
-                );
-            }
             format!(
                 "the job of graph {} keeps failing in cell {cell} on node {node}: {error}. Its saved updates are kept: \
                  restart the nodes with a program that is mended, or drop the graph",

@@ -62,9 +62,11 @@ impl ClusterState {
     fn late_positions(&self, measure: LayoutId) -> Option<Positions> {
         let is_of_use =
             self.is_graph(measure) && self.can_free_room(measure) && self.newest(measure) > self.stable(measure);
-        // No cell runs a job of 0.1.0 again, and that release may have left files under its name.
+        // An older release may have left files under the name of a job that it has closed.
         let is_converted =
             self.placement().conversions.get(&measure).is_some_and(|it| it.through >= self.newest(measure));
-        (is_of_use && !is_converted).then(|| self.positions_after_job(measure, self.newest(measure)))?
+        let rebuild = self.placement().measures[&measure].rebuild.as_ref();
+        let may_have_files = is_converted || rebuild.is_some_and(|it| it.closed >= self.newest(measure));
+        (is_of_use && !may_have_files).then(|| self.positions_after_job(measure, self.newest(measure)))?
     }
 }

@@ -127,7 +127,7 @@ impl Crew {
             starvation: Default::default(),
             failures: Vec::new(),
             vitals: Vitals {
-                newest_format: self.programs.get(&node).copied().unwrap_or_default(),
+                newest_format: self.programs.get(&node).copied().unwrap_or(FormatVersion::FIRST_TAGGED),
                 ..Vitals::default()
             },
         };

@@ -1,15 +1,15 @@
 //! When the cluster's format rises.
 
 use roundhouse_cluster_state::leader::Survey;
-use roundhouse_cluster_state::{Command, Membership, Remains};
+use roundhouse_cluster_state::{Closing, Command, Membership, Remains};
 use roundhouse_model::{FormatVersion, NodeId};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_rounds::Kinds;
 
-use crate::bench::{Bench, delete};
+use crate::bench::{Bench, delete, insert, report};
 use crate::crew::Crew;
 
-const OLD: FormatVersion = FormatVersion::OLDEST;
+const OLD: FormatVersion = FormatVersion::FIRST_TAGGED;
 const NEXT: FormatVersion = FormatVersion(OLD.0 + 1);
 
 /// Restarts a node with a program that knows formats up to `newest`, and returns the cluster's a while later.
@@ -75,4 +75,32 @@ fn a_forced_recovery_that_changes_only_a_layout_can_be_logged_in_the_first_forma
     bench.commit(FormatVersion::decode(&bench.cluster_state.format().encode(&recovery)).unwrap());
     assert_eq!((bench.cluster_state.format(), bench.cluster_state.generation()), (FormatVersion::FIRST, 1));
     assert_eq!([MATCHING, BETWEENNESS].map(|id| bench.status(delete(id))), [429; 2]);
+}
+
+#[test]
+fn a_rebuild_withdraws_the_results_and_gives_up_the_names_of_all_jobs_that_were_closed() {
+    let mut bench = Bench::new(Cluster::of_size(3));
+    bench.save(insert(MATCHING, 1 << 20)).unwrap();
+    let published = bench.run(false, [4 << 20, 0]);
+    bench.save(delete(MATCHING)).unwrap();
+    bench.commit(Command::Close(Closing { early: vec![MATCHING], ..Closing::default() }));
+    let closed = bench.cluster_state.placement().measures[&MATCHING].pending.unwrap();
+
+    // A leader may propose it twice.
+    for _ in 0..2 {
+        bench.commit(Command::Rebuild(FormatVersion::OLDEST));
+    }
+    let part = |bench: &Bench| bench.cluster_state.placement().measures[&MATCHING].clone();
+    let rebuild = part(&bench).rebuild.unwrap();
+    assert_eq!((rebuild.through, rebuild.closed, part(&bench).pending), (published, closed, None));
+    let shown = |bench: &Bench| bench.cluster_state.publishing(MATCHING, None).results.len();
+    assert_eq!(shown(&bench), 0);
+
+    bench.commit(Command::Publish(report(MATCHING, closed, 0)));
+    bench.commit(Command::Checkpoint(MATCHING));
+    assert_eq!((shown(&bench), part(&bench).pending), (1, None));
+    let next = bench.run(false, [0, 0]);
+    assert_eq!(part(&bench).pending, Some(next));
+    bench.commit(Command::Stabilize(MATCHING, next));
+    assert_eq!(part(&bench).rebuild, None);
 }

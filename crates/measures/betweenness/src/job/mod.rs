@@ -25,7 +25,6 @@ use self::opening::{Opening, Openings};
 use crate::allowance::Allowance;
 use crate::census::Censuses;
 use crate::estimate::{CONFIDENCE, EXACT_VERTICES_MAX, Estimate};
-use crate::format::lists_all_edges;
 use crate::layout::Purpose;
 use crate::link::Link;
 use crate::paged::Result;
@@ -85,7 +84,7 @@ pub(crate) async fn run(share: &mut Share, link: &mut Link, scratch: Arc<dyn Scr
         job.estimate(&openings, roads).await?
     };
     let confidence = if error_bound == 0.0 { 1.0 } else { CONFIDENCE };
-    let mark = if lists_all_edges() && total.edges > 0 { Summary::HAS_ALL_EDGES } else { 0 };
+    let mark = if total.edges > 0 { Summary::HAS_ALL_EDGES } else { 0 };
     // The shape also has the vertices that only a demand names. Exact scores have a sample for each of the others.
     let vertices = if job.share.layout.has_demand { samples } else { job.share.shape.vertices };
     let method = method as u32 | mark;

@@ -7,7 +7,6 @@ use super::{Job, left_of};
 use crate::census::{Census, Censuses, Part};
 use crate::directory::{Directory, Ends};
 use crate::estimate::{EXACT_VERTICES_MAX, Estimate};
-use crate::format::is_format_15;
 use crate::layout::Purpose;
 use crate::paged::Result;
 use crate::plain::{CHANGE_BYTES, Retained};
@@ -28,7 +27,6 @@ impl Job<'_> {
         retained.drift += total.changed;
         if total.changed * self.link.cells as u64 > total.edges / EDGES_PER_CHANGE_MIN
             || retained.drift > total.edges / EDGES_PER_DRIFT_MIN
-            || retained.is_of_format_15 != is_format_15()
         {
             return None;
         }

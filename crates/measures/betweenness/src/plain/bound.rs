@@ -5,7 +5,6 @@ use bytemuck::{Pod, Zeroable};
 use super::moments::Moments;
 use super::scaling::Scaling;
 use crate::estimate::{CONFIDENCE, UNSEEN_SAMPLES};
-use crate::format::is_format_15;
 use crate::link::Link;
 
 /// What one cell has drawn, or all together.
@@ -97,7 +96,7 @@ impl Findings {
         let (count, score) = (drawn.searches as f64, moments.mean(drawn.searches as f64));
         let variance = (f64::from(moments.squares) / count - score * score).max(0.0);
         // Squares are rounded up, and a revision does not take that back.
-        let is_capped = drawn.pairs > 0 && drawn.unseen == 0 && !is_format_15();
+        let is_capped = drawn.pairs > 0 && drawn.unseen == 0;
         self.measured.note(if is_capped { variance.min(variance_max(score)) } else { variance });
     }
 
@@ -108,19 +107,12 @@ impl Findings {
 
     /// Sends them with the next exchange.
     pub fn post(self, link: &mut Link) {
-        match is_format_15() {
-            true => link.post([self.measured.max, self.measured.sum, self.best_score]),
-            false => link.post(self),
-        }
+        link.post(self);
     }
 
     /// What all cells have posted.
     pub fn of_all(link: &Link) -> Self {
-        let widen =
-            |[max, sum, best_score]: [f64; 3]| Self { measured: MaxAndSum { max, sum }, best_score, ..Self::default() };
-        let cells =
-            if is_format_15() { link.notices().into_iter().map(widen).collect() } else { link.notices::<Self>() };
-        cells.into_iter().fold(Self::default(), |all, cell| Self {
+        link.notices::<Self>().into_iter().fold(Self::default(), |all, cell| Self {
             measured: all.measured.join(cell.measured),
             best_score: all.best_score.max(cell.best_score),
             inferred: all.inferred.join(cell.inferred),

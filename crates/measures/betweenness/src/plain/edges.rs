@@ -5,12 +5,9 @@ use bytemuck::{Pod, Zeroable};
 use super::lists::{EDGE, Sorter};
 use super::moments::{Credit, Moments, add_upward};
 use super::reduced::Reduced;
-use crate::format::is_format_15;
 use crate::paged::{Access, Lease, Memory, Paged, Result, Sequence};
 use crate::way::Ways;
 
-/// In format 15 a list is never folded. No disk has room for more.
-const UNFOLDED_MAX: usize = 1 << 38;
 /// There is a sum for each edge if that takes no more of the memory that is free.
 const SUMS_PERCENT_MAX: usize = 40;
 /// The memory that a list sets aside for being folded: so much, and no more than a part of what is free.
@@ -43,15 +40,11 @@ pub(super) enum EdgeShares {
 impl EdgeShares {
     /// None yet, for so many `edges`.
     pub fn new(edges: usize, memory: &Memory) -> Result<Self> {
-        let (len_max, folding_bytes) = if is_format_15() {
-            (UNFOLDED_MAX, 0)
-        } else if edges * size_of::<f64>() <= memory.part_bytes(SUMS_PERCENT_MAX) {
+        if edges * size_of::<f64>() <= memory.part_bytes(SUMS_PERCENT_MAX) {
             return Paged::new(edges, Access::Random, memory, 100).map(Self::Summed);
-        } else {
-            (edges + edges.div_ceil(2), FOLDING_BYTES)
-        };
-        let (shares, memory) = (Sequence::new(len_max, memory, 0)?, memory.clone());
-        Ok(Self::Listed { shares, for_folding: memory.lease(folding_bytes, FOLDING_PERCENT_MAX), memory })
+        }
+        let (shares, memory) = (Sequence::new(edges + edges.div_ceil(2), memory, 0)?, memory.clone());
+        Ok(Self::Listed { shares, for_folding: memory.lease(FOLDING_BYTES, FOLDING_PERCENT_MAX), memory })
     }
 
     pub fn push(&mut self, edge: u32, share: f64) -> Result<()> {

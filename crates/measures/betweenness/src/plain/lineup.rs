@@ -13,7 +13,6 @@ use roundhouse_model::Coin;
 use super::lists::Sorter;
 use super::reduced::Reduced;
 use super::spread_number;
-use crate::format::is_format_15;
 use crate::paged::{Access, Memory, Paged, Result};
 use crate::way::{Way, Ways};
 
@@ -77,8 +76,7 @@ impl Lineup {
     pub fn pair(&mut self, coin: Coin, draw: u64) -> Result<[u32; 2]> {
         let (first, mut attempt) = (self.end(coin.with(0), draw)?, 1);
         let (block, place) = (draw / SHUFFLED_DRAWS, draw % SHUFFLED_DRAWS);
-        let shuffled = block * SHUFFLED_DRAWS + spread_number(place, SHUFFLED_DRAWS, coin.with(u64::MAX).with(block));
-        let draw = if is_format_15() { draw } else { shuffled };
+        let draw = block * SHUFFLED_DRAWS + spread_number(place, SHUFFLED_DRAWS, coin.with(u64::MAX).with(block));
         loop {
             match self.end(coin.with(attempt), draw)? {
                 second if second == first => attempt += 1,

@@ -53,7 +53,6 @@ use crate::census::Censuses;
 use crate::directory::Ends;
 use crate::effort::Whole;
 use crate::estimate::{EXACT_VERTICES_MAX, Estimate};
-use crate::format::is_format_15;
 use crate::layout::Layout;
 use crate::link::Link;
 use crate::paged::{Access, Memory, Paged, Result, Sequence, VISITS_PER_TRANSFER};
@@ -136,7 +135,7 @@ impl<'a> Plain<'a> {
         if let Some(((pairs, _), numbers)) = pairs.as_mut().zip(numbers.as_mut()) {
             renumber(pairs, numbers)?;
         }
-        let listed_bytes = pairs.as_ref().filter(|_| !is_format_15()).map_or(0, |(pairs, _)| pairs.held_bytes());
+        let listed_bytes = pairs.as_ref().map_or(0, |(pairs, _)| pairs.held_bytes());
         let (mut sums, left) = (Sums::default(), allowance.less(listed_bytes));
         link.post(drawn);
         sums.add(self, link, left, &memory, shares, numbers).await?;
@@ -256,7 +255,7 @@ impl<'a> Plain<'a> {
         let mut sources = evenly_spread(vertices, self.coin).enumerate().skip(me).step_by(cells);
         let (scaling, ways) =
             if is_exact { (Scaling::Even, Ways::Undirected) } else { (Scaling::Cubic, self.layout.ways) };
-        let mut hop_sums = HopSums::new(&search.graph, !is_exact && !is_format_15(), memory)?;
+        let mut hop_sums = HopSums::new(&search.graph, !is_exact, memory)?;
         let mut run =
             |(_, source)| ways.each().try_for_each(|way: Way| search.run_with(source, way, scaling, &mut hop_sums));
         let (mut count, searches) = (vertices, ways.count() as u64);

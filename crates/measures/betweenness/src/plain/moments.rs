@@ -14,7 +14,6 @@ use super::{Plain, evenly_spread};
 use crate::Method;
 use crate::allowance::Allowance;
 use crate::estimate::Estimate;
-use crate::format::is_format_15;
 use crate::link::Link;
 use crate::paged::{Access, Memory, Paged, Result};
 use crate::scores::Found;
@@ -54,7 +53,7 @@ impl Moments {
 
     #[inline]
     fn add(&mut self, sum: f64, squares: f64) {
-        let squares = if is_format_15() { self.squares + squares as f32 } else { add_upward(self.squares, squares) };
+        let squares = add_upward(self.squares, squares);
         *self = Self { sum: self.sum + sum, squares };
     }
 
@@ -109,8 +108,7 @@ impl Sums {
     /// The most that they take on any cell.
     pub fn bytes_max(plain: &Plain) -> usize {
         plain.censuses.max(|cell| cell.stored.vertices) * size_of::<Moments>()
-            + plain.censuses.max(|cell| cell.stored.edges)
-                * if is_format_15() { size_of::<f64>() } else { size_of::<Moments>() }
+            + plain.censuses.max(|cell| cell.stored.edges) * size_of::<Moments>()
     }
 
     /// Adds up the `shares` of all cells at the homes of their vertices and the stores of their edges.
@@ -126,7 +124,7 @@ impl Sums {
         mut numbers: Option<Paged<u32>>,
     ) -> Result<()> {
         moments.refit(25)?;
-        let has_squares = matches!(edges, EdgeShares::OfHops(_)) && !is_format_15();
+        let has_squares = matches!(edges, EdgeShares::OfHops(_));
         let (edges, mut outcome) = (edges.add_up(memory)?, Ok(()));
         let (own, first_edge) = (plain.numbering.of(link.me), plain.numbering.first_edges()[link.me]);
         self.vertices.resize(own.len(), Moments::default());

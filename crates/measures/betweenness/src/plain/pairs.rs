@@ -9,7 +9,6 @@ use super::reduced::Reduced;
 use super::retained::Pair;
 use super::{LISTED_BYTES_PER_EDGE, Plain, RETAINED_PERCENT_MAX, Searched, random_pair};
 use crate::estimate::UNSEEN_SAMPLES;
-use crate::format::is_format_15;
 use crate::layout::Layout;
 use crate::paged::{Memory, Result, Sequence, Spill, VISITS_PER_TRANSFER};
 
@@ -80,11 +79,8 @@ impl Plain<'_> {
         lineup.refit(50)?;
         graph.fringe.refit(80)?;
         graph.fringe.vias.refit(100)?;
-        if !is_format_15() {
-            // All cells have done the same so far, so their lists are equally long.
-            pairs =
-                Sequence::within(pairs.len_max(), self.edges * LISTED_BYTES_PER_EDGE, memory, RETAINED_PERCENT_MAX)?;
-        }
+        // All cells have done the same so far, so their lists are equally long.
+        pairs = Sequence::within(pairs.len_max(), self.edges * LISTED_BYTES_PER_EDGE, memory, RETAINED_PERCENT_MAX)?;
         let mut search = |meeting: &mut Meeting, graph: &mut Reduced, shares: &mut Shares, ends| {
             memory.ensure_wanted()?;
             let has_met = meeting.run(graph, ends)?;

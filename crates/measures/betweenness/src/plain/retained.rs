@@ -10,7 +10,6 @@ use roundhouse_rounds::{Loader, Saver};
 
 use super::bound::{Drawn, Findings};
 use super::moments::{Moments, Sums};
-use crate::format::is_format_15;
 use crate::paged::{Result, Sequence};
 use crate::store::Store;
 
@@ -48,8 +47,6 @@ pub(crate) struct Retained {
     pub(super) weights: Vec<u32>,
     /// How many edges have changed since the pairs were drawn.
     pub drift: u64,
-    /// No later format can prove its bound from such pairs and their squares.
-    pub is_of_format_15: bool,
 }
 
 impl Retained {
@@ -62,7 +59,7 @@ impl Retained {
         let (mut pairs, mut weights) = (Vec::with_capacity(searched.len()), Vec::with_capacity(store.table().len()));
         searched.into_records().try_for_each(|pair| pair.map(|pair| pairs.push(pair)))?;
         weights.extend(store.table().iter().map(|edge| edge.length()));
-        Ok(Self { pairs, stand_ins, drawn, sums, weights, drift: 0, is_of_format_15: is_format_15() })
+        Ok(Self { pairs, stand_ins, drawn, sums, weights, drift: 0 })
     }
 
     /// What the error bound needs to know of its pairs.
@@ -89,7 +86,7 @@ impl Retained {
         saver.record(self.drift)
     }
 
-    pub fn load(loader: &mut Loader, is_of_format_15: bool) -> io::Result<Self> {
+    pub fn load(loader: &mut Loader) -> io::Result<Self> {
         Ok(Self {
             pairs: loader.list()?,
             stand_ins: loader.record()?,
@@ -97,7 +94,6 @@ impl Retained {
             sums: Sums { vertices: loader.list()?, edges: loader.list()?, edge_squares: Vec::new() },
             weights: loader.list()?,
             drift: loader.record()?,
-            is_of_format_15,
         })
     }
 }

@@ -5,7 +5,6 @@
 
 use std::hint::select_unpredictable;
 
-use super::is_format_15;
 use super::market::Market;
 use super::rules::UNIT;
 use super::scale::Scale;
@@ -59,11 +58,11 @@ impl<W: Weight> Market<W> {
     /// A fleet's raise would count for every place, so its loads are raised instead, unless they are a crowd.
     pub fn cover_edges(&mut self, side: Side, slot: Slot) -> Option<Link<W>> {
         let record = self.sides[side].record(slot);
-        let had_crowd = record.is(Flag::Fleet) && record.raise() > 0 && !is_format_15();
+        let had_crowd = record.is(Flag::Fleet) && record.raise() > 0;
         self.cover_edges_from(side, slot, if had_crowd { self.crowd_raise(slot) } else { 0 })
     }
 
-    /// The same, with a raise of so much at `least`. Updates use this, as they are applied before their batch's format is known.
+    /// The same, with a raise of so much at `least`.
     pub fn cover_edges_from(&mut self, side: Side, slot: Slot, least: u64) -> Option<Link<W>> {
         let (record, mut most, mut neediest) = (self.sides[side].record(slot), least, Link::default());
         let (near, far) = side.split(&mut self.sides);

@@ -4,7 +4,6 @@ use std::io;
 
 use roundhouse_rounds::{Loader, Saver};
 
-use super::is_format_15;
 use super::market::{AGE_MAX, Market, SWEPT};
 use super::messages::{CALLS, Call, Notice, VACATED};
 use super::totals::Counts;
@@ -74,8 +73,7 @@ impl<W: Weight> Market<W> {
     ///
     /// If more loads wait than two jobs call, those that have not had their first chance go before the rest.
     pub fn call(&mut self, side: Side, mut most: usize, full_max: usize, counts: &mut Counts, outbox: &mut Outbox) {
-        let is_crowded =
-            side == Side::Left && self.sides[side].queues.wanted.count() > 4 * most as u64 && !is_format_15();
+        let is_crowded = side == Side::Left && self.sides[side].queues.wanted.count() > 4 * most as u64;
         for (is_full, age_max) in [(false, 0), (false, AGE_MAX), (true, AGE_MAX)].into_iter().skip((!is_crowded).into())
         {
             most = if is_full { most.min(full_max) } else { most };

@@ -137,10 +137,6 @@ impl<W: Weight> Cell for AuctionCell<W> {
         step
     }
 
-    fn is_stuck(&self) -> bool {
-        self.job.as_ref().is_some_and(|progress| progress.job.is_near_standstill())
-    }
-
     fn save(&self, out: &mut dyn Write) -> io::Result<()> {
         self.save_head(out).and_then(|()| self.save_increment(Stripes::ALL, out))
     }

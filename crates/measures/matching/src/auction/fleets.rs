@@ -4,7 +4,6 @@
 
 use super::calls::Demand;
 use super::early::Naming;
-use super::is_format_15;
 use super::market::{BUSY, Market};
 use super::messages::{FLEET, Seat, Surplus, UNNAMED, seats, surplus};
 use super::rules::Rules;
@@ -41,7 +40,7 @@ impl<W: Weight> Market<W> {
             most = most.saturating_sub(count + 1);
             // One that has too many pairs names them as its surplus. One with more spare places than a bid can say only seems
             // full to the judges, who would put a price on all its places if they had its seats.
-            let spares = 0..if is_format_15() { i64::MAX } else { (FLEET - 1).into() };
+            let spares = 0..(FLEET - 1).into();
             let may_list =
                 |&slot: &Slot| carriers.record(slot).is(Flag::Fleet) && spares.contains(&carriers.usage(slot).spare());
             if let Some(slot) = carriers.ids.find(carrier).filter(may_list).filter(|_| count > 0) {

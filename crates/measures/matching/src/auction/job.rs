@@ -20,8 +20,7 @@ use roundhouse_model::{Round, Since};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
-use super::is_format_15;
-use super::proof::{Basis, bounds, has_proofs};
+use super::proof::{Basis, bounds};
 use super::ration::Ration;
 use super::rules::Mode;
 use super::scale::{Heat, Scale};
@@ -112,7 +111,7 @@ impl Carried {
 
     /// Whether the gap is still wide after some jobs without an update.
     pub fn is_searching(&self) -> bool {
-        self.quiet_jobs >= SECOND_LOOK_JOB && self.has_wide_gap() && !is_format_15()
+        self.quiet_jobs >= SECOND_LOOK_JOB && self.has_wide_gap()
     }
 
     /// Whether the graph should be solved whole before the grid rests.
@@ -146,13 +145,9 @@ fn fits<W: Weight>(measure: &Matching, items: u64, is_small: bool, working_bytes
         && (is_small || measure.setup.grid.cell_count() <= SOLVING_CELLS_MAX)
 }
 
-fn is_small(totals: &Totals) -> bool {
-    (if is_format_15() { totals.items() } else { totals.sums.edges.count }) <= SMALL_EDGES_MAX
-}
-
 /// Whether the solver alone chooses the pairs of a graph with these `totals`, if it fits.
-fn is_exact(totals: &Totals) -> bool {
-    is_small(totals) && !is_format_15()
+fn is_small(totals: &Totals) -> bool {
+    totals.sums.edges.count <= SMALL_EDGES_MAX
 }
 
 #[derive(Clone, Copy, PartialEq, Debug)]
@@ -185,8 +180,6 @@ pub enum Order {
     CallAll,
     Swap,
     StopBidding,
-    /// Only in format 15.
-    Restart,
 }
 
 pub struct Job {
@@ -251,7 +244,7 @@ impl Job {
             has_taken: false,
             bound: u64::MAX,
             basis: Basis::Loads,
-            keeps_prices: has_proofs() && (measure.batching == Batching::Manual || carried.is_quiet()),
+            keeps_prices: measure.batching == Batching::Manual || carried.is_quiet(),
             nearest: (0, 0),
             fullest: None,
             has_gathered: false,
@@ -314,11 +307,6 @@ impl Job {
         totals.counts.imported > 0 || measure.is_near_enough(weight, self.bound)
     }
 
-    /// Whether the next cut may bring a standstill.
-    pub fn is_near_standstill(&self) -> bool {
-        self.standstill.is_near()
-    }
-
     /// Decides what the cells do in `step`, or that the job is over.
     pub fn advance<W: Weight>(
         &mut self,
@@ -341,14 +329,14 @@ impl Job {
                 if cut >= self.since && counts.backlog + counts.ungathered == 0 && !self.is_solved(totals, carried) =>
             {
                 (self.has_gathered, self.first_cut) = (true, self.first_cut.max(step));
-                if is_exact(totals) && self.selection.is_none() {
+                if is_small(totals) && self.selection.is_none() {
                     self.purpose = Purpose::Exact;
                 }
                 Some(self.enter(Phase::Trading, step, Order::Solve))
             }
             // Any pair that the auction made before the second gather would pass for a published one, and get the switch cost.
             Phase::Gathering
-                if cut >= self.since && is_exact(totals) && self.should_gather::<W>(measure, totals, carried) =>
+                if cut >= self.since && is_small(totals) && self.should_gather::<W>(measure, totals, carried) =>
             {
                 self.enter(Phase::Telling, step, Order::None);
                 self.trade::<W>(step, measure, totals, carried)
@@ -416,7 +404,7 @@ impl Job {
             && (totals.counts.work > 0 || !self.shows(totals))
             && (self.has_taken || self.shown.is_some_and(|shown| totals.sums.pairs.weight > shown.weight))
             && totals.counts.imported == 0
-            && !(self.is_filled || self.has_solution || is_format_15())
+            && !(self.is_filled || self.has_solution)
     }
 
     /// Under manual batches no further job may come to give the room of deleted vertices back.
@@ -488,7 +476,7 @@ impl Job {
             self.nearest.1 = step;
             return Some(Order::None);
         }
-        if (self.phase == Phase::Trading || is_exact(totals)) && self.should_gather::<W>(measure, totals, carried) {
+        if (self.phase == Phase::Trading || is_small(totals)) && self.should_gather::<W>(measure, totals, carried) {
             let is_resting = self.is_resting(totals, carried);
             self.selection = selection::<W>(measure, totals, carried, is_resting);
             let may_wait = self.selection.is_some() || (measure.batching == Batching::Stream && !is_small(totals));
@@ -537,10 +525,9 @@ impl Job {
             return Some(self.enter(Phase::Telling, step, Order::None));
         }
         let is_astray = self.shown.is_some_and(|shown| shown.digest != totals.sums.pairs.digest);
-        let may_retreat = is_format_15() || !self.has_retreated;
         // A fill that has not beaten an earlier cut is made again from that one.
         let is_over = (counts.work == 0 && self.mode == Mode::Closing) || (self.is_filled && self.has_taken);
-        if is_astray && is_over && may_retreat {
+        if is_astray && is_over && !self.has_retreated {
             self.has_retreated = true;
             return Some(self.enter(Phase::Retreating, step, Order::DropUnpublished));
         }
@@ -593,12 +580,11 @@ impl Job {
         // A grid rests only once it has tried. The totals of a graph that has just become small still count its deleted vertices.
         let is_solvable = fits::<W>(measure, totals.gathered_items(), is_small(totals), working_bytes)
             && (is_resting
-                || is_exact(totals)
+                || is_small(totals)
                 || !whole::has_too_many_vertices::<W>(totals, &measure.layout, working_bytes));
         is_worth_it
             && (may_select || is_solvable)
             && totals.counts.imported == 0
-            && self.mode != Mode::Ascending
             && !self.has_swapped
             && !self.is_solved(totals, carried)
     }
@@ -608,17 +594,12 @@ impl Job {
         let share = u128::from(weight) * 256 / u128::from(self.bound);
         self.nearest = if share > self.nearest.0 { (share, step) } else { self.nearest };
         self.haste = self.haste.max((step - 1).saturating_sub(HASTE_FROM_CUT).min(HASTE_MAX));
-        match (self.mode, if self.fills > 1 { STALL_MAX } else { step - self.nearest.1 }) {
-            (Mode::Ascending, _) if !self.standstill.has_come() => Order::None,
-            (Mode::Open | Mode::Closing, STALL_MAX..) if is_format_15() => {
-                (self.mode, self.first_cut) = (Mode::Ascending, step);
-                Order::Restart
-            }
-            (Mode::Ascending, _) | (_, STALL_MAX..) => {
+        match if self.fills > 1 { STALL_MAX } else { step - self.nearest.1 } {
+            STALL_MAX.. => {
                 (self.has_swapped, self.first_cut) = (true, step);
                 Order::Swap
             }
-            (_, stall) => {
+            stall => {
                 self.mode = Mode::Open;
                 if stall == STALL_TO_CALL_ALL { Order::CallAll } else { Order::None }
             }
@@ -643,7 +624,7 @@ impl Job {
         let quiet_jobs = if counts.updates > 0 { 0 } else { carried.quiet_jobs.saturating_add(1) };
         // Where a pair outweighs all costs, readers see none of the auction's savings until its last loads have found their carriers.
         let is_behind = totals.scale.is_shrunk() && totals.sums.pairs.count < pairs.count && counts.work > 0;
-        let is_wide = |gap| gap > pairs.weight / WIDE_GAP_SHARE && !is_format_15();
+        let is_wide = |gap| gap > pairs.weight / WIDE_GAP_SHARE;
         // Nor do they see anything of a long chain of evictions before its end.
         let is_searching = counts.work > 0 && is_wide(gap);
         let idle_jobs = match has_progress {
@@ -684,10 +665,10 @@ impl Job {
             // Readers keep the result that the old cells gave for this batch.
             _ if counts.imported > 0 => false,
             Basis::Earlier => carried.has_prices,
-            Basis::Loads | Basis::Solution(_) => has_proofs(),
+            Basis::Loads | Basis::Solution(_) => true,
             Basis::Duals(..) | Basis::Places(_) => self.keeps_prices,
         };
-        let is_busy = is_busy || (has_proofs() && !has_prices);
+        let is_busy = is_busy || !has_prices;
         *carried = Carried {
             has_prices,
             ration: Ration::after(totals, is_thrifty.then_some(self.bound), cells, quiet_jobs)
@@ -695,7 +676,7 @@ impl Job {
             is_rough: if self.has_gathered { is_rough } else { carried.is_rough || (counts.imported > 0 && has_costs) },
             passes_left,
             items,
-            capacities: if is_format_15() { 0 } else { totals.sums.capacities.count },
+            capacities: totals.sums.capacities.count,
             pairs,
             graph_digest: totals.graph_digest(),
             bound: self.bound,

@@ -202,7 +202,7 @@ impl Judging {
         }
         let (_, worth, number, weight) = best;
         // A load that an update has just left free takes whatever it can get, as someone is waiting for it.
-        let is_awaited = age == 0 && rules.mode != Mode::Ascending;
+        let is_awaited = age == 0;
         // The lead that brought it here must not keep it from the place, or it would come back in vain.
         let has_spare = self.lots.get(number as usize).is_some_and(|lot| lot.spare > 0);
         let slack = rules.slack(weight) << u32::from(has_spare && !W::IS_STORED);

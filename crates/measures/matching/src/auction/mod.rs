@@ -80,9 +80,3 @@ mod walks;
 mod whole;
 
 pub use cell::AuctionCell;
-use roundhouse_model::FormatVersion;
-
-/// Whether the job is in the format of release 0.2.0. If that release ended it, it must end with the same result.
-fn is_format_15() -> bool {
-    FormatVersion::in_use() <= FormatVersion(15)
-}

@@ -99,7 +99,7 @@ impl<W: Weight> Market<W> {
         });
         if let (rank_of_best @ 1.., worth, weight, kind) = best {
             add(worth, rank_of_best - rank(worth, 0), weight, kind);
-        } else if guess > 0 && !record.is(Flag::Full) && record.age() == 0 && rules.mode != Mode::Ascending {
+        } else if guess > 0 && !record.is(Flag::Full) && record.age() == 0 {
             add(rules.scale.value(guess), rules.lead(guess, true, [load, 0]), guess, GUESSED);
         }
     }
@@ -111,7 +111,7 @@ impl<W: Weight> Market<W> {
         quotas: &Quotas,
         add: &mut impl FnMut(u64, u64, u32, u8),
     ) {
-        let Some((spare, stride)) = self.spare_places(carrier, rules) else {
+        let Some((spare, stride)) = self.spare_places(carrier) else {
             let record = self.sides[Side::Right].record(carrier);
             match rules.mode {
                 Mode::Open if record.is(Flag::Fleet) && record.age() != SWEPT => {
@@ -135,9 +135,9 @@ impl<W: Weight> Market<W> {
     }
 
     /// How many places a carrier has to offer, if any, and for how many of them one offer stands.
-    pub fn spare_places(&self, carrier: Slot, rules: &Rules) -> Option<(usize, usize)> {
+    pub fn spare_places(&self, carrier: Slot) -> Option<(usize, usize)> {
         let spare = usize::try_from(self.sides[Side::Right].usage(carrier).spare()).ok()?;
-        (spare > 0 && rules.mode != Mode::Ascending).then(|| (spare, spare.div_ceil(PLACES_QUOTED)))
+        (spare > 0).then(|| (spare, spare.div_ceil(PLACES_QUOTED)))
     }
 
     /// Up to `most` loads of this cell that would pay most for a place of `carrier`, the keenest first.

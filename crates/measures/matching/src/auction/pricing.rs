@@ -163,7 +163,7 @@ impl<W: Weight> Market<W> {
     pub fn advertise(&mut self, carrier: Slot, offers: &mut Offers<W>, rules: &Rules, quotas: &Quotas) {
         let weakest = offers.iter().filter(|(_, offer)| offer.kind == OWN).map(|(_, offer)| offer.worth.get()).min();
         let old_price = self.sides[Side::Right].record(carrier).ask();
-        let (spare, stride) = match (self.spare_places(carrier, rules), weakest) {
+        let (spare, stride) = match (self.spare_places(carrier), weakest) {
             (Some(places), None) => places,
             // A free load takes a spare place at any price, so the weakest pair may be worth far less.
             (None, Some(limit)) if !(old_price - old_price / 8..=old_price).contains(&limit) => {

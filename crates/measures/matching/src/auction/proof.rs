@@ -3,7 +3,7 @@
 //! A carrier's price is the greatest dual value that any cell has for it. That covers all its edges, and counts no more than the
 //! cells' raises together. A load's best edge at those prices is then worth no more than its own dual values.
 
-use roundhouse_model::{FormatVersion, Round};
+use roundhouse_model::Round;
 use roundhouse_rounds::{Proof, Tariff, Witness};
 
 use super::market::Market;
@@ -27,11 +27,6 @@ pub enum Basis {
     Places(u32),
     /// The exact solution of a gathered graph, in these units.
     Solution(Tariff),
-}
-
-/// Whether the job is in a format in which a resting graph must have prices for its bound.
-pub fn has_proofs() -> bool {
-    FormatVersion::in_use() >= FormatVersion(17)
 }
 
 /// The bounds that the `totals` of a `cut` give.

@@ -17,8 +17,6 @@ pub enum Mode {
     Open,
     /// Only free loads bid, and only for spare places. Every such bid gains weight, so they come to an end.
     Closing,
-    /// Only free loads bid, exactly, and prices only rise. Only jobs of format 15 come to this.
-    Ascending,
 }
 
 /// The rules of one exchange.
@@ -76,7 +74,6 @@ impl Rules {
             Mode::Open if crate::planted::is_planted(crate::planted::Bug::NoOpenEvictions) => None,
             Mode::Open => (worth > self.step(weight) / 2).then_some(worth),
             Mode::Closing => None,
-            Mode::Ascending => (worth > 0).then_some(worth),
         }
     }
 
@@ -85,13 +82,13 @@ impl Rules {
     pub fn lead(&self, weight: u32, is_open: bool, ends: [u32; 2]) -> u64 {
         let luck = self.coin.toss((u64::from(ends[0]) << 32) | u64::from(ends[1])) >> 58;
         let parts = luck + if is_open { 256 * self.spare_lead } else { 0 };
-        if self.mode == Mode::Ascending { 0 } else { self.step(weight) * parts }
+        self.step(weight) * parts
     }
 
     /// How much less a bidder will take than it has seen in another column.
     #[inline]
     pub fn slack(&self, weight: u32) -> u64 {
-        if self.mode == Mode::Ascending { 0 } else { 2 * self.step(weight) }
+        2 * self.step(weight)
     }
 }
 

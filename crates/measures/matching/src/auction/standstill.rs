@@ -2,7 +2,7 @@
 
 use super::totals::Totals;
 
-/// A job has come to a standstill after so many cuts in which nothing has moved. Release 0.2.0 would never end it.
+/// A job has come to a standstill after so many cuts in which nothing has moved.
 const STANDSTILL_CUTS: u32 = 512;
 
 /// Counts the cuts that have had the same pairs and bound, and no less left to do than an earlier one of them.
@@ -25,10 +25,5 @@ impl Standstill {
 
     pub fn has_come(&self) -> bool {
         self.cuts >= STANDSTILL_CUTS
-    }
-
-    /// Whether it may come with the next cut.
-    pub fn is_near(&self) -> bool {
-        self.cuts + 1 >= STANDSTILL_CUTS
     }
 }

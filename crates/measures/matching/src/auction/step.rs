@@ -6,6 +6,7 @@ use super::calls::Agenda;
 use super::cell::State;
 use super::early::{self, Early, Naming};
 use super::fill::{self, Fill};
+use super::fleets;
 use super::job::{BULK_SHARE, Job, Order, Phase, SMALL_EDGES_MAX, small_edges_max};
 use super::judge::Judging;
 use super::market::Market;
@@ -18,7 +19,6 @@ use super::swaps::Leading;
 use super::totals::{self, Counts, Heard, Totals};
 use super::verdicts::{self, Verdicts};
 use super::whole::{self, Solution};
-use super::{fleets, is_format_15};
 use crate::Batching;
 use crate::homes::{self, Pending};
 use crate::layout::{Position, Side};
@@ -75,9 +75,7 @@ impl<W: Weight> Progress<W> {
             bids: Vec::new(),
             leading: Vec::new(),
             told: Told::default(),
-            former: Former::new(
-                measure.switch_cost > 0 && market.sums.edges.count <= SMALL_EDGES_MAX && !is_format_15(),
-            ),
+            former: Former::new(measure.switch_cost > 0 && market.sums.edges.count <= SMALL_EDGES_MAX),
             tells_all: false,
             is_forced: std::mem::take(&mut market.method.has_cut_capacity) || may_dangle || applied.imported > 0,
             may_dangle,
@@ -159,10 +157,10 @@ impl<W: Weight> Progress<W> {
             mode: self.job.mode,
             scale: state.market.method.scale,
             haste: self.job.haste,
-            heat: if self.job.mode == Mode::Ascending { 0 } else { state.carried.heat.doublings() },
+            heat: state.carried.heat.doublings(),
             switch_cost: if self.job.haste == 0 { state.measure.switch_cost } else { 0 },
             is_patient: state.measure.batching == Batching::Stream && !state.carried.is_quiet() && self.job.haste == 0,
-            is_quiet: state.carried.is_quiet() && !is_format_15(),
+            is_quiet: state.carried.is_quiet(),
             is_searching: state.carried.is_searching(),
             ration: state.carried.ration.filter(|_| self.job.haste == 0 && self.job.mode == Mode::Open),
             taken: Flag::Full,
@@ -177,9 +175,7 @@ impl<W: Weight> Turn<'_, W> {
     fn begin(&mut self, rules: &Rules, view: &mut dyn View) {
         let State { market, claims, .. } = &mut *self.state;
         claims.erase_refusals(view);
-        if !is_format_15() {
-            market.withdraw_bare_bids();
-        }
+        market.withdraw_bare_bids();
         self.naming = Naming::new::<W>(claims, &self.quotas);
         if self.progress.job.phase == Phase::Trading {
             self.naming.guesses = market.mend(rules, &self.quotas);
@@ -287,19 +283,13 @@ impl<W: Weight> Turn<'_, W> {
             Order::Review => {
                 market.review_raises(usize::MAX);
                 market.review_loads(false);
-                if totals.counts.imported > 0 && !is_format_15() {
+                if totals.counts.imported > 0 {
                     market.age_imported_loads();
                 }
             }
             Order::CallAll => market.call_all(),
             Order::Swap => market.begin_swaps(agenda),
             Order::StopBidding => market.stop_bidding(agenda),
-            Order::Restart => {
-                *agenda = Agenda::default();
-                market.clear();
-                market.method.scale = Default::default();
-                market.review_loads(true);
-            }
         }
     }
 
@@ -427,7 +417,7 @@ impl<W: Weight> Turn<'_, W> {
         let is_paced =
             measure.batching == Batching::Stream && rules.mode == Mode::Open && !self.progress.job.lacks_proof;
         let effort = if is_paced { effort(applied.updates, carried.quiet_jobs) } else { u64::MAX };
-        if self.progress.job.lacks_proof && !is_format_15() {
+        if self.progress.job.lacks_proof {
             market.cover_crowds();
         }
         if rules.mode != Mode::Closing {

@@ -2,7 +2,6 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use super::is_format_15;
 use super::messages::{GROWTH, LINE_GROWTH, TOTALS};
 use super::scale::Scale;
 use crate::layout::{Layout, Position, Side};
@@ -95,7 +94,7 @@ impl Totals {
 
     /// Whether a gather leaves out the capacities of carriers without edges. Each cell then sends those of its own edges.
     pub fn has_idle_capacities(&self) -> bool {
-        self.sums.capacities.count > self.sums.edges.count && !is_format_15()
+        self.sums.capacities.count > self.sums.edges.count
     }
 
     /// The most items that a gather of the whole graph brings.

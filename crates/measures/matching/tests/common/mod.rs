@@ -8,7 +8,7 @@ use std::hash::{DefaultHasher, Hash};
 use std::sync::Arc;
 
 use roundhouse_matching::{Batching, Exact, Exactness, Matching, Summary, Table};
-use roundhouse_model::{Batch, Coin, FormatVersion, Grid, Op, Update};
+use roundhouse_model::{Batch, Coin, Grid, Op, Update};
 use roundhouse_rounds::{JobReport, Lockstep, Moment, Setup};
 use roundhouse_workload::reference::{Graph, digest};
 use roundhouse_workload::{Edge, Workload};
@@ -155,7 +155,7 @@ impl Checked {
             assert!(pairs == self.pairs || summary.weight > before.0.weight, "{at:?}: pairs changed for no gain");
         }
         (self.pairs, self.summary, self.unfinished) = (pairs, summary, report.outcome.unfinished);
-        if super::BATCHING == Batching::Manual && !is_import && FormatVersion::in_use() > FormatVersion(15) {
+        if super::BATCHING == Batching::Manual && !is_import {
             assert_eq!(self.waiting_count(), 0, "{at:?}: a manual batch has left a free load beside a spare place");
         }
         if !is_import {

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use roundhouse_model::FormatVersion;
 use roundhouse_rounds::Tariff;
 
 use super::{Checked, count_rights};
@@ -12,7 +11,7 @@ impl Checked {
     pub(super) fn check_prices(&self, must_have_them: bool) {
         let at = (self.setup, self.batch);
         let Some(prices) = self.grid.prices() else {
-            return assert!(!must_have_them || FormatVersion::in_use() < FormatVersion(17), "{at:?} has no prices");
+            return assert!(!must_have_them, "{at:?} has no prices");
         };
         let (unit, claims) = (10_u128.pow(Tariff::PLACES.into()), count_rights(self.claims.keys()));
         let places = |right| self.graph.capacity(right).saturating_sub(claims.get(&right).copied().unwrap_or(0));

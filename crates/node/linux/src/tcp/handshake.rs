@@ -49,7 +49,8 @@ impl Hello {
             return Ok(());
         }
         Err(invalid(format!(
-            "its program runs formats {oldest} to {newest}, and this one {own_oldest} to {own_newest}: upgrade one release at a time"
+            "its program runs formats {oldest} to {newest}, and this one {own_oldest} to {own_newest}: \
+             stop all nodes, and start each with the newer program"
         )))
     }
 }

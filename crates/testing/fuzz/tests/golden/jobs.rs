@@ -1,10 +1,14 @@
-//! In a released format, the measures send, save and publish just what its release did, also where graphs are too large to be solved whole.
+//! What the measures send, save and publish, also where graphs are too large to be solved whole.
+//!
+//! All programs that run a format must agree on that. Of an older format's jobs, only the facts must come out as they did.
 
+use std::collections::BTreeSet;
 use std::hash::Hasher;
 use std::sync::Arc;
 
+use expect_test::expect_file;
 use roundhouse_betweenness::Effort;
-use roundhouse_matching::Table;
+use roundhouse_matching::{Summary, Table};
 use roundhouse_model::{Batch, FormatVersion, Grid, Op, Update, mix};
 use roundhouse_node::{BetweennessKind, kinds};
 use roundhouse_plan::Cluster;
@@ -12,7 +16,7 @@ use roundhouse_rounds::{Definition, JobReport, Kind, Layout, Lockstep, Namer, Se
 use roundhouse_workload::routes::{self, Tiers, Traffic};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::assert_released;
+use crate::{assert_golden, assert_released};
 
 /// They have one FNV-1a, also with any common ending.
 const COLLIDING: [&str; 2] = ["8yn0iYCKYHlIj4-BwPqk", "GReLUrM4wMqfg9yzV3KQ"];
@@ -25,6 +29,8 @@ struct History {
     cells: Lockstep,
     exchanges: Vec<u32>,
     hash: Xxh3,
+    /// The same for each result's edges, digest, claims, refusals and next deadline.
+    facts: Xxh3,
 }
 
 fn layout(grid: Grid) -> Layout {
@@ -34,7 +40,15 @@ fn layout(grid: Grid) -> Layout {
 impl History {
     fn new(kind: Arc<dyn Kind>, definition: Definition, layout: Layout) -> Self {
         let cells = Lockstep::new(kind.build(&definition, &layout));
-        Self { kind, definition, grid: layout.setup.grid, cells, exchanges: Vec::new(), hash: Xxh3::new() }
+        Self {
+            kind,
+            definition,
+            grid: layout.setup.grid,
+            cells,
+            exchanges: Vec::new(),
+            hash: Xxh3::new(),
+            facts: Xxh3::new(),
+        }
     }
 
     fn of_matching(definition: Definition, manual_batches: bool, layout: Layout) -> Self {
@@ -74,6 +88,10 @@ impl History {
                 hash.write(&self.cells.reload(cell));
             }
         }
+        if let Some(Summary { edges, graph_digest, .. }) = Summary::decode(&report.outcome.summary) {
+            let tables = [Table::Claims, Table::Refusals].map(|it| BTreeSet::from_iter(self.cells.entries(it as u8)));
+            self.facts.write(format!("{:?}", (edges, graph_digest, tables, report.outcome.deadline_ms)).as_bytes());
+        }
         self.exchanges.push(report.exchanges);
         report
     }
@@ -98,7 +116,9 @@ impl History {
 }
 
 /// A bulk load, streams, storms, claims and durations, a move to another grid, and rest.
-fn trade(history: &mut History, edges: u64) {
+///
+/// If it `is_blind`, no update and no job depends on the pairs.
+fn trade(history: &mut History, edges: u64, is_blind: bool) {
     const START_MS: u64 = 1_700_000_000_000;
     let (loads, carriers, definition) = (edges / 6, edges / 9, history.definition.clone());
     let time = if FormatVersion::in_use() == FormatVersion(15) { Update::time_in_format_15 } else { Update::time };
@@ -110,9 +130,11 @@ fn trade(history: &mut History, edges: u64) {
     };
     let fleets = (0..60).map(|right| Update::capacity(right, right as u32 % 5 * 6));
     history.run((0..edges).map(offer).chain(fleets).collect());
-    history.rest();
+    (!is_blind).then(|| history.rest());
     for turn in 0..16 {
-        let (pairs, mut updates) = (history.pairs(), vec![time(START_MS + 100 * turn)]);
+        let some_edges = || Vec::from_iter((0..loads).map(|it| offer(turn * loads + it)).map(|it| (it.src, it.dst)));
+        let pairs = if is_blind { some_edges() } else { history.pairs() };
+        let mut updates = vec![time(START_MS + 100 * turn)];
         let ending = pairs.iter().step_by(if turn % 5 == 2 { 2 } else { 97 });
         updates.extend(ending.map(|&(left, right)| Update::delete(left, right)));
         updates.extend((0..edges / if turn == 13 { 2 } else { 100 }).map(|it| offer((turn + 1) * edges + it)));
@@ -139,11 +161,11 @@ fn trade(history: &mut History, edges: u64) {
         }
     }
     history.run(vec![time(START_MS + 10_000)]);
-    history.rest();
+    (!is_blind).then(|| history.rest());
 }
 
-#[test]
-fn the_matching_trades_as_released() {
+/// A line for each kind of matching, once it has traded.
+fn all_trades(is_blind: bool, line: impl Fn(&History, &str) -> String) -> String {
     let weights = Definition::new("matching", true);
     let definitions = [
         ("counts", Definition::new("matching", false)),
@@ -154,24 +176,34 @@ fn the_matching_trades_as_released() {
     ];
     let (one, four) = (layout(Grid::new(1, 1)), layout(Grid::new(2, 2)));
     let lean = Layout { is_lean: true, working_quota_bytes: 16 << 20, ..layout(Grid::new(1, 3)) };
-    assert_released(&["matching"], || {
-        let mut text = String::new();
-        for (name, definition) in &definitions {
-            for (edges, layout) in [(900, four), (12_000, one), (20_000, four), (60_000, lean)] {
-                for (batches, is_manual) in [("timed", false), ("manual", true)] {
-                    let mut history = History::of_matching(definition.clone(), is_manual, layout);
-                    trade(&mut history, edges);
-                    text += &history.line(&format!("{name}, {edges} edges, {batches}"));
-                }
+    let mut text = String::new();
+    for (name, definition) in &definitions {
+        for (edges, layout) in [(900, four), (12_000, one), (20_000, four), (60_000, lean)] {
+            for (batches, is_manual) in [("timed", false), ("manual", true)] {
+                let mut history = History::of_matching(definition.clone(), is_manual, layout);
+                trade(&mut history, edges, is_blind);
+                text += &line(&history, &format!("{name}, {edges} edges, {batches}"));
             }
         }
-        text
-    });
+    }
+    text
 }
 
-/// Many loads bid for a few places, whose pairs are deleted. A job that stalls for 24 exchanges starts the auction again.
 #[test]
-fn the_auction_restarts_as_released() {
+fn the_matching_trades_as_its_format_has_it() {
+    assert_golden(expect_file!["17/matching.txt"], &all_trades(false, History::line));
+}
+
+/// An upgrade runs an older release's last jobs with the present method.
+#[test]
+fn the_jobs_of_a_released_format_leave_the_edges_and_claims_that_they_did() {
+    let line = |history: &History, name: &str| format!("{name}: hash {:016x}\n", history.facts.finish());
+    assert_released(&["facts"], || all_trades(true, line));
+}
+
+/// Many loads bid for a few places, whose pairs are deleted, so that jobs stall.
+#[test]
+fn a_stalled_auction_ends_as_its_format_has_it() {
     let line = |(name, is_manual)| {
         let mut history = History::of_matching(Definition::new("matching", true), is_manual, layout(Grid::new(2, 2)));
         history.run((1 << 20..).take(50_000).map(|id| Update::insert(id, id)).collect());
@@ -185,11 +217,11 @@ fn the_auction_restarts_as_released() {
         let exchanges = Vec::from_iter((0..4).map(storm));
         history.line(&format!("{name}, storms of {exchanges:?} exchanges"))
     };
-    assert_released(&["restart"], || [("timed", false), ("manual", true)].map(line).concat());
+    assert_golden(expect_file!["17/stalls.txt"], &[("timed", false), ("manual", true)].map(line).concat());
 }
 
 #[test]
-fn betweenness_samples_and_revises_as_released() {
+fn betweenness_samples_and_revises_as_its_format_has_it() {
     let plain = Effort { samples: 0, visits_per_cell: 4_000_000, pairs_max: 6_000, ..Effort::USUAL };
     let graphs = [
         ("town", routes::roads(2_500, 1), Effort::USUAL),
@@ -198,26 +230,24 @@ fn betweenness_samples_and_revises_as_released() {
         ("grid", routes::grid(5_000, 1, 1), Effort { pairs_max: 0, ..plain }),
         ("tiers", routes::tiered(30_000, Tiers::USUAL, 1), plain),
     ];
-    assert_released(&["betweenness"], || {
-        let mut text = String::new();
-        for (name, routes, effort) in graphs.clone() {
-            for variant in ["plain", "directed", "text ids"] {
-                let (is_directed, has_text_ids) = (variant == "directed", variant == "text ids");
-                let definition = Definition { is_directed, has_text_ids, ..Definition::new("betweenness", true) };
-                let mut history = History::new(Arc::new(BetweennessKind(effort)), definition, layout(Grid::new(2, 2)));
-                let routes = if is_directed { routes::one_way(&routes, 20, 1) } else { routes.clone() };
-                let mut traffic = Traffic::new(routes, 1);
-                let batches = [traffic.load(usize::MAX), traffic.stream(1), traffic.stream(30), traffic.stream(30)];
-                let jobs = batches.map(|updates| {
-                    let report = history.run(updates);
-                    let method = roundhouse_betweenness::Summary::decode(&report.outcome.summary).unwrap().method();
-                    format!("{} in {} KiB", method.name(), report.sent_bytes >> 10)
-                });
-                history.move_to(Grid::new(1, 3));
-                history.run(traffic.stream(1_000));
-                text += &history.line(&format!("{name}, {variant}, {}", jobs.join(", ")));
-            }
+    let mut text = String::new();
+    for (name, routes, effort) in graphs.clone() {
+        for variant in ["plain", "directed", "text ids"] {
+            let (is_directed, has_text_ids) = (variant == "directed", variant == "text ids");
+            let definition = Definition { is_directed, has_text_ids, ..Definition::new("betweenness", true) };
+            let mut history = History::new(Arc::new(BetweennessKind(effort)), definition, layout(Grid::new(2, 2)));
+            let routes = if is_directed { routes::one_way(&routes, 20, 1) } else { routes.clone() };
+            let mut traffic = Traffic::new(routes, 1);
+            let batches = [traffic.load(usize::MAX), traffic.stream(1), traffic.stream(30), traffic.stream(30)];
+            let jobs = batches.map(|updates| {
+                let report = history.run(updates);
+                let method = roundhouse_betweenness::Summary::decode(&report.outcome.summary).unwrap().method();
+                format!("{} in {} KiB", method.name(), report.sent_bytes >> 10)
+            });
+            history.move_to(Grid::new(1, 3));
+            history.run(traffic.stream(1_000));
+            text += &history.line(&format!("{name}, {variant}, {}", jobs.join(", ")));
         }
-        text
-    });
+    }
+    assert_golden(expect_file!["17/betweenness.txt"], &text);
 }

@@ -115,14 +115,14 @@ fn messages() -> String {
 /// it also fails if a measure computes anything differently.
 #[test]
 fn log_files_checkpoints_and_the_messages_of_cells_have_their_golden_bytes() {
-    let names = ["identity", "log_files", "summaries"].into_iter();
-    let names = names.chain(["matching_checkpoints", "matching_letters"]);
     let line = |name| {
         let bytes = Target::named(name).unwrap().samples().concat();
         format!("{name}: {} bytes, hash {:016x}\n", bytes.len(), xxhash_rust::xxh3::xxh3_64(&bytes))
     };
-    let lines = names.chain(["betweenness_checkpoints", "betweenness_letters"]).map(line);
-    assert_released(&["bytes"], || String::from_iter(lines.clone()));
+    assert_released(&["bytes"], || ["identity", "log_files"].map(line).concat());
+    let of_methods =
+        ["summaries", "matching_checkpoints", "matching_letters", "betweenness_checkpoints", "betweenness_letters"];
+    assert_golden(expect_file!["17/bytes.txt"], &of_methods.map(line).concat());
 }
 
 /// These types are private, and partly a library's. So this notes how much of many seeded inputs each decoder needs.

@@ -393,26 +393,42 @@ fn released_folders_in_a_move_open_whole_although_nodes_are_killed_throughout_th
 }
 
 #[test]
+fn folders_of_format_15_open_whole_although_nodes_are_killed_throughout_the_upgrade() {
+    let (cluster, record) = stopped_cluster("0.2.0/grid");
+    interrupt_upgrade(&cluster);
+    check_whole(cluster, record);
+}
+
+#[test]
+fn folders_of_format_16_in_a_move_open_whole_although_nodes_are_killed_throughout_the_upgrade() {
+    let (cluster, record) = stopped_cluster("0.3.0/importing");
+    interrupt_upgrade(&cluster);
+    check_whole(cluster, record);
+}
+
+#[test]
 fn no_result_of_the_release_is_shown_again_and_its_checkpoints_stay_until_new_ones_are_stable() {
-    let (mut cluster, record) = stopped_cluster("0.1.0/manual");
-    let files = fs::read_dir(cluster.dir.path().join("node-0/files")).unwrap().map(|file| file.unwrap().path());
-    let compat = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with("0-0-");
-    let checkpoints = Vec::from_iter(files.filter(compat));
-    cluster.up();
-    let gateway = cluster.gateway(0);
-    for (name, Graph { measure, shown, .. }) in &record.graphs {
-        let route = format!("/v1/graphs/{name}/{measure}");
-        assert_eq!(insist(|| gateway.get(&format!("{route}?batch={}", shown["batch"]))).status, 410);
-        let newest = insist(|| gateway.get(&route));
-        let is_gone = newest.status == 410 && newest.body.contains("close the open batch");
-        assert!(is_gone || newest.label > shown["batch"].as_u64(), "{newest:?}");
+    for story in ["0.1.0/manual", "0.2.0/manual", "0.3.0/manual"] {
+        let (mut cluster, record) = stopped_cluster(story);
+        let files = fs::read_dir(cluster.dir.path().join("node-0/files")).unwrap().map(|file| file.unwrap().path());
+        let compat = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with("0-0-");
+        let checkpoints = Vec::from_iter(files.filter(compat));
+        cluster.up();
+        let gateway = cluster.gateway(0);
+        for (name, Graph { measure, shown, .. }) in &record.graphs {
+            let route = format!("/v1/graphs/{name}/{measure}");
+            assert_eq!(insist(|| gateway.get(&format!("{route}?batch={}", shown["batch"]))).status, 410);
+            let newest = insist(|| gateway.get(&route));
+            let is_gone = newest.status == 410 && newest.body.contains("close the open batch");
+            assert!(is_gone || newest.label > shown["batch"].as_u64(), "{newest:?}");
+        }
+        assert_eq!(gateway.get("/v1/graphs/compat/matching").status, 410);
+        assert_eq!(gateway.get("/v1/graphs/compat/matching/subscribe").status, 503);
+        assert!(checkpoints.iter().any(|path| path.exists()));
+        gateway.close_batch();
+        assert_eq!(insist(|| gateway.get("/v1/graphs/compat/matching")).status, 200);
+        eventually("the old checkpoints to go", || checkpoints.iter().all(|path| !path.exists()).then_some(()));
     }
-    assert_eq!(gateway.get("/v1/graphs/compat/matching").status, 410);
-    assert_eq!(gateway.get("/v1/graphs/compat/matching/subscribe").status, 503);
-    assert!(checkpoints.iter().any(|path| path.exists()));
-    gateway.close_batch();
-    assert_eq!(insist(|| gateway.get("/v1/graphs/compat/matching")).status, 200);
-    eventually("the old checkpoints to go", || checkpoints.iter().all(|path| !path.exists()).then_some(()));
 }
 
 #[test]
@@ -499,11 +515,13 @@ fn recover_from_released_log<T>(cluster: &mut Cluster, write: impl Fn(&Cluster),
 
 #[test]
 fn a_forced_recovery_from_a_released_log_adopts_checkpoints_from_after_the_upgrade() {
-    let (mut cluster, record) = stopped_cluster("0.1.0/single");
-    let write = |cluster: &Cluster| record.graphs.keys().for_each(|name| send(cluster, name, "delete,0,999"));
-    let before = recover_from_released_log(&mut cluster, write, |cluster| contents(cluster, &record));
-    assert_eq!(contents(&cluster, &record), before);
-    cluster.await_health();
+    for story in ["0.1.0/single", "0.3.0/single"] {
+        let (mut cluster, record) = stopped_cluster(story);
+        let write = |cluster: &Cluster| record.graphs.keys().for_each(|name| send(cluster, name, "delete,0,999"));
+        let before = recover_from_released_log(&mut cluster, write, |cluster| contents(cluster, &record));
+        assert_eq!(contents(&cluster, &record), before);
+        cluster.await_health();
+    }
 }
 
 fn send(cluster: &Cluster, graph: &str, lines: &str) {
@@ -537,33 +555,41 @@ fn restored_at_once(story: &str) -> (Cluster, Record, Cluster) {
 
 #[test]
 fn released_folders_are_backed_up_while_they_are_converted() {
-    let (old, record, new) = restored_at_once("0.1.0/grid");
-    assert_eq!(contents(&new, &record), contents(&old, &record));
+    for story in ["0.1.0/grid", "0.3.0/grid"] {
+        let (old, record, new) = restored_at_once(story);
+        assert_eq!(contents(&new, &record), contents(&old, &record));
+    }
 }
 
 #[test]
 fn the_last_result_of_the_release_is_backed_up_while_a_manual_batch_is_open() {
-    let (old, record, new) = restored_at_once("0.1.0/manual");
-    assert_eq!(old.gateway(0).get("/v1/graphs/compat/matching").status, 410);
-    for (name, Graph { measure, shown, .. }) in &record.graphs {
-        let found = insist(|| new.gateway(0).get(&format!("/v1/graphs/{name}/{measure}"))).json();
-        ["edges", "graph_digest", "claimed"].iter().for_each(|field| assert_eq!(found[field], shown[field], "{name}"));
+    for story in ["0.1.0/manual", "0.3.0/manual"] {
+        let (old, record, new) = restored_at_once(story);
+        assert_eq!(old.gateway(0).get("/v1/graphs/compat/matching").status, 410);
+        for (name, Graph { measure, shown, .. }) in &record.graphs {
+            let found = insist(|| new.gateway(0).get(&format!("/v1/graphs/{name}/{measure}"))).json();
+            ["edges", "graph_digest", "claimed"]
+                .iter()
+                .for_each(|field| assert_eq!(found[field], shown[field], "{name}"));
+        }
     }
 }
 
 #[test]
 fn a_graph_that_is_dropped_before_it_is_converted_comes_back_whole() {
-    let (mut cluster, mut record) = stopped_cluster("0.1.0/manual");
-    cluster.up();
-    let run = |verb| {
-        for name in record.graphs.keys().filter(|name| *name != "empty") {
-            let output = roundhouse(&format!("{verb} {name}"), cluster.dir.path());
-            assert!(output.status.success(), "{output:?}");
-        }
-    };
-    run("drop");
-    run("undrop");
-    record.check(&cluster);
+    for story in ["0.1.0/manual", "0.3.0/manual"] {
+        let (mut cluster, mut record) = stopped_cluster(story);
+        cluster.up();
+        let run = |verb| {
+            for name in record.graphs.keys().filter(|name| *name != "empty") {
+                let output = roundhouse(&format!("{verb} {name}"), cluster.dir.path());
+                assert!(output.status.success(), "{output:?}");
+            }
+        };
+        run("drop");
+        run("undrop");
+        record.check(&cluster);
+    }
 }
 
 fn is_salvaged_whole(story: &str) {

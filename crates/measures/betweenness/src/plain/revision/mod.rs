@@ -27,7 +27,6 @@ use super::retained::{Pair, Retained, StandIns};
 use super::{LISTED_BYTES_PER_EDGE, Plain};
 use crate::allowance::Allowance;
 use crate::directory::Newcomer;
-use crate::format::is_format_15;
 use crate::link::Link;
 use crate::paged::{Access, Memory, Paged, Result, Sequence, VISITS_PER_TRANSFER};
 
@@ -126,7 +125,7 @@ impl Plain<'_> {
         let nearness = union.map(|union| Nearness::new(union, changes, memory)).transpose()?;
         let _inbox = memory.lease(window_bytes, 100);
         let mut nearness = nearness.map(Nearness::cached).transpose()?;
-        let disk_bytes = if is_format_15() { usize::MAX } else { self.edges * LISTED_BYTES_PER_EDGE };
+        let disk_bytes = self.edges * LISTED_BYTES_PER_EDGE;
         let mut stale = Sequence::within(retained.drawn.samples() as usize, disk_bytes, memory, 20)?;
         let mut outcome = Ok(());
         let (solver, mut counts) = (link.cells - 1, vec![0; link.cells]);
@@ -168,8 +167,7 @@ impl Plain<'_> {
         // The number of pairs was chosen for the graph as it was, and one new edge can make each a thousand times dearer.
         let spent = |meeting: &Meeting| meeting.steps * VISITS_PER_STEP + memory.transfers() * VISITS_PER_TRANSFER;
         let visits = self.layout.effort.visits_on_pairs(self.whole(&union.graph), self.layout.cells as u64);
-        let spent_max =
-            if is_format_15() { u64::MAX } else { spent(&meeting) + visits * CELLS_OF_STALE_PAIRS_MAX as u64 };
+        let spent_max = spent(&meeting) + visits * CELLS_OF_STALE_PAIRS_MAX as u64;
         stale.retain(|&Stale { old_ends, new, .. }| {
             memory.ensure_wanted()?;
             if spent(&meeting) > spent_max {

@@ -3,7 +3,6 @@
 mod long_jobs;
 mod lost;
 mod planted;
-mod upgrade;
 
 use std::collections::BTreeSet;
 

@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use axum::body::Bytes;
-use roundhouse_model::{CellId, Lane, Round, Update};
+use roundhouse_model::{CellId, Lane, Update};
 use roundhouse_rounds::{
     Cell, Definition, Figures, Key, Kind, Layout, Measure, Moment, Need, Outcome, Scratch, Setup, Step, View,
 };
@@ -20,11 +20,6 @@ pub const HOMESICK: u64 = 555;
 pub const ROOTED: u64 = 444;
 /// One from this vertex makes a job that panics the first time only.
 pub const UNLUCKY: u64 = 13;
-/// One from this vertex makes a job that takes [`EXTRA_ROUNDS`] more, in a grid of one cell.
-pub const LONG: u64 = 888;
-/// The same, and it is stuck at the end of them.
-pub const STUCK: u64 = 999;
-const EXTRA_ROUNDS: u32 = 600;
 
 thread_local! {
     /// What the last endless job asks whether it is wanted.
@@ -64,7 +59,7 @@ struct Planted(Arc<dyn Measure>);
 
 impl Planted {
     fn wrap(&self, sound: Box<dyn Cell>) -> Box<dyn Cell> {
-        Box::new(PlantedCell { sound, sources: Vec::new(), idled: 0, is_wide: self.setup().grid.cell_count() > 3 })
+        Box::new(PlantedCell { sound, sources: Vec::new(), is_wide: self.setup().grid.cell_count() > 3 })
     }
 }
 
@@ -125,8 +120,6 @@ impl Measure for Planted {
 struct PlantedCell {
     sound: Box<dyn Cell>,
     sources: Vec<u64>,
-    /// The extra rounds of this job so far.
-    idled: u32,
     is_wide: bool,
 }
 
@@ -155,19 +148,7 @@ impl Cell for PlantedCell {
             // This passes the panic hook by, with which the simulation insists that nothing panics.
             std::panic::resume_unwind(Box::new("a planted bug"));
         }
-        if at.round == Round(0) {
-            self.idled = 0;
-        }
-        if self.idled < EXTRA_ROUNDS && (self.sources.contains(&LONG) || self.sources.contains(&STUCK)) {
-            self.idled += 1;
-            return Step::Send(vec![Bytes::new()]);
-        }
-        let round = Round(at.round.0 - self.idled);
-        self.sound.step(Moment { round, ..at }, if round == Round(0) { Vec::new() } else { inbox }, view)
-    }
-
-    fn is_stuck(&self) -> bool {
-        self.idled == EXTRA_ROUNDS && self.sources.contains(&STUCK)
+        self.sound.step(at, inbox, view)
     }
 
     fn save(&self, out: &mut dyn Write) -> io::Result<()> {
