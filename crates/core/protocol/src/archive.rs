@@ -1,9 +1,9 @@
-//! Between the log and a backup that follows it. These calls need [`ListBatches::FORMAT`].
+//! Between the log and a backup that follows it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, FormatVersion, LayoutId};
+use roundhouse_model::{Batch, LayoutId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Bookmark, FromLeader, LogIndex, Placement, Positions};
@@ -21,8 +21,6 @@ pub struct ListBatches {
 call!(211, ListBatches => FromLeader<ListedBatches>);
 
 impl ListBatches {
-    /// The first format that notes where batches end.
-    pub const FORMAT: FormatVersion = FormatVersion(17);
     /// The most batches in an answer.
     pub const BATCHES_MAX: usize = 256;
 }

@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use roundhouse_model::{FormatVersion, NodeId};
+use roundhouse_model::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::FromLeader;
@@ -49,20 +49,10 @@ pub struct RenewBookmark {
 }
 call!(96, RenewBookmark => FromLeader<Option<KeptBookmark>>);
 
-impl RenewBookmark {
-    /// The first format that has this call.
-    pub const FORMAT: FormatVersion = FormatVersion(16);
-}
-
 /// Has another node ask that, so that the leader does not hear from every worker. There is no answer if the leader gave none.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ForwardRenewal(pub RenewBookmark);
 call!(100, ForwardRenewal => Option<Option<KeptBookmark>>);
-
-impl ForwardRenewal {
-    /// The first format that has this call.
-    pub const FORMAT: FormatVersion = FormatVersion(17);
-}
 
 /// Asks the leader whether the history has lost requests that the bookmark stands for, other than by a forced recovery.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -141,12 +141,11 @@ pub struct CreateGraph {
 }
 call!(30, CreateGraph => FromLeader<Result<Created, CreateError>>);
 
-/// Asks the leader to set or lift the quota of the graph of this name. The answer is whether there is one.
+/// The name of a graph, and its new quota, if it is to have one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetQuota(pub String, pub Option<u64>);
-call!(155, SetQuota => FromLeader<bool>);
 
-/// The same, unless this [ticket](crate::Ticket) is void. It takes [`Life::FORMAT`].
+/// Asks the leader for that, unless this [ticket](crate::Ticket) is void. The answer is whether there is such a graph.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetQuotaWithTicket(pub SetQuota, pub u64);
 call!(231, SetQuotaWithTicket => FromLeader<Result<bool, VoidTicket>>);

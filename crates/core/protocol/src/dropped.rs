@@ -62,7 +62,7 @@ pub enum UndropError {
     Refused(CreateError),
 }
 
-/// Asks the leader to stop keeping the dropped graphs of a name. The answer is how many there were.
+/// The dropped graphs of a name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Purge {
     /// The name that they had.
@@ -70,10 +70,9 @@ pub struct Purge {
     /// The id of one, if only that is meant.
     pub id: Option<u64>,
 }
-call!(154, Purge => FromLeader<u32>);
 
-/// The same, unless a graph of that name has been dropped since this [ticket](crate::Ticket) was handed out. It takes
-/// [`Life::FORMAT`](crate::Life::FORMAT).
+/// Asks the leader to stop keeping them, unless a graph of that name has been dropped since this [ticket](crate::Ticket) was
+/// handed out. The answer is how many there were.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PurgeWithTicket(pub Purge, pub u64);
 call!(232, PurgeWithTicket => FromLeader<Result<u32, VoidTicket>>);

@@ -103,7 +103,7 @@ pub use status::{
     AskWitness, CheckpointWeight, GetHttpAddress, GetLogObstacle, GetStatus, GetVitals, Inventory, ListCheckpoints,
     LogObstacle, MeasureStatus, NotedLayout, Status, Testimony, WeighCheckpoint,
 };
-pub use time::{BatchTime, ClockReading, CompareClocks, GetBatchTime, HeldStep, ReadClock};
+pub use time::{BatchTime, ClockReading, CompareClocks, GetBatchTime, HeldStep};
 pub use write::{
     CloseBatch, CloseForAll, CloseIfAwaited, Durations, Fate, IsCloseAwaited, Producer, RESTORE_PREFIX, Receipt,
     Refusal, Request, SkipPast, Submit, SubmitEach, Ticket,

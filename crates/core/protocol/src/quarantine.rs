@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use roundhouse_model::{FormatVersion, NodeId};
+use roundhouse_model::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::{FromLeader, Holding, KeptBookmark};
@@ -25,8 +25,3 @@ call!(98, GetKeptBookmark => Option<Option<KeptBookmark>>);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct NoteQuarantine(pub NodeId);
 call!(99, NoteQuarantine => FromLeader<()>);
-
-impl NoteQuarantine {
-    /// The first format that has this call.
-    pub const FORMAT: FormatVersion = FormatVersion(17);
-}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId, Since};
+use roundhouse_model::{Batch, LayoutId, NodeId, Since};
 use serde::{Deserialize, Serialize};
 
 use crate::{Era, FromLeader, GraphEntry, Holding, LayoutPlacement, Provenance, Vitals};
@@ -68,11 +68,6 @@ call!(130, GetVitals => FromLeader<BTreeMap<NodeId, Vitals>>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetHttpAddress;
 call!(197, GetHttpAddress => String);
-
-impl GetHttpAddress {
-    /// The first format that has this call.
-    pub const FORMAT: FormatVersion = FormatVersion(16);
-}
 
 /// Asks any node for the last generation in which it has served this cluster, if it ever has.
 #[derive(Clone, Debug, Serialize, Deserialize)]

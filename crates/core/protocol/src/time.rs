@@ -1,14 +1,9 @@
 //! The times of batches, and the clocks that they come from.
 
-use roundhouse_model::{Batch, FormatVersion};
+use roundhouse_model::Batch;
 use serde::{Deserialize, Serialize};
 
 use crate::FromLeader;
-
-/// Asks a log node for its [`ClockReading::time_ms`]. It is used until the cluster has [`CompareClocks`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ReadClock;
-call!(121, ReadClock => u64);
 
 /// Tells a log node the leader's time, and asks for its own.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -19,11 +14,6 @@ pub struct CompareClocks {
     pub batch_time_ms: Option<u64>,
 }
 call!(122, CompareClocks => ClockReading);
-
-impl CompareClocks {
-    /// The first format that has this call.
-    pub const FORMAT: FormatVersion = FormatVersion(17);
-}
 
 /// What time a log node goes by.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! From a gateway to the log: a client's writes.
 
-use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId, NodeId, Records, Since};
+use roundhouse_model::{Batch, CellId, LayoutId, NodeId, Records, Since};
 use serde::{Deserialize, Serialize};
 
 use crate::{FromLeader, Life, SourceStep};
@@ -236,11 +236,6 @@ pub struct CloseIfAwaited {
     pub number: u64,
 }
 call!(123, CloseIfAwaited => FromLeader<Result<Batch, Refusal>>);
-
-impl CloseIfAwaited {
-    /// The first format that has this call and the next.
-    pub const FORMAT: FormatVersion = FormatVersion(17);
-}
 
 /// Asks a gateway whether a client still waits for the close of this number.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

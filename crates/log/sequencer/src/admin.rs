@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use roundhouse_cluster_state::leader::Survey;
 use roundhouse_cluster_state::{Answer, ClusterState, Command, Membership};
-use roundhouse_model::{FormatVersion, NodeId};
+use roundhouse_model::NodeId;
 use roundhouse_plan::REPLICAS;
 use roundhouse_protocol::{
     Admin, AdminError, FromLeader, GetLogObstacle, GetStatus, GetVitals, Leadership, LogObstacle, NodeEntry, Progress,
@@ -117,9 +117,6 @@ async fn change(log_node: Arc<LogNode>, call: Admin) -> Changed<Progress> {
         Admin::Add(new) => Ok(join(&log_node, new).await?.map(|()| Progress::Done)),
         Admin::Withdraw(node) => withdraw(&log_node, node).await,
         Admin::Resize(nodes) => growth::resize(&log_node, &nodes).await,
-        Admin::Relocate(new) if log_node.read(ClusterState::format) < FormatVersion(16) => {
-            Ok(Err(AdminError::Taken(new.id)))
-        }
         Admin::Relocate(new) => Ok(enrol(&log_node, Membership::Relocate(new)).await?.map(|()| Progress::Done)),
         Admin::Drain(node) => drain(&log_node, node).await,
         Admin::ReplaceLogNode { new, .. } if !new.roles.log => Ok(Err(AdminError::Roles)),

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryFutureExt;
 use roundhouse_cluster_state::leader::Survey;
 use roundhouse_cluster_state::{Answer, ClusterState, Command, NewGraph};
 use roundhouse_model::NodeId;
@@ -34,10 +33,6 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     tokio::spawn(wake_relays(log_node.clone()));
     let (server, turn) = (log_node.clone(), Arc::new(Mutex::new(())));
     log_node.serve_rare(ask_again, move |call| create(server.clone(), turn.clone(), call));
-    let server = log_node.clone();
-    log_node.serve_rare(ask_again, move |SetQuota(name, max_bytes)| {
-        set_quota(server.clone(), Command::SetQuota(name, max_bytes)).map_ok(|answer| answer == Ok(true))
-    });
     let server = log_node.clone();
     log_node.serve_rare(ask_again, move |SetQuotaWithTicket(SetQuota(name, max_bytes), ticket)| {
         set_quota(server.clone(), Command::SetQuotaWithTicket(name, max_bytes, ticket))

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_model::{Batch, NodeId};
-use roundhouse_protocol::{BatchTime, ClockReading, CompareClocks, FromLeader, GetBatchTime, ReadClock};
+use roundhouse_protocol::{BatchTime, ClockReading, CompareClocks, FromLeader, GetBatchTime};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::calendar::{AGREEMENT_MS, Look};
@@ -29,8 +29,6 @@ const READINGS_WAIT: Duration = Duration::from_millis(300);
 const CLOSE_WAIT: Duration = Duration::from_secs(6);
 
 pub(crate) fn start(log_node: &Arc<LogNode>) {
-    let server = log_node.clone();
-    log_node.host.serve(move |_, ReadClock| std::future::ready(server.own_clock().time_ms));
     let server = log_node.clone();
     log_node.host.serve(move |_, call| std::future::ready(server.compare_clocks(call)));
     let server = log_node.clone();
@@ -57,10 +55,7 @@ async fn poll(log_node: Arc<LogNode>) {
 
 async fn read_clock(log_node: Arc<LogNode>, voter: NodeId, call: CompareClocks) {
     let (host, asked_at) = (&log_node.host, Instant::now());
-    let answer = match host.format() >= CompareClocks::FORMAT {
-        true => host.call(voter, &call, ANSWER_TIMEOUT).await,
-        false => host.call(voter, &ReadClock, ANSWER_TIMEOUT).await.map(|time_ms| ClockReading { time_ms, held: None }),
-    };
+    let answer = host.call(voter, &call, ANSWER_TIMEOUT).await;
     // A leader that was paused would take an old answer for a new one.
     if let Ok(reading) = answer
         && asked_at.elapsed() < ANSWER_TIMEOUT

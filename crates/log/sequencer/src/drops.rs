@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use futures::TryFutureExt;
 use roundhouse_cluster_state::leader::Survey;
 use roundhouse_cluster_state::{Answer, ClusterState, Command};
 use roundhouse_model::Batch;
 use roundhouse_protocol::{
-    CreateError, DropAndKeep, DropError, FromLeader, Life, ListDropped, Purge, PurgeWithTicket, Undrop, UndropError,
+    CreateError, DropAndKeep, DropError, FromLeader, ListDropped, Purge, PurgeWithTicket, Undrop, UndropError,
     VoidTicket,
 };
 use tokio::time::{Instant, sleep};
@@ -27,9 +26,7 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let server = log_node.clone();
     log_node.serve_rare(ask_again, move |call| undrop(server.clone(), call));
     let server = log_node.clone();
-    log_node.serve_rare(ask_again, move |call| purge(server.clone(), call, None).map_ok(Result::unwrap_or_default));
-    let server = log_node.clone();
-    log_node.serve_rare(ask_again, move |PurgeWithTicket(call, ticket)| purge(server.clone(), call, Some(ticket)));
+    log_node.serve_rare(ask_again, move |PurgeWithTicket(call, ticket)| purge(server.clone(), call, ticket));
     let server = log_node.clone();
     log_node.serve_rare(ask_again, move |call| read_confirmed(server.clone(), move |it| it.find_former(&call)));
     let server = log_node.clone();
@@ -55,10 +52,6 @@ async fn drop_graph(log_node: Arc<LogNode>, command: Command) -> FromLeader<Resu
 async fn undrop(log_node: Arc<LogNode>, call: Undrop) -> FromLeader<Result<Batch, UndropError>> {
     let deadline = Instant::now() + LONG_ROOM_WAIT;
     log_node.confirm().await?;
-    // In an earlier format, a late write for the former name would reach the renamed graph.
-    if call.new_name != call.name && log_node.read(|cluster_state| cluster_state.format()) < Life::FORMAT {
-        return Ok(Err(UndropError::Busy));
-    }
     loop {
         // It goes at once when the client closes, before the next batch has updates too.
         let may_go = |it: &ClusterState, _: &mut _| !it.awaits_clients_close() || it.to_undrop(&call).is_err();
@@ -99,14 +92,10 @@ async fn try_undrop(log_node: &LogNode, call: &Undrop) -> FromLeader<Result<Batc
     Ok(answer)
 }
 
-async fn purge(
-    log_node: Arc<LogNode>,
-    Purge { name, id }: Purge,
-    ticket: Option<u64>,
-) -> FromLeader<Result<u32, VoidTicket>> {
+async fn purge(log_node: Arc<LogNode>, Purge { name, id }: Purge, ticket: u64) -> FromLeader<Result<u32, VoidTicket>> {
     log_node.confirm().await?;
     let (found, void) = log_node.lead(|cluster_state, _| {
-        let void = ticket.and_then(|ticket| cluster_state.check_ticket(ticket, &name).err());
+        let void = cluster_state.check_ticket(ticket, &name).err();
         (cluster_state.find_dropped(&name, id), void)
     })?;
     if let Some(void) = void.filter(|_| !found.is_empty()) {

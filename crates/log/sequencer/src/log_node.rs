@@ -277,7 +277,7 @@ impl LogNode {
         let stamp = self.lead(|it, tenure| Timestamp {
             at_ms: tenure.now_ms(),
             wall_ms,
-            mark: if is_save || it.format() >= FormatVersion(16) { self.mark(tenure) } else { 0 },
+            mark: self.mark(tenure),
             ..it.stamp()
         })?;
         self.log.propose(Entry { stamp, command }).await.map_err(not_served)

@@ -19,7 +19,6 @@ const NAMED_MAX: usize = 20;
 
 /// Has this node, whatever its roles, tell the leader for as long as its quarantine has files.
 pub async fn report_quarantine(host: Host, log: LogClient) {
-    let _ = host.formats().wait_for(|&format| format >= NoteQuarantine::FORMAT).await.is_ok();
     for count in 0.. {
         let disk = host.disk().clone();
         let has_files = host.blocking(move || quarantine::lots(&*disk).is_ok_and(|lots| !lots.is_empty())).await;

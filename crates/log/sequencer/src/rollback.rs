@@ -50,7 +50,6 @@ pub fn keep_bookmark(
     tokio::spawn(async move {
         // The checkpoints of a second log have been put aside with that.
         in_step.send_replace(kept_by(host.clone()).await.flatten().is_none_or(|kept| kept.is_alone));
-        let _ = host.formats().wait_for(|&format| format >= RenewBookmark::FORMAT).await.is_ok();
         let mut failures = 0;
         loop {
             let is_witness = sighting.borrow_and_update().is_some();
@@ -78,8 +77,7 @@ pub fn keep_bookmark(
 
 /// Who asks the leader for `node` in a large cluster. The nodes form √N groups, in which the next takes over after each failure.
 fn go_between(placement: &Placement, node: NodeId, failures: usize) -> Option<NodeId> {
-    let count = Some(placement.nodes.len())
-        .filter(|&it| it >= FORWARDED_FROM && placement.format() >= ForwardRenewal::FORMAT)?;
+    let count = Some(placement.nodes.len()).filter(|&it| it >= FORWARDED_FROM)?;
     let place = placement.nodes.iter().position(|it| it.id == node)?;
     let group = Vec::from_iter(placement.nodes.iter().skip(place % count.isqrt()).step_by(count.isqrt()).rev());
     Some(group[failures % group.len()].id).filter(|&it| it != node)

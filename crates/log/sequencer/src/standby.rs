@@ -10,9 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_cluster_state::{Answer, ClusterState, Command, Membership, Resized};
+use roundhouse_cluster_state::{Answer, Command, Membership, Resized};
 use roundhouse_consensus::Failure;
-use roundhouse_model::{FormatVersion, NodeId};
+use roundhouse_model::NodeId;
 use roundhouse_plan::REPLICAS;
 use tokio::time::{Instant, sleep};
 
@@ -122,9 +122,6 @@ pub(crate) async fn move_vote(
 
 /// Tells later leaders whose vote it is, and says whether it may be lent.
 async fn note_lender(log_node: &LogNode, owner: NodeId) -> bool {
-    if log_node.read(ClusterState::format) < FormatVersion(16) {
-        return log_node.read(|cluster_state| cluster_state.log_nodes().count()) == full_count(log_node);
-    }
     log_node.propose(Command::Enrol(Membership::Lend(owner))).await.is_ok()
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use roundhouse_environment::{Call, Host};
-use roundhouse_model::{FormatVersion, NodeId};
+use roundhouse_model::NodeId;
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{
     FromLeader, GetHttpAddress, GetLogObstacle, GetStatus, GetVitals, LogClient, LogObstacle, Status, Vitals,
@@ -15,7 +15,6 @@ use roundhouse_protocol::{
 
 use crate::closes::AwaitedCloses;
 use crate::coalesce::Coalesced;
-use crate::error::Error;
 use crate::graphs::Graphs;
 use crate::read::{Backlogs, Cells, EdgeReader, Names};
 use crate::routes::{TURNS_PER_FETCH, Traffic, WaitingClaims, WhatIfs};
@@ -93,14 +92,6 @@ impl Gateway {
         let has_caught_up = (self.caught_up)() && self.cells.placement().is_some() && self.graphs.is_known();
         self.was_caught_up.fetch_or(has_caught_up, Ordering::Relaxed);
         has_caught_up
-    }
-
-    /// Whether the cluster has reached `format`. Only the leader can say that it has not.
-    pub async fn has_reached(&self, format: FormatVersion) -> Result<bool, Error> {
-        if self.host.format() < format {
-            self.graphs.confirm().await?;
-        }
-        Ok(self.host.format() >= format)
     }
 
     /// Whether it has ever caught up, or knows all that it can while the log has no leader.

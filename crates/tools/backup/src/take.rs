@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_client::NamedUpdate;
-use roundhouse_model::{Batch, FormatVersion, LayoutId};
+use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{GetPlacement, GetStatus, HoldLog, LayoutPlacement, MeasureStatus, Placement};
 use roundhouse_rounds::Measure;
 use tokio::time::{Instant, sleep};
@@ -167,11 +167,9 @@ fn ensure_steady(
                 format!(". `--graph {name} --batch {published}` gives its last result, without the updates saved since")
             }
         };
-        let is_upgraded = placement.format() >= FormatVersion(16);
-        let held = if is_upgraded { "" } else { " or is held until all nodes are upgraded" };
         ensure!(
-            !is_moving(id) && named.map_or(is_upgraded, |batch| batch <= *published),
-            "the job of graph {name} keeps failing{held}, so it has no result to back up: see the status, and meanwhile \
+            !is_moving(id) && named.is_none_or(|batch| batch <= *published),
+            "the job of graph {name} keeps failing, so it has no result to back up: see the status, and meanwhile \
              name the other graphs with --graph{last_result}"
         );
     }
@@ -198,16 +196,14 @@ mod tests {
         let (id, status) = (LayoutId(1), MeasureStatus { published: Batch(7), ..status_of_routes(true) });
         let outcome =
             |named| ensure_steady(&[(id, &placement.measures[&id])], &placement, &[(id, status.clone())].into(), named);
-        assert!(outcome(None).unwrap_err().to_string().contains("`--graph routes --batch 7`"));
-        assert!(outcome(None).unwrap_err().to_string().contains("is held until all nodes are upgraded"));
-        assert!(outcome(Some(Batch(7))).is_ok() && outcome(Some(Batch(8))).is_err());
+        assert!(outcome(Some(Batch(8))).unwrap_err().to_string().contains("`--graph routes --batch 7`"));
+        assert!(outcome(Some(Batch(7))).is_ok() && outcome(None).is_ok());
     }
 
     /// What is said of the layouts `ids` while `routes` moves from 1 to 2.
     fn outcome(ids: &[LayoutId], is_halted: bool) -> Result<()> {
         let mut placement = Plan::new(&Cluster::of_size(3)).unwrap().first_placement(2);
         let [from, to] = [1, 2].map(LayoutId);
-        placement.formats.push((Batch(0), FormatVersion::NEWEST));
         placement.measures.insert(to, placement.measures[&from].clone());
         placement.migrations.push(Migration { from, to, saved_as: None, is_imported: false });
         let chosen = Vec::from_iter(ids.iter().map(|id| (*id, &placement.measures[id])));

@@ -13,7 +13,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use roundhouse_model::{Batch, NAME_BYTES_MAX, Update, leading_csv_field};
-use roundhouse_protocol::{FindFormer, GetGraph, Life, Published, Request, Ticket};
+use roundhouse_protocol::{FindFormer, GetGraph, Published, Request, Ticket};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -254,9 +254,6 @@ async fn outcome_before_drop(
     parse: impl Fn(bool) -> Result<(Vec<Update>, Asks), Error>,
     deadline: Instant,
 ) -> Result<Option<Outcomes>, Error> {
-    if !gateway.has_reached(Life::FORMAT).await? {
-        return Ok(None);
-    }
     let unknown = || Error::unavailable("the claim is saved, and its dropped graph has yet to judge it: repeat it");
     let former = loop {
         match gateway.log.ask(&FindFormer(name.into(), receipt), LOG_TIMEOUT).await? {

@@ -5,7 +5,7 @@ use axum::http::StatusCode;
 use axum::{Extension, Json};
 use roundhouse_keys::Grant;
 use roundhouse_protocol::{
-    CreateError, DroppedGraph, Life, ListDropped, Purge, PurgeWithTicket, Undrop, UndropError, VoidTicket,
+    CreateError, DroppedGraph, ListDropped, Purge, PurgeWithTicket, Undrop, UndropError, VoidTicket,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -122,9 +122,6 @@ pub(super) async fn undrop(
     };
     let batch = gateway.graphs.lender.with_ticket(ticket, ask).await?.map_err(|error| match error {
         UndropError::Missing => not_kept(name),
-        UndropError::Busy if new_name != name && gateway.host.format() < Life::FORMAT => {
-            Error::unavailable(format!("{name} can take a new name only once all nodes are upgraded"))
-        }
         UndropError::Busy if gateway.plan.cluster().manual_batches => Error::unavailable(format!(
             "{name} is waiting for room, or for the open batch to be closed with POST /v1/batches: send it again"
         )),
@@ -171,12 +168,8 @@ pub(super) async fn purge(
     Shown(ticket): Shown,
 ) -> Result<Json<Purged>, Error> {
     let (gateway, call) = (&gateway, &Purge { name: name.clone(), id: graph_id });
-    let ask = |ticket| async move {
-        Ok(match gateway.has_reached(Life::FORMAT).await? {
-            true => gateway.log.ask_once(&PurgeWithTicket(call.clone(), ticket), LOG_TIMEOUT).await?,
-            false => Ok(gateway.log.ask_once(call, LOG_TIMEOUT).await?),
-        })
-    };
+    let ask =
+        |ticket| async move { Ok(gateway.log.ask_once(&PurgeWithTicket(call.clone(), ticket), LOG_TIMEOUT).await?) };
     match gateway.graphs.lender.with_ticket(ticket, ask).await? {
         0 => Err(not_kept(&name)),
         count => Ok(Json(Purged { count })),

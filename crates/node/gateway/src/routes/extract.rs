@@ -7,7 +7,7 @@ use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::Method;
 use axum::http::request::Parts;
 use percent_encoding::percent_decode_str;
-use roundhouse_model::{Batch, FormatVersion};
+use roundhouse_model::Batch;
 use roundhouse_protocol::Ticket;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -206,8 +206,7 @@ impl FromRequestParts<Arc<Gateway>> for Ordinary {
         let says_restore = match parts.headers.get("roundhouse-restore").map(|value| value.as_bytes()) {
             Some(b"true") => true,
             Some(_) => return Err(Error::bad_request("Roundhouse-Restore is true, or is left out")),
-            // Until the last node is upgraded, the name is enough, as it is at the old gateways.
-            None => gateway.writer.format() < FormatVersion(17),
+            None => false,
         };
         Ok(Self(is_restricted || !says_restore))
     }

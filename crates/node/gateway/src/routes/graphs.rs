@@ -22,7 +22,7 @@ use super::quota::checked;
 use super::weight::Weight;
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graphs;
-use crate::write::{FREIGHT, Number};
+use crate::write::Number;
 
 const NAME_BYTES_MAX: usize = 64;
 const DEFINITION_BYTES_MAX: usize = 4 << 10;
@@ -145,9 +145,6 @@ pub(super) async fn create_graph(
         .and_then(|it| gateway.graphs.kinds.with_ids(it, ids == Ids::Text))
         .and_then(|it| gateway.graphs.kinds.with_demand(it, demand))
         .map_err(Error::bad_request)?;
-    if definition.has_demand && !gateway.has_reached(FREIGHT).await? {
-        return Err(Error::unavailable("demand needs all nodes to have been upgraded"));
-    }
     let max_bytes = max_bytes.map(|Number(bytes)| checked(bytes)).transpose()?;
     if ticket == Some(Ticket::Renewal) {
         return Err(Error::bad_request("only a write can renew a ticket"));

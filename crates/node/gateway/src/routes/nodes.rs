@@ -61,7 +61,6 @@ struct Member {
 async fn http_address(gateway: &Gateway, node: NodeId) -> Option<(NodeId, String)> {
     let address = match gateway.plan.cluster().node(node) {
         Some(listed) => listed.http_address(),
-        None if gateway.host.format() < GetHttpAddress::FORMAT => return None,
         None => gateway.host.call(node, &GetHttpAddress, ADDRESS_TIMEOUT).await.ok()?,
     };
     Some((node, address))

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_matching::Table;
-use roundhouse_model::{Batch, FormatVersion};
+use roundhouse_model::Batch;
 use roundhouse_protocol::{CellEdges, Holding, Lookup, Published, ScanPage};
 use roundhouse_rounds::{Key, Neighbour, Side};
 use serde::Serialize;
@@ -21,8 +21,6 @@ use crate::graphs::Graph;
 use crate::id::Id;
 use crate::read::{EdgesOf, Holder, Patience};
 
-/// The first format whose cells give pages of edges.
-const PAGES: FormatVersion = FormatVersion(17);
 /// So many vertices are looked up at a time. They share their calls.
 const LOOKED_UP_AT_ONCE: usize = 128;
 
@@ -83,9 +81,6 @@ impl<'a> Places<'a> {
 
     /// How many of the `degree` edges of a vertex could be claimed, and the first of those with the ids of their other ends.
     pub async fn open_edges(self, of: EdgesOf<'_>, degree: u64) -> Result<(u64, Vec<(Neighbour, Id)>), Error> {
-        if !self.gateway.has_reached(PAGES).await? {
-            return Err(Error::unavailable("open edges can be read once all nodes have been upgraded"));
-        }
         let (names, side) = (self.gateway.names.at(self.graph, self.batch, Patience::USUAL), of.side);
         let (limit, mut count, mut first) = (degree.min(of.limit.into()) as usize, 0, Vec::<(Neighbour, Id)>::new());
         let Some(number) = names.number(side, of.vertex).await?.filter(|_| degree > 0) else { return Ok((0, first)) };
@@ -138,7 +133,7 @@ impl<'a> Places<'a> {
             return Ok(Some(Unpaired::NoEdges));
         };
         let has_pair = degree > 0 && self.first(Table::PairsByLeft, number).await?.is_some();
-        if has_pair || !self.gateway.has_reached(PAGES).await? {
+        if has_pair {
             return Ok(None);
         }
         let of = EdgesOf { side: Side::Left, vertex, limit: 0, wants_terms: true };

@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
 use futures::{StreamExt, stream};
-use roundhouse_model::{Decimal, FormatVersion};
+use roundhouse_model::Decimal;
 use roundhouse_rounds::Tariff;
 
 use super::extract::{GraphName, ReadErrors, Sought};
@@ -42,9 +42,6 @@ pub(super) async fn prices(State(gateway): Shared, sought: Sought, wanted: Wante
     let graph = sought.graph(wanted).await?;
     if matches!(wanted, Wanted::Exactly(_)) {
         return Err(Error::bad_request("prices are read at the newest batch: give min_batch, and not batch"));
-    }
-    if !gateway.has_reached(FormatVersion(17)).await? {
-        return Err(Error::unavailable("there are no prices until all nodes have been upgraded"));
     }
     let result = graph.results.choose(wanted).await?;
     let prices = match figures(&result)?.upper_bound {

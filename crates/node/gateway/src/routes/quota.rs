@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use roundhouse_protocol::{Life, SetQuota, SetQuotaWithTicket, Ticket};
+use roundhouse_protocol::{SetQuota, SetQuotaWithTicket, Ticket};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -83,12 +83,8 @@ async fn change(
     ticket: Option<Ticket>,
 ) -> Result<Json<Quota>, Error> {
     let call = &SetQuota(name.clone(), max_bytes);
-    let ask = |ticket| async move {
-        Ok(match gateway.has_reached(Life::FORMAT).await? {
-            true => gateway.log.ask_once(&SetQuotaWithTicket(call.clone(), ticket), LOG_TIMEOUT).await?,
-            false => Ok(gateway.log.ask_once(call, LOG_TIMEOUT).await?),
-        })
-    };
+    let ask =
+        |ticket| async move { Ok(gateway.log.ask_once(&SetQuotaWithTicket(call.clone(), ticket), LOG_TIMEOUT).await?) };
     match is_graph_name(&name) && gateway.graphs.lender.with_ticket(ticket, ask).await? {
         true => Ok(Json(Quota { max_bytes })),
         false => Err(Error::no_graph(&name)),

@@ -222,7 +222,7 @@ pub(super) struct Closed {
     ),
 )]
 pub(super) async fn close_batch(State(gateway): Shared) -> Result<Json<Closed>, Error> {
-    let batch = if gateway.plan.cluster().manual_batches && gateway.host.format() >= CloseIfAwaited::FORMAT {
+    let batch = if gateway.plan.cluster().manual_batches {
         // The server drops this route if its client hangs up.
         let close = gateway.closes.begin();
         let call = CloseIfAwaited { gateway: gateway.host.id(), number: close.number };

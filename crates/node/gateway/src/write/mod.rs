@@ -19,7 +19,7 @@ use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use roundhouse_environment::Host;
-use roundhouse_model::{FormatVersion, LayoutId, Op, Update};
+use roundhouse_model::LayoutId;
 use roundhouse_protocol::{
     Fate, LogClient, NotServed, Producer, Receipt, Refusal, Request, SourceStep, Submit, SubmitEach, Ticket,
 };
@@ -53,9 +53,6 @@ const INLINE_BYTES_MAX: usize = 32 << 10;
 /// How long a claim waits for others to share its call, while they keep coming. It is answered only after its job anyway.
 const CLAIMS_PAUSE: Duration = Duration::from_millis(8);
 
-/// The first format that has groups of claims, `decline` and closures.
-const TICKS: FormatVersion = FormatVersion(17);
-
 /// What a client may give to make the repeats of its request safe.
 pub(crate) struct Marks {
     /// The producer's name and `seq`.
@@ -66,9 +63,6 @@ pub(crate) struct Marks {
     /// Whether it gets none of the room that is kept for restores.
     pub is_restricted: bool,
 }
-
-/// The first format that has graphs with demand.
-pub(crate) const FREIGHT: FormatVersion = FormatVersion(17);
 
 /// The memory of one request, from [`Writer::read`]. None can be submitted without it.
 pub(crate) struct Charge<'a>(Option<SemaphorePermit<'a>>);
@@ -212,24 +206,8 @@ impl Writer {
         self.log.ask_once(submit, deadline - Instant::now()).await
     }
 
-    /// The format that the cluster runs in.
-    pub fn format(&self) -> FormatVersion {
-        self.host.format()
-    }
-
     /// Has the log save a request that is packed already.
     pub async fn submit(&self, request: Request, _memory: &Charge<'_>) -> Result<Receipt, Error> {
-        // Format 15 cannot tell the log that a request is restricted.
-        if request.is_restricted && request.asks_to_restore() && self.host.format() < FormatVersion(16) {
-            return Err(Error::unavailable("until all nodes have been upgraded, a restore takes the admin's token"));
-        }
-        let is_new = |it: Update| matches!(it.op, Op::Group | Op::Decline) || it.op.is_of_freight();
-        if self.host.format() < TICKS && request.records.updates().any(is_new) {
-            self.graphs.confirm().await?;
-            if self.host.format() < TICKS {
-                return Err(Error::unavailable("groups, decline and closures need all nodes to have been upgraded"));
-            }
-        }
         let is_safe_to_repeat = request.producer.is_some() || request.source.is_some();
         // Only a producer's first request can be taken for a new one, once that producer has been forgotten.
         let borrows = request.ticket.is_none() && request.producer.as_ref().is_some_and(|producer| producer.seq == 1);

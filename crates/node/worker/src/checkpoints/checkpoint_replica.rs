@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use roundhouse_environment::Crew;
 use roundhouse_model::{Batch, CellId, LayoutId, NodeId};
-use roundhouse_protocol::{Era, GraphEntry, Holding, Life, NotedLayout, Placement};
+use roundhouse_protocol::{Era, GraphEntry, Holding, NotedLayout, Placement};
 use roundhouse_store::layouts;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -67,8 +67,6 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
 /// checkpoint is whole without one of them.
 async fn note_layouts(shared: &Shared, placement: &Placement, noted: &mut Vec<(LayoutId, Arc<GraphEntry>)>) {
     let kept = placement.measures.iter().filter(|(_, part)| part.checkpoint_replicas[0].contains(&shared.host.id()));
-    // A recovery by release 0.2.0 would revive a graph that has been dropped.
-    let kept = kept.filter(|(_, part)| !part.graph.is_dropped() || placement.format() >= Life::FORMAT);
     // A drop and an undrop may both come between two looks, and change nothing but the entry.
     let due = Vec::from_iter(kept.map(|(&measure, part)| (measure, part.graph.clone())));
     // A stale placement may be older than the notes on the disk, which a forced recovery would then need.

@@ -36,7 +36,7 @@ fn released(names: &[&str]) -> String {
     names.iter().map(|name| std::fs::read_to_string(format!("{folder}/{name}.txt")).unwrap()).collect()
 }
 
-/// In each released format, `describe` must give every line of these files. Calls and variants may have been appended.
+/// In each released format, `describe` must give every line of these files. Variants may have been appended.
 fn assert_released(names: &[&str], describe: impl Fn() -> String + Sync) {
     let beyond = |one: &str, other: &str| {
         Vec::from_iter(one.lines().filter(|line| !other.lines().any(|it| it == *line))).join("\n")
@@ -71,10 +71,10 @@ fn messages_have_their_golden_numbers_and_schema() {
 }
 
 #[test]
-fn a_released_format_keeps_its_calls_variants_and_fields_and_gains_no_field() {
-    let names = ["stored", "messages"];
+fn a_released_format_keeps_its_variants_and_fields_and_gains_no_field() {
+    let names = ["stored"];
     assert_released(&names, || {
-        let text = stored_types().describe_beyond(&Schema::default()) + &messages();
+        let text = stored_types().describe_beyond(&Schema::default());
         assert_eq!(
             schema::added_fields(&released(&names), &text),
             [""; 0],
@@ -95,12 +95,12 @@ fn messages() -> String {
     }
     calls![Submit, CloseBatch, CloseForAll, Follow, Finished, Weigh, Heartbeats, Holders, Newest, GetStatus, GetVitals];
     calls![MayStop, RenewBookmark, GetHttpAddress];
-    calls![ReadClock, CompareClocks, GetBatchTime, HasLost, SubmitEach, CloseIfAwaited, IsCloseAwaited];
+    calls![CompareClocks, GetBatchTime, HasLost, SubmitEach, CloseIfAwaited, IsCloseAwaited];
     calls![ForwardRenewal, GetKeptBookmark, NoteQuarantine];
     calls![AskWitness, ListCheckpoints, Recheck, WhoLeads, Admin, Lookup, Scan, Resend, FetchPiece, FetchExport];
     calls![Forward<Resend>, Forward<FetchPiece>, Forward<FetchExport>, CreateGraph, DropGraph, GetGraph, Watch];
     calls![ReadEdges, ReadNames, FindNames, Probe, CountFor, GetPlacement, Lease, HoldLog];
-    calls![SkipPast, DropAndKeep, ListDropped, Undrop, Purge, SetQuota, PurgeWithTicket, SetQuotaWithTicket];
+    calls![SkipPast, DropAndKeep, ListDropped, Undrop, PurgeWithTicket, SetQuotaWithTicket];
     calls![FindPrices, ReadPrices];
     calls![FindFormer];
     calls![GetStalePlacement, WatchStale];
@@ -119,10 +119,16 @@ fn log_files_checkpoints_and_the_messages_of_cells_have_their_golden_bytes() {
         let bytes = Target::named(name).unwrap().samples().concat();
         format!("{name}: {} bytes, hash {:016x}\n", bytes.len(), xxhash_rust::xxh3::xxh3_64(&bytes))
     };
-    assert_released(&["bytes"], || ["identity", "log_files"].map(line).concat());
-    let of_methods =
-        ["summaries", "matching_checkpoints", "matching_letters", "betweenness_checkpoints", "betweenness_letters"];
-    assert_golden(expect_file!["17/bytes.txt"], &of_methods.map(line).concat());
+    assert_released(&["bytes"], || line("log_files"));
+    let of_newest = [
+        "identity",
+        "summaries",
+        "matching_checkpoints",
+        "matching_letters",
+        "betweenness_checkpoints",
+        "betweenness_letters",
+    ];
+    assert_golden(expect_file!["17/bytes.txt"], &of_newest.map(line).concat());
 }
 
 /// These types are private, and partly a library's. So this notes how much of many seeded inputs each decoder needs.

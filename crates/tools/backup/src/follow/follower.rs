@@ -138,7 +138,6 @@ impl Follower {
     async fn open<'a>(&'a self, shared: &'a Shared, busy: mpsc::Sender<()>) -> Result<Rounds<'a>> {
         ensure!(!self.archive.is_taken().await?, "there is a backup of one batch there: name another place");
         let placement = self.source.log.ask(&GetPlacement, self.source.patience).await?;
-        ensure!(placement.format() >= ListBatches::FORMAT, "--follow needs all nodes to be upgraded");
         let head = self.archive.head().await?;
         let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let run = now_ms << 20 | self.source.run >> 44;

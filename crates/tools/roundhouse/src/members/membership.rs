@@ -187,7 +187,7 @@ impl Membership {
         if earlier == Some(hash_of_place(node)) {
             return Ok(());
         }
-        let (format, listed) =
+        let (_format, listed) =
             self.listing(node.id).context("no progress (waiting for a leader of the log); it is safe to ask again")?;
         if listed.is_some_and(|listed| Some(hash_of_place(&listed)) == earlier) {
             self.change(&Admin::Relocate(node.clone()))?;
@@ -197,7 +197,7 @@ impl Membership {
                 .nodes
                 .iter_mut()
                 .filter(|it| it.id == node.id)
-                .for_each(|it| it.enlisted_as = noted_place(node, format));
+                .for_each(|it| it.enlisted_as = Some(hash_of_place(node)));
             Ok(())
         })
     }
@@ -280,18 +280,7 @@ impl Membership {
     }
 }
 
-/// What the file may keep of a pending node's place. A node of release 0.2.0 could not start on a file with the hash.
-fn noted_place(node: &NodeEntry, format: FormatVersion) -> Option<u32> {
-    (format >= FormatVersion(16)).then(|| hash_of_place(node))
-}
-
 fn hash_of_place(node: &NodeEntry) -> u32 {
     let words = [&*node.address, &*node.machine, node.zone.as_deref().unwrap_or_default()].join(" ");
     words.bytes().fold(0, |hash, byte| mix(hash ^ u64::from(byte))) as u32
-}
-
-#[test]
-fn only_a_cluster_without_old_nodes_gets_the_hash_in_its_file() {
-    let node = Plan::new(&Cluster::of_size(3)).unwrap().entry(NodeId(0)).unwrap();
-    assert_eq!([15, 16].map(|format| noted_place(&node, FormatVersion(format)).is_some()), [false, true]);
 }
