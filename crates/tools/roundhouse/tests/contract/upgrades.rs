@@ -488,8 +488,13 @@ fn a_forced_recovery_adopts_released_checkpoints_that_are_ahead_of_the_log() {
 
 /// Upgrades a `cluster`, has `write` run until its checkpoints are all new, and forces a recovery from the logs that it began with.
 ///
-/// Returns what `look` has seen before that.
-fn recover_from_released_log<T>(cluster: &mut Cluster, write: impl Fn(&Cluster), look: impl Fn(&Cluster) -> T) -> T {
+/// Returns what `look` has seen before that. The checkpoints of the `dropped` layouts stay as they are.
+fn recover_from_released_log<T>(
+    cluster: &mut Cluster,
+    dropped: &[&str],
+    write: impl Fn(&Cluster),
+    look: impl Fn(&Cluster) -> T,
+) -> T {
     let dir = cluster.dir.path().to_owned();
     let files = |is_wanted: fn(&str) -> bool| {
         let folders = (0..).map_while(|node| dir.join(format!("node-{node}/files")).read_dir().ok());
@@ -502,7 +507,8 @@ fn recover_from_released_log<T>(cluster: &mut Cluster, write: impl Fn(&Cluster),
     cluster.up();
     eventually("new checkpoints", || {
         write(cluster);
-        old_checkpoints.iter().all(|path| !path.exists()).then_some(())
+        let layout = |path: &Path| path.file_name().unwrap().to_str().unwrap().split('-').next().unwrap().to_owned();
+        old_checkpoints.iter().all(|path| !path.exists() || dropped.contains(&&*layout(path))).then_some(())
     });
     let before = look(cluster);
     cluster.down();
@@ -515,10 +521,10 @@ fn recover_from_released_log<T>(cluster: &mut Cluster, write: impl Fn(&Cluster),
 
 #[test]
 fn a_forced_recovery_from_a_released_log_adopts_checkpoints_from_after_the_upgrade() {
-    for story in ["0.1.0/single", "0.3.0/single"] {
+    for (story, dropped) in [("0.1.0/single", &[][..]), ("0.3.0/single", &["2", "3"])] {
         let (mut cluster, record) = stopped_cluster(story);
         let write = |cluster: &Cluster| record.graphs.keys().for_each(|name| send(cluster, name, "delete,0,999"));
-        let before = recover_from_released_log(&mut cluster, write, |cluster| contents(cluster, &record));
+        let before = recover_from_released_log(&mut cluster, dropped, write, |cluster| contents(cluster, &record));
         assert_eq!(contents(&cluster, &record), before);
         cluster.await_health();
     }
@@ -537,7 +543,7 @@ fn the_first_result_after_a_recovery_from_a_log_of_the_first_release_heeds_deadl
         send(cluster, "compat", "insert,777,777\nexpire_left,777,@5");
         cluster.gateway(0).close_batch();
     };
-    recover_from_released_log(&mut cluster, write, |_| ());
+    recover_from_released_log(&mut cluster, &[], write, |_| ());
     let degree = insist(|| cluster.gateway(0).get("/v1/graphs/compat/edges?left=777")).number("degree");
     assert_eq!(degree, 0, "it has not run out");
 }
@@ -563,10 +569,11 @@ fn released_folders_are_backed_up_while_they_are_converted() {
 
 #[test]
 fn the_last_result_of_the_release_is_backed_up_while_a_manual_batch_is_open() {
-    for story in ["0.1.0/manual", "0.3.0/manual"] {
+    // In the second, `compat` had one more result than its clients were shown.
+    for (story, ahead) in [("0.1.0/manual", ""), ("0.3.0/manual", "compat")] {
         let (old, record, new) = restored_at_once(story);
         assert_eq!(old.gateway(0).get("/v1/graphs/compat/matching").status, 410);
-        for (name, Graph { measure, shown, .. }) in &record.graphs {
+        for (name, Graph { measure, shown, .. }) in record.graphs.iter().filter(|it| it.0 != ahead) {
             let found = insist(|| new.gateway(0).get(&format!("/v1/graphs/{name}/{measure}"))).json();
             ["edges", "graph_digest", "claimed"]
                 .iter()
