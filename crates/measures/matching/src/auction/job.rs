@@ -104,6 +104,11 @@ impl Carried {
         self.quiet_jobs > 0
     }
 
+    /// Whether the coming job may be the last for a long time, and is not just in a gap of a stream.
+    fn may_rest(&self) -> bool {
+        self.quiet_jobs >= REST_JOBS || (self.is_quiet() && self.idle_jobs >= IDLE_JOBS_MAX)
+    }
+
     /// Whether the weight is so far from the bound that prices may hide a gain.
     fn has_wide_gap(&self) -> bool {
         self.gap > self.pairs.weight / WIDE_GAP_SHARE
@@ -244,7 +249,7 @@ impl Job {
             has_taken: false,
             bound: u64::MAX,
             basis: Basis::Loads,
-            keeps_prices: measure.batching == Batching::Manual || carried.is_quiet(),
+            keeps_prices: measure.batching == Batching::Manual || carried.may_rest(),
             nearest: (0, 0),
             fullest: None,
             has_gathered: false,
