@@ -60,6 +60,10 @@ const EARLY_CELL_BYTES_MIN: u64 = 32 << 20;
 const EARLY_WORK_MS: u64 = 500;
 /// That is unless its changes would add up to over so many times its size in the usual time between two checkpoints.
 const EARLY_CHANGE_MAX: u64 = 4;
+/// On a few large nodes, a replay holds up results only after two have failed, and then the log may be down too. So while all are up,
+/// a graph with two replicas works this long, which is what a start of the whole cluster repeats. See journal/cheap-files.md.
+const SHELTERED_WORK_MS: u64 = 10_000;
+const SHELTERING_NODES_MAX: usize = 7;
 /// A small cell's whole checkpoint is cheap after this many jobs, and a second of work for each mebibyte. See journal/stalls.md.
 const EARLY_JOBS_MIN: u32 = 64;
 /// Or after this much work, if all the graph's cells together then write no faster than so. They may share one disk.
@@ -221,10 +225,20 @@ impl Pace<'_> {
         let is_small = layout_state.policy.copies > 1
             && layout_state.wear.jobs >= EARLY_JOBS_MIN
             && (cell_bytes <= work_ms * MIB / 1_000 || (is_modest && cell_bytes < EARLY_CELL_BYTES_MIN));
-        work_ms >= EARLY_WORK_MS
+        work_ms >= if self.is_sheltered(cluster_state, measure) { SHELTERED_WORK_MS } else { EARLY_WORK_MS }
             && (has_changed_little || is_small)
             && cluster_state.pending(measure).is_none()
             && !self.roll.is_some_and(|roll| roll.stragglers.is_catching_up(measure))
+    }
+
+    /// Whether no replay of `measure` will be waited for, unless two of a few nodes fail.
+    fn is_sheltered(self, cluster_state: &ClusterState, measure: LayoutId) -> bool {
+        let nodes = &cluster_state.placement().nodes;
+        let is_up =
+            |node| self.roll.and_then(|roll| roll.heard(node)).is_some_and(|it| it.is_live(cluster_state.now_ms));
+        cluster_state.layout_state(measure).policy.copies > 1
+            && nodes.len() <= SHELTERING_NODES_MAX
+            && nodes.iter().all(|node| is_up(node.id))
     }
 
     /// From when the graphs that would join a close for the sake of their claims are ready for it, unless they are far behind.

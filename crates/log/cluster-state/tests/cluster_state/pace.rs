@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use roundhouse_cluster_state::leader::{Pace, Roll, Turn};
-use roundhouse_cluster_state::{Answer, Command};
-use roundhouse_model::{Batch, LayoutId};
+use roundhouse_cluster_state::{Answer, Command, Limits};
+use roundhouse_model::{Batch, LayoutId, NodeId};
 use roundhouse_plan::budget::MEMORY_BYTES_MIN;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 
@@ -126,6 +126,37 @@ fn a_large_cell_has_a_checkpoint_after_half_a_second_of_work_while_that_is_cheap
     assert_eq!([64, 4, 0].map(|ratio| count(9, 100 << 20, ratio)), [16, 5, 0]);
     // A smaller one has a checkpoint after 64 jobs, unless the graph has many such.
     assert_eq!([9, 128].map(|node_count| count(node_count, 20 << 20, 64)), [1, 0]);
+}
+
+#[test]
+fn two_replicas_on_a_few_nodes_have_a_checkpoint_after_ten_seconds_of_work_while_all_nodes_are_up() {
+    let count = |node_count, replicas, up_count| {
+        let cluster = Cluster { memory_bytes: 2 << 30, replicas: Some(replicas), ..Cluster::of_size(node_count) };
+        let mut crew = Crew::new(cluster, 100 << 20);
+        let has_checkpoint = |_: &u32| {
+            crew.bench.now_ms += 100;
+            for node in (0..up_count).map(NodeId) {
+                let heartbeat = crew.heartbeat(node);
+                crew.roll.hear(&crew.bench.cluster_state, heartbeat, crew.bench.now_ms);
+            }
+            let Crew { bench, roll, .. } = &mut crew;
+            bench.commit(Command::Limit(Limits::default()));
+            let grid = bench.cluster_state.placement().measures[&MATCHING].graph.layout.setup.grid;
+            let diagonal_updates = vec![1; grid.diagonal_count().into()];
+            bench.save(Request { diagonal_updates, ..delete(MATCHING) }).unwrap();
+            let pace = Pace { roll: Some(roll), ..Pace::default() };
+            let Turn::Close(closing) = pace.turn(&bench.cluster_state, bench.now_ms) else { panic!() };
+            let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
+            bench.now_ms += 100;
+            bench.commit(Command::Publish(Finished { cell_per_change: 64, ..report(MATCHING, batch, 100 << 20) }));
+            let is_pending = bench.cluster_state.placement().measures[&MATCHING].pending == Some(batch);
+            bench.commit(Command::Stabilize(MATCHING, batch));
+            is_pending
+        };
+        (0..210).filter(has_checkpoint).count()
+    };
+    assert_eq!(count(5, 2, 5), 2);
+    assert!([count(5, 2, 4), count(5, 1, 5), count(9, 2, 9)].iter().all(|&count| count > 30));
 }
 
 #[test]
