@@ -1,4 +1,4 @@
-//! The solver between two jobs, in 17 bytes a vertex. All the rest follows from those and the graph.
+//! The solver between two jobs, in about six bytes a vertex. All the rest follows from those and the graph.
 
 use std::io;
 
@@ -9,12 +9,46 @@ use super::{Graph, Pair, Solver};
 use crate::facts::Method;
 use crate::layout::Side;
 use crate::lists::collect;
-use crate::store::{Gaps, Slot};
+use crate::store::{Gaps, Packer, SLOTS_MAX, Slot, Unpacker};
 use crate::word::packed;
 
 packed! {
     /// The two carriers are a load's.
     Saved { price: i64, working: Slot, published: Slot, is_hard: u8 }
+}
+
+/// A packed vertex begins with these flags. The last three each say that a number follows, and the low half of a price always does.
+const IS_HARD: u32 = 1;
+const IS_CLOSED: u32 = 2;
+const HAS_HIGH_PRICE: u32 = 4;
+const IS_PUBLISHED: u32 = 8;
+const HAS_MOVED: u32 = 16;
+
+impl Saved {
+    fn pack(self, packer: &mut Packer) -> io::Result<()> {
+        let Self { price, working, published, is_hard } = self;
+        let (is_closed, flag) = (price == CLOSED, |flag, is_set| if is_set { flag } else { 0 });
+        let price = if is_closed { 0 } else { price as u64 };
+        let extras = [
+            (HAS_HIGH_PRICE, price >> 32 > 0, (price >> 32) as u32),
+            (IS_PUBLISHED, published != NONE, published),
+            (HAS_MOVED, working != published, working),
+        ];
+        let flags = extras.iter().map(|&(bit, is_set, _)| flag(bit, is_set)).sum::<u32>();
+        packer.number(flags | flag(IS_HARD, is_hard != 0) | flag(IS_CLOSED, is_closed));
+        packer.number(price as u32);
+        extras.into_iter().filter(|extra| extra.1).for_each(|(.., number)| packer.number(number));
+        packer.end_item()
+    }
+
+    fn unpack(unpacker: &mut Unpacker) -> io::Result<Self> {
+        let (flags, low) = (unpacker.number()?, unpacker.number()?);
+        let mut extra = |flag, otherwise| if flags & flag != 0 { unpacker.number() } else { Ok(otherwise) };
+        let price = (u64::from(extra(HAS_HIGH_PRICE, 0)?) << 32 | u64::from(low)) as i64;
+        let published = extra(IS_PUBLISHED, NONE)?;
+        let (working, is_hard) = (extra(HAS_MOVED, published)?, (flags & IS_HARD) as u8);
+        Ok(Self { price: if flags & IS_CLOSED != 0 { CLOSED } else { price }, working, published, is_hard })
+    }
 }
 
 /// A solver that has been read, and waits for its graph.
@@ -28,15 +62,22 @@ impl Solver {
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
         saver.record(self.switch_cost)?;
         saver.record(self.stalls)?;
-        Side::BOTH.into_iter().try_for_each(|side| saver.list(&Vec::from_iter(self.saved(side))))
+        saver.record(self.vertices.each_ref().map(|side| side.len() as Slot))?;
+        saver.seal()?;
+        let mut packer = Packer::new(saver);
+        Side::BOTH.into_iter().flat_map(|side| self.saved(side)).try_for_each(|it| it.pack(&mut packer))?;
+        packer.finish()
     }
 
     pub fn read(loader: &mut Loader) -> io::Result<SavedSolver> {
-        Ok(SavedSolver {
-            switch_cost: loader.record()?,
-            stalls: loader.record()?,
-            vertices: [loader.list()?, loader.list()?],
-        })
+        let (switch_cost, stalls, counts): (_, _, [Slot; 2]) = (loader.record()?, loader.record()?, loader.record()?);
+        loader.check_seal()?;
+        ensure(counts.iter().all(|&count| count <= SLOTS_MAX), "it has too many slots")?;
+        let (mut vertices, mut unpacker) = (counts.map(|it| Vec::with_capacity(it as usize)), Unpacker::new(loader));
+        for (side, count) in vertices.iter_mut().zip(counts) {
+            (0..count).try_for_each(|_| Saved::unpack(&mut unpacker).map(|it| side.push(it)))?;
+        }
+        Ok(SavedSolver { switch_cost, stalls, vertices })
     }
 
     /// Follows a `graph` that has closed the `gaps` among its slots.

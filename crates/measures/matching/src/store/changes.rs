@@ -103,6 +103,12 @@ impl<'a, 'b> Unpacker<'a, 'b> {
     }
 }
 
+/// Whether `slot` belongs to one of the `stripes`.
+#[inline]
+pub fn is_in(stripes: Stripes, slot: Slot) -> bool {
+    stripes.has(slot as usize / 64)
+}
+
 /// The slots that have changed since the last increment. In a cell that is being loaded, those that have been read.
 #[derive(Default)]
 pub struct Changes(Marks);
@@ -110,6 +116,10 @@ pub struct Changes(Marks);
 impl Changes {
     pub fn count(&self) -> u64 {
         self.0.count()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Slot> {
+        self.0.iter()
     }
 
     /// Notes a slot, and says whether that is news.
@@ -201,19 +211,26 @@ impl Changes {
         packer.end_item()
     }
 
-    /// Has `unpack` read each slot of one increment. It is told whether to keep that, as no later one had it and it is below `len`.
+    /// Has `unpack` read each slot of one increment, and say whether that slot now has all of its contents.
+    ///
+    /// It is told whether to keep what it reads, as the later increments did not have all and the slot is below `len`.
     #[inline]
     pub fn load(
         &mut self,
         len: Slot,
         unpacker: &mut Unpacker,
-        mut unpack: impl FnMut(Slot, bool, &mut Unpacker) -> io::Result<()>,
+        mut unpack: impl FnMut(Slot, bool, &mut Unpacker) -> io::Result<bool>,
     ) -> io::Result<()> {
         let mut end: Slot = 0;
         while let Some(code) = unpacker.number()?.checked_sub(1) {
             let start = end.saturating_add(code / 2);
             end = start.saturating_add(if code % 2 == 1 { unpacker.number()? } else { 1 });
-            (start..end).try_for_each(|slot| unpack(slot, slot < len && self.note(slot), unpacker))?;
+            for slot in start..end {
+                let is_kept = slot < len && !self.0.has(slot);
+                if unpack(slot, is_kept, unpacker)? && is_kept {
+                    self.0.set(slot);
+                }
+            }
         }
         Ok(())
     }
@@ -327,7 +344,7 @@ impl<T: Word + Default> Striped for Tracked<T> {
             if is_kept {
                 self.values[slot] = pod_read_unaligned(bytes);
             }
-            Ok(())
+            Ok(true)
         })
     }
 }

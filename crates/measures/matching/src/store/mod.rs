@@ -25,7 +25,7 @@ use smallvec::SmallVec;
 
 pub use account::{Account, Duals, THRESHOLDS};
 pub use adjacency::{Adjacency, Link, Links};
-pub use changes::{Striped, Tracked};
+pub use changes::{Packer, Striped, Tracked, Unpacker};
 pub use deadlines::PINS;
 pub use expiry::{Expiry, deadline_count, deadline_ms};
 pub use ids::Ids;

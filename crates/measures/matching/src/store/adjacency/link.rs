@@ -5,13 +5,15 @@ use crate::weight::Weight;
 use crate::word::packed;
 
 packed! {
-    /// Seven set bits, the neighbour's slot (24), whether the edge is a pair (1), and the weight if there is one.
+    /// Six set bits, whether it is unsaved (1), the neighbour's slot (24), whether the edge is a pair (1), and the weight if there is one.
     ///
-    /// Heads and slabs hold other words among their links. None of those begins with seven set bits.
+    /// Heads and slabs hold other words among their links. None of those begins with six set bits.
     Link<W> { bits: u32, weight: W }
 }
 
-const MARK: u32 = 0x7f << 25;
+const MARK: u32 = 0x3f << 26;
+/// The last checkpoint has another link at this place of the list, or none. No link of a hub has this bit.
+const UNSAVED: u32 = 1 << 25;
 const PAIRED: u32 = 1;
 
 impl<W: Weight> Link<W> {
@@ -28,7 +30,7 @@ impl<W: Weight> Link<W> {
 
     #[inline]
     pub fn neighbour(self) -> Slot {
-        (self.bits & !MARK) >> 1
+        self.saved() >> 1
     }
 
     #[inline]
@@ -54,7 +56,17 @@ impl<W: Weight> Link<W> {
     /// Its neighbour and whether it is a pair, in a number that rises with the neighbour.
     #[inline]
     pub(super) fn saved(self) -> u32 {
-        self.bits & !MARK
+        self.bits & !(MARK | UNSAVED)
+    }
+
+    #[inline]
+    pub(super) fn is_unsaved(self) -> bool {
+        self.bits & UNSAVED != 0
+    }
+
+    #[inline]
+    pub(super) fn set_unsaved(&mut self, is_unsaved: bool) {
+        self.bits = (self.bits & !UNSAVED) | if is_unsaved { UNSAVED } else { 0 };
     }
 
     #[inline]
@@ -64,15 +76,15 @@ impl<W: Weight> Link<W> {
 
     /// The same with another neighbour.
     pub(super) fn moved_to(self, neighbour: Slot) -> Self {
-        Self { bits: (self.bits & (MARK | PAIRED)) | (neighbour << 1), ..self }
+        Self { bits: (self.bits & (MARK | UNSAVED | PAIRED)) | (neighbour << 1), ..self }
     }
 }
 
 /// Where the link to `neighbour` is among `links`, which are in no order.
 #[inline]
 pub(super) fn position<W: Weight>(links: &[Link<W>], neighbour: Slot) -> Option<usize> {
-    let wanted = MARK | (neighbour << 1) | PAIRED;
-    let is_wanted = |link: &Link<W>| link.bits | PAIRED == wanted;
+    let wanted = MARK | UNSAVED | (neighbour << 1) | PAIRED;
+    let is_wanted = |link: &Link<W>| link.bits | (UNSAVED | PAIRED) == wanted;
     // With no early exit inside a group, the compiler compares all of it at once.
     let lacks_it = |group: &&[Link<W>; 8]| !group.iter().fold(false, |found, link| found | is_wanted(link));
     let passed = 8 * links.as_chunks().0.iter().take_while(lacks_it).count();

@@ -133,7 +133,7 @@ pub struct Adjacency<W> {
     hubs: Hubs<W>,
     lone_count: u64,
     link_count: u64,
-    /// The slots whose links have changed since the last checkpoint, and about how many links those have.
+    /// The slots whose links have changed since the last checkpoint, and about how many links that makes to save.
     changes: Changes,
     changed_links: u64,
     /// A vertex's links on their way from one place to another.
@@ -223,13 +223,23 @@ impl<W: Weight> Adjacency<W> {
 
     pub fn link_mut(&mut self, slot: Slot, neighbour: Slot) -> Option<&mut Link<W>> {
         self.note_change(slot);
-        let links = match self.place(slot) {
-            Place::Bare => return None,
+        if let Place::Hub { at } = self.place(slot) {
+            return self.hubs.link_mut(at, neighbour);
+        }
+        let links = self.list_mut(slot);
+        let link = &mut links[position(links, neighbour)?];
+        link.set_unsaved(true);
+        Some(link)
+    }
+
+    /// The links of `slot`, unless it is a hub.
+    #[inline]
+    fn list_mut(&mut self, slot: Slot) -> &mut [Link<W>] {
+        match self.place(slot) {
+            Place::Bare | Place::Hub { .. } => &mut [],
             Place::Lone => slice::from_mut(&mut self.heads[slot]),
             Place::List { len, at } => self.slabs[slab_for(len)].links_mut(at, len),
-            Place::Hub { at } => return self.hubs.link_mut(at, neighbour),
-        };
-        position(links, neighbour).map(|at| &mut links[at])
+        }
     }
 
     /// Adds a link that is not there yet.
@@ -259,10 +269,12 @@ impl<W: Weight> Adjacency<W> {
 
     /// Adds a link as it is, be it a pair's or not.
     #[inline]
-    pub(super) fn put(&mut self, slot: Slot, link: Link<W>) {
+    pub(super) fn put(&mut self, slot: Slot, mut link: Link<W>) {
         self.note_change(slot);
         self.link_count += 1;
-        match self.place(slot) {
+        let place = self.place(slot);
+        link.set_unsaved(!matches!(place, Place::Hub { .. }));
+        match place {
             Place::Bare => self.set_lone(slot, link),
             Place::List { len, at } if len < ROOMS[slab_for(len)] => {
                 self.slabs[slab_for(len)].links_mut(at, len + 1)[len] = link;
@@ -288,7 +300,9 @@ impl<W: Weight> Adjacency<W> {
             }
             Place::List { len, at } => {
                 let links = self.slabs[slab_for(len)].links_mut(at, len);
-                links.swap(position(links, neighbour)?, len - 1);
+                let gap = position(links, neighbour)?;
+                links.swap(gap, len - 1);
+                links[gap].set_unsaved(true);
                 let link = std::mem::take(&mut links[len - 1]);
                 if len > 2 && slab_for(len - 1) == slab_for(len) {
                     self.heads[slot] = Place::head(len - 1, at);
@@ -300,7 +314,7 @@ impl<W: Weight> Adjacency<W> {
             Place::Hub { at } => {
                 let link = self.hubs.remove(at, neighbour)?;
                 if self.hubs.degree(at) < HUB_LEN_MIN {
-                    self.rehouse(slot, |_| {});
+                    self.rehouse(slot, |links| links.iter_mut().for_each(|link| link.set_unsaved(true)));
                 }
                 Some(link)
             }
@@ -344,7 +358,11 @@ impl<W: Weight> Adjacency<W> {
         match links.len() {
             1 => self.set_lone(slot, links[0]),
             len @ ..=LIST_LEN_MAX => self.heads[slot] = Place::head(len, self.slabs[slab_for(len)].add(slot, &links)),
-            _ => self.heads[slot] = Place::head(Place::HUB_LEN, self.hubs.add_hub(slot, &mut links)),
+            len => {
+                links.iter_mut().for_each(|link| link.set_unsaved(false));
+                self.heads[slot] = Place::head(Place::HUB_LEN, self.hubs.add_hub(slot, &mut links));
+                self.changed_links += len as u64;
+            }
         }
         links.clear();
         self.lifted = links;
@@ -364,17 +382,20 @@ impl<W: Weight> Adjacency<W> {
         lower_neighbour: impl Fn(Slot) -> Slot,
     ) {
         self.heads.retain(|slot, _| !is_vacant(slot));
-        self.change_every_link(|link| link.moved_to(lower_neighbour(link.neighbour())));
+        self.redirect_every_link(lower_neighbour);
         self.slabs.iter_mut().for_each(|slab| slab.renumber(&lower_slot));
         self.hubs.renumber(lower_slot);
         self.changes.note_all(self.slots());
         self.changed_links = self.link_count;
     }
 
-    fn change_every_link(&mut self, change: impl Fn(Link<W>) -> Link<W>) {
-        let lists = self.slabs.iter_mut().flat_map(Slab::pages_mut);
-        for words in self.heads.pages_mut().chain(lists).chain(self.hubs.pages_mut()) {
-            words.iter_mut().for_each(|word| *word = if word.is_link() { change(*word) } else { *word });
+    fn redirect_every_link(&mut self, new_neighbour: impl Fn(Slot) -> Slot) {
+        let lists = self.heads.pages_mut().chain(self.slabs.iter_mut().flat_map(Slab::pages_mut));
+        for (words, is_list) in lists.map(|it| (it, true)).chain(self.hubs.pages_mut().map(|it| (it, false))) {
+            for link in words.iter_mut().filter(|word| word.is_link()) {
+                *link = link.moved_to(new_neighbour(link.neighbour()));
+                link.set_unsaved(is_list);
+            }
         }
     }
 
@@ -414,6 +435,9 @@ impl<W: Weight> Adjacency<W> {
     /// Notes for the next checkpoint that the links of `slot` are about to change.
     #[inline]
     fn note_change(&mut self, slot: Slot) {
-        self.changed_links += if self.changes.note(slot) { self.degree(slot) as u64 + 1 } else { 1 };
+        self.changed_links += match (self.changes.note(slot), self.place(slot)) {
+            (true, Place::Hub { at }) => self.hubs.degree(at) as u64 + 1,
+            _ => 1,
+        };
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! Where a list lies in its slab is not saved, as nothing that a cell computes depends on it. A list's links take as many
 //! bytes as the highest slot among them needs, and a hub's only the step from one neighbour to the next.
+//!
+//! An update changes one place of a list. So outside its stripe a list is saved as a *patch*: its length, and its unsaved links
+//! with their places. Increments are loaded newest first, and each place is taken from the first that has it.
 
 use std::io;
 use std::ops::Range;
@@ -13,19 +16,23 @@ use super::hub::LEAF_LEN_MAX;
 use super::slab::{LIST_LEN_MAX, slab_for};
 use super::{Adjacency, Link, Place};
 use crate::store::Slot;
-use crate::store::changes::{Packer, Striped, Unpacker};
+use crate::store::changes::{Packer, Striped, Unpacker, is_in};
 use crate::store::paged::Paged;
 use crate::weight::Weight;
 
 /// What a link usually takes beside its weight, and a vertex beside its links.
 const LINK_BYTES: u64 = 3;
-const VERTEX_BYTES: u64 = 2;
+const VERTEX_BYTES: u64 = 3;
+/// A vertex begins with its *shape*: four times the length of its whole list, plus the bytes of a slot less one. So the shapes
+/// below four are free. Zero is for no links. A patch has one more than its number of links, or this, and then that number.
+const LONG_PATCH: usize = 3;
 
 impl<W: Weight> Striped for Adjacency<W> {
     fn unsaved(&self) -> Unsaved {
         let link_bytes = LINK_BYTES + W::BYTES as u64;
         Unsaved {
-            changed_bytes: self.changes.count() * VERTEX_BYTES + self.changed_links * link_bytes,
+            changed_bytes: self.changes.count() * VERTEX_BYTES
+                + self.changed_links.min(self.link_count) * (link_bytes + 1),
             whole_bytes: u64::from(self.slots()) + self.link_count * link_bytes,
         }
     }
@@ -39,7 +46,15 @@ impl<W: Weight> Striped for Adjacency<W> {
     }
 
     fn forget_changes(&mut self) {
-        self.changes.forget();
+        let mut changes = std::mem::take(&mut self.changes);
+        // A cell that has just been loaded has all slots noted, and no unsaved link.
+        if self.changed_links > 0 {
+            for slot in changes.iter() {
+                self.list_mut(slot).iter_mut().for_each(|link| link.set_unsaved(false));
+            }
+        }
+        changes.forget();
+        self.changes = changes;
         self.changed_links = 0;
     }
 
@@ -57,7 +72,8 @@ impl<W: Weight> Striped for Adjacency<W> {
             for slot in run {
                 match self.place(slot) {
                     Place::Hub { at } => self.pack_hub(at, packer)?,
-                    _ => pack_list(self.links(slot).run.as_slice(), packer),
+                    _ if is_in(stripes, slot) => pack_list(self.links(slot).run.as_slice(), packer),
+                    _ => pack_patch(self.links(slot).run.as_slice(), packer),
                 }
                 packer.end_item()?;
             }
@@ -68,29 +84,28 @@ impl<W: Weight> Striped for Adjacency<W> {
     fn load(&mut self, unpacker: &mut Unpacker) -> io::Result<()> {
         let (mut changes, mut links) = (std::mem::take(&mut self.changes), [Link::default(); LEAF_LEN_MAX]);
         let loaded = changes.load(self.slots(), unpacker, |slot, is_kept, unpacker| {
-            let (len, width) = match unpacker.number()? as usize {
-                0 => return Ok(()),
+            let len = match unpacker.number()? as usize {
+                0 => 0,
+                shape @ ..=LONG_PATCH => unpack_patch(shape, unpacker, &mut links)?,
                 shape if shape / 4 == Place::HUB_LEN => {
-                    return self.unpack_hub(is_kept.then_some(slot), unpacker, &mut links);
+                    ensure(!is_kept || self.is_bare(slot), "a patch is of a hub")?;
+                    return self.unpack_hub(is_kept.then_some(slot), unpacker, &mut links).map(|()| true);
                 }
-                shape => (shape / 4, shape % 4 + 1),
+                shape => {
+                    let (len, width) = (shape / 4, shape % 4 + 1);
+                    ensure(len <= LIST_LEN_MAX, "a list is too long")?;
+                    let bytes = unpacker.bytes(len * (width + W::BYTES))?;
+                    match width {
+                        _ if !is_kept => {}
+                        1 => unpack_list::<W, 1>(bytes, &mut links),
+                        2 => unpack_list::<W, 2>(bytes, &mut links),
+                        3 => unpack_list::<W, 3>(bytes, &mut links),
+                        _ => unpack_list::<W, 4>(bytes, &mut links),
+                    }
+                    len
+                }
             };
-            ensure((1..=LIST_LEN_MAX).contains(&len), "a list is empty or too long")?;
-            let bytes = unpacker.bytes(len * (width + W::BYTES))?;
-            if is_kept {
-                match width {
-                    1 => unpack_list::<W, 1>(bytes, &mut links),
-                    2 => unpack_list::<W, 2>(bytes, &mut links),
-                    3 => unpack_list::<W, 3>(bytes, &mut links),
-                    _ => unpack_list::<W, 4>(bytes, &mut links),
-                }
-                self.link_count += len as u64;
-                match len {
-                    1 => self.set_lone(slot, links[0]),
-                    _ => self.heads[slot] = Place::head(len, self.slabs[slab_for(len)].add(slot, &links[..len])),
-                }
-            }
-            Ok(())
+            Ok(is_kept && self.fill(slot, &links[..len]))
         });
         self.changes = changes;
         loaded
@@ -98,6 +113,25 @@ impl<W: Weight> Striped for Adjacency<W> {
 }
 
 impl<W: Weight> Adjacency<W> {
+    /// Gives `slot` those of `links` whose places no later increment has filled, and says whether it now has all.
+    ///
+    /// Where a patch has no link, the word is zero.
+    #[inline]
+    fn fill(&mut self, slot: Slot, links: &[Link<W>]) -> bool {
+        if !self.is_bare(slot) {
+            let own = self.list_mut(slot);
+            own.iter_mut().zip(links).filter(|(own, _)| !own.is_link()).for_each(|(own, link)| *own = *link);
+            return own.iter().all(|link| link.is_link());
+        }
+        self.link_count += links.len() as u64;
+        match links.len() {
+            0 => {}
+            1 => self.set_lone(slot, links[0]),
+            len => self.heads[slot] = Place::head(len, self.slabs[slab_for(len)].add(slot, links)),
+        }
+        links.iter().all(|link| link.is_link())
+    }
+
     fn pack_hub(&self, hub: usize, packer: &mut Packer) -> io::Result<()> {
         packer.number(4 * Place::HUB_LEN as u32);
         for (floor, links) in self.hubs.floors(hub).zip(self.hubs.leaves(hub)) {
@@ -122,8 +156,7 @@ impl<W: Weight> Adjacency<W> {
             let (floor, mut saved) = (unpacker.number()?, 0u32);
             for link in &mut links[..len] {
                 saved = saved.wrapping_add(unpacker.number()?);
-                let weight = if W::IS_STORED { pod_read_unaligned(unpacker.bytes(W::BYTES)?) } else { W::default() };
-                *link = Link::loaded(saved, weight);
+                *link = Link::loaded(saved, unpack_weight(unpacker)?);
             }
             if let Some((slot, at)) = hub {
                 self.hubs.append_leaf(at as usize, floor, &links[..len]);
@@ -132,6 +165,43 @@ impl<W: Weight> Adjacency<W> {
         }
         Ok(())
     }
+}
+
+/// Writes the unsaved `links`, or all if that is about as short.
+#[inline]
+fn pack_patch<W: Weight>(links: &[Link<W>], packer: &mut Packer) {
+    let count = links.iter().filter(|link| link.is_unsaved()).count();
+    if links.len() < 2 || 2 * count > links.len() {
+        return pack_list(links, packer);
+    }
+    packer.number((count + 1).min(LONG_PATCH) as u32);
+    (count + 1 >= LONG_PATCH).then(|| packer.number(count as u32));
+    packer.number(links.len() as u32);
+    for (at, link) in (0..).zip(links).filter(|(_, link)| link.is_unsaved()) {
+        packer.number(at);
+        packer.number(link.saved());
+        packer.block.extend_from_slice(bytes_of(&{ link.weight }));
+    }
+}
+
+/// Reads a patch into `links`, with zeros at the places that it leaves, and returns the length of its list.
+#[inline]
+fn unpack_patch<W: Weight>(shape: usize, unpacker: &mut Unpacker, links: &mut [Link<W>]) -> io::Result<usize> {
+    let count = if shape == LONG_PATCH { unpacker.number()? } else { shape as u32 - 1 };
+    let len = unpacker.number()? as usize;
+    ensure((2..=LIST_LEN_MAX).contains(&len), "a patch has no list")?;
+    links[..len].fill(Link::default());
+    for _ in 0..count {
+        let at = unpacker.number()? as usize;
+        ensure(at < len, "a patch passes its list")?;
+        links[at] = Link::loaded(unpacker.number()?, unpack_weight(unpacker)?);
+    }
+    Ok(len)
+}
+
+#[inline]
+fn unpack_weight<W: Weight>(unpacker: &mut Unpacker) -> io::Result<W> {
+    Ok(if W::IS_STORED { pod_read_unaligned(unpacker.bytes(W::BYTES)?) } else { W::default() })
 }
 
 #[inline]

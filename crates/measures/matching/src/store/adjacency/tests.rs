@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use roundhouse_model::Coin;
 
-use roundhouse_rounds::{Loader, Saver, Stripes};
+use roundhouse_rounds::{Coverage, Loader, Saver, Stripes};
 
 use super::*;
 use crate::store::changes::{Packer, Striped, Unpacker};
@@ -57,10 +57,14 @@ fn check(adjacency: &Adjacency<u32>, expected: &BTreeSet<(Slot, Slot)>) {
 }
 
 fn saved(adjacency: &Adjacency<u32>) -> Vec<u8> {
+    increment(adjacency, Stripes::ALL)
+}
+
+fn increment(adjacency: &Adjacency<u32>, stripes: Stripes) -> Vec<u8> {
     let mut bytes = Vec::new();
     let mut saver = Saver::new(&mut bytes, *b"sample/1").unwrap();
     let mut packer = Packer::new(&mut saver);
-    adjacency.save(Stripes::ALL, &mut packer).unwrap();
+    adjacency.save(stripes, &mut packer).unwrap();
     packer.finish().unwrap();
     saver.finish().unwrap();
     bytes
@@ -99,4 +103,66 @@ fn a_reloaded_copy_of_many_hubs_goes_on_as_the_live_one_does() {
         copies[1].begin_loading(slots);
         copies[1].load(&mut Unpacker::new(&mut Loader::new(&mut stream, *b"sample/1").unwrap())).unwrap();
     }
+}
+
+/// What these increments load as. The newest comes last.
+fn loaded(slots: Slot, increments: &[(Stripes, Vec<u8>)]) -> Adjacency<u32> {
+    let (mut adjacency, mut coverage) = (Adjacency::default(), Coverage::default());
+    adjacency.begin_loading(slots);
+    for (stripes, bytes) in increments.iter().rev() {
+        adjacency.load(&mut Unpacker::new(&mut Loader::new(&mut &bytes[..], *b"sample/1").unwrap())).unwrap();
+        if coverage.add(*stripes) {
+            break;
+        }
+    }
+    assert_eq!(adjacency.loaded_count(), slots.into());
+    adjacency.forget_changes();
+    adjacency
+}
+
+/// Lists grow into hubs, shrink to nothing, and are renumbered, while one copy is loaded anew after every increment.
+#[test]
+fn patches_load_as_the_lists_that_they_were_made_of() {
+    const SLOTS: Slot = 512;
+    let (mut copies, mut increments) = ([Adjacency::default(), Adjacency::default()], Vec::new());
+    copies.iter_mut().for_each(|copy| (0..SLOTS).for_each(|_| copy.add_slot()));
+    for round in 0..240 {
+        let inserts_in_10 = [9, 5, 0, 3][round as usize / 30 % 4];
+        for coin in (0..4 << (round % 12)).map(|at| Coin::new(3).with(round).with(at)) {
+            let rank = coin.below(0, 1 << coin.below(1, 10));
+            let (slot, neighbour) = ((rank * 67) as Slot % SLOTS, coin.below(2, 3 + 600 / (rank + 1)) as Slot);
+            for copy in &mut copies {
+                match (coin.below(3, 10) < inserts_in_10, copy.link(slot, neighbour)) {
+                    _ if coin.below(4, 5_000) == 0 => copy.clear(slot),
+                    (true, None) => copy.add(slot, neighbour, round as u32),
+                    (true, Some(link)) => copy.link_mut(slot, neighbour).unwrap().set_paired(!link.is_paired()),
+                    (false, _) => _ = copy.remove(slot, neighbour),
+                }
+            }
+        }
+        if round % 50 == 49 {
+            copies.iter_mut().for_each(|copy| copy.renumber(|_| false, |slot| slot, |neighbour| neighbour + 1));
+        }
+        let stripes = Stripes::in_turn(round as u8, if round == 0 { 1 } else { 8 });
+        increments.push((stripes, increment(&copies[0], stripes)));
+        assert!(increment(&copies[1], stripes) == increments[round as usize].1, "round {round}");
+        copies[0].forget_changes();
+        copies[1] = loaded(SLOTS, &increments);
+        assert!(saved(&copies[0]) == saved(&copies[1]), "round {round}");
+    }
+}
+
+#[test]
+fn an_update_costs_an_increment_a_few_bytes_however_long_its_list_is() {
+    let mut adjacency = Adjacency::default();
+    for slot in 0..64 {
+        adjacency.add_slot();
+        (0..100).for_each(|neighbour| adjacency.add(slot, 100_000 + neighbour, 7));
+    }
+    adjacency.forget_changes();
+    let others = Stripes::in_turn(1, 2);
+    let fixed_len = increment(&adjacency, others).len();
+    (0..32).for_each(|slot| adjacency.add(slot, 200_000, 7));
+    (32..64).for_each(|slot| _ = adjacency.remove(slot, 100_050));
+    assert!(increment(&adjacency, others).len() <= fixed_len + 64 * 11);
 }
