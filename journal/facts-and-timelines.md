@@ -73,6 +73,8 @@ A node deletes a file only if a position after the file's own has made it needle
 
 - `Facts` holds a whole graph in one cell, and saves a section of its own. A test replays it alone from an old base, and gets the bytes that it has under [the solver](exact-solver.md).
 - The rules for deadlines and for judging claims are written once, and the auction uses them too. The auction still keeps its facts among its own records.
+- Older folders open [without the old methods](old-methods.md), by running their last jobs with the present one. That took the place of frozen decoders.
+- [Patches and rarer checkpoints](cheap-files.md) took the place of a base and a tail.
 - The quarantine. Until positions exist, a worker holds its files against the placement once after each forced recovery.
 
-Not built: facts on a grid, sorted lists, the three files, the conversion, timelines and manifests. The solver's state is saved whole, and facts by the stripes of format 16.
+Not built: facts on a grid, sorted lists, the three files, a change of method while nodes run, timelines and manifests. The solver's state is saved whole.
