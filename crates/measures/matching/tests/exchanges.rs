@@ -314,3 +314,25 @@ fn a_nested_market_searches_for_as_long_as_its_gap_is_wide() {
 fn a_fleet_that_gains_or_loses_thousands_of_places_is_exact_in_the_same_batch() {
     assert_eq!(super::solver::jobs_until_a_fleet_is_exact(), [1; 6], "it takes later jobs");
 }
+
+/// To keep prices takes a copy of them all in every step.
+#[test]
+fn a_short_gap_in_a_stream_keeps_no_prices_and_a_rest_does() {
+    let (mut grid, mut batches) =
+        (Checked::with_weights(setup(1, (2, 2), ROOMY), true).grid, (1..).map(roundhouse_model::Batch));
+    let edge = |at: u64| {
+        let [left, right, weight] = [0, 1, 2].map(|part| roundhouse_model::mix(3 * at + part));
+        roundhouse_model::Update::weighted(left % 30_000, right % 30_000, 1 + (weight % 1000) as u32)
+    };
+    grid.watch_prices(false);
+    grid.run(batches.next().unwrap(), &Vec::from_iter((0..90_000).map(edge)));
+    // The auction is still busy with each batch two jobs later.
+    for turn in 9..20 {
+        for count in [5_000, 0, 0] {
+            grid.run(batches.next().unwrap(), &Vec::from_iter((turn * 10_000..).take(count).map(edge)));
+            assert!(grid.prices().is_none(), "turn {turn}");
+        }
+    }
+    while grid.run(batches.next().unwrap(), &[]).outcome.unfinished {}
+    assert!(grid.prices().is_some());
+}
