@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use roundhouse_model::{FormatVersion, NodeId};
+use roundhouse_model::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::FromLeader;
@@ -48,11 +48,6 @@ pub struct RenewBookmark {
     pub kept: Option<KeptBookmark>,
 }
 call!(96, RenewBookmark => FromLeader<Option<KeptBookmark>>);
-
-impl RenewBookmark {
-    /// The first format that has this call.
-    pub const FORMAT: FormatVersion = FormatVersion(16);
-}
 
 /// Asks the leader whether the history has lost requests that the bookmark stands for, other than by a forced recovery.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -92,7 +92,9 @@ pub use migration::{CountFor, Migration};
 pub use names::{FindNames, ReadNames};
 pub use news::{Amendment, PlacementNews};
 pub use pieces::{ExportPart, FetchExport, FetchPiece, HoldLog, Lease, PartStart, Piece, Recheck};
-pub use placement::{Checkpoint, Conversion, GetPlacement, Holding, LayoutPlacement, NodeEntry, Placement, Roles};
+pub use placement::{
+    Checkpoint, Conversion, GetPlacement, Holding, LayoutPlacement, NodeEntry, Placement, Rebuild, Roles,
+};
 pub use prices::{FindPrices, PricePage, ReadPrices};
 pub use quarantine::NoteQuarantine;
 pub use read::{Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage, trim_results};
@@ -106,7 +108,7 @@ pub use status::{
     AskWitness, CheckpointWeight, GetHttpAddress, GetLogObstacle, GetStatus, GetVitals, GiveUp, Inventory,
     ListCheckpoints, LogObstacle, MeasureStatus, NotedLayout, Status, Testimony, WeighCheckpoint,
 };
-pub use time::{BatchTime, ClockReading, CompareClocks, GetBatchTime, HeldStep, ReadClock};
+pub use time::{BatchTime, ClockReading, CompareClocks, GetBatchTime, HeldStep};
 pub use write::{
     CloseBatch, CloseForAll, CloseIfAwaited, Durations, Fate, IsCloseAwaited, Producer, RESTORE_PREFIX, Receipt,
     Refusal, Request, SkipPast, Submit, SubmitEach, Ticket,

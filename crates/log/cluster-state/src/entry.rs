@@ -134,6 +134,8 @@ pub enum Command {
     PublishEach(Vec<Finished>),
     /// Does as a [`Command::Stabilize`] of each checkpoint would. From format 17.
     StabilizeEach(Vec<(LayoutId, Batch)>),
+    /// As [`Command::Upgrade`], from a format whose methods the members lack. No cell is running.
+    Rebuild(FormatVersion),
 }
 
 /// What goes with the end of a batch.

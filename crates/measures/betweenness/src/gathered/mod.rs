@@ -28,7 +28,6 @@ use crate::census::{Censuses, Part};
 use crate::count::Count;
 use crate::estimate::Estimate;
 use crate::flow::{Errors, Flow, Peaks};
-use crate::format::has_hierarchies;
 use crate::hierarchy::Hierarchy;
 use crate::layout::Layout;
 use crate::link::Link;
@@ -112,7 +111,7 @@ impl Gathering {
         let (cells, vertices, edges) = (self.layout.cells, self.total().vertices as usize, self.total().edges as usize);
         let sums_bytes = (0..cells).map(|cell| self.flow_count(cell)).max().unwrap_or(0) * size_of::<Flow>();
         let hierarchy_bytes = Some(allowance.less(lifted::beside_bytes(vertices, edges)).free_bytes())
-            .filter(|&bytes| has_hierarchies() && bytes >= Hierarchy::<Flow>::bytes_min(vertices, edges));
+            .filter(|&bytes| bytes >= Hierarchy::<Flow>::bytes_min(vertices, edges));
         let allowance = allowance.less(vertices * size_of::<u32>());
         let vertex_bytes = Graph::vertex_bytes(self.layout.ways) + Search::VERTEX_BYTES + Strata::VERTEX_BYTES;
         let searching = allowance.less(vertices * (vertex_bytes + size_of::<Flow>()) + Sweep::EDGES_BYTES_MIN);
