@@ -17,8 +17,6 @@ pub struct Electorate<'a> {
     pub owners: Vec<&'a NodeEntry>,
     /// One other node at most of each zone, on a machine without a log node.
     pub standbys: Vec<&'a NodeEntry>,
-    /// Whether a standby may vote while all log nodes do.
-    pub may_grow: bool,
 }
 
 impl<'a> Electorate<'a> {
@@ -45,7 +43,7 @@ impl<'a> Electorate<'a> {
         let is_near = |standby: &&NodeEntry| self.owners.iter().any(|owner| owner.zone == standby.zone);
         let doubled = with(&Vec::from_iter(self.standbys.iter().copied().filter(is_near)));
         let mut choices = self.standbys.chunks(1).map(with).chain(Some(doubled).filter(|it| it.len() <= DOUBLED_MAX));
-        let is_due = self.may_grow && self.owners.len() > 1 && self.owners.len() % 2 == 1;
+        let is_due = self.owners.len() > 1 && self.owners.len() % 2 == 1;
         choices.find(|voters| is_due && self.keeps_zones_below(voters, voters.len())).unwrap_or(self.owners.clone())
     }
 
@@ -85,7 +83,7 @@ mod tests {
         let nodes = Vec::from_iter((0..6).map(|id| plan.entry(NodeId(id)).unwrap()));
         let without_first = |standbys: &[usize]| {
             let (owners, standbys) = (nodes[..3].iter().collect(), standbys.iter().map(|&at| &nodes[at]).collect());
-            let voters = Electorate { owners, standbys, may_grow: true }.without(NodeId(0));
+            let voters = Electorate { owners, standbys }.without(NodeId(0));
             Vec::from_iter(voters.into_iter().flatten().map(|node| node.0))
         };
         assert_eq!(without_first(&[3, 4, 5]), [1, 2, 3, 4, 5]);

@@ -36,7 +36,6 @@ pub fn keep_bookmark(
     tokio::spawn(async move {
         // The checkpoints of a second log have been put aside with that.
         in_step.send_replace(kept_by(host.clone()).await.flatten().is_none_or(|kept| kept.is_alone));
-        let _ = host.formats().wait_for(|&format| format >= RenewBookmark::FORMAT).await.is_ok();
         loop {
             let is_witness = sighting.borrow_and_update().is_some();
             let is_renewed = renew(&host, &log, is_witness, &in_step).await;

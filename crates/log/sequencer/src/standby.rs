@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use roundhouse_cluster_state::{Answer, ClusterState, Command, Membership, Resized};
 use roundhouse_consensus::Failure;
-use roundhouse_model::{FormatVersion, NodeId};
+use roundhouse_model::NodeId;
 use roundhouse_plan::{Electorate, REPLICAS};
 use roundhouse_protocol::NodeEntry;
 use tokio::time::{Instant, sleep};
@@ -134,8 +134,7 @@ fn wanted_voters(log_node: &LogNode) -> Option<BTreeSet<NodeId>> {
                 && !(was_worker && cluster_state.draining(node.id).is_some())
                 && can_hold_log(log_node, cluster_state, node)
         });
-        // Nodes of an older release would take a fourth vote back, and could not restart without a member anyway.
-        let electorate = Electorate { owners, standbys, may_grow: cluster_state.format() >= FormatVersion(17) };
+        let electorate = Electorate { owners, standbys };
         let mut ids = electorate.owners.iter().map(|owner| owner.id);
         let is_dead = |&node: &NodeId| is_out(node, patience.unwrap_or(Duration::MAX));
         match (lender, ids.find(|node| is_dead(node) && lender.is_none_or(|lender| lender == *node))) {
@@ -190,9 +189,6 @@ pub(crate) async fn while_answering<T>(
 
 /// Tells later leaders whose vote is missing, and says whether it may be taken.
 async fn note_lender(log_node: &LogNode, owner: NodeId) -> bool {
-    if log_node.read(ClusterState::format) < FormatVersion(16) {
-        return log_node.read(|cluster_state| cluster_state.log_nodes().count()) == full_count(log_node);
-    }
     log_node.propose(Command::Enrol(Membership::Lend(owner))).await.is_ok()
 }
 

@@ -63,7 +63,6 @@ mod effort;
 mod estimate;
 mod flow;
 mod fold;
-mod format;
 mod gathered;
 mod hierarchy;
 mod job;

@@ -9,7 +9,6 @@ use bytemuck::{Pod, Zeroable};
 use roundhouse_model::CellId;
 use roundhouse_rounds::{Change, Key, NameTables, Side, View};
 
-use crate::format::{has_margins, is_format_15};
 use crate::margin::{self, Margin};
 use crate::way::Ways;
 
@@ -137,11 +136,7 @@ impl<T: Rank> Best<T> {
 
     pub fn new(count: u64, ties: &Ties) -> Self {
         let len_max = RANKS_MAX.min(count as usize);
-        Self {
-            kept: Vec::with_capacity(len_max),
-            len_max,
-            ties: if is_format_15() { Ties(None) } else { ties.clone() },
-        }
+        Self { kept: Vec::with_capacity(len_max), len_max, ties: ties.clone() }
     }
 
     /// Takes note of one that no cell has offered before.
@@ -160,7 +155,7 @@ impl<T: Rank> Best<T> {
         if score <= 0.0 {
             return;
         }
-        let ranked = ranked.with_score(if has_margins() { margin.mark(score) } else { score });
+        let ranked = ranked.with_score(margin.mark(score));
         if self.kept.len() < self.len_max {
             self.kept.push(ranked);
             self.sift_up(self.kept.len() - 1);

@@ -67,10 +67,7 @@ impl FromRequestParts<Arc<Gateway>> for Sent {
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Error> {
         let Params(sender) = Params::<Sender>::from_request_parts(parts, gateway).await?;
         match (sender.checked()?, parts.extensions.get::<Grant>().and_then(|grant| grant.tenant.as_ref())) {
-            (Some((name, seq)), Some(tenant)) => match Box::pin(gateway.has_reached(Producer::TENANTS_FROM)).await? {
-                true => Ok(Self(Some((Producer::tenants_name(&name, tenant), seq)))),
-                false => Err(Error::unavailable("a tenant's producers need all nodes to have been upgraded")),
-            },
+            (Some((name, seq)), Some(tenant)) => Ok(Self(Some((Producer::tenants_name(&name, tenant), seq)))),
             (sender, _) => Ok(Self(sender)),
         }
     }
@@ -242,7 +239,7 @@ pub(super) struct Closed {
     ),
 )]
 pub(super) async fn close_batch(State(gateway): Shared) -> Result<Json<Closed>, Error> {
-    let batch = if gateway.plan.cluster().manual_batches && gateway.host.format() >= CloseIfAwaited::FORMAT {
+    let batch = if gateway.plan.cluster().manual_batches {
         // The server drops this route if its client hangs up.
         let close = gateway.closes.begin();
         let call = CloseIfAwaited { gateway: gateway.host.id(), number: close.number };
