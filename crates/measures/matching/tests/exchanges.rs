@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use super::common::{Checked, ROOMY, at_rest, inserts, setup};
-use super::room::{SHAPES, Weighed, each};
+use super::common::weighed::{SHAPES, Weighed, each};
 use crate::cases::side_by_side;
 use roundhouse_matching::Table;
 use roundhouse_model::{Batch, Op, Update, mix};

@@ -50,11 +50,13 @@ suite! { auction, Stream, false:
 }
 
 suite! { manual_blocks, Manual, true:
+    mod blocks;
     mod expiry;
     mod ticks;
 }
 
-suite! { blocks, Stream, true:
+suite! { stream_blocks, Stream, true:
+    mod blocks;
     mod expiry;
     mod ticks;
 }

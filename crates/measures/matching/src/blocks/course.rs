@@ -138,6 +138,7 @@ packed! {
         demand: u64,
         block_slots: u64,
         /// Since the last update.
+        quiet_cycles: u32,
         patience: Patience,
     }
 }

@@ -169,7 +169,9 @@ impl Job {
             let given = measure.blocks.and_then(|blocks| blocks.switch_cost);
             course.switch_cost = given.map_or(chosen.cost(), |cost| i64::from(cost) * UNIT);
             (course.chosen_switch_cost, course.items, course.heaviest) = (chosen, items, news.heaviest);
-            course.patience = if news.updates > 0 { Patience::FRESH } else { course.patience };
+            if news.updates > 0 {
+                (course.patience, course.quiet_cycles) = (Patience::FRESH, 0);
+            }
         }
         let sample = if { course.pairs }.count > 0 { course.pairs } else { news.edges };
         (course.top, course.scale) = scale_of(sample, measure.unmatched_cost, news.heaviest, course.switch_cost);
@@ -210,6 +212,7 @@ impl Job {
         let is_gaining =
             self.cycle_count < 2 || weight > { course.pairs }.weight.saturating_add(self.bound / BULK_GAIN_SHARE);
         course.cycle = course.cycle.wrapping_add(1);
+        course.quiet_cycles = course.quiet_cycles.saturating_add(1);
         (course.pairs, course.demand, course.block_slots) = (totals.pairs, totals.demand, totals.block_slots);
 
         let (is_proved, resort) = (measure.is_near_enough(weight, self.bound), self.terms.resort);

@@ -20,6 +20,9 @@ const LOOKS_PER_CYCLE: u64 = 1_000_000;
 const LOOKS_PER_UPDATE: u64 = 64;
 /// For each update it looks at so many of those that are only raised.
 const SWEPT_PER_UPDATE: u64 = 4;
+const SWEPT_PER_CYCLE_MAX: u64 = 8192;
+/// After so many cycles without updates it looks at far more.
+const QUIET_CYCLES: u32 = 3;
 /// What a join takes at a home until it is answered.
 const JOIN_BYTES: u64 = 64;
 /// A home has the pairs of so many overdrawn carriers counted in one cycle.
@@ -27,7 +30,10 @@ const RECALLS_MAX: usize = 16;
 
 impl Job {
     /// The cells' phase. Says whether it is over: what the batch has done to claims, pairs and copies may take several rounds to tell.
-    pub fn tell<W: Weight>(&mut self, State { shard, homes, block, applied, pairs, .. }: &mut State<W>) -> bool {
+    pub fn tell<W: Weight>(
+        &mut self,
+        State { shard, homes, block, applied, pairs, course, .. }: &mut State<W>,
+    ) -> bool {
         let (Self { post, terms, .. }, layout, claims) = (&mut *self, shard.layout, shard.claims.count);
         let has_told =
             shard.tell_bookings(post) && shard.tell_changes(&mut Mover::new(&layout, post, terms, pairs, Vec::new()));
@@ -51,7 +57,12 @@ impl Job {
             0 => [applied.updates, shard.claims.count + applied.deleted + applied.reweighted + applied.imported],
             _ => [0; 2],
         };
-        let swept = SWEPT_PER_UPDATE * updates + if terms.is_closing { 0 } else { u64::from(terms.block_vertices) / 2 };
+        let swept = SWEPT_PER_UPDATE * updates
+            + match course.quiet_cycles {
+                _ if terms.is_closing => 0,
+                0..QUIET_CYCLES => u64::from(terms.block_vertices).min(SWEPT_PER_CYCLE_MAX) / 2,
+                _ => (8 * u64::from(terms.block_vertices)).min(LOOKS_PER_CYCLE / 4),
+            };
         let seeds = 2 * std::mem::take(&mut shard.freed_count);
         let mut scout = Scout::new(shard, terms, post);
         scout.run(LOOKS_PER_CYCLE + LOOKS_PER_UPDATE * updates, swept << terms.urgency.min(6));

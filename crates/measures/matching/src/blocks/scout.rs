@@ -138,6 +138,9 @@ impl<'a, W: Weight> Scout<'a, W> {
             {
                 self.look_at(side, slot, false);
             }
+            // Those that it has not come to may call for wishes too.
+            self.found.wishes +=
+                u64::from(self.looks >= looks_max && self.shard.copies.queues[side].raised.count() > 0);
         }
     }
 

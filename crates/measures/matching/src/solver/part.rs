@@ -133,24 +133,27 @@ impl Solver {
     }
 
     /// If a chain pays however readers may see it, says whether it undoes a pair of the last result.
+    ///
+    /// They see it cut into *parts* at its new pairs, and perhaps into smaller *pieces* at the interrupted ones.
     fn pays_in_pieces(&self, chain: Chain, tenure: impl Fn(Slot) -> Tenure) -> Option<bool> {
-        let (mut gain, mut piece, mut undoes_old) = (0, 0, false);
+        let ([mut whole, mut part, mut piece], mut undoes_old) = ([0; 3], false);
         for step in chain {
             let vertex = self.vertex(Side::Left, step.load);
             let value = |it: Pair| if it.carrier == NONE { 0 } else { self.value([step.load, it.carrier], it.weight) };
             if vertex.published.carrier != NONE && !step.is_evicted {
                 let (lost, tenure) = (i128::from(value(vertex.published)), tenure(step.load));
-                (gain, undoes_old) = (gain - lost, undoes_old || tenure != Tenure::New);
-                piece = match tenure {
-                    Tenure::Old => piece - lost,
-                    Tenure::Interrupted | Tenure::New if piece >= 0 => 0,
+                (whole, undoes_old) = (whole - lost, undoes_old || tenure != Tenure::New);
+                [part, piece] = match tenure {
+                    Tenure::Old => [part - lost, piece - lost],
+                    Tenure::Interrupted if piece >= 0 => [part - lost, 0],
+                    Tenure::New if part.min(piece) >= 0 => [0, 0],
                     _ => return None,
                 };
             }
-            let won = i128::from(value(vertex.working()));
-            (gain, piece) = (gain + won, piece + won);
+            [whole, part, piece] = [whole, part, piece].map(|gain| gain + i128::from(value(vertex.working())));
         }
-        (piece >= 0 && (gain > 0 || (gain == 0 && undoes_old && self.switch_cost > 0))).then_some(undoes_old)
+        let gains = whole > 0 || (whole == 0 && undoes_old && self.switch_cost > 0);
+        (gains && part.min(piece) >= 0).then_some(undoes_old)
     }
 
     /// Writes what a part has beyond [`Solver::save`].

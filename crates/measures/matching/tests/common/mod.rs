@@ -2,6 +2,7 @@
 
 mod exactness;
 mod prices;
+pub mod weighed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash};

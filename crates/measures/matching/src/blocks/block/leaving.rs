@@ -207,6 +207,10 @@ impl Block {
                 // Only a load that rests at home can bid.
                 let age =
                     if terms.is_closing && side == Side::Left && self.has_spare(side, slot) { u32::MAX } else { age };
+                // It may have lost all its edges, and its home can forget it only once it is there.
+                let is_useless =
+                    age >= HOT_CYCLES && self.members.degree(side, slot) == 0 && self.has_spare(side, slot);
+                let age = if is_useless { u32::MAX } else { age };
                 if member.has_title == 1 && ((is_crowded && age >= least_age) || age >= age_max) {
                     push(&mut idle, (Reverse(age), side, slot));
                 }
