@@ -44,5 +44,7 @@ A patch is about as small as a logged update, and needs no second way to load. W
 - **The disk.** Each edge is saved at both ends, and a chain is about twice a whole cell. Saving one end needs lists that are sorted in memory, so that the other can be rebuilt in the same order. By arithmetic that halves the links, and sorting takes another third off.
 - **The lower rate.** The auction changes prices in every job, whether updates come or not. Those must be saved within the bound on a replay, so the bytes follow time and not updates.
 - **Outboxes** alone are over half the target, as each replica keeps all that it sends.
+- **A small graph hardly gained.** With 100,000 weighted edges and 1,000 updates a second on three nodes, the kernel counted 2,092 bytes an update before and 2,043 after. The writes themselves were 755 and 577.
+  We take the rest for the whole pages that each sync of the log writes again.
 - A hub is saved whole whenever one of its links changes, and so is a graph with text ids at every checkpoint.
 - A graph with one replica keeps its frequent checkpoints, as its peers wait for every replay.
