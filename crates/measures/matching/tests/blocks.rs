@@ -110,7 +110,9 @@ fn ids_that_were_aimed_at_one_home_stay_within_their_room() {
         let measure = grid.measure.clone();
         (0..).filter(move |&id| measure.home(side, id) == CellId(1))
     };
-    let edges = Vec::from_iter(aimed(roundhouse_matching::Side::Left).zip(aimed(roundhouse_matching::Side::Right)).take(30_000));
+    let edges = Vec::from_iter(
+        aimed(roundhouse_matching::Side::Left).zip(aimed(roundhouse_matching::Side::Right)).take(30_000),
+    );
     fill_and_drain(grid, &edges);
 }
 

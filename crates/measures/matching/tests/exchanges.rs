@@ -4,8 +4,8 @@
 
 use std::collections::BTreeSet;
 
-use super::common::{Checked, ROOMY, at_rest, inserts, setup};
 use super::common::weighed::{SHAPES, Weighed, each};
+use super::common::{Checked, ROOMY, at_rest, inserts, setup};
 use crate::cases::side_by_side;
 use roundhouse_matching::Table;
 use roundhouse_model::{Batch, Op, Update, mix};

@@ -1,7 +1,7 @@
 //! What a batch's own job must get done, as under manual batches no other need follow. `exchanges` has the counterparts for a stream.
 
-use super::common::{Checked, ROOMY, at_rest, inserts, setup};
 use super::common::weighed::{SHAPES, Shape, Weighed, each};
+use super::common::{Checked, ROOMY, at_rest, inserts, setup};
 use crate::cases::side_by_side;
 use roundhouse_model::{Coin, Op, Update, mix};
 use roundhouse_rounds::Measure;

@@ -6,7 +6,7 @@ use crate::cases::side_by_side;
 use allocation_counter::measure;
 use roundhouse_matching::Side;
 use roundhouse_model::{CellId, Grid, Op, Update, mix};
-use roundhouse_rounds::{Forecast, Measure, Setup};
+use roundhouse_rounds::{Measure, Setup};
 use roundhouse_workload::Workload;
 
 #[test]

@@ -6,7 +6,6 @@ use bytes::Bytes;
 use roundhouse_matching::{Exact, Matching};
 use roundhouse_model::{Batch, CellId, Grid, LaneSet, Op, Round, Update, mix};
 use roundhouse_rounds::{Cell, Change, Forecast, Measure, Moment, Outcome, Setup, Step, View};
-use roundhouse_workload::Workload;
 
 /// What the allocator itself spends on a block, at most.
 const BLOCK_OVERHEAD_BYTES: i64 = 16;
@@ -190,4 +189,3 @@ pub fn fill_and_drain(mut grid: Weighed, edges: &[(u64, u64)]) {
     grid.rest();
     assert!(grid.outcome.cell_bytes <= grid.measure.empty().cell_bytes + 1024, "{:?}", grid.outcome);
 }
-
