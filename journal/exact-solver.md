@@ -86,7 +86,7 @@ One fleet has an edge to each of 12,000 loads, and its capacity goes from 1 to 4
 
 The wrong guess was that reading the fleet's edges was the cost, so the lists were dropped. The cost is that thousands of loads seem equally near, and each search visits them all.
 A load joins a fleet at the highest price that it can have. A search now lowers that price when it first meets the load, which puts it back in its true place.
-Before that, closing one of two fleets beside 30,000 loads took 10.7 s under manual batches, and beside 120,000 over 100 s. The first now takes 0.2 s.
+Before that, closing one of two fleets beside 30,000 loads took 10.7 s under manual batches, and beside 120,000 over 100 s. Beside 60,000 it now takes 0.2 s.
 
 From the carriers' side it is not mended. When 2,000 trucks arrive beside a fleet of 50,000 edges, each takes a load from it and then searches through it.
 
@@ -169,9 +169,6 @@ The aim was half of SciPy's CPU. The solver is about a fifth of the profile, and
 - A move brings pairs and no prices, so the solver starts cold.
 - If a claim ends on a carrier with more claims than places, its pair must go for no gain. P10 exempts that.
 
-## What the auction would need to be steady
+## Beyond one cell
 
-It publishes chains of evictions half done, so it breaks P10 even without a switch cost. Two filters were thought through, and neither was built.
-
-- A layer around the auction's cells hears of changed pairs only when a job ends. It needs two more exchanges to join them into chains, or else shows them a job late, which a storm's proof of 2+ε cannot wait for.
-- Inside the auction, differences reach the homes one exchange before the totals, so they could be sent to all cells at no cost in rounds. But six paths publish pairs, and the unpublished differences need a cap that the auction must then respect.
+The auction publishes chains of evictions half done, so it breaks P10 even without a switch cost. [blocks.md](blocks.md) takes the solver to a grid, and [filter.md](filter.md) filters the auction.

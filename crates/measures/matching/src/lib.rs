@@ -34,6 +34,9 @@
 //!
 //! The module `auction` follows one load through all that, and says why each promise holds. `budget` has every figure about memory.
 //!
+//! Two other methods share the grid and the facts. `exact` solves a graph that fits one cell. `blocks` takes that solver to any grid,
+//! and is off by default until it has passed the gate of `journal/blocks.md`.
+//!
 //! # The papers, and where we depart from them
 //!
 //! The auction is Bertsekas's (1988), and its reverse is from Bertsekas, Castañon and Tsaknakis (1993). They lower the step as they go

@@ -1,0 +1,92 @@
+# Blocks: the exact solver for a graph that fits no cell
+
+The auction's weighted pairs are 2 to 4% short on a wide grid, and it publishes chains of evictions half done. Blocks put the exact solver of
+[exact-solver.md](exact-solver.md) in its place. `crates/measures/matching/src/blocks/mod.rs` has the design. The rival is in [filter.md](filter.md).
+
+**They are off by default** (`up --blocks`). They win on quality and churn, and have not passed the gate's condition on CPU. The last section lists what is open.
+
+Every figure here is one run on a shared machine, unless it says otherwise. *Quality* is the share of the best weight, or the cost over the least. *Churn* is the percent of pairs undone in five exchanges.
+
+## Why a block is a cache, and no part of a partition
+
+The first design gave every vertex to a block for good, and moved vertices between blocks. Its prototype, at 2M edges:
+
+| blocks | `weighted-dense`: quality, churn | `tenders` | `dense` |
+|--:|--:|--:|--:|
+| 7 | 0.9906, 7.0 | | |
+| 49 | 0.980, 5.6 | 0.981, 3.6 | 0.9865 |
+
+A random graph has no good cut, so quality falls as blocks are added, and every vertex costs a block's memory whether it matters or not.
+So vertices now rest where the auction keeps them, and only those near a defect enter a block. A block may then be far smaller than the graph.
+
+## What each step gained
+
+These are `study --blocks` with 150 ms between cells, each against the step before.
+
+| step | before | after |
+|---|---|---|
+| first version that passed the model | | tight `dense` 0.89, `tenders` 0.83, `city` 1.8 to 2.3 |
+| a vertex's outlook counts the edges that its block was not sent; costs get a base; spare places are flagged | those | 0.991 with room, `city` 1.005 |
+| a vertex that a search has just used is not sent to rest | 0.954 | 0.976 |
+| floors: a resting pair has a lowest price, under which it is a defect | 0.968 to 0.972, churn 3.6 | 0.98, churn 2.2 |
+| a free load bids for a spare place without entering a block | `city` has 57% of its pairs after a load, 54 µs an update | 82%, 25 µs |
+| all floors of a search's tree are refreshed, and a defect asks in every cycle | `dense` 0.985, `tenders` 0.965, `city` 40 µs | 0.991, 0.975, 19 µs |
+| a block keeps room for wishes, and thins only so far | the trap `half` 0.57 | 1.0 |
+| a search that would leave a guest fetches its title | 0.977 | 0.981 |
+| noise in the ranks of equal edges | `nested` 0.73 | over 0.9 |
+| a gap of less than 11% is no defect | 9.8 µs | 5.9 µs, for 0.003 of quality |
+
+Three more gained only 0.001 to 0.003 each: a whole path moves with its end, ranks are drawn anew by epoch, and a block pushes a defect to the block that it wants. The last gains 0.01 on `tenders`.
+
+## Against the auction
+
+| auction, then blocks | quality | churn |
+|---|--:|--:|
+| 4 × 4 cells with room, 0.5 to 1M edges, 150 ms: `weighted-dense` | 0.975, 0.993 | 5.0, 3.5 |
+| `tenders` | 0.96, 0.974 to 0.98 | 14, 1.9 |
+| `dense` | 0.987, 0.998 | |
+| 5 × 5 cells, blocks of 1,200 vertices, 1M edges, 150 ms: `weighted-dense` | 0.975 to 0.980, 0.980 to 0.982 | 4.7, 2.2 |
+| `dense` | **0.9865, 0.979 to 0.985** | |
+| the same without delay: `weighted-dense` | 0.989, 0.995 | |
+| `tenders` | 0.97 to 0.98, 0.99 | |
+
+### The gate
+
+The six `market-` families of [market-gate.md](market-gate.md) were not used in tuning. This is `peers/gate.py --method auction= --method blocks=--blocks --edges 1M`, on 2 × 2 cells with seed 11.
+
+| auction, then blocks | quality | churn | µs an update | quality at 150 ms | churn at 150 ms |
+|---|--:|--:|--:|--:|--:|
+| rush | 0.9883, 0.9927 | 4.8, 3.3 | 2.3, 7.0 | 0.9768, 0.9818 | 3.8, 2.6 |
+| freight | 0.9863, 0.9922 | 7.7, 4.6 | 1.6, 5.4 | 0.9782, 0.9800 | 4.6, 3.6 |
+| fleets | 0.9838, 0.9927 | 18.6, 8.7 | 13, 71 | 0.9582, 0.9731 | 8.4, 4.0 |
+| highways | 0.9881, 0.9945 | 22.1, 3.3 | 7.1, 21 | 0.9691, 0.9818 | 7.9, 1.8 |
+| shortage | 0.9867, 0.9966 | 28.1, 9.0 | 5.0, 12.8 | 0.9663, 0.9808 | 11.5, 5.1 |
+| bookings | 0.9859, 0.9927 | 7.9, 5.1 | 2.2, 7.3 | 0.9725, 0.9799 | 4.4, 3.6 |
+
+A solver that starts anew for each result reaches 0.998, and a greedy one 0.94 to 0.96. Of the auction's changes, 43 to 79% gain less than the switch cost.
+Blocks had such changes only on `fleets` at 150 ms, 0.34% of them: see the bug below.
+
+### On real processes
+
+`weighted-dense` with 3M edges, nine nodes of 64 MiB on one machine, 30,000 updates a second. Both runs were correct.
+
+| | quality | percent of pairs undone a second | CPU-s a million | freshness p99 | load | a new load's wait for a pair, p99 |
+|---|--:|--:|--:|--:|--:|--:|
+| auction | 0.9928 | 7.4 | 72 | 41 ms | 6.1 s | 0.09 s |
+| blocks | 0.9942 | 3.4 | 75 | 42 ms | 11.3 s | 3.5 to 3.8 s |
+
+That wait was measured before a search fetched its guests' titles.
+
+## A bug: a chain cut twice
+
+A later cycle of a job could undo a pair that an earlier one had published, and so split a chain that paid into two, of which one did not.
+Such pairs now stay until the job ends. `tests/blocks.rs` judges P10 on every result.
+
+## What is open
+
+- **CPU.** The method alone takes two to five times the auction's. A fifth is `scout::look_at`, and no other function has a tenth.
+- **A graph with far more defects than the blocks have places** converges slowly. `city` on tiny blocks is far behind the auction, and the trap `paths` rests at 0.93 to 0.955.
+- **A job that has stalled for ten cycles gives up P10,** so that it can prove 2+ε.
+- **The auction's suites of quality, costs, rounds and room do not run on blocks,** and some would fail. A small graph is not exact after one job. A city with raw weights rests at 1.03 to 1.10.
+  The forecast of memory is twice too high on one shape, and one import passed it by 25 KB.
+- Room on `wide` and storms were not measured.
