@@ -41,6 +41,7 @@ struct Best {
     edges: Vec<Ranked>,
     most: usize,
     least_rank: i64,
+    is_sorted: bool,
 }
 
 impl Best {
@@ -54,6 +55,7 @@ impl Best {
     fn offer(&mut self, edge: Ranked) {
         if edge.rank > self.least_rank {
             self.edges.push(edge);
+            self.is_sorted = false;
             if self.edges.len() > 2 * self.most {
                 self.least_rank = self.sorted().last().map_or(0, |edge| edge.rank);
             }
@@ -65,8 +67,10 @@ impl Best {
     }
 
     fn sorted(&mut self) -> &[Ranked] {
-        self.edges.sort_unstable_by_key(|edge| (Reverse(edge.rank), edge.neighbour));
-        self.edges.truncate(self.most);
+        if !std::mem::replace(&mut self.is_sorted, true) {
+            self.edges.sort_unstable_by_key(|edge| (Reverse(edge.rank), edge.neighbour));
+            self.edges.truncate(self.most);
+        }
         &self.edges
     }
 }

@@ -86,8 +86,7 @@ impl Block {
             _ => terms.age(self.member(side, slot).used) > HOT_CYCLES || terms.rank(block) < terms.rank(self.here),
         };
         if block != self.here && may_go {
-            let way =
-                self.way_to_spare(side, slot, WAY_PAIRS_MAX).filter(|it| it.0 <= terms.near).unwrap_or_default().1;
+            let way = self.way_to_spare(side, slot, WAY_PAIRS_MAX, terms.near).unwrap_or_default().1;
             for slot in [slot].into_iter().chain(way.into_iter().rev()) {
                 if !self.members.sides[side].is_vacant(slot) && self.member(side, slot).has_title == 1 {
                     self.send(side, slot, Some((block, wish.reach.saturating_sub(1))), mover);
@@ -98,23 +97,26 @@ impl Block {
     }
 
     /// The cheapest way to make room at a vertex, by moving up to `depth` pairs: its length, and its further vertices of that side, last first.
-    fn way_to_spare(&self, side: Side, slot: Slot, depth: u32) -> Option<(i64, Vec<Slot>)> {
+    /// It is no longer than `length_max`.
+    fn way_to_spare(&self, side: Side, slot: Slot, depth: u32, length_max: i64) -> Option<(i64, Vec<Slot>)> {
         if self.has_spare(side, slot) {
             return Some((0, Vec::new()));
         }
+        let depth = depth.checked_sub(1)?;
         let partner = match side {
             Side::Left => self.solver.pair_of(slot)?.carrier,
             Side::Right if self.members.places(slot) == 1 => self.pairs_of(slot).next()?.0,
             Side::Right => self.solver.partner(side, slot)?,
         };
-        let price = self.solver.price_of(side.other(), partner).filter(|_| depth > 0)?;
+        let price = self.solver.price_of(side.other(), partner)?;
         let lengths =
             self.members.edges(side.other(), partner).take(WAY_EDGES_MAX).filter(|it| it.0 != slot).filter_map(
                 |(next, weight)| {
-                    let length = price + self.solver.price_of(side, next)? - i64::from(weight) * UNIT;
-                    let (rest, mut way) = self.way_to_spare(side, next, depth - 1)?;
+                    let length = (price + self.solver.price_of(side, next)? - i64::from(weight) * UNIT).max(0);
+                    let rest_max = (length <= length_max).then_some(length_max - length)?;
+                    let (rest, mut way) = self.way_to_spare(side, next, depth, rest_max)?;
                     way.push(next);
-                    Some((length.max(0) + rest, way))
+                    Some((length + rest, way))
                 },
             );
         lengths.min_by_key(|it| (it.0, it.1.len()))
