@@ -54,6 +54,7 @@ mod charged;
 mod claims;
 mod exact;
 mod facts;
+mod filter;
 mod flow;
 mod forecast;
 mod groups;
@@ -77,6 +78,7 @@ mod weight;
 mod word;
 
 pub use claims::Reason;
+pub use filter::GATHERED;
 pub use layout::Side;
 pub use settings::{Batching, Exact, Matching};
 pub use summary::{Exactness, Summary, digest_term};

@@ -51,6 +51,8 @@ pub struct Matching {
     /// How many claims of the budget one real claim takes the room of.
     pub(crate) claim_shares: u32,
     pub(crate) exact: Option<Exact>,
+    /// With a filter: how many percent of the switch cost the auction behind it goes by.
+    pub(crate) filter: Option<u32>,
 }
 
 impl Matching {
@@ -69,6 +71,7 @@ impl Matching {
             switch_cost: 0,
             claim_shares: 1,
             exact: None,
+            filter: None,
         }
     }
 
@@ -107,6 +110,20 @@ impl Matching {
     pub fn solved_exactly(self, exact: Exact) -> Self {
         assert_eq!(self.setup.grid.cell_count(), 1, "the exact solver needs the whole graph");
         Self { exact: Some(exact), ..self }.budgeted()
+    }
+
+    /// The same with a filter before the auction's results, which keeps P10. The auction goes by `percent` of the switch cost.
+    ///
+    /// It is only for comparing methods, as its memory is neither capped nor charged. See journal/filter.md.
+    #[must_use]
+    pub fn filtered(self, percent: u32) -> Self {
+        Self { filter: Some(percent.min(100)), ..self }
+    }
+
+    /// The measure of the auction behind the filter.
+    pub(crate) fn hidden(&self) -> Self {
+        let switch_cost = (u64::from(self.switch_cost) * u64::from(self.filter.unwrap_or(100)) / 100) as u32;
+        Self { switch_cost, filter: None, ..self.clone() }
     }
 
     fn budgeted(mut self) -> Self {

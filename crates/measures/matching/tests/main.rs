@@ -22,6 +22,7 @@ suite! { manual_auction, Manual:
     mod ending;
     mod exact;
     mod expiry;
+    mod filter;
     mod quality;
     mod room;
     mod rounds;
@@ -37,6 +38,7 @@ suite! { auction, Stream:
     mod ending;
     mod exact;
     mod expiry;
+    mod filter;
     mod quality;
     mod room;
     mod rounds;

@@ -39,6 +39,9 @@ struct Flags {
     /// Use the exact solver, on one cell.
     #[arg(long)]
     exact: bool,
+    /// Put a filter before the auction's results. The auction then goes by so many percent of the switch cost.
+    #[arg(long, num_args = 0..=1, default_missing_value = "100", conflicts_with = "exact")]
+    filter: Option<u32>,
     /// How many looks at edges a job of that solver may spend on improving its result.
     #[arg(long, default_value_t = Exact::default().looks_per_job)]
     looks: u64,
@@ -122,7 +125,7 @@ struct Study {
 
 impl Study {
     fn job(&mut self, updates: Vec<Update>) -> Result<()> {
-        let Job { outcome, exchanges, sent_bytes, busy, slowest, changes } = self.grid.run(&updates);
+        let Job { outcome, exchanges, sent_bytes, busy, slowest, changes, .. } = self.grid.run(&updates);
         let summary = Summary::decode(&outcome.summary).context("no summary")?;
         self.graph.extend(updates.iter().copied());
         let (undone @ [_, unforced], freed) = self.follow(&changes)?;
@@ -321,6 +324,7 @@ fn main() -> Result<()> {
     let measure = Matching::new(setup)
         .weighted(workload.is_weighted())
         .with_costs(workload.unmatched_cost(), flags.switch_cost.unwrap_or(0));
+    let measure = flags.filter.map_or(measure.clone(), |percent| measure.filtered(percent));
     let exact = Exact { switch_cost: flags.switch_cost, looks_per_job: flags.looks, ..Exact::default() };
     let grid = TimedGrid::new(if flags.exact { measure.solved_exactly(exact) } else { measure });
     if flags.gate.is_wanted() {

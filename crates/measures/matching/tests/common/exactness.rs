@@ -24,7 +24,9 @@ impl Checked {
     pub(super) fn check_exactness(&self, Exactness { switch_cost_hundredths, is_exact }: Exactness) {
         let (at, summary) = ((self.setup, self.batch), self.summary);
         let price = |right| (self.grid.cell(CellId(0)).price(Side::Right, right).unwrap() * 100.0).round() as u64;
-        assert!(self.graph.bound_by_prices(self.claims.keys().copied(), price) <= summary.upper_bound, "{at:?}");
+        // No one cell of a grid has all prices. Those are left to `check_prices`.
+        let bound = || self.graph.bound_by_prices(self.claims.keys().copied(), price);
+        assert!(self.is_filtered || bound() <= summary.upper_bound, "{at:?}");
         // The batch may have been one request, or each update one.
         let mut standing = self.past.pairs.clone();
         standing.retain(|&(left, right)| self.graph.contains(left, right));

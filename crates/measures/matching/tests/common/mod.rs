@@ -62,6 +62,7 @@ pub struct Checked {
     pub mail: DefaultHasher,
     setup: Setup,
     is_weighted: bool,
+    is_filtered: bool,
     batch: Batch,
     past: exactness::Past,
 }
@@ -87,6 +88,7 @@ impl Checked {
             mail,
             setup,
             is_weighted,
+            is_filtered: false,
             batch,
             past,
         }
@@ -104,6 +106,12 @@ impl Checked {
     pub fn solved_exactly(self, exact: Exact) -> Self {
         let measure = self.measure.solved_exactly(exact);
         Self { grid: Lockstep::new(Arc::new(measure.clone())), measure, ..self }
+    }
+
+    /// The same new grid with a filter, behind which the auction goes by `percent` of the switch cost.
+    pub fn filtered(self, switch_cost: u32, percent: u32) -> Self {
+        let measure = self.measure.with_costs(None, switch_cost).filtered(percent);
+        Self { grid: Lockstep::new(Arc::new(measure.clone())), measure, is_filtered: true, ..self }
     }
 
     /// Runs one job, and checks all that is promised of its result.
@@ -155,7 +163,9 @@ impl Checked {
             assert!(pairs == self.pairs || summary.weight > before.0.weight, "{at:?}: pairs changed for no gain");
         }
         (self.pairs, self.summary, self.unfinished) = (pairs, summary, report.outcome.unfinished);
-        if super::BATCHING == Batching::Manual && !is_import && FormatVersion::in_use() > FormatVersion(15) {
+        // A filter does not keep this promise, as a withheld chain may end beside a free load.
+        let is_filled = super::BATCHING == Batching::Manual && !self.is_filtered;
+        if is_filled && !is_import && FormatVersion::in_use() > FormatVersion(15) {
             assert_eq!(self.waiting_count(), 0, "{at:?}: a manual batch has left a free load beside a spare place");
         }
         if !is_import {

@@ -21,6 +21,8 @@ pub struct Figures {
     /// Each result's weight over its bound, if it has one.
     pub proved: Vec<f64>,
     pub rounds: Vec<u32>,
+    /// With a filter: the share of the readers' pairs that the auction had undone, in each job.
+    pub gathered: Vec<f64>,
     /// The pairs that were undone although their edges stayed, and the sum of each result's size times its duration.
     pub undone: usize,
     pub pair_seconds: f64,
@@ -36,6 +38,14 @@ pub struct Figures {
 fn mean(values: impl Iterator<Item = f64>) -> String {
     let (sum, count) = values.fold((0.0, 0.0), |(sum, count), value| (sum + value, count + 1.0));
     if count > 0.0 { format!("{:7.4}", sum / count) } else { format!("{:>7}", "-") }
+}
+
+impl Figures {
+    /// A filter's mean, last and greatest share of pairs that differ.
+    pub fn differing(&self) -> Option<String> {
+        let (shares, last) = (self.gathered.iter().copied(), self.gathered.last()?);
+        Some(format!("differing {} {last:.4} {:.4}", mean(shares.clone()), shares.fold(0.0, f64::max)))
+    }
 }
 
 impl fmt::Display for Figures {

@@ -73,6 +73,7 @@ pub fn run(flags: &Flags, method: &Matching) -> Result<()> {
             let figures = trial::run(flags, method, contender, f64::from(delay_ms) / 1e3)?;
             let name = format!("{contender:?}").to_lowercase();
             println!("{name:9} {delay_ms:5} {:6} {figures}", flags.switch_cost.unwrap_or(0));
+            figures.differing().inspect(|line| eprintln!("{line}"));
         }
     }
     Ok(())

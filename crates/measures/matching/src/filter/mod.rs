@@ -1,0 +1,257 @@
+//! The auction behind a filter, so that readers see only changes that pay their switch cost (P10).
+//!
+//! It gains P10 and less churn. It is off because every cell hears of all withheld differences in every job, and nothing caps or
+//! charges those. Turn it on only to compare methods. See journal/filter.md.
+//!
+//! The cell of an edge knows where the auction's pairs *differ* from the readers'. A *pass* takes two exchanges:
+//!
+//! | exchange | along | what travels |
+//! |---|---|---|
+//! | 1 | both lines | each cell's differences |
+//! | 2 | the column | the row's *departures*: each undone pair, with the carrier that its load has now (`lines`) |
+//! | 2 | the row | the column's *handovers*: which load takes the place of each undone pair |
+//!
+//! All cells then withhold the same pairs (`chains`). A new pair that touches no undone one never leaves its lines, and is published.
+//!
+//! A job's first pass rides on the auction's first two exchanges, and compares its first cut. If the auction takes longer, or that
+//! cut lacks a granted claim, a second pass follows the auction's end. The switch cost is halved for as long as P4 needs that.
+
+mod chains;
+mod lines;
+mod messages;
+mod pass;
+
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+
+use bytes::Bytes;
+use roundhouse_model::{CellId, Op, Update};
+use roundhouse_rounds::{
+    Cell, Change, EdgeChange, Format, Key, Loader, Measure, Moment, Neighbour, Outcome, Proof, Saver, Step, Tally, View,
+};
+
+use crate::auction::AuctionCell;
+use crate::mail::{Inbox, Outbox, Peers};
+use crate::store::{Pair, Sum};
+use crate::weight::Weight;
+use crate::{Exactness, Matching, Side, Summary, Table};
+use messages::SHRUNK;
+use pass::{Pass, Subject};
+
+const FORMAT: Format = *b"filter01";
+
+/// The entry that has how many of the last result's pairs the auction had undone, all of which every cell has heard of.
+pub const GATHERED: Key = Key::first(u8::MAX, 0);
+
+pub struct FilteredCell<W> {
+    measure: Matching,
+    id: CellId,
+    peers: Peers,
+    auction: AuctionCell<W>,
+    /// The readers' pairs in all cells.
+    pairs: Sum,
+    /// The value of [`GATHERED`].
+    gathered: Option<u64>,
+    job: Job,
+}
+
+#[derive(Default)]
+struct Job {
+    /// What the capacities that its updates set were before it.
+    capacities: BTreeMap<u64, u32>,
+    overbooked: Vec<u64>,
+    has_imports: bool,
+    pass: Option<Pass>,
+    /// The auction's, once that has ended.
+    outcome: Option<Outcome>,
+}
+
+/// A view that takes all but the auction's pairs.
+struct WithoutPairs<'a>(&'a mut dyn View);
+
+impl View for WithoutPairs<'_> {
+    fn record(&mut self, change: Change) {
+        if change.key.table > Table::PairsByRight as u8 {
+            self.0.record(change);
+        }
+    }
+
+    fn clear(&mut self, table: u8) {
+        self.0.clear(table);
+    }
+}
+
+impl<W: Weight> FilteredCell<W> {
+    pub fn new(measure: Matching, id: CellId) -> Self {
+        let auction = AuctionCell::new(measure.hidden(), id).hidden(Vec::new());
+        let (peers, (pairs, gathered, job)) = (Peers::of(&measure.layout, id), Default::default());
+        Self { measure, id, peers, auction, pairs, gathered, job }
+    }
+
+    pub fn load(measure: Matching, id: CellId, saved: &mut dyn Read) -> io::Result<Self> {
+        let mut loader = Loader::new(saved, FORMAT)?;
+        let ((pairs, gathered), shown) = (loader.small()?, loader.list()?);
+        loader.finish()?;
+        let auction = AuctionCell::load(measure.hidden(), id, saved)?.hidden(shown);
+        Ok(Self { auction, pairs, gathered, ..Self::new(measure, id) })
+    }
+
+    /// The carriers of this column whose capacities the batch has lowered.
+    fn lowered(&self) -> Vec<u64> {
+        let is_lowered = |&(&right, &old): &(&u64, &u32)| self.auction.capacity(right).unwrap_or(1) < old;
+        self.job.capacities.iter().filter(is_lowered).map(|it| *it.0).collect()
+    }
+
+    /// Publishes what a pass has found, unless only the auction's own result will do.
+    fn finish(&mut self, pass: Pass, messages: Vec<Bytes>, view: &mut dyn View) -> Option<Outcome> {
+        let (findings, outcome) = (Pass::findings(&Inbox::new(&self.peers, messages)), self.job.outcome.as_ref()?);
+        let summary = Summary::decode(&outcome.summary).expect("the auction has made it");
+        let (grants, hidden) = (&self.auction.trail().grants, self.pairs.plus(findings.sum));
+        let is_good = |pairs: Sum| self.measure.is_near_enough(pairs.weight, summary.upper_bound);
+        let mut switch_cost = self.measure.switch_cost;
+        let mut withheld = findings.chains.withheld(switch_cost, grants);
+        while switch_cost > 0 && is_good(hidden) && !is_good(hidden.plus(withheld.sum)) {
+            switch_cost /= 2;
+            withheld = findings.chains.withheld(switch_cost, grants);
+        }
+        let pairs = hidden.plus(withheld.sum);
+        let is_shown = |(pair, is_in_cut): &([u64; 2], bool)| match is_in_cut {
+            true => withheld.refused.binary_search(pair).is_err(),
+            false => withheld.kept.binary_search(pair).is_ok(),
+        };
+        match pass.subject {
+            Subject::FirstCut if !is_good(pairs) || !grants.iter().all(is_shown) => return None,
+            Subject::FirstCut => {}
+            Subject::Result => assert_eq!(hidden.digest, summary.matching_digest, "a difference has been missed"),
+        }
+        let layout = &self.measure.layout;
+        let mut shown = pass.publish(&findings, &withheld, layout, layout.positions(self.id), view);
+        shown.append(&mut self.auction.trail_mut().shown);
+        shown.sort_by_key(|it| it.left);
+        shown.dedup_by_key(|it| it.left);
+        self.auction.trail_mut().shown = shown;
+        self.auction.trail_mut().grants = Vec::new();
+        let old = self.gathered.replace(findings.chains.count());
+        if self.measure.home_of(GATHERED) == self.id {
+            view.record(Change { key: GATHERED, old, new: self.gathered });
+        }
+        self.pairs = pairs;
+        let summary = Summary { size: pairs.count, weight: pairs.weight, matching_digest: pairs.digest, ..summary };
+        let exactness = Exactness { switch_cost_hundredths: 100 * u64::from(switch_cost), is_exact: false };
+        Some(Outcome { summary: exactness.encode_after(&summary), ..std::mem::take(&mut self.job).outcome? })
+    }
+}
+
+impl<W: Weight> Cell for FilteredCell<W> {
+    fn apply(&mut self, updates: &[Update]) {
+        self.apply_and_report(updates, &mut |_| {});
+    }
+
+    fn apply_and_report(&mut self, updates: &[Update], report: &mut dyn FnMut(EdgeChange)) {
+        for update in updates {
+            self.job.has_imports |= matches!(update.op, Op::Pair | Op::ClaimedPair);
+            if update.op == Op::Capacity {
+                self.job.capacities.entry(update.src).or_insert(self.auction.capacity(update.src).unwrap_or(1));
+            }
+        }
+        self.auction.apply_and_report(updates, report);
+    }
+
+    fn step(&mut self, at: Moment, messages: Vec<Bytes>, view: &mut dyn View) -> Step {
+        let (step, mut of_auction) = (at.round.0, Vec::new());
+        if step == 0 {
+            self.job.overbooked = self.auction.overbooked().collect();
+        }
+        if self.job.outcome.is_none() {
+            match self.auction.step(at, messages.clone(), &mut WithoutPairs(view)) {
+                Step::Send(messages) => of_auction = messages,
+                Step::Done(outcome) => self.job.outcome = Some(outcome),
+            }
+        }
+        if let Some(pass) = self.job.pass.take_if(|it| step == it.since + 2)
+            && self.job.outcome.is_some()
+            && let Some(outcome) = self.finish(pass, messages.clone(), view)
+        {
+            return Step::Done(outcome);
+        }
+        let (lowered, mut outbox) = (self.lowered(), Outbox::new(&self.peers));
+        if let Some(pass) = &mut self.job.pass {
+            let early = std::mem::take(&mut self.auction.trail_mut().early);
+            pass.cross(&early, &lowered, &Inbox::new(&self.peers, messages), &mut outbox);
+        } else if step == 0 || self.job.outcome.is_some() {
+            let subject = if step == 0 { Subject::FirstCut } else { Subject::Result };
+            self.job.pass = Some(Pass::begin(subject, step, &mut self.auction, self.job.has_imports, &mut outbox));
+            self.job.overbooked.iter().for_each(|&right| outbox.broadcast(Side::Right, SHRUNK, right));
+        }
+        let joined = |(at, own): (usize, Bytes)| match of_auction.get(at) {
+            Some(first) if own.is_empty() => first.clone(),
+            Some(first) => [&first[..], &own[..]].concat().into(),
+            None => own,
+        };
+        Step::Send(outbox.finish().into_iter().enumerate().map(joined).collect())
+    }
+
+    fn results(&self) -> Box<dyn Iterator<Item = Update> + '_> {
+        let shown = &self.auction.trail().shown;
+        let differs = |it: &&Pair| !pass::is_same(**it, self.auction.look_up(**it).0[0]);
+        let is_hidden = move |it: &Update| {
+            let at = shown.binary_search_by_key(&it.src, |it| it.left);
+            it.op == Op::Pair && at.is_ok_and(|at| differs(&&shown[at]))
+        };
+        let kept =
+            shown.iter().filter(move |it| it.weight > 0 && differs(it)).map(|it| Update::pair(it.left, it.right));
+        Box::new(self.auction.results().filter(move |it| !is_hidden(it)).chain(kept))
+    }
+
+    fn save(&self, out: &mut dyn Write) -> io::Result<()> {
+        let mut saver = Saver::new(out, FORMAT)?;
+        saver.small(&(self.pairs, self.gathered))?;
+        saver.list(&self.auction.trail().shown)?;
+        saver.finish()?;
+        self.auction.save(out)
+    }
+
+    fn neighbours(&self, side: roundhouse_rounds::Side, vertex: u64, visit: &mut dyn FnMut(Neighbour)) {
+        self.auction.neighbours(side, vertex, visit);
+    }
+
+    fn has_vertex(&self, side: roundhouse_rounds::Side, vertex: u64) -> bool {
+        self.auction.has_vertex(side, vertex)
+    }
+
+    fn price(&self, side: roundhouse_rounds::Side, vertex: u64) -> Option<f64> {
+        self.auction.price(side, vertex)
+    }
+
+    fn proof(&self) -> Proof {
+        self.auction.proof()
+    }
+
+    fn prices(&self, visit: &mut dyn FnMut(u64, u64)) {
+        self.auction.prices(visit);
+    }
+
+    fn capacity(&self, right: u64) -> Option<u32> {
+        self.auction.capacity(right)
+    }
+
+    fn tally(&self, tally: Tally, vertex: u64) -> i64 {
+        self.auction.tally(tally, vertex)
+    }
+
+    fn weigh(&self) -> Bytes {
+        self.auction.weigh()
+    }
+
+    fn is_stuck(&self) -> bool {
+        self.auction.is_stuck()
+    }
+
+    fn edges(&self) -> Box<dyn Iterator<Item = Update> + '_> {
+        self.auction.edges()
+    }
+
+    fn forecast(&self, successor: &dyn Measure) -> Vec<u64> {
+        self.auction.forecast(successor)
+    }
+}

@@ -1,0 +1,88 @@
+//! The auction behind its filter. `Checked` holds each of its results to P10 too.
+
+use std::sync::Arc;
+
+use super::common::{Checked, ROOMY, TINY, setup};
+use crate::cases::side_by_side;
+use roundhouse_matching::{Batching, Exactness, Table};
+use roundhouse_model::{Batch, Coin, Update, mix};
+use roundhouse_rounds::{JobReport, Setup};
+
+const SHAPES: [(u16, u16); 6] = [(1, 1), (1, 3), (2, 2), (3, 5), (4, 1), (4, 4)];
+
+fn filtered(setup: Setup, is_weighted: bool, switch_cost: u32) -> Checked {
+    Checked::with_weights(setup, is_weighted).filtered(switch_cost, (setup.seed % 3 * 50) as u32)
+}
+
+fn switch_cost(report: &JobReport) -> u64 {
+    Exactness::decode(&report.outcome.summary).unwrap().switch_cost_hundredths / 100
+}
+
+/// Edges of a graph that is too large to be solved whole.
+fn edges(numbers: std::ops::Range<u64>) -> Vec<Update> {
+    numbers.map(|i| Update::weighted(mix(i) % 2000, mix(!i) % 1500, 500 + (mix(i << 20) % 500) as u32)).collect()
+}
+
+#[test]
+fn p4_p9_and_p10_hold_after_every_batch_of_any_updates() {
+    side_by_side(0..std::env::var("MATCHING_SEEDS").map_or(72, |it| it.parse().unwrap()), |seed: u64| {
+        let (coin, room) = (Coin::new(seed), [TINY, 600 << 10, ROOMY][seed as usize / 6 % 3]);
+        let cost = [0, 1, 1000, 1 << 28][coin.below(100, 4) as usize];
+        let mut grid = filtered(setup(seed, SHAPES[seed as usize % 6], room), coin.below(101, 4) > 0, cost);
+        let vertices = [12, 300, 3000][coin.below(102, 3) as usize];
+        (0..40).for_each(|batch| drop(grid.run(&grid.chaos(coin.with(batch), vertices, 2 * vertices, true))));
+    });
+}
+
+#[test]
+fn a_stream_with_fleets_and_claims_keeps_its_switch_cost_and_mostly_two_exchanges() {
+    side_by_side(0..6, |seed: u64| {
+        let (mut grid, coin) = (filtered(setup(seed, SHAPES[seed as usize], ROOMY), true, 25), Coin::new(seed));
+        grid.run(&[edges(0..12_000), Vec::from_iter((0..100).map(|id| Update::capacity(id, 4)))].concat());
+        let mut short_count = 0;
+        for batch in 0..40 {
+            let (coin, mut updates) = (coin.with(batch), edges(12_000 + 100 * batch..12_100 + 100 * batch));
+            updates.extend((0..3).map(|at| Update::capacity(coin.below(at, 100), coin.below(9 + at, 6) as u32)));
+            for &(left, right) in &grid.pairs {
+                match coin.with(1).below(left, 400) {
+                    0..4 => updates.push(Update::delete(left, right)),
+                    4 => updates.extend([Update::delete(left, right), Update::weighted(left, right, 700)]),
+                    5 => updates.push(Update::weighted(left, right, 600)),
+                    6 => updates.push(Update::claim(left, right, 7)),
+                    _ => {}
+                }
+            }
+            let report = grid.run(&updates);
+            assert_eq!(switch_cost(&report), 25);
+            short_count += u32::from(report.exchanges == 2);
+        }
+        assert!(grid.quality() > 0.95, "seed {seed}: {}", grid.quality());
+        assert!(super::BATCHING == Batching::Manual || short_count >= 20, "seed {seed}: {short_count}");
+    });
+}
+
+#[test]
+fn p4_holds_after_storms_and_lowers_the_switch_cost_only_when_it_must() {
+    let mut grid = filtered(setup(2, (3, 3), 2 << 20), true, 100_000);
+    grid.run(&edges(0..12_000));
+    for _ in 0..2 {
+        let storm = Vec::from_iter(grid.pairs.iter().map(|&(left, right)| Update::delete(left, right)));
+        assert_eq!(switch_cost(&grid.run(&storm)), 100_000);
+    }
+    let heavy = Vec::from_iter((0..1500).map(|id| Update::weighted(id, id, 50_000)));
+    assert!((1..50_000).contains(&switch_cost(&grid.run(&heavy))));
+}
+
+#[test]
+fn withheld_differences_survive_a_reload_and_do_not_move_to_another_grid() {
+    let [mut calm, mut crashing] = [0; 2].map(|_| filtered(setup(3, (2, 2), 1 << 20), true, 50));
+    for batch in 0..12 {
+        let updates = edges(if batch == 0 { 0..12_000 } else { 12_000 + 300 * batch..12_300 + 300 * batch });
+        assert_eq!(calm.run(&updates), crashing.run(&updates));
+        setup(3, (2, 2), 0).grid.cells().for_each(|cell| drop(crashing.grid.reload(cell)));
+    }
+    assert!(calm.grid.table(roundhouse_matching::GATHERED.table).all(|(_, count)| count > 20));
+    let successor = filtered(setup(4, (3, 2), 1 << 20), true, 50).measure;
+    let moved = calm.grid.migration_plan(Arc::new(successor), Batch(12));
+    assert_eq!(calm.pairs, moved.entries(Table::PairsByLeft as u8).map(|it| (it.0, it.1)).collect());
+}
