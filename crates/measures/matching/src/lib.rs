@@ -78,8 +78,8 @@ mod weight;
 mod word;
 
 pub use claims::Reason;
-pub use filter::GATHERED;
+pub use filter::FILTER_FIGURES;
 pub use layout::Side;
-pub use settings::{Batching, Exact, Matching};
+pub use settings::{Batching, Exact, Filter, Matching};
 pub use summary::{Exactness, Summary, digest_term};
 pub use table::Table;

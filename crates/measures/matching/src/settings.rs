@@ -37,6 +37,21 @@ impl Default for Exact {
     }
 }
 
+/// How a filter hides the auction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Filter {
+    /// The auction goes by so many percent of the switch cost.
+    pub percent: u8,
+    /// Of the undone pairs that have stopped changing, a job looks at about so many.
+    pub awake_max: u64,
+}
+
+impl Default for Filter {
+    fn default() -> Self {
+        Self { percent: 100, awake_max: 16_384 }
+    }
+}
+
 /// The matching of one graph.
 #[derive(Clone, Debug)]
 pub struct Matching {
@@ -51,8 +66,7 @@ pub struct Matching {
     /// How many claims of the budget one real claim takes the room of.
     pub(crate) claim_shares: u32,
     pub(crate) exact: Option<Exact>,
-    /// With a filter: how many percent of the switch cost the auction behind it goes by.
-    pub(crate) filter: Option<u32>,
+    pub(crate) filter: Option<Filter>,
 }
 
 impl Matching {
@@ -112,17 +126,18 @@ impl Matching {
         Self { exact: Some(exact), ..self }.budgeted()
     }
 
-    /// The same with a filter before the auction's results, which keeps P10. The auction goes by `percent` of the switch cost.
+    /// The same with a filter before the auction's results, which keeps P10.
     ///
-    /// It is only for comparing methods, as its memory is neither capped nor charged. See journal/filter.md.
+    /// It is only for comparing methods, as its memory is not charged. See journal/filter.md.
     #[must_use]
-    pub fn filtered(self, percent: u32) -> Self {
-        Self { filter: Some(percent.min(100)), ..self }
+    pub fn filtered(self, filter: Filter) -> Self {
+        Self { filter: Some(filter), ..self }
     }
 
     /// The measure of the auction behind the filter.
     pub(crate) fn hidden(&self) -> Self {
-        let switch_cost = (u64::from(self.switch_cost) * u64::from(self.filter.unwrap_or(100)) / 100) as u32;
+        let switch_cost =
+            (u64::from(self.switch_cost) * u64::from(self.filter.map_or(100, |it| it.percent.min(100))) / 100) as u32;
         Self { switch_cost, filter: None, ..self.clone() }
     }
 

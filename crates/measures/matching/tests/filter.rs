@@ -4,18 +4,26 @@ use std::sync::Arc;
 
 use super::common::{Checked, ROOMY, TINY, setup};
 use crate::cases::side_by_side;
-use roundhouse_matching::{Batching, Exactness, Table};
+use roundhouse_matching::{Batching, Exactness, FILTER_FIGURES, Filter, Table};
 use roundhouse_model::{Batch, Coin, Update, mix};
-use roundhouse_rounds::{JobReport, Setup};
+use roundhouse_rounds::{JobReport, Measure, Setup};
 
 const SHAPES: [(u16, u16); 6] = [(1, 1), (1, 3), (2, 2), (3, 5), (4, 1), (4, 4)];
+const SLEEPY: Filter = Filter { percent: 0, awake_max: 20 };
 
 fn filtered(setup: Setup, is_weighted: bool, switch_cost: u32) -> Checked {
-    Checked::with_weights(setup, is_weighted).filtered(switch_cost, (setup.seed % 3 * 50) as u32)
+    let [percent, cap] = [0, 1].map(|what| Coin::new(setup.seed).with(103).below(what, 3) as usize);
+    let filter = Filter { percent: [0, 50, 100][percent], awake_max: [2, 30, u64::MAX][cap] };
+    Checked::with_weights(setup, is_weighted).filtered(switch_cost, filter)
 }
 
 fn switch_cost(report: &JobReport) -> u64 {
     Exactness::decode(&report.outcome.summary).unwrap().switch_cost_hundredths / 100
+}
+
+/// How many undone pairs stood in the last job, and how many were gathered.
+fn figures(grid: &Checked) -> [u64; 2] {
+    FILTER_FIGURES.map(|key| grid.grid.view(grid.measure.home_of(key))[&key])
 }
 
 /// Edges of a graph that is too large to be solved whole.
@@ -36,8 +44,9 @@ fn p4_p9_and_p10_hold_after_every_batch_of_any_updates() {
 
 #[test]
 fn a_stream_with_fleets_and_claims_keeps_its_switch_cost_and_mostly_two_exchanges() {
-    side_by_side(0..6, |seed: u64| {
-        let (mut grid, coin) = (filtered(setup(seed, SHAPES[seed as usize], ROOMY), true, 25), Coin::new(seed));
+    side_by_side((0..6).flat_map(|seed| [(seed, u64::MAX), (seed, 30)]), |(seed, awake_max): (u64, u64)| {
+        let (plain, coin) = (Checked::with_weights(setup(seed, SHAPES[seed as usize], ROOMY), true), Coin::new(seed));
+        let mut grid = plain.filtered(25, Filter { percent: (seed % 3 * 50) as u8, awake_max });
         grid.run(&[edges(0..12_000), Vec::from_iter((0..100).map(|id| Update::capacity(id, 4)))].concat());
         let mut short_count = 0;
         for batch in 0..40 {
@@ -56,7 +65,8 @@ fn a_stream_with_fleets_and_claims_keeps_its_switch_cost_and_mostly_two_exchange
             assert_eq!(switch_cost(&report), 25);
             short_count += u32::from(report.exchanges == 2);
         }
-        assert!(grid.quality() > 0.95, "seed {seed}: {}", grid.quality());
+        // So low a cap costs weight, and is here for the promises.
+        assert!(awake_max == 30 || grid.quality() > 0.95, "seed {seed}: {}", grid.quality());
         assert!(super::BATCHING == Batching::Manual || short_count >= 20, "seed {seed}: {short_count}");
     });
 }
@@ -75,14 +85,25 @@ fn p4_holds_after_storms_and_lowers_the_switch_cost_only_when_it_must() {
 
 #[test]
 fn withheld_differences_survive_a_reload_and_do_not_move_to_another_grid() {
-    let [mut calm, mut crashing] = [0; 2].map(|_| filtered(setup(3, (2, 2), 1 << 20), true, 50));
+    let [mut calm, mut crashing] = [0; 2].map(|_| Checked::with_weights(setup(3, (2, 2), 1 << 20), true).filtered(50, SLEEPY));
     for batch in 0..12 {
         let updates = edges(if batch == 0 { 0..12_000 } else { 12_000 + 300 * batch..12_300 + 300 * batch });
         assert_eq!(calm.run(&updates), crashing.run(&updates));
         setup(3, (2, 2), 0).grid.cells().for_each(|cell| drop(crashing.grid.reload(cell)));
     }
-    assert!(calm.grid.table(roundhouse_matching::GATHERED.table).all(|(_, count)| count > 20));
+    assert!(figures(&calm)[0] > 20);
     let successor = filtered(setup(4, (3, 2), 1 << 20), true, 50).measure;
     let moved = calm.grid.migration_plan(Arc::new(successor), Batch(12));
     assert_eq!(calm.pairs, moved.entries(Table::PairsByLeft as u8).map(|it| (it.0, it.1)).collect());
+}
+
+/// A manual batch's job is long, and so has a second pass in which nothing sleeps.
+#[test]
+fn most_differences_sleep_in_a_calm_stream() {
+    let mut grid = Checked::with_weights(setup(1, (2, 3), ROOMY), true).filtered(100, SLEEPY);
+    grid.run(&edges(0..12_000));
+    (0..20).for_each(|batch| drop(grid.run(&edges(12_000 + 200 * batch..12_200 + 200 * batch))));
+    (0..40).for_each(|batch| drop(grid.run(&edges(20_000 + batch..20_001 + batch))));
+    let [standing, gathered] = figures(&grid);
+    assert!(standing > 200 && (super::BATCHING == Batching::Manual || gathered < standing / 2), "{standing}, {gathered}");
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use roundhouse_matching::{GATHERED, Matching, Table};
+use roundhouse_matching::{FILTER_FIGURES, Matching, Table};
 use roundhouse_model::{Batch, CellId, LaneSet, Round, Update};
 use roundhouse_rounds::{Cell, Change, Measure, Moment, Outcome, Step};
 use rustix::time::{ClockId, clock_gettime};
@@ -46,8 +46,8 @@ pub struct Job {
     pub slowest: Vec<Duration>,
     /// The changes to the mates of left vertices.
     pub changes: Vec<Change>,
-    /// With a filter, the value of [`GATHERED`].
-    pub gathered: Option<u64>,
+    /// With a filter, the values of [`FILTER_FIGURES`].
+    pub filtered: Vec<u64>,
 }
 
 pub struct TimedGrid {
@@ -89,11 +89,12 @@ impl TimedGrid {
                 match step {
                     Step::Done(outcome) => {
                         let busy = [applying, stepping];
-                        let gathered =
-                            self.seats.iter().find_map(|it| it.changes.last().filter(|it| it.key == GATHERED)?.new);
+                        let last = self.seats.iter().flat_map(|seat| seat.changes.last_chunk::<2>()).flatten();
+                        let filtered =
+                            last.filter(|it| FILTER_FIGURES.contains(&it.key)).flat_map(|it| it.new).collect();
                         let changes = self.seats.iter_mut().flat_map(|seat| std::mem::take(&mut seat.changes));
                         let changes = changes.filter(|change| change.key.table == Table::PairsByLeft as u8).collect();
-                        return Job { outcome, exchanges: round.0, sent_bytes, busy, slowest, changes, gathered };
+                        return Job { outcome, exchanges: round.0, sent_bytes, busy, slowest, changes, filtered };
                     }
                     Step::Send(messages) => {
                         for (peer, message) in self.seats[from].peers.clone().into_iter().zip(messages) {

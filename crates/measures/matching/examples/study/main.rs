@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use grid::{Job, TimedGrid};
-use roundhouse_matching::{Exact, Exactness, Matching, Summary};
+use roundhouse_matching::{Exact, Exactness, Filter, Matching, Summary};
 use roundhouse_model::{Grid, Op, Update};
 use roundhouse_rounds::{Change, Setup};
 use roundhouse_workload::reference::{Graph, Indexed, Pairs};
@@ -41,7 +41,10 @@ struct Flags {
     exact: bool,
     /// Put a filter before the auction's results. The auction then goes by so many percent of the switch cost.
     #[arg(long, num_args = 0..=1, default_missing_value = "100", conflicts_with = "exact")]
-    filter: Option<u32>,
+    filter: Option<u8>,
+    /// How many of the undone pairs that have stopped changing a job of that filter looks at.
+    #[arg(long, default_value_t = Filter::default().awake_max)]
+    awake: u64,
     /// How many looks at edges a job of that solver may spend on improving its result.
     #[arg(long, default_value_t = Exact::default().looks_per_job)]
     looks: u64,
@@ -324,7 +327,8 @@ fn main() -> Result<()> {
     let measure = Matching::new(setup)
         .weighted(workload.is_weighted())
         .with_costs(workload.unmatched_cost(), flags.switch_cost.unwrap_or(0));
-    let measure = flags.filter.map_or(measure.clone(), |percent| measure.filtered(percent));
+    let measure =
+        flags.filter.map_or(measure.clone(), |percent| measure.filtered(Filter { percent, awake_max: flags.awake }));
     let exact = Exact { switch_cost: flags.switch_cost, looks_per_job: flags.looks, ..Exact::default() };
     let grid = TimedGrid::new(if flags.exact { measure.solved_exactly(exact) } else { measure });
     if flags.gate.is_wanted() {

@@ -4,13 +4,17 @@
 //! the heaviest pairs that fit, where an old one counts the switch cost more. Any connected part of that change could be left
 //! out, so it gains that much. This also publishes the beginning of an unfinished chain, if that pays by itself.
 
-use super::messages::{Departure, Difference, GONE, Handover, MADE, UNDONE};
+use roundhouse_model::Coin;
+
+use super::messages::{Departure, Difference, GONE, Handover, MADE, Nap, UNDONE};
 use crate::store::{Pair, Sum};
 
 const NONE: u32 = u32::MAX;
-/// What a claim adds to a pair's value, and what the loss of its place takes off. Both are beyond all sums of weights.
+/// What a claim adds to a pair's value, what the loss of its place takes off, and what holds one that sleeps as it is.
+/// All are beyond any sum of weights.
 const CLAIMED: i128 = 1 << 94;
 const EVICTED: i128 = 1 << 95;
+const FIXED: i128 = 1 << 96;
 
 struct Link {
     departure: Departure,
@@ -23,102 +27,126 @@ struct Link {
 
 pub struct Chains(Vec<Link>);
 
-/// The differences that stay hidden.
+/// The differences that are awake and stay hidden.
 #[derive(Default)]
 pub struct Withheld {
-    /// The loads that keep their old pairs, with those carriers, in order.
-    pub kept: Vec<[u64; 2]>,
-    /// The same of the new pairs that are left out.
-    pub refused: Vec<[u64; 2]>,
+    /// In order.
+    pub naps: Vec<Nap>,
     /// What that adds to the auction's pairs.
     pub sum: Sum,
 }
 
-impl Withheld {
-    pub fn has(&self, Difference { pair, kind }: Difference) -> bool {
-        let list = if kind == MADE { &self.refused } else { &self.kept };
-        kind >= UNDONE && list.binary_search(&[pair.left, pair.right]).is_ok()
+/// How chains are judged.
+pub struct Terms<'a> {
+    pub switch_cost: u32,
+    /// In order.
+    pub grants: &'a [([u64; 2], bool)],
+    /// A chain that has not changed is looked at once in so many jobs, on average.
+    pub period: u8,
+    pub coin: Coin,
+}
+
+impl Terms<'_> {
+    fn value(&self, it: Difference) -> i128 {
+        let is_claimed = self.grants.binary_search_by_key(&it.ends(), |grant| grant.0).is_ok();
+        let fixed = FIXED * i128::from(it.sleep > 0);
+        // The lowest bits break ties in favour of old pairs.
+        let bonus = if it.kind == UNDONE { (i128::from(self.switch_cost) << 28) + 1 + fixed } else { -fixed };
+        (i128::from(it.pair.weight) << 28) + bonus + CLAIMED * i128::from(is_claimed)
     }
 
-    fn add(&mut self, Difference { pair, kind }: Difference) {
-        if kind == MADE { &mut self.refused } else { &mut self.kept }.push([pair.left, pair.right]);
-        Difference { pair, kind: UNDONE + MADE - kind }.add_to(&mut self.sum);
+    /// A chain wakes with the first of its parts that sleep. One that is still changing stays awake.
+    fn sleep(&self, chain: &[Difference]) -> u8 {
+        match chain.iter().filter_map(|it| it.sleep.checked_sub(1)).min() {
+            Some(sleep) => sleep,
+            None if chain.iter().any(|it| it.is_old == 0) => 0,
+            None => self.coin.below(chain[0].pair.left, 2 * u64::from(self.period) - 1) as u8,
+        }
     }
 }
 
 impl Chains {
-    pub fn new(
-        mut departures: Vec<Departure>,
-        early: &[Difference],
-        handovers: impl Iterator<Item = Handover>,
-    ) -> Self {
+    /// Also adds the `early` changes to `sum`, which has the differences that are awake.
+    pub fn new(mut departures: Vec<Departure>, early: &[Difference], handovers: &[Handover], sum: &mut Sum) -> Self {
         departures.sort_by_key(|it| it.pair.left);
-        let known = departures.len();
-        for &Difference { pair, kind } in early {
-            let at = departures[..known].binary_search_by_key(&{ pair.left }, |it| it.pair.left);
-            match (at.ok().map(|at| &mut departures[at]), kind) {
-                (Some(it), MADE) if it.pair.right == pair.right => it.pair.weight = 0,
-                (Some(it), MADE) => (it.to, it.to_weight) = (pair.right, pair.weight),
+        let mut loads = Vec::from_iter(departures.iter().map(|it| it.pair.left));
+        let alone =
+            |pair, sleep: u8| Departure { pair, sleeps: [sleep, 0], is_old: sleep.min(1), ..Departure::default() };
+        for &change @ Difference { pair, kind, mut sleep, .. } in early {
+            match (loads.binary_search(&{ pair.left }).ok().map(|at| &mut departures[at]), kind) {
+                (Some(it), MADE) if it.pair.right == pair.right => (it.pair.weight, sleep) = (0, it.sleeps[0]),
+                (Some(it), MADE) => (it.to, it.to_weight, it.sleeps[1], it.is_old) = (pair.right, pair.weight, 0, 0),
                 (Some(it), _) => it.to_weight = 0,
                 (None, MADE | GONE) => {}
-                (None, _) => departures.push(Departure { pair, to: 0, to_weight: 0 }),
+                (None, _) => departures.push(alone(pair, 0)),
             }
+            // What it cancels was not counted if it slept.
+            (sleep == 0).then(|| change.add_to(sum));
         }
+        // A row does not tell of a pair that sleeps. Its weight does not matter.
+        let untold = handovers.iter().filter(|it| it.sleeps[0] > 0 && loads.binary_search(&{ it.leaver }).is_err());
+        departures.extend(untold.map(|it| alone(Pair { left: it.leaver, right: it.right, weight: 1 }, it.sleeps[0])));
         departures.retain(|it| it.pair.weight > 0);
         departures.sort_by_key(|it| it.pair.left);
-        let loads = Vec::from_iter(departures.iter().map(|it| it.pair.left));
+        loads = departures.iter().map(|it| it.pair.left).collect();
         let unlinked = |departure| Link { departure, handover: None, next: NONE, has_previous: false };
         let mut links = Vec::from_iter(departures.into_iter().map(unlinked));
-        for handover in handovers {
+        for &handover in handovers {
             let at = loads.binary_search(&{ handover.leaver }).expect("its row has told of the departure");
             links[at].handover = Some(handover);
-            if let Some(previous) = loads.binary_search(&{ handover.comer }).ok().filter(|_| handover.weight > 0) {
+            let previous = loads.binary_search(&{ handover.comer }).ok();
+            if let Some(previous) = previous.filter(|&it| handover.weight > 0 && links[it].departure.to_weight > 0) {
                 (links[previous].next, links[at].has_previous) = (at as u32, true);
             }
         }
         Self(links)
     }
 
-    /// How many old pairs the auction has undone.
+    /// How many undone pairs they have.
     pub fn count(&self) -> u64 {
         self.0.len() as u64
     }
 
-    /// What to withhold at this switch cost. The `grants` are in order.
-    pub fn withheld(&self, switch_cost: u32, grants: &[([u64; 2], bool)]) -> Withheld {
+    pub fn withheld(&self, terms: &Terms) -> Withheld {
         let (mut withheld, mut is_seen) = (Withheld::default(), vec![false; self.0.len()]);
-        let (mut pairs, mut values, mut path) = (Vec::new(), Vec::new(), Path::default());
+        let (mut chain, mut values, mut path) = (Vec::new(), Vec::new(), Path::default());
         // Paths are walked from their starts. What is left then are rings.
         for is_ring in [false, true] {
             for (start, first) in self.0.iter().enumerate() {
                 if is_seen[start] || (first.has_previous && !is_ring) {
                     continue;
                 }
-                pairs.clear();
+                chain.clear();
                 values.clear();
-                let mut add = |pair: Pair, kind, penalty: i128| {
-                    let is_claimed = grants.binary_search_by_key(&[pair.left, pair.right], |it| it.0).is_ok();
-                    // The lowest bits break ties in favour of old pairs.
-                    let bonus = if kind == UNDONE { (i128::from(switch_cost) << 28) + 1 } else { 0 };
-                    values.push((i128::from(pair.weight) << 28) + bonus + CLAIMED * i128::from(is_claimed) - penalty);
-                    pairs.push(Difference { pair, kind });
+                let mut add = |difference, is_evicted: bool| {
+                    values.push(terms.value(difference) - EVICTED * i128::from(is_evicted));
+                    chain.push(difference);
                 };
-                if let Some(Handover { comer, weight: weight @ 1.., .. }) = first.handover.filter(|_| !is_ring) {
-                    add(Pair { left: comer, right: first.departure.pair.right, weight }, MADE, 0);
+                if let Some(Handover { comer, right, weight: weight @ 1.., sleeps, .. }) =
+                    first.handover.filter(|_| !is_ring)
+                {
+                    let pair = Pair { left: comer, right, weight };
+                    add(Difference { pair, kind: MADE, sleep: sleeps[1], is_old: 1 }, false);
                 }
                 let mut at = start;
                 while let Some(link) = self.0.get(at).filter(|_| !std::mem::replace(&mut is_seen[at], true)) {
-                    let Departure { pair, to, to_weight } = link.departure;
-                    add(pair, UNDONE, EVICTED * i128::from(link.handover.is_some_and(|it| it.weight == 0)));
-                    (to_weight > 0).then(|| add(Pair { left: pair.left, right: to, weight: to_weight }, MADE, 0));
+                    let Departure { pair, to, to_weight, sleeps, is_old } = link.departure;
+                    let is_evicted = link.handover.is_some_and(|it| it.weight == 0);
+                    add(Difference { pair, kind: UNDONE, sleep: sleeps[0], is_old }, is_evicted);
+                    let pair = Pair { left: pair.left, right: to, weight: to_weight };
+                    (to_weight > 0).then(|| add(Difference { pair, kind: MADE, sleep: sleeps[1], is_old }, false));
                     at = link.next as usize;
                 }
-                let chosen = pairs.iter().zip(path.choose(&values, is_ring));
-                chosen.filter(|&(it, &is_chosen)| is_chosen == (it.kind == UNDONE)).for_each(|it| withheld.add(*it.0));
+                let sleep = terms.sleep(&chain);
+                for (it, &is_chosen) in chain.iter().zip(path.choose(&values, is_ring)) {
+                    if it.sleep == 0 && is_chosen == (it.kind == UNDONE) {
+                        withheld.naps.push(Nap { ends: it.ends(), sleep });
+                        Difference::new(it.pair, UNDONE + MADE - it.kind).add_to(&mut withheld.sum);
+                    }
+                }
             }
         }
-        withheld.kept.sort_unstable();
-        withheld.refused.sort_unstable();
+        withheld.naps.sort_unstable_by_key(|it| it.ends);
         withheld
     }
 }

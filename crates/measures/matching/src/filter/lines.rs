@@ -1,15 +1,21 @@
 //! What one line knows after the first exchange: a row where its loads go, and a column who takes whose place.
 
 use super::messages::{Departure, Difference, Handover, MADE, UNDONE};
-use crate::store::Pair;
 
-/// The departures among a row's differences, in order of loads.
-pub fn departures(row: &[Difference]) -> Vec<Departure> {
+/// The departures among a row's differences, in order of loads. One that sleeps whole is left out, unless it is among the `bidders`.
+pub fn departures(row: &[Difference], bidders: &[u64]) -> Vec<Departure> {
     let mut row = Vec::from_iter(row.iter().copied().filter(|it| it.kind >= UNDONE));
     row.sort_by_key(|it| (it.pair.left, it.kind));
     let departure = |same: &[Difference]| {
-        let to = same.get(1).map_or(Pair::default(), |it| it.pair);
-        (same[0].kind == UNDONE).then_some(Departure { pair: same[0].pair, to: to.right, to_weight: to.weight })
+        let (from, to) = (same[0], same.get(1).copied().unwrap_or_default());
+        let is_needed = || same.iter().any(|it| it.sleep == 0) || bidders.binary_search(&{ from.pair.left }).is_ok();
+        (from.kind == UNDONE && is_needed()).then(|| Departure {
+            pair: from.pair,
+            to: to.pair.right,
+            to_weight: to.pair.weight,
+            sleeps: [from.sleep, to.sleep],
+            is_old: same.iter().all(|it| it.is_old == 1).into(),
+        })
     };
     row.chunk_by(|a, b| a.pair.left == b.pair.left).filter_map(departure).collect()
 }
@@ -40,12 +46,15 @@ pub fn handovers(column: &[Difference], shrunk: &[u64]) -> Vec<Handover> {
         let (leaving, coming) = same.split_at(same.partition_point(|it| it.kind != MADE));
         let (unwanted, wanted) = leaving.split_at(leaving.len().saturating_sub(coming.len()));
         if !unwanted.is_empty() && shrunk.binary_search(&{ same[0].pair.right }).is_ok() {
-            handovers.extend(unwanted.iter().map(|it| Handover { leaver: it.pair.left, comer: 0, weight: 0 }));
+            handovers.extend(unwanted.iter().map(|it| Handover { leaver: it.pair.left, ..Handover::default() }));
         }
-        handovers.extend(wanted.iter().zip(coming).map(|(leaver, comer)| Handover {
+        let awake = wanted.iter().zip(coming).filter(|(leaver, comer)| leaver.sleep.min(comer.sleep) == 0);
+        handovers.extend(awake.map(|(leaver, comer)| Handover {
             leaver: leaver.pair.left,
             comer: comer.pair.left,
+            right: comer.pair.right,
             weight: comer.pair.weight,
+            sleeps: [leaver.sleep, comer.sleep],
         }));
     }
     handovers

@@ -9,8 +9,8 @@ use crate::word::packed;
 pub const DIFFERENCES: Topic<Difference> = Topic::new(20);
 /// To the column: this carrier may have fewer places than readers have pairs of it.
 pub const SHRUNK: Topic<u64> = Topic::new(21);
-/// What all differences would add: a cell's to its row, and the row's to the column.
-pub const SUMS: Topic<Sum> = Topic::new(22);
+/// A cell's to its row, and the row's to the column.
+pub const SUMS: Topic<Sums> = Topic::new(22);
 /// From a row to the column, in order of loads.
 pub const DEPARTURES: Topic<Departure> = Topic::new(23);
 /// From a column to the row.
@@ -18,8 +18,35 @@ pub const HANDOVERS: Topic<Handover> = Topic::new(24);
 /// The same for the auction's early changes, which are [`MADE`], [`UNDONE`], or [`GONE`] if readers never had that pair.
 pub const EARLY: Topic<Difference> = Topic::new(25);
 
+/// To the row: this load may be in an early change.
+pub const BIDDERS: Topic<u64> = Topic::new(26);
+
 packed! {
-    Difference { pair: Pair, kind: u8 }
+    Sums {
+        /// What the differences that are awake would add to the readers' pairs.
+        awake: Sum,
+        /// How many pairs the auction has undone, and how many differences sleep.
+        undone: u64,
+        sleeping: u64,
+    }
+}
+
+impl Sums {
+    pub fn plus(self, other: Self) -> Self {
+        let (undone, sleeping) = (self.undone + other.undone, self.sleeping + other.sleeping);
+        Self { awake: { self.awake }.plus(other.awake), undone, sleeping }
+    }
+}
+
+packed! {
+    Difference {
+        pair: Pair,
+        kind: u8,
+        /// For how many jobs it stays as it is, with this one.
+        sleep: u8,
+        /// Whether the last job withheld it.
+        is_old: u8,
+    }
 }
 
 /// The kinds of [`Difference`], in the order in which a view takes them. Readers have a pair whose edge has gone, or has
@@ -30,6 +57,14 @@ pub const UNDONE: u8 = 2;
 pub const MADE: u8 = 3;
 
 impl Difference {
+    pub fn new(pair: Pair, kind: u8) -> Self {
+        Self { pair, kind, ..Self::default() }
+    }
+
+    pub fn ends(&self) -> [u64; 2] {
+        [self.pair.left, self.pair.right]
+    }
+
     pub fn has_begun(self) -> bool {
         matches!(self.kind, REWEIGHED | MADE)
     }
@@ -41,10 +76,20 @@ impl Difference {
 
 packed! {
     /// A pair that the auction has undone, and the carrier that its load has there, unless that weight is 0.
-    Departure { pair: Pair, to: u64, to_weight: u32 }
+    Departure { pair: Pair, to: u64, to_weight: u32, sleeps: [u8; 2], is_old: u8 }
 }
 
 packed! {
     /// The place that the load `leaver` gives up goes to the load `comer`. If the weight is 0, that place is no more.
-    Handover { leaver: u64, comer: u64, weight: u32 }
+    Handover { leaver: u64, comer: u64, right: u64, weight: u32, sleeps: [u8; 2] }
+}
+
+packed! {
+    /// A withheld difference, and its sleep in the next job.
+    Nap { ends: [u64; 2], sleep: u8 }
+}
+
+/// That of a difference, in an ordered list.
+pub fn sleep_in(naps: &[Nap], ends: [u64; 2]) -> Option<u8> {
+    naps.binary_search_by_key(&ends, |it| it.ends).ok().map(|at| naps[at].sleep)
 }

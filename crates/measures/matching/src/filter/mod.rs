@@ -1,7 +1,7 @@
 //! The auction behind a filter, so that readers see only changes that pay their switch cost (P10).
 //!
-//! It gains P10 and less churn. It is off because every cell hears of all withheld differences in every job, and nothing caps or
-//! charges those. Turn it on only to compare methods. See journal/filter.md.
+//! It gains P10, less churn and a little weight. It is off because its memory is not charged, and every cell hears of every pair
+//! that the auction undoes. Turn it on only to compare methods. See journal/filter.md.
 //!
 //! The cell of an edge knows where the auction's pairs *differ* from the readers'. A *pass* takes two exchanges:
 //!
@@ -13,35 +13,42 @@
 //!
 //! All cells then withhold the same pairs (`chains`). A new pair that touches no undone one never leaves its lines, and is published.
 //!
+//! If many differences stand, those that have stopped changing *sleep* for some jobs. They stay as they are, and go beyond their
+//! lines only if they are in the way of one that is awake. That one then sleeps until they wake.
+//!
 //! A job's first pass rides on the auction's first two exchanges, and compares its first cut. If the auction takes longer, or that
-//! cut lacks a granted claim, a second pass follows the auction's end. The switch cost is halved for as long as P4 needs that.
+//! cut lacks a granted claim, a second pass follows the auction's end, in which nothing sleeps. That also comes before a rest,
+//! or if P4 needs what sleeps. The switch cost is then halved for as long as P4 needs that.
 
 mod chains;
 mod lines;
 mod messages;
 mod pass;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
-use roundhouse_model::{CellId, Op, Update};
+use roundhouse_model::{Batch, CellId, Op, Update};
 use roundhouse_rounds::{
     Cell, Change, EdgeChange, Format, Key, Loader, Measure, Moment, Neighbour, Outcome, Proof, Saver, Step, Tally, View,
 };
 
 use crate::auction::AuctionCell;
 use crate::mail::{Inbox, Outbox, Peers};
-use crate::store::{Pair, Sum};
+use crate::store::{Pair, Sum, Trail};
 use crate::weight::Weight;
 use crate::{Exactness, Matching, Side, Summary, Table};
-use messages::SHRUNK;
+use chains::Terms;
+use messages::{Nap, SHRUNK, sleep_in};
 use pass::{Pass, Subject};
 
 const FORMAT: Format = *b"filter01";
 
-/// The entry that has how many of the last result's pairs the auction had undone, all of which every cell has heard of.
-pub const GATHERED: Key = Key::first(u8::MAX, 0);
+/// The entries that have how many pairs the auction had undone in the last job, and how many of those every cell heard of.
+pub const FILTER_FIGURES: [Key; 2] = [Key::first(u8::MAX, 0), Key { table: u8::MAX, id: 0, second: 1 }];
+/// Twice this must fit a byte.
+const PERIOD_MAX: u64 = 128;
 
 pub struct FilteredCell<W> {
     measure: Matching,
@@ -50,8 +57,10 @@ pub struct FilteredCell<W> {
     auction: AuctionCell<W>,
     /// The readers' pairs in all cells.
     pairs: Sum,
-    /// The value of [`GATHERED`].
-    gathered: Option<u64>,
+    /// This cell's differences, in order.
+    naps: Vec<Nap>,
+    /// The values of [`FILTER_FIGURES`].
+    figures: [Option<u64>; 2],
     job: Job,
 }
 
@@ -60,6 +69,8 @@ struct Job {
     /// What the capacities that its updates set were before it.
     capacities: BTreeMap<u64, u32>,
     overbooked: Vec<u64>,
+    /// The vertices that its claims name.
+    named: [BTreeSet<u64>; 2],
     has_imports: bool,
     pass: Option<Pass>,
     /// The auction's, once that has ended.
@@ -84,16 +95,16 @@ impl View for WithoutPairs<'_> {
 impl<W: Weight> FilteredCell<W> {
     pub fn new(measure: Matching, id: CellId) -> Self {
         let auction = AuctionCell::new(measure.hidden(), id).hidden(Vec::new());
-        let (peers, (pairs, gathered, job)) = (Peers::of(&measure.layout, id), Default::default());
-        Self { measure, id, peers, auction, pairs, gathered, job }
+        let (peers, (pairs, naps, figures, job)) = (Peers::of(&measure.layout, id), Default::default());
+        Self { measure, id, peers, auction, pairs, naps, figures, job }
     }
 
     pub fn load(measure: Matching, id: CellId, saved: &mut dyn Read) -> io::Result<Self> {
         let mut loader = Loader::new(saved, FORMAT)?;
-        let ((pairs, gathered), shown) = (loader.small()?, loader.list()?);
+        let ((pairs, figures), shown, naps) = (loader.small()?, loader.list()?, loader.list()?);
         loader.finish()?;
         let auction = AuctionCell::load(measure.hidden(), id, saved)?.hidden(shown);
-        Ok(Self { auction, pairs, gathered, ..Self::new(measure, id) })
+        Ok(Self { auction, pairs, naps, figures, ..Self::new(measure, id) })
     }
 
     /// The carriers of this column whose capacities the batch has lowered.
@@ -103,38 +114,40 @@ impl<W: Weight> FilteredCell<W> {
     }
 
     /// Publishes what a pass has found, unless only the auction's own result will do.
-    fn finish(&mut self, pass: Pass, messages: Vec<Bytes>, view: &mut dyn View) -> Option<Outcome> {
+    fn finish(&mut self, pass: Pass, batch: Batch, messages: Vec<Bytes>, view: &mut dyn View) -> Option<Outcome> {
         let (findings, outcome) = (Pass::findings(&Inbox::new(&self.peers, messages)), self.job.outcome.as_ref()?);
         let summary = Summary::decode(&outcome.summary).expect("the auction has made it");
-        let (grants, hidden) = (&self.auction.trail().grants, self.pairs.plus(findings.sum));
+        let (grants, sums) = (&self.auction.trail().grants, findings.sums);
+        let (hidden, awake_max) = (self.pairs.plus(sums.awake), self.measure.filter?.awake_max);
         let is_good = |pairs: Sum| self.measure.is_near_enough(pairs.weight, summary.upper_bound);
-        let mut switch_cost = self.measure.switch_cost;
-        let mut withheld = findings.chains.withheld(switch_cost, grants);
-        while switch_cost > 0 && is_good(hidden) && !is_good(hidden.plus(withheld.sum)) {
-            switch_cost /= 2;
-            withheld = findings.chains.withheld(switch_cost, grants);
+        let period = sums.undone.div_ceil(awake_max.max(1)).clamp(1, PERIOD_MAX) as u8;
+        let mut terms =
+            Terms { switch_cost: self.measure.switch_cost, grants, period, coin: self.measure.job_coin(batch) };
+        let mut withheld = findings.chains.withheld(&terms);
+        while terms.switch_cost > 0 && sums.sleeping == 0 && is_good(hidden) && !is_good(hidden.plus(withheld.sum)) {
+            terms.switch_cost /= 2;
+            withheld = findings.chains.withheld(&terms);
         }
-        let pairs = hidden.plus(withheld.sum);
-        let is_shown = |(pair, is_in_cut): &([u64; 2], bool)| match is_in_cut {
-            true => withheld.refused.binary_search(pair).is_err(),
-            false => withheld.kept.binary_search(pair).is_ok(),
-        };
+        let (pairs, switch_cost) = (hidden.plus(withheld.sum), terms.switch_cost);
+        let is_shown = |&(ends, is_in_cut): &([u64; 2], bool)| sleep_in(&withheld.naps, ends).is_some() != is_in_cut;
+        let would_rest_asleep = sums.sleeping > 0 && !outcome.unfinished;
         match pass.subject {
-            Subject::FirstCut if !is_good(pairs) || !grants.iter().all(is_shown) => return None,
+            Subject::FirstCut if !is_good(pairs) || !grants.iter().all(is_shown) || would_rest_asleep => return None,
             Subject::FirstCut => {}
             Subject::Result => assert_eq!(hidden.digest, summary.matching_digest, "a difference has been missed"),
         }
         let layout = &self.measure.layout;
-        let mut shown = pass.publish(&findings, &withheld, layout, layout.positions(self.id), view);
-        shown.append(&mut self.auction.trail_mut().shown);
+        let (mut shown, naps) = pass.publish(&findings, &withheld, layout, layout.positions(self.id), view);
+        let trail = self.auction.trail_mut();
+        shown.append(&mut trail.shown);
         shown.sort_by_key(|it| it.left);
         shown.dedup_by_key(|it| it.left);
-        self.auction.trail_mut().shown = shown;
-        self.auction.trail_mut().grants = Vec::new();
-        let old = self.gathered.replace(findings.chains.count());
-        if self.measure.home_of(GATHERED) == self.id {
-            view.record(Change { key: GATHERED, old, new: self.gathered });
+        (*trail, self.naps) = (Trail { shown, ..Trail::default() }, naps);
+        let figures = [sums.undone, findings.chains.count()].map(Some);
+        for at in (0..2).filter(|&at| self.measure.home_of(FILTER_FIGURES[at]) == self.id) {
+            view.record(Change { key: FILTER_FIGURES[at], old: self.figures[at], new: figures[at] });
         }
+        self.figures = figures;
         self.pairs = pairs;
         let summary = Summary { size: pairs.count, weight: pairs.weight, matching_digest: pairs.digest, ..summary };
         let exactness = Exactness { switch_cost_hundredths: 100 * u64::from(switch_cost), is_exact: false };
@@ -150,7 +163,9 @@ impl<W: Weight> Cell for FilteredCell<W> {
     fn apply_and_report(&mut self, updates: &[Update], report: &mut dyn FnMut(EdgeChange)) {
         for update in updates {
             self.job.has_imports |= matches!(update.op, Op::Pair | Op::ClaimedPair);
-            if update.op == Op::Capacity {
+            if update.op == Op::Claim {
+                self.job.named.iter_mut().zip([update.src, update.dst]).for_each(|(named, id)| _ = named.insert(id));
+            } else if update.op == Op::Capacity {
                 self.job.capacities.entry(update.src).or_insert(self.auction.capacity(update.src).unwrap_or(1));
             }
         }
@@ -170,7 +185,7 @@ impl<W: Weight> Cell for FilteredCell<W> {
         }
         if let Some(pass) = self.job.pass.take_if(|it| step == it.since + 2)
             && self.job.outcome.is_some()
-            && let Some(outcome) = self.finish(pass, messages.clone(), view)
+            && let Some(outcome) = self.finish(pass, at.batch, messages.clone(), view)
         {
             return Step::Done(outcome);
         }
@@ -180,7 +195,13 @@ impl<W: Weight> Cell for FilteredCell<W> {
             pass.cross(&early, &lowered, &Inbox::new(&self.peers, messages), &mut outbox);
         } else if step == 0 || self.job.outcome.is_some() {
             let subject = if step == 0 { Subject::FirstCut } else { Subject::Result };
-            self.job.pass = Some(Pass::begin(subject, step, &mut self.auction, self.job.has_imports, &mut outbox));
+            let [lefts, rights] = &self.job.named;
+            let is_woken = |[left, right]: [u64; 2]| {
+                step > 0 || lefts.contains(&left) || rights.contains(&right) || lowered.binary_search(&right).is_ok()
+            };
+            let sleep_of = |ends| sleep_in(&self.naps, ends).map(|sleep| if is_woken(ends) { 0 } else { sleep });
+            self.job.pass =
+                Some(Pass::begin(subject, step, &mut self.auction, self.job.has_imports, sleep_of, &mut outbox));
             self.job.overbooked.iter().for_each(|&right| outbox.broadcast(Side::Right, SHRUNK, right));
         }
         let joined = |(at, own): (usize, Bytes)| match of_auction.get(at) {
@@ -205,8 +226,9 @@ impl<W: Weight> Cell for FilteredCell<W> {
 
     fn save(&self, out: &mut dyn Write) -> io::Result<()> {
         let mut saver = Saver::new(out, FORMAT)?;
-        saver.small(&(self.pairs, self.gathered))?;
+        saver.small(&(self.pairs, self.figures))?;
         saver.list(&self.auction.trail().shown)?;
+        saver.list(&self.naps)?;
         saver.finish()?;
         self.auction.save(out)
     }

@@ -5,13 +5,14 @@ use roundhouse_rounds::{Change, Key, View};
 use super::chains::{Chains, Withheld};
 use super::lines;
 use super::messages::{
-    DEPARTURES, DIFFERENCES, Difference, EARLY, GONE, HANDOVERS, MADE, REWEIGHED, SHRUNK, SUMS, UNDONE,
+    BIDDERS, DEPARTURES, DIFFERENCES, Difference, EARLY, GONE, HANDOVERS, MADE, Nap, REWEIGHED, SHRUNK, SUMS, Sums,
+    UNDONE, sleep_in,
 };
 use crate::Table;
 use crate::auction::AuctionCell;
 use crate::layout::{Layout, Position, Side};
 use crate::mail::{Inbox, Outbox};
-use crate::store::{Pair, Sum};
+use crate::store::Pair;
 use crate::weight::Weight;
 
 /// Which of the auction's pairs a pass compares.
@@ -36,18 +37,20 @@ pub struct Pass {
 /// What all cells know when a pass ends.
 pub struct Findings {
     pub chains: Chains,
-    /// What all differences would add to the readers' pairs.
-    pub sum: Sum,
+    pub sums: Sums,
     early: Vec<Difference>,
 }
 
 impl Pass {
     /// Tells both lines of this cell's differences. If it `is_blank`, readers have none of its pairs.
+    ///
+    /// `sleep_of` gives that of a difference which the last job withheld.
     pub fn begin<W: Weight>(
         subject: Subject,
         since: u32,
         auction: &mut AuctionCell<W>,
         is_blank: bool,
+        sleep_of: impl Fn([u64; 2]) -> Option<u8>,
         outbox: &mut Outbox,
     ) -> Self {
         let mut shown = std::mem::take(&mut auction.trail_mut().shown);
@@ -56,15 +59,19 @@ impl Pass {
         }
         shown.sort_by_key(|it| it.left);
         shown.dedup_by_key(|it| it.left);
-        let mut sum = Sum::default();
+        let (mut sums, mut sum) = <(Sums, _)>::default();
         shown.retain_mut(|old| {
             old.weight *= u32::from(!is_blank);
             let ([mate, working], weight) = auction.look_up(*old);
             let new = if subject == Subject::FirstCut { working } else { mate };
             let mut tell = |pair: Pair, kind| {
                 if pair.weight > 0 {
-                    Difference { pair, kind }.add_to(&mut sum);
-                    Side::BOTH.into_iter().for_each(|it| outbox.broadcast(it, DIFFERENCES, Difference { pair, kind }));
+                    let old = (kind >= UNDONE).then(|| sleep_of([pair.left, pair.right])).flatten();
+                    let difference = Difference { pair, kind, sleep: old.unwrap_or(0), is_old: old.is_some().into() };
+                    (difference.sleep == 0).then(|| difference.add_to(&mut sum));
+                    sums.undone += u64::from(kind == UNDONE);
+                    sums.sleeping += u64::from(difference.sleep > 0);
+                    Side::BOTH.into_iter().for_each(|side| outbox.broadcast(side, DIFFERENCES, difference));
                 }
             };
             let standing = Pair { weight, ..*old };
@@ -78,7 +85,8 @@ impl Pass {
             }
             !(weight == old.weight && is_same(*old, new) && is_same(*old, mate))
         });
-        outbox.broadcast(Side::Left, SUMS, sum);
+        outbox.broadcast(Side::Left, SUMS, Sums { awake: sum, ..sums });
+        auction.trail_mut().bidders.drain(..).for_each(|load| outbox.broadcast(Side::Left, BIDDERS, load));
         auction.trail_mut().shown.clone_from(&shown);
         Self { subject, since, lines: Default::default(), shown }
     }
@@ -87,20 +95,21 @@ impl Pass {
     pub fn cross(&mut self, early: &[(Pair, bool)], lowered: &[u64], inbox: &Inbox, outbox: &mut Outbox) {
         self.lines = Side::BOTH.map(|side| Vec::from_iter(inbox.read(side, DIFFERENCES)));
         let [row, column] = &mut self.lines;
-        outbox.broadcast(Side::Right, SUMS, inbox.read(Side::Left, SUMS).fold(Sum::default(), Sum::plus));
-        lines::departures(row).into_iter().for_each(|it| outbox.broadcast(Side::Right, DEPARTURES, it));
+        outbox.broadcast(Side::Right, SUMS, inbox.read(Side::Left, SUMS).fold(Sums::default(), Sums::plus));
+        let mut bidders = Vec::from_iter(inbox.read(Side::Left, BIDDERS));
+        bidders.sort_unstable();
+        lines::departures(row, &bidders).into_iter().for_each(|it| outbox.broadcast(Side::Right, DEPARTURES, it));
 
-        let early =
-            early.iter().map(|&(pair, has_begun)| Difference { pair, kind: if has_begun { MADE } else { UNDONE } });
+        let early = early.iter().map(|&(pair, has_begun)| Difference::new(pair, if has_begun { MADE } else { UNDONE }));
         let mut made = Vec::new();
         if early.clone().any(|it| it.kind == UNDONE) {
-            made.extend(column.iter().filter(|it| it.kind == MADE).map(|it| it.pair.left));
-            made.sort_unstable();
+            made.extend(column.iter().filter(|it| it.kind == MADE).map(|it| Nap { ends: it.ends(), sleep: it.sleep }));
+            made.sort_unstable_by_key(|it| it.ends);
         }
         for it in early.clone() {
             // The end of a pair that readers never had is no departure.
-            let is_unseen = it.kind == UNDONE && made.binary_search(&{ it.pair.left }).is_ok();
-            outbox.broadcast(Side::Left, EARLY, Difference { kind: if is_unseen { GONE } else { it.kind }, ..it });
+            let unseen = sleep_in(&made, it.ends()).map(|sleep| Difference { kind: GONE, sleep, ..it });
+            outbox.broadcast(Side::Left, EARLY, unseen.unwrap_or(it));
         }
         lines::amend(column, early);
         let mut shrunk = Vec::from_iter(inbox.read(Side::Right, SHRUNK).chain(lowered.iter().copied()));
@@ -111,13 +120,15 @@ impl Pass {
     /// Hears the second exchange.
     pub fn findings(inbox: &Inbox) -> Findings {
         let early = Vec::from_iter(inbox.read(Side::Left, EARLY));
-        let mut sum = inbox.read(Side::Right, SUMS).fold(Sum::default(), Sum::plus);
-        early.iter().for_each(|it| it.add_to(&mut sum));
-        let departures = inbox.read(Side::Right, DEPARTURES).collect();
-        Findings { chains: Chains::new(departures, &early, inbox.read(Side::Left, HANDOVERS)), sum, early }
+        let sums = inbox.read(Side::Right, SUMS).fold(Sums::default(), Sums::plus);
+        let (departures, mut awake) = (inbox.read(Side::Right, DEPARTURES).collect(), sums.awake);
+        let chains = Chains::new(departures, &early, &Vec::from_iter(inbox.read(Side::Left, HANDOVERS)), &mut awake);
+        Findings { chains, sums: Sums { awake, ..sums }, early }
     }
 
-    /// Shows the differences that are not `withheld` at their homes. Returns what readers then have of the loads that it concerns here.
+    /// Shows the differences that are awake and not `withheld` at their homes.
+    ///
+    /// Returns what readers then have of the loads that it concerns here, and the differences that are left here.
     pub fn publish(
         mut self,
         findings: &Findings,
@@ -125,15 +136,22 @@ impl Pass {
         layout: &Layout,
         here: [Position; 2],
         view: &mut dyn View,
-    ) -> Vec<Pair> {
+    ) -> (Vec<Pair>, Vec<Nap>) {
         let is_in_line = |side: Side, it: &Difference| layout.line(side, end(side, it)) == here[side.other()];
         let early = findings.early.iter().filter(|it| is_in_line(Side::Left, it));
         lines::amend(&mut self.lines[Side::Left], early.map(|&it| Difference { kind: it.kind.max(UNDONE), ..it }));
-        let mut others = Vec::new();
+        let (mut others, mut naps) = (Vec::new(), Vec::new());
         for (side, line) in Side::BOTH.into_iter().zip(&self.lines) {
             let is_home = |it: &Difference| layout.home_position(side, end(side, it)) == here[side];
             let is_own = |it: &Difference| side == Side::Left && is_in_line(Side::Right, it);
-            let mut taken = Vec::from_iter(line.iter().filter(|it| (is_home(it) || is_own(it)) && !withheld.has(**it)));
+            let mut taken = Vec::new();
+            for it in line.iter().filter(|it| is_home(it) || is_own(it)) {
+                let just_withheld = || (it.kind >= UNDONE).then(|| sleep_in(&withheld.naps, it.ends())).flatten();
+                match it.sleep.checked_sub(1).or_else(just_withheld) {
+                    Some(sleep) => naps.extend(is_own(it).then(|| Nap { ends: it.ends(), sleep })),
+                    None => taken.push(it),
+                }
+            }
             taken.sort_by_key(|it| it.kind);
             for it in taken {
                 is_home(it).then(|| show(side, *it, view));
@@ -147,12 +165,13 @@ impl Pass {
             }
         }
         self.shown.extend(others);
-        self.shown
+        naps.sort_by_key(|it| it.ends);
+        (self.shown, naps)
     }
 }
 
 fn end(side: Side, difference: &Difference) -> u64 {
-    [difference.pair.left, difference.pair.right][side]
+    difference.ends()[side]
 }
 
 pub fn is_same(one: Pair, other: Pair) -> bool {

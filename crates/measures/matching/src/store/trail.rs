@@ -13,6 +13,8 @@ pub struct Trail {
     pub shown: Vec<Pair>,
     /// The early changes of this cell's column, and whether each has begun.
     pub early: Vec<(Pair, bool)>,
+    /// The loads that this cell's first bids name, which may be in those.
+    pub bidders: Vec<u64>,
     /// The job's granted claims in order of loads, and whether each was a pair of the first cut.
     pub grants: Vec<([u64; 2], bool)>,
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash};
 use std::sync::Arc;
 
-use roundhouse_matching::{Batching, Exact, Exactness, Matching, Summary, Table};
+use roundhouse_matching::{Batching, Exact, Exactness, Filter, Matching, Summary, Table};
 use roundhouse_model::{Batch, Coin, FormatVersion, Grid, Op, Update};
 use roundhouse_rounds::{JobReport, Lockstep, Moment, Setup};
 use roundhouse_workload::reference::{Graph, digest};
@@ -108,9 +108,9 @@ impl Checked {
         Self { grid: Lockstep::new(Arc::new(measure.clone())), measure, ..self }
     }
 
-    /// The same new grid with a filter, behind which the auction goes by `percent` of the switch cost.
-    pub fn filtered(self, switch_cost: u32, percent: u32) -> Self {
-        let measure = self.measure.with_costs(None, switch_cost).filtered(percent);
+    /// The same new grid with a filter.
+    pub fn filtered(self, switch_cost: u32, filter: Filter) -> Self {
+        let measure = self.measure.with_costs(None, switch_cost).filtered(filter);
         Self { grid: Lockstep::new(Arc::new(measure.clone())), measure, is_filtered: true, ..self }
     }
 

@@ -21,8 +21,8 @@ pub struct Figures {
     /// Each result's weight over its bound, if it has one.
     pub proved: Vec<f64>,
     pub rounds: Vec<u32>,
-    /// With a filter: the share of the readers' pairs that the auction had undone, in each job.
-    pub gathered: Vec<f64>,
+    /// For each job of a filter: the readers' pairs that the auction had undone, those that all cells heard of, and all pairs.
+    pub filtered: Vec<[u64; 3]>,
     /// The pairs that were undone although their edges stayed, and the sum of each result's size times its duration.
     pub undone: usize,
     pub pair_seconds: f64,
@@ -41,10 +41,13 @@ fn mean(values: impl Iterator<Item = f64>) -> String {
 }
 
 impl Figures {
-    /// A filter's mean, last and greatest share of pairs that differ.
+    /// A filter's percent of pairs that stand undone and that are gathered: the mean, and the most.
     pub fn differing(&self) -> Option<String> {
-        let (shares, last) = (self.gathered.iter().copied(), self.gathered.last()?);
-        Some(format!("differing {} {last:.4} {:.4}", mean(shares.clone()), shares.fold(0.0, f64::max)))
+        let [standing, gathered] = [0, 1].map(|at| {
+            let percents = || self.filtered.iter().map(|it| 100.0 * it[at] as f64 / it[2].max(1) as f64);
+            format!("{:.1} {:.1}", percents().sum::<f64>() / self.filtered.len() as f64, percents().fold(0.0, f64::max))
+        });
+        Some(format!("standing% {standing} gathered% {gathered} of {} pairs", self.filtered.last()?[2]))
     }
 }
 

@@ -164,7 +164,9 @@ impl Trial {
             }
         };
         let (job, is_rival) = (grid.run(updates), self.contender == Contender::Resolver);
-        self.figures.gathered.extend(job.gathered.map(|count| count as f64 / self.pairs.size().max(1) as f64));
+        self.figures
+            .filtered
+            .extend(job.filtered.first_chunk().map(|&[all, gathered]| [all, gathered, self.pairs.size() as u64]));
         let is_exact = || Exactness::decode(&job.outcome.summary).is_some_and(|it| it.is_exact);
         ensure!(!is_rival || is_exact(), "the re-solver has stopped short");
         Ok(Move {
