@@ -42,7 +42,7 @@ impl Default for Exact {
 pub struct Filter {
     /// The auction goes by so many percent of the switch cost.
     pub percent: u8,
-    /// Of the undone pairs that have stopped changing, a job looks at about so many.
+    /// Of the undone pairs that have stopped changing, a job looks at about so many, and at the chains that a change has touched.
     pub awake_max: u64,
 }
 

@@ -6,7 +6,7 @@
 
 use roundhouse_model::Coin;
 
-use super::messages::{Departure, Difference, GONE, Handover, MADE, Nap, UNDONE};
+use super::messages::{Departure, Difference, GONE, Handover, MADE, Nap, Sleep, UNDONE};
 use crate::store::{Pair, Sum};
 
 const NONE: u32 = u32::MAX;
@@ -32,6 +32,8 @@ pub struct Chains(Vec<Link>);
 pub struct Withheld {
     /// In order.
     pub naps: Vec<Nap>,
+    /// The sleeps of the chains that they touch, which end with this job, in order.
+    pub woken: Vec<Sleep>,
     /// What that adds to the auction's pairs.
     pub sum: Sum,
 }
@@ -55,13 +57,14 @@ impl Terms<'_> {
         (i128::from(it.pair.weight) << 28) + bonus + CLAIMED * i128::from(is_claimed)
     }
 
-    /// A chain wakes with the first of its parts that sleep. One that is still changing stays awake.
-    fn sleep(&self, chain: &[Difference]) -> u8 {
-        match chain.iter().filter_map(|it| it.sleep.checked_sub(1)).min() {
-            Some(sleep) => sleep,
-            None if chain.iter().any(|it| it.is_old == 0) => 0,
-            None => self.coin.below(chain[0].pair.left, 2 * u64::from(self.period) - 1) as u8,
+    /// A chain stays awake if it is still changing, or touches one that sleeps.
+    fn sleep(&self, chain: &[Difference]) -> Sleep {
+        if self.period == 1 || chain.iter().any(|it| it.is_old == 0 || it.sleep > 0) {
+            return 0;
         }
+        let luck = self.coin.toss(chain[0].pair.left);
+        let jobs = (luck >> 32) as u32 % (2 * u32::from(self.period) - 1);
+        if jobs == 0 { 0 } else { ((luck as u32) << 8) | jobs }
     }
 }
 
@@ -70,8 +73,12 @@ impl Chains {
     pub fn new(mut departures: Vec<Departure>, early: &[Difference], handovers: &[Handover], sum: &mut Sum) -> Self {
         departures.sort_by_key(|it| it.pair.left);
         let mut loads = Vec::from_iter(departures.iter().map(|it| it.pair.left));
-        let alone =
-            |pair, sleep: u8| Departure { pair, sleeps: [sleep, 0], is_old: sleep.min(1), ..Departure::default() };
+        let alone = |pair, sleep: Sleep| Departure {
+            pair,
+            sleeps: [sleep, 0],
+            is_old: u8::from(sleep > 0),
+            ..Departure::default()
+        };
         for &change @ Difference { pair, kind, mut sleep, .. } in early {
             match (loads.binary_search(&{ pair.left }).ok().map(|at| &mut departures[at]), kind) {
                 (Some(it), MADE) if it.pair.right == pair.right => (it.pair.weight, sleep) = (0, it.sleeps[0]),
@@ -138,6 +145,9 @@ impl Chains {
                     at = link.next as usize;
                 }
                 let sleep = terms.sleep(&chain);
+                if chain.iter().any(|it| it.sleep == 0) {
+                    withheld.woken.extend(chain.iter().map(|it| it.sleep).filter(|&it| it > 0));
+                }
                 for (it, &is_chosen) in chain.iter().zip(path.choose(&values, is_ring)) {
                     if it.sleep == 0 && is_chosen == (it.kind == UNDONE) {
                         withheld.naps.push(Nap { ends: it.ends(), sleep });
@@ -147,6 +157,7 @@ impl Chains {
             }
         }
         withheld.naps.sort_unstable_by_key(|it| it.ends);
+        withheld.woken.sort_unstable();
         withheld
     }
 }

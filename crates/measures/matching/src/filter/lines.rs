@@ -48,7 +48,7 @@ pub fn handovers(column: &[Difference], shrunk: &[u64]) -> Vec<Handover> {
         if !unwanted.is_empty() && shrunk.binary_search(&{ same[0].pair.right }).is_ok() {
             handovers.extend(unwanted.iter().map(|it| Handover { leaver: it.pair.left, ..Handover::default() }));
         }
-        let awake = wanted.iter().zip(coming).filter(|(leaver, comer)| leaver.sleep.min(comer.sleep) == 0);
+        let awake = wanted.iter().zip(coming).filter(|(leaver, comer)| leaver.sleep == 0 || comer.sleep == 0);
         handovers.extend(awake.map(|(leaver, comer)| Handover {
             leaver: leaver.pair.left,
             comer: comer.pair.left,

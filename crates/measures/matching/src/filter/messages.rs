@@ -21,6 +21,15 @@ pub const EARLY: Topic<Difference> = Topic::new(25);
 /// To the row: this load may be in an early change.
 pub const BIDDERS: Topic<u64> = Topic::new(26);
 
+/// 0 for a difference that is awake. Otherwise the low byte is for how many jobs it stays as it is, with this one, and the rest
+/// is a hash that names its chain.
+pub type Sleep = u32;
+
+/// What is left of a sleep after a job.
+pub fn shortened(sleep: Sleep) -> Sleep {
+    if sleep as u8 > 1 { sleep - 1 } else { 0 }
+}
+
 packed! {
     Sums {
         /// What the differences that are awake would add to the readers' pairs.
@@ -42,8 +51,7 @@ packed! {
     Difference {
         pair: Pair,
         kind: u8,
-        /// For how many jobs it stays as it is, with this one.
-        sleep: u8,
+        sleep: Sleep,
         /// Whether the last job withheld it.
         is_old: u8,
     }
@@ -76,20 +84,20 @@ impl Difference {
 
 packed! {
     /// A pair that the auction has undone, and the carrier that its load has there, unless that weight is 0.
-    Departure { pair: Pair, to: u64, to_weight: u32, sleeps: [u8; 2], is_old: u8 }
+    Departure { pair: Pair, to: u64, to_weight: u32, sleeps: [Sleep; 2], is_old: u8 }
 }
 
 packed! {
     /// The place that the load `leaver` gives up goes to the load `comer`. If the weight is 0, that place is no more.
-    Handover { leaver: u64, comer: u64, right: u64, weight: u32, sleeps: [u8; 2] }
+    Handover { leaver: u64, comer: u64, right: u64, weight: u32, sleeps: [Sleep; 2] }
 }
 
 packed! {
     /// A withheld difference, and its sleep in the next job.
-    Nap { ends: [u64; 2], sleep: u8 }
+    Nap { ends: [u64; 2], sleep: Sleep }
 }
 
 /// That of a difference, in an ordered list.
-pub fn sleep_in(naps: &[Nap], ends: [u64; 2]) -> Option<u8> {
+pub fn sleep_in(naps: &[Nap], ends: [u64; 2]) -> Option<Sleep> {
     naps.binary_search_by_key(&ends, |it| it.ends).ok().map(|at| naps[at].sleep)
 }

@@ -14,7 +14,7 @@
 //! All cells then withhold the same pairs (`chains`). A new pair that touches no undone one never leaves its lines, and is published.
 //!
 //! If many differences stand, those that have stopped changing *sleep* for some jobs. They stay as they are, and go beyond their
-//! lines only if they are in the way of one that is awake. That one then sleeps until they wake.
+//! lines only if they are in the way of one that is awake. Their whole chain then wakes in the next job.
 //!
 //! A job's first pass rides on the auction's first two exchanges, and compares its first cut. If the auction takes longer, or that
 //! cut lacks a granted claim, a second pass follows the auction's end, in which nothing sleeps. That also comes before a rest,

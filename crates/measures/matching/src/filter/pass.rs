@@ -5,8 +5,8 @@ use roundhouse_rounds::{Change, Key, View};
 use super::chains::{Chains, Withheld};
 use super::lines;
 use super::messages::{
-    BIDDERS, DEPARTURES, DIFFERENCES, Difference, EARLY, GONE, HANDOVERS, MADE, Nap, REWEIGHED, SHRUNK, SUMS, Sums,
-    UNDONE, sleep_in,
+    BIDDERS, DEPARTURES, DIFFERENCES, Difference, EARLY, GONE, HANDOVERS, MADE, Nap, REWEIGHED, SHRUNK, SUMS, Sleep,
+    Sums, UNDONE, shortened, sleep_in,
 };
 use crate::Table;
 use crate::auction::AuctionCell;
@@ -50,7 +50,7 @@ impl Pass {
         since: u32,
         auction: &mut AuctionCell<W>,
         is_blank: bool,
-        sleep_of: impl Fn([u64; 2]) -> Option<u8>,
+        sleep_of: impl Fn([u64; 2]) -> Option<Sleep>,
         outbox: &mut Outbox,
     ) -> Self {
         let mut shown = std::mem::take(&mut auction.trail_mut().shown);
@@ -147,7 +147,8 @@ impl Pass {
             let mut taken = Vec::new();
             for it in line.iter().filter(|it| is_home(it) || is_own(it)) {
                 let just_withheld = || (it.kind >= UNDONE).then(|| sleep_in(&withheld.naps, it.ends())).flatten();
-                match it.sleep.checked_sub(1).or_else(just_withheld) {
+                let rest = || if withheld.woken.binary_search(&{ it.sleep }).is_ok() { 0 } else { shortened(it.sleep) };
+                match (it.sleep > 0).then(rest).or_else(just_withheld) {
                     Some(sleep) => naps.extend(is_own(it).then(|| Nap { ends: it.ends(), sleep })),
                     None => taken.push(it),
                 }
