@@ -2,7 +2,7 @@
 
 ## The problem
 
-The auction publishes chains of evictions half done. In [the gate](market-gate.md), 43 to 80% of its changes with weights gain less than the switch cost S a pair, which breaks P10.
+The auction publishes chains of evictions half done. In [the gate](market-gate.md), 42 to 80% of its changes with weights gain less than the switch cost S a pair, which breaks P10.
 One cure is another method. The other is built here: the auction goes on unseen, and readers get only what pays. It is `Matching::filtered`, or `study --filter`, and it is off.
 
 **It keeps P10 in the auction's two rounds, with less churn and mostly more weight. It does not do so in the auction's CPU or room,** and it does nothing for the proof or for a storm's first result.
@@ -64,7 +64,7 @@ Only `market-freight` and `dense` lost weight. The cause was not looked into.
 
 The auction's own run at 50M edges was stopped for lack of time. There, every cell of the filter heard of 24,000 undone pairs in each job, of 470,000 pairs. Those records take about 75 bytes a pair in messages, and more than that again while they are linked.
 
-The standing differences did not grow without end at 1M edges. After 120 s of 10,000 updates a second, `dense` had 4.1% and `weighted-dense` 6.6%, and neither was rising.
+The tables have only the first 8 s of a stream. After 120 s of 10,000 updates a second at 1M edges, 4.1% stood on `dense` and 6.6% on `weighted-dense`. No other family was run that long.
 
 **Storms** that delete every pair, at 1M edges on 4×4 cells, took two rounds with the filter too. The worst result had 0.57 of the optimum on `weighted-dense` and 0.61 on `dense`, against the auction's 0.58 and 0.60.
 The third result had about 6% more weight than the auction's on `weighted-dense`, and 0.3 to 3% more on `dense`. The longest job of a load took two rounds more.
@@ -79,7 +79,7 @@ The third result had about 6% more weight than the auction's on `weighted-dense`
 | `tenders` | 0.940, 7.8, 28 | 0.941, 7.9, 31 | 0.945, 9.6, 38 |
 
 **A cap on what is gathered.** Beyond `awake_max` undone pairs, chains that have stopped changing sleep for a random number of jobs, and stay in their lines. The first design had a change that meets a sleeping chain wait for it.
-The wrong guess was that few changes would meet one. On `tenders` most do, so the differences grew while the weight fell. Now a chain that is touched wakes in the next job. Entries are quality, percent standing and percent gathered.
+The wrong guess was that few changes would meet one. On `tenders` the differences grew while the weight fell. Now a chain that is touched wakes in the next job. Entries are quality, percent standing and percent gathered.
 
 | `tenders`, 39,000 pairs | no delay | 150 ms |
 |---|--:|--:|
