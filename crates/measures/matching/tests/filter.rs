@@ -85,7 +85,8 @@ fn p4_holds_after_storms_and_lowers_the_switch_cost_only_when_it_must() {
 
 #[test]
 fn withheld_differences_survive_a_reload_and_do_not_move_to_another_grid() {
-    let [mut calm, mut crashing] = [0; 2].map(|_| Checked::with_weights(setup(3, (2, 2), 1 << 20), true).filtered(50, SLEEPY));
+    let [mut calm, mut crashing] =
+        [0; 2].map(|_| Checked::with_weights(setup(3, (2, 2), 1 << 20), true).filtered(50, SLEEPY));
     for batch in 0..12 {
         let updates = edges(if batch == 0 { 0..12_000 } else { 12_000 + 300 * batch..12_300 + 300 * batch });
         assert_eq!(calm.run(&updates), crashing.run(&updates));
@@ -105,5 +106,8 @@ fn most_differences_sleep_in_a_calm_stream() {
     (0..20).for_each(|batch| drop(grid.run(&edges(12_000 + 200 * batch..12_200 + 200 * batch))));
     (0..40).for_each(|batch| drop(grid.run(&edges(20_000 + batch..20_001 + batch))));
     let [standing, gathered] = figures(&grid);
-    assert!(standing > 200 && (super::BATCHING == Batching::Manual || gathered < standing / 2), "{standing}, {gathered}");
+    assert!(
+        standing > 200 && (super::BATCHING == Batching::Manual || gathered < standing / 2),
+        "{standing}, {gathered}"
+    );
 }
