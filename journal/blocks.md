@@ -66,6 +66,16 @@ The six `market-` families of [market-gate.md](market-gate.md) were not used in 
 A solver that starts anew for each result reaches 0.998, and a greedy one 0.94 to 0.96. Of the auction's changes, 43 to 79% gain less than the switch cost.
 Blocks had such changes only on `fleets` at 150 ms, 0.34% of them: see the bug below.
 
+### Storms
+
+`study --edges 1000000 --grid 4x4 --edges-per-update 667 --storm 1000000 --storm-every 20` deletes every pair. The aim for the first result was 0.90, and both methods miss it: a job ends once it has proved 2+ε.
+
+| auction, then blocks | the first result's quality | jobs to 0.95 | to 0.98 | most exchanges |
+|---|--:|--:|--:|--:|
+| `weighted-dense` | 0.58, 0.71 | 9, 3 | 20, 6 | 2, 4 |
+| `dense` | 0.60, 0.74 | 8, 4 | 17, 6 | 2, 2 |
+| `sparse` | **0.73, 0.57** | | | **5, 15** |
+
 ### On real processes
 
 `weighted-dense` with 3M edges, nine nodes of 64 MiB on one machine, 30,000 updates a second. Both runs were correct.
@@ -85,8 +95,10 @@ Such pairs now stay until the job ends. `tests/blocks.rs` judges P10 on every re
 ## What is open
 
 - **CPU.** The method alone takes two to five times the auction's. A fifth is `scout::look_at`, and no other function has a tenth.
+  Pruning `way_to_spare` and sorting a vertex's edges once left the results as they were, and changed the CPU by less than the noise of 15%.
 - **A graph with far more defects than the blocks have places** converges slowly. `city` on tiny blocks is far behind the auction, and the trap `paths` rests at 0.93 to 0.955.
 - **A job that has stalled for ten cycles gives up P10,** so that it can prove 2+ε.
 - **The auction's suites of quality, costs, rounds and room do not run on blocks,** and some would fail. A small graph is not exact after one job. A city with raw weights rests at 1.03 to 1.10.
   The forecast of memory is twice too high on one shape, and one import passed it by 25 KB.
-- Room on `wide` and storms were not measured.
+- **`sparse` fails the gate:** after 30 jobs of rest it has 0.976 against the auction's 0.995, for five times the CPU.
+- Room on `wide` was not measured.
