@@ -5,8 +5,8 @@
 The auction publishes chains of evictions half done. In [the gate](market-gate.md), 42 to 80% of its changes with weights gain less than the switch cost S a pair, which breaks P10.
 One cure is another method, [blocks](blocks.md). In the other, the auction goes on unseen, and readers get only what pays.
 
-**The filter lost, and its code is only in commit 2343297c,** as `Matching::filtered` and `study --filter`. On the six markets, blocks had more weight in all twelve runs and less churn in all but one, on another seed.
-The filter takes less CPU than they do, but a storm and the proof stay the auction's.
+**The filter lost, and its code is only in commit 2343297c,** as `Matching::filtered` and `study --filter`. On the six markets, blocks had more weight in all twelve runs and less churn in nine, on another seed.
+The filter mostly takes less CPU than they do, but a storm and the proof stay the auction's.
 
 **It keeps P10 in the auction's two rounds, with less churn and mostly more weight. It does not do so in the auction's CPU or room,** and it does nothing for the proof or for a storm's first result.
 
