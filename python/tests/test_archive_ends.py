@@ -65,6 +65,28 @@ def test_the_last_updates_and_grants_of_a_graph_are_archived(
     assert b"was dropped in batch" in cluster.run("restore", place, "--graph", "g", fails=True).stderr
 
 
+@pytest.mark.parametrize("way", ["drop", "drop with purge"])
+def test_a_dropped_graph_waits_for_the_archive_through_a_restart(start: Start, tmp_path: Path, way: str) -> None:
+    cluster, place = start(1), tmp_path / "archive"
+    client = cluster.client()
+    with following(cluster, place) as follower:
+        client.create_graph("g")
+        with paused(follower):
+            client.insert("g", [(1, 1)])
+            assert client.claim(1, 1, 7, graph="g")
+            end(cluster, way)
+            cluster.run("down")
+            cluster.run("up")
+            client = cluster.client()
+            batch = client.matching(after=client.insert("compat", [(1, 1)])).batch
+            time.sleep(1)  # The leader looks at the dropped graphs several times.
+        follower.reach(batch)
+        time.sleep(1)  # Results are copied after their updates.
+        follower.stop()
+    events, warnings = history(cluster, place, 1)
+    assert (sorted(events), warnings) == (["claim", "granted", "insert", "paired"], b"")
+
+
 def test_the_last_grants_before_a_drop_and_an_undrop_are_archived(cluster: Cluster, tmp_path: Path) -> None:
     client, place = cluster.client(), tmp_path / "archive"
     with following(cluster, place) as follower:

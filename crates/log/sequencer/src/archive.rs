@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use roundhouse_model::Batch;
 use roundhouse_protocol::{ListBatches, ListResults, NoteArchived};
 use tokio::time::Instant;
 
@@ -47,16 +48,21 @@ impl Archives {
         }
     }
 
-    /// Tells the leader's roll how far the archives have come that are waited for.
-    pub fn report_to(&self, tenure: &mut Tenure) {
+    /// Tells the leader's roll how far the archives have come that are waited for, and says whether there are any.
+    pub fn report_to(&self, tenure: &mut Tenure) -> bool {
         let is_recent = |at_ms: Option<u64>| at_ms.is_some_and(|at_ms| tenure.now_ms() < at_ms + PRESSED_LAG_MS_MAX);
-        let lag_ms_max = if is_recent(tenure.wanted_room_ms) { PRESSED_LAG_MS_MAX } else { LAG_MS_MAX };
+        let is_pressed = is_recent(tenure.wanted_room_ms);
+        let lag_ms_max = if is_pressed { PRESSED_LAG_MS_MAX } else { LAG_MS_MAX };
         let silence_ms_max = if is_recent(tenure.held_write_ms) { PRESSED_LAG_MS_MAX } else { LAG_MS_MAX };
         let all = self.0.lock();
         let awaited = || all.values().filter(|heard| heard.lag_ms() < lag_ms_max);
         tenure.roll.archived = awaited().filter(|it| it.silence_ms() < silence_ms_max).map(|it| it.0.through).min();
         // Writes are held for many reasons, and a dropped graph is none of them.
-        tenure.roll.archived_ends = awaited().map(|heard| heard.0.ended_through).min();
+        let ended_through = awaited().map(|heard| heard.0.ended_through).min();
+        // A node that has restarted has not heard of the archive that a dropped graph was waiting for.
+        let unheard = (all.is_empty() && !is_pressed).then_some(Batch(0));
+        tenure.roll.archived_ends = ended_through.or(unheard);
+        ended_through.is_some()
     }
 
     /// How far the freshest archive is behind, and a warning if that is too far.

@@ -43,10 +43,7 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
 }
 
 async fn drop_graph(log_node: Arc<LogNode>, call: DropGraph, farewell: Farewell) -> FromLeader<Result<(), DropError>> {
-    let is_followed = log_node.lead(|_, tenure| {
-        log_node.archives.report_to(tenure);
-        tenure.roll.archived_ends.is_some()
-    })?;
+    let is_followed = log_node.lead(|_, tenure| log_node.archives.report_to(tenure))?;
     let command = match farewell {
         _ if is_followed => Command::DropFollowed(call, farewell),
         Farewell::Keep => Command::DropAndKeep(call),
