@@ -213,6 +213,7 @@ impl ClusterState {
         layout_state.needs.promised_bytes = new.promised_bytes();
         self.states.insert(measure, graph, layout_state);
         self.placement_state.add_graph(measure, part, assignments);
+        self.make_way_for_new_graph();
         self.yield_spare_room();
         Ok(Created { batch: created, is_new: true })
     }

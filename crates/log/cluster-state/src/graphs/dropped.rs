@@ -189,8 +189,7 @@ impl ClusterState {
             let has_failing_move = self.layout_state(id).is_halted && self.placement().migration_to(id).is_some();
             self.dropped_for_ms(id, now_ms) >= KEPT_MS || self.fills_log(id) || has_lost_files || has_failing_move
         };
-        let doomed = dropped.iter().rfind(|&&id| self.is_doomed(id));
-        let oldest = doomed.or(dropped.last()).copied().filter(|_| self.are_too_many(&dropped));
+        let oldest = self.first_to_go(&dropped).filter(|_| self.are_too_large(&dropped));
         let unfinished = || dropped.iter().copied().find(|&id| self.next_step(id, now_ms).is_some());
         dropped
             .iter()
@@ -201,12 +200,27 @@ impl ClusterState {
             .or_else(|| unfinished().map(Command::WindDown))
     }
 
-    /// The cap on graphs bounds the placement and the heartbeats, which list the dropped ones too.
-    fn are_too_many(&self, dropped: &[LayoutId]) -> bool {
+    fn first_to_go(&self, dropped: &[LayoutId]) -> Option<LayoutId> {
+        dropped.iter().rfind(|&&id| self.is_doomed(id)).or(dropped.last()).copied()
+    }
+
+    /// Purges a dropped graph if one that has just been created needs its place.
+    ///
+    /// The cap on graphs bounds the placement and the heartbeats, which list the dropped ones too. It falls with a node's memory,
+    /// and that alone must cost no graph. Before format 17 the log has an entry for each such purge.
+    pub(crate) fn make_way_for_new_graph(&mut self) {
+        let dropped = self.dropped();
+        let are_too_many = self.has_format_17() && dropped.len() + self.graphs().count() > self.graphs_max();
+        if let Some(oldest) = self.first_to_go(&dropped).filter(|_| are_too_many) {
+            self.discard(oldest);
+        }
+    }
+
+    fn are_too_large(&self, dropped: &[LayoutId]) -> bool {
         let kept_bytes: u64 = dropped.iter().map(|&measure| self.layout_state(measure).state_bytes()).sum();
         let workers = self.placement_state.members.iter().filter(|&(&node, _)| self.placement_state.is_worker(node));
         let quota_bytes: u64 = workers.map(|(_, member)| member.quota_bytes()).sum();
-        dropped.len() + self.graphs().count() > self.graphs_max() || kept_bytes > CLUSTERFULS_MAX * quota_bytes
+        kept_bytes > CLUSTERFULS_MAX * quota_bytes
     }
 
     /// Whether `measure` was stopped without its last checkpoint, and would soon have all writes refused.

@@ -4,14 +4,15 @@ use std::collections::BTreeSet;
 
 use roundhouse_cluster_state::leader::{Pace, Survey, Turn};
 use roundhouse_cluster_state::{Answer, Closing, Command};
-use roundhouse_model::{FormatVersion, LayoutId};
+use roundhouse_model::{FormatVersion, LayoutId, NodeId};
 use roundhouse_plan::Cluster;
 use roundhouse_plan::budget::MIB;
-use roundhouse_protocol::CreateError;
+use roundhouse_protocol::{CreateError, NodeEntry};
 use roundhouse_rounds::{Definition, Method};
 
 use crate::bench::{delete, empty_graph, report};
 use crate::crew::Crew;
+use crate::dropped::write_and_drop;
 
 /// Five nodes, with up to `count` created matchings.
 fn crowd(memory_mib: u64, format: FormatVersion, count: usize) -> (Crew, Vec<LayoutId>) {
@@ -34,6 +35,17 @@ fn crowd(memory_mib: u64, format: FormatVersion, count: usize) -> (Crew, Vec<Lay
 fn the_cap_on_graphs_grows_with_memory_from_format_17() {
     let cap = |memory_mib, format| 2 + crowd(memory_mib, FormatVersion(format), 2_000).1.len();
     assert_eq!([cap(1_024, 17), cap(4_096, 16), cap(4_096, 17), cap(65_536, 17)], [256, 256, 512, 1_024]);
+}
+
+#[test]
+fn a_cap_that_falls_purges_no_dropped_graph() {
+    let (mut crew, graphs) = crowd(4_096, FormatVersion::NEWEST, 270);
+    graphs[..2].iter().for_each(|&id| write_and_drop(&mut crew, id, Some(0)));
+    let node = NodeEntry { memory_bytes: 2_048 * MIB, ..crew.bench.plan.entry(NodeId(0)).unwrap() };
+    let resized = vec![(node.id, node.memory_bytes, crew.bench.plan.budget_for(&node))];
+    assert_eq!(crew.bench.commit(Command::Resize(resized)), Answer::Noted);
+    write_and_drop(&mut crew, graphs[2], Some(0));
+    assert!(graphs[..3].iter().all(|&id| crew.bench.cluster_state.has(id)));
 }
 
 #[test]

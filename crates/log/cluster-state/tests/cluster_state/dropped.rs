@@ -1,7 +1,7 @@
 //! What a dropped graph takes while it is kept, and when it goes.
 
 use roundhouse_cluster_state::{Answer, Command};
-use roundhouse_model::{CellId, LayoutId};
+use roundhouse_model::{CellId, FormatVersion, LayoutId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{DropGraph, Request, Undrop};
@@ -10,7 +10,7 @@ use crate::bench::{delete, empty_graph, report};
 use crate::crew::Crew;
 
 /// Writes to a graph and drops it. Its last job comes to `cell_bytes`, or else never ends.
-fn write_and_drop(crew: &mut Crew, measure: LayoutId, cell_bytes: Option<u64>) {
+pub fn write_and_drop(crew: &mut Crew, measure: LayoutId, cell_bytes: Option<u64>) {
     let bench = &mut crew.bench;
     bench.save(delete(measure)).unwrap();
     let call = DropGraph { name: bench.cluster_state.name(measure).into(), ..DropGraph::default() };
@@ -51,6 +51,7 @@ fn a_dropped_graph_gives_its_room_back_at_once_and_is_purged_after_a_day() {
 fn the_oldest_dropped_graphs_go_early_once_they_are_too_large_or_too_many() {
     for (cell_bytes, count, kept) in [(16 * MIB, 30, 6..=24), (0, 260, 254..=254)] {
         let (mut crew, mut dropped) = (Crew::new(Cluster::of_size(3), 0), Vec::new());
+        crew.bench.commit(Command::Upgrade(FormatVersion::NEWEST));
         for _ in 0..count {
             let measure = create(&mut crew);
             write_and_drop(&mut crew, measure, Some(cell_bytes));
