@@ -42,7 +42,8 @@ fn a_download_goes_on_across_two_moves() {
         to_bytes(answer.into_body(), usize::MAX).await.ok()
     });
     let size = story.insist(Method::GET, "graphs/g/matching", "").1["size"].as_u64().unwrap();
-    for added_count in [3, 6] {
+    // The grid of nine cells is worth a move once nine workers have no part in the log, which has four voters.
+    for added_count in [3, 7] {
         let from = story.layout().0;
         story.add_workers(added_count);
         story.await_move_from(from);
