@@ -24,9 +24,10 @@ use crate::{Frailty, Status};
 const LOOK_PAUSE_MS: u64 = 100;
 /// A timer that is this late raises a doubt.
 const LATE: Duration = Duration::from_millis(25);
-/// A survey has so many round trips on each link, this far apart. The slowest two are left out.
-const TRIP_COUNT: u32 = 10;
-const TRIP_PAUSE: Duration = Duration::from_millis(50);
+/// A survey has so many round trips on each link, this far apart. The slowest few are left out.
+const TRIP_COUNT: u32 = 30;
+const TRIP_PAUSE: Duration = Duration::from_millis(16);
+const LEFT_OUT_COUNT: usize = 5;
 /// A leader is slow if its majority often takes this long, and this many times as long as another voter's.
 const SLOW_TRIP: Duration = Duration::from_millis(100);
 const SLOWER_BY: u32 = 4;
@@ -72,7 +73,7 @@ pub(crate) async fn time_trips(node: Arc<Node>, AskRoundTrips(voters): AskRoundT
         let mut trips = join_all((0..TRIP_COUNT).map(|turn| trip(peer, turn))).await;
         trips.sort();
         (
-            (peer, Trips { fastest: trips[0].0, slow: trips[trips.len() - 3].0 }),
+            (peer, Trips { fastest: trips[0].0, slow: trips[trips.len() - 1 - LEFT_OUT_COUNT].0 }),
             trips.iter().any(|&(_, is_late)| is_late),
         )
     };

@@ -7,7 +7,7 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
     VoteRequest, VoteResponse,
 };
-use roundhouse_model::NodeId;
+use roundhouse_model::{NodeId, Since};
 use serde::{Deserialize, Serialize};
 
 use crate::Frailty;
@@ -60,7 +60,6 @@ calls! {
     15: TakeLead => Option<()>,
     165: AskFenced => Option<FencedReport>,
     167: AskRoundTrips => Option<Timings>,
-    168: NoteFrailty => (),
 }
 
 /// Entries from the leader, or none as a heartbeat.
@@ -139,13 +138,9 @@ pub(crate) struct AskSlowestWrite;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskRoundTrips(pub Vec<NodeId>);
 
-/// Tells a follower why it is about to be handed the lead.
+/// Tells a follower to campaign as soon as it has synced the leader's last entry, and of the leader's fault if that is why.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct NoteFrailty(pub Frailty);
-
-/// Tells a follower to campaign as soon as it has synced the leader's last entry.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct TakeLead(pub TransferLeaderRequest<Types>);
+pub(crate) struct TakeLead(pub TransferLeaderRequest<Types>, #[serde(with = "Since::<17>")] pub Option<Frailty>);
 
 /// Asks any node how far it has seen the log committed.
 #[derive(Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout};
 use crate::fence::{Fences, Refusal};
 use crate::messages::{
     Append, AppendOutcome, AppendReply, AskBarrier, AskFenced, AskRecovered, AskReport, AskSlowestWrite, AskVote,
-    FencedReport, Fetch, Fetched, Install, Installed, NoteFrailty, Ping, TakeLead,
+    FencedReport, Fetch, Fetched, Install, Installed, Ping, TakeLead,
 };
 use crate::node::{Life, Node};
 use crate::pieces::{Added, Assembly};
@@ -33,11 +33,6 @@ pub(crate) fn serve(node: &Arc<Node>) {
     handle(node, report);
     handle(node, fenced_report);
     handle(node, fitness::time_trips);
-    let told = node.clone();
-    node.host.serve(move |from, NoteFrailty(frailty)| {
-        told.contacts.lock().predecessor = Some((from, frailty, Instant::now()));
-        std::future::ready(())
-    });
     let asked = node.clone();
     node.host.serve(move |_, AskRecovered| std::future::ready(asked.life.lock().is_recovered()));
     let pinged = node.clone();
@@ -145,8 +140,13 @@ pub(crate) fn as_candidate(node: &Node) -> Option<Life> {
     Some(node.life()).filter(|life| life.is_recovered() && !node.is_retiring.load(Ordering::Relaxed))
 }
 
-async fn take_lead(node: Arc<Node>, TakeLead(request): TakeLead) -> Option<()> {
-    as_candidate(&node)?.raft?.handle_transfer_leader(request).await.ok()?.ok()
+async fn take_lead(node: Arc<Node>, TakeLead(request, frailty): TakeLead) -> Option<()> {
+    let raft = as_candidate(&node)?.raft?;
+    if let Some(frailty) = frailty {
+        let from = NodeId(request.from_leader().leader_id.node_id);
+        node.contacts.lock().predecessor = Some((from, frailty, Instant::now()));
+    }
+    raft.handle_transfer_leader(request).await.ok()?.ok()
 }
 
 async fn install(node: Arc<Node>, Install { vote, piece }: Install) -> Option<Installed> {

@@ -7,7 +7,6 @@
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{OptionFuture, join};
 use futures::stream::FuturesUnordered;
 use openraft::raft::TransferLeaderRequest;
 use roundhouse_model::NodeId;
@@ -15,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Frailty;
 use crate::copy::LocalCopy;
-use crate::messages::{AskSlowestWrite, NoteFrailty, TakeLead};
+use crate::messages::{AskSlowestWrite, TakeLead};
 use crate::node::Node;
 use crate::timing::{CALL_TIMEOUT, ROLL_CALL};
 
@@ -28,7 +27,6 @@ pub(crate) const FASTER_BY: u32 = 3;
 const LOOK_PAUSE: Duration = Duration::from_millis(250);
 /// Each attempt holds writes up, so a failed one is not repeated at once.
 const RETRY_PAUSE: Duration = Duration::from_secs(3);
-const NOTE_ATTEMPTS: u32 = 4;
 /// How long a successor remembers why it leads.
 const REMEMBERED: Duration = Duration::from_secs(60);
 
@@ -68,22 +66,16 @@ pub(crate) fn predecessor(node: &Node) -> Option<(NodeId, Frailty)> {
 
 /// Returns once `successor` has campaigned, or has failed to. It is told of this node's `frailty`, if that is the reason.
 pub(crate) async fn hand_over(node: &Node, copy: &LocalCopy, successor: NodeId, frailty: Option<Frailty>) {
-    let note = OptionFuture::from(frailty.map(async |frailty| {
+    if frailty.is_some() {
         node.contacts.lock().handed_over_at = Some(Instant::now());
-        // The fault may be that its messages get lost.
-        for _ in 0..NOTE_ATTEMPTS {
-            if node.host.call(successor, &NoteFrailty(frailty), CALL_TIMEOUT / NOTE_ATTEMPTS).await.is_ok() {
-                break;
-            }
-        }
-    }));
+    }
     let attempt = async {
         // The proposals under way end first, so that none has an unknown outcome.
         let _alone = node.appending.write().await;
         let vote = Some(copy.vote()).filter(|vote| vote.leader_id.node_id == node.host.id().0)?;
         let request = TransferLeaderRequest::new(vote, successor.0, Some(copy.outline(|outline| outline.last())));
-        node.host.call(successor, &TakeLead(request), CALL_TIMEOUT).await.ok()??;
+        node.host.call(successor, &TakeLead(request, frailty), CALL_TIMEOUT).await.ok()??;
         node.status.subscribe().wait_for(|status| !status.is_leading).await.ok().map(drop)
     };
-    let _or_it_leads_on = join(note, timeout(CALL_TIMEOUT, attempt)).await;
+    let _or_it_leads_on = timeout(CALL_TIMEOUT, attempt).await;
 }
