@@ -308,7 +308,7 @@ fn workers_that_outlive_every_disk_of_the_log_are_named() {
         sim.save(updates.to_vec());
         sim.run_for(2 * SECOND);
     }
-    for node in sim.machines.log_nodes() {
+    for node in sim.machines.plan.voters() {
         sim.machines.world.cut_power(node);
         sim.machines.world.disk(node).wipe();
     }
