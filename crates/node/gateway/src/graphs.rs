@@ -30,6 +30,8 @@ use crate::write::Packer;
 const FOLLOW_WAIT: Duration = Duration::from_millis(250);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const STALE_PAUSE: Duration = Duration::from_secs(2);
+/// How soon a leader is asked again whose log is shorter than one that has been heard.
+const BEHIND_PAUSE: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 tokio::task_local! {
@@ -288,7 +290,12 @@ impl Graphs {
         let call = self.watch(wait);
         let Ok(news) = self.log.ask(&call, wait + CALL_TIMEOUT).await else { return false };
         self.confirmer.note_answer();
+        let is_behind = Some(news.through) < call.after;
         self.learn(news);
+        // A second log may have been heard, which was longer. Such an answer teaches nothing, and the next would come at once.
+        if is_behind && !wait.is_zero() {
+            sleep(BEHIND_PAUSE).await;
+        }
         true
     }
 
