@@ -35,6 +35,9 @@ const READS_WAITING_MAX: usize = 1024;
 const EDGE_READS_WAITING_MAX: usize = 256;
 /// At the cap, a request for messages or for a piece gets nothing, and is made again.
 const BULK_WAITING_MAX: usize = 256;
+/// A request for messages that has waited so long for its turn gets nothing. Its asker waits three times as long, so none that is
+/// read for is answered too late, however many there are.
+const RESEND_WAIT: Duration = Duration::from_secs(1);
 const RESENT_BYTES_MAX: u32 = 1 << 20;
 /// How often a scan goes on with a page that is nearly empty. Each time saves its reader a round trip.
 const TOP_UPS_MAX: usize = 63;
@@ -123,7 +126,7 @@ impl Server {
                 Resent::default()
             })
         };
-        self.bulk(read).await.unwrap_or_default()
+        self.bulk_within(RESEND_WAIT, read).await.unwrap_or_default()
     }
 
     async fn piece(self: Arc<Self>, call: FetchPiece) -> Option<Piece> {
@@ -328,8 +331,17 @@ impl Server {
     }
 
     async fn bulk<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+        self.bulk_within(Duration::MAX, read).await
+    }
+
+    /// The same, unless its turn has not come after a `wait`.
+    async fn bulk_within<T: Send + 'static>(
+        &self,
+        wait: Duration,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
         let _waiting = self.bulk_waiting.try_acquire().ok()?;
-        let _turn = self.bulk_turn.acquire().await.ok()?;
+        let _turn = tokio::time::timeout(wait, self.bulk_turn.acquire()).await.ok()?.ok()?;
         Some(self.shared.host.blocking(read).await)
     }
 

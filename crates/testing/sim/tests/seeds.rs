@@ -58,6 +58,12 @@ fn every_promise_is_kept_by_blocks() {
     assert_pass_as(|seed| Scenario::with_dispatchers(seed).with_blocks(), 0..10);
 }
 
+/// Twenty-one copies replay at once, and each asks one slow node for the messages of four cells.
+#[test]
+fn cells_that_are_all_peers_catch_up_although_their_requests_swamp_a_node() {
+    assert_pass_as(|seed| Scenario::with_dispatchers(seed).with_cores().with_blocks(), 1..2);
+}
+
 #[test]
 fn every_promise_is_kept_while_offers_and_vertices_run_out_and_calendars_are_wrong() {
     assert_pass_as(|seed| Scenario::with_dispatchers(seed).with_deadlines(), 0..12);
