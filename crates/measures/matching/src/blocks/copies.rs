@@ -19,7 +19,7 @@ use crate::solver::{Tenure, UNIT};
 use crate::store::{Gaps, Marks, Slot, Striped, Tracked};
 use crate::word::packed;
 
-/// So many lowered capacities of a batch are seen to in its first cycle. Any others take a second.
+/// Up to so many lowered capacities of a batch are seen to in its first cycle. If there are more, they all take a second.
 const LOWERED_MAX: usize = 64;
 
 #[derive(Clone, Copy)]
@@ -112,8 +112,8 @@ pub struct Copies {
     pub raises: i128,
     /// No edge here has ever weighed more.
     pub heaviest: u32,
-    /// Carriers whose capacity this batch has lowered. Every cell of a column lists the same.
-    pub lowered: Vec<Slot>,
+    /// The first carriers whose capacity this batch has lowered.
+    lowered: Vec<Slot>,
 }
 
 impl Copies {
@@ -206,6 +206,11 @@ impl Copies {
         self.set_cover(side, slot, 0);
         self.sides[side][slot] = Copy::default();
         self.marks_mut(side).for_each(|marks| marks.clear(slot));
+    }
+
+    /// The lowered carriers that are to be counted at once. A column's cells agree on them, although each reads a move in its own order.
+    pub fn take_lowered(&mut self) -> Vec<Slot> {
+        Some(std::mem::take(&mut self.lowered)).filter(|all| all.len() <= LOWERED_MAX).unwrap_or_default()
     }
 
     pub fn end_job(&mut self) {
@@ -321,7 +326,7 @@ impl Method for Copies {
         self.raises += i128::from(self.sides[Side::Right][carrier].raise()) * (i128::from(capacity) - i128::from(old));
         self.queues[Side::Right].changed.set(carrier);
         self.queues[Side::Right].due.set(carrier);
-        if capacity < old && self.lowered.len() < LOWERED_MAX {
+        if capacity < old && self.lowered.len() <= LOWERED_MAX {
             push(&mut self.lowered, carrier);
         }
     }

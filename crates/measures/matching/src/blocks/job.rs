@@ -83,7 +83,7 @@ impl Job {
         while let Some(carrier) = shard.copies.queues[Side::Right].changed.pop() {
             homes.set_capacity(shard.facts.id(Side::Right, carrier), shard.facts.room(carrier).capacity);
         }
-        let lowered = std::mem::take(&mut shard.copies.lowered).into_iter();
+        let lowered = shard.copies.take_lowered().into_iter();
         // All cells must size their first letters alike, before they know what the batch has added.
         let working_bytes = measure.budget.working_bytes(course.items, 0);
         Self {
