@@ -104,11 +104,12 @@ impl Job {
         homes.recall(RECALLS_MAX, mover.post);
         block.solve(&mut mover);
         block.see_guests_off(&mut mover);
-        std::mem::take(&mut heard.bidding).settle(&verdicts, homes, block, &mut mover);
+        let bidding = std::mem::take(&mut heard.bidding);
 
         // A move changes no pair, and its own job is never published.
         let (mut wishes, mut hot_count) = (std::mem::take(&mut heard.wishes), 0);
         if heard.news.imported == 0 {
+            bidding.settle(&verdicts, homes, block, &mut mover);
             let turn = |from: CellId| (u32::from(from.0) + terms.salt % cell_count) % cell_count;
             wishes.sort_unstable_by_key(|&(side, from, it)| {
                 (Reverse(it.urge), turn(from), side, it.id, it.block, it.reach, it.is_own, it.is_seed)
