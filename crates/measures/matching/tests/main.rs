@@ -55,6 +55,7 @@ suite! { manual_blocks, Manual, true:
 }
 
 suite! { blocks, Stream, true:
+    mod blocks_found;
     mod expiry;
     mod ticks;
 }

@@ -22,8 +22,9 @@ const LOOKS_PER_UPDATE: u64 = 64;
 const SWEPT_PER_UPDATE: u64 = 4;
 /// What a join takes at a home until it is answered.
 const JOIN_BYTES: u64 = 64;
-/// A home has the pairs of so many overdrawn carriers counted in one cycle.
-const RECALLS_MAX: usize = 16;
+/// What a cell's count of a carrier's pairs takes in each cell, and what the end of a pair takes for each cell of its load's row.
+const COUNT_BYTES: u64 = 64;
+const ENDING_BYTES: u64 = 32;
 
 impl Job {
     /// The cells' phase. Says whether it is over: what the batch has done to claims, pairs and copies may take several rounds to tell.
@@ -90,18 +91,22 @@ impl Job {
         let (mut account, booked_weight) = (homes.account, shard.claims.weight);
         account.prices += std::mem::take(&mut homes.shortfall);
 
-        *post = Post::new(layout, super::mail_bytes(self.working_bytes));
+        let mail_bytes = super::mail_bytes(self.working_bytes);
+        let [row_len, column_len] = Side::BOTH.map(|side| layout.line_len(side) as u64);
+        *post = Post::new(layout, mail_bytes);
         // Resting vertices lie evenly on all cells, but the others may be in few blocks.
         let from_block = |room: u32| if block.len() > 0 { room / 4 / heard.news.members.max(1) } else { 0 };
         let credits = heard.rooms.iter().map(|&room| room / 4 * 3 / cell_count + from_block(room)).collect();
         let mut mover = Mover::new(&layout, post, terms, pairs, credits);
         homes.answer_joins(mover.post);
         block.settle(Some(&mut mover));
-        let verdicts = shard.judge(std::mem::take(&mut heard.evidence));
+        let endings_max = mail_bytes / (ENDING_BYTES * (row_len + 3));
+        let verdicts = shard.judge(std::mem::take(&mut heard.evidence), endings_max as u32);
         self.refused_groups.extend(shard.carry_out(&verdicts, &mut mover));
         block.carry_out(&verdicts, &mut mover);
         verdicts.enter_at_homes(shard, homes, view);
-        homes.recall(RECALLS_MAX, mover.post);
+        let recalls_max = mail_bytes / (COUNT_BYTES * (column_len + 1) * u64::from(cell_count));
+        homes.recall(recalls_max.max(1) as usize, mover.post);
         block.solve(&mut mover);
         block.see_guests_off(&mut mover);
         let bidding = std::mem::take(&mut heard.bidding);

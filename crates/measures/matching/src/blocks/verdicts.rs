@@ -3,7 +3,7 @@
 //! A carrier is *counted* if it is claimed or its capacity has fallen. Each cell of its column then tells all how many of its pairs lie
 //! on that cell's edges, and who holds them. So all come to the same verdicts, and to the same shares of its places.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use roundhouse_rounds::View;
 
@@ -12,7 +12,9 @@ use super::hearing::show_claim;
 use super::homes::Homes;
 use super::moves::Mover;
 use super::post::{Post, Run};
-use super::records::{Address, Booked, HOLDINGS, Holding, LIMITS, Limit, REFUSALS, REQUESTS, Request, TAKEN, VOUCHERS};
+use super::records::{
+    Address, Booked, HOLDINGS, Holding, LIMITS, Limit, Owner, REFUSALS, REQUESTS, Request, TAKEN, VOUCHERS,
+};
 use super::shard::Shard;
 use crate::claims::Reason;
 use crate::facts::judge;
@@ -111,7 +113,9 @@ impl<W: Weight> Shard<W> {
     }
 
     /// Judges all the batch's claims, and notes the refusals of the loads whose home this is.
-    pub fn judge(&mut self, evidence: Evidence) -> Verdicts {
+    ///
+    /// No cell ends more than `endings_max` resting pairs. A carrier that must lose more stays overdrawn, and is counted again.
+    pub fn judge(&mut self, evidence: Evidence, endings_max: u32) -> Verdicts {
         let Evidence { requests: mut granted, vouchers, mut taken, mut holdings, mut limits } = evidence;
         taken.sort_unstable();
         limits.sort_unstable_by_key(|it| it.carrier);
@@ -137,6 +141,7 @@ impl<W: Weight> Shard<W> {
         judge(&layout, &mut granted, |it| it.claim, (&mut groups, vouchers.into_iter()), room, refuse);
         own.groups = groups;
 
+        let mut endings_left = vec![endings_max; layout.grid.cell_count()];
         let count = |&Limit { carrier, capacity }: &Limit| {
             let start = granted.partition_point(|it| it.claim.pair.right < carrier);
             let grants = &granted[start..granted.partition_point(|it| it.claim.pair.right <= carrier)];
@@ -159,8 +164,12 @@ impl<W: Weight> Shard<W> {
                 ended_here: 0,
             };
             for &(holder, held) in shares.iter().rev() {
-                let kept = held.min(count.spare);
-                (count.pairs, count.spare) = (count.pairs + kept, count.spare - kept);
+                let mut kept = held.min(count.spare);
+                if let Owner::Edge(cell) = holder.owner() {
+                    kept = kept.max(held.saturating_sub(endings_left[cell.index()]));
+                    endings_left[cell.index()] -= held - kept;
+                }
+                (count.pairs, count.spare) = (count.pairs + kept, count.spare.saturating_sub(kept));
                 count.kept_in_block += if holder == Address::block(here) { kept } else { 0 };
                 count.ended_here += if holder == Address::edge(here) { held - kept } else { 0 };
             }
@@ -214,9 +223,12 @@ impl<W: Weight> Shard<W> {
         let is_loose = |&load: &Slot| {
             self.copies.resting(load).is_some() && !self.copies.sides[Side::Left][load].is(Flag::Claimed)
         };
-        let mut loads = Vec::from_iter(self.loads_of(carrier).filter(is_loose));
-        loads.sort_unstable_by_key(|&load| (self.copies.mates[load].weight, load));
-        for &load in &loads[..count.ended_here as usize] {
+        let mut lightest = BinaryHeap::with_capacity(count.ended_here as usize + 1);
+        for load in self.loads_of(carrier).filter(is_loose) {
+            lightest.push((self.copies.mates[load].weight, load));
+            (lightest.len() > count.ended_here as usize).then(|| lightest.pop());
+        }
+        for (_, load) in lightest.into_sorted_vec() {
             self.end_pair_returning(load, 0, mover);
             if claimed.binary_search(&self.facts.id(Side::Left, load)).is_err() {
                 self.take_load(load, Address::HOME, mover);
