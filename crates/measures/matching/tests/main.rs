@@ -57,6 +57,7 @@ suite! { manual_blocks, Manual, true:
 
 suite! { stream_blocks, Stream, true:
     mod blocks;
+    mod blocks_found;
     mod expiry;
     mod ticks;
 }
