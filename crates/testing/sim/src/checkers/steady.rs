@@ -15,7 +15,7 @@ const STEADY_EXCHANGES_MAX: u32 = 20;
 /// The auction states no switch cost, so its results are not judged.
 pub(super) fn check(truth: &Truth, results: &[CalmResult]) -> Verdict {
     let mut graph = truth.empty_graph();
-    for (batch, [old, new]) in truth.batches.iter().skip(1).zip(results.array_windows()) {
+    for (batch, (old, new)) in truth.batches.iter().skip(1).zip(results.iter().zip(results.iter().skip(1))) {
         let (capacities, mut interrupted) = (BTreeMap::from_iter(graph.capacities()), BTreeSet::new());
         batch.updates.iter().for_each(|&update| graph.apply_watching(update, |edge| _ = interrupted.insert(edge)));
         let Some(exactness) = new.exactness.filter(|_| new.exchanges <= STEADY_EXCHANGES_MAX) else { continue };
