@@ -101,4 +101,7 @@ Such pairs now stay until the job ends. `tests/blocks.rs` judges P10 on every re
 - **The auction's suites of quality, costs, rounds and room do not run on blocks,** and some would fail. A small graph is not exact after one job. A city with raw weights rests at 1.03 to 1.10.
   The forecast of memory is twice too high on one shape, and one import passed it by 25 KB.
 - **`sparse` fails the gate:** after 30 jobs of rest it has 0.976 against the auction's 0.995, for five times the CPU.
-- Room on `wide` was not measured.
+- **Room fails the gate.** Three nodes of 64 MiB hold 386,000 lone edges, where the checker's story `full` asks for 500,000. `wide` was not measured.
+- **The story `outbid` fails:** a fleet of 20,000 places that are all outbid tenfold did not reach 90% in 90 s.
+- **A manual batch can leave a free load beside a spare place,** as it did in 12 of 40 random runs. One such job on tiny cells took 1,012 exchanges.
+- `chaos` on nodes of 1 GiB once did not heal within 90 s of flipped bytes, on an overloaded machine. It passed a second time, and the cause is unknown.
