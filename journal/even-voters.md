@@ -77,4 +77,5 @@ On five real nodes under the checker's load, the longest gap between results was
 - **Two faults at once.** A log node and the standby that fail together stop writes, where three voters went on. Among nine nodes, 6 of the 36 pairs do so, and 3 did before.
 - **Room.** From 16 nodes up to 47, the standby is the smallest worker, with 43 MiB for 49 on nodes of 64 MiB. On 35 nodes a graph then spreads to 15 cells and not 16.
 - **Copies.** The log is written four or six times, and a commit waits for the third or fourth disk. That was not measured.
-- **Old copies of most disks.** If three of four are put back while the fourth is away, the log starts, as it did when all three were. The fourth then returns with a log of the other history.
+- **Old copies of most disks.** If three of four are put back while the fourth is away, the log starts, as it did when all three were. So it does if two are put back and the third had been down, where three voters waited for the absent one.
+  The fourth is [outvoted when it returns](bugs/running-voter-meets-the-other-side.md), and stops the cluster.

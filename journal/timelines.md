@@ -38,7 +38,7 @@ So one function, `Lineage::order`, says whether a position is *before* its end, 
 Raft's law is that a log which ends after a committed entry has that entry. Two logs that break it have forked. The entry must have been committed *in its own term*, or a deposed leader's tail would pass for a fork.
 Each command names an entry that was committed before it, so a disk proves that by itself.
 
-Most voters decide, and never the higher term. An outvoted log counts as an empty disk, and goes into the quarantine. A leader gives it no barrier. Without a majority all wait, and the operator names one side as lost, so no new flag was needed.
+Most voters decide, and never the higher term. An outvoted log counts as an empty disk, and goes into the quarantine. A leader gives it no barrier, and [running nodes compare their logs too](bugs/running-voter-meets-the-other-side.md). Without a majority all wait, and the operator names one side as lost, so no new flag was needed.
 
 ## Checkpoints
 

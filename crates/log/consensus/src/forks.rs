@@ -3,6 +3,7 @@
 //! Raft keeps one law: a log that ends after a committed entry has that entry. Once most voters have run on old copies of their
 //! disks, a disk from before that breaks it. Raft would then let the higher term win, and overwrite what the other side has
 //! committed. So a node that starts holds its [`Line`] against the others' before it takes any part.
+//! One that was only cut off or paused never starts, so a leader or a candidate also [shows its line](may_meet) to each that it calls.
 //!
 //! Most voters decide, and the other logs go into the quarantine. Without such a majority, all wait for the operator.
 
@@ -86,6 +87,15 @@ pub(crate) async fn find_proof(node: &Node, copy: &Arc<LocalCopy>) {
             return;
         }
     }
+}
+
+/// Whether Raft may hear a caller that has shown this `line`, or none.
+pub(crate) fn may_meet(node: &Node, copy: &LocalCopy, line: Option<Line>) -> bool {
+    let is_forked = line.is_some_and(|line| Line::of(node, copy).is_some_and(|own| own.is_forked_from(&line)));
+    if is_forked {
+        node.fork_met.notify_one();
+    }
+    !is_forked
 }
 
 /// The nodes whose logs have forked from that in `report`.

@@ -155,6 +155,7 @@ async fn take_part(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> Result<Infallible
     tokio::select! {
         biased;
         ending = outgrown::give_up_when_outgrown(node, copy) => ending,
+        () = recovery.until_outvoted() => Err(Ending::Reopen),
         error = stopped(&raft) => Err(error.into()),
         ending = recover_and_campaign => ending,
         ending = follow_cut(node, copy, &raft) => ending,

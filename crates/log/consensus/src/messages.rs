@@ -61,11 +61,15 @@ calls! {
     165: AskFenced => Option<FencedReport>,
     167: AskRoundTrips => Option<Timings>,
     168: NoteFrailty => (),
+    169: NoteFork => (),
 }
 
-/// Entries from the leader, or none as a heartbeat.
+/// Entries from the leader, or none as a heartbeat. Its line comes with them unless the follower has just answered in this term.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Append(pub AppendEntriesRequest<Types>);
+pub(crate) struct Append(
+    pub AppendEntriesRequest<Types>,
+    #[serde(with = "roundhouse_model::Since::<17>")] pub Option<Line>,
+);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AppendReply {
@@ -108,6 +112,8 @@ impl From<AppendOutcome> for AppendResult<Types> {
 pub(crate) struct AskVote {
     pub request: VoteRequest<Types>,
     pub is_trial: bool,
+    #[serde(with = "roundhouse_model::Since::<17>")]
+    pub line: Option<Line>,
 }
 
 /// A piece of the leader's cut, for a follower that lacks entries before it.
@@ -115,6 +121,8 @@ pub(crate) struct AskVote {
 pub(crate) struct Install {
     pub vote: Vote,
     pub piece: Piece,
+    #[serde(with = "roundhouse_model::Since::<17>")]
+    pub line: Option<Line>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -142,6 +150,10 @@ pub(crate) struct AskRoundTrips(pub Vec<NodeId>);
 /// Tells a follower why it is about to be handed the lead.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct NoteFrailty(pub Frailty);
+
+/// Has a running node look whether most voters have gone another way than its log.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct NoteFork;
 
 /// Tells a follower to campaign as soon as it has synced the leader's last entry.
 #[derive(Serialize, Deserialize)]

@@ -57,6 +57,8 @@ pub(crate) struct Node {
     pub rival_heard: Notify,
     /// Whether it has stopped for that reason.
     pub is_outgrown: watch::Sender<bool>,
+    /// Tells a running node that its log and another's have forked.
+    pub fork_met: Notify,
     pub status: watch::Sender<Status>,
     /// Has the status worked out again without delay.
     pub news: Arc<Notify>,
@@ -118,6 +120,7 @@ impl Node {
             status: watch::Sender::new(Status { voters: settings.first_voters.clone(), ..Status::default() }),
             news,
             rival_heard: Notify::new(),
+            fork_met: Notify::new(),
             is_outgrown: watch::Sender::new(false),
             changing_members: tokio::sync::Mutex::default(),
             is_retiring: AtomicBool::new(false),

@@ -12,14 +12,14 @@ use tokio::time::{Instant, timeout};
 use crate::fence::{Fences, Refusal};
 use crate::messages::{
     Append, AppendOutcome, AppendReply, AskBarrier, AskFenced, AskRecovered, AskReport, AskSlowestWrite, AskVote,
-    FencedReport, Fetch, Fetched, Install, Installed, NoteFrailty, Ping, TakeLead,
+    FencedReport, Fetch, Fetched, Install, Installed, NoteFork, NoteFrailty, Ping, TakeLead,
 };
 use crate::node::{Life, Node};
 use crate::pieces::{Added, Assembly};
 use crate::recovery::rule::{Line, Report};
 use crate::timing::PROPOSAL_TIMEOUT;
 use crate::types::{EntryId, ORIGIN, Types, Vote};
-use crate::{fitness, outgrown, recovery};
+use crate::{fitness, forks, outgrown, recovery};
 
 /// Takes all calls of this crate. Each caller has only a few under way, and none is kept waiting for ever.
 pub(crate) fn serve(node: &Arc<Node>) {
@@ -36,6 +36,11 @@ pub(crate) fn serve(node: &Arc<Node>) {
     let told = node.clone();
     node.host.serve(move |from, NoteFrailty(frailty)| {
         told.contacts.lock().predecessor = Some((from, frailty, Instant::now()));
+        std::future::ready(())
+    });
+    let warned = node.clone();
+    node.host.serve(move |_, NoteFork| {
+        warned.fork_met.notify_one();
         std::future::ready(())
     });
     let asked = node.clone();
@@ -91,13 +96,13 @@ async fn fenced_report(node: Arc<Node>, AskFenced(absent): AskFenced) -> Option<
     Some(FencedReport { fences: node.fences.list(), is_recovered, report: report(node, AskReport).await? })
 }
 
-async fn append(node: Arc<Node>, Append(request): Append) -> Option<AppendReply> {
+async fn append(node: Arc<Node>, Append(request, line): Append) -> Option<AppendReply> {
     if outgrown::leads_alone(&node) {
         outgrown::hear_rival(&node, &request);
         return None;
     }
     let life = node.life();
-    let (raft, vote) = (life.raft?, life.copy?.vote());
+    let (raft, vote) = (life.raft?, life.copy.filter(|copy| forks::may_meet(&node, copy, line))?.vote());
     let leader = request.vote;
     if leader.leader_id >= vote.leader_id {
         if let Some(refusal) = node.fences.refusal(&leader) {
@@ -121,9 +126,9 @@ async fn append(node: Arc<Node>, Append(request): Append) -> Option<AppendReply>
     may_answer.then(|| AppendReply { outcome: result.into(), is_recovered: node.life.lock().is_recovered() })
 }
 
-async fn vote(node: Arc<Node>, AskVote { request, is_trial }: AskVote) -> Option<VoteResponse<Types>> {
+async fn vote(node: Arc<Node>, AskVote { request, is_trial, line }: AskVote) -> Option<VoteResponse<Types>> {
     let life = node.life();
-    let raft = life.raft?;
+    let raft = life.raft.filter(|_| life.copy.is_some_and(|copy| forks::may_meet(&node, &copy, line)))?;
     let (candidate, last) = (request.vote, request.last_log_id.unwrap_or(ORIGIN));
     let is_fenced = || node.fences.refusal(&candidate).is_some();
     if life.floor.is_some_and(|floor| !floor.is_reached_by(last)) || is_fenced() {
@@ -149,9 +154,9 @@ async fn take_lead(node: Arc<Node>, TakeLead(request): TakeLead) -> Option<()> {
     as_candidate(&node)?.raft?.handle_transfer_leader(request).await.ok()?.ok()
 }
 
-async fn install(node: Arc<Node>, Install { vote, piece }: Install) -> Option<Installed> {
+async fn install(node: Arc<Node>, Install { vote, piece, line }: Install) -> Option<Installed> {
     let life = Some(node.life()).filter(|_| !outgrown::leads_alone(&node) && node.fences.refusal(&vote).is_none())?;
-    let (raft, copy) = (life.raft?, life.copy?);
+    let (raft, copy) = (life.raft?, life.copy.filter(|copy| forks::may_meet(&node, copy, line))?);
     let added = node.incoming_cut.lock().add(&**node.host.disk(), piece);
     match added.map_err(|error| copy.spoil(error)).ok()? {
         Added::Done(point, state) => {

@@ -13,7 +13,7 @@ use roundhouse_environment::{Host, is_damage};
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{FromLeader, KeptBookmark, LogClient, RenewBookmark, ShowPosition, Shown};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::log_node::{LogNode, Tenure, ask_again};
 
@@ -21,10 +21,12 @@ use crate::log_node::{LogNode, Tenure, ask_again};
 const NOTE: &str = KeptBookmark::FILE;
 const ASK_TIMEOUT: Duration = Duration::from_secs(3);
 const RENEWAL_PAUSE: Duration = Duration::from_secs(1);
+/// A witness that was cut off may have seen a higher term than the log now has, and then takes no sighting for news.
+const UNTOLD_PAUSE: Duration = Duration::from_secs(3);
 /// For how long after a witness has last shown the bookmark of a second log the status warns of that.
 const WARNING_MS: u64 = 10_000;
 
-/// Has this node renew its bookmark when it starts with one, and whenever it is told that the log has come further.
+/// Has this node renew its bookmark when it starts with one, whenever it is told that the log has come further, and now and then.
 ///
 /// What it returns is true once nothing suggests that the node has seen what the cluster has lost. Until then it must remove no file.
 pub fn keep_bookmark(
@@ -41,7 +43,8 @@ pub fn keep_bookmark(
             let is_witness = sighting.borrow_and_update().is_some();
             let is_renewed = renew(&host, &log, is_witness, &in_step).await;
             sleep(RENEWAL_PAUSE).await;
-            if is_renewed && sighting.changed().await.is_err() {
+            let patience = if is_witness { UNTOLD_PAUSE } else { Duration::MAX };
+            if is_renewed && timeout(patience, sighting.changed()).await.is_ok_and(|changed| changed.is_err()) {
                 return;
             }
         }

@@ -14,6 +14,7 @@ use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable}
 use openraft::network::RPCOption;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
 use roundhouse_environment::NoAnswer;
 use roundhouse_model::NodeId;
 use tokio::time::{Instant, sleep, timeout};
@@ -21,6 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::apply::Snapshot;
 use crate::copy::files::{Body, PIECE_BYTES};
 use crate::copy::{LocalCopy, entry_bytes};
+use crate::forks::Line;
 use crate::messages::{Append, AskVote, Install, Installed, Ping};
 use crate::node::Node;
 use crate::timing::{BEHIND_CUT, CALL_TIMEOUT, HEARTBEAT_RESEND, SILENCE, transfer_timeout};
@@ -42,7 +44,7 @@ impl RaftNetworkFactory<Types> for Peers {
     type Network = Link;
 
     async fn new_client(&mut self, to: u32, _: &()) -> Link {
-        Link { peers: self.clone(), to: NodeId(to), is_for_heartbeats: false }
+        Link { peers: self.clone(), to: NodeId(to), is_for_heartbeats: false, answered: Mutex::default() }
     }
 
     async fn new_heartbeat_client(&mut self, to: u32, _: &()) -> Link {
@@ -55,11 +57,22 @@ pub(super) struct Link {
     peers: Peers,
     to: NodeId,
     is_for_heartbeats: bool,
+    /// In which lead of this node the other has last answered, and when. After a silence it may have another disk.
+    answered: Mutex<Option<(Vote, Instant)>>,
 }
 
 impl Link {
     fn silent(&self) -> Unreachable<Types> {
         Unreachable::new(&NoAnswer(self.to))
+    }
+
+    fn line(&self) -> Option<Line> {
+        Line::of(&self.peers.node, &self.peers.copy)
+    }
+
+    fn append(&self, request: AppendEntriesRequest<Types>) -> Append {
+        let is_known = self.answered.lock().is_some_and(|(vote, at)| vote == request.vote && at.elapsed() < SILENCE);
+        Append(request, if is_known { None } else { self.line() })
     }
 
     fn is_in_touch(&self) -> bool {
@@ -81,6 +94,7 @@ impl Link {
         let reply = self.peers.node.host.call(self.to, append, timeout).await;
         let reply = reply.ok().flatten().ok_or_else(|| self.silent())?;
         self.peers.node.heard(self.to, Some(reply.is_recovered));
+        *self.answered.lock() = Some((append.0.vote, Instant::now()));
         Ok(match reply.outcome.into() {
             Err(AppendError::HigherVote(vote)) => Err(AppendError::HigherVote(self.deposing(vote))),
             result => result,
@@ -163,7 +177,7 @@ impl Link {
         if !self.is_in_touch() || behind_since.is_some_and(|since| since.elapsed() > BEHIND_CUT) {
             return Err(self.silent().into());
         }
-        self.send(&Append(request), transfer_timeout(bytes)).await
+        self.send(&self.append(request), transfer_timeout(bytes)).await
     }
 
     async fn ask_vote(&self, ask: AskVote) -> Result<VoteResponse<Types>, RPCError<Types>> {
@@ -179,7 +193,7 @@ impl RaftNetworkV2<Types> for Link {
     type SnapshotData = Option<Body>;
 
     async fn append_entries(&mut self, heartbeat: AppendEntriesRequest<Types>, _: RPCOption) -> Appended {
-        self.beat(Append(heartbeat)).await
+        self.beat(self.append(heartbeat)).await
     }
 
     fn stream_append<'s, S>(
@@ -207,7 +221,7 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.ask_vote(AskVote { request, is_trial: false }).await
+        self.ask_vote(AskVote { request, is_trial: false, line: self.line() }).await
     }
 
     async fn pre_vote(
@@ -215,7 +229,7 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.ask_vote(AskVote { request, is_trial: true }).await
+        self.ask_vote(AskVote { request, is_trial: true, line: self.line() }).await
     }
 
     async fn full_snapshot(
@@ -234,7 +248,7 @@ impl RaftNetworkV2<Types> for Link {
         let timeout = transfer_timeout(cut.whole.len_bytes) + CALL_TIMEOUT;
         for offset in (0..cut.whole.len_bytes.max(1)).step_by(PIECE_BYTES) {
             let piece = self.peers.copy.read_piece(&cut, offset).await.map_err(|error| Unreachable::new(&error))?;
-            let reply = self.peers.node.host.call(self.to, &Install { vote, piece }, timeout).await;
+            let reply = self.peers.node.host.call(self.to, &Install { vote, piece, line: self.line() }, timeout).await;
             if let Installed::Wholly(response) = reply.ok().flatten().ok_or_else(|| self.silent())? {
                 return Ok(response);
             }

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use roundhouse_environment::quarantine::Reason;
@@ -28,7 +29,7 @@ use self::round::Round;
 use self::rule::{EntryId, Floor, ORIGIN, Report, Sweep, Term, generation_of};
 use crate::copy::LocalCopy;
 use crate::forks::{self, Line};
-use crate::messages::AskBarrier;
+use crate::messages::{AskBarrier, AskReport, NoteFork};
 use crate::node::{Ending, Node};
 use crate::store::Unread;
 use crate::timing::{CALL_TIMEOUT, PROPOSAL_TIMEOUT};
@@ -38,6 +39,8 @@ use crate::{Obstacle, outgrown, witness};
 const PAUSE: Duration = Duration::from_millis(100);
 /// The pause before a standby asks for a lower floor.
 const STANDBY_PAUSE: Duration = Duration::from_secs(10);
+/// The least time between two looks of a running node at a fork.
+const FORK_PAUSE: Duration = Duration::from_secs(1);
 /// How often a node that cannot recover says why.
 const WARNING_PERIOD: Duration = Duration::from_secs(10);
 /// How long a node that was alone asks those that may never have started.
@@ -373,6 +376,25 @@ impl<'a> Recovery<'a> {
         tracing::error!("most log nodes have gone another way than this node's log, so it is kept in quarantine/");
         self.copy.set_aside(Reason::Foreign).await?;
         Err(Ending::GivenUp)
+    }
+
+    /// Returns once this running node has met a fork, and is outvoted. Its next life then puts its log aside.
+    pub async fn until_outvoted(&self) {
+        let (host, own_id) = (&self.node.host, self.node.host.id());
+        loop {
+            self.node.fork_met.notified().await;
+            let ask = async |peer| Some((peer, host.call(peer, &AskReport, CALL_TIMEOUT).await.ok()??));
+            let mut reports =
+                BTreeMap::from_iter(join_all(self.peers().into_iter().map(ask)).await.into_iter().flatten());
+            reports.insert(own_id, report(self.node, self.copy));
+            if forks::is_outvoted(&reports[&own_id], &reports) {
+                return;
+            }
+            // One that has lost its vote meanwhile hears from no leader.
+            let outvoted = reports.iter().filter(|(_, it)| forks::is_outvoted(it, &reports));
+            join_all(outvoted.map(|(&peer, _)| host.call(peer, &NoteFork, CALL_TIMEOUT))).await;
+            sleep(FORK_PAUSE).await;
+        }
     }
 
     /// Mends what can be had from those who have just answered. That ends this life. Otherwise it says whether all have shown that nothing can.

@@ -50,7 +50,7 @@ fn foreign_disk(cluster: &Cluster, node: NodeId) -> DiskCopy {
 }
 
 /// Checks that for a minute gateway 0 shows nothing, and that it then neither saves anything nor says healthy.
-fn assert_waits(sim: &mut Simulation) {
+pub fn assert_waits(sim: &mut Simulation) {
     let end = sim.machines.world.now() + 60 * SECOND;
     while sim.machines.world.now() < end {
         let answer = sim.ask(NodeId(0), Ask::Read(What::Summary, When::Newest));

@@ -5,5 +5,6 @@ pub(crate) mod increments;
 mod scrub;
 mod second_log;
 mod space;
+mod split_voters;
 mod timelines;
 mod troubles;

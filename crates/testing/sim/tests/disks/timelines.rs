@@ -35,7 +35,7 @@ struct Course {
 }
 
 /// Saves a batch of 50 edges for each of `count` turns, with time for a checkpoint, and adds them to `ids`.
-fn save_batches(sim: &mut Simulation, first: u64, count: u64, ids: &mut Vec<u64>) {
+pub fn save_batches(sim: &mut Simulation, first: u64, count: u64, ids: &mut Vec<u64>) {
     sim.change_producer();
     for turn in 0..count {
         let new = first + 50 * turn..first + 50 * turn + 50;
@@ -122,7 +122,7 @@ impl Fork {
 }
 
 /// Fails unless the pairs are those of `ids` after one more batch, also when all cells have loaded their checkpoints again.
-fn assert_goes_on_from(sim: &mut Simulation, mut ids: Vec<u64>) {
+pub fn assert_goes_on_from(sim: &mut Simulation, mut ids: Vec<u64>) {
     sim.await_health();
     save_batches(sim, 9000, 1, &mut ids);
     let expected = Vec::from_iter(ids.into_iter().map(|id| (id, id)));
