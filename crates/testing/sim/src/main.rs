@@ -4,7 +4,7 @@ use std::num::NonZero;
 use std::process::ExitCode;
 
 use clap::Parser;
-use roundhouse_sim::{Report, Scenario, run_with_gap_limit, run_with_undrops, sweep};
+use roundhouse_sim::{Report, Scenario, run_with_gap_limit, run_with_gap_limit_and, run_with_undrops, sweep};
 use tracing::Level;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
@@ -60,7 +60,7 @@ struct Flags {
     /// Adds reads that fail, syncs that hang, foreign disks, and log nodes that return after they were replaced.
     #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers", "growth", "tenants"])]
     disks: bool,
-    /// Has only slow nodes, slow disks, planned stops and pairs of crashes, and limits the gap between results.
+    /// Has only slow nodes, slow disks, planned stops and pairs of crashes, and limits the gap between results. Each seed runs without standbys too.
     #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers", "growth", "tenants", "disks", "losses"])]
     stalls: bool,
     /// Gives claims durations, clears, expires, retires and blocks, and sets calendars wrong.
@@ -130,7 +130,7 @@ fn main() -> ExitCode {
     }
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let run = |seed| match () {
-        _ if stalls => run_with_gap_limit(seed),
+        _ if stalls => run_with_gap_limit_and(seed, false).and_then(|_| run_with_gap_limit(seed)),
         _ if undrops => run_with_undrops(seed),
         _ => scenario(seed).run(),
     };
