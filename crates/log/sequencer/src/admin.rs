@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::log_node::{LogNode, ask_again, not_served};
 use crate::standby::{self, is_log_node};
-use crate::{growth, reach, rollback};
+use crate::{growth, reach, rollback, silence};
 
 /// How long a replacement waits for another change of votes, before its caller is told to ask again.
 const TURN_PATIENCE: Duration = Duration::from_secs(3);
@@ -31,12 +31,13 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
         let leader = status.leader.filter(|&node| node != own || status.is_leading);
         std::future::ready(leader.map(|node| Leadership { term: status.term, node }))
     });
-    let server = log_node.clone();
+    let (server, silence) = (log_node.clone(), silence::follow(log_node.clone()));
     log_node.host.serve(move |_, GetLogObstacle| {
         let (obstacle, disk_error) = (server.log.obstacle(), server.status.borrow().disk_error.clone());
         let rollback = server.rollback_problem();
         let needs_operator = rollback.is_some() || obstacle.as_ref().is_some_and(|it| it.needs_operator());
-        let reasons = Vec::from_iter(obstacle.map(|it| it.to_string()).into_iter().chain(disk_error).chain(rollback));
+        let obstacle = obstacle.map(|it| it.to_string()).or_else(|| silence.borrow().clone());
+        let reasons = Vec::from_iter(obstacle.into_iter().chain(disk_error).chain(rollback));
         let words = format!("log node {}: {}", server.host.id(), reasons.join("; "));
         std::future::ready((!reasons.is_empty()).then_some(LogObstacle { needs_operator, words }))
     });

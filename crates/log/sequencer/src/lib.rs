@@ -45,6 +45,7 @@ mod reclaim;
 mod repacking;
 mod results;
 mod rollback;
+mod silence;
 mod sources;
 mod stale;
 mod standby;

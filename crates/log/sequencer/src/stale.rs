@@ -26,7 +26,7 @@ async fn placement(log_node: Arc<LogNode>, known_version: u64) -> StaleAnswer {
         return StaleAnswer::HasLeader;
     }
     let missing = match log_node.log.obstacle() {
-        Some(Obstacle::Missing(nodes)) => nodes.into_iter().map(NodeId).collect(),
+        Some(Obstacle::Missing(nodes) | Obstacle::Stranded { nodes, .. }) => nodes.into_iter().map(NodeId).collect(),
         Some(_) => Vec::new(),
         None => silent_members(&log_node).await,
     };
@@ -40,7 +40,7 @@ async fn placement(log_node: Arc<LogNode>, known_version: u64) -> StaleAnswer {
 }
 
 /// Whom a node that has restarted is waiting for, as one that has not sees it. The two must name the same stand-ins.
-async fn silent_members(log_node: &LogNode) -> Vec<NodeId> {
+pub(crate) async fn silent_members(log_node: &LogNode) -> Vec<NodeId> {
     let ask = async |node| log_node.host.call(node, &WhoLeads, ASK_TIMEOUT).await.is_err().then_some(node);
     join_all(log_node.log.members().into_iter().map(ask)).await.into_iter().flatten().collect()
 }

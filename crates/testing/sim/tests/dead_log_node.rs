@@ -66,6 +66,24 @@ fn stale_reads_go_on_when_all_nodes_restart_and_a_log_node_stays_away() {
 }
 
 #[test]
+fn stale_reads_go_on_when_the_workers_start_after_the_log_has_long_waited() {
+    let cluster = Cluster { twins: Some(false), log_standbys: Some(false), ..Cluster::of_size(6) };
+    let mut sim = Simulation::start(&cluster, 1);
+    let batch = (0..30).map(|id| publish(&mut sim, id)).max().unwrap();
+    sim.run_for(2 * SECOND);
+    stop_all(&mut sim);
+    [1, 2].into_iter().for_each(|node| sim.machines.start(NodeId(node)));
+    sim.run_for(15 * SECOND);
+    start_all_but(&mut sim, DEAD);
+    sim.run_for(20 * SECOND);
+    for gateway in [1, 2].map(NodeId) {
+        let pairs = sim.ask(gateway, Ask::Read(What::Pairs, When::AtLeast(batch)));
+        assert!(matches!(&pairs, Answer::Result(_, Content::Pairs(it)) if it.len() == 30), "{pairs:?}");
+    }
+    sim.finish().unwrap();
+}
+
+#[test]
 fn no_stale_read_comes_from_a_log_of_an_earlier_start_of_the_cluster() {
     let [mut earlier, mut sim] = [1, 2].map(|seed| Simulation::start(&Cluster::of_size(3), seed));
     (100..120).for_each(|id| _ = publish(&mut earlier, id));

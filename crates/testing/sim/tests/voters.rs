@@ -6,7 +6,7 @@ use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::Cluster;
 use roundhouse_protocol::GiveUp;
 use roundhouse_sim::{Answer, Change, Simulation};
-use roundhouse_sim_machine::DiskCopy;
+use roundhouse_sim_machine::{DiskCopy, Trouble};
 
 use crate::cases::side_by_side;
 use crate::dead_log_node::{publish, stop_all};
@@ -159,6 +159,35 @@ fn another_node_takes_the_vote_of_a_standby_that_is_lost_or_drained() {
         assert!(gap_after_restart(&mut sim, &[1, 2, 4, 5].map(NodeId)) < GAP_MAX);
         sim.finish().unwrap();
     });
+}
+
+#[test]
+fn while_a_log_node_and_the_standby_are_lost_the_status_names_them_and_either_ends_the_wait_with_an_empty_disk() {
+    side_by_side([0, 3].map(NodeId), |returning| {
+        let mut sim = started(&Cluster::of_size(6));
+        [0, 3].into_iter().for_each(|node| sim.machines.world.set_paused(NodeId(node), true));
+        sim.run_for(5 * SECOND);
+        let (_, body) = get(&mut sim, 1, "/v1/status");
+        assert!(body.contains("as nodes [0, 3] are silent"), "{body}");
+        sim.machines.world.set_paused(returning, false);
+        sim.machines.world.cut_power(returning);
+        sim.machines.world.disk(returning).wipe();
+        assert!(gap_after_restart(&mut sim, &[returning]) < GAP_MAX);
+        sim.finish().unwrap();
+    });
+}
+
+#[test]
+fn a_log_node_that_dies_as_the_standbys_disk_fills_ends_the_wait_by_its_return() {
+    let mut sim = started(&Cluster::of_size(4));
+    sim.machines.world.disk(NodeId(3)).set_trouble(Some(Trouble::Full));
+    sim.machines.world.cut_power(NodeId(0));
+    sim.run_for(60 * SECOND);
+    assert!(gap_after_restart(&mut sim, &[NodeId(0)]) < GAP_MAX);
+    sim.run_for(15 * SECOND);
+    let problems = status(&mut sim).problems.concat();
+    assert!(!problems.contains("in place of") && !problems.contains("lost its vote"), "{problems}");
+    sim.finish().unwrap();
 }
 
 /// The fourth zone's only node is a gateway for that reason.
