@@ -60,11 +60,15 @@ calls! {
     15: TakeLead => Option<()>,
     165: AskFenced => Option<FencedReport>,
     167: AskRoundTrips => Option<Timings>,
+    169: NoteFork => (),
 }
 
-/// Entries from the leader, or none as a heartbeat.
+/// Entries from the leader, or none as a heartbeat. Its line comes with them unless the follower has just answered in this term.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Append(pub AppendEntriesRequest<Types>);
+pub(crate) struct Append(
+    pub AppendEntriesRequest<Types>,
+    #[serde(with = "Since::<17>")] pub Option<Line>,
+);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AppendReply {
@@ -107,6 +111,8 @@ impl From<AppendOutcome> for AppendResult<Types> {
 pub(crate) struct AskVote {
     pub request: VoteRequest<Types>,
     pub is_trial: bool,
+    #[serde(with = "Since::<17>")]
+    pub line: Option<Line>,
 }
 
 /// A piece of the leader's cut, for a follower that lacks entries before it.
@@ -114,6 +120,8 @@ pub(crate) struct AskVote {
 pub(crate) struct Install {
     pub vote: Vote,
     pub piece: Piece,
+    #[serde(with = "Since::<17>")]
+    pub line: Option<Line>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -142,6 +150,10 @@ pub(crate) struct AskRoundTrips(pub Vec<NodeId>);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct TakeLead(pub TransferLeaderRequest<Types>, #[serde(with = "Since::<17>")] pub Option<Frailty>);
 
+/// Has a running node look whether most voters have gone another way than its log.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct NoteFork;
+
 /// Asks any node how far it has seen the log committed.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskSightings;
@@ -164,7 +176,7 @@ pub(crate) struct FencedReport {
 
 /// Asks the leader to commit an empty entry, and to say which. It refuses a node whose log is of another history, or has forked.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct AskBarrier(pub History, #[serde(with = "roundhouse_model::Since::<17>")] pub Option<Line>);
+pub(crate) struct AskBarrier(pub History, #[serde(with = "Since::<17>")] pub Option<Line>);
 
 /// Asks any node for an entry that is damaged here.
 #[derive(Serialize, Deserialize)]
