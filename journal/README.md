@@ -20,7 +20,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [between-nodes](between-nodes.md) | TCP, memory and processes |
 | [graphs-and-layouts](graphs-and-layouts.md) | one state for a graph, which its layouts share during a move |
 | [upgrades](upgrades.md) | old cells are converted in place, and the log records the format |
-| [facts-and-timelines](facts-and-timelines.md) | saving facts apart from the method, and naming the history of each file. Built in part |
+| [facts-and-timelines](facts-and-timelines.md) | saving facts apart from the method. Built in part |
 | [build](build.md) | a release build in under a minute and a half, and the order of CI |
 
 | the matching | |
@@ -51,6 +51,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [betweenness-disk](betweenness-disk.md) | the disk as slow memory, so that no size of graph is a cliff; chosen ids |
 | [betweenness-regions](betweenness-regions.md) | cutting regions without coordinates, and redoing few of them |
 | [betweenness-sweeps](betweenness-sweeps.md) | searching the core of a road network mostly without a queue |
+| [betweenness-hierarchy](betweenness-hierarchy.md) | a contraction hierarchy for the core and for demand, and each score's margin |
 | [betweenness-small](betweenness-small.md) | small graphs in one exchange, or three |
 | [betweenness-even-pairs](betweenness-even-pairs.md) | pairs that are spread evenly, and nearly the same in every job |
 | [betweenness-revisions](betweenness-revisions.md) | searching again only the pairs that a small batch can have affected, and cheaper new draws |
@@ -76,6 +77,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [sizing](sizing.md) | what `roundhouse plan` counts, and how near it comes |
 | [growth](growth.md) † | moving a graph to another grid while it runs, and knowing that it will fit |
 | [cores](cores.md) | several cells on a large node, and what that costs |
+| [large-nodes](large-nodes.md) | real charges, bounded cells, and the pure function that chooses their grid |
 | [narrow-grids](narrow-grids.md) | fewer cells than nodes, for a small graph with few updates |
 
 | speed and scale | |
@@ -87,6 +89,8 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [cpu](cpu.md) † | where the CPU went, and what longer batches and huge pages save |
 | [wake-ups](wake-ups.md) † | what a message costs, and sleeping through most of them |
 | [rest](rest.md) | what an idle cluster still has to say |
+| [quiet-clusters](quiet-clusters.md) | what 50 small writes a second cost, the floor, and three savings |
+| [gateway-threads](gateway-threads.md) | lookups and small writes on further threads, and thousands of subscribers |
 | [far-letters](far-letters.md) † | when to ask for a message again, on a network that is slow |
 | [thousand-nodes](thousand-nodes.md) † | what broke at a thousand nodes, and what grew faster than √N |
 | [scale](scale.md) † | what showed only on real machines |
@@ -111,9 +115,12 @@ A † marks a decision that still stands, but whose figures are from before the 
 |---|---|
 | [recovery-rule](recovery-rule.md) | how a log node regains its vote, and how a voter leaves |
 | [dead-log-node](dead-log-node.md) | standbys, stale reads without a leader, and why four of five log nodes may not start |
+| [even-voters](even-voters.md) | restarts without a lost machine: four or six voters, the fence, and what they cost |
+| [half-dead-leaders](half-dead-leaders.md) | how a starved, lossy or distant leader finds out, and hands over |
 | [forced-recovery](forced-recovery.md) | going on without lost log nodes |
 | [salvage](salvage.md) | a backup from a stopped cluster's folders, and a forced recovery in one entry |
 | [quarantine](quarantine.md) | which files a node may delete, and where the others go |
+| [timelines](timelines.md) | why every entry and checkpoint names its history, and why there are no manifests |
 | [members-in-a-recovery](members-in-a-recovery.md) | a forced recovery takes its members from the configuration, and why that must still list them |
 | [histories](histories.md) | batch numbers after a restore, and how clients notice another history |
 
@@ -147,6 +154,8 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [real-machines](real-machines.md) | power loss on real machines |
 | [a-node-that-ended](a-node-that-ended.md) | a failure in CI that looked like a rare race |
 | [workloads](workloads.md) | graphs and streams that do not flatter the engine, their references, and measuring pair wait |
+| [market-gate](market-gate.md) | six marketplaces and two rivals, by which a method for large matchings is judged |
+| [priced-target](priced-target.md) | the workload for 2 billion priced edges on twelve machines, and what it does not test |
 | [measuring](measuring.md) | measuring without disturbing |
 | [peers](peers.md) | making the peers as strong as they can be |
 | [earlier-figures](earlier-figures.md) | the benchmarks of earlier commits, on one machine and on up to 497 |

@@ -194,7 +194,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [halted-move-holds-up-a-drain](halted-move-holds-up-a-drain.md) | A drain never ended while a graph on that node had a move that kept failing |
 | [large-worker-refuses-large-inserts](large-worker-refuses-large-inserts.md) | Beside a far larger worker, a graph of betweenness answered large requests with 507 though it was empty |
 | [log-node-that-never-started-stops-restart](log-node-that-never-started-stops-restart.md) | After a `replace` whose new node could not start, the next restart never came up |
-| [lone-vertices-do-not-count](lone-vertices-do-not-count.md) | Vertices without an edge do not count in betweenness. **Open** |
+| [lone-vertices-do-not-count](lone-vertices-do-not-count.md) | Vertices without an edge did not count in betweenness |
 | [long-job-fills-the-log](long-job-fills-the-log.md) | While a job of betweenness runs for many minutes, other graphs' writes get 429 |
 | [lost-graph-stops-all](lost-graph-stops-all.md) | A graph that has lost its workers fills the log, and stops all others |
 | [mended-graph-waits-for-a-close](mended-graph-waits-for-a-close.md) | Under manual batches, a graph that had halted never published the batches that closed meanwhile |
@@ -203,6 +203,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [ordering-loses-a-hub](ordering-loses-a-hub.md) | A legal route graph ended every node that was given one of its cells |
 | [outgrown-pairs-left-out](outgrown-pairs-left-out.md) | A port of rank 60 was missing from the top 10,000 |
 | [owed-close-is-not-tried-again](owed-close-is-not-tried-again.md) | A mended graph's manual batches stayed unpublished if too many results were readable just then |
+| [pairs-panic-on-a-vertex-without-roads](pairs-panic-on-a-vertex-without-roads.md) | A vertex without an open edge could stop a graph that is searched by pairs |
 | [restarting-node-stops-betweenness](restarting-node-stops-betweenness.md) | One worker that kept restarting stopped betweenness for as long as it did so |
 | [score-above-one](score-above-one.md) | The hub of a star scored 1.0000017 |
 | [small-graphs-lost-their-samples](small-graphs-lost-their-samples.md) | Grids and small graphs were ranked from up to half as many samples, for a wait that they had never caused. **Fixed in part** |
@@ -294,6 +295,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [old-log-counts-a-replaced-node](old-log-counts-a-replaced-node.md) | A forced recovery waited for a node that was gone for good, although a majority ran |
 | [old-majority-goes-back](old-majority-goes-back.md) | With most of the log's disks put back from old copies, the cluster went back and used batch numbers again. **Fixed in part** |
 | [once-lost-node-is-not-waited-for](once-lost-node-is-not-waited-for.md) | Long after a forced recovery, two emptied disks began a new cluster without the third |
+| [one-log-of-the-other-side-meets-the-group](one-log-of-the-other-side-meets-the-group.md) | After a run on old copies, one newer log disk was spliced or overwritten, or stopped its node |
 | [owed-job-hides-behind-an-adoption](owed-job-hides-behind-an-adoption.md) | Under manual batches, a graph could adopt a checkpoint and never publish again |
 | [peers-learn-late-of-a-moved-cell](peers-learn-late-of-a-moved-cell.md) | Results waited half a second longer after a cell had moved |
 | [pending-checkpoint-needs-cut-entries](pending-checkpoint-needs-cut-entries.md) | After a forced recovery from a log that ended at its cut, a graph took writes and never published |
@@ -340,6 +342,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [a-move-cuts-readers-off](a-move-cuts-readers-off.md) | A move with no fault cut downloads off, and gave 503 for batches that were still to be readable |
 | [a-move-loses-edges](a-move-loses-edges.md) | Saved edges vanished for good when a node paused while a graph moved |
 | [add-after-an-interrupted-add](add-after-an-interrupted-add.md) | The workers of an interrupted `add` ran, were in `cluster.json`, and never joined |
+| [close-waits-for-a-dead-node](close-waits-for-a-dead-node.md) | A manual close waited a minute after a node had died, or got a grid by that fault |
 | [closes-put-off-a-checkpoint](closes-put-off-a-checkpoint.md) | Behind a long queue of manual batches, a write got 429 for minutes. **No promise is broken, and it stays** |
 | [deleted-sources-stay-in-memory](deleted-sources-stay-in-memory.md) | Deleted sources stayed in the log nodes' memory, past any cap |
 | [deletes-free-nothing](deletes-free-nothing.md) | Deleting 50,000 edges of a full cluster freed nothing |
@@ -362,6 +365,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [hubs-meet-in-a-move](hubs-meet-in-a-move.md) | Nodes passed their memory cap when a graph with hubs moved to another grid |
 | [inherited-deletes-free-nothing](inherited-deletes-free-nothing.md) | Deletes in a manual batch gave no room back if their graph moved before its close |
 | [interrupted-replace-stops-up](interrupted-replace-stops-up.md) | After an interrupted `replace`, `up` waited five minutes and then killed a healthy cluster |
+| [large-nodes-are-full-when-empty](large-nodes-are-full-when-empty.md) | Three nodes of 16 GiB were full with 5.7% of their memory in use |
 | [last-graph-refused-during-a-move](last-graph-refused-during-a-move.md) | The 256th graph got 507 while another was moving |
 | [lone-cell-never-catches-up](lone-cell-never-catches-up.md) | On a slow network, a graph of one cell never caught up after a restart |
 | [lost-twin-unreported](lost-twin-unreported.md) | A cell that had lost a replica for good showed in neither `healthy` nor `warnings` |
@@ -379,6 +383,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [too-many-positions-to-load](too-many-positions-to-load.md) | A checkpoint with very many long positions could be written, and never loaded |
 | [twins-full-early-after-growing](twins-full-early-after-growing.md) | Three nodes with twins did not hold 500,000 edges if the cluster had begun with another size |
 | [twins-full-early](twins-full-early.md) | Three nodes with twins were full at 428,000 edges, and not 500,000 |
+| [undrop-beside-exact-graphs](undrop-beside-exact-graphs.md) | An undrop got 507 although exact graphs could have made room |
 | [unreadable-pin-hides-a-copy](unreadable-pin-hides-a-copy.md) | A damaged file of a stopped cell could keep its node from serving that batch's pairs |
 | [wait-starts-again](wait-starts-again.md) | `waiting_ms` started again under a new leader |
 | [warning-advises-useless-memory](warning-advises-useless-memory.md) | The status advised more memory where that gave a sparse graph no more room |
@@ -419,7 +424,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [skip-after-half-a-line](skip-after-half-a-line.md) | The advice to skip lost rows after a line that was partly saved |
 | [tiny-ranking-takes-a-second](tiny-ranking-takes-a-second.md) | A tiny ranking took a second |
 | [late-news-of-a-drop-denies-a-namesake](late-news-of-a-drop-denies-a-namesake.md) | A gateway that had been paused said that a graph did not exist |
-| [archive-misses-a-graphs-end](archive-misses-a-graphs-end.md) | The archive misses the end of a dropped graph. **Not fixed** |
+| [archive-misses-a-graphs-end](archive-misses-a-graphs-end.md) | The archive missed the end of a dropped graph |
 | [clock-jump-stays](clock-jump-stays.md) | A jump of all clocks for 5 s put batch time ahead for a month. **Fixed in part** |
 | [doubt-on-full-cluster](doubt-on-full-cluster.md) | A write that was in doubt on a full cluster blocked its client for good |
 | [killed-load](killed-load.md) | Loading a file again after a killed load brought a deleted edge back |
@@ -634,7 +639,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [survives-node-loss-gives-false-comfort](survives-node-loss-gives-false-comfort.md) | `survives_node_loss` was true although one loss stopped everything |
 | [switch-cost-is-undercut](switch-cost-is-undercut.md) | The auction undoes pairs for far less than its switch cost. **Open** |
 | [tansu-crashes-the-kafka-library](tansu-crashes-the-kafka-library.md) | An answer of Tansu's crashes the Kafka library (open) |
-| [tenants-share-producers](tenants-share-producers.md) | A token for some graphs can use up another tenant's producer. **Fixed in part** |
+| [tenants-share-producers](tenants-share-producers.md) | A token for some graphs could use up another tenant's producer |
 | [text-ties-cut-by-hash](text-ties-cut-by-hash.md) | With text ids, ties at rank 10,000 were cut by hash |
 | [tls-clients-cut-each-other-off](tls-clients-cut-each-other-off.md) | With TLS, steady clients cut each other off |
 | [twin-delete-ends-a-claim](twin-delete-ends-a-claim.md) | A twin's delete ended a claim, if an update followed |
