@@ -98,7 +98,7 @@ impl Plan {
     pub fn voters(&self) -> BTreeSet<NodeId> {
         let entries = |nodes: &[NodeId]| Vec::from_iter(nodes.iter().filter_map(|&node| self.entry(node)));
         let (owners, standbys) = (entries(&self.log_contacts()), entries(&self.log_standbys));
-        Electorate { owners: owners.iter().collect(), standbys: standbys.iter().collect(), may_grow: true }.whole()
+        Electorate { owners: owners.iter().collect(), standbys: standbys.iter().collect() }.whole()
     }
 
     /// The configuration.
@@ -268,7 +268,7 @@ impl Plan {
             conversions: BTreeMap::new(),
             descent: Default::default(),
             eras: Vec::new(),
-            formats: vec![(Batch(0), FormatVersion::OLDEST)],
+            formats: vec![(Batch(0), FormatVersion::FIRST_TAGGED)],
         }
     }
 }

@@ -1,6 +1,6 @@
 //! How the leader hears of the files in a node's quarantine.
 
-use roundhouse_model::{FormatVersion, NodeId};
+use roundhouse_model::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::FromLeader;
@@ -9,8 +9,3 @@ use crate::FromLeader;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct NoteQuarantine(pub NodeId);
 call!(99, NoteQuarantine => FromLeader<()>);
-
-impl NoteQuarantine {
-    /// The first format that has this call.
-    pub const FORMAT: FormatVersion = FormatVersion(17);
-}

@@ -1,6 +1,6 @@
 //! From a gateway to the log: a client's writes.
 
-use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId, NodeId, Records, Since, fnv};
+use roundhouse_model::{Batch, CellId, LayoutId, NodeId, Records, Since, fnv};
 use serde::{Deserialize, Serialize};
 
 use crate::{FromLeader, Life, SourceStep};
@@ -161,9 +161,6 @@ pub struct Producer {
 }
 
 impl Producer {
-    /// The first format that has tenants.
-    pub const TENANTS_FROM: FormatVersion = FormatVersion(17);
-
     /// What a `tenant`'s producer is called in the log. No client can give such a name.
     pub fn tenants_name(name: &str, tenant: &str) -> String {
         format!("{name}@{:016x}", fnv(tenant.as_bytes()))
@@ -251,11 +248,6 @@ pub struct CloseIfAwaited {
     pub number: u64,
 }
 call!(123, CloseIfAwaited => FromLeader<Result<Batch, Refusal>>);
-
-impl CloseIfAwaited {
-    /// The first format that has this call and the next.
-    pub const FORMAT: FormatVersion = FormatVersion(17);
-}
 
 /// Asks a gateway whether a client still waits for the close of this number.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -3,7 +3,6 @@
 use bytemuck::{Pod, Zeroable};
 
 use crate::allowance::Allowance;
-use crate::format::has_lone_vertices;
 use crate::link::Link;
 use crate::room::{Room, Shape};
 use crate::share::Share;
@@ -49,8 +48,8 @@ impl Opening {
 
     /// Sends it with the next exchange.
     pub fn post(self, link: &mut Link, share: &Share) {
-        let loops = || share.store.present().filter(|edge| edge.is_vertex()).count() as u64;
-        if has_lone_vertices() { link.post(WithLoops(self, loops())) } else { link.post(self) }
+        let loops = share.store.present().filter(|edge| edge.is_vertex()).count() as u64;
+        link.post(WithLoops(self, loops));
     }
 }
 
@@ -67,10 +66,8 @@ pub(super) struct Openings {
 
 impl Openings {
     pub fn new(link: &Link, share: &Share) -> Self {
-        let (cells, loops): (Vec<Opening>, Vec<u64>) = match has_lone_vertices() {
-            true => link.notices().into_iter().map(|WithLoops(opening, loops)| (opening, loops)).unzip(),
-            false => (link.notices(), Vec::new()),
-        };
+        let (cells, loops): (Vec<Opening>, Vec<u64>) =
+            link.notices().into_iter().map(|WithLoops(opening, loops)| (opening, loops)).unzip();
         let total = cells.iter().fold(Tally::default(), |sum, cell| sum + cell.tally);
         Self { cells, total, loops: loops.iter().sum(), before: share.shape, room: share.layout.room }
     }
