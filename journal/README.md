@@ -21,6 +21,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [graphs-and-layouts](graphs-and-layouts.md) | one state for a graph, which its layouts share during a move |
 | [upgrades](upgrades.md) | old cells are converted in place, and the log records the format |
 | [facts-and-timelines](facts-and-timelines.md) | saving facts apart from the method. Built in part |
+| [old-methods](old-methods.md) | opening old folders without the old methods |
 | [build](build.md) | a release build in under a minute and a half, and the order of CI |
 
 | the matching | |
@@ -104,6 +105,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [placement](placement.md) † | add a replica on a guess, drop one only on proof |
 | [checkpoints](checkpoints.md) † | what a checkpoint costs, and how little of it stops a cell |
 | [increments](increments.md) | a checkpoint has the changes and a few stripes, so a takeover replays about a second |
+| [cheap-files](cheap-files.md) | what files cost, and three things that made them cheaper |
 | [outboxes](outboxes.md) † | keeping sent messages from crowding the log off the disk |
 | [one-disk](one-disk.md) † | pacing bulk writes, so that the log's syncs never queue behind them |
 | [catching-up](catching-up.md) † | replaying faster than the others go on, on a slow network and on busy cores |

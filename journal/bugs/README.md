@@ -16,6 +16,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [matching-bound-wraps](matching-bound-wraps.md) | Beyond billions of edges of the greatest weight, `upper_bound` could have been below the optimum |
 | [method-follows-requests](method-follows-requests.md) | Under manual batches, the size of requests decided when a graph left the exact method |
 | [overfull-fleet-forces-a-worse-result](overfull-fleet-forces-a-worse-result.md) | A batch without updates lost weight |
+| [prices-copied-in-a-stream](prices-copied-in-a-stream.md) | A slow stream copied all prices in most jobs |
 | [refusal-kept-beside-its-home](refusal-kept-beside-its-home.md) | After a move, a repeated claim was refused for another reason than at first |
 | [renewal-shifts-the-ids-of-claims](renewal-shifts-the-ids-of-claims.md) | A renewal lent its ids to the claim after it |
 | [stale-placement-loses-fields](stale-placement-loses-fields.md) | After a restart of all nodes, workers built cells from a placement without its newer fields |
@@ -438,7 +439,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [release-behind-a-killed-claim](release-behind-a-killed-claim.md) | `release` said that a pair was free, and it stayed booked for good |
 | [release-by-an-older-client](release-by-an-older-client.md) | A Python client that had been writing for a while released a pair, and it stayed booked |
 | [releases-starve-a-slow-writer](releases-starve-a-slow-writer.md) | A writer on a slow link saved nothing for as long as others were releasing pairs |
-| [renaming-during-an-upgrade](renaming-during-an-upgrade.md) | During an upgrade from 0.2.0, a write for a graph's former name could land in the renamed graph. **Fixed in part** |
+| [renaming-during-an-upgrade](renaming-during-an-upgrade.md) | During an upgrade from 0.2.0, a write for a graph's former name could land in the renamed graph. **That upgrade now stops all nodes** |
 | [repeat-not-remembered](repeat-not-remembered.md) | A producer could be forgotten minutes after its last request |
 | [repeat-refused](repeat-refused.md) | The repeat of an applied write got 400 once the name had another definition |
 | [repeated-claim-without-a-receipt](repeated-claim-without-a-receipt.md) | The repeat of a claim on a dropped graph was answered without `Roundhouse-Receipt` |

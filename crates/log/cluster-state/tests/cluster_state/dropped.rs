@@ -79,7 +79,7 @@ fn a_filling_log_costs_only_a_dropped_graph_that_could_make_no_last_checkpoint()
     }
 }
 
-/// Expected to fail: see docs/known-issues.md. Only a leader of release 0.2.0 writes such an entry.
+/// Expected to fail: see journal/bugs/renaming-during-an-upgrade.md. Only release 0.2.0 wrote such an entry.
 #[test]
 #[should_panic = "it reaches the renamed graph"]
 fn a_write_for_a_former_name_is_refused_under_format_15() {

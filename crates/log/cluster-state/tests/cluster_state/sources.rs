@@ -288,7 +288,7 @@ fn a_checkpoint_that_has_more_than_the_logs_job_of_its_batch_is_adopted() {
     }
 }
 
-/// Expected to fail: see docs/known-issues.md. Without the mark, `restore --again` refuses the graph.
+/// Expected to fail: see journal/bugs/restore-blames-another-client.md. No cluster runs that format any more.
 #[test]
 #[should_panic = "the restore cannot be taken up"]
 fn a_graph_shows_that_only_a_restore_has_written_to_it_under_format_15() {
