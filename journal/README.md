@@ -78,6 +78,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [quotas](quotas.md) | keeping one graph from filling the cluster |
 | [sizing](sizing.md) | what `roundhouse plan` counts, and how near it comes |
 | [growth](growth.md) † | moving a graph to another grid while it runs, and knowing that it will fit |
+| [growth-rules](growth-rules.md) | each threshold at which the leader moves a graph |
 | [cores](cores.md) | several cells on a large node, and what that costs |
 | [large-nodes](large-nodes.md) | real charges, bounded cells, and the pure function that chooses their grid |
 | [narrow-grids](narrow-grids.md) | fewer cells than nodes, for a small graph with few updates |
