@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug: how it showed, its cause, its fix, what that cost, and its test. All of these are fixed, unless
-the row or the file says otherwise. What is still open is in [the known issues](../../docs/known-issues.md).
+the row or the file says otherwise. What is still open is in [the known issues](../../docs/known-issues.md), and among [the stalls that remain](stalls-that-remain.md).
 
 | the matching | |
 |---|---|

@@ -1,0 +1,70 @@
+# Stalls and refusals that remain
+
+These bugs are open. They can delay a result, refuse a request, end a connector or take too much memory, and none of them loses data or gives a wrong answer.
+[The known issues](../../docs/known-issues.md) have the others. Each test that is named shows one, and is marked as expected to fail unless its row says otherwise.
+
+## Members
+
+| what can happen | what to do | test |
+|---|---|---|
+| If all nodes are starved of CPU, results can pause for over 2 s around a planned stop. | Give each node a core. | None, as it is a missed time on busy cores. [What is mended](../stalls.md) |
+
+## Text ids
+
+| what can happen | what to do | test |
+|---|---|---|
+| If a `block` is replaced by a shorter one, the names of its ends keep their memory until the longer would have run out. | Allow for that memory, for up to a week. | `the_names_of_a_shortened_block_go_when_it_runs_out` |
+
+## Backups
+
+| what can happen | what to do | test |
+|---|---|---|
+| If an unknown bug ever stopped a graph in the middle of a move, a backup of all graphs would fail. Its updates stay saved in the cluster. | Back up the others with `--graph`, or stop the cluster and [salvage](../../docs/recovery.md#salvaging-folders) all. | `a_graph_whose_move_keeps_failing_can_be_backed_up`. [Why it stays](halted-graph-has-no-backup.md) |
+| A backup runs out of patience while manual batches are closed much faster than they are published. | Wait for results before you close many more, or give a longer `--patience`. | `a_backup_gets_checkpoints_at_its_batch_although_manual_batches_pile_up`. [What is left](backup-is-outrun-by-a-full-log.md) |
+
+## Forced recovery
+
+| what can happen | what to do | test |
+|---|---|---|
+| A nearly full node could pass its memory cap if a checkpoint turns up only after the recovery, or if updates are replayed on another grid than they were saved for. None was seen to. | Give the nodes more memory for the recovery. | `the_room_in_which_a_late_checkpoint_is_measured_…`, `inserts_for_two_cells_keep_their_room_…`. [What is left](adopted-checkpoint-passes-the-cap.md) |
+| A graph stays without results if the workers with its checkpoint were named as lost, and return with one that is newer than the surviving log. | Force the recovery again, or salvage [the quarantine](../../docs/recovery.md#the-quarantine). | `a_stranded_graph_goes_on_as_soon_as_…`. [What is left](returned-checkpoint-is-ignored.md) |
+
+## The matching and betweenness
+
+| what can happen | what to do | test |
+|---|---|---|
+| Under [the exact method](../../docs/growing.md#the-exact-method), a fleet that gains thousands of places at once can take dozens of jobs to be `exact` again, unless batches are manual. The results meanwhile are valid, and have a true bound. | Raise its capacity in steps, or wait for a result that is `exact`. | `a_fleet_that_gains_or_loses_thousands_of_places_is_exact_in_the_same_batch`. [Why](../exact-solver.md) |
+| Under the auction, a matching of up to a few hundred thousand edges is solved whole when one batch nearly doubles it or, with costs, changes a quarter of it. That can hold results up for a second, or 4 s where nodes share cores. | Give each node a core. | None. [What is left](whole-solves-stall-a-stream.md) |
+| `edges?open=true` and a load's `reason` go through all of a vertex's edges. With hundreds of thousands that takes seconds, and may get 503 under a stream. | Read such a vertex's edges without `open`. | None. [Why](../ticks.md) |
+| Betweenness has no new result while its workers fail more often than one job takes. The last result stays readable, and nothing is lost. | In a rolling restart, wait for a result between two nodes. | `betweenness_has_a_result_although_no_worker_lives_…`. [Why](failing-workers-outrun-a-job.md) |
+| Under the exact method, each new carrier that takes a load from a great fleet reads all of that fleet's edges. Ten thousand at once, beside a fleet of 100,000 edges, have held a manual batch up for 40 s. A stream's results go on, but are not `exact` meanwhile. | Set `spread_from_bytes`, to have the auction. | None. [What was tried](../exact-solver.md#great-fleets) |
+| Under the auction, on a grid of under nine [cells](../../docs/growing.md), one very large change can hold the next matching up for over 10 rounds of messages, and up to 50 on three full nodes. It takes several hundred thousand pairs deleted or edges added at once, or tens of thousands of new edges that outweigh present pairs. On any grid, a batch that more than doubles its graph may take as long. So may one that deletes all pairs of a dense block whose loads all like the same carriers, and loading such a block in one batch has taken 120. A large change of a fleet's capacity takes many too: lowering that of one which fills three nodes has taken 200, and 600 on nodes of 28 MiB. The result is still right. | Use more nodes, or spread such changes over time. | `deleting_pairs_again_and_again_never_…`, `deleting_the_pairs_of_a_block_…`, `a_full_small_grid_takes_few_exchanges_when_one_batch_takes_all_its_pairs_or_brings_them_back` |
+
+## Memory
+
+| what can happen | what to do | test |
+|---|---|---|
+| With several graphs, an insert may get 507 (full) although all would fit on other grids. Another graph makes way only if one move is enough, and it is not under heavy writes. Without spare room, a graph that has never moved makes way only if it loses no room by that, so an empty `compat` and `routes` can cost a quarter of the edges on the smallest nodes. In a full cluster, a graph may also spread into the room of a neighbour's deleted edges, which then no longer fit. Nothing is lost. | Drop unused graphs, or add nodes or memory. | `without_spare_room_no_graph_is_full_while_…`. [What is left](neighbour-does-not-make-way.md) |
+| From 15 rows of cells up, a batch takes under 1,000 claims on nodes of 64 MiB. An import of 256 gets 413 where [a batch takes fewer](../../docs/limits.md): on wide grids of the smallest nodes, or in a graph that 0.2.0 has filled, restored or not, until it moves. Nodes of 256 MiB have none of this, once a graph of 0.3.0 has moved. | Send fewer at once, as `load` and `restore` do by themselves. | `a_batch_of_a_wide_grid_takes_a_thousand_claims`. [Why](lean-graphs-judge-few-claims.md) |
+| If all nodes restart at once with far less memory than their graphs need, those stay stopped, and no node says why. | Give the memory back. `up --memory` checks a new cap first. | None |
+| Some memory has no share of the cap: TLS between nodes, followers of single vertices, and the views that a move keeps for running downloads. A full node with much of it could pass its cap. None was seen to, with keys and 900 followers. | With thousands of followers, keep the cluster from filling up. | `a_worker_with_keys_has_more_memory_for_its_connections`, `the_followers_of_a_gateway_that_is_a_worker_fit_…`, `the_views_that_a_move_keeps_for_a_download_take_room`. [Why it stays](memory-without-a-share.md) |
+| With `replicas` set in a cluster of under 16 nodes, a full node could pass its memory cap by a little, if the cluster is also near its limits of 110,000 producers and 128 sources. The log's state can take 5.4 MiB where 5 are set aside. No node was seen to pass: at both limits, full ones took 61 MiB of 64. | With that many producers and sources, keep the cluster from filling up. | `a_cluster_state_at_every_cap_fits_the_logs_share_beside_…`. [What was tried](ledger-has-no-share.md) |
+
+## Clients
+
+| what can happen | what to do | test |
+|---|---|---|
+| Behind a proxy that puts its own page in place of a gateway's 404 or 410, a call for anything missing but a graph fails only after a minute, as unavailable. | Have the proxy pass the bodies of errors on. | `test_a_read_of_a_batch_that_is_gone_ends_…`. [What is left](proxys-refusal-taken-for-the-clusters.md) |
+| `load` and the Rust client give up on a request that takes over about 15 s to upload, which is a quarter of their patience. Its rows are then in doubt. | Raise `--patience`, or run `load` nearer to the cluster. | `a_write_gets_through_whose_upload_takes_half_the_patience`. [What is left](slow-uplink-never-gets-through.md) |
+
+## Connectors
+
+| what can happen | what to do | test |
+|---|---|---|
+| Under manual batches, `from-kafka` waits for a close before a record that was written after its vertex's fixed expiry, if that is in the open batch. After a start, and once in 12,500 such expiries at most, a record of any vertex may wait. So its lag can grow while closes are rare. Nothing is lost. | Close batches more often than offers expire, and without waiting for a lag of 0. | `test_it_catches_up_within_one_manual_batch`. [Why it stays](manual-batch-clears-a-later-offer.md) |
+| In a full cluster, a delete makes no room if its transaction or record also inserts, or if it is over two million updates ahead. The feed then waits, although its source may fit. Nothing is lost. | Delete in transactions of their own, or add nodes or memory. | `test_a_delete_makes_room_although_its_transaction_also_inserts`. [Why it stays](feed-stuck-at-a-quota.md) |
+| A quota counts each insert as a new edge. So one transaction or record that sets more weights than the graph has room for edges holds its feed up. | Raise `max_bytes`. | `test_one_transaction_may_set_more_weights_…`. [Why it stays](feed-stuck-at-a-quota.md) |
+| If a topic is deleted under a connector on Tansu, that broker's answer can crash the connector, by a bug in librdkafka. Nothing is lost. | Run it under something that starts it again. | `test_it_outlives_a_fetch_of_a_topic_that_tansu_no_longer_has`. [The cause](tansu-crashes-the-kafka-library.md) |
+| If a write of `to-kafka` fails, or its topic loses records, just as a second one starts, it takes the topic back, and the second ends with an error. One also ends if an earlier request to begin writing reaches the brokers late. The topic stays right. | Run one at a time, under something that starts it again. | `test_a_connector_that_connects_anew_…[True]`. [What is left](slow-commit-takes-the-topic-back.md) |
+| `from-postgres` makes no progress while upkeep changes the table faster than it can be read once. Its first copy waits while the table is rewritten or loses partitions that often. Later changes wait while the id columns are rewritten, or partitions with rows come and go, that often. | Pause that upkeep until the connector has caught up. | `test_it_copies_a_table_that_is_altered_all_the_time[partition]`. [Why it stays](altered-table-starves-the-feed.md) |
+| If the table that `from-postgres` follows is detached, and its former parent is published and written within about two seconds, the connector stops and says to drop the graph. So it does if it was down while the table was attached to one that had just left the publication. Nothing is lost. | In the first case, just start the connector again. In the second, do as it says. | `test_a_former_parent_may_join_in_the_transaction_that_detaches_the_table`. [What is left](former-parent-stops-the-feed.md) |
