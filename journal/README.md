@@ -152,6 +152,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [simulation](simulation.md) | whole clusters from a seed, and the bugs that they showed |
 | [outside-checker](outside-checker.md) | judging a record in which some outcomes are unknown |
 | [faults-of-0.2.0](faults-of-0.2.0.md) | what became of each fault that the records of that release admit |
+| [fixed-in-0.3.0](fixed-in-0.3.0.md) | all that release 0.3.0 mended, as users could have met it |
 | [cost-of-fixes](cost-of-fixes.md) | what the fixes since 0.2.0 cost in freshness, quality and churn |
 | [old-reproductions](old-reproductions.md) | three scripts that can no longer set their case up, and the tests in their place |
 | [fuzzing](fuzzing.md) | samples from the real encoders, and why a cell may stop at a bad message |
