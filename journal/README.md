@@ -139,6 +139,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [loading](loading.md) | loading files, and what it costs the nodes |
 | [users-calls](users-calls.md) | claims, `pairs` and backups with UUIDs, against those with numbers |
 | [reading-users-files](reading-users-files.md) | reading files and frames as people save them |
+| [doubtful-lines](doubtful-lines.md) | every rule by which `load` takes or refuses a line |
 | [connectors](connectors.md) | a position in our own log, a snapshot that survives a crash, and one static program |
 | [kafka-keys](kafka-keys.md) | topics whose key is not the edge |
 | [debezium](debezium.md) | what identifies a row of Debezium's table |
