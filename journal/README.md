@@ -143,6 +143,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [connectors](connectors.md) | a position in our own log, a snapshot that survives a crash, and one static program |
 | [kafka-keys](kafka-keys.md) | topics whose key is not the edge |
 | [debezium](debezium.md) | what identifies a row of Debezium's table |
+| [connector-checks](connector-checks.md) | how the connectors tell that a source has lost or repeated something, and how they are tested |
 | [outside-services](outside-services.md) | agreeing with Postgres, Kafka, S3 and Kubernetes |
 | [security](security.md) | keys and tokens within 64 MiB |
 | [backups](backups.md) | a backup is updates, and not files |
