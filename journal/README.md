@@ -114,6 +114,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [lasting-faults](lasting-faults.md) | a node that stays down, a flood of closes, files removed in silence, and a leader that reaches no worker |
 | [cut-links](cut-links.md) † | nodes that are alive and cannot work: go round a cut link, and quarantine a node that stays behind |
 | [stalls](stalls.md) | results through a second fault, a planned stop, a slow disk and a starved worker |
+| [fault-thresholds](fault-thresholds.md) | after how long a slow leader or worker is given up on, and tried again |
 
 | faults of the log | |
 |---|---|
