@@ -208,6 +208,54 @@ The target is half the rate and the same freshness.
 | freshness at 50,000 a second, p50 and p99, ms | 33 and 64; 30 and 97; 32 and 57 | 37 and **105**; 39 and 78; 41 and **140** |
 | the same at 20,000, with 2.5M edges on nine nodes of 64 MiB and 150 ms a round | 655 and 821; 648 and 902 | 671 and 842; 672 and 839 |
 
+### The auction, beside the first version
+
+These are of 28c70786, with seeds 1121 to 1123. a88f6ba is the first commit that did the whole job. [BENCHMARKS.md](../BENCHMARKS.md) explains the marks.
+
+| | target | 28c70786 | a88f6ba |
+|---|--:|--:|--:|
+| `delay`, at 150 ms a round: freshness p99, s | 1.0 | 0.93, 0.84, **1.06**† | 2.17, 2.20, 2.31 |
+| pair wait p99, s | 1.5 | **1.52**, 1.44, **1.70**† | 2.97, 3.04, 3.10 |
+| proved share, median | | 0.980, 0.984, 0.981† | 0.943, 0.953, 0.949 |
+| churn, % of the pairs a second | | 2.2, 1.6, 1.7† | 0.4, 0.5, 0.6 |
+| `dense`: freshness p99, ms | 80 | 64, 63, **99**† | 550, 966, 505† |
+| pair wait p99, ms | 200 | 142, 141, 166† | 584, 988, 578† |
+| CPU-s a million updates | 8 | **22, 20, 21**† | 28, 30, 29† |
+| load, s | 4 | **8.1, 10.8, 10.1**† | 35, 37, 48† |
+
+### Share of the maximum, at 150 ms a round
+
+Each row has one run of 753aaae5 with seed 1101, and one of a later commit.
+
+| | target | 753aaae5 | later | its commit and seed |
+|---|--:|--:|--:|---|
+| `delay`: at the end of the stream | 0.985 | **0.984**† | 0.991† | 28c70786, 1123 |
+| from the end of the load to 0.99, s | 15 | **over 15**† | 10† | |
+| `recovery`, where storms delete every pair: proved share 2 s after one | 0.90 | **0.62** | **0.63** | 9b08b654, 1131 |
+| the same after 4 s | 0.95 | **0.89** | **0.89** | |
+| `wide-delay`, with a hub of 5M edges on 400 nodes: at the end of the stream | 0.99 | 0.993 | **0.986**† | 9b08b654, 1131 |
+| proved share: the median result; the worst | 0.97 | 0.986; **0.960** | 0.976; **0.945**† | |
+| from the end of the load to 0.99, s | 15 | 0 | 0† | |
+| freshness p99, s | 2 | **2.5** | **5.9**† | |
+
+A result is published as soon as it is proved to be within 2+ε, so the first after such a storm has about half of the pairs. 400 nodes fill the 32 cores, and the later run of `wide-delay` waited 1,607 s for the host.
+None of its nodes passed 53 MiB.
+
+Two more targets are **missed** on small graphs. Four families [lose over 0.005](auction.md#it-became-the-default-without-meeting-every-condition) of 0.1.0's quality at this delay.
+And on a grid of under nine cells, a very large change can take [up to 50 rounds](bugs/stalls-that-remain.md#the-matching-and-betweenness), against a target of 10.
+
+### Weights, a hub, and offers
+
+These are single runs of 28c70786 without the delay. Each is held against `dense` with the same seed, in the table beside the first version.
+
+| row, seed | freshness p99, s | pair wait p99, s | proved share, median | CPU-s a million | over `dense`'s | target for that |
+|---|--:|--:|--:|--:|--:|--:|
+| `weighted`, 1123 | 0.17 | 0.32 | 0.952 | 34 | **1.6** | 1.5 |
+| `wide --duration 15s`, on 400 nodes, 1123 | 1.39 | 2.25 | 0.996 | 60 | **2.9** | 2.5 |
+| `offers`, 1121† | **0.18** | 0.29 | 0.994 | 31 | **1.4** | 1.2, for freshness too |
+
+In `offers`, 2,500 claims a second run out, and half of the stream clears carriers and inserts their edges again. It has four markets, as one generator cannot make that stream in time.
+
 ## Large nodes
 
     roundhouse bench dense --memory 8GiB --settle 3s --duration 5s --quality-samples 0 --seed N \
