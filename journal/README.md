@@ -20,7 +20,8 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [between-nodes](between-nodes.md) | TCP, memory and processes |
 | [graphs-and-layouts](graphs-and-layouts.md) | one state for a graph, which its layouts share during a move |
 | [upgrades](upgrades.md) | old cells are converted in place, and the log records the format |
-| [facts-and-timelines](facts-and-timelines.md) | saving facts apart from the method, and naming the history of each file. Built in part |
+| [facts-and-timelines](facts-and-timelines.md) | saving facts apart from the method. Built in part |
+| [old-methods](old-methods.md) | opening old folders without the old methods |
 | [build](build.md) | a release build in under a minute and a half, and the order of CI |
 
 | the matching | |
@@ -30,6 +31,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [archive](archive.md) | where batches end, keeping the log for a follower, and two followers without a lock |
 | [freight](freight.md) | closures, demand, all scores and what-ifs |
 | [exact-solver](exact-solver.md) | an exact method for a graph in one cell, and when a graph has it |
+| [blocks](blocks.md) | the exact solver on a grid, for steady pairs at any size, and why it is off by default |
 | [prices-that-prove](prices-that-prove.md) | how readers get the prices that prove a bound, though the auction has moved on |
 | [one-method](one-method.md) | making the auction the only method: what failed, and where each old test went |
 | [auction-first-exchange](auction-first-exchange.md) | getting a batch's first repairs into its own result |
@@ -51,6 +53,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [betweenness-disk](betweenness-disk.md) | the disk as slow memory, so that no size of graph is a cliff; chosen ids |
 | [betweenness-regions](betweenness-regions.md) | cutting regions without coordinates, and redoing few of them |
 | [betweenness-sweeps](betweenness-sweeps.md) | searching the core of a road network mostly without a queue |
+| [betweenness-hierarchy](betweenness-hierarchy.md) | a contraction hierarchy for the core and for demand, and each score's margin |
 | [betweenness-small](betweenness-small.md) | small graphs in one exchange, or three |
 | [betweenness-even-pairs](betweenness-even-pairs.md) | pairs that are spread evenly, and nearly the same in every job |
 | [betweenness-revisions](betweenness-revisions.md) | searching again only the pairs that a small batch can have affected, and cheaper new draws |
@@ -75,7 +78,9 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [quotas](quotas.md) | keeping one graph from filling the cluster |
 | [sizing](sizing.md) | what `roundhouse plan` counts, and how near it comes |
 | [growth](growth.md) † | moving a graph to another grid while it runs, and knowing that it will fit |
+| [growth-rules](growth-rules.md) | each threshold at which the leader moves a graph |
 | [cores](cores.md) | several cells on a large node, and what that costs |
+| [large-nodes](large-nodes.md) | real charges, bounded cells, and the pure function that chooses their grid |
 | [narrow-grids](narrow-grids.md) | fewer cells than nodes, for a small graph with few updates |
 
 | speed and scale | |
@@ -87,6 +92,8 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [cpu](cpu.md) † | where the CPU went, and what longer batches and huge pages save |
 | [wake-ups](wake-ups.md) † | what a message costs, and sleeping through most of them |
 | [rest](rest.md) | what an idle cluster still has to say |
+| [quiet-clusters](quiet-clusters.md) | what 50 small writes a second cost, the floor, and three savings |
+| [gateway-threads](gateway-threads.md) | lookups and small writes on further threads, and thousands of subscribers |
 | [far-letters](far-letters.md) † | when to ask for a message again, on a network that is slow |
 | [thousand-nodes](thousand-nodes.md) † | what broke at a thousand nodes, and what grew faster than √N |
 | [scale](scale.md) † | what showed only on real machines |
@@ -99,6 +106,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [placement](placement.md) † | add a replica on a guess, drop one only on proof |
 | [checkpoints](checkpoints.md) † | what a checkpoint costs, and how little of it stops a cell |
 | [increments](increments.md) | a checkpoint has the changes and a few stripes, so a takeover replays about a second |
+| [cheap-files](cheap-files.md) | what files cost, and three things that made them cheaper |
 | [outboxes](outboxes.md) † | keeping sent messages from crowding the log off the disk |
 | [one-disk](one-disk.md) † | pacing bulk writes, so that the log's syncs never queue behind them |
 | [catching-up](catching-up.md) † | replaying faster than the others go on, on a slow network and on busy cores |
@@ -106,14 +114,18 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [lasting-faults](lasting-faults.md) | a node that stays down, a flood of closes, files removed in silence, and a leader that reaches no worker |
 | [cut-links](cut-links.md) † | nodes that are alive and cannot work: go round a cut link, and quarantine a node that stays behind |
 | [stalls](stalls.md) | results through a second fault, a planned stop, a slow disk and a starved worker |
+| [fault-thresholds](fault-thresholds.md) | after how long a slow leader or worker is given up on, and tried again |
 
 | faults of the log | |
 |---|---|
 | [recovery-rule](recovery-rule.md) | how a log node regains its vote, and how a voter leaves |
 | [dead-log-node](dead-log-node.md) | standbys, stale reads without a leader, and why four of five log nodes may not start |
+| [even-voters](even-voters.md) | restarts without a lost machine: four or six voters, the fence, and what they cost |
+| [half-dead-leaders](half-dead-leaders.md) | how a starved, lossy or distant leader finds out, and hands over |
 | [forced-recovery](forced-recovery.md) | going on without lost log nodes |
 | [salvage](salvage.md) | a backup from a stopped cluster's folders, and a forced recovery in one entry |
 | [quarantine](quarantine.md) | which files a node may delete, and where the others go |
+| [timelines](timelines.md) | why every entry and checkpoint names its history, and why there are no manifests |
 | [members-in-a-recovery](members-in-a-recovery.md) | a forced recovery takes its members from the configuration, and why that must still list them |
 | [histories](histories.md) | batch numbers after a restore, and how clients notice another history |
 
@@ -128,9 +140,11 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [loading](loading.md) | loading files, and what it costs the nodes |
 | [users-calls](users-calls.md) | claims, `pairs` and backups with UUIDs, against those with numbers |
 | [reading-users-files](reading-users-files.md) | reading files and frames as people save them |
+| [doubtful-lines](doubtful-lines.md) | every rule by which `load` takes or refuses a line |
 | [connectors](connectors.md) | a position in our own log, a snapshot that survives a crash, and one static program |
 | [kafka-keys](kafka-keys.md) | topics whose key is not the edge |
 | [debezium](debezium.md) | what identifies a row of Debezium's table |
+| [connector-checks](connector-checks.md) | how the connectors tell that a source has lost or repeated something, and how they are tested |
 | [outside-services](outside-services.md) | agreeing with Postgres, Kafka, S3 and Kubernetes |
 | [security](security.md) | keys and tokens within 64 MiB |
 | [backups](backups.md) | a backup is updates, and not files |
@@ -141,12 +155,15 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [simulation](simulation.md) | whole clusters from a seed, and the bugs that they showed |
 | [outside-checker](outside-checker.md) | judging a record in which some outcomes are unknown |
 | [faults-of-0.2.0](faults-of-0.2.0.md) | what became of each fault that the records of that release admit |
+| [fixed-in-0.3.0](fixed-in-0.3.0.md) | all that release 0.3.0 mended, as users could have met it |
 | [cost-of-fixes](cost-of-fixes.md) | what the fixes since 0.2.0 cost in freshness, quality and churn |
 | [old-reproductions](old-reproductions.md) | three scripts that can no longer set their case up, and the tests in their place |
 | [fuzzing](fuzzing.md) | samples from the real encoders, and why a cell may stop at a bad message |
 | [real-machines](real-machines.md) | power loss on real machines |
 | [a-node-that-ended](a-node-that-ended.md) | a failure in CI that looked like a rare race |
 | [workloads](workloads.md) | graphs and streams that do not flatter the engine, their references, and measuring pair wait |
+| [market-gate](market-gate.md) | six marketplaces and two rivals, by which a method for large matchings is judged |
+| [priced-target](priced-target.md) | the workload for 2 billion priced edges on twelve machines, and what it does not test |
 | [measuring](measuring.md) | measuring without disturbing |
 | [peers](peers.md) | making the peers as strong as they can be |
 | [earlier-figures](earlier-figures.md) | the benchmarks of earlier commits, on one machine and on up to 497 |
