@@ -8,6 +8,10 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [auction-excess-not-reloaded](auction-excess-not-reloaded.md) | A reloaded cell of the auction never ended its job |
 | [auction-leaves-a-heavy-load-out](auction-leaves-a-heavy-load-out.md) | A load could bid in vain for ever, or never bid again |
 | [auction-price-wraps](auction-price-wraps.md) | The auction's bound was below the optimum |
+| [blocks-changed-pairs-in-a-move](blocks-changed-pairs-in-a-move.md) | Blocks made new pairs during a move |
+| [blocks-lost-at-the-founding](blocks-lost-at-the-founding.md) | A cluster with `--blocks` ran the auction for `compat` |
+| [blocks-lowered-capacities-unpaced](blocks-lowered-capacities-unpaced.md) | Lowered capacities took blocks too much memory, or too many exchanges |
+| [blocks-miscounted-claims-in-a-move](blocks-miscounted-claims-in-a-move.md) | After a move, blocks kept pairs on carriers without capacity |
 | [chosen-names-fill-one-row](chosen-names-fill-one-row.md) | Chosen names fill one row (open) |
 | [colliding-names-pass-the-cap](colliding-names-pass-the-cap.md) | Colliding names take a node past its cap |
 | [costs-rest-with-savings-unpublished](costs-rest-with-savings-unpublished.md) | A city rested up to 14% above its least cost |
@@ -228,6 +232,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [python-writes-untruly](python-writes-untruly.md) | Python's writes dropped input or reported untruly |
 | [racing-up-memory](racing-up-memory.md) | Two `up --memory` at once both failed, and left the cluster stopped |
 | [repeats-reorder-saved-rows](repeats-reorder-saved-rows.md) | Python's `saved_rows` was untrue with `repeats=` |
+| [restart-ends-the-wait-for-the-archive](restart-ends-the-wait-for-the-archive.md) | A restart ended a dropped graph's wait for the archive |
 | [restore-and-deadlines](restore-and-deadlines.md) | Restores went wrong beside deadlines, other writers and manual batches |
 | [restore-begun-with-a-node-down](restore-begun-with-a-node-down.md) | A restore that had found a node down did not fit once the node was back. **Fixed in part** |
 | [restore-blames-another-client](restore-blames-another-client.md) | During an upgrade, `restore --again` blamed another client for its own writes |
@@ -249,6 +254,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [second-restore-puts-a-position-back](second-restore-puts-a-position-back.md) | `restore --again` put a connector's position back |
 | [slow-backup-never-ends](slow-backup-never-ends.md) | A cluster that was written to gave no backup if the copy took over half a minute |
 | [small-hubs-do-not-restore](small-hubs-do-not-restore.md) | A full cluster's backup did not fit its equal if small hubs met under the new hash |
+| [smaller-node-purges-dropped-graphs](smaller-node-purges-dropped-graphs.md) | Less memory on one node purged all dropped graphs |
 | [smallest-nodes-keep-no-room](smallest-nodes-keep-no-room.md) | On nodes of 24 MiB, a full cluster's backup often did not fit its equal |
 | [source-named-dot](source-named-dot.md) | A backup with a source named `.` or `..` did not restore |
 | [stable-names-refused](stable-names-refused.md) | Python refused some names that every process spells alike, and gave others a new id |
@@ -385,6 +391,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [foreign-disk-replaces-the-data](foreign-disk-replaces-the-data.md) | One disk from another cluster, or from before a fresh start, replaced everybody's data |
 | [full-disk-gets-its-work-back](full-disk-gets-its-work-back.md) | A worker with a full disk stopped results every 15 s |
 | [full-disks-look-like-no-quorum](full-disks-look-like-no-quorum.md) | Full disks are reported as a lost quorum |
+| [gateway-spins-after-a-second-log](gateway-spins-after-a-second-log.md) | A gateway that had heard a second log asked the leader without end |
 | [grown-cluster-recovers-to-one-replica](grown-cluster-recovers-to-one-replica.md) | After a forced recovery from before it grew, a cluster kept one replica for good |
 | [healthy-after-a-pause](healthy-after-a-pause.md) | After a pause of the log's nodes, the cluster said healthy on the word of heartbeats from before it |
 | [healthy-just-after-a-disk-was-emptied](healthy-just-after-a-disk-was-emptied.md) | Emptying one log disk after another, each as soon as the status said `healthy`, stopped the cluster for good |
@@ -444,8 +451,10 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [replaced-lone-node-forces-a-recovery](replaced-lone-node-forces-a-recovery.md) | A lone node that restarted during its own `replace` became a second cluster, and what it acknowledged was lost |
 | [replayed-request-loses-its-position](replayed-request-loses-its-position.md) | After a forced recovery, a source went back before a request that the log then replayed |
 | [request-replayed-on-a-checkpoint-that-has-it](request-replayed-on-a-checkpoint-that-has-it.md) | A forced recovery replayed a request on a checkpoint that already had it |
+| [resends-answered-too-late-for-ever](resends-answered-too-late-for-ever.md) | Requests for old messages swamped a slow node for good |
 | [retired-nodes-found-a-second-log](retired-nodes-found-a-second-log.md) | Two replaced log nodes that booted again founded a second log with a wiped one |
 | [returned-checkpoint-is-ignored](returned-checkpoint-is-ignored.md) | A stranded graph stayed dead although its checkpoint had returned |
+| [running-voter-meets-the-other-side](running-voter-meets-the-other-side.md) | A voter that was only cut off brought its log into a run on old copies |
 | [salvage-joins-two-histories](salvage-joins-two-histories.md) | A salvage put one history's log on another's checkpoint |
 | [salvage-misses-losses](salvage-misses-losses.md) | A salvage lacked acknowledged updates, and did not say so |
 | [second-log-ends-in-silence](second-log-ends-in-silence.md) | Nothing told of a second log's lost writes |
@@ -456,9 +465,11 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [second-restart-stalls-a-replay](second-restart-stalls-a-replay.md) | A second restart during a replay stopped results for up to 36 s |
 | [slow-leader-waits-for-a-mended-follower](slow-leader-waits-for-a-mended-follower.md) | A leader with a slow disk kept leading, because a follower's had been slow a little earlier |
 | [sound-job-held-in-an-upgrade](sound-job-held-in-an-upgrade.md) | A long but sound job published nothing until the last node was upgraded |
+| [stale-reads-end-after-a-long-wait](stale-reads-end-after-a-long-wait.md) | Stale reads lacked a dead node's cells once the log had waited for 10 s |
 | [stale-reads-lack-the-last-checkpoint](stale-reads-lack-the-last-checkpoint.md) | Stale reads failed if the log's last entry had made a checkpoint stable |
 | [stale-reads-need-all-restarted](stale-reads-need-all-restarted.md) | Stale reads failed unless every node had restarted |
 | [status-hides-full-disks](status-hides-full-disks.md) | With all disks full, the status did not say so |
+| [status-names-no-silent-voter](status-names-no-silent-voter.md) | The status did not say why two of three log nodes elected no leader |
 | [stray-copy-deletes-the-log](stray-copy-deletes-the-log.md) | An operator's copy of a log file made a node delete the original |
 | [stuck-job-aborts-an-upgrade](stuck-job-aborts-an-upgrade.md) | Upgrading a cluster with a stuck job aborted two of its nodes |
 | [survives-node-loss-gives-false-comfort](survives-node-loss-gives-false-comfort.md) | `survives_node_loss` was true although one loss stopped everything |

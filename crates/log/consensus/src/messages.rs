@@ -65,10 +65,7 @@ calls! {
 
 /// Entries from the leader, or none as a heartbeat. Its line comes with them unless the follower has just answered in this term.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Append(
-    pub AppendEntriesRequest<Types>,
-    #[serde(with = "Since::<17>")] pub Option<Line>,
-);
+pub(crate) struct Append(pub AppendEntriesRequest<Types>, #[serde(with = "Since::<17>")] pub Option<Line>);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AppendReply {
