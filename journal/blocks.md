@@ -3,7 +3,7 @@
 The auction's weighted pairs are 2 to 4% short on a wide grid, and it publishes chains of evictions half done. Blocks put the exact solver of
 [exact-solver.md](exact-solver.md) in its place. `crates/measures/matching/src/blocks/mod.rs` has the design. The rival is in [filter.md](filter.md).
 
-**They are off by default** (`up --blocks`). They win on quality and churn, and have not passed the gate's condition on CPU. The last section lists what is open.
+**They are off by default** (`up --blocks`). They win on quality and churn with a few cells. They fail the gate on CPU, on room, and on 128 small nodes. The last section lists what is open.
 
 Every figure here is one run on a shared machine, unless it says otherwise. *Quality* is the share of the best weight, or the cost over the least. *Churn* is the percent of pairs undone in five exchanges.
 
@@ -87,6 +87,12 @@ Blocks had such changes only on `fleets` at 150 ms, 0.34% of them: see the bug b
 
 That wait was measured before a search fetched its guests' titles.
 
+### On 128 nodes of 64 MiB
+
+`peers/rows.py weighted --round-delay 150ms --duration 20s --settle 20s --seed 3101`, with 50M edges on 32 cores, at a98654f8. **Blocks failed all three runs during the load,** at 46 to 49M edges: writes were held back for longer than the client waits.
+They took 3,900 to 4,100 CPU-s, where the auction's whole run takes 1,100 to 1,200. The auction's freshness p99 was 0.71 to 0.72 s, with 0.92 proved and 3.85% churn a second.
+There is no profile of that yet. The suspects are the mail among all cells, and the room that the homes' entries take.
+
 ## A bug: a chain cut twice
 
 A later cycle of a job could undo a pair that an earlier one had published, and so split a chain that paid into two, of which one did not.
@@ -103,5 +109,6 @@ Such pairs now stay until the job ends. `tests/blocks.rs` judges P10 on every re
 - **`sparse` fails the gate:** after 30 jobs of rest it has 0.976 against the auction's 0.995, for five times the CPU.
 - **Room fails the gate.** Three nodes of 64 MiB hold 386,000 lone edges, where the checker's story `full` asks for 500,000. `wide` was not measured.
 - **The story `outbid` fails:** a fleet of 20,000 places that are all outbid tenfold did not reach 90% in 90 s.
-- **A manual batch can leave a free load beside a spare place,** as it did in 12 of 40 random runs. One such job on tiny cells took 1,012 exchanges.
+- **P10 is not yet sure.** Of 160 random streams with claims and moves, three each had one change at a loss, in a job of 4 to 10 exchanges. The guess is that a late claim or recall ends a pair that held a chain together.
+  One of those runs, and two with manual batches, had a job of over 1,000 exchanges on the smallest cells. The ignored test in `tests/blocks_found.rs` has four such seeds.
 - `chaos` on nodes of 1 GiB once did not heal within 90 s of flipped bytes, on an overloaded machine. It passed a second time, and the cause is unknown.

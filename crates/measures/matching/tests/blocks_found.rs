@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::common::{Checked, ROOMY, TINY, inserts, matching, setup};
 use roundhouse_matching::Table;
-use roundhouse_model::{Batch, Update};
+use roundhouse_model::{Batch, Coin, Op, Update, mix};
 use roundhouse_rounds::Lockstep;
 
 /// Each new cell reads the old ones in an order of its own, so no two hear of the same carriers first.
@@ -52,4 +52,46 @@ fn a_giant_fleet_loses_its_places_within_the_working_memory() {
     assert_eq!(grid.entries(Table::PairsByLeft as u8).count(), 0);
     // Each of the four cells has a quarter of its room for that.
     assert!(counted.bytes_max < 3 << 20, "{counted:?}");
+}
+
+/// Forty batches of every kind of update, with moves to other grids and through the exact method.
+fn run_with_moves(seed: u64) {
+    let (coin, shapes) = (Coin::new(mix(seed)), [(1, 1), (1, 3), (2, 2), (3, 5), (4, 1), (3, 3)]);
+    let pick = |item: u64, count: u64| coin.below(item, count) as usize;
+    let any = |at: u64| setup(seed + at, shapes[pick(100 + at, 6)], [TINY, 3 << 20, ROOMY][pick(200 + at, 3)]);
+    let has_costs = pick(1, 3) == 0;
+    let make = |setup| match has_costs {
+        true => Checked::with_costs(setup, Some(u32::MAX), [0, 1, 50, 1 << 20][pick(2, 4)]),
+        false => Checked::with_weights(setup, !seed.is_multiple_of(3)),
+    };
+    let (mut grid, vertices) = (make(any(0)), [12, 300, 3000][pick(0, 3)]);
+    for batch in 0..40 {
+        let mut updates = grid.chaos(coin.with(batch), vertices, 2 * vertices, true);
+        let cheap = updates.iter_mut().filter(|it| has_costs && it.op == Op::Insert && seed.is_multiple_of(2));
+        cheap.for_each(|it| it.weight = u32::MAX - it.weight % 5000);
+        grid.run(&updates);
+        if pick(300 + batch, 6) == 0 {
+            let exact = make(setup(seed, (1, 1), ROOMY)).solved_exactly(Default::default()).measure;
+            let pairs = |grid: &Checked| BTreeSet::from_iter(grid.grid.entries(Table::PairsByLeft as u8));
+            let before = pairs(&grid);
+            grid.measure = make(any(batch)).measure;
+            for measure in (pick(400 + batch, 4) == 0).then_some(exact).into_iter().chain([grid.measure.clone()]) {
+                grid.grid = grid.grid.migration_plan(Arc::new(measure), Batch(batch + 1));
+            }
+            assert!(pairs(&grid) == before, "seed {seed}: a move has changed pairs");
+        }
+    }
+    grid.run(&[]);
+    grid.rest();
+}
+
+#[test]
+fn every_promise_holds_across_moves() {
+    crate::cases::side_by_side(40..64, run_with_moves);
+}
+
+#[test]
+#[ignore = "known issue: journal/blocks.md"]
+fn a_job_of_several_cycles_among_claims_keeps_p10_and_ends() {
+    crate::cases::side_by_side([0, 8, 21, 108], run_with_moves);
 }
