@@ -90,8 +90,14 @@ fn every_promise_holds_across_moves() {
     crate::cases::side_by_side(40..64, run_with_moves);
 }
 
+/// With costs, a load's price starts near the unmatched cost, even if all its carriers are closed.
+#[test]
+fn a_job_ends_although_most_loads_have_only_carriers_without_capacity() {
+    run_with_moves(0);
+}
+
 #[test]
 #[ignore = "known issue: journal/blocks.md"]
-fn a_job_of_several_cycles_among_claims_keeps_p10_and_ends() {
-    crate::cases::side_by_side([0, 8, 21, 108], run_with_moves);
+fn a_job_of_several_cycles_among_claims_keeps_p10() {
+    crate::cases::side_by_side([8, 21, 108], run_with_moves);
 }

@@ -43,6 +43,7 @@ impl<W: Weight> State<W> {
         let copies = &mut self.shard.copies;
         (0..copies.mates.len()).for_each(|load| _ = copies.resting(load).map(|_| copies.doubtful.set(load)));
         self.block.reconsider();
+        self.homes.reconsider();
     }
 }
 

@@ -331,6 +331,19 @@ impl Homes {
         }
     }
 
+    /// Queues all spare places that have a price. Those at the base were served, but the base falls when a job stalls.
+    pub fn reconsider(&mut self) {
+        for side in Side::BOTH {
+            for slot in 0..self.sides[side].slots() {
+                let (entry, ledger) = (self.sides[side].values[slot], self.ledger(side, slot));
+                let is_spare = { entry.address } == Address::HOME && ledger.lent < ledger.capacity;
+                if !self.sides[side].is_vacant(slot) && is_spare && entry.price.get() > 0 {
+                    self.sides[side].queues[DUE].set(slot);
+                }
+            }
+        }
+    }
+
     pub fn unpin(&mut self) {
         self.sides[Side::Left].queues[PINNED].clear_all();
     }
