@@ -98,6 +98,11 @@ There is no profile of that yet. The suspects are the mail among all cells, and 
 A later cycle of a job could undo a pair that an earlier one had published, and so split a chain that paid into two, of which one did not.
 Such pairs now stay until the job ends. `tests/blocks.rs` judges P10 on every result.
 
+## A bug: a job that never ended
+
+With costs, a free load's price starts at a base near the unmatched cost, and its home then regards it as served. A stalled job lowers the base to 0, but the homes were not told.
+If such loads had only closed carriers, nothing else moved their prices, and the bound stayed too high for ever. The homes now queue them again.
+
 ## What is open
 
 - **CPU.** The method alone takes two to five times the auction's. A fifth is `scout::look_at`, and no other function has a tenth.
@@ -109,6 +114,7 @@ Such pairs now stay until the job ends. `tests/blocks.rs` judges P10 on every re
 - **`sparse` fails the gate:** after 30 jobs of rest it has 0.976 against the auction's 0.995, for five times the CPU.
 - **Room fails the gate.** Three nodes of 64 MiB hold 386,000 lone edges, where the checker's story `full` asks for 500,000. `wide` was not measured.
 - **The story `outbid` fails:** a fleet of 20,000 places that are all outbid tenfold did not reach 90% in 90 s.
-- **P10 is not yet sure.** Of 160 random streams with claims and moves, three each had one change at a loss, in a job of 4 to 10 exchanges. The guess is that a late claim or recall ends a pair that held a chain together.
-  One of those runs, and two with manual batches, had a job of over 1,000 exchanges on the smallest cells. The ignored test in `tests/blocks_found.rs` has four such seeds.
+- **P10 is not yet sure.** Of 500 random streams with claims and moves, five each had a change at a loss. In the three that were traced, the next cycle of the job ended a chain's new pair with no successor.
+  That is probably a claim or a recall that came late. Solving could wait for those. The ignored test in `tests/blocks_found.rs` has the three seeds.
+- Three of 500 such runs with manual batches had a job of 1,000 to 5,000 exchanges.
 - `chaos` on nodes of 1 GiB once did not heal within 90 s of flipped bytes, on an overloaded machine. It passed a second time, and the cause is unknown.
