@@ -156,6 +156,8 @@ def restore_behind_a_nodes_back(start: Start, folder: Path, is_second: bool = Fa
         return len(list(cluster.folder.glob(f"node-*/files/*{'[0-9]' * 13}*.checkpoint"))) > 1
 
     eventually("a checkpoint", has_checkpoint)
+    # The nodes note the era at their next look at their files, which a checkpoint may precede.
+    eventually("the note of the era", lambda: any(cluster.folder.glob("node-[01]/files/eras")))
     batch = write(cluster, range(1))["batch"]
     cluster.run("down")
     return cluster, batch

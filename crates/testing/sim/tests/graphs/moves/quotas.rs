@@ -35,10 +35,14 @@ impl Story {
 #[test]
 fn a_split_is_taken_back_for_an_insert_that_the_quota_keeps_out_and_is_not_made_again() {
     let (cores, spread_from_bytes) = (NonZero::new(16), Some(1 << 10));
-    let mut story =
-        Story::new(&Cluster { memory_bytes: 4 << 30, cores, spread_from_bytes, ..Cluster::of_size(3) }, 1, "matching");
-    story.flood();
-    assert!(story.layout().1.replica_nodes.len() > 3, "the graph is not split");
+    let cluster = Cluster { memory_bytes: 4 << 30, cores, spread_from_bytes, ..Cluster::of_size(3) };
+    // A simulated job takes no time to compute, so a flood makes the graph busy on fewer than half of the seeds.
+    let split = (1..=20).find_map(|seed| {
+        let mut story = Story::new(&cluster, seed, "matching");
+        story.flood();
+        (story.layout().1.replica_nodes.len() > 3).then_some(story)
+    });
+    let mut story = split.expect("the graph is not split");
     let max_bytes = story.memory_bytes() * 3 / 4;
     assert_eq!(story.insist(Method::PUT, &format!("graphs/g/quota?max_bytes={max_bytes}"), "").0, 200);
     assert!(story.write(&[((0, 0), 2)]), "the split is kept");
