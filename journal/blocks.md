@@ -3,7 +3,7 @@
 The auction's weighted pairs are 2 to 4% short on a wide grid, and it publishes chains of evictions half done. Blocks put the exact solver of
 [exact-solver.md](exact-solver.md) in its place. `crates/measures/matching/src/blocks/mod.rs` has the design. The rival is in [filter.md](filter.md).
 
-**They are off by default** (`up --blocks`). They win on quality and churn with a few cells. They fail the gate on CPU, on room, and on 128 small nodes. The last section lists what is open.
+**They are off by default** (`up --blocks`). They win on quality and churn in one process, up to 1M edges. They fail the gate on CPU and room, and on real clusters of 20M edges and more. The last section lists what is open.
 
 Every figure here is one run on a shared machine, unless it says otherwise. *Quality* is the share of the best weight, or the cost over the least. *Churn* is the percent of pairs undone in five exchanges.
 
@@ -90,8 +90,17 @@ That wait was measured before a search fetched its guests' titles.
 ### On 128 nodes of 64 MiB
 
 `peers/rows.py weighted --round-delay 150ms --duration 20s --settle 20s --seed 3101`, with 50M edges on 32 cores, at a98654f8. **Blocks failed all three runs during the load,** at 46 to 49M edges: writes were held back for longer than the client waits.
-They took 3,900 to 4,100 CPU-s, where the auction's whole run takes 1,100 to 1,200. The auction's freshness p99 was 0.71 to 0.72 s, with 0.92 proved and 3.85% churn a second.
-There is no profile of that yet. The suspects are the mail among all cells, and the room that the homes' entries take.
+They took 3,900 to 4,100 CPU-s, where the auction's whole run takes 1,100 to 1,200. The auction's freshness p99 was 0.94 to 0.96 s, with 0.92 proved and 3.85% churn a second.
+On twelve machines, the same commit loaded 80,000 to 250,000 edges a second, where the auction loads 4M. A third to a half of that profile was `way_to_spare`, which has since been pruned. Neither run was repeated.
+
+### On three nodes of 8 GiB
+
+`peers/rows.py weighted --nodes 3 --memory 8GiB --edges 20M --rate 200k --duration 15s --settle 15s --seed 3102`, three runs each at 334bfb7b. All were correct, and **blocks are worse in all but churn.**
+
+| | proved, median | percent of pairs undone a second | CPU-s a million | freshness p99, ms | load, s | a new load's wait for a pair, p99, s |
+|---|--:|--:|--:|--:|--:|--:|
+| auction | 0.955 | 6.7 to 6.8 | 25 to 26 | 65 to 78 | 14 to 16 | 0.15 |
+| blocks | 0.86 to 0.87 | 3.9 to 4.1 | 36 to 37 | 557 to 648 | 43 to 45 | 9.9 to 10.5 |
 
 ## A bug: a chain cut twice
 
