@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs rows of BENCHMARKS.md by name, and prints one line of figures for each.
+"""Runs rows of BENCHMARKS.md by name, and prints one line of figures for each. `tables.py` makes tables of such lines.
 
     peers/rows.py dense storm --seed 7
     peers/rows.py dense --edges 1M --nodes 9 --rate 20k    # flags replace the row's own
@@ -29,6 +29,7 @@ FULL_SIZE = "--edges 50M --nodes 128 --memory 64MiB --rate 500k --duration 25s -
 DELAY = "--round-delay 150ms"
 FLAT_OUT = "--memory 8GiB --nice 19 --duration 4s --lead 10s --settle 3s --quality-samples 0"
 CITY = "--edges 250k --nodes 3 --memory 1GiB --rate 50k --duration 10s --settle 5s --quality-samples 3"
+KILLS = "--duration 22s --fault kill --victim log,leader"
 IDS = "--edges 5M --nodes 3 --memory 1GiB --duration 5s --settle 3s --quality-samples 0"
 ROUTES = f"--depots 3M --duration 40s {DELAY}"
 
@@ -42,10 +43,14 @@ ROWS = {
     "offers": "dense --claims 2500 --offer-ms 1000 --refresh-share 0.5 --markets 4",
     "faults": "dense --duration 65s --fault kill,pause,wipe --victim worker,leader",
     "weighted": "weighted-dense",
+    "weighted-delay": f"weighted-dense {DELAY} --quality-samples 0",
+    "weighted-three": f"weighted-dense --nodes 3 --memory 8GiB {KILLS} --settle 8s --quality-samples 0",
     "wide": "wide --nodes 400",
     "wide-delay": f"wide --nodes 400 --settle 30s {DELAY}",
     "city": f"city {CITY}",
     "city-short": f"city-short {CITY}",
+    "city-1M": f"city {CITY} --edges 1M --rate 100k --quality-samples 1",
+    "city-5M": f"city {CITY} --edges 5M --rate 50k --quality-samples 0",
     "one": f"dense {FLAT_OUT} --nodes 1 --edges 12M --rate 4M --markets 4",
     "three": "dense --nodes 3 --memory 8GiB --duration 15s --settle 8s --quality-samples 0",
     "fastest": f"dense {FLAT_OUT} --nodes 3 --rate 10M --markets 10",
@@ -131,6 +136,7 @@ FIGURES = [
     ("healthy_s", 1, "stream.faults.healthy_after_s"),
     ("rounds", 0, "stream.rounds.max"),
     ("exact", 4, "quality.quality"),
+    ("exact%", 1, "stream.exact_percent"),
     ("cost", 3, "quality.costs.mean_cost"),
     ("fewer_pairs", 0, "quality.costs.fewer_pairs"),
     ("proved", 3, "stream.of_bound.min stream.of_bound.median"),
@@ -149,10 +155,7 @@ FIGURES = [
 
 def summarise(report: Report) -> str:
     if stream := report.get("stream"):
-        # Churn is a mean over the matchings that were fetched, and a fetch may span several results.
-        fetched = min(stream["results"], report["matchings_checked"] - 1)
-        seconds = stream["updates"] / stream["saved_per_s"] + stream["freshness_ms"]["p50"] / 1000
-        stream["churn_percent_per_s"] = stream["churn_percent"] * fetched / seconds
+        stream["exact_percent"] = 100 * stream["exact_results"] / stream["results"]
     parts = ["GAVE_UP"] if stream and stream["gave_up"] else []
     for label, decimals, paths in FIGURES:
         if numbers := [number for path in paths.split() for number in find(report, path)]:

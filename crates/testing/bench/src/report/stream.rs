@@ -31,6 +31,8 @@ pub struct Stream {
     pub gave_up: bool,
     pub generator_lag_max_ms: f64,
     pub results: usize,
+    /// How many of them said that they were `exact`.
+    pub exact_results: usize,
     pub rounds: Option<Spread>,
     /// From due until saved.
     pub saved_ms: Spread,
@@ -198,6 +200,7 @@ impl Stream {
             gave_up: record.gave_up,
             generator_lag_max_ms: millis(record.generator_lag),
             results: timed.seen.len(),
+            exact_results: timed.seen.iter().filter(|seen| seen.matching.exact).count(),
             rounds: Spread::of(timed.seen.iter().map(|seen| seen.matching.rounds.into())),
             saved_ms: Spread::weighted(saved_ms)?,
             readers: Readers::new(record, verified),
