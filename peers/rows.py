@@ -25,10 +25,13 @@ from typing import Any
 Flags = dict[str, list[str]]
 Report = dict[str, Any]
 
+PROGRAM = os.environ.get("ROUNDHOUSE", str(Path(__file__).parent.parent / "target/release/roundhouse"))
 FULL_SIZE = "--edges 50M --nodes 128 --memory 64MiB --rate 500k --duration 25s --settle 15s --quality-samples 1"
 DELAY = "--round-delay 150ms"
 FLAT_OUT = "--memory 8GiB --nice 19 --duration 4s --lead 10s --settle 3s --quality-samples 0"
 CITY = "--edges 250k --nodes 3 --memory 1GiB --rate 50k --duration 10s --settle 5s --quality-samples 3"
+QUICK_FAULTS = "--duration 36s --fault-every 6s --settle 8s --quality-samples 0"
+SHORT = "--duration 15s --settle 10s --quality-samples 0"
 KILLS = "--duration 22s --fault kill --victim log,leader"
 IDS = "--edges 5M --nodes 3 --memory 1GiB --duration 5s --settle 3s --quality-samples 0"
 ROUTES = f"--depots 3M --duration 40s {DELAY}"
@@ -39,11 +42,13 @@ ROWS = {
     "delay": f"dense {DELAY}",
     "claims": f"dense {DELAY} --claims 2500",
     "storm": f"storm {DELAY}",
+    "quick-storm": f"storm {DELAY} {SHORT}",
     "recovery": f"storm {DELAY} --storm-every 8s --storm-pairs 500k --duration 22s --quality-samples 0",
     "offers": "dense --claims 2500 --offer-ms 1000 --refresh-share 0.5 --markets 4",
     "faults": "dense --duration 65s --fault kill,pause,wipe --victim worker,leader",
+    "quick-faults": f"dense {QUICK_FAULTS} --fault kill,pause,wipe --victim worker,leader",
     "weighted": "weighted-dense",
-    "weighted-delay": f"weighted-dense {DELAY} --quality-samples 0",
+    "weighted-delay": f"weighted-dense {DELAY} {SHORT}",
     "weighted-three": f"weighted-dense --nodes 3 --memory 8GiB {KILLS} --settle 8s --quality-samples 0",
     "wide": "wide --nodes 400",
     "wide-delay": f"wide --nodes 400 --settle 30s {DELAY}",
@@ -57,6 +62,7 @@ ROWS = {
     "numbers": f"dense {IDS}",
     "uuids": f"dense {IDS} --uuids",
     "roads": f"roads {ROUTES}",
+    "quick-roads": f"roads {ROUTES} --duration 20s",
     "hubs": f"hubs {ROUTES}",
     "tiered": f"tiered {ROUTES}",
     "both": f"dense --routes roads {ROUTES} --quality-samples 0",
@@ -105,10 +111,9 @@ def cluster_for(flags: Flags) -> Iterator[Flags]:
 
 
 def measure(row: str, changes: list[str]) -> Report:
-    program = os.environ.get("ROUNDHOUSE", str(Path(__file__).parent.parent / "target/release/roundhouse"))
     shape, flags = arguments_of(row, changes)
     with cluster_for(flags) as flags:
-        report: Report = json.loads(output_of(program, "bench", shape, *as_words(flags), "--json"))
+        report: Report = json.loads(output_of(PROGRAM, "bench", shape, *as_words(flags), "--json"))
     return report
 
 
