@@ -1,7 +1,8 @@
-"""The connectors go on from the positions that release 0.3.0 stored."""
+"""The connectors go on from the positions that each release since 0.3.0 stored."""
 
 import json
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import Cluster, eventually
@@ -12,7 +13,10 @@ from services import connect as connect
 from test_kafka_model import broker as broker
 from test_postgres import postgres as postgres
 
-POSITIONS = json.loads(Path(__file__).with_name("positions-0.3.0.json").read_text())
+
+@pytest.fixture(params=["0.3.0", "0.4.0"])
+def positions(request: pytest.FixtureRequest) -> Any:
+    return json.loads(Path(__file__).with_name(f"positions-{request.param}.json").read_text())
 
 
 def feed_and_claim(cluster: Cluster, graph: str, position: object) -> int:
@@ -32,8 +36,8 @@ def check_next_changes(cluster: Cluster, graph: str, connector: Connector) -> No
 
 
 @pytest.mark.parametrize("name", TOPICS)
-def test_from_kafka_goes_on(cluster: Cluster, broker: ModelBroker, connect: Connect, name: str) -> None:
-    words, count = fill_topic(broker, name), feed_and_claim(cluster, name, POSITIONS[name])
+def test_from_kafka_goes_on(cluster: Cluster, broker: ModelBroker, connect: Connect, positions: Any, name: str) -> None:
+    words, count = fill_topic(broker, name), feed_and_claim(cluster, name, positions[name])
     write(broker, name, [("d", 1, 7), ("c", 5, 8)])
     connector = connect(cluster, *words, *["--never-truncated"] * (name == "unwrapped"))
     check_next_changes(cluster, name, connector)
@@ -49,8 +53,8 @@ def offset_sum(cluster: Cluster, name: str) -> int:
     return sum(saved_position(cluster, name, name)[1]["offsets"])
 
 
-def test_from_postgres_goes_on(cluster: Cluster, postgres: Postgres, connect: Connect) -> None:
-    words, position = make_table(postgres), with_parts(POSITIONS["postgres"], add_last_row(postgres))
+def test_from_postgres_goes_on(cluster: Cluster, postgres: Postgres, connect: Connect, positions: Any) -> None:
+    words, position = make_table(postgres), with_parts(positions["postgres"], add_last_row(postgres))
     advance = "pg_replication_slot_advance('offers', pg_current_wal_flush_lsn())"
     [(lsn,)] = postgres.sql(f"SELECT (end_lsn - '0/0')::int8 FROM {advance}")
     count = feed_and_claim(cluster, "offers", position | {"lsn": lsn})

@@ -23,6 +23,9 @@ type Claim = [u64; 3];
 struct Record {
     graphs: BTreeMap<String, Graph>,
     writers: Vec<Writer>,
+    /// Paths, the bodies that were posted to them if any, and the answers.
+    #[serde(default)]
+    answers: Vec<[String; 3]>,
 }
 
 /// A graph, once the unanswered updates have been repeated.
@@ -308,6 +311,26 @@ fn folders_of_format_16_open_whole_near_the_end_of_a_move() {
 #[test]
 fn folders_of_format_16_open_whole_after_a_forced_recovery_and_changes_of_members() {
     opens_whole("0.3.0/recovered");
+}
+
+#[test]
+fn a_folder_of_format_17_with_checkpoints_opens_whole() {
+    opens_whole("0.4.0/single");
+}
+
+#[test]
+fn folders_of_format_17_with_an_open_manual_batch_open_whole() {
+    opens_whole("0.4.0/manual");
+}
+
+#[test]
+fn folders_of_format_17_with_grids_replicas_and_zones_open_whole() {
+    opens_whole("0.4.0/grid");
+}
+
+#[test]
+fn folders_of_format_17_open_whole_near_the_end_of_a_move() {
+    opens_whole("0.4.0/importing");
 }
 
 #[test]
@@ -695,4 +718,36 @@ fn released_costs_text_ids_directions_and_deadlines_outlast_a_salvage_a_start_an
 fn costs_text_ids_directions_and_deadlines_of_format_16_outlast_a_salvage_a_start_and_a_restore() {
     let lines = outlasts_a_salvage_a_start_and_a_restore("0.3.0/varied");
     assert!(lines.iter().any(|line| line.starts_with("offers insert,7,100")));
+}
+
+#[test]
+fn costs_text_ids_directions_and_deadlines_of_format_17_outlast_a_salvage_a_start_and_a_restore() {
+    let lines = outlasts_a_salvage_a_start_and_a_restore("0.4.0/varied");
+    assert!(lines.iter().any(|line| line.starts_with("offers insert,7,100")));
+}
+
+#[test]
+fn groups_and_freight_of_format_17_outlast_a_salvage_a_start_and_a_restore() {
+    let lines = outlasts_a_salvage_a_start_and_a_restore("0.4.0/booked");
+    for ending in [" demand,0,101,5", " close,2,3", " é2011,é3011,7"] {
+        assert!(lines.iter().any(|line| line.ends_with(ending)), "the backup lacks{ending}");
+    }
+}
+
+/// This holds while the program runs format 17. One that does not withdraws these results, as it does format 16's.
+#[test]
+fn jobs_of_format_17_replay_to_the_pairs_claims_and_scores_that_were_published() {
+    let (mut cluster, record) = stopped_cluster("0.4.0/booked");
+    cluster.up();
+    assert!(!record.answers.is_empty());
+    for [path, body, expected] in &record.answers {
+        let (gateway, route) = (cluster.gateway(0), format!("/v1/{path}"));
+        let ask = || if body.is_empty() { gateway.get(&route) } else { gateway.post(&route, "application/json", body) };
+        let answer = insist(ask);
+        if let Ok(Value::Object(fields)) = serde_json::from_str(expected) {
+            fields.iter().for_each(|(field, value)| assert_eq!(answer.json()[field], *value, "{field} of {path}"));
+        } else {
+            assert_eq!(BTreeSet::from_iter(answer.text().lines()), BTreeSet::from_iter(expected.lines()), "{path}");
+        }
+    }
 }
