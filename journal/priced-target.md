@@ -29,3 +29,11 @@ Twelve loopback addresses in three zones stood in for the machines, with 10M edg
 - **The outside checker could not judge a graph with weights beside the benchmark.** It read `compat`, and took the writes for those of `routes`. It now has `--weighted`, and refuses a record of another graph.
 - **The files do not fit.** With the auction, nine nodes that held 10M edges took 174 bytes of disk an edge, and 216 at the peak. At that rate each of twelve machines would need 27 to 34 GiB. Small cells overstate it by an amount that was not measured, and the two rehearsals themselves ended with about 70 and 160.
 - **Nor does an archive on one such machine.** Its base took 16 bytes an edge, which would be 29 GiB, and it first copies the checkpoints.
+
+## The questions for real machines
+
+One machine has neither the memory for cells of the real size on twelve nodes, nor their separate disks and cores.
+
+1. Do 2 billion edges fit, and what do a lost machine, a lost zone and three added ones cost?
+2. Where does a job's time go, and why was the calm's p99 three times its target?
+3. Are the causes gone once they are mended, at the full size?

@@ -23,6 +23,7 @@ PORT = 7300
 GIB = 2**30
 # A gap of this long is listed with its second.
 STALL_MS = 500
+CORE_STATES = ("user", "kernel", "network", "disk", "stolen", "idle")
 
 
 def config(args: argparse.Namespace) -> None:
@@ -61,6 +62,19 @@ def disk_bytes(folder: str) -> int:
     return sum(sizes.values())
 
 
+def counters() -> dict[str, float]:
+    """What the whole machine has done since it started: seconds of its cores by their state, and bytes."""
+    ticks = [int(it) / os.sysconf("SC_CLK_TCK") for it in Path("/proc/stat").read_text().split()[1:9]]
+    user, nice, system, idle, iowait, irq, softirq, steal = ticks
+    states = [user + nice, system, irq + softirq, iowait, steal, idle]
+    links = [line.partition(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
+    memory = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
+    return dict(zip(CORE_STATES, states, strict=True)) | {
+        "sent": max(int(counts.split()[8]) for name, _, counts in links if name.strip() != "lo"),
+        "written": int(memory["pgpgout"]) * 1024,
+    }
+
+
 def watch(args: argparse.Namespace) -> None:
     """Prints a line every few seconds, with the CPU that the nodes have used since the last."""
     before = processes(args.folders)
@@ -72,7 +86,7 @@ def watch(args: argparse.Namespace) -> None:
             "cpu_s": sum(cpu_s - before.get(key, (0.0, 0))[0] for key, (cpu_s, _) in now.items()),
             "resident_bytes": sum(resident for _, resident in now.values()),
             "disk_bytes": sum(disk_bytes(folder) for folder in args.folders),
-        }
+        } | counters()
         print(json.dumps(line), flush=True)
         before = now
 
@@ -86,7 +100,11 @@ def usage(stream: Json, machines: list[list[Json]]) -> Json:
         return {}
     cores = [sum(it["cpu_s"] for it in lines[1:]) / (lines[-1]["unix_s"] - lines[0]["unix_s"]) for lines in during]
     peaks = {key: [max(it[key] for it in lines) / GIB for lines in during] for key in ("resident_bytes", "disk_bytes")}
-    return {"cores": cores, "us": 1e6 * sum(cores) / stream["saved_per_s"], **peaks}
+    rates = {
+        key: [(lines[-1][key] - lines[0][key]) / (lines[-1]["unix_s"] - lines[0]["unix_s"]) for lines in during]
+        for key in (*CORE_STATES, "sent", "written")
+    }
+    return rates | {"cores": cores, "us": 1e6 * sum(cores) / stream["saved_per_s"], **peaks}
 
 
 def spread(figures: Json, *keys: str) -> str:
@@ -121,6 +139,9 @@ ROWS: dict[str, Callable[[Json], object]] = {
     "lookups; their p99, ms": lambda it: f"{it['readers']['lookups']}; {spread(it['readers']['lookup_ms'], 'p99')}",
     "the archive's lag p99; worst, ms": lambda it: spread(it["archive"]["lag_ms"], "p99", "max"),
     "cores: all machines; the busiest": lambda it: both(it["cores"]),
+    "all cores: " + "; ".join(CORE_STATES): lambda it: "; ".join(f"{sum(it[state]):.1f}" for state in CORE_STATES),
+    "sent: all; the busiest, MB a second": lambda it: both([rate / 1e6 for rate in it["sent"]]),
+    "written: all; the busiest, MB a second": lambda it: both([rate / 1e6 for rate in it["written"]]),
     "CPU for an update, µs": lambda it: f"{it['us']:.1f}",
     "peak memory: all; the fullest, GiB": lambda it: both(it["resident_bytes"]),
     "peak disk: all; the fullest, GiB": lambda it: both(it["disk_bytes"]),

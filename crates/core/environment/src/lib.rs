@@ -65,10 +65,21 @@ pub struct Machine {
     pub resident_bytes: fn() -> u64,
     /// Measures the CPU time that the process has had, in all its threads.
     pub cpu_time: fn() -> Duration,
+    /// Measures the calling thread's times.
+    pub thread_times: fn() -> ThreadTimes,
     /// Reads the machine's calendar clock, in milliseconds since 1970.
     pub wall_clock_ms: Box<dyn Fn() -> u64 + Send + Sync>,
     /// Reads a clock that runs like that one, also while the machine sleeps, and is never set.
     pub uptime_ms: Box<dyn Fn() -> u64 + Send + Sync>,
+}
+
+/// How a thread has spent its life, beside sleeping.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ThreadTimes {
+    /// On a core.
+    pub running: Duration,
+    /// Waiting for one.
+    pub ready: Duration,
 }
 
 /// Which of a machine's threads do a piece of work.
@@ -153,6 +164,11 @@ impl Host {
     /// The CPU time that this node has had since it started.
     pub fn cpu_time(&self) -> Duration {
         (self.0.machine.cpu_time)()
+    }
+
+    /// Those of the calling thread. It takes several system calls.
+    pub fn thread_times(&self) -> ThreadTimes {
+        (self.0.machine.thread_times)()
     }
 
     /// What its machine takes for the milliseconds since 1970. It may be wrong by any amount, and may jump either way.

@@ -105,8 +105,12 @@ async fn close_batches(log_node: Arc<LogNode>) {
         let pause = match turn {
             Ok((Turn::Close(closing), _)) => {
                 crate::growth::heed_floods(&log_node);
-                if !matches!(log_node.propose(Command::Close(closing)).await, Ok(Answer::Closed(Ok(_)))) {
-                    sleep(LOOK_PAUSE).await;
+                let began = Instant::now();
+                match log_node.propose(Command::Close(closing)).await {
+                    Ok(Answer::Closed(Ok(batch))) => {
+                        tracing::debug!(target: "stopwatch", %batch, us = began.elapsed().as_micros(), "closed");
+                    }
+                    _ => sleep(LOOK_PAUSE).await,
                 }
                 continue;
             }

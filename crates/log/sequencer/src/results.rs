@@ -74,6 +74,8 @@ async fn publish(
         log_node.lead(|cluster_state, tenure| tenure.intake.time_job(cluster_state, &report, round_delay_ms))?;
         let began = Instant::now();
         publisher.commit(report.clone()).await?;
+        let (layout, batch, us) = (report.measure, report.batch, began.elapsed().as_micros());
+        tracing::debug!(target: "stopwatch", %layout, %batch, us, "published");
         log_node.lead(|_, tenure| tenure.intake.time_commit(began.elapsed().as_millis() as u64))?;
     }
     log_node.lead(|cluster_state, tenure| match cluster_state.standing(&report) {

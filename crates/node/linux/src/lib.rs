@@ -25,7 +25,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use roundhouse_environment::{Host, Machine};
+use roundhouse_environment::{Host, Machine, ThreadTimes};
 use roundhouse_model::NodeId;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,7 @@ pub fn start(identity: Identity, folder: Folder, port: Port, network_bytes: usiz
         incarnation: random(),
         resident_bytes,
         cpu_time: || clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
+        thread_times,
         wall_clock_ms: Box::new(|| std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)),
         uptime_ms: Box::new(|| {
             Duration::try_from(clock_gettime(ClockId::Boottime)).map_or(0, |up| up.as_millis() as u64)
@@ -79,6 +80,12 @@ pub fn resident_bytes() -> u64 {
     let length = SIZES.as_ref().and_then(|sizes| sizes.read_at(&mut line, 0).ok()).unwrap_or(0);
     let pages = str::from_utf8(&line[..length]).ok().and_then(|sizes| sizes.split(' ').nth(1)?.parse().ok());
     pages.unwrap_or(0) * rustix::param::page_size() as u64
+}
+
+fn thread_times() -> ThreadTimes {
+    let counts = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    let ready = Duration::from_nanos(counts.split(' ').nth(1).and_then(|it| it.parse().ok()).unwrap_or(0));
+    ThreadTimes { running: clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default(), ready }
 }
 
 /// Sixty-four bits from the operating system's randomness. They may reach a result only as a cluster's seed.

@@ -30,6 +30,7 @@ use crate::messaging::{Collector, Poster};
 use crate::prices::Prover;
 use crate::report::Reporter;
 use crate::shared::Shared;
+use crate::stopwatch::Stopwatch;
 use crate::supervisor::Lease;
 use crate::{checkpoints, migration};
 
@@ -71,6 +72,7 @@ pub(crate) struct RunningCell<'a> {
     /// As of its latest job. See [`Finished::cell_per_change`].
     cell_per_change: u32,
     last_step: Duration,
+    stopwatch: Stopwatch,
     state: Arc<Mutex<State>>,
     poster: Poster<'a>,
     pub(crate) collector: Collector<'a>,
@@ -124,6 +126,7 @@ pub(crate) async fn run(
         closed_at: None,
         cell_per_change: 0,
         last_step: Duration::MAX,
+        stopwatch: Stopwatch::start(&shared.host),
         state: Arc::new(Mutex::new(state)),
         poster,
         collector,
@@ -165,6 +168,7 @@ pub(crate) async fn run(
             let (measure, batch, cell_per_change) = (handle.measure, job.batch, copy.cell_per_change);
             reporter.report(Finished { measure, batch, outcome, rounds, idle_ms, busy_ms, cell_per_change }).await;
         }
+        copy.stopwatch.end_job(handle.measure, id, job.batch);
         // A checkpoint may also be ordered after its job has run. This is then the replay that makes it.
         if job.checkpoint.is_some() || shared.with_placement(handle.measure, |it| it.pending) == Some(job.batch) {
             copy.write_checkpoint(job).await;
@@ -241,27 +245,30 @@ pub(crate) async fn stop_after_panic<T>(shared: &Shared, handle: &CopyHandle, er
 
 impl RunningCell<'_> {
     pub(crate) async fn compute<T: Send + 'static>(&self, work: impl FnOnce(&mut State) -> T + Send + 'static) -> T {
-        self.compute_on(Crew::Step, work).await
+        self.compute_on(Crew::Step, "moving", work).await
     }
 
-    /// The same on the threads of `crew`, if the graph is urgent.
+    /// The same on the threads of `crew`, if the graph is urgent. `name` is for the [`Stopwatch`].
     async fn compute_on<T: Send + 'static>(
         &self,
         crew: Crew,
+        name: &'static str,
         work: impl FnOnce(&mut State) -> T + Send + 'static,
     ) -> T {
         let is_urgent = self.handle.definition.is_urgent();
         let (crew, state) = (if is_urgent { crew } else { Crew::Background }, self.state.clone());
         let stepping = is_urgent.then(|| self.shared.starvation.begin_step());
+        let stopwatch = self.stopwatch.clone();
         let contained = move || {
             let mut state = state.lock();
             // Without the undo log, nobody reads edges from a cell that was left half changed.
-            contain_panic(|| work(&mut state)).inspect_err(|_| state.undo = None)
+            stopwatch.time(name, || contain_panic(|| work(&mut state))).inspect_err(|_| state.undo = None)
         };
         let format = self.format.max(FormatVersion::OLDEST);
         let outcome = self.shared.host.blocking_on(crew, move || format.applying_to(contained)).await;
         // A copy that has failed waits for ever, and must not pass for one that wants to run.
         drop(stepping);
+        self.stopwatch.lap("loop");
         match outcome {
             Ok(outcome) => outcome,
             Err(error) => stop_after_panic(self.shared, self.handle, &error).await,
@@ -283,6 +290,7 @@ impl RunningCell<'_> {
             drop(body);
             self.shared.until_acted_on(page.fence).await;
             idle += began.elapsed();
+            self.stopwatch.lap("page");
             self.has_pages = page.close.is_none();
             if let Some((job, format)) = page.close {
                 self.format = format;
@@ -290,7 +298,7 @@ impl RunningCell<'_> {
                 return (job, page, idle);
             }
             let _turn = self.handle.turn.lock().await;
-            let weight = self.compute(move |state| {
+            let weight = self.compute_on(Crew::Step, "apply", move |state| {
                 state.apply(&page);
                 page.weigh.map(|at| (at, state.cell.weigh()))
             });
@@ -320,7 +328,8 @@ impl RunningCell<'_> {
             let is_small = page.as_ref().is_none_or(|page| page.records.as_bytes().len() <= BRIEF_PAGE_BYTES);
             let is_brief = peers.len() == 1 && is_small && self.last_step <= BRIEF_STEP;
             let began = Instant::now();
-            let stepped = self.compute_on(if is_brief { Crew::BriefStep } else { Crew::Step }, move |state| {
+            let (crew, stopwatch) = (if is_brief { Crew::BriefStep } else { Crew::Step }, self.stopwatch.clone());
+            let stepped = self.compute_on(crew, "files", move |state| {
                 if let Some(page) = page {
                     state.apply(&page);
                     state.is_within_job = true;
@@ -337,11 +346,14 @@ impl RunningCell<'_> {
                             record_edge(history, source, ends, was_present, weight)
                         });
                     }
+                    stopwatch.lap("apply");
                     handle.outbox.trim(stable);
+                    stopwatch.lap("files");
                 }
                 // What an old job makes of claims and deadlines goes by its own format.
                 let at = Moment { batch: job.batch, round };
                 let step = format.applying_to(|| state.cell.step(at, inbox, &mut state.history));
+                stopwatch.lap("step");
                 scratch.check()?;
                 state.prover.note(&*state.cell, round, matches!(step, Step::Done(_)), &handle.prices)?;
                 match step {
@@ -374,6 +386,7 @@ impl RunningCell<'_> {
         let peers = &self.handle.receivers;
         let others: Vec<_> = peers.iter().filter(|&&peer| peer != self.id).map(|&peer| Sender::Cell(peer)).collect();
         let mut inbox = self.collector.receive(stamp, &others).await;
+        self.stopwatch.lap("peers");
         inbox.insert(peers.partition_point(|&peer| peer < self.id), own);
         inbox
     }
@@ -392,22 +405,23 @@ impl RunningCell<'_> {
         let (files, files_max) = (self.shared.checkpoint_files.clone(), self.shared.checkpoint_files_max);
         // Damage to a lone copy of a chain would spoil all checkpoints that build on it before it is found.
         let is_lone = self.shared.with_placement(which.measure, |it| it.checkpoint_replicas[self.id.index()].len() < 2);
-        let written = self.compute(move |State { cell, history, lineage, prover, .. }| {
-            lineage.number = lineage.number.wrapping_add(job.checkpoint.is_some().into());
-            let whole_bytes = checkpoint::whole_bytes(&mut **cell, history);
-            lineage.previous.take_if(|_| is_lone);
-            lineage.period_max = lineage
-                .previous
-                .and_then(|(batch, _)| files.period_max_after(Holding { batch, ..which }, whole_bytes, files_max));
-            let begin = |write_lock: checkpoints::WriteLock| {
-                let draft = checkpoint::Draft::begin(write_lock.create()?, which, &mut **cell, history, *lineage)?;
-                Ok((write_lock, draft.with_prices(prover.kept())))
-            };
-            let written = files.write_lock(which).map(begin).transpose();
-            lineage.advance(&mut **cell, history);
-            lineage.previous.take_if(|_| is_lone);
-            written
-        });
+        let written =
+            self.compute_on(Crew::Step, "checkpoint", move |State { cell, history, lineage, prover, .. }| {
+                lineage.number = lineage.number.wrapping_add(job.checkpoint.is_some().into());
+                let whole_bytes = checkpoint::whole_bytes(&mut **cell, history);
+                lineage.previous.take_if(|_| is_lone);
+                lineage.period_max = lineage
+                    .previous
+                    .and_then(|(batch, _)| files.period_max_after(Holding { batch, ..which }, whole_bytes, files_max));
+                let begin = |write_lock: checkpoints::WriteLock| {
+                    let draft = checkpoint::Draft::begin(write_lock.create()?, which, &mut **cell, history, *lineage)?;
+                    Ok((write_lock, draft.with_prices(prover.kept())))
+                };
+                let written = files.write_lock(which).map(begin).transpose();
+                lineage.advance(&mut **cell, history);
+                lineage.previous.take_if(|_| is_lone);
+                written
+            });
         match written.await {
             Ok(None) => {}
             Ok(Some((write_lock, draft))) => drop(tokio::spawn(checkpoints::finish_in_turn(

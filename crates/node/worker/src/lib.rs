@@ -53,6 +53,7 @@ mod report;
 mod serve;
 mod shared;
 mod starvation;
+mod stopwatch;
 mod supervisor;
 mod ties;
 

@@ -90,6 +90,7 @@ impl Process {
                 incarnation,
                 resident_bytes: || 0,
                 cpu_time: || Duration::ZERO,
+                thread_times: Default::default,
                 wall_clock_ms: Box::new(move || shown_ms.load(Ordering::Relaxed)),
                 uptime_ms: Box::new(move || run_ms.load(Ordering::Relaxed)),
             },

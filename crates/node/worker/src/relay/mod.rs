@@ -63,6 +63,7 @@ pub(crate) async fn run(shared: &Arc<Shared>, handle: &Arc<CopyHandle>, from: Ch
 }
 
 async fn finish(shared: &Shared, handle: &Arc<CopyHandle>, job: Job) {
+    tracing::debug!(target: "stopwatch", layout = %handle.measure, relay = ?handle.sender, batch = %job.batch, "relayed");
     handle.reach(job.batch);
     if job.checkpoint.is_some() {
         handle.outbox.seal();
