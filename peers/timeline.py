@@ -5,6 +5,7 @@
 
 Times count from when the leader proposed to close the job's batch, by the machines' own clocks. A machine has finished a phase when
 all its cells have. A result needs only one replica of each cell, so it may be published before the last machine has finished.
+A replica that had not even begun by then is left out.
 """
 
 import argparse
@@ -16,7 +17,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
-from statistics import median
+from statistics import mean, median
 
 LINE = re.compile(r"(\S+Z) +DEBUG .*?stopwatch: (\w+) (.*)")
 FIELD = re.compile(r'(\w+)=("[^"]*"|\S+)')
@@ -63,6 +64,7 @@ class Job:
     reported: float = 0
     published: float = 0
     parts: list[Part] = field(default_factory=list)
+    behind_count: int = 0
 
     def ms(self) -> float:
         return self.published - self.closed
@@ -117,7 +119,10 @@ def read_jobs(paths: list[Path], since: float, until: float) -> list[Job]:
                 layouts[it["layout"]][it["batch"]].parts.append(part)
     jobs = max(layouts.values(), key=lambda jobs: sum(len(job.parts) for job in jobs.values()))
     for batch in jobs.keys() & closes.keys():
-        jobs[batch].closed, jobs[batch].committed = closes[batch]
+        job = jobs[batch]
+        job.closed, job.committed = closes[batch]
+        in_step = [part for part in job.parts if part.phases["has the batch"] < job.published]
+        job.parts, job.behind_count = in_step, len(job.parts) - len(in_step)
     return sorted((job for job in jobs.values() if job.closed and job.published and job.parts), key=Job.ms)
 
 
@@ -132,7 +137,8 @@ def phases(jobs: list[Job]) -> dict[str, str]:
         finishes = [job.finishes(phase) for job in jobs]
         rows[phase] = "; ".join(f"{median(rank(it, share) for it in finishes):.0f}" for share in (0.5, 0.9, 1))
     rows["the leader has the report"] = f"{median(job.reported - job.closed for job in jobs):.0f}"
-    return rows | {"published": f"{median(map(Job.ms, jobs)):.0f}"}
+    rows["published"] = f"{median(map(Job.ms, jobs)):.0f}"
+    return rows | {"replicas left out, as they were behind": f"{mean(job.behind_count for job in jobs):.1f}"}
 
 
 def percent(amounts: Iterable[tuple[str, float]]) -> dict[str, str]:

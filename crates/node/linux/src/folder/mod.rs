@@ -21,7 +21,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use parking_lot::Mutex;
 use roundhouse_environment::{Disk, File, Space, quarantine};
 use roundhouse_model::{FormatVersion, NodeId};
-use rustix::fs::{FlockOperation, flock, fstatvfs};
+use rustix::fs::{FlockOperation, StatVfs, flock, fstatvfs};
 
 use self::file::OpenFile;
 use self::janitor::Janitor;
@@ -320,11 +320,15 @@ impl Disk for Folder {
 
     fn space(&self) -> Option<Space> {
         // Some file systems have no size.
-        let figures = fstatvfs(&self.root_handle).ok().filter(|it| it.f_blocks > 0)?;
-        let [free_bytes, total_bytes] =
-            [figures.f_bavail, figures.f_blocks].map(|it| it.saturating_mul(figures.f_frsize));
-        Some(Space { free_bytes, total_bytes })
+        fstatvfs(&self.root_handle).ok().filter(|it| it.f_blocks > 0).map(|figures| usable_space(&figures))
     }
+}
+
+/// Blocks that are free, but kept for others, are no part of the disk's size. A quota or a thin volume can keep most of them.
+fn usable_space(figures: &StatVfs) -> Space {
+    let usable = figures.f_blocks.saturating_sub(figures.f_bfree.saturating_sub(figures.f_bavail));
+    let [free_bytes, total_bytes] = [figures.f_bavail, usable].map(|it| it.saturating_mul(figures.f_frsize));
+    Space { free_bytes, total_bytes }
 }
 
 #[cfg(test)]
