@@ -22,6 +22,8 @@ use crate::{Assignment, Task};
 const HELPED_MS: Range<u64> = 20_000..140_000;
 /// A new copy falls further behind while it loads, so its first standings are not held against it.
 const LOADING_MS: u64 = 10_000;
+/// Nor is it judged while it loads, for as long as its cell takes at this speed. A node that fetches several shares its link among them.
+const LOADING_BYTES_PER_MS: u64 = 4 << 10;
 /// A copy must gain something within this many times the longest that a job may take.
 const PATIENCE_JOBS: u64 = 3;
 /// The time that a checkpoint replica has to fetch and sync one checkpoint.
@@ -36,6 +38,8 @@ const REVIEW_MS_MAX: u64 = 1_000;
 const SLOW_JOB_MS: u64 = 250;
 /// How long a node is quarantined the first time, the second, and from then on.
 const QUARANTINED_MS: [u64; 3] = [60_000, 240_000, 960_000];
+/// To try a node with a cell of this size costs the others so much that it is quarantined for the longest time at once.
+const DEAR_CELL_BYTES: u64 = 256 << 20;
 
 /// A live node that is behind in an assignment, although another shows that it can be done.
 pub(super) struct Lag {
@@ -44,6 +48,9 @@ pub(super) struct Lag {
     /// Grows if it gains: minus the batches that a copy is behind, or the batch of the checkpoint that a checkpoint replica lacks.
     standing: i128,
     patience_ms: u64,
+    /// The size of its cell, and whether it has yet to load that.
+    cell_bytes: u64,
+    is_loading: bool,
     /// Whether it would gain by a slower pace, and its cell is short of a replica until it has.
     wants_slack: bool,
 }
@@ -66,6 +73,8 @@ pub(super) struct Stragglers {
 #[derive(Clone, Debug)]
 struct Spell {
     since_ms: u64,
+    /// By how much that has been put off, as it was loading a large cell.
+    excused_ms: u64,
     seen_ms: u64,
     /// Its best standing so far.
     best: Option<i128>,
@@ -97,12 +106,15 @@ impl Stragglers {
         self.catching_up = running.map(|assignment| assignment.measure).collect();
         for lag in lags {
             let spell = self.spells.entry((lag.node, lag.assignment)).or_insert_with(|| Spell::new(now_ms));
+            spell.excuse_loading(lag, now_ms);
             self.wants_slack |= lag.wants_slack && HELPED_MS.contains(&(now_ms - spell.since_ms));
             if spell.has_stalled(lag, now_ms)
                 && !self.is_quarantined(lag.node, lag.assignment.task, now_ms)
                 && self.suspect_count(lags, lag.assignment.task, now_ms) <= suspects_max(member_count)
             {
-                self.quarantine(lag.node, lag.assignment.task, now_ms);
+                let quarantine = self.quarantines.entry((lag.node, lag.assignment.task)).or_default();
+                quarantine.count += QUARANTINED_MS.len() * usize::from(lag.cell_bytes >= DEAR_CELL_BYTES);
+                quarantine.begin(now_ms);
             }
         }
     }
@@ -121,13 +133,9 @@ impl Stragglers {
                 && !self.is_quarantined(node, Task::Run, now_ms)
                 && self.suspect_count(&[], Task::Run, now_ms) < suspects_max(member_count).min(member_count / 2)
             {
-                self.quarantine(node, Task::Run, now_ms);
+                self.quarantines.entry((node, Task::Run)).or_default().begin(now_ms);
             }
         }
-    }
-
-    fn quarantine(&mut self, node: NodeId, task: Task, now_ms: u64) {
-        self.quarantines.entry((node, task)).or_default().begin(now_ms);
     }
 
     pub fn note_degraded(&mut self, node: NodeId, now_ms: u64) {
@@ -177,7 +185,17 @@ fn suspects_max(member_count: usize) -> usize {
 
 impl Spell {
     fn new(now_ms: u64) -> Self {
-        Self { since_ms: now_ms, seen_ms: now_ms, best: None, due_ms: now_ms + HELPED_MS.start, bar: None }
+        let due_ms = now_ms + HELPED_MS.start;
+        Self { since_ms: now_ms, excused_ms: 0, seen_ms: now_ms, best: None, due_ms, bar: None }
+    }
+
+    /// Takes the time out of the spell that a large cell needs to load. It can gain nothing meanwhile, and no slack would help it.
+    fn excuse_loading(&mut self, lag: &Lag, now_ms: u64) {
+        let allowed_ms = (lag.cell_bytes / LOADING_BYTES_PER_MS).saturating_sub(LOADING_MS + self.excused_ms);
+        let ms = if lag.is_loading { allowed_ms.min(now_ms - self.seen_ms) } else { 0 };
+        for time_ms in [&mut self.since_ms, &mut self.due_ms, &mut self.excused_ms] {
+            *time_ms += ms;
+        }
     }
 
     /// Notes that it goes on. Says whether it was due to be judged, and has gained nothing since the last time.
@@ -263,6 +281,8 @@ impl Survey<'_> {
                 assignment,
                 standing,
                 patience_ms,
+                cell_bytes: self.cluster_state.layout_state(assignment.measure).needs.settled_bytes(),
+                is_loading: self.reached(node, assignment).is_none(),
                 wants_slack: policy.every_batch && doing.len() < policy.copies,
             }
         };
@@ -284,6 +304,8 @@ impl Survey<'_> {
                 assignment,
                 standing: lacked.0.into(),
                 patience_ms: CHECKPOINT_REPLICA_PATIENCE_MS,
+                cell_bytes: self.cluster_state.layout_state(assignment.measure).needs.settled_bytes(),
+                is_loading: Some(lacked) == wanted[0],
                 wants_slack: false,
             })
         };
@@ -299,6 +321,15 @@ mod tests {
 
     /// The seconds at which node 0 of sixteen is quarantined, and those with slack, if `nodes` have this `standing`.
     fn follow(nodes: Range<u32>, standing: impl Fn(u64) -> i128) -> (Vec<u64>, Vec<u64>) {
+        follow_cell(nodes, (32 << 20, 0), standing)
+    }
+
+    /// The same for a cell of so many bytes, which takes so many seconds to load.
+    fn follow_cell(
+        nodes: Range<u32>,
+        (cell_bytes, loading_s): (u64, u64),
+        standing: impl Fn(u64) -> i128,
+    ) -> (Vec<u64>, Vec<u64>) {
         let (mut stragglers, mut quarantined, mut slack) = (Stragglers::default(), Vec::new(), Vec::new());
         for (second, now_ms) in (0..2_000).map(|second| (second, second * 1_000)) {
             let is_quarantined = |stragglers: &Stragglers, node| stragglers.is_quarantined(node, Task::Run, now_ms);
@@ -307,6 +338,8 @@ mod tests {
                 assignment: CELL,
                 standing: standing(second),
                 patience_ms: 15_000,
+                cell_bytes,
+                is_loading: second < loading_s,
                 wants_slack: true,
             };
             let working = nodes.clone().map(NodeId).filter(|&node| !is_quarantined(&stragglers, node));
@@ -332,6 +365,18 @@ mod tests {
     #[test]
     fn a_copy_that_keeps_up_only_for_a_moment_after_each_checkpoint_is_quarantined() {
         assert!(follow(0..1, |second| -i128::from(second % 13)).0[0] <= 55);
+    }
+
+    #[test]
+    fn a_copy_of_a_large_cell_is_not_held_to_be_slow_while_it_loads() {
+        let standing = |second: u64| if second < 70 { -i128::from(second) } else { i128::from(second) - 140 };
+        assert_eq!(follow_cell(0..1, (1 << 30, 70), standing), (vec![], (89..140).collect()));
+        assert!(!follow_cell(0..1, (32 << 20, 70), standing).0.is_empty());
+    }
+
+    #[test]
+    fn a_node_that_never_loads_a_large_cell_is_quarantined_and_seldom_tried_again() {
+        assert_eq!(follow_cell(0..1, (1 << 30, u64::MAX), |_| -7).0, [288, 1_536]);
     }
 
     #[test]
