@@ -42,6 +42,8 @@ const PASSES_MAX: u32 = 12;
 const RATIONED_JOBS: u32 = 4;
 /// So many jobs without an update are no mere gap in a stream.
 const REST_JOBS: u32 = 16;
+/// A graph of so many items takes hundreds to come to rest, and to copy its prices in each would double their time.
+const SLOW_REST_ITEMS: u64 = 16_000_000;
 /// After so many jobs with no update and no progress, evictions stop so that the grid can rest.
 const IDLE_JOBS_MAX: u32 = 24;
 /// Up to so many more do not count, while prices have far to go.
@@ -106,7 +108,8 @@ impl Carried {
 
     /// Whether the coming job may be the last for a long time, and is not just in a gap of a stream.
     fn may_rest(&self) -> bool {
-        self.quiet_jobs >= REST_JOBS || (self.is_quiet() && self.idle_jobs >= IDLE_JOBS_MAX)
+        (self.quiet_jobs >= REST_JOBS && self.items < SLOW_REST_ITEMS)
+            || (self.is_quiet() && self.idle_jobs >= IDLE_JOBS_MAX)
     }
 
     /// Whether the weight is so far from the bound that prices may hide a gain.

@@ -27,12 +27,16 @@ const UNDONE_PER_SEARCH: u64 = 8;
 
 /// So many searches or sweeps take a cell about ten milliseconds.
 const EFFORT_MIN: u64 = 1024;
+/// In a cell of more items every one of them misses the caches, and they take up to so many times as long.
+const CACHED_ITEMS_MAX: u64 = 12_000_000;
+const SLOWDOWN_MAX: u64 = 4;
 
 /// How many pairs a cell's searches should undo in one job, and how many vertices with pairs it may call in one step.
 ///
-/// It grows with the cell's `updates`, and with the `quiet_jobs` since the last one.
-pub fn effort(updates: u64, quiet_jobs: u32) -> u64 {
-    EFFORT_MIN * (4 + u64::from(quiet_jobs)) / 4 + updates / 4
+/// It grows with the cell's `updates`, and with the `quiet_jobs` since the last one. It shrinks with the cell's `items`.
+pub fn effort(items: u64, updates: u64, quiet_jobs: u32) -> u64 {
+    let least = EFFORT_MIN * CACHED_ITEMS_MAX / items.clamp(CACHED_ITEMS_MAX, SLOWDOWN_MAX * CACHED_ITEMS_MAX);
+    least * (4 + u64::from(quiet_jobs)) / 4 + updates / 4
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -51,7 +55,8 @@ impl Ration {
         // The totals have what one of the job's two exchanges undid.
         let (undone, count) = (2 * totals.counts.undone * ONE, cells as u64);
         // The searches settle where half of the allowance is undone.
-        let most = (2 * ONE * count).saturating_mul(effort(totals.counts.updates / count, quiet_jobs));
+        let most =
+            (2 * ONE * count).saturating_mul(effort(totals.items() / count, totals.counts.updates / count, quiet_jobs));
         let near = bound.and_then(|bound| Self::near_allowance(totals, bound, cells));
         let allowed = near.or((undone > most / 4).then_some(most))?.min(most);
         Some(Self { searches: allowed.saturating_sub(undone) / UNDONE_PER_SEARCH / count, is_near: near.is_some() })

@@ -416,7 +416,8 @@ impl<W: Weight> Turn<'_, W> {
         let (State { market, agenda, applied, carried, measure, .. }, outbox) = (&mut *self.state, &mut self.outbox);
         let is_paced =
             measure.batching == Batching::Stream && rules.mode == Mode::Open && !self.progress.job.lacks_proof;
-        let effort = if is_paced { effort(applied.updates, carried.quiet_jobs) } else { u64::MAX };
+        let effort =
+            if is_paced { effort(market.sums.edges.count, applied.updates, carried.quiet_jobs) } else { u64::MAX };
         if self.progress.job.lacks_proof {
             market.cover_crowds();
         }
