@@ -338,6 +338,14 @@ mod tests {
     const OURS: Identity = Identity { cluster: 7, node: NodeId(1) };
 
     #[test]
+    fn blocks_that_are_kept_for_others_are_no_part_of_a_disks_size() {
+        let mut figures = rustix::fs::statvfs("/").unwrap();
+        (figures.f_frsize, figures.f_blocks, figures.f_bfree, figures.f_bavail) = (1 << 30, 252, 232, 24);
+        let Space { free_bytes, total_bytes } = usable_space(&figures);
+        assert_eq!([free_bytes >> 30, total_bytes >> 30], [24, 44]);
+    }
+
+    #[test]
     fn a_folder_serves_one_process_of_one_node_in_one_format() {
         let root = tempfile::tempdir().unwrap();
         let open = |identity| Folder::open(root.path(), identity);
