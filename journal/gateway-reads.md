@@ -98,3 +98,65 @@ outcome the *first* copy may still be on its way. So a refusal of a retry is pas
 
 With random 64-bit ids, a gateway spent 0.18 to 0.23 CPU-seconds on a million updates in CSV, and 0.32 to 0.45 in JSON,
 sockets included (three runs each, load average 70).
+
+## Details of the further routes
+
+These are the console, the claims' routes, `explain`, prices, Arrow and sources, in that order. [The manual](../docs/http.md) has what most clients need.
+
+- Its freshness is the time from *saving* to publishing. Unlike the benchmark's, it leaves out a write's wait for its receipt.
+- A result is marked stale when the gateway cannot reach the log's leader or is behind it, or when a saved update has waited over 2 s, or 30 s for betweenness.
+- Looking up a load or a carrier lists its best edges, each with a button that books or releases the pair. With a number of seconds, a booking is an [offer](../docs/contract.md#offers-that-run-out), which another button confirms. To confirm it later, look up its load. A press acts only on the graph that was shown, never on a newer one of its name.
+- A carrier's look-up also has rows for up to 20 more of its loads. In a text id, `␣` marks a space at either end, or one of several.
+- Where there are tokens, booking asks for one that may write, since the browser's password only reads.
+
+- A [list of claims](../docs/contract.md#many-claims-at-once) has a body of at most 1 MiB. If one of them is wrong, the 400 says which, and none is judged.
+- `GET …/matching/pairs?weights=true` has lines `left,right,weight`, with a cost as it was written. It is CSV whatever `Accept` says.
+  `claimed=false` leaves the claimed pairs out. Such a stream is cut off if it outlasts its batch, which stays readable for a minute.
+- `GET …/edges?…&open=true` lists and counts only the edges on which a new claim could be granted at that batch. It looks up every neighbour, so for a vertex with hundreds of thousands of edges it takes seconds, and may get 503 while the graph is busy.
+- `GET …/matching/claims/changes?from=A` has the claims that have ended and begun since batch A, in the lines of the event above.
+- A claim's answer has the header `Roundhouse-Receipt: BATCH,POSITION`, its place among all writes.
+- `POST …/matching/claims/import` takes up to 256 lines `left,right,owner` as `text/csv`, and answers with a write's receipt. They are
+  judged like any others, and the result that shows the receipt says which were granted. It is for bringing bookings over in bulk. With text ids, a body has at most 32 KiB.
+  If [a batch takes fewer claims](../docs/limits.md#sizes) than that, the answer is 413, and says how many.
+
+| field | |
+|---|---|
+| `known`, `degree` | whether the vertex has any edge, and how many |
+| `price`, `capacity` | its own; `null` if no cell knows |
+| `options` | its eight heaviest edges, each with `left`, `right`, `weight`, and the rest of this table about the other end |
+| `price` | what that end is worth to the matching, in units of weight; `null` if it is fully claimed or not yet priced. In an `exact` result, it is the price that [the proof](../docs/http.md#prices) has. Otherwise it is an estimate |
+| `worth` | with costs, the same as `{"pairs", "cost"}`, where the price is `pairs` × `unmatched_cost` + `cost`. So `{"pairs": 1, "cost": -30}` says that without that end there would be about one pair fewer, and 30 less cost. The vertex has its own too |
+| `capacity` | how many pairs it may be in |
+| `held_by`, `held_by_more` | up to four of those pairs, as `{"left", "right", "claimed", "owner"}`, and whether it has more |
+
+A left vertex without a pair also has a `reason`, which is the first of these that is true:
+
+| `reason` | |
+|---|---|
+| `retired` | its inserts are being ignored |
+| `blocked` | it has no edges, but a running `block` or `decline` |
+| `no_edges` | it has no edges |
+| `all_claimed` | no neighbour has a *place*, which is capacity that no claim takes |
+| `pending` | a neighbour has a place without a pair, so a later result may give it one |
+| `outbid` | its neighbours are worth more to other loads |
+
+The fields `price` and `capacity` are
+the newest that the workers have, and may be a few results ahead of the batch. All else is exactly as of that batch. Unless the result is `exact`, a price can be
+far off just after a large change. `explain` does not go with `batch`.
+
+- A busy graph keeps its prices only when it is asked to, so the answer may be for one of its next results. Read the summary with the `batch` of the header.
+- A price has as many places as it needs, up to 20 more than the graph's `decimals`. Add them up as fractions, since doubles would round.
+- The prices of an `exact` result say what each carrier is worth. Those of any other result only prove its bound, and may be far from the true values.
+- A stream is cut off if a node that serves it fails.
+
+- As the `Content-Type` of `…/updates`, the columns are `src` and, where needed, `dst`, `weight`, `capacity`, `owner` and `ttl_ms` (integers of 32 or 64 bits, decimals, or strings of digits,
+  null where a CSV line would have no field) and `op` (`string`, `large_string` or `string_view`; without it every row is an insert). `weight` may also have floats. A body has at
+  most 1 MiB and 100,000 rows, and no compression or dictionaries.
+- In a graph with text ids, `left`, `right`, `src` and `dst` are strings. A column of integers is taken as their digits.
+
+- An empty body moves only the position. The batch in its receipt need not be published. An open manual batch takes about
+  190,000 such requests, and then answers them with 429: leave them out, or close the batch.
+- A source is named like a producer, and is used instead of one. It belongs to one graph, and is kept until `DELETE` on its path,
+  which takes the admin's token. `GET …/sources` lists the names.
+
+A follower's stream ends if it closes its sending half.

@@ -40,3 +40,30 @@ that it has been given. If that position now has another leader's mark, or has n
 - A snapshot of the leader's memory too, as of a running virtual machine, keeps its mark. Only the digests can show that.
 
 **Tests.** `python/tests/test_histories.py`, and `restore` among the ledger's.
+
+## What clients do after a forced recovery
+
+A forced recovery uses no batch number twice, so clients go on after one. A subscriber whose batch was lost gets a snapshot. A read that waits for a receipt of a lost batch fails with 409.
+If a client's last write was lost, its next one fails with 409 and says so. It then goes on under a new producer name, unless you chose the name. Python's `release` and `booking` then still release their pair before they raise. A `load` or a large `insert` whose first rows were lost
+fails, and says to send all rows again. In a client that ran through it, a write or claim in doubt fails with `Forgotten` if the recovery may have kept it, but would not recognise its repeat.
+
+## The headers by which a client can tell
+
+A stale read that no leader can vouch for is answered without a new bookmark. Subscribe with the header `Roundhouse-Events: bookmark` to get a `bookmark` event before each `batch`.
+Keep those too, if the subscription's answer had a bookmark.
+
+A client can also check these headers of a read by itself, though only for batches that it asks for again:
+
+| header | value | the history has changed if |
+|---|---|---|
+| `Roundhouse-Batch` | the batch | a plain read has an earlier one than the graph had shown before the request was sent |
+| `Roundhouse-History` | a text that is drawn when a cluster first starts | it differs from an earlier answer's |
+| `Roundhouse-Result` | the batch's `graph_digest`, and for a matching also its `matching_digest` and `claimed`, with commas | that batch of that graph had another before |
+| `Roundhouse-From-Result` | the same for the batch in `from` | the same |
+
+A claim's answer has the first three too, and a receipt the second. The last three may be missing, which says nothing. [Our clients](../docs/clients.md#if-the-clusters-history-changes) make these checks.
+
+`POST /v1/batches/skip?past=N` is how `restore` makes the numbers [go on above](../docs/backups.md) a backup of batch N. It answers `{"open_batch"}`,
+and a repeat skips no more. Under manual batches it gets 429 while the open batch has updates, and takes the admin's token.
+
+`changes?from=N` is always about the graph that has the name now. If yours may be dropped and made again, check that the changes lead to the new `matching_digest`, and read all pairs if they do not.

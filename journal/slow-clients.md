@@ -60,3 +60,31 @@ limit. So after each answer the server peeks once more, and takes a fragment tha
 We expected the library's reader to panic on damaged input, which would end a node. It did not, on any of 712 streams with one
 byte flipped. But its reader and writer add 2.9 MB of code to a program, and nearly all of our program's code was resident
 (10 MB of 11). So the gateway reads and writes its few flat columns with the library's metadata types alone.
+
+## All of a gateway's caps
+
+These caps are for a gateway of 64 MiB that is also a worker, in a cluster without keys.
+
+| what | cap | at the cap |
+|---|--:|---|
+| a request's head | 8 KiB and 64 headers, on any gateway; 20 KiB for `…/updates`, so that any position fits | 431 |
+| idle connections | 12,288, or what the limit on open files allows | the longest idle is closed |
+| large bodies on their way in | 256 | the one stalled longest gets 503 |
+| streams, such as `pairs`, `changes` and `subscribe` | 160, of which 128 may be subscribers | a new one gets 429, or the place of a client that has hung up or taken nothing for 5 s |
+| followers of one vertex | 900, or 10,000 with 512 MiB and 20,000 open files. With keys those are 240 and 2,300 | a new one gets 429 |
+| slow readers of other answers | 128 | the one stalled longest is cut off |
+| claims waiting for their outcome | 1,024 | a new one is saved, and gets its 503 at once |
+| reads waiting for a `min_batch` | 384 | the oldest gets its 503 early |
+
+- A gateway that is no worker has four times these caps.
+- On a node of over 256 MiB, further subscribers take the places of followers, up to half of those: about 5,000 with 512 MiB and 20,000 open files.
+  They are sent every batch, but several at once, with a pause of 50 ms for each thousand of them. One that stalls while others wait to fetch is dropped with `unavailable`.
+- A node of 1 GiB or more, with several cores, answers lookups and writes of up to 1 KiB on up to eight further threads while it is busy. That needs connections that are kept alive.
+  TLS is still handled by one thread.
+- With keys, half of a gateway's memory goes to [TLS](../docs/security.md#proxies-browsers-and-many-clients). A worker then has half these caps, and another gateway two or three times them.
+  Its connections are capped lower, at about 512 on a worker.
+- Clients get at most three quarters of the node's limit on open files. All caps shrink if that limit is under 6,592, or under 26,368 on a gateway that is no worker.
+  A large gateway with under 32,000 lowers its other caps, to keep the files of 10,000 followers.
+
+A gateway speaks HTTP/1.0 and 1.1. Every line of a head, and between chunks, must end with CRLF; other framing gets 400.
+Over TLS, a stream for HTTP/1.0 is first collected on the gateway's disk, and sent with its length. Only four of over 1 MiB are served at once, so set a proxy to HTTP/1.1.

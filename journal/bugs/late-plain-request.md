@@ -29,3 +29,40 @@ began.
 **Test.** `requests::a_plain_drop_or_creation_that_has_waited_at_a_gateway_undoes_nothing` and
 `requests::a_plain_write_that_has_waited_until_its_producer_is_forgotten_is_not_applied_again` among the simulation's tests of graphs, and
 `late::a_plain_drop_is_as_old_as_its_head_however_late_its_turn_comes` among the contract's.
+
+## The rules of ids and tickets
+
+Each graph has an id, which no other graph of its name ever has.
+
+    GET /v1/graphs/{graph}/state      {"id", "measure", "weighted", "saved_updates", "unpublished_updates", "sources", "claims_through"}
+    DELETE /v1/graphs/{graph}?graph_id=ID
+
+- The state reflects every request that was acknowledged before. `GET /v1/graphs/{graph}` has the id too, in the header `Roundhouse-Graph-Id`.
+- With `graph_id`, a drop, a `POST …/updates`, a claim or an import of claims gets 404 if the name has another graph, and does nothing.
+- After a drop with `graph_id` and no ticket, an undrop gives the graph a new id, so that a drop or a purge with the old one gets 404. Writes and undrops still take the old one.
+  The id stays only if the undrop names it and shows no ticket, as that program may drop the graph by it again.
+- `compat` and `routes` both begin with the id 0. So `routes` gets another if it is undropped under another name, and so does `compat` under the name `routes`.
+- With `saved_updates=N` as well, a drop gets 409 if the graph has been written to since that state, or has a source.
+- It also has `"has_deadlines": true` while anything in the graph is yet to run out, and a `restore_mark` if its last updates came from a restore.
+- No claim had been saved in a batch after `claims_through`. So a release in a later batch has ended any claim of that pair and owner that was saved before it.
+
+The repeat of an applied request still gets its receipt. So 412 also says that no attempt with that ticket has been applied, or ever will be. And a 404 or a 400 is final
+even after an unknown outcome, if no other attempt showed a newer ticket.
+
+- A write that shows `renew` as its ticket voids all tickets for its graph, and gets 412 or its receipt. Use that when a program starts, so that the last request of
+  its previous run cannot land later. It also ends any doubt about the write's own earlier attempts.
+- Show `renew` when you repeat a `seq=1` that was first sent over an hour ago. Its producer may have been forgotten, so 412 then says only that no earlier attempt will be applied from now on. Each 412 has the gateway's `Date`, in case your clock is set back. If the cluster's clocks have been set back too, it has `Roundhouse-Time`, which has run on from the old date: go by the later of the two.
+- A forced recovery raises the tickets to a new multiple of 10¹². It adds 5 × 10¹¹ if it has kept requests that it cannot recognise. A request that was in doubt before such a recovery
+  stays in doubt after 412, and may be applied twice if you send it again.
+- All tickets become void when the cluster forgets a producer. Creating or undropping a graph voids them for writing to it, dropping it and changing its quota.
+  A drop or a change of a quota voids them for creating, undropping and purging that name, and for its quota.
+- With a ticket, a producer may send `seq` n + 1 while n is on its way. It waits up to 0.7 s for n to be applied, and otherwise gets 409. If n is refused, go on under a new name.
+
+A refusal whose body is not an `error` with `"from": "roundhouse"` comes from a proxy, and says nothing about a graph or an earlier attempt.
+Repeat the request after such a 404 or 410, and after any other such refusal if a write is in doubt.
+
+A gateway cannot know how long a request took to reach it. It guards only against its own delays:
+
+- It ignores a change whose client has closed the connection by the time that it is read, unless that connection is under 0.75 s old. A client that has closed only its sending half is served, up to 0.1 s later.
+- For a second after it has been paused, it answers 503 to a `DELETE` or `PUT` that would undo a creation or drop made meanwhile, and to a `seq=1` whose producer
+  may have been forgotten meanwhile. The same goes for a `DELETE` or `PUT` that it has held while it was cut off or busy.
