@@ -49,3 +49,13 @@ and each origin ships to 1,000 vertices all over. The what-if closes the busiest
 
 Closes were at least a second apart for any graph that skips batches. While a reader waits, they are now four jobs apart, and at least 100 ms.
 That alone left a median of 260 ms, as the leader heard of the reader only with the gateway's next call, and the standing one waits for 250 ms. So the gateway now makes a call at once.
+
+## What a result and a what-if cost
+
+- A pair with demand takes as much memory as an edge.
+- One cell computes each result of a graph with demand, if it has the memory: about 120 MB for 440,000 roads and a million pairs. A million pairs among 5,000 depots in a large city then take a few seconds.
+- Otherwise, and for graphs that are not like road maps, the cells share the origins, and search from each as far as its farthest destination. A few hundred
+  warehouses are then still quick, but thousands of origins that ship across a large city take minutes. A search that does not fit its cell uses the disk, and is slower still.
+- A what-if runs on the gateway that is asked, which does all that twice. It has about 2 MiB, and a sixty-fourth of what the node has beyond 64 MiB. It needs
+  about as much as that cell for the quick way, and 100 bytes a road to search in memory. With less it uses the disk, and is many times slower. So ask a gateway with much memory about a large graph.
+- Without demand, a what-if of a graph with over 4,096 vertices may be from a sample. That is smaller than the ranking's, so its `before` can differ from the published score.
