@@ -44,3 +44,12 @@ Nothing is ever removed from the quarantine but by the operator, so it grows by 
 
 - Raft still overwrites the end of a log that was not named as lost.
 - The end of a lost log can be salvaged only while its checkpoint exists. If the recovery went on from that one, the next checkpoint replaces it.
+
+## The subfolders
+
+| its subfolder | has |
+|---|---|
+| `recovery-N` | the log of a node that the forced recovery N named as lost, and the checkpoints that it has gone on without. A worker that was late for it keeps all that have been replaced meanwhile |
+| `foreign` | a log of another cluster or of an earlier start, a log that has [gone another way](../docs/recovery.md#old-and-foreign-disks) than most others, or the log and checkpoints of a first node that has run alone |
+
+After a forced recovery a worker needs room for a copy of those checkpoints, and runs nothing until it has made that.

@@ -53,3 +53,15 @@ A salvage and a recovery find the graphs that the log lacks by the same function
 and only on a log of that release's format. So those functions would have to stay even if a recovery were always a salvage and a restore.
 
 [The members](members-in-a-recovery.md) have an entry of their own.
+
+## What a salvage holds
+
+It joins the logs, so that one fills another's holes. Each graph gets its newest sound checkpoint and all later updates in the log, published or not. So the backup
+includes an open manual batch, and may include a request that was never acknowledged. Dropped graphs are left out, and a graph that comes from its checkpoint alone loses its quota.
+
+| if | then |
+|---|---|
+| half of the logs or more are missing or damaged; a graph has no whole checkpoint; or no log goes on from its checkpoint | It says so, and writes a backup only with `--accept-data-loss`. It cannot tell if all folders are old copies. |
+| the cluster has run on [old copies](../docs/recovery.md#old-and-foreign-disks), and a witness's folder shows that | The same. The backup has the writes since the copies were put back. For the earlier ones, give the newer disks and the folders of the nodes that were away, and no others. |
+| a read fails | It stops. Mend the disk, give a copy from `dd conv=noerror,sync`, or leave the folder out. |
+| the folders have files of several fresh starts of the cluster | It lists them. Choose one with `--history`. |
