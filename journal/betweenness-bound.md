@@ -79,3 +79,10 @@ No affordable sample parts them: the error is still over the gap of 0.0004, and 
 Seattle fell to 0.962 on one cell, and we found 0.963 on five nodes too. Both had halved their samples for want of room, by 0.3 MB
 in the second case. Much of a cell's regions is only a cache for the next job: the shortcuts of every level. A graph of middling
 size now sheds those before it gives up samples, and its next job contracts everything. Then 36 runs gave 0.981 to 0.998.
+
+## When a result is rough
+
+A result is *rough* when its error bound is over half of its best vertex's score. The status then has a warning, and the metric `roundhouse_rough_result` is 1.
+That happens when no vertex stands out, as in a large lattice, or when there was time for few samples. More nodes allow more samples only up to a point, which the warning names.
+A ranking of edges has its own `rough`, by its best edge. Once a gateway has given such an answer, every gateway has the warning and the metric.
+They last for ten minutes, or until that gateway ranks the edges and they are no longer rough.

@@ -45,3 +45,18 @@ If batch time has got ahead and offers run without a pause, it still takes 32 ti
 To end that at once, the cells would have to keep durations and fixed deadlines apart, so that the first could be moved.
 
 **Tests.** `crates/testing/sim/tests/clocks.rs`, and those in `sequencer/src/calendar.rs`.
+
+## What an operator sees
+
+The status warns of each case below. `roundhouse_clock_offset_seconds` has the offset, and the alert `RoundhouseClockOffset` fires after a minute.
+
+| the offset | what it means | what to do |
+|---|---|---|
+| is negative | Most clocks have jumped ahead, and that is held. Durations are right. If the jump was a correction, fixed deadlines still come late. | If the clocks are wrong, set them back before the hold ends. If they are right, wait. Or stop all log nodes and start them again, which ends the hold. |
+| is positive | The clocks are slow, or batch time has got ahead. In the second case, fixed deadlines come early by the offset. | Set slow clocks. Otherwise wait: batch time loses 1 s in 32. Once the setback has lasted as long as a step of its size is held, it stands still while no graph has a deadline. Or restore a backup into a new cluster, where running durations last longer by the offset. |
+
+Batch time gets ahead if a jump outlasts its hold, or if all log nodes start during one, as they take it for downtime. So start nodes only once their clocks are set.
+When clocks that were set back are mended, running durations lose whatever batch time has fallen behind meanwhile.
+A machine's sleep counts as time at once. But a virtual machine that is paused from outside may show the pause as a step, which is then held.
+
+The test `a_time_that_is_ahead_runs_for_each_offer_and_holds_another_jump` shows what remains of this among [the known issues](../docs/known-issues.md).

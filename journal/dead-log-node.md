@@ -85,3 +85,27 @@ It was off for two reasons.
 The checker's story `dead-log-node` passed under load with claims, on 5 nodes and on 18 in three zones, with two deaths each. So did 120 new seeds of `--standbys` with the auction.
 
 A forced recovery now waits for the standbys too, before it waits for other workers. A standby that dies while the first node is still dead has no successor.
+
+## The rules of standbys, and of unfinished changes
+
+- The leader chooses standbys by the present members, so no node needs a restart after a change. The cluster is healthy only once they vote.
+- A standby's disk counts among the log's. `cluster.json` gives it the role `log`, and `"standby": true`.
+- One that is drained, has been silent for 10 s or has been behind for 45 s loses its vote to the next node of its zone. It needs no `replace`.
+- From its first vote on, a standby keeps memory for the log: a worker of 64 MiB has 6 MiB less room. One that is too full for that is passed over, and `warnings` says so if all are.
+- `"log_standbys": false` keeps the log on the log nodes. That saves the memory and the copies, and the log then restarts only as it does on three machines.
+
+- **While a zone is down,** one more voter at a time may restart. All of them may once the zone has been down for a minute.
+
+While the log waits, reads with `min_batch` go on if most voters run and have their logs, but may lack the last second's results. That holds after a restart
+of all nodes too, if the others have [room](../docs/growing.md#spare-room) for the dead node's cells.
+
+A log node that has been dead for 45 s (`log_standby_after_ms`) loses its vote, if a standby has one or can take it. The log then survives the loss of one more voter.
+When the node returns, with any disk, it catches up and gets its vote back. `replace` works meanwhile too. Until one of the two, the status is not healthy.
+Only one log node is without its vote at a time, and meanwhile `replace` of another refuses the machine of a voting standby.
+
+An interrupted command may be repeated: `replace` as it was typed, and `add` with the `--address` that it printed. Until then the file marks the new node `pending`.
+`up` finishes such a change too, and so does the next `add --dir` for workers. `drain --id` of the new node calls the change off, unless that node votes by now.
+The address and the memory of a pending node may be corrected in the file before the command is repeated.
+
+If the second node never starts, the first still comes up after a restart, within 20 s. But if you gave it a file from an `add --config` that never reached it, it takes its
+own disk for an old copy, and waits. Then start the new node, or mark that `"unstarted": true` in the first node's file.

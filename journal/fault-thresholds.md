@@ -13,3 +13,21 @@ These are the thresholds behind [the faults that need no operator](../docs/opera
 | A worker gets under a quarter of the CPU that it needs | If it holds results up, it loses its work within 15 s, unless most workers are that short. |
 | A worker restarts twice during one job | A cell that has no other replica moves elsewhere, as each restart begins the job again. |
 | A file is damaged | The node fetches a sound copy from the others, and the cluster is not healthy until then. A shortened or overwritten file is found within 40 s. For flipped bits, checkpoints are read back every minute, and the log at 0.4 MiB a second. |
+
+## Unreadable files, overload and failing jobs
+
+A file whose reads fail may be sound, so its node keeps trying, and does not vote or count that checkpoint meanwhile. After 30 s the others replace an unreadable part of its log, if enough of them are sound. Otherwise all wait.
+
+When a matching is offered more than its cells can do, claims go first, then writes of up to 256 updates, and then larger ones.
+Those wait in the order in which they came, and get 429 after three seconds, or sooner if many are waiting.
+Each batch takes only what the cells can do in about 0.75 s, or in 0.35 s if the graph has had a claim in the last 30 s.
+An update or a claim waits for about two such batches. So claims can slow a load by a third, and the first of them may take 1.5 s.
+A request is never divided, so one that takes the cells longer than that holds the claims up.
+
+A graph that cannot make a checkpoint, as when all its workers are lost, stops no other. Its own writes get 429 once they
+take two thirds of what the other graphs leave of [the log](../docs/machines.md). Two such graphs may leave the others only a ninth of it, which slows busy ones.
+Manual batches are for all graphs, so their closes still wait for it.
+
+- Once its waiting updates fill a quarter of the log, its writes get 429. So do those of a betweenness graph while that is in a long job.
+- If the graph stopped during a move, only [a salvage](../docs/recovery.md#salvaging-folders) can back it up. Back up the others with `--graph`.
+- A backup has all its saved updates, but no result to check them against.

@@ -79,3 +79,104 @@ It spreads again when it becomes large or busy. No graph is narrowed on a slow n
 What fits also depends on which cells and relays share a node. So before an insert or an `undrop` gets 507, the leader looks for up to eight moves of single ones to
 other nodes that would make room. If it finds them, the request gets 429 or 503 for a second or two for each, and results go on. It does the same if a restart has cost the spare room, and if it finds none, puts the work back where it was.
 In a nearly full cluster, work is evened out only where that costs no room.
+
+## The settings for tuning
+
+| field | default | |
+|---|---|---|
+| `hosts`, `nodes_per_host`, `port` | none, 1, 7300 | the short form of `nodes`. A host is a name, or `{"host": "ash", "zone": "east"}` |
+| `nodes` | | `{"id": 0, "address": "ash:7300"}`, and optionally `http`, `machine`, `zone`, `memory_bytes`, and `roles` as `{"log": true, "gateway": true, "worker": false}` |
+| `id` | 0 | give each cluster on a network its own, and a new one when you start afresh on the same hosts |
+| `seed` | a secret one | the source of all randomness that reaches a result. The log's first leader draws it, and no route or message shows it |
+| `epsilon_thousandths` | 100 | the ε of the matching's promise, in thousandths |
+| `blocks` | false | whether matchings that are not on the exact method are solved in [blocks](../docs/growing.md#blocks), and not by the auction |
+| `memory_bytes` | 67108864 | the cap on each node that does not name its own, from 24 MiB up. A node uses at most 8 TiB. It [may be changed](../docs/growing.md#memory) |
+| `replicas` | 2 from 8 nodes, and from 3 large ones [with room](../docs/growing.md#replicas) | on how many nodes each cell of a matching runs, up to 3. Losing all but one costs no time, and each takes its own memory |
+| `twins` | | an older way to write `replicas`: true is 2, and false is 1 |
+| `matching_grid`, `betweenness_grid` | follow the number of workers | the widest grid of a measure, as `{"rows": 4, "columns": 5}`, up to 32 a side |
+| `spread_from_bytes` | 8 MiB, or a sixth of a node | how much each of a graph's cells stores before it [spreads](../docs/growing.md) to more |
+| `checkpoint_replicas` | 3 or 4 | on how many nodes each checkpoint is, from 3 to 5. It is 4 from 8 nodes with 3 `replicas`, and from 200 nodes on several machines |
+| `spare_room` | true, unless batches are manual | whether inserts must leave [room for the work of any one node](../docs/growing.md#spare-room) |
+| `log_standbys`, `log_standby_after_ms` | true, 45,000 | whether [standbys](../docs/members.md#who-votes) vote in the log, and after how long a dead log node loses its vote |
+| `room_bytes_max` | none | gives a node's cells less room than its memory allows, so that a small graph can fill a cluster in a test |
+| `keys`, `insecure` | neither | off loopback, one of them is needed |
+| `gateway_names` | none | further names by which clients call the gateways, such as `["freight.example.com"]` for a load balancer. Without tokens a gateway answers only to these, the nodes', `localhost` and [words without a dot](../docs/security.md#proxies-browsers-and-many-clients). `roundhouse keys` puts them into the certificate |
+| `json_messages` | false | whether diagnostics are written as JSON |
+| `generation` | | written by a forced recovery |
+| `manual_batches`, `round_delay_ms` | false, 0 | as [the flags of `up`](../docs/contract.md#running) |
+| `cores` | the computer's, shared among its nodes | how many cores each worker may use. A busy graph is [split](../docs/growing.md#cores) among them. Unset, the log's leader takes every computer to be like its own |
+| `batch_pause_ms` | 20 to 100, by how long jobs take | the least time between two batches, from 20 to 1,000. A longer one [saves CPU and costs freshness](pace.md) |
+| `checkpoint_every_bytes` | follows the graph's size | how much log lies between two checkpoints |
+| `log_bytes_max` | four times the graphs' size, and at least 1 GiB | the size of the log at which writes get 429. One graph may fill two thirds of what the others leave. The updates of a graph that is stuck are copied, and can take as much again. While a job of betweenness takes over 30 s, the default is at least 4 GiB. Such a graph may fill a quarter of it, and then only its own writes get 429 |
+
+After the first start:
+
+- **These may be edited:** the addresses, `memory_bytes`, `cores`, `spare_room`, `spread_from_bytes`, `log_standbys`, `log_standby_after_ms`, `keys`, `insecure`, `gateway_names`,
+  `json_messages`, `round_delay_ms`, `batch_pause_ms`, `checkpoint_every_bytes` and `log_bytes_max`.
+- **These must not change:** `id`, `manual_batches`, `epsilon_thousandths`, `blocks` and the first log nodes. A node refuses a folder, or another node, that differs in them.
+- The other settings went into the log at the first start. Nodes are added and removed [by commands](../docs/members.md).
+
+If machines fail together *across* zones, all replicas of a cell may be lost. Another node then takes over from a copy of the checkpoint.
+If those are all away too, results wait for one to return. With a random tenth of 600 machines away, that is about one case in forty
+with 4 `checkpoint_replicas`, and [one in five with 3](zones.md#a-random-tenth).
+
+## Memory, spare room and methods
+
+A node's *room* is the part of its memory cap that graphs may take: about 49 MiB of 64 on a pure worker, and 35 on one that is also a log node and a gateway. Nearly all further memory is room.
+An insert that finds no room gets 507, or 429 while recent deletes or a move may still make some.
+
+- Give all nodes the same memory. A graph's cells are of one size, so its room is that of its smallest node times the number of its nodes.
+- Until its batch is published, an insert reserves up to 1.5 KB on one cell, and 3 KB on a grid. That also counts against a quota.
+
+To change the cap of a cluster that `up` started, stop it and run `up --memory`. If the graphs would not fit, that fails, and leaves the cluster stopped and unchanged.
+
+On several machines, edit `memory_bytes` in the configuration, and restart the nodes one by one. A node that now has too little for its
+cells says so, and has them moved to other workers. If those have no room either, its cells stay stopped until it gets its memory back.
+
+- The spare room is for one node, and not for a machine or a zone that has several.
+- Before it is full, a graph gives up working memory. Betweenness may then be slower or less accurate, and a matching takes longer to repair a very large change.
+
+A matching that you create starts as one cell, which solves it exactly. That takes about 300 bytes a vertex, where the *auction*, the method for large graphs, takes 35. A graph moves to the auction:
+
+- when it has over 8 million edges, or stores 60% of a node's room or 2.7 GiB;
+- when its quota or the cluster runs out of room;
+- or when one cell cannot keep up, as when its jobs have taken 200 ms for 15 s.
+
+It returns once it is well below those limits. With manual batches, it leaves at about 30% of a node's room, and does not return.
+`compat` never has the exact method. Nor has any graph where no worker has 24 MiB of room, or where `matching_grid` or `spread_from_bytes` is set.
+
+- If the nodes have no room for the old and the new cells at once, the graph goes by way of their disks, and the pause is a few seconds longer. Pairs and scores can be read throughout,
+  but a read of a matching's `edges` waits for the new cells. It gets 503 only after half a minute, and only if it has `min_batch`, a node is down or the move keeps failing.
+- A backup of that graph waits for the move to end.
+- The moment of a move differs from run to run, and later results depend on it. So that runs with `--manual-batches` can be compared, the first two graphs that are created
+  there start on the widest grid, unless they are solved exactly. Those move in the same batch in every run, unless other graphs have taken their room.
+
+- Its results report their `switch_cost`, and keep [P10](../docs/contract.md#exact-and-steady-results) at any size, with [rare exceptions](../docs/known-issues.md#the-matching-and-betweenness).
+- It takes more CPU than the auction, and somewhat more memory for each vertex. Each cell exchanges messages with all the others, and not just with its row and column.
+- A load waits longer for its pair, and a few wait for seconds.
+- It does not solve a small graph exactly in one job, as the auction does. On small nodes it also recovers more slowly from a great change.
+
+It suits only graphs of a few million edges where steady pairs matter most. At 20M edges its results are nine times as old as the auction's, and on 128 nodes of 64 MiB it does not finish a load of 50M. The setting must not change after the cluster's first start, so to switch, [restore a backup](../docs/backups.md) into a new cluster.
+
+## Sizes in full
+
+| what | limit |
+|---|---|
+| graphs in a cluster | 256, or one for every 8 MiB of the smallest log node or gateway, up to 1,024. Each has one measure. They share its cores and its log, and [quotas](../docs/operating.md#quotas) bound only their memory |
+| a request's body | 1 MiB |
+| a weight | a whole number up to 4,294,967,295, of whose digits up to six may be [decimals](../docs/contract.md#decimals) |
+| a text id | 128 bytes |
+| names of producers | 110,000, each remembered for about 70 minutes. Further new names get 429, but for 4,096 that are kept for graphs with few new ones |
+| claims in one batch of a graph | at least 1,024 on nodes of 256 MiB, unless the graph has not moved since release 0.3.0. On nodes of 64 MiB it is 1,024 to 3,000, and under 1,000 from 15 rows of cells up. With text ids it is a quarter of that there, or 256 if that is more. Further claims get 429, and a longer list 413 |
+| edges in a graph of betweenness | 500 million, however much memory there is |
+| how long a result stays readable | a minute after a newer one |
+| readable results, of all graphs together | 12,288 if the log nodes and gateways have 64 MiB, down to 1,536 at 24 MiB. If `replicas` is set and the log nodes are workers too, those take 160 and 64 MiB. Beyond 256 MiB it grows by 28,000 for each GiB, up to about 930,000. Batches are spaced out to stay below that |
+
+A text id takes its length and 30 bytes in every [cell](../docs/growing.md) of its row or column of the grid, and for betweenness in every cell. So the room for names grows only
+with the square root of the number of nodes, and for betweenness only with their size.
+
+- With `--manual-batches`, up to 256 closed batches may queue. While they are over 10 s of work, each further close waits for up to 8 s. It is given up if its client hangs up meanwhile.
+
+- With [blocks](../docs/growing.md#blocks) in place of the auction, the `switch_cost` is chosen as for the exact method, but does not fall at rest.
+
+- Each result searches from all its samples again, unless the `method` is `pairs` and the batch has no more than a few hundred changes.

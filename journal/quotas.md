@@ -13,3 +13,14 @@ cluster is full, so a quota has a refusal of its own.
 
 The first test refused 5,000 inserts into an empty graph of 8 MiB. Its nodes had gigabytes each, where a vertex is charged for one of a cell's 16 million slots
 and not for its 30 bytes. A quota counts the room that others lose, so that stays.
+
+## What a quota counts
+
+A quota is at least 1048576 bytes.
+
+A quota keeps one graph from filling the cluster. It bounds the graph's `memory_bytes` in the status, which counts all replicas and their working memory.
+A replica that the graph has [only while there is room](../docs/growing.md#replicas) is dropped before the quota refuses anything.
+A request whose inserts could pass it gets 507, while deletes, claims and other graphs go on. Inserts are charged for the worst case, so a large request is
+refused a little before a small one. Claims with a duration and retirements may add a sixteenth to a graph that is at its quota or over it.
+
+A quota sets no memory aside, and lowering it removes nothing. A graph can pass its quota in an admin's restore, or when it must move because its nodes are full or are taken away.

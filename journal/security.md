@@ -83,3 +83,19 @@ plaintext that it passes on, which needs no state and no channel back from the s
 **A web page could reach the loopback default**, by DNS rebinding. `Host` and `Origin` are now checked where there are no tokens. Names
 without a dot are let through, because scripts that write `Host: x` and containers' service names are common, and nobody can register one.
 Whoever controls name resolution on the local network could still use such a name, so it now passes [only where no browser has sent it](bugs/placeholder-host.md).
+
+## Details of tokens and proxies
+
+A line of `limited.tokens` ends with `tenant=NAME`. The tokens of lines without it share their producers with one another and with the tokens for all graphs.
+A producer that moves to another tenant may repeat its last request and go on counting. Revoke its old token first, or a delayed copy of an earlier request could be applied again.
+
+- **Tokens** need no restart: a gateway follows its token files within two seconds. A file may have several lines, so add the new token, move the clients over, and delete
+  the old one. A word that begins with `#` begins a comment. Streams of a revoked token are cut off. While a token file is malformed, or a `.token` file is missing, the gateway reports an error and keeps the tokens that it had.
+
+- **A proxy** on the gateway's host may end TLS in its place. With no `gateway.pem` and an `http` address on loopback, a gateway demands tokens over plain HTTP.
+  Any proxy must pass the bodies of errors on unchanged, because clients tell a gateway's refusal from a proxy's by its body. In nginx, leave `proxy_intercept_errors` off.
+- **Browsers.** A gateway without tokens answers 403 to a request from any page but its own console. Against DNS rebinding, it also checks `Host`: call it by its address, as
+  `localhost`, by a node's host, or by a name in `gateway_names`. A program may also give any word without a dot or a port, as in `Host: x`.
+- **Connections.** A gateway of 64 MiB keeps about 512 TLS connections if it is also a worker, and 3,200 if it has no other role, as from 48 nodes up. Each takes three
+  open files. Beyond the cap, the one that has been idle longest is closed. Leave a margin, as clients that are kept waiting open further connections.
+- **Clients without a token** displace only each other. A flood of them can delay a new connection, but cannot end one that has shown a token.

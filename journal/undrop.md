@@ -25,3 +25,23 @@ Cells that fail, or take over 90 s, fall back to the first option, and that grap
 - Workers do not note a dropped layout on their disks, or a forced recovery would revive it into room that others have taken.
 
 **Tests.** `dropped` among the ledger's and among the simulation's tests of graphs, and `python/tests/test_dropped.py`.
+
+## When a dropped graph goes
+
+A dropped graph gives its memory back once it has made a last checkpoint, usually within seconds, or after a move that it was in. Its files stay for a day of
+the cluster's running time. `undrop` brings it back with every acknowledged update, its pairs, claims and connectors' positions.
+
+While [an archive](../docs/backups.md#the-archive) follows the cluster, memory and files come back only once that has the graph's end.
+
+`undrop` takes the last dropped graph of that name, unless you give `--id`. If the name is in use again, give another with `--as`. It needs the admin's token, and
+room for the graph on the grid that it had. Under manual batches it waits until the open batch has no updates, so close that first. It then ends one or two empty batches.
+
+A graph that was never written to is not kept, and no backup holds a dropped one. Its [sources](http.md#sources) count towards the cluster's 128 until it is purged.
+These are purged before their day is over:
+
+| which | when |
+|---|---|
+| the oldest dropped graphs | once all dropped graphs together took over twice the workers' memory for graphs, or a new graph makes more than [the limit](../docs/limits.md#sizes), dropped ones included |
+| one whose job kept failing, or that made no last checkpoint in 90 s | once the log, which it still needs, is half full |
+| one whose move to another grid keeps failing | at once |
+| one that was moving, had no result, or has lost its files | in a forced recovery |
