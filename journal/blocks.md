@@ -127,3 +127,5 @@ If such loads had only closed carriers, nothing else moved their prices, and the
   That is probably a claim or a recall that came late. Solving could wait for those. The ignored test in `tests/blocks_found.rs` has the three seeds.
 - Three of 500 such runs with manual batches had a job of 1,000 to 5,000 exchanges.
 - `chaos` on nodes of 1 GiB once did not heal within 90 s of flipped bytes, on an overloaded machine. It passed a second time, and the cause is unknown.
+
+The test `a_job_of_several_cycles_among_claims_…` shows what remains of this among [the known issues](../docs/known-issues.md).

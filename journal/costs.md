@@ -63,3 +63,5 @@ and stops lowering the prices of full carriers. A job that is not proved by its 
 | 20 | 1.080, 0.5% | 1.119, 2.1% |
 
 So where no solver helps, S has not yet lowered the churn 300 exchanges after a load: prices that are still settling undo pairs by chains of evictions, each of which pays S only by estimates.
+
+The test `a_city_of_which_no_selection_fits_one_cell_…` shows what remains of this among [the known issues](../docs/known-issues.md).

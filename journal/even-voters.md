@@ -79,3 +79,7 @@ On five real nodes under the checker's load, the longest gap between results was
 - **Copies.** The log is written four or six times, and a commit waits for the third or fourth disk. That was not measured.
 - **Old copies of most disks.** If three of four are put back while the fourth is away, the log starts, as it did when all three were. So it does if two are put back and the third had been down, where three voters waited for the absent one.
   The fourth is [outvoted when it returns](bugs/running-voter-meets-the-other-side.md), and stops the cluster.
+
+The test `a_voter_that_was_down_while_the_rest_ran_on_old_copies_…` shows what remains of this among [the known issues](../docs/known-issues.md).
+
+The test `while_a_log_node_and_the_standby_are_lost_…` shows what remains of this among [the known issues](../docs/known-issues.md).

@@ -22,3 +22,5 @@ The wait cannot be certain, so each loss is also named. The cluster state keeps 
 **Cost.** With an archive, a dropped graph's room comes back about a second later. Under manual batches it waits for the next close, for up to 30 s.
 
 **Tests.** `python/tests/test_archive_ends.py`.
+
+The test `test_an_end_that_the_cluster_could_not_keep_is_named` shows what remains of this among [the known issues](../../docs/known-issues.md).

@@ -19,3 +19,5 @@ refuse a folder that does not list their cluster. Putting `copy` into the finger
 [Timelines](../facts-and-timelines.md) will tell such a log by its entries.
 
 **Test.** `the_folder_of_a_copy_that_has_run_is_refused_by_the_original_and_by_its_salvage` in `crates/tools/roundhouse/tests/operate/members.rs`.
+
+The test `the_folder_of_a_copy_is_refused_although_it_lists_no_owners` shows what remains of this among [the known issues](../../docs/known-issues.md).

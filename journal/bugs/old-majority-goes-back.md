@@ -25,3 +25,5 @@ that starts without a leader waits 1 s if a witness is silent, and 10 s if most 
 **Test.** `with_most_of_its_disks_put_back_from_old_copies_the_log_waits_for_a_forced_recovery`, `one_newer_disk_brings_everything_back_to_a_log_that_waits_on_old_copies` and
 `the_log_starts_again_although_no_other_node_does` in `sim`; `three_nodes_whose_folders_are_all_put_back_wait_for_a_forced_recovery` in `roundhouse`.
 `with_every_disk_as_old_as_the_copies_…` shows what is left, and is expected to fail. The case of a witness that starts late [was mended in part](late-witness-is-ignored.md).
+
+The test `a_lone_node_uses_no_batch_again_on_a_snapshot_of_its_whole_disk` shows what remains of this among [the known issues](../../docs/known-issues.md).

@@ -11,3 +11,5 @@
 **Test.** `test_on_version_18_a_generated_column_is_not_published_with_the_full_identity`. It has also passed on a real server of that version.
 
 **Cost.** One more index, and the ends must be `NOT NULL`. A publication that exists already is not judged.
+
+The test `test_on_version_18_a_later_generated_column_is_noticed` shows what remains of this among [the known issues](../../docs/known-issues.md).

@@ -26,3 +26,5 @@ The clients know, though. So `force-recovery --above BATCH` makes the recovery c
 **Cost.** One small file, synced on each worker at a restore or a recovery, and a byte in a checkpoint.
 
 **Test.** `test_a_recovery_goes_on_above_a_restore_that_its_log_lacks` and those after it in `python/tests/test_whole_restores.py`.
+
+The test `test_a_recovery_goes_on_above_a_restore_that_has_left_no_trace` shows what remains of this among [the known issues](../../docs/known-issues.md).

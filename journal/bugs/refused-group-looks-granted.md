@@ -16,3 +16,5 @@ But only a producer's latest request can be repeated, so a tag begins with 40 bi
 **Cost.** Up to 48 KiB of the cluster state, and 8 bytes for each group of a job. A granted group still gets `unknown` after a forced recovery, or once other producers' last refusals come to 2,048.
 
 **Tests.** `a_late_repeat_never_says_that_a_refused_group_was_granted` and `a_late_repeat_of_a_granted_group_says_so_beside_a_refused_one` in the simulation, whose checker of repeats now demands the same.
+
+The test `a_refusal_outlasts_any_number_of_one_producers_…` shows what remains of this among [the known issues](../../docs/known-issues.md).
