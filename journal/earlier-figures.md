@@ -480,7 +480,7 @@ which have no twins, losing the leader left 0.7 to 1.4 s at 726b3ae, and **2.2 s
 
 ### With the hub, storms and faults
 
-These runs [check the answers](../docs/promises.md#last-result), and say little of speed: all nodes, the generator and the checker shared **ten cores**. One run each, at `95db7b2d`, with 64 MiB a node.
+These runs [check the answers](../docs/checker.md#last-result), and say little of speed: all nodes, the generator and the checker shared **ten cores**. One run each, at `95db7b2d`, with 64 MiB a node.
 The runs with seeds 96 and 142 were at `6a427799` and `65e6f237`, on twelve cores.
 
     roundhouse bench GRAPH --edges 50M --hub both --storm-every 8s --rate 200k --duration 50s --settle 3s --quality-samples 1 \

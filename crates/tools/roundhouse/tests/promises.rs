@@ -1,4 +1,4 @@
-//! The outside checker's stories on real processes, cut short to fit CI. `docs/promises.md` describes them.
+//! The outside checker's stories on real processes, cut short to fit CI. `docs/checker.md` describes them.
 
 use std::path::Path;
 
