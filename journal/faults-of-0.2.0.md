@@ -3,7 +3,7 @@
 A review read that release's bug notes (B) and design notes (D), and numbered each fault or gap that they admit. Some rows have several parts, and so appear twice.
 
 *Impossible* means that the row argues that no fix exists. *Speed* is a missed time, which is left as it is. XF is a test that is expected to fail.
-Labels such as K3 in the last column are [promises](../docs/promises.md), unless they name a row. Users have [the known issues](../docs/known-issues.md).
+Labels such as K3 in the last column are [promises](outside-checker.md#the-promises-letters), unless they name a row. Users have [the known issues](../docs/known-issues.md).
 
 | row | fault | state | evidence |
 |---|---|---|---|

@@ -124,7 +124,7 @@ These are the console, the claims' routes, `explain`, prices, Arrow and sources,
 | `known`, `degree` | whether the vertex has any edge, and how many |
 | `price`, `capacity` | its own; `null` if no cell knows |
 | `options` | its eight heaviest edges, each with `left`, `right`, `weight`, and the rest of this table about the other end |
-| `price` | what that end is worth to the matching, in units of weight; `null` if it is fully claimed or not yet priced. In an `exact` result, it is the price that [the proof](../docs/http.md#prices) has. Otherwise it is an estimate |
+| `price` | what that end is worth to the matching, in units of weight; `null` if it is fully claimed or not yet priced. In an `exact` result, it is the price that [the proof](../docs/contract.md#exact-and-steady-results) has. Otherwise it is an estimate |
 | `worth` | with costs, the same as `{"pairs", "cost"}`, where the price is `pairs` × `unmatched_cost` + `cost`. So `{"pairs": 1, "cost": -30}` says that without that end there would be about one pair fewer, and 30 less cost. The vertex has its own too |
 | `capacity` | how many pairs it may be in |
 | `held_by`, `held_by_more` | up to four of those pairs, as `{"left", "right", "claimed", "owner"}`, and whether it has more |

@@ -235,7 +235,7 @@ and stops the cluster. It then starts the nodes in any order and up to 65 s apar
 | J6: a recovery from a log that had missed one replacement gave a vote to the new node of another, which could then never be finished | [mended](bugs/redone-replacement-takes-the-wrong-node.md) |
 | A recovery from a log that had missed a replacement waits for ever if another of its nodes is gone for good, although a majority runs. Nothing is lost | [mended](bugs/old-log-counts-a-replaced-node.md) |
 
-Of 100 runs without force on `95db7b2d`, 99 passed, and one met [a known issue](../docs/limits.md#faults): a first node that returns with the disk and the file of when it was alone.
+Of 100 runs without force on `95db7b2d`, 99 passed, and one met [a known issue](../docs/known-issues.md): a first node that returns with the disk and the file of when it was alone.
 Of 72 with force, 14 failed, and those pass with the first two mends. In one more the program had left no whole checkpoint.
 Then came 108 runs with new seeds, on `6408678c` and `deea9121` in builds that are not for release, and **none lost data**. Two met the third bug, and pass with its mend. Three met the fourth.
 In two the program had again left no whole checkpoint, which the status said.
@@ -653,3 +653,17 @@ test:
 - `up` on a *copy* of a running cluster's folder reported success. The original's nodes had answered its health checks, and would
   have taken its updates. It now refuses.
 - On one node, betweenness counted the six letters that its only cell wrote to itself as `rounds`.
+
+## The promises' letters
+
+Until 0.4.0 a second list, `docs/promises.md`, gave each promise a letter and a number, such as A5. It stated many of them more strongly than the contract did, so the two were joined.
+Commit 51c8e1e4 has the last such list, and 2dc19942 the judge's rules in prose. Older notes use the letters, which now fall under [these promises](../docs/contract.md#promises):
+
+| letter | now | letter | now |
+|---|---|---|---|
+| A | P1, P16 | H | P8, P12 |
+| B | P2, P3, P5, P6 | I, J | P13 |
+| C | P4, P10, P11 | K | P14 |
+| D | P9 | L | P16 |
+| E, F, T | the contract's sections on them | M, N, O | P17 |
+| G | P7, P13 | Q, U | P18, P15 |

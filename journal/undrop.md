@@ -36,7 +36,7 @@ While [an archive](../docs/backups.md#the-archive) follows the cluster, memory a
 `undrop` takes the last dropped graph of that name, unless you give `--id`. If the name is in use again, give another with `--as`. It needs the admin's token, and
 room for the graph on the grid that it had. Under manual batches it waits until the open batch has no updates, so close that first. It then ends one or two empty batches.
 
-A graph that was never written to is not kept, and no backup holds a dropped one. Its [sources](http.md#sources) count towards the cluster's 128 until it is purged.
+A graph that was never written to is not kept, and no backup holds a dropped one. Its [sources](../docs/http.md#sources) count towards the cluster's 128 until it is purged.
 These are purged before their day is over:
 
 | which | when |
