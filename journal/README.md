@@ -7,7 +7,8 @@ Start with [layout](layout.md), [own-rounds](own-rounds.md), [auction](auction.m
 
 Each entry is a record of its time. Its figures are those of the commit that it names, and [BENCHMARKS.md](../BENCHMARKS.md) has the current ones. Many use [older names](#older-names).
 In a table of options the chosen one is in bold, and one that lost after it was built names the commit that has it. "The starting design" is the plan that was
-written before any code, and P1 to P10 are [the contract's promises](../docs/contract.md#promises).
+written before any code, and P1 to P18 are [the contract's promises](../docs/contract.md#promises).
+Each entry begins with its area and its status, from which [index.py](index.py) writes the tables here and in `bugs/`.
 
 ## Today's design
 
@@ -173,7 +174,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 
 The code of these is only in the history. They say what was tried, and why it was not enough.
 
-| the second matching, or "sampled method": that of release 0.1.0, which 0db576ae removed | |
+| the sampled matching of release 0.1.0, which 0db576ae removed | |
 |---|---|
 | [matching-priced](matching-priced.md) | one method for counts, weights and capacities, and how it came to beat the first |
 | [matching-exchanges](matching-exchanges.md) | five exchanges that all repair, and what storms cost |
@@ -194,7 +195,7 @@ The code of these is only in the history. They say what was tried, and why it wa
 | [matching-bound](matching-bound.md) | a cover from the prices, which stays tight under a stream |
 | [light-jobs](light-jobs.md) | most jobs of a stream repaired nothing, and took two exchanges |
 
-| searching for betweenness across cells, which [the disk](betweenness-disk.md) replaced | |
+| searching for betweenness across cells, which the disk replaced | |
 |---|---|
 | [betweenness-method](betweenness-method.md) | a ladder of searches under one promise of room. Contraction has stayed |
 | [betweenness-plain](betweenness-plain.md) | graphs that do not contract. Sampling pairs and sources has stayed |

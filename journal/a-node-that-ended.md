@@ -1,5 +1,7 @@
 # A node that ended only in CI
 
+> Area: testing and measuring. Status: current. Summary: a failure in CI that looked like a rare race
+
 **Problem.** CI failed twice, at 499b04a and at 59b03c1, in `all_that_was_acknowledged_survives_a_stop_and_the_death_of_every_node`.
 All nodes had been killed and started again. The first time, the cluster healed, every answer was right, and then a process was found to be
 gone. The second time, it never became healthy. The nodes' messages were in a folder that CI does not keep.

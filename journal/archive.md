@@ -1,5 +1,7 @@
 # The archive
 
+> Area: the matching. Status: current. Summary: where batches end, keeping the log for a follower, and two followers without a lock
+
 A mass delete could not be undone after 20 s, a lost cluster forgot every booking since its last backup, and nobody could say why a load had had no truck.
 [`backup --follow`](../docs/backups.md#the-archive) answers all three from one chain of files. The choices below were made by argument. Only the design that was built has been measured.
 

@@ -1,5 +1,7 @@
 # Fewer pairs undone by the auction
 
+> Area: the matching. Status: current. Summary: undoing fewer pairs, and what that costs in quality
+
 **The problem.** On `dense` the auction undid nearly twice as many pairs as the sampled method, and sank to 0.983 in ten minutes.
 A free load walks by evictions until it meets a free carrier, and a free carrier walks by luring loads. Every step of either undoes a pair.
 

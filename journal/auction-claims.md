@@ -1,5 +1,7 @@
 # Claims in a job of two exchanges
 
+> Area: the matching. Status: current. Summary: judging claims within a job's two exchanges
+
 **Every cell judges all of a batch's claims, on evidence that travels with the totals.** A job with claims or releases takes two exchanges
 like any other, and a claim is still answered by the result of its own batch.
 

@@ -1,5 +1,7 @@
 # The auction on graphs that it was not tuned to
 
+> Area: the matching. Status: current. Summary: shorter jobs and coarser steps on hard graphs, and what gathering a sample gains
+
 **The problem.** `dense` had been timed often, and the other families hardly at all. On three nodes with about a core each, 3M edges and 100k updates a second,
 `sparse`, `fleets`, `tenders`, `nested` and `windows` had jobs of 200 to 400 ms. They undid 4 to 30 times as many pairs a second as release 0.1.0, and two of them were less fresh.
 

@@ -1,5 +1,7 @@
 # What a job's own result can show
 
+> Area: the matching. Status: current. Summary: getting a batch's first repairs into its own result
+
 **The problem.** A result of the auction is the cut before its job's first exchange, since totals need a row and a column. Three misses came from that:
 
 - Pair wait p99 was 1.6 to 1.7 s at 150 ms a round, where 1.5 s is the target.

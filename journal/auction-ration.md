@@ -1,5 +1,7 @@
 # Rationing the auction's searches
 
+> Area: the matching. Status: current. Summary: limiting long searches, so that work follows the updates
+
 **The problem.** The auction's work did not follow the updates. Every free load walked by evictions without a pause, and each eviction paid for eight sweeps.
 On cells of the real size a job took 0.1 to 0.3 s of CPU with no update at all. Where loads are too many, the surplus undid pairs until every price had reached the top.
 

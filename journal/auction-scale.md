@@ -1,5 +1,7 @@
 # Steps that follow how much weights differ
 
+> Area: the matching. Status: current. Summary: price steps that follow how much weights differ
+
 **When the mean pair is within a 16th of the greatest weight, the auction shrinks what the weights have in common, and takes steps of a 24th of that
 difference.** A graph that fits one cell's working memory, which is up to 258,000 edges, is also solved exactly before it rests.
 

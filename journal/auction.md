@@ -1,5 +1,7 @@
 # A continuous auction, in jobs of two exchanges
 
+> Area: the matching. Status: current. Summary: a continuous auction in jobs of two exchanges, and what it cost to make it the default
+
 **The auction is the only method.** Commit 0db576ae removed the sampled one, and `--auction` below is the flag that chose between them. The end of this note lists what that cost.
 
 ## The problem

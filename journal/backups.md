@@ -1,5 +1,7 @@
 # A backup is updates, and not files
 
+> Area: clients and operators. Status: current. Summary: a backup is updates, and not files
+
 | option | why, or why not |
 |---|---|
 | copy the ledger and the checkpoints | it keeps batch numbers and the very matching, but fits only the same grid, seed and version, and a restore would use batch numbers again |

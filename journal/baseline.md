@@ -1,5 +1,7 @@
 # The baseline
 
+> Area: the first matching, which 3acb387 is the last to have. Status: gone. Summary: the first version's figures, against which later ones are measured
+
 Commit **a88f6ba** is the first that does the whole main job at full size: a real log, twins, checkpoints, and the
 round-compressed matching, with every answer checked. Later versions are measured against it with this command, which must keep working:
 

@@ -1,5 +1,7 @@
 # When a batch closes, and when a writer is told to wait
 
+> Area: the log and its batches. Status: current, with older figures. Summary: when a batch closes, and when a writer is told to wait
+
 An update waits for its batch to close, and then for that batch's job. Closing is the leader's only lever on freshness,
 and refusing is its only lever on memory and disk. The rules are in `crates/log/cluster-state` (`leader/pace.rs`, `limits.rs`).
 Unless said, figures here are from a very busy machine (load average 50 to 130 on 32 cores); compare them only with each other.

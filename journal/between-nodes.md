@@ -1,5 +1,7 @@
 # The real machine: TCP, memory and processes
 
+> Area: structure. Status: current. Summary: TCP, memory and processes
+
 The three trials below are commit 5c83920, where `ROUNDHOUSE_TRIAL` picks the alternative; the next commit removes them.
 All ran on a 32-core machine that others kept at a load average of 60 to 140, so trust the memory and the healing
 times, and take the CPU figures as rough. Every run's answers were checked, and were right.

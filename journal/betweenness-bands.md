@@ -1,5 +1,7 @@
 # Betweenness: large grids, in bands
 
+> Area: searching for betweenness across cells, which the disk replaced. Status: gone. Summary: large grids, many hops a round, and how long a job may hold the log
+
 *Bands have since been removed: see [the disk as slow memory](betweenness-disk.md).*
 
 A grid of equal weights does not contract, its pairs do not meet early, and at 3M vertices no cell can gather it. It was left to

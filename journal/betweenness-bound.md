@@ -1,5 +1,7 @@
 # Betweenness: an error bound from the sample itself
 
+> Area: betweenness. Status: current. Summary: an error bound from the sample itself
+
 `error_bound` must hold for all listed scores at once, nine times in ten. Hoeffding's inequality with a union over 3M vertices
 gives 0.066 for 4,100 samples, which is two thirds of the 1,000th score on `roads`. It also gives no credit for taking one sample
 from each stratum.

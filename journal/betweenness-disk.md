@@ -1,5 +1,7 @@
 # Betweenness: the disk as slow memory, in place of searching across cells
 
+> Area: betweenness. Status: current. Summary: the disk as slow memory, so that no size of graph is a cliff; chosen ids
+
 **Problem.** With room to spare, roads had a recall of 0.99. Just beyond that the result was noise, and the status said healthy. An
 outside test of 4ee9d62 found Moscow (404,000 vertices) at two samples and a recall of 0.21 on three nodes that were 73% full, and a
 freight network of 3M vertices in several tiers at 800 rounds and 0.27. There were nine ways to search, each for the graphs that the one

@@ -1,5 +1,7 @@
 # Pairs that are spread evenly, and stay put
 
+> Area: betweenness. Status: current. Summary: pairs that are spread evenly, and nearly the same in every job
+
 **The problem.** Every job drew new, independent pairs. So one changed route put 30 to 50 new names into the top 1,000, all by chance. And whenever a quarter of
 the edges had changed, a network of hubs was contracted and its core searched, only to be given up for its noise. That was half the work of a load.
 

@@ -1,5 +1,7 @@
 # Betweenness: a hierarchy on the core, and for demand
 
+> Area: betweenness. Status: current. Summary: a contraction hierarchy for the core and for demand, and each score's margin
+
 **The problem.** After 100 changes, searching the core was three quarters of a job on Moscow. The searches cannot be kept, as so few changes already touch every source.
 A graph with demand made a whole search from each origin, which took minutes for 5,000 of them.
 

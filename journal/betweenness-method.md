@@ -1,5 +1,7 @@
 # Betweenness: a ladder of searches, under one promise of room
 
+> Area: searching for betweenness across cells, which the disk replaced. Status: gone. Summary: a ladder of searches under one promise of room. Contraction has stayed
+
 *The lower rungs, and the room for exact scores, have since been replaced: see [the disk as slow memory](betweenness-disk.md).*
 
 Roads are thousands of hops across, so a round for each hop is out. The design's answer is to contract regions and gather the

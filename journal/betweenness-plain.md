@@ -1,5 +1,7 @@
 # Betweenness: graphs that do not contract
 
+> Area: searching for betweenness across cells, which the disk replaced. Status: gone. Summary: graphs that do not contract. Sampling pairs and sources has stayed
+
 *Waves and the fetching of lists have since been removed: see [the disk as slow memory](betweenness-disk.md).*
 
 The first version searched such a graph from a few sources, by waves, as soon as one cell could not gather it at 108 bytes a

@@ -1,5 +1,7 @@
 # Betweenness: cutting regions without coordinates, and redoing few of them
 
+> Area: betweenness. Status: current. Summary: cutting regions without coordinates, and redoing few of them
+
 The first version (a76b98a) was right and missed two targets on `roads` with 3M vertices and twenty cells: 14 rounds warm, and 28%
 of a full contraction's work for 100 updates. *Work* is the number of edges that contraction looks at. The figures are counts from
 single runs of the crate's `accuracy`.

@@ -1,5 +1,7 @@
 # Betweenness: work that follows the change
 
+> Area: betweenness. Status: current. Summary: searching again only the pairs that a small batch can have affected, and cheaper new draws
+
 **The problem.** A graph that is searched by pairs cost as much for one changed route as for its load. Every cell gathered the whole graph and searched all its pairs again.
 [Even pairs](betweenness-even-pairs.md) had steadied the ranking after one change, but 100 changes still put 9 new names into the top 1,000 of `tiered`, and 19 into that of `small-world`.
 

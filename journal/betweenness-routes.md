@@ -1,5 +1,7 @@
 # Directions, every score, edges, and resting
 
+> Area: betweenness. Status: current. Summary: directions, every vertex's score, the ranking of edges, and resting between jobs
+
 **The problem.** Real streets are one-way, and with a tenth of them so, an undirected ranking found 2 of the true top 10. Only the best 10,000 vertices had a score, and no edge did.
 Jobs ran back to back, so one update a second kept every cell busy. Figures are single runs of the `accuracy` example on three cells, on a busy machine.
 

@@ -1,5 +1,7 @@
 # Betweenness: small graphs in one exchange, or three
 
+> Area: betweenness. Status: current. Summary: small graphs in one exchange, or three
+
 **Problem.** Seed 304973 of the [simulation](simulation.md) queued 227 manual batches under a delay of 150 ms, on a route graph of
 eight vertices. Each job that changed a route took nine exchanges and a report, and the last batch came too late. The nine were
 the opening, the degrees, the census, two to number the vertices, two to gather them, the scores and the ranking. All but the

@@ -1,5 +1,7 @@
 # Betweenness: searching the core by sweeps
 
+> Area: betweenness. Status: current. Summary: searching the core of a road network mostly without a queue
+
 **The problem.** Dijkstra's algorithm on the core was over 90% of a warm job on roads, at about 110 ns for each vertex and source. Keeping the searches is no use, as 100 changes touch all of them.
 
 A cell's sources are neighbours in the order. When one source scanned the vertices in the sequence in which the last had reached them, only 57 of 22,600 had to be scanned twice.

@@ -1,5 +1,7 @@
 # Blocks: the exact solver for a graph that fits no cell
 
+> Area: the matching. Status: current. Summary: the exact solver on a grid, for steady pairs at any size, and why it is off by default
+
 The auction's weighted pairs are 2 to 4% short on a wide grid, and it publishes chains of evictions half done. Blocks put the exact solver of
 [exact-solver.md](exact-solver.md) in its place. `crates/measures/matching/src/blocks/mod.rs` has the design. The rival is in [filter.md](filter.md).
 

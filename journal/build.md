@@ -1,5 +1,7 @@
 # A release build in under a minute and a half
 
+> Area: structure. Status: current. Summary: a release build in under a minute and a half, and the order of CI
+
 **Problem.** A newcomer's first command took three minutes on 32 idle cores, and four and a half on busy ones. `cargo build --timings` showed two
 units, one after the other and each on one core: the sequencer for about 98 s, and then the program for 53. Every crate was one codegen unit, which
 [keeps the code small](bugs/a-panic-stops-every-graph.md) for the smallest nodes. All the work is about 1,250 s of CPU, so 32 cores cannot beat 40 s.

@@ -1,5 +1,7 @@
 # Carrying a slow graph's updates to the end of the log
 
+> Area: the log and its batches. Status: current. Summary: cutting the log past the updates that a long job still needs
+
 **The problem.** All graphs share one log, which is cut only at its head. One update of a graph whose job takes many minutes held all that came after it,
 and at the log's limit [every graph got 429](bugs/long-job-fills-the-log.md). So betweenness could stop the matching.
 

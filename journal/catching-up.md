@@ -1,5 +1,7 @@
 # Catching up with the others
 
+> Area: faults of workers. Status: current, with older figures. Summary: replaying faster than the others go on, on a slow network and on busy cores
+
 A copy that returns loads the stable checkpoint and replays up to half a minute of jobs, while the others go on. On a fast network
 with cores to spare that takes a second or two. It was slow in two cases.
 

@@ -1,5 +1,7 @@
 # What a checkpoint costs
 
+> Area: faults of workers. Status: current, with older figures. Summary: what a checkpoint costs, and how little of it stops a cell
+
 **Problem.** All cells checkpoint after the same job, and each stopped until its whole file was in the page cache. On `wide` the
 nodes' folders took 19 GB. A file is the cell and its *view*, which has every pair twice and a minute or more of changes.
 

@@ -1,5 +1,7 @@
 # Claims outside the cells
 
+> Area: the matching. Status: current, with older figures. Summary: where a claim's answer comes from, what waiting costs, and claims in backups
+
 The cells judge a claim. This entry is about all the rest: how it gets there, how its answer comes back, and how it survives.
 
 ## Where the answer comes from

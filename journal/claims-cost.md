@@ -1,5 +1,7 @@
 # What 2,500 offers a second cost
 
+> Area: the matching. Status: current. Summary: what 2,500 offers a second cost, and the calls that they share
+
 **At 150 ms a round, offers and refreshed trucks made the 99th percentile of freshness four to ten times as long. In three runs it is now 1.1, 1.2 and 2.8 times.
 The aim for CPU is missed on small clusters: an offer takes about 0.2 ms, so all take half a core.**
 

@@ -1,5 +1,7 @@
 # Steps of the clocks
 
+> Area: the matching. Status: current. Summary: why a step forward of the clocks is held, and for how long
+
 **The problem.** All three log nodes' clocks were a day ahead for 5 s, as with a bad time server. Batch time followed, every offer ended, and it then lost 1 s in 32: a month to come back.
 Meanwhile a pair that was blocked until an hour from now was granted, and the status was healthy. On one node, one clock sufficed.
 

@@ -1,5 +1,7 @@
 # What the connectors check, in detail
 
+> Area: clients and operators. Status: current. Summary: how the connectors tell that a source has lost or repeated something, and how they are tested
+
 [The manual](../docs/connectors.md) says how to set a connector up, and when it stops. This has how each of them tells, what that costs, and the rarer settings. [connectors](connectors.md), [kafka-keys](kafka-keys.md) and [debezium](debezium.md) have the reasons.
 
 ## A full cluster

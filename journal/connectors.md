@@ -1,5 +1,7 @@
 # Connectors: where the position lives, and whose code talks to the other system
 
+> Area: clients and operators. Status: current. Summary: a position in our own log, a snapshot that survives a crash, and one static program
+
 ## The position
 
 A producer's `seq` makes a retry safe, but it is forgotten after an hour, and a restarted program cannot ask where it was.

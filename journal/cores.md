@@ -1,5 +1,7 @@
 # Using a large node's cores
 
+> Area: memory and growth. Status: current. Summary: several cells on a large node, and what that costs
+
 **Problem.** A node ran one cell of a graph, on one core. Three nodes of 8 GiB kept four of 32 cores busy at 500k updates a second, and their results were 2 s old.
 
 **Roofline.** An update must be parsed, copied, applied and repaired, which we estimate at 0.6 µs. On 32 cores that would allow 50M a second.

@@ -1,5 +1,7 @@
 # What the fixes since 0.2.0 cost
 
+> Area: testing and measuring. Status: current. Summary: what the fixes since 0.2.0 cost in freshness, quality and churn
+
 Release builds took turns on 32 cores of an AMD EPYC, three runs each, with every answer checked. Quality is the share that `upper_bound` proves.
 
     python3 peers/rows.py dense --edges 50M --nodes 128 --rate 500k --seed 1141 --quality-samples 0

@@ -1,5 +1,7 @@
 # Costs, and a switch cost
 
+> Area: the matching. Status: current. Summary: minimising costs, solving on a selection of the edges, and the switch cost
+
 **A graph with costs stores `K − cost` as an edge's weight, and always has the auction. One that is too large to be gathered is solved on a selection of its edges.**
 
 ## Where a cost becomes a weight

@@ -1,5 +1,7 @@
 # CPU for a million updates
 
+> Area: speed and scale. Status: current, with older figures. Summary: where the CPU went, and what longer batches and huge pages save
+
 **Problem.** The target is 8 CPU-s a million on `dense`, with 128 nodes and 500,000 updates a second. At 499b04a it took 16 on one
 32-core virtual machine (AMD EPYC, on a shared host) and 9 to 11 on another. Freshness had room to spare: a p99 of about 150 ms,
 against 500. We took most of the cost to be per batch, and so to be had for freshness.

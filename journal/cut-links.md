@@ -1,5 +1,7 @@
 # Nodes that are alive and cannot do their work
 
+> Area: faults of workers. Status: current, with older figures. Summary: nodes that are alive and cannot work: go round a cut link, and quarantine a node that stays behind
+
 **Problem.** The leader moved work only off nodes that fell silent.
 [On 300 machines](scale.md#a-machine-that-reaches-only-some-of-its-peers) some links were lost, and three copies stayed behind for
 the whole run. Without twins, which is how betweenness always runs, one such link stopped all results. The contract allows that

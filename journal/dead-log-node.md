@@ -1,5 +1,7 @@
 # While a log node is dead
 
+> Area: faults of the log. Status: current. Summary: standbys, stale reads without a leader, and why four of five log nodes may not start
+
 A log node trusts nothing on its disk at a start, so it needs [a leader or all other members](recovery-rule.md). Stress runs showed two outages from that.
 With one log node dead, the mere restart of a second stopped everything. And after a restart of all nodes that one log node missed, even stale reads got 503.
 

@@ -1,5 +1,7 @@
 # Time and deadlines
 
+> Area: the matching. Status: current. Summary: a time for each batch, and claims, vertices and edges that run out
+
 **The problem.** A small dispatch service needed a second database for its offers, and still booked a delivered load again 35 times in 857. The contract's answer is durations.
 They count from a batch's time, and run out at the *start* of a batch. Every replay must end the same things in the same batch.
 

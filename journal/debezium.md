@@ -1,5 +1,7 @@
 # What identifies a row of Debezium's table
 
+> Area: clients and operators. Status: current. Summary: what identifies a row of Debezium's table
+
 **The problem.** Release 0.2.0 inferred a table's key and replica identity from its records ([kafka-keys.md](kafka-keys.md)). Three attempts to break that each found 7 to 10 more
 wrong graphs. A sound and an unsound table can give the same bytes: `message.key.columns` may name any columns, and a column that was not logged is filled with a zero or its default.
 

@@ -1,5 +1,7 @@
 # How `load` judges a doubtful line
 
+> Area: clients and operators. Status: current. Summary: every rule by which `load` takes or refuses a line
+
 These are all its rules for rows and numbers. [The manual](../docs/loading.md#rows-and-numbers) has the common cases, and [reading-users-files](reading-users-files.md) the reasons.
 
 | a file may have | |
@@ -73,7 +75,7 @@ A column whose name says otherwise is refused: `cost` or `minutes` where weights
 If it is meant as it is, state the graph's objective with `--objective`, which for betweenness is `min_cost`.
 `--create matching` also refuses to pass over a column such as `price` or `cost`, until `--weight` or `--ignore` names it.
 
-In a matching that maximises, a weight of 0, or one that six decimals would round to it, adds nothing. Its pair gets no edge, and loses one that it had. Such a row is refused if the graph has claims. A pair that is claimed while the load runs [keeps its edge until that claim ends](../docs/http.md#fixed-deadlines).
+In a matching that maximises, a weight of 0, or one that six decimals would round to it, adds nothing. Its pair gets no edge, and loses one that it had. Such a row is refused if the graph has claims. A pair that is claimed while the load runs [keeps its edge until that claim ends](../docs/contract.md#fixed-deadlines).
 A cost of 0 is an ordinary edge. No weight or cost may be negative, and no length 0.
 
 `--matrix` reads a row for each left vertex and a column for each right one. If the first cell is empty or named like `load`, or with `--header true`, the first row and the first column hold the ids.

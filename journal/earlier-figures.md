@@ -1,5 +1,7 @@
 # Figures of earlier commits
 
+> Area: testing and measuring. Status: current. Summary: the benchmarks of earlier commits, on one machine and on up to 497
+
 These runs measured the three matchings and betweenness while they were built, and other entries draw on them. [BENCHMARKS.md](../BENCHMARKS.md) has the current figures.
 Each figure names the commit that it was measured at. Most are from before `c43bc34`, and so before [the bugs were mended](bugs/README.md).
 [One section](#what-the-mended-bugs-cost) compares the two sides.

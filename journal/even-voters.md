@@ -1,5 +1,7 @@
 # An even number of voters
 
+> Area: faults of the log. Status: current. Summary: restarts without a lost machine: four or six voters, the fence, and what they cost
+
 With one log node gone, the restart of another stopped the cluster for 45 s, until a standby had its vote, and for good if the restart came first. So did a power cut that one machine did
 not survive. etcd is back in 2 s, because it trusts disks. We do not, and [with three or five voters](dead-log-node.md) nothing less than all of them can vouch for a node.
 

@@ -1,5 +1,7 @@
 # An exact solver that goes on from batch to batch
 
+> Area: the matching. Status: current. Summary: an exact method for a graph in one cell, and when a graph has it
+
 ## The problem
 
 The auction searches by undoing published pairs. So it ends 2 to 4% short with weights, undercuts the switch cost, and churns. A graph that fits one cell can be searched in memory instead.

@@ -1,5 +1,7 @@
 # One format for facts, methods and histories
 
+> Area: structure. Status: current. Summary: saving facts apart from the method. Built in part
+
 This is the design of format 17 as a whole. The last section says which parts are built. Figures for the others are arithmetic, and not measurements.
 
 ## The problem

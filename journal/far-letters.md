@@ -1,5 +1,7 @@
 # Letters on a network that is slow of itself
 
+> Area: speed and scale. Status: current, with older figures. Summary: when to ask for a message again, on a network that is slow
+
 **Problem.** A cell asked again for a letter that was 150 ms late, and repeated that after 40 ms. It allowed for `--round-delay`,
 which it can read in the configuration. On machines with a real delay of 150 ms nothing told it, so it asked for nearly every
 letter, several times.

@@ -1,5 +1,7 @@
 # Reading a large matching over a slow network
 
+> Area: clients and operators. Status: current. Summary: reading a large matching over a slow network
+
 ## The problem
 
 On 300 machines with a real round trip of 150 ms, `bench wide` gave no figures: fetching its 15M pairs outlasted the batch. A

@@ -1,5 +1,7 @@
 # When a node is given up on
 
+> Area: faults of workers. Status: current. Summary: after how long a slow leader or worker is given up on, and tried again
+
 These are the thresholds behind [the faults that need no operator](../docs/operating.md#faults-that-need-no-operator). [half-dead-leaders](half-dead-leaders.md), [cut-links](cut-links.md) and [stalls](stalls.md) have the reasons.
 
 | fault | what the cluster does |

@@ -1,5 +1,7 @@
 # What became of the faults that the records of 0.2.0 admit
 
+> Area: testing and measuring. Status: current. Summary: what became of each fault that the records of that release admit
+
 A review read that release's bug notes (B) and design notes (D), and numbered each fault or gap that they admit. Some rows have several parts, and so appear twice.
 
 *Impossible* means that the row argues that no fix exists. *Speed* is a missed time, which is left as it is. XF is a test that is expected to fail.

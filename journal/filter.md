@@ -1,5 +1,7 @@
 # A filter before the auction's results
 
+> Area: the matching. Status: current. Summary: the rival that blocks were compared with
+
 ## The problem
 
 The auction publishes chains of evictions half done. In [the gate](market-gate.md), 42 to 80% of its changes with weights gain less than the switch cost S a pair, which breaks P10.

@@ -1,5 +1,7 @@
 # What release 0.3.0 mended
 
+> Area: testing and measuring. Status: current. Summary: all that release 0.3.0 mended, as users could have met it
+
 These bugs are all in 0.2.0. [The changelog](../CHANGELOG.md#030) has the steps for the upgrade, and [bugs/](bugs/README.md) a note on each.
 
 ## Lost data that is fixed

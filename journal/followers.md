@@ -1,5 +1,7 @@
 # Ten thousand followers of single vertices
 
+> Area: clients and operators. Status: current. Summary: ten thousand streams of one vertex each
+
 **The problem.** A dispatch service wanted to push each driver's load to that driver. A gateway held 128 subscribers, and each fetched every change of the matching for itself.
 The target was 10,000 on a gateway of 512 MiB, who hear of a change within 100 ms of its result.
 

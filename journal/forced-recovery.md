@@ -1,5 +1,7 @@
 # A forced recovery may lose updates, and nothing else
 
+> Area: faults of the log. Status: current. Summary: going on without lost log nodes
+
 The first override was a flag, `node --force-recovery` (last in fd4eae9): the node took its floor from whoever answered. A review
 pointed out that the log then hands out batch numbers and indexes a second time, while cells, relays, checkpoints and gateways
 still hold what was lost under those numbers.

@@ -1,5 +1,7 @@
 # Closures, demand, all scores and what-ifs
 
+> Area: the matching. Status: current. Summary: closures, demand, all scores and what-ifs
+
 A ranking over all pairs follows the density of the map, and says little of where one company's freight goes. A closure was a delete, which the next travel time undid.
 To try a change, a planner had to make it, or load a copy.
 

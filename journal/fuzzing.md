@@ -1,5 +1,7 @@
 # Fuzzing every decoder
 
+> Area: testing and measuring. Status: current. Summary: samples from the real encoders, and why a cell may stop at a bad message
+
 At first the decoders had property tests, written one by one, and what the measures read inside their letters and
 checkpoints had none. `crates/testing/fuzz/src/targets/mod.rs` now lists them all, as 18 targets.
 

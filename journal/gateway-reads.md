@@ -1,5 +1,7 @@
 # Reads that never go backward, and writes that are never sent twice
 
+> Area: clients and operators. Status: current. Summary: reads that never go backward, and writes that are never sent twice
+
 ## A plain read
 
 It must be at least as new as anything that any gateway has shown before it began.

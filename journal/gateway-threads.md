@@ -1,5 +1,7 @@
 # A gateway on many cores, and thousands of subscribers
 
+> Area: speed and scale. Status: current. Summary: lookups and small writes on further threads, and thousands of subscribers
+
 **Problem.** A gateway answered 24,000 lookups a second on its node's one loop, however many cores the node had. It held 160 subscribers to whole graphs, and each fetched every batch for itself.
 
 The runs below had four cores that other work shared, at a load average of 25 to 90, which can halve a rate. The load generator ran on the same cores. Each figure is from one run.

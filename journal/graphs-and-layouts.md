@@ -1,5 +1,7 @@
 # One state for a graph, and one for each of its layouts
 
+> Area: structure. Status: current. Summary: one state for a graph, which its layouts share during a move
+
 **The problem.** The cluster state had one record of 32 fields for each layout. A move cloned it, and from then on the old layout passed three fields on by hand
 whenever it published. The others went stale or counted twice. [Two outages](bugs/long-job-fills-the-log.md) came of that. Sorting the fields showed two more slips, by reading:
 during a move the status left out the updates that waited in the old layout's jobs, and `unpublished_updates` did not fall until the import had ended.

@@ -1,5 +1,7 @@
 # The leader's rules for moving graphs
 
+> Area: memory and growth. Status: current. Summary: each threshold at which the leader moves a graph
+
 These are the thresholds as of format 17, for someone who changes the planner or wants to know why a graph has moved. [The manual](../docs/growing.md) has what an operator needs,
 and [`leader/growth.rs`](../crates/log/cluster-state/src/leader/growth.rs) the exact rules. [growth](growth.md), [spare-room](spare-room.md), [cores](cores.md), [narrow-grids](narrow-grids.md) and [large-nodes](large-nodes.md) have the reasons.
 

@@ -1,5 +1,7 @@
 # Moving a graph to another grid
 
+> Area: memory and growth. Status: current, with older figures. Summary: moving a graph to another grid while it runs, and knowing that it will fit
+
 **Problem.** A graph's grid was fixed on the cluster's first day. Three nodes that were full at 3.0M edges held 8.12M once they were six, and
 8.13M once they were nine: new workers could take a cell each, but there were never more cells. Nor could a small graph start small, or memory
 be changed, as both are part of what a cell is built from.

@@ -1,5 +1,7 @@
 # A leader that is alive, and should not lead
 
+> Area: faults of the log. Status: current. Summary: how a starved, lossy or distant leader finds out, and hands over
+
 Raft keeps a leader for as long as a heartbeat gets through every half second. So one that ran a tenth of the time still led after 50 s, and writes took 210 ms for 4.
 One that lost 15% of its packets raised no warning. With zones 30 to 80 ms apart, a write took 63 or 124 ms, by who had won the election.
 

@@ -1,5 +1,7 @@
 # Keeping one history's batch numbers from meaning another's
 
+> Area: faults of the log. Status: current. Summary: batch numbers after a restore, and how clients notice another history
+
 **The problem.** A subscriber that resumed on a restored cluster with `Last-Event-ID: 40` was sent that cluster's changes after its own batch 40,
 and ended with about half of its pairs wrong. And after [all disks were put back](bugs/old-majority-goes-back.md), our clients returned other results
 under numbers that they had shown.

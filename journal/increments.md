@@ -1,5 +1,7 @@
 # Checkpoints in increments
 
+> Area: faults of workers. Status: current. Summary: a checkpoint has the changes and a few stripes, so a takeover replays about a second
+
 **A cell of the matching saves its changes and a few stripes, about once a second. With cells of the real size, a takeover fell from 12 s to between 2 and 4 s,
 and the CPU time for which a job waits from 110 ms to between 17 and 60. The bytes did not fall: the matching itself changes too much.**
 

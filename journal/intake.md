@@ -1,5 +1,7 @@
 # Bounding a graph's queue by time
 
+> Area: the log and its batches. Status: current. Summary: how much work may wait for a graph's cells, and who goes first
+
 **The problem.** A batch took 262,144 updates for each diagonal, and four could queue. Where that is more than a second's work, a load [kept all claims out](bugs/load-starves-claims.md), and results were up to 16 s old.
 
 | option | |

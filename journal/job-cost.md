@@ -1,5 +1,7 @@
 # What a job of the auction costs
 
+> Area: speed and scale. Status: current. Summary: what a job of the auction costs, against its floor, and what did not make it cheaper
+
 **Problem.** With the auction, `dense` on 128 nodes took 28 to 31 CPU-s for a million updates, against a target of 8. Its p99 was 89 ms at best, against 80. A profile of the
 sampled method had put 78% of the CPU in a fixed cost of jobs, so we expected to find most of it in messages.
 

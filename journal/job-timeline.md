@@ -1,5 +1,7 @@
 # Where an update waits
 
+> Area: speed and scale. Status: current. Summary: where an update waits, replicas that take turns on shared cores, and a storm's early messages
+
 **Problem.** At 150 ms a round, freshness was 0.90 to 1.07 s, of which five hops are 0.75. A storm's was 2.2 to 2.6 s, against a target of 1.5. With no delay it was 95 to 136 ms, against 80.
 We expected to find the rest outside the rounds: in the log, the views, publishing and the gateway.
 

@@ -1,5 +1,7 @@
 # Topics whose key is not the edge
 
+> Area: clients and operators. Status: current. Summary: topics whose key is not the edge
+
 With real Debezium, a table with a serial key and three partitions, the graph ended with 121 of 131 edges. An offer that is deleted and made again gets
 a new key, so its insert may be read before its delete. [A compacted topic](bugs/debezium-update-compacted.md) loses records for the same reason.
 

@@ -1,5 +1,7 @@
 # Many bounded cells on each large node
 
+> Area: memory and growth. Status: current. Summary: real charges, bounded cells, and the pure function that chooses their grid
+
 **Problem.** The grids and the charges were made for nodes of 64 MiB. Three nodes of 16 GiB were full with 5.7% of their memory in use, `plan` refused 2B priced edges on twelve
 machines of 32 GiB, and `add` stopped the results of 150M edges for 30 s.
 

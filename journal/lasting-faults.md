@@ -1,5 +1,7 @@
 # Faults that last, or that nobody notices
 
+> Area: faults of workers. Status: current. Summary: a node that stays down, a flood of closes, files removed in silence, and a leader that reaches no worker
+
 An outside test of 4ee9d62 lost no update, and found three ways in which a cluster stopped or misled its operator. A fourth was on our
 own list. All four came from a rule that is right for a short fault and wrong for a long or a silent one.
 

@@ -1,5 +1,7 @@
 # The layout: pure cells, and one seam to the machine
 
+> Area: structure. Status: current. Summary: pure cells, and one interface to the machine
+
 **Problem.** Three things had to be true of the same code: it replays bit for bit, it can be run under thousands of seeded
 fault schedules, and a second measure needs no second runtime. None of them can be added afterwards.
 

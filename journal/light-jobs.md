@@ -1,5 +1,7 @@
 # Jobs that repair nothing
 
+> Area: the first matching, which 3acb387 is the last to have. Status: gone. Summary: most jobs of a stream repaired nothing, and took two exchanges
+
 *This is about the first matching, which is gone. Today's is [the auction](auction.md).*
 
 **Problem.** At 59b03c1 `dense` took 13.4 CPU-s a million updates, against a target of 8 ([cpu](cpu.md)). Longer batches save CPU

@@ -1,5 +1,7 @@
 # Loading files, and what it costs the nodes
 
+> Area: clients and operators. Status: current. Summary: loading files, and what it costs the nodes
+
 ## What is saved when a load stops
 
 An acknowledged row cannot be taken back, and a request holds at most 1 MiB. So a large file cannot be atomic, and the

@@ -1,5 +1,7 @@
 # Who feeds the relays
 
+> Area: the log and its batches. Status: current, with older figures. Summary: feeding the relays at 3M updates a second, and from far away
+
 ## The problem
 
 On 100 one-core virtual machines with two-core log nodes (2851ad5, one run), 3M updates a second held for 25 s and then

@@ -1,5 +1,7 @@
 # Many graphs
 
+> Area: the log and its batches. Status: current, with older figures. Summary: a catalogue in the log, whom a batch waits for, and what an idle graph costs
+
 **Problem.** A cluster had two graphs, whose ids, policies and routes were written into five crates. Clients now create and drop them by
 name. Three nodes of 64 MiB must take 32, an idle one should cost next to nothing, and a busy one must not starve the others.
 

@@ -1,5 +1,7 @@
 # A gate for methods that match large graphs
 
+> Area: testing and measuring. Status: current. Summary: six marketplaces and two rivals, by which a method for large matchings is judged
+
 The auction was tuned on the families that also judged it, and those are calm: few of their updates follow the published pairs.
 So a new method is judged on six `market-` families, written by someone who had not seen it. Their settings were fixed before any method ran on them.
 

@@ -1,5 +1,7 @@
 # A bound that stays tight under a stream
 
+> Area: the first matching, which 3acb387 is the last to have. Status: gone. Summary: a cover from the prices, which stays tight under a stream
+
 *This is about the first matching, which is gone. Today's is [the auction](auction.md).*
 
 On flights `upper_bound` was 1.07 to 1.28 of the maximum under load. A [forest](matching-quality.md) proves König's cover, but

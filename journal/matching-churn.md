@@ -1,5 +1,7 @@
 # Undoing fewer pairs for the same size
 
+> Area: the first matching, which 3acb387 is the last to have. Status: gone. Summary: a party in every job, and the dearest paths first: fewer pairs undone, and a quicker cold start
+
 *This is about the first matching, which is gone. Today's is [the auction](auction.md).*
 
 With `--round-delay 150ms` a job of `dense` breaks 0.44% of the pairs, and [the walks](matching-search.md) undid 0.6% to 0.8% to

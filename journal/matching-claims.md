@@ -1,5 +1,7 @@
 # Judging claims in the cells
 
+> Area: the sampled matching of release 0.1.0, which 0db576ae removed. Status: gone. Summary: judging claims in those exchanges, and keeping them in no memory
+
 *This is about the sampled method, which [the auction](auction.md) has replaced.*
 
 **Problem.** Two dispatchers could book one truck. A claim must be judged in the order of the log, against a load whose state is in

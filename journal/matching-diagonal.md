@@ -1,5 +1,7 @@
 # Storms, first design: solving on a diagonal
 
+> Area: the first matching, which 3acb387 is the last to have. Status: gone. Summary: the first design for storms, and shipping a modest graph whole
+
 *This is about the first matching, which is gone. Today's is [the auction](auction.md).*
 
 The diagonal was replaced in 9e10a64, for the reasons in [matching-storms](matching-storms.md). Shipping a modest graph whole has stayed.

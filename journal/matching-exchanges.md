@@ -1,5 +1,7 @@
 # Five exchanges that all repair
 
+> Area: the sampled matching of release 0.1.0, which 0db576ae removed. Status: gone. Summary: five exchanges that all repair, and what storms cost
+
 *This is about the sampled method, which [the auction](auction.md) has replaced.*
 
 **Problem.** At 150 ms a round, an update waits for the job before its own, for its batch to reach the cells, and for its own job. With

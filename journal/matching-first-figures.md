@@ -1,5 +1,7 @@
 # The figures of the first matching
 
+> Area: the first matching, which 3acb387 is the last to have. Status: gone. Summary: its benchmarks at full size
+
 These were the benchmarks of the first matching, which 3acb387 is the last commit to have. Most of its jobs published a batch without
 repairing it, so its freshness says little about how long a load waited for a pair.
 [earlier-figures.md](earlier-figures.md#against-the-first-matching) sets it beside today's.

@@ -1,5 +1,7 @@
 # One matching method, by prices
 
+> Area: the sampled matching of release 0.1.0, which 0db576ae removed. Status: gone. Summary: one method for counts, weights and capacities, and how it came to beat the first
+
 *This is about the sampled method, which [the auction](auction.md) has replaced.*
 
 **Problem.** The first matching had six shapes of job, three searches and nine covers, in 8,670 lines, and none of them knew a weight.

@@ -1,5 +1,7 @@
 # From maximal to near-maximum
 
+> Area: the first matching, which 3acb387 is the last to have. Status: gone. Summary: from maximal to near-maximum
+
 *This is about the first matching, which is gone. Today's is [the auction](auction.md).*
 
 On `dense`, repairing only residual edges sinks to 0.92 of the maximum, and the goal is 0.98 while clients book the published pairs.

@@ -1,5 +1,7 @@
 # The matching's four or five exchanges
 
+> Area: the first matching, which 3acb387 is the last to have. Status: gone. Summary: four or five exchanges a job, against propose and accept
+
 *This is about the first matching, which is gone. Today's is [the auction](auction.md).*
 
 With a slow network a result may take six rounds, and the report to the log is one of them. Cells talk only along rows and

@@ -1,5 +1,7 @@
 # A search whose work follows the updates
 
+> Area: the first matching, which 3acb387 is the last to have. Status: gone. Summary: prices and short walks, so that the search's work follows the updates
+
 *This is about the first matching, which is gone. Today's is [the auction](auction.md).*
 
 [matching-quality](matching-quality.md) reached 0.98 with forests, which visit the whole graph for each harvest. In a profile of

@@ -1,5 +1,7 @@
 # Ten rounds on the smallest grids
 
+> Area: the first matching, which 3acb387 is the last to have. Status: gone. Summary: cheaper news and taking turns, so that no storm takes over ten rounds
+
 *This is about the first matching, which is gone. Today's is [the auction](auction.md).*
 
 On three nodes a storm of 500,000 pairs took up to 19 rounds. We took that for a weakness of a grid with one row, and meant to cap

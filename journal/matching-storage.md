@@ -1,5 +1,7 @@
 # Storing a cell's edges
 
+> Area: the matching. Status: current, with older figures. Summary: how a cell holds its edges, and how many it holds
+
 A cell must find an edge, and walk a vertex's edges from either end, for degrees from 1 (`wide`) to 455,000 (the hub). Room is
 reserved before a write is acknowledged, so what counts is an insert's *worst* cost, and nothing may double. And a job touches a
 few thousand scattered places in a cell that has gone cold since the last, so its time is cache misses.

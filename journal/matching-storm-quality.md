@@ -1,5 +1,7 @@
 # What a storm's own result loses
 
+> Area: the first matching, which 3acb387 is the last to have. Status: gone. Summary: gathering a moderate storm by price, and why the worst results stay under 0.95
+
 *This is about the first matching, which is gone. Today's is [the auction](auction.md).*
 
 `bench storm` fell to 0.948, and `nested` under storms to 0.88. We looked for what a better design could gain, and found the largest

@@ -1,5 +1,7 @@
 # Storms: let every free vertex choose its solver
 
+> Area: the first matching, which 3acb387 is the last to have. Status: gone. Summary: weighing, bidding and hosting when a gather cannot carry enough
+
 *This is about the first matching, which is gone. Today's is [the auction](auction.md).*
 
 With the [diagonal](matching-diagonal.md), `bench storm` had a quality of 0.91 to 0.93 and a gap of 2.0 s, and small grids took up

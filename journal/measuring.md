@@ -1,5 +1,7 @@
 # Measuring without disturbing
 
+> Area: testing and measuring. Status: current. Summary: measuring without disturbing
+
 ## The problem
 
 The benchmark shares 32 cores with 128 nodes. It must send on time, and check every answer against a reference that

@@ -1,5 +1,7 @@
 # A forced recovery takes its members from the configuration
 
+> Area: faults of the log. Status: current. Summary: a forced recovery takes its members from the configuration, and why that must still list them
+
 **Problem.** The log that survives may be older than any number of additions, drains and replacements. Five mechanisms made up for that. One changed the voters if half had left,
 one answered for nodes that had left, and three loops on the leader made the lost changes again, for ever, from a file that grew stale meanwhile. They had to guess which new node belonged to which old one, and to give way to an operator's
 own commands. And a recovery could [wait although a majority ran](bugs/old-log-counts-a-replaced-node.md).

@@ -1,5 +1,7 @@
 # Fewer cells than nodes
 
+> Area: memory and growth. Status: current. Summary: fewer cells than nodes, for a small graph with few updates
+
 **Problem.** `compat` has the widest grid that its nodes allow. On 128 nodes, a million edges with 10,000 updates a second kept over three cores busy,
 nearly all of it with [messages](job-cost.md).
 

@@ -1,5 +1,7 @@
 # Opening old folders without the old methods
 
+> Area: structure. Status: current. Summary: opening old folders without the old methods
+
 **The problem.** A folder of format 15 or 16 has a checkpoint and the jobs since. Those had to run again to the very results that were published,
 so the auction and betweenness kept each older rule beside the new one, in 33 places. Nodes of two releases could share a cluster, so gateways and the leader had their gates too.
 

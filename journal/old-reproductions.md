@@ -1,5 +1,7 @@
 # Reproductions that lean on a design that has gone
 
+> Area: testing and measuring. Status: current. Summary: three scripts that can no longer set their case up, and the tests in their place
+
 About 120 throw-away scripts each showed one bug on real processes. Three of them can no longer set their case up. Their promises stand, and these tests hold them.
 
 | script | why it stops | what holds its promise |

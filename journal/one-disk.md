@@ -1,5 +1,7 @@
 # Many nodes on one disk
 
+> Area: faults of workers. Status: current, with older figures. Summary: pacing bulk writes, so that the log's syncs never queue behind them
+
 **Problem.** With all nodes on one machine, `wide` missed both of its targets, and 3M updates a second held only sometimes. On
 machines with disks of their own `wide` met them. We suspected [checkpoints](checkpoints.md) and [outboxes](outboxes.md) of
 starving the log's syncs.

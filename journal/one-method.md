@@ -1,5 +1,7 @@
 # One method for the matching
 
+> Area: the matching. Status: current. Summary: making the auction the only method: what failed, and where each old test went
+
 **The problem.** [The auction](auction.md) lived behind a flag, beside the sampled method that it was to replace. Real clusters, the documents' examples and most of the
 simulation's tests had therefore never run on it, and every change of the store had to serve two methods. **0db576ae removes the sampled method**, so its parent is the last to have it.
 

@@ -1,5 +1,7 @@
 # An open batch beside large graphs
 
+> Area: the log and its batches. Status: current, with older figures. Summary: a manual batch takes its 200,000 updates beside large graphs
+
 **Problem.** The contract says that an open manual batch takes 200,000 updates. [Room](room.md) is reserved for an insert's worst case, and
 was handed back only by its job, which only the client can start. So a batch got 507, and the same request got 200 right after the close.
 

@@ -1,5 +1,7 @@
 # Keeping the outboxes out of the disk's way
 
+> Area: faults of workers. Status: current, with older figures. Summary: keeping sent messages from crowding the log off the disk
+
 **Problem.** At 3M updates a second on one machine, the stream held for some seconds and then all but stopped, with cores idle.
 
     sync; roundhouse bench dense --edges 50M --nodes 128 --rate 3M --markets 3 --nice 19 --duration 50s --settle 1s --quality-samples 0

@@ -1,5 +1,7 @@
 # The outside checker: judging a record in which some outcomes are unknown
 
+> Area: testing and measuring. Status: current. Summary: judging a record in which some outcomes are unknown
+
 ## The problem
 
 A client that gets 503 or no answer cannot know whether its write was applied. The judge still has to say exactly

@@ -1,5 +1,7 @@
 # Agreeing with Postgres, Kafka, S3 and Kubernetes
 
+> Area: clients and operators. Status: current. Summary: agreeing with Postgres, Kafka, S3 and Kubernetes
+
 Trials against real servers showed settings that their own tools take and ours refused, or read in another way.
 
 ## Postgres

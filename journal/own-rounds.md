@@ -1,5 +1,7 @@
 # Why the rounds are our own, and why there is one way to recover
 
+> Area: structure. Status: current. Summary: why no existing runtime does the rounds, and why there is one way to recover
+
 **Problem.** The cells need bulk-synchronous rounds in 64 MiB a node, on a thousand nodes, where a dead or paused process
 costs no deadline.
 

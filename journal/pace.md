@@ -1,5 +1,7 @@
 # The pause between batches
 
+> Area: the log and its batches. Status: current. Summary: a pause between batches that follows from their jobs
+
 **Problem.** Batches were 100 ms apart, even where a job took 5. Waiting for the close was two thirds of an update's way to its result.
 
 | option | outcome |

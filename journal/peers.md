@@ -1,5 +1,7 @@
 # Making the peers as strong as they can be
 
+> Area: testing and measuring. Status: current. Summary: making the peers as strong as they can be
+
 ## The problem
 
 A comparison with a badly written peer proves nothing. The figures themselves are in `BENCHMARKS.md`.

@@ -1,5 +1,7 @@
 # Placement: add a copy on a guess, drop one only on proof
 
+> Area: faults of workers. Status: current, with older figures. Summary: add a replica on a guess, drop one only on proof
+
 A silent node may be dead, restarting, or merely slow, and the leader cannot tell which. Results never depend on who runs a cell,
 so a wrong guess cannot give a wrong answer. It can waste a rebuild, or throw away the last copy of a checkpoint.
 

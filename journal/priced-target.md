@@ -1,5 +1,7 @@
 # A workload for 2 billion priced edges on twelve machines
 
+> Area: testing and measuring. Status: current. Summary: the workload for 2 billion priced edges on twelve machines, and what it does not test
+
 The target asks for 0.99 of the best weight on a graph that no reference can solve, while machines fail. [docs/benchmarking.md](../docs/benchmarking.md#priced-edges-on-several-machines) has the commands.
 
 ## The graph

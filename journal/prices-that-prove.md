@@ -1,5 +1,7 @@
 # Prices that prove the bound
 
+> Area: the matching. Status: current. Summary: how readers get the prices that prove a bound, though the auction has moved on
+
 A reader should be able to check `upper_bound` from the edges and one price for each carrier. For the exact solver that is easy: it has just those prices when
 its job ends. The auction has not, for four reasons.
 

@@ -1,5 +1,7 @@
 # The quarantine
 
+> Area: faults of the log. Status: current. Summary: which files a node may delete, and where the others go
+
 **The problem.** Nodes deleted by rules that hold only within one history. A worker removed any checkpoint before the stable one, and any of a layout that the placement lacked. A log node
 removed its log when it was named as lost. After a forced recovery those may be the last copies: [returning workers deleted a whole graph](bugs/lost-workers-delete-the-only-copy.md) under a healthy status.
 

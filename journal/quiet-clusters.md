@@ -1,5 +1,7 @@
 # What a quiet cluster costs
 
+> Area: speed and scale. Status: current. Summary: what 50 small writes a second cost, the floor, and three savings
+
 **Problem.** Fifty writes a second, of one update each, to a graph of 100 edges took 0.43 cores on three nodes. The target was 0.05. **It is missed:** they now take about a fifth less than they did.
 
 All runs had four cores of a virtual machine whose load average was 10 to 100. Clusters ran side by side, so that they met the same noise, but equal ones still differed by up to a fifth.

@@ -1,5 +1,7 @@
 # A quota of memory for each graph
 
+> Area: memory and growth. Status: current. Summary: keeping one graph from filling the cluster
+
 **The problem.** One team's load filled the cluster, and another team's inserts got 507.
 
 | where to keep it | |

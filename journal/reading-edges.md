@@ -1,5 +1,7 @@
 # Reading edges as of a batch
 
+> Area: clients and operators. Status: current. Summary: a vertex's edges as of a batch, while its cells have gone on
+
 A read must show a vertex's edges exactly as of a published batch, from all the cells of its row or column. But a cell has only its live
 graph. It runs ahead of what is published, and applies the open batch as it arrives, which under manual batches may go on for hours.
 

@@ -1,5 +1,7 @@
 # Reading files and frames as people save them
 
+> Area: clients and operators. Status: current. Summary: reading files and frames as people save them
+
 A field test with public data found files that loaded with status 0 and gave a wrong graph. A column `Op` was ignored, so deletes became inserts. A blank
 weight, or one in `Weight` or `price`, became 1. `carrier,max_capacity` became edges. Two stray quotes swallowed the rows between them. `007` and `7` merged.
 Of a timetable's trips between two stops the last won, and only 3 of the top 10 stops were right.

@@ -1,5 +1,7 @@
 # Power loss on real machines
 
+> Area: testing and measuring. Status: current. Summary: power loss on real machines
+
 **Problem.** Killing a process keeps the page cache, so no test on one machine shows whether we sync what we must. The simulation drops
 unsynced writes, but only on our own model of a disk.
 

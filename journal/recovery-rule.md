@@ -1,5 +1,7 @@
 # How a log node regains its vote
 
+> Area: faults of the log. Status: current. Summary: how a log node regains its vote, and how a voter leaves
+
 Raft assumes that a node remembers its term and its entries. Ours may come back with an empty disk or an old copy, and
 cannot tell. So every start is suspect. The design's rule was: learn what you may have promised from a majority that has
 recovered, or from all other voters. **Taken literally, both halves lose data with five voters.** The rule that we built

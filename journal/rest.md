@@ -1,5 +1,7 @@
 # A cluster at rest
 
+> Area: speed and scale. Status: current. Summary: what an idle cluster still has to say
+
 **Problem.** A thousand idle nodes took 1.75 cores: 31,000 wake-ups a second, at about 55 µs each. Every node pulsed four times a
 second, to two deputies. Each pulse woke it for a timer and for two answers, and woke both deputies. Each cell also asked its
 relay for a page every 1.3 s, in case one had been lost. And the status must show a failure within 2 s, so nodes cannot simply

@@ -1,5 +1,7 @@
 # Room: refusing an insert before it is acknowledged
 
+> Area: memory and growth. Status: current, with older figures. Summary: refusing an insert before it is acknowledged, and how much fits
+
 An acknowledged insert can never be taken back. If it made a cell outgrow its node, it would kill the cell, then its twin, and
 then every replay. So the log decides, in `crates/log/cluster-state/src/memory/room.rs`. The options were weighed on paper; the figures at the end
 are measured.

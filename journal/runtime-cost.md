@@ -1,5 +1,7 @@
 # What the runtime costs, and where the targets of speed stand
 
+> Area: speed and scale. Status: current. Summary: what all but the matching costs in a stream and in a load, and where each target of speed stands
+
 **Problem.** At 753aaae5, `dense` on 128 nodes and 32 cores had a p99 of 69 to 120 ms, against a target of 80. It took 19 to 27 CPU-s for a million updates, against 8.
 A load of 50M edges took 5.7 to 10.6 s on three large nodes, against 4, and 28 s on 128 with 150 ms a round. This entry is about all that lies outside the matching, which has [its own](auction-effort.md).
 

@@ -1,5 +1,7 @@
 # Salvage, and a forced recovery in one entry
 
+> Area: faults of the log. Status: current. Summary: a backup from a stopped cluster's folders, and a forced recovery in one entry
+
 **The problem.** A fifth of the notes on bugs are about forced recovery, which merges the surviving log with newer checkpoints inside the running ledger.
 And it could do nothing once no log had its beginning: the cluster started empty beside whole checkpoints. Nor could any backup hold the updates of a graph whose job kept failing.
 

@@ -1,5 +1,7 @@
 # What showed only on real machines
 
+> Area: speed and scale. Status: current, with older figures. Summary: what showed only on real machines
+
 [earlier-figures.md](earlier-figures.md#on-real-machines) has the runs. Each figure here is from one of them.
 
 ## Judging a run at full size

@@ -1,5 +1,7 @@
 # A second replica in room that is left over
 
+> Area: the matching. Status: current. Summary: a second replica on a few large nodes, in room that is left over
+
 **Problem.** Below eight nodes a matching had one replica, so that the nodes held more ([twins.md](twins.md)). That was decided for nodes of 64 MiB,
 whose cells are rebuilt in a moment. On five nodes of 6 to 12 GiB, with 50M to 500M edges, a killed node stopped results for 1.3 to 14 s, while most of the memory
 was idle. The target is no gap over 1 s, with no room lost.

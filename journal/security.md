@@ -1,5 +1,7 @@
 # Keys and tokens within 64 MiB
 
+> Area: clients and operators. Status: current. Summary: keys and tokens within 64 MiB
+
 ## TLS towards clients
 
 The gateway holds 10,000 connections by leaving their bytes in the kernel and peeking at them ([slow-clients.md](slow-clients.md)).

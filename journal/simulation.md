@@ -1,5 +1,7 @@
 # Simulating the whole cluster
 
+> Area: testing and measuring. Status: current. Summary: whole clusters from a seed, and the bugs that they showed
+
 **Problem.** The bugs that lose data need three faults in the right order. Real processes give a few hundred such
 orders in an hour, and never the same one twice.
 

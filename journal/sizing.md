@@ -1,5 +1,7 @@
 # Sizing a cluster before it exists
 
+> Area: memory and growth. Status: current. Summary: what `roundhouse plan` counts, and how near it comes
+
 **The problem.** The only guide to a cluster for 2 billion edges was one benchmark, and a user's own figure of 33 bytes an edge.
 
 | option | |

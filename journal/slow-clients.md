@@ -1,5 +1,7 @@
 # Slow clients wait outside the process
 
+> Area: clients and operators. Status: current. Summary: why the HTTP server is our own
+
 ## The problem
 
 P7 must hold "against many slow or half-sent requests". A gateway that shares its node has 8 MiB, and 10,000 readers may

@@ -1,5 +1,7 @@
 # Admitting only what can be served with one node away
 
+> Area: memory and growth. Status: current. Summary: admitting only what can be served with one node away
+
 **Problem.** Three nodes that were 61% full called themselves healthy, and published nothing while one was away: no other had room for a second cell.
 The only warning came at 90%. We took it for a problem of three nodes, but it is one of any graph without twins that has a cell on every worker.
 

@@ -1,5 +1,7 @@
 # Results through a second fault, a planned stop and a slow node
 
+> Area: faults of workers. Status: current. Summary: results through a second fault, a planned stop, a slow disk and a starved worker
+
 **Problem.** A stress test of 5c9c6afd found no wrong answer, but four ordinary faults stopped results for far over 2 s. The simulation had missed them
 all, as it asked only that a cluster heal within two minutes. One was [a plain bug](bugs/second-restart-stalls-a-replay.md). The options that lost below
 were weighed on paper.

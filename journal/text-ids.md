@@ -1,5 +1,7 @@
 # Text ids, and decimals
 
+> Area: clients and operators. Status: current. Summary: decimals, and vertices with names
+
 Real loads have UUIDs, airports have codes, and prices have cents. Of 25 public data sets and reports that we tried, most did not load as they came.
 
 ## Decimals

@@ -1,5 +1,7 @@
 # The log: openraft, on files of our own
 
+> Area: the log and its batches. Status: current. Summary: openraft, on files of our own
+
 The log must acknowledge only what a majority has synced, take commands of 100 bytes to 2.3 MB, replace a dead leader
 well within 2 s, and do so in about 10 MiB, since it shares a 64 MiB node with cells. The design named openraft and
 raft-engine. openraft stayed. raft-engine did not.

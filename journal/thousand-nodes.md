@@ -1,5 +1,7 @@
 # A thousand nodes on one machine
 
+> Area: speed and scale. Status: current, with older figures. Summary: what broke at a thousand nodes, and what grew faster than √N
+
 ```sh
 roundhouse up --nodes 1000 --dir /tmp/big
 roundhouse bench dense --edges 5M --rate 100k --duration 12s --settle 2s --quality-samples 1 --cluster /tmp/big

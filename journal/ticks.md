@@ -1,5 +1,7 @@
 # A dispatcher's tick
 
+> Area: the matching. Status: current. Summary: lists and groups of claims, `decline`, open edges, and why a load has no pair
+
 ## The problem
 
 Dispatchers work in ticks, and a claim was one request that waited for one batch. A thousand offers took 2 to 3 s with 32 or 128 clients, where Postgres takes 13 ms.

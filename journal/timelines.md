@@ -1,5 +1,7 @@
 # Timelines
 
+> Area: faults of the log. Status: current. Summary: why every entry and checkpoint names its history, and why there are no manifests
+
 ## The problem
 
 After old disks are put back, or a recovery is forced, two histories use the same terms, indexes, batches and layouts. Recovery guessed which one a file belonged to, by bookmarks that lagged and by who held it.

@@ -1,5 +1,7 @@
 # What twins send to whom
 
+> Area: faults of workers. Status: current, with older figures. Summary: which replica sends to which
+
 **Problem.** At first both twins of a cell posted every letter to both twins of its receiver: four messages where a cluster without
 twins has one. We saw the cost by running 128 nodes on a graph of 20,000 edges, which leaves only the runtime: 3.5 cores, for 124,000
 writes a second, about 28 µs a message. The CPU target for 500,000 updates a second is 4 cores in all.

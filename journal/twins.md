@@ -1,5 +1,7 @@
 # Twins, or replay alone
 
+> Area: faults of workers. Status: current, with older figures. Summary: two replicas of each cell, against replay alone
+
 **Problem.** Every round waits for every cell, so one silent node stops all results. The target is that a single failure at peak load
 leaves no gap over 2 s between results and no update waiting over 4 s, and that a worker's failure barely shows.
 

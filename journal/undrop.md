@@ -1,5 +1,7 @@
 # Keeping a dropped graph for a day
 
+> Area: clients and operators. Status: current. Summary: keeping a dropped graph for a day
+
 **The problem.** A plain `DELETE` that a proxy had held back destroyed the next graph of its name, and [no gateway can tell](bugs/late-plain-request.md).
 The contract wants 200, and the room back within two minutes.
 

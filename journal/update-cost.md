@@ -1,5 +1,7 @@
 # What an update costs
 
+> Area: speed and scale. Status: current. Summary: what an update costs on large nodes, against the hardware's limit
+
 **Problem.** Three nodes of 8 GiB took about 4M updates a second with the auction, for over 4 CPU-s a million, and loaded 50M edges in 11 s.
 The targets are 10M a second at 2 CPU-s a million, and 4 s. The rate [has since been reached](#ten-million-a-second), and **the CPU and the load are still missed.** [earlier-figures.md](earlier-figures.md#large-nodes) has the figures.
 

@@ -1,5 +1,7 @@
 # Upgrades
 
+> Area: structure. Status: current. Summary: old cells are converted in place, and the log records the format
+
 **The problem.** Every version before 0.1.0 refused the last one's folders. A folder is a crash image: a saved ledger, a tail of entries without verdicts, and
 images of cells' memory. A start judges the tail again and runs its jobs again. So three kinds of change broke it: another field, another rule for room, and another algorithm.
 All three were wanted at once: an auction for the matching, another sample for betweenness, and new operations.

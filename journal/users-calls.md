@@ -1,5 +1,7 @@
 # What users call, with numbers and with UUIDs
 
+> Area: clients and operators. Status: current. Summary: claims, `pairs` and backups with UUIDs, against those with numbers
+
 **Problem.** The benchmarks stream updates at a high rate. Nobody had timed single calls on a graph with text ids.
 
 `python/benchmarks/calls.py --edges 2000000` with both kinds of ids showed where they differ. It ran at 753aaae5 on four cores of a machine with a load average near 300, so only the CPU times say much.

@@ -1,5 +1,7 @@
 # What a message costs, and sleeping through most of them
 
+> Area: speed and scale. Status: current, with older figures. Summary: what a message costs, and sleeping through most of them
+
 **Problem.** On `dense` with 128 nodes the cells send about 60,000 letters a second, of a few kilobytes each. A profile at c210925
 put the workers' handling of them at 43% of all CPU, beside 47% for the steps themselves. A step took 0.4 ms on average. Nothing
 stood out in it but the kernel's wake-ups. The rest was spread over hundreds of functions, each slow because it ran on a cold

@@ -1,5 +1,7 @@
 # Workloads that do not flatter the engine
 
+> Area: testing and measuring. Status: current. Summary: graphs and streams that do not flatter the engine, their references, and measuring pair wait
+
 ## The problem
 
 The first study's regional graph had carriers to spare, and on it every method reached the maximum. A benchmark like

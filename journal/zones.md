@@ -1,5 +1,7 @@
 # Machines that fail together
 
+> Area: faults of workers. Status: current, with older figures. Summary: machines that fail together: a whole zone, or a random tenth
+
 **Problem.** In an outside run of 4ee9d62 with 600 workers on 300 machines, a tenth of the machines were cut off for 10 s, and all
 results stopped for 12.6 s. Copies were kept on different machines, but nothing knew of racks or zones. The targets are no gap over 2 s
 when the leader's zone is cut off, and none over 5 s for a random tenth.

@@ -1,5 +1,7 @@
 # Writers got 429 in a flood, though the next batch was moments away
 
+> Area: moves, growth and room. Status: fixed.
+
 **Seen.** The last 0.1M edges of a load of 50M came 0.6 s after the rest. A test then showed that of ten large requests sent together, some got 429 at once.
 
 **Cause.** The leader holds a request while the open batch is full. But it judges each by what is applied, so all that arrive together are let in,

@@ -1,5 +1,7 @@
 # The 507 advised more memory to a graph that could not use it
 
+> Area: memory. Status: fixed.
+
 **How it showed.** One node of 1 GiB was full at 14.5 million vertices, with a peak of 615 MiB, and its 507 advised `up --memory`. A node of 4 GiB holds 16.7 million.
 
 **Cause.** A cell numbers its vertices in 24 bits. From about 600 MiB a vertex is charged for its number, and not for its memory. The advice was the same at every size.

@@ -3,6 +3,10 @@
 One file for each bug: how it showed, its cause, its fix, what that cost, and its test. All of these are fixed, unless
 the row or the file says otherwise. What is still open is in [the known issues](../../docs/known-issues.md), and among [the stalls that remain](stalls-that-remain.md).
 
+| several areas | |
+|---|---|
+| [stalls-that-remain](stalls-that-remain.md) | The rarer stalls and refusals. **Open** |
+
 | the matching | |
 |---|---|
 | [auction-excess-not-reloaded](auction-excess-not-reloaded.md) | A reloaded cell of the auction never ended its job |
@@ -12,7 +16,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [blocks-lost-at-the-founding](blocks-lost-at-the-founding.md) | A cluster with `--blocks` ran the auction for `compat` |
 | [blocks-lowered-capacities-unpaced](blocks-lowered-capacities-unpaced.md) | Lowered capacities took blocks too much memory, or too many exchanges |
 | [blocks-miscounted-claims-in-a-move](blocks-miscounted-claims-in-a-move.md) | After a move, blocks kept pairs on carriers without capacity |
-| [chosen-names-fill-one-row](chosen-names-fill-one-row.md) | Chosen names fill one row (open) |
+| [chosen-names-fill-one-row](chosen-names-fill-one-row.md) | Chosen names fill one row. **Open** |
 | [colliding-names-pass-the-cap](colliding-names-pass-the-cap.md) | Colliding names take a node past its cap |
 | [costs-rest-with-savings-unpublished](costs-rest-with-savings-unpublished.md) | A city rested up to 14% above its least cost |
 | [exact-graph-fills-its-quota](exact-graph-fills-its-quota.md) | An exact graph filled its quota with a tenth of the edges |
@@ -23,7 +27,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [job-never-ends](job-never-ends.md) | A job beside a huge fleet never ended |
 | [manual-batch-leaves-a-load-waiting](manual-batch-leaves-a-load-waiting.md) | A manual batch left a free load beside a free carrier |
 | [manual-job-waits-for-cancelled-bidders](manual-job-waits-for-cancelled-bidders.md) | A manual batch that cancelled bidders was never published |
-| [matching-bound-wraps](matching-bound-wraps.md) | Beyond billions of edges of the greatest weight, `upper_bound` could have been below the optimum |
+| [matching-bound-wraps](matching-bound-wraps.md) | Beyond billions of edges of the greatest weight, `upper_bound` could have been below the optimum. **Fixed in part** |
 | [method-follows-requests](method-follows-requests.md) | Under manual batches, the size of requests decided when a graph left the exact method |
 | [names-lose-their-age-when-batches-jump](names-lose-their-age-when-batches-jump.md) | Names lose their age when batch numbers jump |
 | [nested-market-rests-poor](nested-market-rests-poor.md) | A nested market came to rest at 0.68 of the best |
@@ -42,7 +46,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 
 | connectors and the chart | |
 |---|---|
-| [aborted-result-stays](aborted-result-stays.md) | After a kill of to-kafka, consumers without read_committed had a carrier twice for good |
+| [aborted-result-stays](aborted-result-stays.md) | After a kill of to-kafka, consumers without read_committed had a carrier twice for good. **Fixed in part** |
 | [advanced-slot-unnoticed](advanced-slot-unnoticed.md) | On Postgres from before August 2025, from-postgres ran on past a slot that somebody had advanced |
 | [alteration-streamed-before-it-shows](alteration-streamed-before-it-shows.md) | From-postgres saved edges that the table never had, if one transaction altered it and wrote to it |
 | [altered-table-starves-the-feed](altered-table-starves-the-feed.md) | From-postgres applied nothing for as long as its table was altered more often than it could be audited. **Fixed in part** |
@@ -104,7 +108,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [no-page-without-gateways](no-page-without-gateways.md) | With all gateways down, the alerts raised only a ticket |
 | [old-certificate-under-tls-1.2](old-certificate-under-tls-1.2.md) | A certificate of version 1 failed under TLS 1.2 |
 | [old-delete-follows-the-copy](old-delete-follows-the-copy.md) | A delete from before the copy ended a claim on the newer row |
-| [old-postgres-misses-a-moved-partition](old-postgres-misses-a-moved-partition.md) | On PostgreSQL 13 and 14, the rows of an attached partition never reached the graph |
+| [old-postgres-misses-a-moved-partition](old-postgres-misses-a-moved-partition.md) | On PostgreSQL 13 and 14, the rows of an attached partition never reached the graph. **Fixed in part** |
 | [one-graphs-gap-stops-all](one-graphs-gap-stops-all.md) | From-kafka stopped every graph of a topic for good when one of them met a gap |
 | [overtaken-insert-comes-back](overtaken-insert-comes-back.md) | After a restart on a full cluster, from-kafka brought back an edge that it had deleted |
 | [partition-moves-during-an-audit](partition-moves-during-an-audit.md) | From-postgres could keep a wrong edge, or lack one, if a partition moved a second time during an audit |
@@ -118,7 +122,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [postgres-in-plain-text](postgres-in-plain-text.md) | The connectors spoke to Postgres in plain text, where psql would not |
 | [postgres-spares-another-spelling](postgres-spares-another-spelling.md) | From-postgres kept the edge of a name's old spelling |
 | [postgres-values-spelt-twice](postgres-values-spelt-twice.md) | from-postgres spelt one value in two ways |
-| [publication-blocks-the-tables-writes](publication-blocks-the-tables-writes.md) | On Postgres 18, from-postgres made the table's own updates and deletes fail |
+| [publication-blocks-the-tables-writes](publication-blocks-the-tables-writes.md) | On Postgres 18, from-postgres made the table's own updates and deletes fail. **Fixed in part** |
 | [quiet-partition-never-caught-up](quiet-partition-never-caught-up.md) | from-kafka could stop for good on a compacted topic that it had read to the end |
 | [quiet-sink-misses-restore](quiet-sink-misses-restore.md) | While the graph was quiet, to-postgres missed that Postgres had gone back |
 | [read-back-before-markers](read-back-before-markers.md) | After a slow write, to-kafka left a withdrawn pair in the committed topic |
@@ -143,7 +147,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [stand-ins-outlast-the-election](stand-ins-outlast-the-election.md) | After a missing log node had returned, a result came 0.2 s late |
 | [standby-stops-vacuum](standby-stops-vacuum.md) | A to-postgres that stood by stopped VACUUM in the whole database, and ended when Postgres restarted |
 | [table-replaced-unnoticed](table-replaced-unnoticed.md) | A table that was swapped, made again or taken out of its publication went unnoticed |
-| [tansu-crashes-the-kafka-library](tansu-crashes-the-kafka-library.md) | An answer of Tansu's crashes the Kafka library (open) |
+| [tansu-crashes-the-kafka-library](tansu-crashes-the-kafka-library.md) | An answer of Tansu's crashes the Kafka library. **Open** |
 | [tests-share-a-port](tests-share-a-port.md) | A connector's test failed now and then with "Address already in use" |
 | [top-moves-to-a-new-partition](top-moves-to-a-new-partition.md) | To-kafka moved `top` when its topic gained partitions, and a stale ranking stayed |
 | [topic-made-again](topic-made-again.md) | After its topic was made again, from-kafka stopped, was started again, and skipped records |
@@ -205,14 +209,14 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [load-of-text-claims-is-too-large](load-of-text-claims-is-too-large.md) | `load --owner` with text ids got 413 on small nodes |
 | [load-reports-untruly](load-reports-untruly.md) | `load` succeeded although its graph did not show its rows |
 | [load-swapped-columns](load-swapped-columns.md) | `load` saved carriers as loads from a file headed `right,left` |
-| [load-takes-comments-for-headers-and-names](load-takes-comments-for-headers-and-names.md) | `load` took comments for headers, and for rows of names |
+| [load-takes-comments-for-headers-and-names](load-takes-comments-for-headers-and-names.md) | `load` took comments for headers, and for rows of names. **Fixed in part** |
 | [load-takes-one-column-for-another](load-takes-one-column-for-another.md) | `load` took a carrier or a weight for a duration |
 | [local-stops-another-cluster](local-stops-another-cluster.md) | `roundhouse.local(folder=)` stopped a running cluster that was not its own |
 | [long-placing-is-refused](long-placing-is-refused.md) | From about 600 cells up, a restore never put a full cluster's graphs where they were |
 | [lookup-json-lacks-empty-fields](lookup-json-lacks-empty-fields.md) | `matching --left --json` and `--right --json` left out the fields that were empty |
 | [lost-write-jams-a-client](lost-write-jams-a-client.md) | After a forced recovery, a running client got 409 for ever, or a false `HistoryChanged` |
 | [manual-restore-is-refused](manual-restore-is-refused.md) | Under manual batches, a full cluster's backup did not fit its equal |
-| [marks-that-only-later-rows-show](marks-that-only-later-rows-show.md) | Flags of deletes, headers of numbers and matrices were saved as edges |
+| [marks-that-only-later-rows-show](marks-that-only-later-rows-show.md) | Flags of deletes, headers of numbers and matrices were saved as edges. **Fixed in part** |
 | [one-way-arcs-go-both-ways](one-way-arcs-go-both-ways.md) | `load` made one-way streets two-way |
 | [ops-seen-only-in-the-first-row](ops-seen-only-in-the-first-row.md) | A column of ops was noticed only by its name or its first row |
 | [proxys-refusal-taken-for-the-clusters](proxys-refusal-taken-for-the-clusters.md) | A proxy's own 404 made the clients call a saved write refused, and a graph dropped that was not. **Fixed in part** |
@@ -284,7 +288,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [equal-scores-out-of-order](equal-scores-out-of-order.md) | Vertices with the same exact score were now and then listed with different scores, and not by id |
 | [error-bound-missed](error-bound-missed.md) | A listed score was outside `error_bound` in three or four results of ten |
 | [error-bound-uneven-strata](error-bound-uneven-strata.md) | A contraction's score was outside `error_bound` in three results of ten, where some strata held many more vertices than others |
-| [failing-workers-outrun-a-job](failing-workers-outrun-a-job.md) | Betweenness has no result while its workers fail more often than a job takes (open) |
+| [failing-workers-outrun-a-job](failing-workers-outrun-a-job.md) | Betweenness has no result while its workers fail more often than a job takes. **Open** |
 | [grid-bound-says-nothing](grid-bound-says-nothing.md) | On a large grid of equal weights, `error_bound` is far above the best score. **Open** |
 | [halted-graph-and-moves](halted-graph-and-moves.md) | A graph whose job kept failing kept all others from spreading |
 | [halted-graph-fills-the-log](halted-graph-fills-the-log.md) | A halted matching stopped all graphs' writes |
@@ -298,7 +302,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [mended-graph-waits-for-a-close](mended-graph-waits-for-a-close.md) | Under manual batches, a graph that had halted never published the batches that closed meanwhile |
 | [nearly-full-routes-429](nearly-full-routes-429.md) | Near the end of a load of routes on three nodes, a large insert got 429 for over 90 s |
 | [neighbour-does-not-make-way](neighbour-does-not-make-way.md) | A graph got 507 until another graph on its nodes was given more edges, and moved. **Fixed in part** |
-| [old-scores-outgrow-temporary-files](old-scores-outgrow-temporary-files.md) | A minute of results takes more temporary files than are promised (open) |
+| [old-scores-outgrow-temporary-files](old-scores-outgrow-temporary-files.md) | A minute of results takes more temporary files than are promised. **Open** |
 | [ordering-loses-a-hub](ordering-loses-a-hub.md) | A legal route graph ended every node that was given one of its cells |
 | [outgrown-pairs-left-out](outgrown-pairs-left-out.md) | A port of rank 60 was missing from the top 10,000 |
 | [owed-close-is-not-tried-again](owed-close-is-not-tried-again.md) | A mended graph's manual batches stayed unpublished if too many results were readable just then |
@@ -347,7 +351,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [silent-issuer](silent-issuer.md) | `roundhouse keys` replaced `ca.pem` without a word |
 | [status-copies-memory](status-copies-memory.md) | 2,000 readers of the status took a gateway over its cap |
 | [subscribers-evict-each-other](subscribers-evict-each-other.md) | Far over the cap, subscribers evicted each other |
-| [tenants-share-producers](tenants-share-producers.md) | A token for some graphs could use up another tenant's producer |
+| [tenants-share-producers](tenants-share-producers.md) | A token for some graphs could use up another tenant's producer. **Fixed in part** |
 | [tls-clients-cut-each-other-off](tls-clients-cut-each-other-off.md) | With TLS, steady clients cut each other off |
 | [tls-cut-stream](tls-cut-stream.md) | Over TLS and HTTP/1.0, a stream that was cut off looked whole |
 | [unknown-parameter](unknown-parameter.md) | `updates?dry_run=true` really deleted |
@@ -382,7 +386,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [failed-reads-cut-the-log](failed-reads-cut-the-log.md) | Two failed reads at a start cut the log short for good |
 | [first-layout-is-forgotten](first-layout-is-forgotten.md) | After a forced recovery, a graph that the cluster began with was stranded beside its whole checkpoint |
 | [fleet-stalls-the-conversion](fleet-stalls-the-conversion.md) | Upgrading from 0.1.0 took minutes with one large fleet |
-| [folder-of-a-copy-overrules-the-original](folder-of-a-copy-overrules-the-original.md) | A folder from a copy of the cluster overruled the original's logs |
+| [folder-of-a-copy-overrules-the-original](folder-of-a-copy-overrules-the-original.md) | A folder from a copy of the cluster overruled the original's logs. **Fixed in part** |
 | [folder-of-another-format](folder-of-another-format.md) | A folder of another format could be taken over if one read of its `identity` failed |
 | [forced-recovery-feeds-old-numbers](forced-recovery-feeds-old-numbers.md) | An ordinary forced recovery often ended in a cluster that published nothing |
 | [forced-recovery-older-than-checkpoints](forced-recovery-older-than-checkpoints.md) | After a forced recovery from an old log, writes were acknowledged and never published |
@@ -391,7 +395,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [foreign-disk-replaces-the-data](foreign-disk-replaces-the-data.md) | One disk from another cluster, or from before a fresh start, replaced everybody's data |
 | [full-disk-gets-its-work-back](full-disk-gets-its-work-back.md) | A worker with a full disk stopped results every 15 s |
 | [full-disks-look-like-no-quorum](full-disks-look-like-no-quorum.md) | Full disks are reported as a lost quorum |
-| [gateway-spins-after-a-second-log](gateway-spins-after-a-second-log.md) | A gateway that had heard a second log asked the leader without end |
+| [gateway-spins-after-a-second-log](gateway-spins-after-a-second-log.md) | A gateway that had heard a second log asked the leader without end. **Fixed in part** |
 | [grown-cluster-recovers-to-one-replica](grown-cluster-recovers-to-one-replica.md) | After a forced recovery from before it grew, a cluster kept one replica for good |
 | [healthy-after-a-pause](healthy-after-a-pause.md) | After a pause of the log's nodes, the cluster said healthy on the word of heartbeats from before it |
 | [healthy-just-after-a-disk-was-emptied](healthy-just-after-a-disk-was-emptied.md) | Emptying one log disk after another, each as soon as the status said `healthy`, stopped the cluster for good |
@@ -400,7 +404,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [identity-put-back-in-old-format](identity-put-back-in-old-format.md) | A removed `identity` file came back with an older format |
 | [innocent-graph-waits-for-room](innocent-graph-waits-for-room.md) | After a forced recovery, a graph that had not grown waited for room |
 | [interrupted-recovery-forgets-a-graph](interrupted-recovery-forgets-a-graph.md) | A forced recovery whose leader changed halfway did not bring back a new graph |
-| [late-witness-is-ignored](late-witness-is-ignored.md) | A node that knew of lost writes was ignored if it started late |
+| [late-witness-is-ignored](late-witness-is-ignored.md) | A node that knew of lost writes was ignored if it started late. **Fixed in part** |
 | [late-witness-misses-a-drop](late-witness-misses-a-drop.md) | A late witness did not stop the cluster if only drops and creations were lost |
 | [late-workers-lose-a-graph](late-workers-lose-a-graph.md) | A forced recovery lost a whole graph if the workers were started over a minute after the log |
 | [later-writers-push-adopted-records-out](later-writers-push-adopted-records-out.md) | Writers after a forced recovery made it forget a request, and the tickets did not say so |
@@ -432,7 +436,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [pending-checkpoint-needs-cut-entries](pending-checkpoint-needs-cut-entries.md) | After a forced recovery from a log that ended at its cut, a graph took writes and never published |
 | [recipes-after-a-rollback-lose-data](recipes-after-a-rollback-lose-data.md) | Both ways out of a stop on old copies lost the side that was to be kept |
 | [recovered-graph-never-publishes](recovered-graph-never-publishes.md) | After a forced recovery, a graph that had been moved or dropped took writes and never published |
-| [recovery-after-a-lost-restore](recovery-after-a-lost-restore.md) | A forced recovery from a log that lacked a restore sent batch numbers back |
+| [recovery-after-a-lost-restore](recovery-after-a-lost-restore.md) | A forced recovery from a log that lacked a restore sent batch numbers back. **Fixed in part** |
 | [recovery-forgets-a-later-log-node](recovery-forgets-a-later-log-node.md) | A forced recovery lost everything if the surviving log node had come by `replace` and started last |
 | [recovery-forgets-a-new-graph](recovery-forgets-a-new-graph.md) | A forced recovery deleted a graph that was newer than the surviving log |
 | [recovery-gives-data-up-unasked](recovery-gives-data-up-unasked.md) | Two paths gave up saved updates without the operator's word |
@@ -588,7 +592,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 
 | requests and claims | |
 |---|---|
-| [archive-misses-a-graphs-end](archive-misses-a-graphs-end.md) | The archive missed the end of a dropped graph |
+| [archive-misses-a-graphs-end](archive-misses-a-graphs-end.md) | The archive missed the end of a dropped graph. **Fixed in part** |
 | [batch-has-two-times](batch-has-two-times.md) | A drop or a usage probe gave a batch a second time |
 | [carrying-starts-over](carrying-starts-over.md) | Carrying started over again and again, and filled the log |
 | [claim-in-another-history](claim-in-another-history.md) | A claim was granted in a history that had gone back |
@@ -615,13 +619,13 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [past-deadline-eats-inserts](past-deadline-eats-inserts.md) | A deadline that had passed swallowed the inserts after it |
 | [refused-but-applied](refused-but-applied.md) | A write that was reported as refused was applied, and the client then got 409 for every write |
 | [refused-claim-comes-back](refused-claim-comes-back.md) | A claim was answered `not_held`, and was held after an undrop |
-| [refused-group-looks-granted](refused-group-looks-granted.md) | A late repeat says that a refused group was granted |
+| [refused-group-looks-granted](refused-group-looks-granted.md) | A late repeat says that a refused group was granted. **Fixed in part** |
 | [release-behind-a-killed-claim](release-behind-a-killed-claim.md) | `release` said that a pair was free, and it stayed booked for good |
 | [release-by-an-older-client](release-by-an-older-client.md) | A Python client that had been writing for a while released a pair, and it stayed booked |
 | [releases-starve-a-slow-writer](releases-starve-a-slow-writer.md) | A writer on a slow link saved nothing for as long as others were releasing pairs |
 | [renaming-during-an-upgrade](renaming-during-an-upgrade.md) | During an upgrade from 0.2.0, a write for a graph's former name could land in the renamed graph. **That upgrade now stops all nodes** |
 | [renumbered-claim-answered-early](renumbered-claim-answered-early.md) | After a forced recovery, a repeated claim was refused and then held |
-| [repeat-after-a-recovery](repeat-after-a-recovery.md) | After a forced recovery, a repeated write was applied twice |
+| [repeat-after-a-recovery](repeat-after-a-recovery.md) | After a forced recovery, a repeated write was applied twice. **Fixed in part** |
 | [repeat-not-remembered](repeat-not-remembered.md) | A producer could be forgotten minutes after its last request |
 | [repeat-refused](repeat-refused.md) | The repeat of an applied write got 400 once the name had another definition |
 | [repeated-claim-gives-an-old-grant](repeated-claim-gives-an-old-grant.md) | A claim that was made again returned a grant that had ended |
@@ -643,7 +647,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [source-manual-batch](source-manual-batch.md) | A manual batch was full at 32,768 updates when a source moved between them |
 | [source-version-reused](source-version-reused.md) | After a forced recovery, a source's version was given out twice and a record was skipped |
 | [tiny-ranking-takes-a-second](tiny-ranking-takes-a-second.md) | A tiny ranking took a second |
-| [undone-setback-ends-offers](undone-setback-ends-offers.md) | A setback of the clocks that was undone ended the offers made meanwhile |
+| [undone-setback-ends-offers](undone-setback-ends-offers.md) | A setback of the clocks that was undone ended the offers made meanwhile. **Fixed in part** |
 | [undrop-closes-a-manual-batch](undrop-closes-a-manual-batch.md) | An undrop or a skip published half of a manual batch. **Fixed in part** |
 | [write-lands-in-a-renamed-graph](write-lands-in-a-renamed-graph.md) | A write for one name landed in a graph that had been brought back under another |
 

@@ -1,5 +1,7 @@
 # A gateway that is cut off says "no news"
 
+> Area: the gateway and keys. Status: fixed.
+
 **Found by** a tester of the gateway. The cut from the log was a later tester's lead.
 
 **How it showed.** A gateway was cut off from a worker. A follower heard `: no news` for 67 s while its vertex changed 15 times, and then got 410 everywhere.

@@ -1,5 +1,7 @@
 # A drain under a moderate load was refused, although the graph fitted
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** In the simulation, at 150 ms: a drain from four nodes to three ended under a light load and under a heavy one, and was called off under those between.
 
 **Cause.** The count said that the graph fitted. With the updates that were saved while the cells counted, at their worst, it did not, so no nodes were

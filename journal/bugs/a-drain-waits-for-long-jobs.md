@@ -1,5 +1,7 @@
 # While a graph's jobs took several seconds each, a drain took minutes to begin
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** In the simulation, with rounds of a second and steady writes: the move began after 153 to 168 s, where it now takes 3 to 18.
 A full graph would have waited for more room in the same way.
 

@@ -1,5 +1,7 @@
 # A graph whose move kept failing kept all others from moving, and from being backed up
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** With a planted panic in an import, in the simulation: no other graph spread. The same came of a panic in an export, and of
 an import that was always refused. By reading, a backup of any graph waited for that move too.
 

@@ -1,5 +1,7 @@
 # A move that began just after a forced recovery could never end
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** By reading, and then in the ledger's test. A graph adopts a checkpoint that is later than all that the surviving log knows, and under
 manual batches no job follows until a client closes one. The ledger would begin a move meanwhile.
 

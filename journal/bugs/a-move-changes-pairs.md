@@ -1,5 +1,7 @@
 # A move to another grid changed pairs of a weighted matching
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** In one process, a random graph whose weights were rising lost 158 to 613 of its pairs by a move, although the contract
 says that spreading changes none. Clients saw them as changes of the next batch, with a higher weight.
 

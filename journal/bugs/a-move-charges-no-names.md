@@ -1,5 +1,7 @@
 # A move charges no names for the updates that its count has missed
 
+> Area: moves, growth and room. Status: fixed.
+
 **Found by** following a lead of a tester of moves.
 
 **How it showed.** Eight writers sent names of 128 bytes to nine nodes of 64 MiB. After the graph's move, the cluster was up to 102 to 111% full, in four of four runs. Nodes peaked at 61 MiB.

@@ -1,5 +1,7 @@
 # A move cuts off a long download of a graph with text ids
 
+> Area: moves, growth and room. Status: fixed.
+
 **Found by** a tester of moves.
 
 **How it showed.** A download had outlasted its batch when nodes were added. It ended in an error after 243,362 of 400,000 pairs.

@@ -1,5 +1,7 @@
 # A move cut off a download whose batch was past its minute
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** In the simulation: a slow download of `pairs` outlasted its batch, workers were added, and the stream broke.
 
 **Cause.** Only the pins of the old cells had that batch, and those went with the cells. The new ones cannot be given it, as an export must not

@@ -1,5 +1,7 @@
 # A move with no fault cut downloads off, and gave 503 for batches that were still to be readable
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** A client that was still downloading `pairs` when the old cells stopped got a broken stream. While a graph went by way of
 the disks, every read of pairs or scores got 503. `docs/growing.md` admitted both, and the contract has no such exception.
 

@@ -1,5 +1,7 @@
 # Saved edges vanished for good when a node paused while a graph moved
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** A graph of betweenness moved twice, an edge was changed in the batch between, and one node paused during the second
 move. 17,206 edges were saved and 16,988 published, by a healthy cluster. In other runs nodes aborted, or the move never ended.
 

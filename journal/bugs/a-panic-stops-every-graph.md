@@ -1,5 +1,7 @@
 # A job that panicked took every graph down with it, for good
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** One graph's job hit a bug, and ended its node. Every replay did the same, and so did each node that was handed the cell.
 The cluster could not be started again.
 

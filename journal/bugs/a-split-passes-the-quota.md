@@ -1,5 +1,7 @@
 # A split over cores took a graph to three times its quota
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** A tester of moves sent new weights to a graph of 78 MB with a quota of 116 MB. It was split into 16 cells, took 359 MB, and refused every insert from then on.
 
 **Cause.** A move that may hold up writers was also taken for one that may pass a quota. And only a full node, never a quota, asked for a split to be taken back.

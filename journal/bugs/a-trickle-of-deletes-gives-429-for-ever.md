@@ -1,5 +1,7 @@
 # A trickle of deletes or releases gave inserts 429 without end
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** A tester of full clusters sent one `delete` or `release` ten times a second. An insert without room then got 429 for as long as that went on.
 The graph never moved, and a full cluster never said 507.
 

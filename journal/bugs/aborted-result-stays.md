@@ -1,5 +1,7 @@
 # After a kill of to-kafka, consumers without read_committed had a carrier twice for good
 
+> Area: connectors and the chart. Status: fixed in part.
+
 **How it showed.** The connector was killed before a commit that had the pair (2, 40), and the matching moved on to (3, 40). Such a
 consumer, which is Java's default, was left with both.
 

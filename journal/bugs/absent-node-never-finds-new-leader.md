@@ -1,5 +1,7 @@
 # A worker that was paused during a `replace` stayed silent for good
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** On nine nodes, one worker was paused while two log nodes were replaced, and one of the new ones led. After the pause it never
 came back, and its room was lost until it was restarted. The same happened to any worker that was away while all three were replaced.
 

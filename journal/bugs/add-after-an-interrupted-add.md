@@ -1,5 +1,7 @@
 # The workers of an interrupted `add` ran, were in `cluster.json`, and never joined
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** `add` was killed, or gave up and said that it was safe to ask again. The next `add` succeeded, and the cluster was healthy. But the first
 one's workers were no members, and gave no room, until the next `up`.
 

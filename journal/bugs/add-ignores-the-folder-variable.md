@@ -1,5 +1,7 @@
 # With `ROUNDHOUSE_DIR`, `add` and `replace` demanded an address
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** `roundhouse add --count 2` printed its usage and asked for `--address`, although its help says that the variable stands in for `--dir`.
 
 **Cause.** The address was required unless the flag `--dir` was present, and the parser does not see the variable.

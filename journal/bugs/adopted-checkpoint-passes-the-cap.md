@@ -1,5 +1,7 @@
 # An adopted checkpoint could take its nodes over their memory cap
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** A full graph was dropped, and another grew into its room. A recovery was forced from a log that still had the first. Both then ran on the same nodes.
 
 **Cause.** An adoption kept the nodes and the need that the old log had for the graph. A checkpoint's file does not say what it needs.

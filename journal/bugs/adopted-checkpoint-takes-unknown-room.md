@@ -1,5 +1,7 @@
 # Right after a forced recovery, a full cluster took inserts for which it had no room
 
+> Area: the log, disks and recovery. Status: fixed in part.
+
 **How it showed.** In the ledger alone. A graph adopted a checkpoint that took three quarters of the room, and before its first result it or another graph was given as much again.
 
 **Cause.** Room is given out by what the cells last reported, and the log had never heard of that checkpoint.

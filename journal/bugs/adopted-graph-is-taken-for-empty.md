@@ -1,5 +1,7 @@
 # After a forced recovery, a drain moved a full graph to cells that could not hold it
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** In the simulation. The surviving log had never seen an update of the graph, which went on from a checkpoint that filled four nodes.
 A drain then moved it to three, where it should have been refused.
 

@@ -1,5 +1,7 @@
 # After a forced recovery, a connector applied records that its graph already had
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** On sixteen real nodes, a graph went on from a checkpoint with 43 records of a source, whose position said 21. The other 22 came a
 second time. The graph went through states that the source never had, and an old `delete` ended a claim that had been granted since.
 

@@ -1,5 +1,7 @@
 # A forced recovery could make every log node panic at every start
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** In the ledger's fuzzer, once it had forced recoveries. It takes a log that ends in a move which was never committed, and a lost history
 that made the same move at an earlier batch.
 

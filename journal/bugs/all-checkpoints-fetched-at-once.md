@@ -1,5 +1,7 @@
 # A node with an empty disk fetched all its checkpoints at once, in memory that no budget had
 
+> Area: memory. Status: fixed.
+
 **How it showed.** By reading, and then in a test: 50 checkpoints had 400 pieces of up to 120 KiB on their way together.
 
 **Cause.** Each cell fetched its own, with a cap for each and none for the node.

@@ -1,5 +1,7 @@
 # From-postgres saved edges that the table never had, if one transaction altered it and wrote to it
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** A transaction had the two ends trade names, updated the rows and gave the names back, while commits waited for a synchronous replica.
 The reversed edges were saved before any audit.
 

@@ -1,5 +1,7 @@
 # From-postgres applied nothing for as long as its table was altered more often than it could be audited
 
+> Area: connectors and the chart. Status: fixed in part.
+
 **How it showed.** With `ALTER COLUMN … SET STATISTICS` in a loop, or an empty partition that was dropped and made again, one audit followed the other.
 No change reached the graph, the slot held the WAL back, and a new graph got no snapshot.
 

@@ -1,5 +1,7 @@
 # The archive missed the end of a dropped graph
 
+> Area: requests and claims. Status: fixed in part.
+
 **How it showed.** A graph was written to, dropped and purged at once. In 8 of 9 tries the archive lacked its last acknowledged updates, and knew of no gap. A graph that came and went between two rounds was not in it at all.
 After a claim and a drop, `history` had the claim and not its grant, so it looked refused. And a follower ignored a SIGTERM for 5 s after it had noticed a forced recovery.
 

@@ -1,5 +1,7 @@
 # A malformed Arrow stream was applied, and held other writes up for ten seconds
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** A body of 1 MiB had a column of strings whose null rows wound the offsets back. It got 200, after 6 to 11 s of CPU.
 
 **Cause.** A null's offsets were not looked at. So 50,000 rows could each name the same 630,000 digits.

@@ -1,5 +1,7 @@
 # The auction could leave a load out for good
 
+> Area: the matching. Status: fixed. Summary: A load could bid in vain for ever, or never bid again
+
 **How it showed.** With more seeds, `p4_and_p9_hold_with_weights_capacities_and_claims` came to rest at 0.91 of the optimum. Every result was valid and proved.
 On real machines, some loads of `planted` waited 12 s for a pair, probably by the second cause.
 

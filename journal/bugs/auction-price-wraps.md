@@ -1,5 +1,7 @@
 # The auction's bound was below the optimum
 
+> Area: the matching. Status: fixed.
+
 **How it showed.** Seed 106 of `every_result_is_right_and_every_job_ends_whatever_each_line_decides`, whose bids come to the greatest weight.
 The first runs had used 36 of its 1,000 seeds.
 

@@ -1,5 +1,7 @@
 # With many small fleets, a job mended one pair in ten rounds
 
+> Area: the sampled matching, which is gone. Status: fixed.
+
 **How it showed.** With no fault, on grids of five rows or more. Thousands of full fleets of 20 places got one good bid each, when their
 bidders' pairs were deleted. The job had not ended after 1,000 exchanges.
 

@@ -1,5 +1,7 @@
 # A job took thousands of rounds when loads bid for each other's fleets
 
+> Area: the sampled matching, which is gone. Status: fixed.
+
 **How it showed.** With no fault, on grids of several rows. Every load had a pair, and then better edges to other fleets. 100,000 loads took
 160 exchanges on 7 by 9, and 30,000 took 2,500 in cells of little room.
 

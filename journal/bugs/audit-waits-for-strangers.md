@@ -1,5 +1,7 @@
 # From-postgres stood still, and said nothing, while a transaction on another table was open
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** An audit had found a difference, and a long transaction was open elsewhere on the server. The connector neither went on nor stopped until that ended.
 
 **Cause.** A difference may be only a commit that others do not see yet. Before it looked again, the audit waited for every transaction of the server.

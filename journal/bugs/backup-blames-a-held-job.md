@@ -1,5 +1,7 @@
 # A backup said that a held job keeps failing
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **Found by** a tester of the operator's tools.
 
 **How it showed.** While a job waited for the end of an upgrade, `backup` refused, and said only that the job keeps failing.

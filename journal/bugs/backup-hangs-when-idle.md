@@ -1,5 +1,7 @@
 # A backup hung for five minutes and failed, on a healthy and idle cluster
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** Five small graphs were backed up while a road network had a slow job, and then that one. Some of many backups
 at once failed in the same way.
 

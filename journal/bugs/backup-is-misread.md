@@ -1,5 +1,7 @@
 # A backup was read as another graph, or made of a lost batch
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **Found by** a tester of the operator's tools.
 
 **How it showed.** Release 0.1.0 restored costs as weights. `convert_hashed_names.py` lost claims and deadlines, and ended with 0.

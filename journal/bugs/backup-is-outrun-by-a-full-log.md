@@ -1,5 +1,7 @@
 # Heavy writes kept a backup over a slow link from ever ending, once the log was half full
 
+> Area: backups, the commands and Python. Status: fixed in part.
+
 **How it showed.** With a log of 2 MiB, a writer that kept it full, and a link of 240 kB/s, the command started again until its patience ran out.
 
 **Cause.** The leader [holds the log](backup-is-outrun-by-the-log.md) for a backup only while writers can afford it. Holding it for longer would refuse their writes and claims.

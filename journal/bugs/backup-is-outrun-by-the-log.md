@@ -1,5 +1,7 @@
 # A cluster that was written to faster than a backup's link could carry gave no backup
 
+> Area: backups, the commands and Python. Status: fixed in part.
+
 **How it showed.** Over a link of 240 kB/s, beside a writer of some megabytes a second, the command started again and again. It was never
 wrong: its parts are checked against the digests, and its claims against their count.
 

@@ -1,5 +1,7 @@
 # A backup of a named batch left out its sources' positions without a word
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** By reading. `backup --batch N` and its restore both ended as if all were there. A connector would then start afresh on the restored graph.
 
 **Cause.** The log keeps a source's newest position, and that of one closed batch. For any other it knows none, and the backup took that for a graph without sources. Only the documents said so.

@@ -1,5 +1,7 @@
 # A backup of all graphs lacked one that existed at its batch
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** `backup --batch 3` waited, a graph was created and loaded in batch 1, and the command succeeded without it.
 Without `--batch` that happened behind a slow job. A graph named by `--graph` that was younger than the batch was left out without
 a word too.

@@ -1,5 +1,7 @@
 # A backup that was taken straight after a load lacked most of it, and said that all was well
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** `load` saved 4,000 routes, and `backup` followed. It ended with 0, and held 301 of them.
 
 **Cause.** In a cluster with only its first two graphs, and no sources, the backup was of the newest *published* batch. While a job of betweenness runs, that may be minutes

@@ -1,5 +1,7 @@
 # After S3's 409, one backup replaced another
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** Two backups into one place both ended with status 0, on a model of S3 that answers 409 to a conditional write while another is under way.
 
 **Cause.** If the conditional write of the manifest failed and no manifest was seen, the store was taken to know no conditions, and the write was repeated without one.

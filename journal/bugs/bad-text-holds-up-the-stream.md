@@ -1,5 +1,7 @@
 # From-postgres stood still for ever at a byte that is no UTF-8, in a column that it does not use
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** In a database of SQL_ASCII or WIN1252, every session failed at the same row, also with `--rejects` and after the row was deleted.
 The slot held the WAL back. A tester found it, on real processes.
 

@@ -1,5 +1,7 @@
 # A drop or a usage probe gave a batch a second time
 
+> Area: requests and claims. Status: fixed.
+
 **Found by** a tester who checked a record of requests.
 
 **How it showed.** After a drop and an undrop, durations of 4 s ran out in 113 ms, and other offers up to 7 s late. Another graph's inserts made a

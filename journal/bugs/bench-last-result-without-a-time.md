@@ -1,5 +1,7 @@
 # The benchmark called a right count of claims wrong
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** With `--offer-ms`, 3 runs of 16 ended in "batch 145 has 197 claims, but the answers to them give 201". It was always the last result.
 
 **Cause.** Offers still run out after the stream. A result that came while the last times were being fetched had none, so the verifier ended no offer in it.

@@ -1,5 +1,7 @@
 # A cluster with enough memory would have acknowledged a graph of betweenness whose jobs overflow
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** By reading. Nobody has run a graph of that size.
 
 **Cause.** A job numbers vertices and hops in 32 bits, and only memory limited a graph. The first count to overflow is the load of the ordering, which has

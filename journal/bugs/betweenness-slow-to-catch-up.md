@@ -1,5 +1,7 @@
 # After a restart, a betweenness of 800,000 routes took over 90 s to catch up where nodes share cores
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** `roundhouse-check run chaos --nodes 16 --seconds 40 --worlds 800000 --seed 1643 -- --checkpoint-every 1MiB` on three cores
 was not healthy within 90 s. On a busy machine not even its first result came in that time.
 

@@ -1,5 +1,7 @@
 # A cluster with `--blocks` ran the auction for `compat`
 
+> Area: the matching. Status: fixed.
+
 **How it showed.** In the simulation with `--blocks`, nearly every seed gave other pairs than the same batches did without faults.
 
 **Cause.** An entry of the log is written in the format of the state that proposes it. Before the founding that was format 15, which has no place for a layout's `has_blocks`. So the first graphs lost it on their way into the log, although the cluster began in format 17.

@@ -1,5 +1,7 @@
 # Lowered capacities took blocks too much memory, or too many exchanges
 
+> Area: the matching. Status: fixed.
+
 **How it showed.** When a fleet of 200,000 pairs lost all its places, a cell took 19 MB of the 7.5 MB that it had. When 5,000 trucks lost one place each, the job took some 600 exchanges.
 
 **Cause.** A cell ended all the pairs that a count called for in one step, with all their mail. And a home had only 16 carriers counted in a cycle, however large its mail might be.

@@ -1,5 +1,7 @@
 # A `booking` whose block met an outage kept its pair, also after `resume()`
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** The node was paused during an insert in the block. The caller resumed as it was told to, and the pair stayed booked.
 A tester found it, on real processes.
 

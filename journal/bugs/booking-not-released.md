@@ -1,5 +1,7 @@
 # A `booking` block that failed could leave its pair held
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** The block was broken off in a write, which the cluster then refused. The pair stayed booked.
 
 **Cause.** The release came after `resume()`, and so not if that raised.

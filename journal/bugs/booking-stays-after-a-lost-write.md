@@ -1,5 +1,7 @@
 # A pair stayed booked if its release was the first to find a lost write
 
+> Area: backups, the commands and Python. Status: fixed.
+
 - **Found by** a tester of the clients.
 - **How it showed:** A forced recovery lost a Python client's last write, but not its claim. The `booking` block raised, its release got 409, and `resume()` had nothing to do.
 - **Cause:** The client took a new producer name, and dropped the request like any other.

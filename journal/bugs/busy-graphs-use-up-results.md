@@ -1,5 +1,7 @@
 # With many busy graphs on small nodes, all results stopped for half a minute or more
 
+> Area: memory. Status: fixed.
+
 **How it showed.** On 24 nodes of 24 MiB with 159 busy graphs, a claim waited 29.5 s, and the cluster was unhealthy with no fault. In the ledger's test, an update waited 34 s for its job
 with 128 graphs, and 52 s with 256.
 

@@ -1,5 +1,7 @@
 # from-kafka stood still, and its metrics hid that
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a tester of the connectors.
 
 **How it showed.** A new connector saved nothing while a producer kept writing. And while a partition had no leader, the lag was 0 and the progress fresh.

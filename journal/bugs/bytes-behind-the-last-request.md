@@ -1,5 +1,7 @@
 # A request with a line break too many got a reset in place of its answer
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** A client ended its body with a line break that its length left out, said `Connection: close`, and read to the end. It got a reset.
 A long answer was cut off by it.
 

@@ -1,5 +1,7 @@
 # A `replace` that had been called off was made all the same, and two that overlapped undid each other
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** On real nodes, with no fault. A `replace` was interrupted, and `drain` said that its new node had left. That machine then came up, and took the old node's vote.
 Once it was switched off, the cluster did not come up after a restart. Two replacements whose machines came up together could give an old node its vote back.
 

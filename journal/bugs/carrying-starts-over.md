@@ -1,5 +1,7 @@
 # Carrying started over again and again, and filled the log
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** Two of ten busy graphs lost their workers, on 15 nodes with a log of 4 MiB. The log kept swelling to between 11 and 25 MB, and all writes and claims got 429 meanwhile.
 
 **Cause.** The leader copied the first carrier that lay before the newest cut point, and further entries only once there was none. But a long pass lays cut points itself.

@@ -1,5 +1,7 @@
 # Results stopped for 3 s when a cell went back to a restarted node that was slow
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by.** A search for the gaps of 2.6 to 2.9 s in the checker's `upgrade` story. [stalls.md](../stalls.md#gaps-of-28-s-in-the-upgrade-story) has the wrong guesses.
 
 **How it showed.** In the simulation, a node of three came back from a planned stop with slow steps. An update then waited 2.7 to 3.2 s, although that node's jobs took only 0.4 s.

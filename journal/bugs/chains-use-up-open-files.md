@@ -1,5 +1,7 @@
 # Checkpoint chains used up the open files
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by.** A tester of the log and the disks.
 
 **How it showed.** With 200 graphs and a limit of 4,096, all nodes ran out, and the log stopped.

@@ -1,5 +1,7 @@
 # From-postgres never began if it made its publication during a transaction, and the slot was there already
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** It said `publication "roundhouse_compat" does not exist` for ever, though that was there. A graph that is made again keeps its slot, and a user may make one by hand.
 
 **Cause.** Postgres looks the publication up as of each change. A transaction that wrote before the publication was made, and committed after the first position, could never be sent.

@@ -1,5 +1,7 @@
 # From-postgres lost the changes of a partition while its parent was in the publication
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** The table that was fed was one partition. Its parent joined the publication and left it again between two looks. The graph lacked
 all changes from that time, and the connector ran on. A tester found it, on real processes.
 

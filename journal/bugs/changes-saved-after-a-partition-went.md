@@ -1,5 +1,7 @@
 # from-postgres saved changes that came after the loss of a partition
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a reviewer of the bug notes.
 
 **How it showed.** For up to a second after a partition with rows was dropped or truncated, later rows reached the graph. Its results then had a state that the table never had.

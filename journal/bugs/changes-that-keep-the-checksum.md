@@ -1,5 +1,7 @@
 # From-postgres had wrong edges or weights after changes that leave the checksum as it was
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** Each of these left a wrong graph, and a connector that ran on. While it was away: the ends were shifted by `ALTER … USING`, a row was updated, and they were
 shifted back; a partition with rows was attached, updated and detached; a new partition's weights were changed while it was unlogged, or detached. An `ALTER … USING` that only
 permutes the ends did so too. And a snapshot saved the rows of a partition that was attached just before it.

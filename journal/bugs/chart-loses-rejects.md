@@ -1,5 +1,7 @@
 # Under the chart, a connector's file of rejects went with its pod
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** By reading: the only place that a connector could write to was an `emptyDir`.
 
 **Cause.** The chart gave connectors no volume.

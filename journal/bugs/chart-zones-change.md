@@ -1,5 +1,7 @@
 # A change of the chart's zones gave every pod a new volume
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** By reading: the StatefulSets are named after the zones, so an upgrade with other zones would start an empty cluster
 behind the same Service.
 

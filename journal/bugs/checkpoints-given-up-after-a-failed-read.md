@@ -1,5 +1,7 @@
 # Sound checkpoints were given up for good after reads had failed
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** Reads failed for 8 s on the disk that three nodes shared. The cluster then stayed unhealthy until a restart.
 
 **Cause.** A checkpoint that failed a check, for whatever reason, was forgotten. Only a start looked at the folder again.

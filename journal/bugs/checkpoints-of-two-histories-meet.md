@@ -1,5 +1,7 @@
 # After a run on old copies, cells of two histories met and their nodes crashed
 
+> Area: the log, disks and recovery. Status: fixed in part.
+
 **How it showed.** The log's three disks went back while a fourth node was away. With manual batches both sides came to checkpoints of the same batch. After the stop and the
 forced recovery, a cell moved back to the fourth node and loaded its file. Three nodes of four then aborted.
 

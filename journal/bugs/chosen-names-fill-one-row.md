@@ -1,5 +1,7 @@
 # Chosen names fill one row (open)
 
+> Area: the matching. Status: open. Summary: Chosen names fill one row
+
 **Found by.** The design notes on text ids, and a tester of moves.
 
 **How it shows.** Names that share the low 32 bits of their FNV-1a lie in one row or column under every seed. Their graph gets 507 when that is full. Nothing acknowledged is lost, and the caps on memory hold.

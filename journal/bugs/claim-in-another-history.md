@@ -1,5 +1,7 @@
 # A claim was granted in a history that had gone back
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** All disks were put back from a snapshot. A client that had seen batch 12 failed on every read, but its claim was granted at batch 3.
 So a dispatcher that only claims could book a load again.
 

@@ -1,5 +1,7 @@
 # A release that was sent after a claim had been saved did not end it
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** With two busy matchings, an imported claim got a receipt for one batch, and its release one for the next. The pair stayed
 claimed for good. Likewise a claim outlived the deletion of its edge, and one on no edge was granted because the edge came later.
 

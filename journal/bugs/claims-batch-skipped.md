@@ -1,5 +1,7 @@
 # A claim's batch was never published, and it was answered for a later one
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** A claim had the receipt `9,…` and the answer `{"batch": 12, "granted": true}`, and `matching?batch=9` gave 404. No outcome was wrong,
 but the contract says that a claim's own batch is published. A tester found it, on real processes: under kills and slow nodes, and with no
 fault at a round delay of 500 ms, for 17 of 63 claims beside two other busy graphs.

@@ -1,5 +1,7 @@
 # A writer passed its quota by its producer's name, and four lesser holes in the guards
 
+> Area: the gateway and keys. Status: fixed.
+
 **Found by** a tester of the gateway.
 
 **How it showed.** A token for one graph, with `producer=restore.x`, took a graph with a quota of 16 MiB to 83, and other graphs got 507. Such a token also moved all graphs to batch 10¹⁵.

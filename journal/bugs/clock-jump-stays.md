@@ -1,5 +1,7 @@
 # A jump of all clocks for 5 s put batch time ahead for a month
 
+> Area: requests and claims. Status: fixed in part.
+
 **How it showed.** After the clocks had been a day ahead for 5 s, live offers were gone, and a pair that was blocked for another hour was granted. The status had no warning.
 
 **Cause.** Batch time took any step forward that a majority's clocks made, and gave back 1 s in 32.

@@ -1,5 +1,7 @@
 # A manual close waited a minute after a node had died, or got a grid by that fault
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** The close that took a graph off the exact method got 429 until the dead node had been silent for a minute. The test for that showed something worse.
 In the second or two before the leader took the node for dead, the move began at once, on a grid for one worker fewer. All later results then differed from a calm run's, against P6.
 

@@ -1,5 +1,7 @@
 # `demo | head` left five nodes running, and a refused claim could exit with 0
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** With its reader gone, the demo aborted without stopping its cluster. `load` and the reading commands aborted if
 standard error was closed, and `claim --json` reported a refusal as a success.
 

@@ -1,5 +1,7 @@
 # Behind a long queue of manual batches, a write got 429 for minutes
 
+> Area: moves, growth and room. Status: no promise is broken, and it stays.
+
 **How it showed.** The simulation's `--dispatchers` seeds 25089, 26779 and 28539 end with "a request is never saved". Each has manual batches, 150 ms a round,
 and a client that closes about three batches for each one that can be published, for as long as any write is refused. With twenty times the patience all three pass,
 in 500 to 700 simulated seconds.

@@ -1,5 +1,7 @@
 # Busy nodes of 24 MiB peaked at 27 with a heap of 16
 
+> Area: memory. Status: fixed.
+
 **How it showed.** In [the run with a large ledger](ledger-has-no-share.md), once that was mended, with the dev profile's program. Up to 13 MiB were the program's own pages.
 
 **Cause.** A node unmaps its code when a look finds it within 5 MiB of its cap. But a thread looks only after 2,048 small blocks, and a node that serves every kind of request

@@ -1,5 +1,7 @@
 # Colliding names take a node past its cap
 
+> Area: the matching. Status: fixed.
+
 **Found by** a tester of moves.
 
 **How it showed.** With names that share an FNV-1a in eights, a node of 96 MiB took 239,570 edges where 199,745 fit, and peaked at 99 MiB.

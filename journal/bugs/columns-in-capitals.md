@@ -1,5 +1,7 @@
 # Columns that were named in capitals were saved in the wrong places
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** `load` and Python's `insert` took `DST,SRC` for left and right, and `CARRIER,CAPACITY` for edges. `set_capacities` took `CAPACITY,ID` for a vertex and its capacity.
 
 **Cause.** The check that two columns' names do not belie their order knew only small letters. Many databases export capitals.

@@ -1,5 +1,7 @@
 # `load --owner` and `restore --graph` failed on full clusters
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A tester of full clusters got 413 from `load --owner` on three full nodes of 24 MiB. And the last of eight graphs got 507 when they were restored one by one into an equal cluster.
 
 **Cause.** `load` sent 256 claims at once, where the cells judged 130. `restore` used the backup's layouts only if it restored all graphs.

@@ -1,5 +1,7 @@
 # The commands sent a token file's comment as part of the token
 
+> Area: backups, the commands and Python. Status: fixed.
+
 - **Found by** a tester of the clients.
 - **How it showed:** `--token-file` with `TOKEN # since May` got 401, though gateways take that file.
 - **Cause:** The commands read the file in a way of their own.

@@ -1,5 +1,7 @@
 # After a loss of power, the configuration was as before `force-recovery`
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** The command had returned, and the cluster had acknowledged writes in the new generation. The power was cut, and the file, which was
 on another file system than the data, had the old generation again. The changes of `add`, `drain` and `replace` could go back in the same way.
 

@@ -1,5 +1,7 @@
 # A confirmed claim ran out, and a backup invented its deadline
 
+> Area: requests and claims. Status: fixed.
+
 **Found by** a tester of the operator's tools.
 
 **How it showed.** One batch had a claim without a duration, and then `expire_claim`. The claim stayed if its cell had any other deadline or text ids,

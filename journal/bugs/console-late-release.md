@@ -1,5 +1,7 @@
 # A late release from the console ended a newer booking
 
+> Area: the gateway and keys. Status: fixed.
+
 Four faults were found together.
 
 | how it showed | cause | fix |

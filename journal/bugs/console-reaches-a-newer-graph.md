@@ -1,5 +1,7 @@
 # A press in the console acted on a newer graph of the same name
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** Release was pressed, and its dialog left open. The graph was dropped and made anew, and the same pair claimed. Accepting the dialog ended the new graph's claim.
 
 **Cause.** The console's writes named only the graph's name. Claims could not name its id at all.

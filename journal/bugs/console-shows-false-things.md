@@ -1,5 +1,7 @@
 # The console showed false things as current
 
+> Area: the gateway and keys. Status: fixed.
+
 **Found by** a tester of the console, in Chromium. No press acted on another pair than its row's.
 
 | how it showed | cause | fix |

@@ -1,5 +1,7 @@
 # The console booked a carrier that nobody had chosen
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** With the pointer on Book, another client deleted that edge, and the press booked the next carrier. The console also said "Released." when
 nothing was, showed a booked load as unbooked, kept a dropped graph's ranking, and counted 10^18 updates once a graph was called `owner`.
 

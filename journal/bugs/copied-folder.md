@@ -1,5 +1,7 @@
 # `load --dir A` saved its rows in a copy of that folder
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A stopped cluster's folder was copied, and the copy started. Writes to the original were acknowledged, and were
 in the copy. And a copy that had not been started led to its running original.
 

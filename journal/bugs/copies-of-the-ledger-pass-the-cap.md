@@ -1,5 +1,7 @@
 # With many producers, three nodes of 24 MiB peaked at 27
 
+> Area: memory. Status: fixed.
+
 **How it showed.** 110,000 producers, 128 sources and a stream of manual batches made a saved ledger of 4 MB. All three nodes passed their cap, with no fault.
 
 **Cause.** A node held the whole saved state in memory to write a cut point, to move the cut there, to check the cut, and for each follower that

@@ -1,5 +1,7 @@
 # From-postgres brought a deleted edge back when it copied a table again
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** A delete was waiting for a synchronous replica while the connector copied a table for its weights. The edge went, came back, and stayed.
 
 **Cause.** Postgres streams a commit before others see it. The first snapshot waits for that, and a later copy did not.

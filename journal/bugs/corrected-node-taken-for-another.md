@@ -1,5 +1,7 @@
 # A pending node whose address or memory was corrected was taken for another
 
+> Area: moves, growth and room. Status: fixed.
+
 **Found by.** A tester of changes of members.
 
 **How it showed.** The repeated `replace` failed and marked its node as left. With another address, the log listed that node for good. The new node

@@ -1,5 +1,7 @@
 # A graph with costs came to rest with its savings unpublished
 
+> Area: the matching. Status: fixed. Summary: A city rested up to 14% above its least cost
+
 **How it showed.** A city of 20,000 edges on cells of 1 MiB rested over 4% above the least cost in 14 seeds of 60, and 14% at worst.
 
 **Cause.** A pair outweighs all costs, so after the last update readers see a change only if it has as many pairs. Coarse steps had once found all pairs at a high cost.

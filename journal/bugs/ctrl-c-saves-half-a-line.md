@@ -1,5 +1,7 @@
 # Ctrl-C on a pipe into `load` could save half a line as an edge
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** In about one try of a hundred on busy cores, `67947,123456789012345678` was saved as (67947, 12), and the advice to `--skip` passed
 over the true row. A tester found it, on real processes.
 

@@ -1,5 +1,7 @@
 # A forced recovery gave up a sound checkpoint for a later one that was damaged, and so lost the whole graph
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** In the simulation. The survivor had an old log and the checkpoint that goes with it. The other two nodes had a later one, each with a
 flipped bit. The graph adopted that, the keepers dropped the sound one, and it never had a result again.
 

@@ -1,5 +1,7 @@
 # `load` saved rows from a damaged gzip that the file never had
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** With one bit flipped, two of ten files gave wrong edges before the load failed, and its `--skip` advice kept them. A
 tester found it, on real processes.
 

@@ -1,5 +1,7 @@
 # from-kafka applied a damaged record
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a tester of the connectors.
 
 **How it showed.** A batch with one flipped bit deleted another edge.

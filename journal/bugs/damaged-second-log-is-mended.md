@@ -1,5 +1,7 @@
 # A damaged second log was mended from the cluster's, and then overruled it
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** The first node of a grown cluster ran once on its old disk and file. One bit of that log flipped. After a start of all three nodes and a change of leader,
 a plain read showed 15 edges of 250. With the bit in the last entry, the cluster never healed.
 

@@ -1,5 +1,7 @@
 # From-kafka dropped a change whose transaction was open at Debezium's snapshot
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** A tester of the connectors took places and times from a real PostgreSQL with four writers. Deleted rows stayed in the graph, and could be claimed. No release has this bug.
 
 **Cause.** Such a transaction is not in the snapshot, but its changes have a lesser place. If it also committed before the snapshot's time, they passed for repeats.

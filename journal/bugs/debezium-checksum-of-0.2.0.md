@@ -1,5 +1,7 @@
 # --row-key refused a feed of 0.2.0 whose topic had discarded only dead rows
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** A tester of the connectors upgraded such a feed, which 0.2.0 went on with.
 
 **Cause.** The checksum of rows had changed, and the old one was ignored. Without one, only a whole topic will do.

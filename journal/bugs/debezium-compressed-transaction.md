@@ -1,5 +1,7 @@
 # A transaction that MySQL had compressed lost changes
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** One transaction inserted three rows, deleted the second and updated the third. The graph kept three edges. The records were written after Debezium's source.
 
 **Cause.** A place was the file, `pos` and `row`. Under compression all statements of a transaction share one `pos`, and each counts its rows from 0. So a later statement passed for a repeat.

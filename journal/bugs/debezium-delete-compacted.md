@@ -1,5 +1,7 @@
 # From-kafka missed a delete of Debezium's that compaction had replaced by its tombstone
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** By reading, and then against a model of a broker: the edge stayed.
 
 **Cause.** Debezium follows a delete with a record that has the same key and no value, so compaction discards the delete. The connector

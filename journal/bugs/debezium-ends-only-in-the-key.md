@@ -1,5 +1,7 @@
 # From-kafka set a delete of Debezium's aside, and kept its edge, though the key had both ends
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** By reading. The documents say that the ends may be in `before` or else in the key. A `before` that was there and lacked an end made the record a bad one,
 so with `--rejects` the edge stayed.
 

@@ -1,5 +1,7 @@
 # One delete was taken for proof of the table's key for all time
 
+> Area: connectors and the chart. Status: fixed in part. Summary: From-kafka took one delete for proof that the ends were the table's key before and after it
+
 These came from a second reading of [the rows' record](debezium-rows-mistaken.md). Each left a wrong graph and a running connector, with a node, the model broker and records written by hand.
 
 | the feed | what went wrong | now |

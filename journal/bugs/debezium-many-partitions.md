@@ -1,5 +1,7 @@
 # With over 64 partitions, a repeated delete could end a claim
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** A start fell within a long repeat, or came after the topic had discarded the originals. With 64 partitions, long places could also make the position too long, which stopped the feed.
 
 **Cause.** A position has 4,096 bytes, and each partition's [bound](debezium-repeat-outlasts-the-memory.md) takes 20 to 40. With more than 64, none was saved.

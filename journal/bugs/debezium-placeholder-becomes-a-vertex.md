@@ -1,5 +1,7 @@
 # Debezium's placeholder for an unchanged value became a vertex
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** With `--row-key` and text ids, an update of three rows' weights left one pair, whose carrier was `__debezium_unavailable_value`. The connector ran on.
 
 **Cause.** Postgres leaves an unchanged value out of an update if that is stored out of line, which in a wide row happens even to a UUID. Debezium writes a placeholder, and the connector read the new edge from `after` alone.

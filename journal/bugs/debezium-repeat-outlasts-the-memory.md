@@ -1,5 +1,7 @@
 # A repeated delete ended a claim if its row was forgotten, or its next insert had waited
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a developer, and a tester of the connectors.
 
 **How it showed.** Debezium sent its last records again, and a booked load was free. Either the repeat reached back beyond the remembered rows, or two inserts had waited for deletes within one millisecond.

@@ -1,5 +1,7 @@
 # Three kinds of repeated delete still ended a claim
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** A tester of the connectors repeated the last records, and booked a load twice.
 
 **Cause.** Only a lesser place made a repeat. But an update of the record's key is a delete and an insert at one place. An insert that waited for a unique index has a lesser place than the delete. And the tombstone of an unwrapped row has no place.

@@ -1,5 +1,7 @@
 # The record of Debezium's rows dropped some, and mistook others
 
+> Area: connectors and the chart. Status: fixed. Summary: From-kafka dropped every row with a `numeric` weight, and mistook some rows for others
+
 Each was found by reading [that design](../kafka-keys.md#the-live-rows), and shown with a connector, a node and the model broker. The records were written by hand.
 
 | the feed | what went wrong | now |

@@ -1,5 +1,7 @@
 # Debezium's records can be the same for two different tables
 
+> Area: connectors and the chart. Status: open.
+
 **Found by** a tester of the connectors.
 
 **How it shows.** The graph differs from the table, and `from-kafka` runs on.

@@ -1,5 +1,7 @@
 # A slot that was made beforehand stopped a sound feed of Debezium's
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** The graph stayed empty, with "a row is inserted that is there already" or "a row is changed that was never there". The table was sound.
 
 **Cause.** The checks assumed that a change with a later place and time than the snapshot is not in it. But Debezium pins its snapshot only if it has just made the slot. Otherwise what commits before it reads the table is in both.

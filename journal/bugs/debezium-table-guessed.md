@@ -1,5 +1,7 @@
 # from-kafka guessed what Debezium's table is like
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a tester of the connectors.
 
 **How it showed.** A repeated delete ended a claim. A stop was forgotten once its record had been compacted away. `--rejects` set deletes aside. A second snapshot kept the edges of rows that had gone.

@@ -1,5 +1,7 @@
 # from-kafka missed a second row that Debezium's records did show, and saw one that was none
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a developer who restored lost tests, and a tester of the clients.
 
 **How it showed.** With `--trust-table`, two rows of one edge in a snapshot or a transaction passed, such as both directions of an undirected edge. Deleting one then took the edge.

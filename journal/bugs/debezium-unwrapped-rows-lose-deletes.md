@@ -1,5 +1,7 @@
 # Unwrapped rows, set up as the manual said, lost deletes and truncations
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** Deleted edges stayed, a truncated table's edges stayed, or a repeat ended a claim. The connector ran on.
 
 **Cause.** The manual named no setting for deletes. By default `ExtractNewRecordState` drops them up to Debezium 3.1, and later leaves a tombstone without the added fields. In every mode it drops a `TRUNCATE`.

@@ -1,5 +1,7 @@
 # From-kafka kept an old edge when compaction had discarded Debezium's change to it
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** A table's key was only the load. Its row went from carrier 40 to 41 to 42, compaction discarded the first change, and the graph kept carrier 40.
 
 **Cause.** Only the discarded record named that edge, and nothing looked at the gap that it left.

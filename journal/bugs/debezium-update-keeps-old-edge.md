@@ -1,5 +1,7 @@
 # An update of Debezium's without its old row left the old edge in the graph
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** A table's key was `id`, and a row moved to another carrier. The graph had both edges, and from-kafka said nothing.
 
 **Cause.** A missing or unreadable old row was taken to mean that the ends had not changed.

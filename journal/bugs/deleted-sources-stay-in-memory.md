@@ -1,5 +1,7 @@
 # Deleted sources stayed in the log nodes' memory, past any cap
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** In a review. Each of 16 quiet graphs was given 128 sources with positions of 4 KiB, made a checkpoint, and had them deleted. Every log node grew by 0.6 MiB a graph,
 and by 1.6 MiB while positions had a file of their own. Nothing stopped that short of 256 graphs. A worker also sends them all in the one answer that a forced recovery asks of it.
 

@@ -1,5 +1,7 @@
 # Deleting 50,000 edges of a full cluster freed nothing
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** Three nodes were full at 880,000 lone edges. Three batches after 50,000 had been deleted, putting one back got 507.
 
 **Cause.** A cell is charged for the gaps that vertices leave, and closed them only once they were a sixteenth of its records.

@@ -1,5 +1,7 @@
 # A table or a topic held what was never published
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a tester of the connectors.
 
 **How it showed.** The pair (`007`, `01067`) was written as numbers, after its graph had been made again. A label stayed old when a standby spelt the table otherwise. An edited row stayed. Scores differed in their last digit.

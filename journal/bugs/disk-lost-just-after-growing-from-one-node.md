@@ -1,5 +1,7 @@
 # Just after `add` had made three nodes of one, the loss of the first disk still took everything
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** A simulated node of its own got two more, and its disk was emptied as soon as the second `add` was done. Nothing was ever
 published again.
 

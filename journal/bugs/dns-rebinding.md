@@ -1,5 +1,7 @@
 # A web page could read and drop the graphs of a cluster without tokens
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** A page on `evil.example`, whose name then resolved to the browser's loopback, read and dropped the graphs of the shipped
 Compose cluster. A page on a name without a dot did the same to a cluster from plain `up`.
 

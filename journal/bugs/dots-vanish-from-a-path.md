@@ -1,5 +1,7 @@
 # The commands could not look up the text ids `.` and `..`
 
+> Area: backups, the commands and Python. Status: fixed.
+
 - **Found by** a tester of the clients.
 - **How it showed:** `matching --left ..` got 404, and `release` failed after it had saved.
 - **Cause:** The standard for URLs resolves such segments, even as `%2E%2E`. The Rust client and browsers follow it.

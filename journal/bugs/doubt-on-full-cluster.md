@@ -1,5 +1,7 @@
 # A write that was in doubt on a full cluster blocked its client for good
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** Found by reading. After an attempt without an answer, every further one got 507. That says nothing of the first, so
 `resume()` never ended, and the client could neither delete nor release.
 

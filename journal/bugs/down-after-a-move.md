@@ -1,5 +1,7 @@
 # `down` ended with 0, and the nodes went on running
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** It said "stopped 0 nodes" for a folder that had been moved while its cluster ran, and for one that had been removed and whose path had a link in it.
 
 **Cause.** Nodes are known by the path in their command lines, which is the one that the folder had at `up`, without links.

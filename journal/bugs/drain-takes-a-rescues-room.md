@@ -1,5 +1,7 @@
 # A worker was lost during a drain, and neither the drain nor the results ever went on
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** In the simulation, once its cramped scenarios lost nodes for good.
 
 **Cause.** The drain had begun a second copy of a cell on the only node with room. That copy could not replay without the lost

@@ -1,5 +1,7 @@
 # `cluster.json` still called a drained log node a worker
 
+> Area: moves, growth and room. Status: fixed.
+
 **Found by.** A tester of changes of members.
 
 **How it showed.** Its roles there differed from those in `/v1/nodes`.

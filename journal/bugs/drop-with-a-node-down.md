@@ -1,5 +1,7 @@
 # With one node down, a drop's room never came back, and an empty cluster answered 429
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** A graph filled three nodes. One was killed, and the graph was dropped. Two minutes later the cluster held no
 edge, called itself 92% full, and refused inserts.
 

@@ -1,5 +1,7 @@
 # After a graph was dropped during a long search, its node started nothing else for minutes
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** A dense graph of 4,096 vertices was dropped during its exact job. A new graph on the same node then waited 115 s for its
 first result. A drain, or taking over a dead node's cells, would have waited in the same way.
 

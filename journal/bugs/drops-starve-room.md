@@ -1,5 +1,7 @@
 # A client that kept creating and dropping an empty graph gave another graph a false 507
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** At ten drops a second, a graph on one cell was refused at 380,000 edges, with two of three nodes empty.
 
 **Cause.** A node's room was released all at once, and only if the node had seen its latest change, which it never had.

@@ -1,5 +1,7 @@
 # A write with `"dry_run": true` was applied
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** `{"updates": […], "dry_run": true}` got a receipt, and a `DELETE` with such a body dropped its graph.
 
 **Cause.** The parser of updates skipped every other field, and routes without a body never looked at one.

@@ -1,5 +1,7 @@
 # `load` misread NetworkX's edge lists
 
+> Area: backups, the commands and Python. Status: fixed.
+
 - **Found by** a tester of the clients.
 - **How it showed:** With costs, the freight's `weight` was taken beside `cost`. So was a `weight` within another attribute. Names in Latin-1 became one vertex. Lists with tabs or NumPy's numbers were refused, as were Parquet's UUIDs and `1.000` in Matrix Market.
 - **Cause:** The line was decoded with replacement characters, and searched for the text `'weight':`.

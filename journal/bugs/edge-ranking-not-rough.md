@@ -1,5 +1,7 @@
 # A ranking of edges that was only noise had `rough: false`
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **Found by.** A tester of betweenness.
 
 **How it showed.** `betweenness/edges` of a star had a bound of 4.4 times its best score, and no mark.

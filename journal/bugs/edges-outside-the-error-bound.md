@@ -1,5 +1,7 @@
 # Scores of edges were outside `error_bound`
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **Found by.** A tester of betweenness.
 
 **How it showed.** In a star of 70,000 spokes, 13 to 230 listed edges were outside the bound in every result.

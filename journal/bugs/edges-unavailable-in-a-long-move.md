@@ -1,5 +1,7 @@
 # A read of `edges` got 503 from a cluster with no fault, while its graph went by way of the disks
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** In the simulation, with rounds of 2.5 s. Cells of gigabytes take as long to import. The contract gives a plain read 503 only
 if the node cannot be sure of the batch.
 

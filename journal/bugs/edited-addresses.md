@@ -1,5 +1,7 @@
 # A cluster whose addresses had been edited stopped publishing once nodes restarted
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** The ports of a stopped cluster were changed in its configuration. All was well until its gateways were
 restarted, and then reads got 503 for good.
 

@@ -1,5 +1,7 @@
 # With most of the log's disks emptied, the cluster went back, said healthy, and gave old batch numbers other results
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** Two of three log nodes came back empty beside a stale one. On 16 nodes all three did, beside the workers' checkpoints.
 
 **Cause.** The recovery waited if a majority was damaged, and took an empty log for a sound one. Nothing but the log remembered that the

@@ -1,5 +1,7 @@
 # An emptied segment of the log went unnoticed for over a minute
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** The newest segment of a follower's long log was emptied in place, and one more write followed. The cluster stayed
 healthy.
 

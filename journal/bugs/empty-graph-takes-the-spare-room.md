@@ -1,5 +1,7 @@
 # Three nodes with two replicas were full at 486,000 edges, where 500,000 are promised
 
+> Area: moves, growth and room. Status: fixed. Summary: Three nodes with two replicas were full at 486,000 edges
+
 **How it showed.** `roundhouse-check run full --nodes 3 --seed 310867 --followers --arrow -- --twins on`, every time.
 
 **Cause.** `routes` had a few hundred edges, and a cell on each node. The two nodes with the matching kept [spare room](../spare-room.md) for the third node's cell: 0.6 MB, and 1 MB of overhead.

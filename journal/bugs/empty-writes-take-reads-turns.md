@@ -1,5 +1,7 @@
 # A flood of requests that only move a source took a gateway past its budget for requests, and held up its reads
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** 2,500 empty writes with the longest position, sent while the leader was paused, made a gateway of 64 MiB grow by 21 MiB. The
 same with a body took under 5.
 

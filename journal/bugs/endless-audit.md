@@ -1,5 +1,7 @@
 # A job never ended, and the disk filled
 
+> Area: the sampled matching, which is gone. Status: fixed.
+
 **How it showed.** With no fault. 20,000 bids from loads that held light pairs, for carriers that held heavier ones, were acknowledged and
 never published, even after a restart. The job pinned the log, and its messages took 32 MB of disk a second.
 

@@ -1,5 +1,7 @@
 # Two equal clusters gave different results once a graph had moved
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** Two clusters with one seed and manual batches moved a graph after the same batch to the same grid. Their pairs then differed.
 
 **Cause.** The new layout's seed was drawn from the leader's count of calls.

@@ -1,5 +1,7 @@
 # Vertices with the same exact score were now and then listed with different scores, and not by id
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** In a grid of 30 by 30, two mirror images had 0.009708811768588177 and 0.0097088117685864.
 
 **Cause.** Equal sums that are added up in different orders differ in their last bits. Those bits were rounded away, but two sums can lie on both sides of

@@ -1,5 +1,7 @@
 # A listed score was outside `error_bound` in three or four results of ten
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** 4,170 depots joined to 32 hubs, and one remote place. The depot that it hangs on was outside the bound in 32 of
 70 results, where the contract allows one in ten.
 

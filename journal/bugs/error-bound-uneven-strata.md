@@ -1,5 +1,7 @@
 # A contraction's score was outside `error_bound` in three results of ten, where some strata held many more vertices than others
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** 4,000 customers with up to six routes each, and 240 depots that are all hubs, a third of them behind one gate. The gate's
 score was outside the bound under 16 seeds of 50. On a like graph it was off by 2.3 times the bound.
 

@@ -1,5 +1,7 @@
 # An exact graph filled its quota with a tenth of the edges
 
+> Area: the matching. Status: fixed.
+
 **How it showed.** With `max_bytes` of 8 MiB, a graph got 507 for good at 7,000 lone edges. Release 0.3.0 took 67,500.
 
 **Cause.** A refusal by the quota could only take a split back. And a graph returned to the exact method even if that took all of its quota.

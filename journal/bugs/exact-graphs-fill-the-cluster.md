@@ -1,5 +1,7 @@
 # Exact graphs filled a cluster with half as many edges
 
+> Area: the matching. Status: fixed.
+
 **How it showed.** Three nodes of 64 MiB took five graphs of 20,000 lone edges, and four without `compat` and `routes`. Release 0.3.0 took nearly ten.
 
 **Cause.** A graph that left the exact method went to the widest grid, where it took 14 MB in place of 5.4 on one cell. And a creation that found no room asked no graph to yield.

@@ -1,5 +1,7 @@
 # From-postgres missed what a table did while it was unlogged, and the weights of a partition that was exchanged
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** Under a publication for all tables, `SET UNLOGGED`, a change and `SET LOGGED` between two looks left a wrong graph. So did a partition
 that was replaced by one with the same edges and other weights.
 

@@ -1,5 +1,7 @@
 # From-kafka missed an expired delete if only a transaction's marker came after it
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** Against a model of a broker. The connector had been away for longer than `delete.retention.ms`, and a partition ended in a gap and a marker.
 It counted as caught up, and kept the edge.
 

@@ -1,5 +1,7 @@
 # From-kafka missed the deletes that a compacted topic had forgotten
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** By reading, and then against a model of a broker: a connector that was away for over `delete.retention.ms` went on, and
 kept the deleted edges.
 

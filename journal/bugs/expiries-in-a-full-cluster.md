@@ -1,5 +1,7 @@
 # In a full cluster, an expiry from Kafka took later offers along, and made no room
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a developer, and a tester of the connectors.
 
 **How it showed.** An offer that was written after its load's expiry was lost, if both had waited for room. A feed stayed stuck although its source had let edges expire.

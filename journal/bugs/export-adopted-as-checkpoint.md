@@ -1,5 +1,7 @@
 # A forced recovery took a fresh export for a checkpoint, and the graph never published again
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** Recoveries were forced at random moments, from older logs, in a simulation whose graphs moved all the time. In 2 of 90 seeds a graph's
 cells said "checkpoint is damaged" and started again, for ever. Writes still got receipts.
 

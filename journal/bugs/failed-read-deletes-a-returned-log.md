@@ -1,5 +1,7 @@
 # One failed read deleted the log of a node that a forced recovery had once named as lost
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** On three real nodes, a recovery had named two as lost. They returned, and later saved 500 edges while the third was down. At their next start, reads of their logs
 failed for 2 s. Both deleted their logs, and 450 acknowledged edges were gone.
 

@@ -1,5 +1,7 @@
 # A forced recovery dropped saved updates if a peer's read failed while the longest log was mended
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** On real nodes. The longest log had one bad byte, and a shorter one had that entry. Its reads failed for 2 s, and the cluster came up healthy with 1,000 of 1,250 edges.
 
 **Found by.** One tester suspected it from the code, and another showed it.

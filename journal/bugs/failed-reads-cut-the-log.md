@@ -1,5 +1,7 @@
 # Two failed reads at a start cut the log short for good
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** Two reads of the newest segment got EIO while a node started. The cluster was healthy, with 15 of 200 saved edges.
 
 **Cause.** The scan of a segment took a failed read for a stretch without headers, and skipped it with its seals. What remained looked like

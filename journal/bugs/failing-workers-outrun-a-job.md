@@ -1,5 +1,7 @@
 # Betweenness has no result while its workers fail more often than a job takes (open)
 
+> Area: betweenness, and graphs that fail. Status: open. Summary: Betweenness has no result while its workers fail more often than a job takes
+
 **Found by.** The outside checker, with seed 1572 and `--worlds 800000`.
 
 **How it showed.** A write waited 213 s for its result, under faults that kept coming. Nothing was lost, and no answer was wrong.

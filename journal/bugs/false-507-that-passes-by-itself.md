@@ -1,5 +1,7 @@
 # A nearly full cluster answered 507, and later took the same insert though nothing was deleted
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** Now and then in the checker's `great-batches`, at 96% full. That run could not be repeated at will. These two ways to it were found by reading.
 
 **Cause.** A node that stood in for another counted as crowded only if it had two cells of one graph. With a cell of another graph it made the

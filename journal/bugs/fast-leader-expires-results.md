@@ -1,5 +1,7 @@
 # A leader with a fast clock cut a result's minute short
 
+> Area: requests and claims. Status: fixed.
+
 **Found by** a tester of the log.
 
 **How it showed.** With the leader's clocks at twice the true rate, a batch got 410 after 33 s. Producers and dropped graphs would have been forgotten early too.

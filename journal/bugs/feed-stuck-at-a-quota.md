@@ -1,5 +1,7 @@
 # A feed stayed stuck at a quota, although its source fitted
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a tester of the connectors.
 
 **How it showed.** A table of 1,000 rows never caught up in a graph with room for 8,000. After a restart of Postgres, deletes no longer made room. `clear_left` never did.

@@ -1,5 +1,7 @@
 # Feeds stopped without a reason, or too early
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a tester of the connectors.
 
 **How it showed.** A restart after a migration that rewrote the table said to drop the graph. A forced recovery ended a connector as taken over. At a bad row of the copy, rows before it were not saved.

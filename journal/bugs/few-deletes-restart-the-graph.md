@@ -1,5 +1,7 @@
 # Six deleted pairs started the whole graph anew
 
+> Area: the matching. Status: fixed.
+
 **Found by** a tester of the matching.
 
 **How it showed.** Deleting the pairs of three small fleets with 40,000 bidders took 43 rounds, and undid 36,000 unrelated pairs despite a `switch_cost`.

@@ -1,5 +1,7 @@
 # `restore` ignored the layouts in a backup of only `compat` and `routes`
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** On five real nodes of 24 MiB, a full cluster's backup never fitted its equal: 507 at 168,300 of 169,400 edges. The backup was unharmed.
 
 **Found by.** A tester who was trying to break [an earlier fix](smallest-nodes-keep-no-room.md), which brought it out.

@@ -1,5 +1,7 @@
 # The graphs that a cluster begins with share an id
 
+> Area: requests and claims. Status: fixed.
+
 **Found by** a tester of the tools' fixes. Release 0.2.0 has it too.
 
 **How it showed.** Both graphs were dropped, and `compat` was brought back as `routes`. A late copy of the drop of `routes`, with `graph_id=0`, then dropped it.

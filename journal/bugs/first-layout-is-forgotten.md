@@ -1,5 +1,7 @@
 # After a forced recovery, a graph that the cluster began with was stranded beside its whole checkpoint
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** In the simulation. A first recovery kept a log from before `compat` had moved, and a second kept the log that had the move. By reading, a log that ends in
 a drop, or in the move of an empty graph, which was never committed lost the graph's data too.
 

@@ -1,5 +1,7 @@
 # After an `add` whose new node never started, a cluster of one did not come up again
 
+> Area: moves, growth and room. Status: fixed in part.
+
 **How it showed.** `add` listed a second node, which could not start. After the next restart the first node took no writes.
 
 **Cause.** A node whose disk says that it is alone waits for every log node that its file lists, since the disk may be an old copy from

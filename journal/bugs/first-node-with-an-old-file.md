@@ -1,5 +1,7 @@
 # The first node of a grown cluster started a second log, with an old file and an old disk
 
+> Area: moves, growth and room. Status: fixed in part.
+
 **How it showed.** In the simulation, a cluster grew from one node to three. The first node got back its disk from when it was alone, and was
 cut off. Its file was the one that `add --config` had said to copy out for the second node. It acknowledged a write that the others never had.
 

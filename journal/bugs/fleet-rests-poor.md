@@ -1,5 +1,7 @@
 # An outbid fleet came to rest at 0.6 of the best
 
+> Area: the sampled matching, which is gone. Status: fixed.
+
 **How it showed.** A fleet had 20,000 places taken at 100, and 20,000 other loads bid 1000. The weight rose by a few pairs a job, and then
 jobs stopped at 0.61 of the best, although `upper_bound` showed the gap. Small weighted markets rested at 0.92, and a test had been lowered
 from 0.95 to 0.90 for them.

@@ -1,5 +1,7 @@
 # Upgrading from 0.1.0 took minutes with one large fleet
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by** a tester of the operator's tools.
 
 **How it showed.** A full cluster of three nodes had one carrier with 470,000 loads. `up` had not returned after 85 s, reads got 503, and other graphs' writes 429. Release 0.2.0 does the same.

@@ -1,5 +1,7 @@
 # Twelve thousand bids took 47 rounds on three small cells
 
+> Area: the sampled matching, which is gone. Status: fixed in part.
+
 **How it showed.** With no fault. 12,000 loads with light pairs bid for carriers with heavier ones, in three cells of 2 MiB. The job took 46 exchanges.
 
 **Cause.** A pass after an audit used one column of solvers, which on three nodes is one cell. It traded 774 pairs, and the bound needed 5,700.

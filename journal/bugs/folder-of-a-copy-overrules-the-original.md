@@ -1,5 +1,7 @@
 # A folder from a copy of the cluster overruled the original's logs
 
+> Area: the log, disks and recovery. Status: fixed in part.
+
 **Found by.** A tester of the core.
 
 **How it showed.** A node was given its folder from a copy that had run. Its log won, and acknowledged updates were lost. A salvage mixed the two too.

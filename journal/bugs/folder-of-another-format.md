@@ -1,5 +1,7 @@
 # A folder of another format could be taken over if one read of its `identity` failed
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** By reading, while the format was raised. The ledger, the log's entries and the messages between nodes have all changed.
 
 **Cause.** `claim` wrote `identity` anew after any error, and so gave the old files this program's number.

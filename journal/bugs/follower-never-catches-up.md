@@ -1,5 +1,7 @@
 # A log node with an empty disk never caught up: "the log's state is too large to send"
 
+> Area: memory. Status: fixed.
+
 **How it showed.** Three nodes with manual batches took 750,000 small requests to 100 graphs. The saved ledger had 7.2 MB. A follower
 that lost its disk then stayed behind for ever, so saved updates had two copies and not three.
 

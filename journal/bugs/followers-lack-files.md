@@ -1,5 +1,7 @@
 # A gateway of 512 MiB refused followers before it had 10,000
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** Under a limit of 20,000 open files, the last hundred or so got 429. By the same sums a larger gateway, or one that is no worker, held only 4,375.
 
 **Cause.** Followers had the files that the other caps left, and those caps grow with the memory.

@@ -1,5 +1,7 @@
 # Followers of large fleets stop a graph's results
 
+> Area: the gateway and keys. Status: fixed.
+
 **Found by** a tester of memory. The slow claims were a lead of the gateway's tester.
 
 **How it showed.** While 880 clients began to follow four vertices with 22,500 pairs each, a write at another gateway waited over 26 s for its result.

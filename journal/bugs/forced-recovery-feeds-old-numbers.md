@@ -1,5 +1,7 @@
 # An ordinary forced recovery often ended in a cluster that published nothing
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** The cluster was killed with closed, unpublished batches, and a recovery was forced. The cells ran batch 2 while the
 leader waited for 1000000000002.
 

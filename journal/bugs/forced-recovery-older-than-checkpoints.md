@@ -1,5 +1,7 @@
 # After a forced recovery from an old log, writes were acknowledged and never published
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** One log node of a large cluster was down for a few seconds, and the other two then lost their disks. Whole checkpoints
 were on three workers each.
 

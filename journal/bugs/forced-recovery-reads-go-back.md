@@ -1,5 +1,7 @@
 # After a forced recovery plain reads went backward
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** A client had seen batch 14. After the recovery a plain read showed batch 4, and `min_batch=14` got 503 until somebody
 wrote.
 

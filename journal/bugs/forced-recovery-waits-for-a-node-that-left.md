@@ -1,5 +1,7 @@
 # A forced recovery waited for a node that had been replaced, and `--lost` refused to name it
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** The only log left was from before node 2 was replaced by node 3. It waited for node 2 for ever.
 
 **Cause.** The surviving log says who must answer, and only the nodes named as lost were excused. Only present nodes could be named.

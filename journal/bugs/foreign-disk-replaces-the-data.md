@@ -1,5 +1,7 @@
 # One disk from another cluster, or from before a fresh start, replaced everybody's data
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** Node 0 of three was started on a foreign log with a higher term. It won the election, and overwrote both sound logs.
 
 **Cause.** Only `identity` said whose a folder was. It is written anew if it is damaged, and is the same after a fresh start. No entry, cut

@@ -1,5 +1,7 @@
 # A forked process released its parent's booking, and the pair was booked twice
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A child of `os.fork()` called `sys.exit(0)` within its parent's `with client.booking(…)`. The parent's block ended without an
 error, and another owner was then granted the pair. A tester found it, on real processes.
 

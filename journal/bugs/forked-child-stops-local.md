@@ -1,5 +1,7 @@
 # A forked process stopped its parent's `local()` cluster, and removed its data
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A child of `os.fork()` called `sys.exit` within its parent's `with`, or closed its copy of the client. A tester found it,
 on real processes.
 

@@ -1,5 +1,7 @@
 # From-postgres stopped, and said to drop the graph, when a former parent of its table was written
 
+> Area: connectors and the chart. Status: fixed in part.
+
 **How it showed.** The table was detached. Its former parent joined the publication seconds later, and got a row. The connector ended, though nothing
 was lost. A tester found it, on real processes.
 

@@ -1,5 +1,7 @@
 # After `add`, a full cluster answered 429 for a minute, and blamed a fault that there was not
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** Three nodes of 32 MiB grew to six, and were filled. For 56 s inserts got "a node is short of room while it stands in for another", and only then 507.
 
 **Cause.** [Any cell from another node excused a node for a minute](false-507-that-passes-by-itself.md), as it might go home. The ledger could not tell a stand-in from a cell

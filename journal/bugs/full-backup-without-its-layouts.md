@@ -1,5 +1,7 @@
 # A nearly full backup does not fit an equal cluster if its graphs cannot be put where they were
 
+> Area: backups, the commands and Python. Status: open.
+
 **How it showed.** In the simulation: three nodes are filled to the brim by 8 to 16 graphs, which are then loaded one by one into an equal cluster, without their layouts.
 One of the last gets 507. The restore fails and says so, and the backup is unharmed.
 

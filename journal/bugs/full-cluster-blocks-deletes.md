@@ -1,5 +1,7 @@
 # Once the cluster was full, a connector was stuck even after its table was emptied
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** The table was cut to ten rows, as the refusal advises. The graph stayed as it was, and the slot held WAL.
 
 **Cause.** The deletes waited behind the insert that was refused.

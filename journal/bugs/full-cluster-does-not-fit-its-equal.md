@@ -1,5 +1,7 @@
 # The backup of a nearly full cluster with several graphs did not fit an equal one
 
+> Area: backups, the commands and Python. Status: fixed in part.
+
 **How it showed.** Eight graphs filled three nodes. In about four of ten attempts the restore into three equal nodes ended in 507.
 
 **Cause.** A cell is on one node, so many graphs are a packing problem with 3% to spare. The first cluster solves it by growing into whatever room

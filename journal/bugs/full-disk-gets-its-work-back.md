@@ -1,5 +1,7 @@
 # A worker with a full disk stopped results every 15 s
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by.** A tester of the log and the disks.
 
 **How it showed.** There were four gaps of up to 3 s in each minute.

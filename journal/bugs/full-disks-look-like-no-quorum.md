@@ -1,5 +1,7 @@
 # Full disks are reported as a lost quorum
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** Writes, deletes and claims all got 503 with "no quorum", and no warning came first.
 
 **Cause.** No node knew how much of its disk was free.

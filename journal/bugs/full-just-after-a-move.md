@@ -1,5 +1,7 @@
 # A cluster that had just grown said that it was full for two seconds, which ended a load
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** Three full nodes of 32 MiB got three more. At 300,000 edges inserts got 507 for 2.5 s, and were then taken up to 435,000.
 
 **Cause.** The old cells filled the first nodes, so the new ones began two to a node. When the move ended, so did its excuse, before the leader had spread them out.

@@ -1,5 +1,7 @@
 # The status said that the cluster was full, and had no warning
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** `fullness` stood at 1.0 for half a minute while betweenness worked on a large batch, and `warnings` was empty. And the warning
 that inserts had been refused was gone once the log's leader had restarted.
 

@@ -1,5 +1,7 @@
 # The fuzzer of HTTP failed now and then on a sound answer
 
+> Area: the gateway and keys. Status: fixed.
+
 **Found by** CI in a fresh clone.
 
 **How it showed.** `http: a sample gives Ok(false)`. It never came in 1,500 plain runs, and 42 times in a minute with random pauses between the samples.

@@ -1,5 +1,7 @@
 # Deleting forty pairs took 46 rounds on a wide grid
 
+> Area: the sampled matching, which is gone. Status: fixed.
+
 **How it showed.** With no fault, on 17 by 17 cells. Forty loads lost heavy contracts, and could displace cheaper loads, which could displace
 still cheaper ones. The job took 45 exchanges there, 25 on 8 by 8, and 10 on three cells.
 

@@ -1,5 +1,7 @@
 # A gateway that had heard a second log asked the leader without end
 
+> Area: the log, disks and recovery. Status: fixed in part.
+
 **Symptom.** `a_second_log_that_is_restarted_before_it_hears_the_cluster_overrules_nothing` never ended: a gateway asked the leader for news again and again, and no time passed.
 
 **Cause.** It had heard of a later index than the leader's log had, so it threw each answer away as outdated. Its catalogue then kept another version, and so the leader answered the next call at once.

@@ -1,5 +1,7 @@
 # A gateway reset every connection for good, said nothing, and the cluster was healthy
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** One system call failed as the gateway's server began, as it does while the machine's table of open files is full. The node ran on in its other roles.
 
 **Cause.** The server was a task whose outcome nobody looked at.

@@ -1,5 +1,7 @@
 # After a `replace`, the new gateway had no address
 
+> Area: moves, growth and room. Status: fixed.
+
 **Found by.** A tester of the members.
 
 **How it showed.** A replaced node that still ran answered `/readyz` with 200. The other gateways listed its successor in `/v1/nodes` with `http: null` until they restarted.

@@ -1,5 +1,7 @@
 # After a restore that was given up, an empty cluster said that it was full
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** In the simulation: all room was promised to the graphs of a restore that never sent an edge. Inserts into another graph got 507 for ever, and so did new graphs.
 
 **Cause.** Promises end with the first write of another client, but only with one that is accepted, and they kept it from being accepted.

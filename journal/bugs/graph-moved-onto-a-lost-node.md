@@ -1,5 +1,7 @@
 # With one worker or one zone lost, a growing graph stopped publishing for good
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** One of four workers was lost. A minute later a graph was created and loaded. At 430,000 edges it moved to a
 wider grid, and never published again.
 

@@ -1,5 +1,7 @@
 # After deletes in a full cluster, a graph spread, and the deleted edges did not fit again
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** `what_fits_five_nodes_depends_on_neither_restarts_nor_deletes` failed once [another fix](spare-room-stays-lost.md) had changed its timing. Three graphs had lost half of their edges,
 and one got 507 with 17,500 of its 62,250 back. One of four other seeds failed too.
 

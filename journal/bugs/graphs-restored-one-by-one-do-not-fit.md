@@ -1,5 +1,7 @@
 # A full cluster's graphs did not fit an equal one if each was restored with `--graph`
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A tester of full clusters restored eight graphs one by one. The last got 507.
 
 **Cause.** With `--graph` the backup's layouts were not used. Using them passed one run of two: between the commands the cluster is half empty, so graphs spread and cells were evened out.

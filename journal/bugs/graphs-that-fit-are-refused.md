@@ -1,5 +1,7 @@
 # `up --memory` and `drain` refused graphs that fit, and a fourth node gave a full cluster no room
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** 250,000 edges on nodes of 4 GiB could not be lowered to 64 MiB, of which they take 43%. Four nodes could not be drained
 to three with three quarters of what three take. A full cluster of three took nothing more once it had a fourth node.
 

@@ -1,5 +1,7 @@
 # Deleting 200,000 pairs on three nodes took over thirty rounds
 
+> Area: the sampled matching, which is gone. Status: fixed in part.
+
 **How it showed.** 200,000 loads with two carriers each lost their pairs in one batch. The result took 32 rounds on three nodes of 64 MiB.
 
 **Cause.** A pass matches only as many loads as its solvers hold, which there is 32,000, and only a job's first pass used a second column of solvers.

@@ -1,5 +1,7 @@
 # On a large grid of equal weights, `error_bound` is far above the best score (open)
 
+> Area: betweenness, and graphs that fail. Status: open. Summary: On a large grid of equal weights, `error_bound` is far above the best score
+
 **How it showed.** 1,000 × 1,000 on twelve nodes: a best score of 0.0015, and a bound of 0.065 from 108 sources. It now gets 64, for 0.11. The real error is a
 small part of the score. The result is marked `rough`, so nothing is false, but no rank is proved.
 

@@ -1,5 +1,7 @@
 # After a forced recovery from before it grew, a cluster kept one replica for good
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** A cluster of one was given two more nodes, and later recovered from the first node's log of the time before. It took writes,
 but the two others never voted again, and `up` never returned. `add` made only workers, and `replace` was refused.
 

@@ -1,5 +1,7 @@
 # One node with `--replicas 2` kept one replica after it had grown
 
+> Area: moves, growth and room. Status: fixed.
+
 **Found by.** A tester of changes of members.
 
 **How it showed.** On four nodes `compat` still ran on one, with no warning.

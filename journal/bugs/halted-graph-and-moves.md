@@ -1,5 +1,7 @@
 # A graph whose job kept failing kept all others from spreading
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** With a planted panic, in the simulation. Workers were added while a large graph was stopped. No other graph spread to them.
 And under manual batches, a graph whose import had panicked never published again, even with a mended program.
 

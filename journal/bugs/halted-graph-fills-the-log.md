@@ -1,5 +1,7 @@
 # A halted matching stopped all graphs' writes
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **Found by.** A reader of the documents, which admitted it.
 
 **How it showed.** Once the log was full, every write got 429.

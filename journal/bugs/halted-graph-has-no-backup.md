@@ -1,5 +1,7 @@
 # No backup could be taken that included a graph whose job keeps failing
 
+> Area: betweenness, and graphs that fail. Status: fixed in part. Summary: No backup can be taken that includes a graph whose job keeps failing
+
 **How it showed.** By reading. No bug is known that makes a job keep failing; the simulation plants one.
 
 **Cause.** A backup holds each graph's claims at its batch, and checks its edges against that batch's digest. Only the job that fails could give either.

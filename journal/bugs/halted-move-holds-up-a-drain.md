@@ -1,5 +1,7 @@
 # A drain never ended while a graph on that node had a move that kept failing
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** In the simulation, with a planted panic in an import or an export. `drain` and `replace` waited for ever. A graph whose ordinary job kept failing held up neither.
 
 **Cause.** The cells of an old layout were never moved, as they are about to go. And a copy took over from another only once it had caught up, which in a new layout that cannot import none does.

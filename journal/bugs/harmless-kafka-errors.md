@@ -1,5 +1,7 @@
 # A missing right to a consumer group, or one dead broker, stopped both Kafka connectors
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** Without `Describe` on the group `roundhouse`, `from-kafka` ended at each start, and `to-kafka` retried for ever. With one dead address in `--brokers`, some starts failed.
 
 **Cause.** librdkafka hands such troubles to `poll`, although it goes on reading. It also looks for its group's coordinator if it never joins the group.

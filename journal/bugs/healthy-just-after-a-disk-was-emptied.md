@@ -1,5 +1,7 @@
 # Emptying one log disk after another, each as soon as the status said `healthy`, stopped the cluster for good
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** In the simulation the status still said `healthy` just after a follower had been restarted on an empty disk. The next disk
 was emptied, and the log waited for a forced recovery.
 

@@ -1,5 +1,7 @@
 # `/healthz` failed on nodes that had long caught up
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** Once, on a healthy cluster, four seconds after the last fault. Polled every millisecond, it failed for up to 0.9 s on
 gateways that had never been down, whenever another node died or came back. A load balancer would drop them just when they were needed.
 

@@ -1,5 +1,7 @@
 # After an outage of the log, its next leader could be sent every node's heartbeat in full several times
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** `a_nodes_traffic_grows_within_the_root_from_64_nodes_to_576` failed when the timing changed: a log node took in 5.0 times the bytes with nine times the nodes, where 4.5 are
 allowed. It did so with one of three seeds before that change, too.
 

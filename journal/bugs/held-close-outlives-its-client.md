@@ -1,5 +1,7 @@
 # A held close took effect after its client had hung up
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** A tester of the fixes hung up on a close that waited behind queued manual batches. The batch was closed all the same, up to 8 s later, and so between that client's next writes.
 
 **Cause.** The leader holds the close, and only the gateway sees the client go. Release 0.2.0 held closes only at a cap. [They now wait sooner](closes-put-off-a-checkpoint.md).

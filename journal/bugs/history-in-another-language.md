@@ -1,5 +1,7 @@
 # A history of offers in another language was loaded as inserts
 
+> Area: backups, the commands and Python. Status: fixed in part. Summary: `load` and Python saved the deletes of a column such as `Zustand` as inserts
+
 **How it showed.** `load,carrier,Zustand` with the rows `1,40,neu` and `1,40,weg` left the edge in the graph, with status 0. `load` said only that it ignored the column.
 
 **Cause.** Columns of states were known by English names and values alone.

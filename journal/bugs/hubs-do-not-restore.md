@@ -1,5 +1,7 @@
 # A backup with large hubs did not restore into an equal cluster
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** Three carriers with 300,000 loads each filled 78% of three nodes. A restore into three equal nodes with another seed ended in 507.
 
 **Cause.** That seed's hash put two hubs into one cell. A full graph moved only to a grid with more memory, and there was none.

@@ -1,5 +1,7 @@
 # Nodes passed their memory cap when a graph with hubs moved to another grid
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** A full cluster with two or three hubs was given more nodes or memory. The graph moved, hubs that had been apart met in one
 column or one cell, and nodes peaked up to a fifth over their cap. So did a graph of degrees, the measure that authors are told to copy.
 

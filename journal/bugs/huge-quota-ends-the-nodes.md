@@ -1,5 +1,7 @@
 # A quota of 2^64 − 1 and one offer ended the log's nodes
 
+> Area: moves, growth and room. Status: fixed.
+
 **Found by.** A tester of the clients.
 
 **How it showed.** A graph of one cell had the greatest quota, meant as no limit. A claim with `ttl_ms` ended the leader, and its repeat ended the next. Release 0.2.0 did not have this.

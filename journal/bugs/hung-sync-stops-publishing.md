@@ -1,5 +1,7 @@
 # One node whose syncs hung stopped all publishing
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** `fdatasync` hung on one node of three. The log went on without it, and neither graph published again.
 
 **Cause.** The syncs of checkpoints filled the four threads that the cells' steps also use. The node's heartbeats went on and said nothing

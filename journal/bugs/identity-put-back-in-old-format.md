@@ -1,5 +1,7 @@
 # A removed `identity` file came back with an older format
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by.** A tester of the operator's tools.
 
 **How it showed.** The file was removed while a node of format 16 ran. Release 0.2.0 then started on that folder and hung, where it should have refused it.

@@ -1,5 +1,7 @@
 # Beyond the cap on TLS clients, idle ones cut off downloads and followers
 
+> Area: the gateway and keys. Status: fixed.
+
 - **Found by** a tester of the clients.
 - **How it showed:** 900 clients asked once and stayed connected. All 20 steady downloads and a quarter of 50 followers were reset, though the manual says that the longest idle is closed.
 - **Cause:** A client counted as active when its task was woken. One that drains the kernel's buffers, or waits for news, is not woken for seconds.

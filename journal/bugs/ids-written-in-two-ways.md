@@ -1,5 +1,7 @@
 # With ids in char(n), deletes were dropped, and the texts 7 and 007 were one edge
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** The snapshot took the rows of a `char(10)` table, but their deletes never arrived. In a `text` column, deleting the row
 '007' removed the edge of the row '7'.
 

@@ -1,5 +1,7 @@
 # Imports of claims take a gateway over its cap
 
+> Area: memory. Status: fixed.
+
 **Found by** a tester of the gateway.
 
 **How it showed.** 400 imports with text ids took the gateway of an empty cluster to 71 MiB of 64. Readers that waited with a `left=` of 8 KB added 7.5 MiB.

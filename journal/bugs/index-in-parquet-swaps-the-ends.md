@@ -1,5 +1,7 @@
 # `load` swapped the ends of a Parquet file with an index of pandas
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **Found by** a tester of the clients.
 
 **How it showed.** A table with the index `shipment` and the column `truck` was loaded with the trucks on the left. Its CSV was right.

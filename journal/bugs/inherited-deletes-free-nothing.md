@@ -1,5 +1,7 @@
 # Deletes in a manual batch gave no room back if their graph moved before its close
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** By reading, and then in the ledger alone: a graph that needed 1 MiB got 507 as if it needed 20, until its next delete.
 
 **Cause.** What a weighing finds is kept as a floor, unless the open batch has deletes. A new layout took over that batch, but not the note that it has some.

@@ -1,5 +1,7 @@
 # After a forced recovery, a graph that had not grown waited for room
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by.** The simulation, when a change to the witnesses shifted its timing.
 
 **How it showed.** One graph had grown into another's room in the lost history. Both went on from checkpoints, and it was the other that waited.

@@ -1,5 +1,7 @@
 # After a Ctrl-C at a rare moment, Python's `resume()` hangs
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** Under thousands of timed interrupts, the client hung on the lock of urllib3's pool. No data was wrong.
 
 **Found by.** A tester of the clients, on real processes.

@@ -1,5 +1,7 @@
 # A forced recovery whose leader changed halfway did not bring back a new graph
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** In the ledger alone. The surviving log ended in closes that were never committed, and that had run ahead of the checkpoint of a graph which it had never heard of.
 
 **Cause.** Only its number tells such a graph from one that the log has dropped. The recovery's first entries used that number up, so the next leader could not tell.

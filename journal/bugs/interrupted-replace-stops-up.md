@@ -1,5 +1,7 @@
 # After an interrupted `replace`, `up` waited five minutes and then killed a healthy cluster
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** `replace` was interrupted, and left or given again. After `down`, `up` failed with "the nodes run, but take no updates".
 
 **Cause.** The new node is listed in the file before the log agrees, and the old one is taken out after. Nothing recorded that this

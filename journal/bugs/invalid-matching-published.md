@@ -1,5 +1,7 @@
 # Nothing stopped an invalid matching from being published
 
+> Area: the matching. Status: fixed but for the last step.
+
 **How it showed.** When [a load got two pairs](load-in-two-pairs.md), the result was published and went into checkpoints. Later results
 had a `size` over their `upper_bound`.
 

@@ -1,5 +1,7 @@
 # A job beside a huge fleet never ended
 
+> Area: the matching. Status: fixed.
+
 **Found by** a tester of the matching.
 
 **How it showed.** Six pairs were deleted beside a carrier with a million places. No result came again, also after a restart.

@@ -1,5 +1,7 @@
 # from-kafka took one field for another
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a tester of the connectors.
 
 **How it showed.** `retire_right,12,40,60000` retired truck 12. A null cost became the freight's weight. CSV's text ids lost their spaces. With `--columns Op,…`, deletes were inserts.

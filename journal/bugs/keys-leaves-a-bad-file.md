@@ -1,5 +1,7 @@
 # `keys` succeeded, and no gateway would start with its files
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** A run that could not write, or was killed, left an empty `node.pem`, which the next run kept without a word. And after a token had been revoked in an editor
 that ends no last line, `keys --token` added to that line, and every gateway stopped at its next start.
 

@@ -1,5 +1,7 @@
 # After partitions were added to its topic, to-kafka left old pairs in it
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** By reading, and then in a test: a pair was withdrawn in another partition than the one that held it, so compaction kept
 it, and a consumer could end with it.
 

@@ -1,5 +1,7 @@
 # The check of keys looked at their numbers, and not at their bytes
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a tester of the connectors.
 
 **How it showed.** Deleted offers stayed if one producer padded its keys. A directed graph's compacted topic, keyed with the lesser end first, lost one way of each street. A quoted key stopped a sound feed.

@@ -1,5 +1,7 @@
 # From-kafka ended with a wrong graph on topics that its check of keys let through
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** Handwritten topics were tried against [the check](../kafka-keys.md). None came from a real Debezium, so that it fills a key with zeros is an assumption.
 
 | topic | cause | fix |

@@ -1,5 +1,7 @@
 # Loading a file again after a killed load brought a deleted edge back
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** A load was killed while a request of it waited at a paused gateway. The file was loaded again, as the manual advises.
 Then the gateway woke, and an edge that the file deletes was back. `restore --again` had the same flaw.
 

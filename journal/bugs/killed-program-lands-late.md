@@ -1,5 +1,7 @@
 # The last request of a killed `claim` or Python program could land behind what was done after it
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** `roundhouse claim` was killed while its request was held up. The operator released the pair to be safe. Then the claim arrived,
 and booked it. A Python program that was started again could be overtaken by its last run in the same way.
 

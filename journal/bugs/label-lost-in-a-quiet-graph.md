@@ -1,5 +1,7 @@
 # to-postgres did not write a lost label again
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a tester of the connectors.
 
 **How it showed.** After `roundhouse_results` was emptied, the documented query gave no pairs until the graph changed.

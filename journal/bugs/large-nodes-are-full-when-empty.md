@@ -1,5 +1,7 @@
 # Three nodes of 16 GiB were full with 5.7% of their memory in use
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** A graph of lone edges got 507 at 20.7M of them, and at 19.8M on nodes of 2 GiB. `plan` asked for 159 nodes of 256 GiB for 5B edges and 100M vertices.
 
 **Cause.** A cell numbers its vertices in 24 bits, so each was charged a 16-millionth of the cell's room. A graph got more cells than nodes only for the sake of cores, and never over 64.

@@ -1,5 +1,7 @@
 # Beside a far larger worker, a graph of betweenness answered large requests with 507 though it was empty
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** Two nodes of 64 MiB and one of 256 GiB. A new graph refused 50,000 inserts as `full`, and took 20,000. Nothing is applied, and nothing is lost.
 
 **Cause.** The [cap of 500 million edges](betweenness-counts-overflow.md) brought this in. The log counts bytes and not edges, and a gateway knows nothing of a graph's size.

@@ -1,5 +1,7 @@
 # A plain load took a node of 448 MiB to 478, and deletes and a refill took one of 256 to 295
 
+> Area: memory. Status: fixed.
+
 **How it showed.** One node was filled to its first 507 with loads of 300 edges each. No fault was needed. Nodes of 64 MiB held, and so did loads of 186 edges.
 
 **Cause.** Each leaf of a vertex with over 232 edges was a block of the allocator's, of about 1 KB. Leaves that grew, split or went left holes of under a page,

@@ -1,5 +1,7 @@
 # Python's `Unavailable` could name a timeout of milliseconds in place of an unknown issuer
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** `test_python_needs_the_right_token_and_a_known_issuer` failed now and then on a busy machine. A developer found it, by that test.
 
 **Cause.** The last attempt gets only the time that is left, and its timeout replaced the reason of all the attempts before it.

@@ -1,5 +1,7 @@
 # The 256th graph got 507 while another was moving
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** By reading the code.
 
 **Cause.** The limit counted layouts, and a graph that is moving has two.

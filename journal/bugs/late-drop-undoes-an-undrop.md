@@ -1,5 +1,7 @@
 # The late copy of a drop undid an undrop
 
+> Area: requests and claims. Status: fixed.
+
 **Found by** a tester of recorded runs.
 
 **How it showed.** A proxy held back Python's `DELETE …?graph_id=`. The client repeated it elsewhere, the graph was brought back, and the held copy dropped it again.

@@ -1,5 +1,7 @@
 # A drop that had returned later destroyed the next graph of that name
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** `roundhouse drop` gave up on a paused gateway, and succeeded through another. The graph was made again, loaded and
 booked. Then the gateway woke, read the old request from its socket, and dropped the new graph. Python's `drop_graph` and `restore` could do
 the same.

@@ -1,5 +1,7 @@
 # A gateway that had been paused said that a graph did not exist
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** In the simulation, a read with `min_batch` got 404 for a graph that had been dropped and created again, three seconds after its creation was acknowledged.
 
 **Cause.** The gateway still knew the old graph, and the read waited for that. It then took in an answer from before its pause, which had the drop and not the creation.

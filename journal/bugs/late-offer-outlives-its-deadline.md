@@ -1,5 +1,7 @@
 # An offer that from-kafka saves after its load's deadline stays for good
 
+> Area: connectors and the chart. Status: open.
+
 **Found by** a tester of the connectors.
 
 **How it shows.** A load gets `expire_left` with `until_ms`, and an offer before that time. The connector is down until after it. The expiry has then acted, and the offer is saved and can be booked.

@@ -1,5 +1,7 @@
 # A plain DELETE that had waited at a paused gateway dropped the next graph of that name
 
+> Area: requests and claims. Status: fixed in part.
+
 **How it showed.** As [with the clients](late-drop.md), but for a program that sends just what the contract names: a `DELETE`, a `PUT`,
 or a producer's first write.
 

@@ -1,5 +1,7 @@
 # A node that knew of lost writes was ignored if it started late
 
+> Area: the log, disks and recovery. Status: fixed in part.
+
 **Found by.** A review of the argument that [no fix exists](old-majority-goes-back.md).
 
 **How it showed.** Two of three log nodes were put back from old copies, and the fourth node started 15 s after them. The cluster stayed healthy without the later writes, for good.

@@ -1,5 +1,7 @@
 # A late witness did not stop the cluster if only drops and creations were lost
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by** a tester of the core, who was trying to break [an earlier fix](late-witness-is-ignored.md).
 
 **How it showed.** The log ran on old copies from before a drop and a creation. The witness returned, and the cluster stayed healthy with the dropped graph back.

@@ -1,5 +1,7 @@
 # A forced recovery lost a whole graph if the workers were started over a minute after the log
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** The surviving log was older than the checkpoints. The log nodes were started first, and the workers some minutes later, with
 their disks intact. The graph refused all updates for good, although the status said to start the workers.
 

@@ -1,5 +1,7 @@
 # After a long pause of a gateway, a claim that had been released was booked again
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** `roundhouse claim` met a paused gateway, and was granted through another. The pair was released. Over 70 minutes later
 the gateway woke, and the first attempt booked the pair again, for good. In the same way a late `PUT` could bring a dropped graph back.
 

@@ -1,5 +1,7 @@
 # Writers after a forced recovery made it forget a request, and the tickets did not say so
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** Only a checkpoint had kept a write and a claim. After the recovery 128 other producers wrote once each, as the manual tells writers to take new names.
 The first two then repeated their requests and heeded their tickets. A deleted edge and a released claim came back.
 

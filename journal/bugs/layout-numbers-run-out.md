@@ -1,5 +1,7 @@
 # After 430 forced recoveries, creating a graph crashed the log's nodes
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** A cluster of one forces a recovery whenever it is put back from a copy, so a test rig can get that far. `PUT` then made it panic.
 
 **Cause.** Each generation took ten million of the four billion numbers for layouts, and the next number overflowed.

@@ -1,5 +1,7 @@
 # 1,500 reads of a graph's sources took an empty leader over its cap
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** From 17 MiB to 70, of 64. As many `PUT`s did the same, and drops and closes cost half as much.
 
 **Cause.** The leader served 1,024 calls of each kind at once. Each call's task had room for openraft's future, of up to 50 KiB, even while

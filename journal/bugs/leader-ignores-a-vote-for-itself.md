@@ -1,5 +1,7 @@
 # A leader went on after a higher vote that named itself
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by** the simulation, with `--disks --seed 95`.
 
 **How it showed.** A log node came back from another cluster's disk. An assertion of openraft's then failed on the leader, which led term 2 while its own vote was for term 3.

@@ -1,5 +1,7 @@
 # A full graph took under 1,000 claims a batch, and refused an import of 256
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** A tester of full clusters got 413 for an import of 256 claims on three nodes of 24 MiB. Release 0.1.0 took it, and promised 1,000 a batch on nodes of 64 MiB.
 
 **Cause.** The number follows from a cell's working memory, of which a lean layout keeps a quarter. With text ids it was quartered again, although names take room only in the list of waiting claims.

@@ -1,5 +1,7 @@
 # With a large ledger and busy gateways, three nodes of 24 MiB peaked at 25.8
 
+> Area: memory. Status: fixed in part.
+
 **How it showed.** 110,000 producers, 128 sources of 4 KiB and a stream of manual batches, and then bodies of 1 MiB, claims and half-sent requests at every gateway.
 All three nodes passed their cap. Full nodes of 64 MiB with twins came to 63.1. With every cap reached, the ledger took 7.5 MiB, where 5 were set aside at 64 MiB and 0.7 at 24.
 

@@ -1,5 +1,7 @@
 # Under manual batches the log's nodes passed their cap, although every graph was empty
 
+> Area: memory. Status: fixed in part.
+
 **How it showed.** 1,300,000 small requests to 100 graphs, each sent to two gateways at once, made a ledger of 11.7 MB. All three nodes of 64 MiB peaked at 68.
 
 **Cause.** A graph's trail names the entries that its relays must read, in runs of 24 bytes. Any request that was logged and not applied began a new run.

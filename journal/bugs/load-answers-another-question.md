@@ -1,5 +1,7 @@
 # `load` and Python maximised costs, made streets one-way, and split one name into two
 
+> Area: backups, the commands and Python. Status: fixed in part.
+
 **How it showed.** Each of these ended with status 0, and with a result that looked sound:
 
 - `--create matching --weight cost` gave each load its dearest carrier. Python did the same with `weight="cost"`, or with named tuples.

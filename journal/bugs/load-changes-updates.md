@@ -1,5 +1,7 @@
 # `load` dropped the weights of lines of updates, and made claims of releases
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** With `--src` and `--dst`, `insert,1,2,30` was saved with the weight 1, without a word. With `--owner`, a row
 whose `op` was `release` booked its pair.
 

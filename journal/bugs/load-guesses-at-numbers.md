@@ -1,5 +1,7 @@
 # `load` guessed at numbers and columns with two meanings
 
+> Area: backups, the commands and Python. Status: fixed.
+
 - **Found by** a tester of the clients.
 - **How it showed:** `1.250` was saved as 1.25 beside decimal commas, a left vertex's capacity went to a right one, and the advised `--skip` spoilt sums.
 - **Cause:** The first reading was trusted.

@@ -1,5 +1,7 @@
 # A load was in two pairs, and the cluster then never started again
 
+> Area: the sampled matching, which is gone. Status: fixed.
+
 **How it showed.** With no fault, on three nodes. One request deleted 30,000 pairs and gave a new carrier 5,000 edges. Its result had 331
 loads in two pairs each, and they stayed. Later `size` passed `upper_bound`, and nodes panicked at every start.
 

@@ -1,5 +1,7 @@
 # `load` lost or invented rows of names, and succeeded
 
+> Area: backups, the commands and Python. Status: fixed.
+
 - **Found by** a tester of the clients.
 - **How it showed:** Rows such as `#rust,ann` were dropped, as were those above `left,right` or between stray quotes. Second headers and `#N/A` became vertices, and printed pairs did not load back.
 - **Cause:** Rows were told from other lines by their numbers, and text ids have none.

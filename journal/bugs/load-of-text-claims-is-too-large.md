@@ -1,5 +1,7 @@
 # `load --owner` with text ids got 413 on small nodes
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** On four nodes of 24 MiB, a file of claims ended with "this graph's cells have the memory to judge only 186 claims at once".
 Running it again did not help.
 

@@ -1,5 +1,7 @@
 # `load` succeeded although its graph did not show its rows
 
+> Area: backups, the commands and Python. Status: fixed.
+
 - **Found by** a tester of the clients.
 - **How it showed:** After a drop and a create, it went on into the new graph. With `--skip`, `--wait` returned at once if no row was left to send.
 - **Cause:** It sent no `graph_id`, and waited only for its own last receipt.

@@ -1,5 +1,7 @@
 # A load that outruns the cells keeps all claims out
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** Beside one `load` on nodes of 1 GiB, no claim was answered in 90 s, and the status was healthy. On small nodes the memory slowed the load first.
 
 **Cause.** A claim needs a free place among a graph's four jobs. A full batch took each place as soon as it was free.

@@ -1,5 +1,7 @@
 # `load` saved carriers as loads from a file headed `right,left`
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A file of two columns was loaded in their order, whatever they were called: `right,left`, `dst,load` or `load,weight`. Python refuses those.
 
 **Cause.** The guess for two columns did not look at their names.

@@ -1,5 +1,7 @@
 # `load` took comments for headers, and for rows of names
 
+> Area: backups, the commands and Python. Status: fixed in part.
+
 - **Found by** a tester of the fixes to the tools, who compared 81 files with 0.2.0.
 - **How it showed:** `# source: OSM` or `# Berlin, Germany` over two columns was refused. With `--create`, `#1,2` or `#int,int` among numbers gave the graph text ids, and became an edge, with status 0.
 - **Cause:** The rules that refuse `# driver seats` and keep `#rust,ann` judged a line without the rows around it.

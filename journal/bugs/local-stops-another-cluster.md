@@ -1,5 +1,7 @@
 # `roundhouse.local(folder=)` stopped a running cluster that was not its own
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** With one node paused, one call in three raised an error, and had stopped all nodes.
 
 **Cause.** Half a second of one gateway's silence was taken for a stopped cluster, and `down` ran even if `up` had failed.

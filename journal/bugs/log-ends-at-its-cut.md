@@ -1,5 +1,7 @@
 # After a forced recovery from a log that was damaged just after its cut, a graph never published again
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** In a random search in the simulation. Writes were acknowledged, and the status said for ever that the graph was working on the generation's first batch.
 
 **Found by.** A reviewer who was trying to break an earlier fix.

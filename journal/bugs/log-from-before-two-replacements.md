@@ -1,5 +1,7 @@
 # A log from before most of its nodes were replaced could not be recovered
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** Two of three log nodes were replaced. Later the only log left was the third's, from before that. After `force-recovery` it waited for ever.
 
 **Cause.** That log still named the two old nodes as voters, and a change of voters needs a majority of the old ones.

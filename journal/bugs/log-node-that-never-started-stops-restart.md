@@ -1,5 +1,7 @@
 # After a `replace` whose new node could not start, the next restart never came up
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** `replace --address` named a port that was taken. After `down`, `up` waited for that node, and so did the `drain` that would have called it off.
 
 **Cause.** The leader made the new node a learner before it had ever answered, and a full restart waits for every member of the log.

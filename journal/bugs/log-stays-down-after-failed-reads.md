@@ -1,5 +1,7 @@
 # After reads had failed for a while, the log stayed down and asked for a forced recovery
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** Reads failed for 15 s on the disk that all log nodes shared. The log never came back, though a restart by hand brought
 back everything.
 

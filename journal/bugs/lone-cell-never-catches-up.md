@@ -1,5 +1,7 @@
 # On a slow network, a graph of one cell never caught up after a restart
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** At 150 ms a round, a graph of one cell took 45,000 updates a second with ease. After a restart its updates waited for
 over 30 s, and writers got 429, for as long as that load lasted. The cores were idle. The outside checker's `chaos` on three nodes with twins found it, with seed 8106.
 

@@ -1,5 +1,7 @@
 # Loads waited beside their free carriers for a job longer
 
+> Area: the sampled matching, which is gone. Status: fixed.
+
 **How it showed.** 30,000 edges that share no vertex came in batches of 20,000 and 10,000. The second result had 27,922 pairs.
 `test_keys.py` failed for this now and then, and was eased.
 

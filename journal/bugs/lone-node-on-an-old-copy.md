@@ -1,5 +1,7 @@
 # A cluster of one that was put back from an old copy gave one batch two results
 
+> Area: the log, disks and recovery. Status: fixed in part.
+
 **How it showed.** The folder was copied, the node ran on, and the copy was put back. Batch 3 got a second digest.
 
 **Cause.** A lone node has nobody to ask how far it had come.

@@ -1,5 +1,7 @@
 # Vertices without an edge did not count in betweenness
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** The middle of a path of five, beside five lone vertices, scored 0.4. Over all ten it has 0.089. At first nothing said that five were left out, and later only a warning in Python.
 
 **Cause.** A graph was a set of edges. No update added a vertex, and a score was divided by n(n − 1) of those that had an edge.

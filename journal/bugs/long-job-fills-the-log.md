@@ -1,5 +1,7 @@
 # While a job of betweenness runs for many minutes, other graphs' writes get 429
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** By reading, and then in the ledger alone: beside one job that does not end, the matching is refused after 4 GiB of writes.
 
 **Cause.** All graphs share one log, which is cut only at its head. An update holds it until the job that applies it has been saved, so it has to

@@ -1,5 +1,7 @@
 # From about 600 cells up, a restore never put a full cluster's graphs where they were
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** By reading. The graphs were placed in the ordinary way without a word, so a nearly full backup might not have fitted its equal.
 
 **Cause.** A graph's definition could have 4 KiB, and its `placing` lists the nodes of every cell.

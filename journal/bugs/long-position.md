@@ -1,5 +1,7 @@
 # A source's position of 4,096 bytes got 431
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** The manual allows that length, but a position of JSON, or one that is not ASCII, was refused.
 
 **Cause.** It travels escaped in the query, at up to three times its length, and a head had at most 8 KiB.

@@ -1,5 +1,7 @@
 # `matching --left --json` and `--right --json` left out the fields that were empty
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** `weight`, `owner` and `lefts` were missing where the HTTP API has `null` or `[]`, although the manual promises its own
 answer. A tester suspected it, and a comparison on real processes showed it.
 

@@ -1,5 +1,7 @@
 # After a forced recovery, the log of a grown cluster stayed at two of its three replicas
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** In the simulation, the surviving log was from before the third node was added, and a `replace` was unfinished. Once that had been run again, the third node never got its vote back.
 So it was beside an unfinished `add`.
 

@@ -1,5 +1,7 @@
 # A batch that a forced recovery had lost answered 410 after a minute, as if it had been published
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** It answered 404 only until the last result of the old generation had expired.
 
 **Cause.** A gateway called everything before its oldest result expired.

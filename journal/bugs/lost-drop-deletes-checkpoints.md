@@ -1,5 +1,7 @@
 # A forced recovery deleted the checkpoints of graphs whose drop it had lost
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by** a tester of the operator's tools.
 
 **How it showed.** While one log node was down, a graph grew, moved and was dropped, and another was created and dropped. A recovery from that node's log brought the first back with

@@ -1,5 +1,7 @@
 # A graph that has lost its workers fills the log, and stops all others
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** Three of 18 nodes died with one small graph. Once the log was full, every other graph got 429.
 
 **Cause.** Only a graph that had halted, or whose jobs are long by nature, was carried to the log's end.

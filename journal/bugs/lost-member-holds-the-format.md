@@ -1,5 +1,7 @@
 # A lost member kept a cluster on the old format, and nothing said so
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by.** A tester of the members, by reading.
 
 **How it showed.** With one member lost for good, all others ran the new program, and the fixes of format 16 stayed off.

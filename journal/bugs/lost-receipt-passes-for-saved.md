@@ -1,5 +1,7 @@
 # A read after a lost receipt succeeded, and an idle client was not told of its lost write
 
+> Area: the log, disks and recovery. Status: fixed.
+
 - **Found by** a tester of the clients, as leads. The manual listed the idle client as a limit.
 - **How it showed:** After a forced recovery, `matching(after=receipt)` and `load --wait` returned a result without the write. A client that had been idle for 30 minutes wrote on with no error. `subscribe(since=N)` of a lost batch raised 404 in place of the promised snapshot.
 - **Cause:** A receipt became a `min_batch`, which any batch of the new generation meets. A loss showed only as a gap in `seq`, and an idle client starts again from 1 under a new name.

@@ -1,5 +1,7 @@
 # The remedy that from-postgres named for a lost slot never worked
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** The user dropped the graph and made it again, as told, and got the same message and an empty graph each time.
 
 **Cause.** A slot that existed was kept, even if it had lost its WAL.

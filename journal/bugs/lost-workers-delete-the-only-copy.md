@@ -1,5 +1,7 @@
 # Workers that returned after a forced recovery deleted a graph's only copy
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** A graph of 24,000 edges was created while one log node was down. A recovery was forced from that node's log, with the graph's workers named as lost.
 They returned unharmed, and deleted all its files. The status was healthy, and had no warning.
 

@@ -1,5 +1,7 @@
 # After a forced recovery, a running client got 409 for ever, or a false `HistoryChanged`
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A forced recovery lost a client's last write, and every later write of that client got 409. A `load` that met this advised
 `--skip` for rows that were gone. After a second recovery, from disks that had missed the first, the client failed with `HistoryChanged`.
 

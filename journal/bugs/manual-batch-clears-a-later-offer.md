@@ -1,5 +1,7 @@
 # Under manual batches, an expiry from Kafka cleared an offer that was written after it
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a developer.
 
 **How it showed.** A load's offers expired, and it got a new one. `from-kafka` saved both records in one batch, and the next batch cleared the new offer too.

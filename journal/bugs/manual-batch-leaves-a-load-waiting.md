@@ -1,5 +1,7 @@
 # A manual batch left a free load beside a free carrier
 
+> Area: the matching. Status: fixed.
+
 **Found by** a tester of the matching, as a lead.
 
 **How it showed.** In 76 of 360 random manual batches on 30,000 edges, a new edge had both ends free in its batch's result, and up to 200 edges did in all.

@@ -1,5 +1,7 @@
 # A manual batch that cancelled bidders was never published
 
+> Area: the matching. Status: fixed.
+
 **Found by** a tester of the matching.
 
 **How it showed.** One batch flooded a full fleet with bids. The next changed many pairs and deleted some bidders, and never had a result.

@@ -1,5 +1,7 @@
 # Under manual batches, a full cluster's backup did not fit its equal
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A matching with hubs on four cells got 507 with 2,426 of its 4,200 edges restored. Its cells claimed 10 MB, and needed 6.
 
 **Cause.** What is in an open batch is weighed with a margin, which grows with the batch, and a restore's batches are large. The ledger kept

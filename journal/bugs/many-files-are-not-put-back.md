@@ -1,5 +1,7 @@
 # Beyond 2,048 files, removed log files went unnoticed
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by.** A tester of the log and the disks.
 
 **How it showed.** A node stayed healthy, and wrote to files that had no name.

@@ -1,5 +1,7 @@
 # From-kafka stopped for good at a transaction's marker, after a long absence
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** Against a model of a broker. The connector had been away from a compacted topic for longer than `delete.retention.ms`. Nothing was lost, but the topic had transactions.
 
 **Cause.** Every gap in the offsets counted as a delete that had expired, since the client library hides markers and aborted records.

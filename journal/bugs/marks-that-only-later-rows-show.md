@@ -1,5 +1,7 @@
 # Flags of deletes, headers of numbers and matrices were saved as edges
 
+> Area: backups, the commands and Python. Status: fixed in part.
+
 **How it showed.** `load` and Python reported success for rows with `deleted` = true or `D`, weights after a first `TBD`, pandas' header `0,1`,
 a first line `n m`, a 3 by 3 matrix, two capacities of one vertex, and the rows after a second header in another order.
 

@@ -1,5 +1,7 @@
 # Beyond billions of edges of the greatest weight, `upper_bound` could have been below the optimum
 
+> Area: the matching. Status: fixed in part.
+
 **How it showed.** By reading. Nobody has run a graph of that size.
 
 **Cause.** The weight of all edges is one of a job's bounds, and its sum wraps at 64 bits: from 4.29 billion edges. The sum of an audit is at most that and the

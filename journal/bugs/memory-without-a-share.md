@@ -1,5 +1,7 @@
 # Some memory has no share of the cap
 
+> Area: memory. Status: open.
+
 This bug is open.
 
 **How it showed.** By reading the budget. No node was seen to pass its cap by it: a tester filled clusters with keys and 900 followers.

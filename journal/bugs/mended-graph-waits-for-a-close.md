@@ -1,5 +1,7 @@
 # Under manual batches, a graph that had halted never published the batches that closed meanwhile
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** By reading, and then in the simulation with a planted panic. After a restart with a mended program the cluster said
 `healthy`, but an update whose batch had long been closed was in no result until somebody closed another.
 

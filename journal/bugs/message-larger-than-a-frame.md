@@ -1,5 +1,7 @@
 # A message between cells of over 6 MiB would have stopped its graph for ever
 
+> Area: memory. Status: fixed.
+
 **How it showed.** By reading: the matching's quotas keep its largest message just under a frame in all but perhaps one case, and nothing checked that. With a measure that pads its messages, no batch was published.
 
 **Cause.** The network drops a frame that is too large. The receiver asked for the message again, and the answer was dropped too.

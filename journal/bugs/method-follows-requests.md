@@ -1,5 +1,7 @@
 # Under manual batches, results depended on the size of requests
 
+> Area: the matching. Status: fixed. Summary: Under manual batches, the size of requests decided when a graph left the exact method
+
 **How it showed.** The same ten batches left the exact method in the sixth if sent as requests of 1,000 updates, and in the fifth as requests of 10,000. All results from there on differed, against P6.
 
 **Cause.** The graph moved at the first insert that found no room, and a request is charged for its worst case.

@@ -1,5 +1,7 @@
 # A migration hung for good, with the table locked, if the server had made from-postgres its synchronous standby
 
+> Area: connectors and the chart. Status: fixed in part.
+
 **How it showed.** `synchronous_standby_names` matched the connector as well as a replica, as `'*'` does. A transaction that added a column and inserted a row never returned from its commit.
 
 **Cause.** [The connector waits until others see such a transaction](alteration-streamed-before-it-shows.md), which waited until the connector confirmed it.

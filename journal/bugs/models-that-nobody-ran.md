@@ -1,5 +1,7 @@
 # CI ran none of the five large models of the log's recovery
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** They were ignored, as the largest took over 4 GB each on one core, and had not ended after five minutes of CPU. The model of five voters had no case that must fail.
 
 **Fix.** They search depth first on all cores, skip steps that change nothing, and hash a log in one piece. CI runs them beside its builds, on idle cores. `one_of_five_voters_cannot_leave_in_one_entry` shows that the model of five can lose.

@@ -1,5 +1,7 @@
 # Giving a full cluster more memory made its nodes panic at every start
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** A graph of over 2^24 carriers filled three nodes. One node was given 1 GiB, as the 507 advises. The graph moved into one
 cell there, which ran out of slots. Its node panicked, again after each restart, and nothing more was published.
 

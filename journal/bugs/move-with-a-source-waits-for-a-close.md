@@ -1,5 +1,7 @@
 # A graph that a connector overloaded did not move to another grid until the load eased
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** By reading, and then in the ledger: with four jobs in flight and a source's request in the open batch, a move is declined. Without a source it begins.
 The leader queues that many only while each batch is nearly full, at about 230,000 updates for a diagonal. It has not been seen on real nodes.
 

@@ -1,5 +1,7 @@
 # A 507 came while much still fitted, and an undrop found its room taken
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** A tester of full clusters got 507 at 320,500 edges on five nodes of 32 MiB. After a restart the graph took up to 27% more. With three graphs, only half of the deleted edges fitted again.
 A tester of the operator's tools dropped a graph in a full cluster. An idle neighbour spread within seconds, and the undrop got 507 for good.
 

@@ -1,5 +1,7 @@
 # A repeat from MySQL kept a deleted edge, if a statement had waited for a lock
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** A row was inserted in second 10 and updated in second 11. A delete that had begun in second 10 came last. After a repeat of all three, the graph had the edge for good.
 With an insert that had waited, the repeated delete ended a claim. The records were written by hand, not by Debezium.
 

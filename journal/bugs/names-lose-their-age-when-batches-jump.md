@@ -1,5 +1,7 @@
 # Names lose their age when batch numbers jump
 
+> Area: the matching. Status: fixed.
+
 **Found by** a tester of moves and a tester of the gateway.
 
 **How it showed.** After about every second restore, an old result could name a pair that never was an edge, a hub's `edges` got 503 for good, and readers took a node over its cap.

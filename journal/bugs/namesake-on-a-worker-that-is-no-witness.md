@@ -1,5 +1,7 @@
 # After a run on old copies, a graph went on from the other history on a worker that was no witness
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** Of 16 nodes, 13 went back to snapshots while three were away. After the stop and the forced recovery, one graph of eight had the earlier history's 4,500 edges in place of the later one's 3,000.
 The status reported two different results for a while, and was then healthy.
 

@@ -1,5 +1,7 @@
 # Near the end of a load of routes on three nodes, a large insert got 429 for over 90 s
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** `roundhouse-check run full-of-routes --nodes 3 --seed 7133`, on three cores of a busy machine, twice in three runs.
 
 **Cause.** A request that fits only without others' reservations waits for the running job and for the next. At 600,000 edges each took 45 to 50 s.

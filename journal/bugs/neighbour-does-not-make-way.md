@@ -1,5 +1,7 @@
 # A graph got 507 until another graph on its nodes was given more edges, and moved
 
+> Area: betweenness, and graphs that fail. Status: fixed in part.
+
 **How it showed.** A tester found it, on real processes. Five nodes of 64 MiB, and no fault. With 300,000 lone edges in `compat`, `routes` got 507 at 440,000, and kept
 getting it. After 20,000 more edges for `compat`, that graph moved from four cells to two, and `routes` took another 40,000. Nothing was lost.
 After a first fix, a tester met it again on eight nodes: `routes` got 507 at 840,000 edges, and took 1,280,000 once `compat` had moved.

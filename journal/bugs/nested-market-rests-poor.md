@@ -1,5 +1,7 @@
 # A nested market came to rest at 0.68 of the best
 
+> Area: the matching. Status: fixed.
+
 **Found by** a tester of the matching.
 
 **How it showed.** Loads fitted all trucks of their size or more, and larger trucks paid a little more. A third of the loads stayed free for good.

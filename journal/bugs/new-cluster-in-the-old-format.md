@@ -1,5 +1,7 @@
 # A new cluster began in the released format
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by** a tester of the operator's tools.
 
 **How it showed.** `up` could return before the cluster had reached format 16. With a node that never started, it would have kept the bugs of format 15.

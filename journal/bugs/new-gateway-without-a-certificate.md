@@ -1,5 +1,7 @@
 # With keys, `replace` succeeded, and no client could use the new gateway
 
+> Area: the gateway and keys. Status: open.
+
 **How it showed.** After `replace` or `add` had put a gateway on a new host, clients refused its certificate. Once the last old gateway was replaced, they could reach none.
 Neither the command nor the documents had said anything.
 

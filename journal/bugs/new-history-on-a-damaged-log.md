@@ -1,5 +1,7 @@
 # After a forced recovery from a log that had lost its beginning, the cluster did not come up again
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** In a random search in the simulation. No log had kept the entry that founds the cluster, so the recovery began a new, empty history, which took writes.
 After a restart the nodes said for ever that their logs were of different clusters.
 

@@ -1,5 +1,7 @@
 # After a move, a load with a free truck of its own waited 14 results
 
+> Area: the matching. Status: fixed.
+
 **Found by** a tester of the matching.
 
 **How it showed.** A graph with a hub of 300,000 bidders spread to more cells while new loads came.

@@ -1,5 +1,7 @@
 # From-postgres now and then copied a whole table again after a partition was made and filled in one transaction
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** By reading, and then for certain with a commit that waits for a synchronous replica.
 
 **Cause.** A commit is streamed a moment before others see it. The connector looked for the partition in the catalogue, did not find it, and took it for one that had gone.

@@ -1,5 +1,7 @@
 # With all gateways down, the alerts raised only a ticket
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by.** A tester of the members, by reading.
 
 **Cause.** `RoundhouseNoQuorum` used only a series that the gateways themselves export.

@@ -1,5 +1,7 @@
 # A graph over its quota, or beside a small one, refused offers and retirements
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** Testers of moves and of the gateway lowered a quota below what the graph took. Its first claim with a duration got 507, and so did renewals and `retire_left`.
 A tester of full clusters filled a large graph and then a small one. The large one then took 1,700 offers, where its reserve holds 17,000.
 

@@ -1,5 +1,7 @@
 # An old copy written over one running node after another lost everything, while the cluster stayed healthy
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** `cp -a old/. node-N/` on each running node in turn. After a restart all three logs had a hole after the old cut.
 
 **Cause.** The scrub checked the checksum of `log-cut`, which an older copy passes, and not which cut it was.

@@ -1,5 +1,7 @@
 # A delete from before the copy ended a claim on the newer row
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a tester of the clients, by reading the code.
 
 **How it showed.** A row was deleted and inserted again after the feed had begun, and before the copy read it. Its edge was claimed during the copy. The stream then brought the old delete.

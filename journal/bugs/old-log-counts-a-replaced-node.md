@@ -1,5 +1,7 @@
 # A forced recovery waited for a node that was gone for good, although a majority ran
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** On real nodes. The surviving log, on node 1, had missed the replacement of 2 by 3, and node 0 was gone for good. Nodes 1 and 3 ran, and had no leader until 0 was started with an empty folder.
 No data was lost.
 

@@ -1,5 +1,7 @@
 # After a recovery from a log of 0.1.0, the first result had what had run out
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by** a tester of the operator's tools.
 
 **How it shows.** A log is copied before the upgrade from 0.1.0. Later all logs are lost, and a recovery from the copy adopts a checkpoint with an

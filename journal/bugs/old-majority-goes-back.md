@@ -1,5 +1,7 @@
 # With most of the log's disks put back from old copies, the cluster went back and used batch numbers again
 
+> Area: the log, disks and recovery. Status: fixed in part.
+
 **How it showed.** One log node was down for a while. The other two were put back from copies of that time. The cluster was healthy at an
 earlier batch, although its workers had seen later ones, and gave those numbers to other graphs.
 

@@ -1,5 +1,7 @@
 # On PostgreSQL 13 and 14, the rows of an attached partition never reached the graph
 
+> Area: connectors and the chart. Status: fixed in part.
+
 **Found by** a tester of the connectors. Release 0.2.0 has it too.
 
 **How it showed.** A table was written, truncated and attached while `from-postgres` ran. Its later rows were missing, with a lag of 0 and no warning.

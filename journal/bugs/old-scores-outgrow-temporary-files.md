@@ -1,5 +1,7 @@
 # A minute of results takes more temporary files than are promised (open)
 
+> Area: betweenness, and graphs that fail. Status: open. Summary: A minute of results takes more temporary files than are promised
+
 **Found by.** A tester of betweenness.
 
 **How it showed.** A street map of 18,548 edges had 37 results in 50 s. A worker then had 48 MiB of temporary files, where 2.8 MB are promised.

@@ -1,5 +1,7 @@
 # Long after a forced recovery, two emptied disks began a new cluster without the third
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** On three real nodes, a recovery had named node 2 as lost. It returned, and the cluster was healthy and saved more. Later nodes 0 and 1 were emptied,
 and started before 2, with no new recovery. They founded a new log and acknowledged writes, and node 2 then set the only good log aside as foreign.
 

@@ -1,5 +1,7 @@
 # A cluster that had grown from one node said `healthy`, and lost everything with one disk
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** After `up --nodes 1` and `add --count 3`, node 0 was restarted on an empty folder. Reads gave batch 0 and no edges.
 
 **Cause.** The log's voters and the number of checkpoint replicas followed the founders, and `add` made only workers.

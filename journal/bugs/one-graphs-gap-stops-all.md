@@ -1,5 +1,7 @@
 # From-kafka stopped every graph of a topic for good when one of them met a gap
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** Two graphs shared a compacted topic, and one had an old position, as after a restore. It met a gap that may have been an expired delete.
 The other had read those records in time, and was told all the same that it must be dropped.
 

@@ -1,5 +1,7 @@
 # After a run on old copies, one newer log disk was spliced or overwritten, or stopped its node
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by** the simulation, once it could put back any disks.
 
 **How it showed.** All log nodes ran on old copies, and one then got its newer disk back. Both sides had elected the same node in the same term, so different entries had the same id.

@@ -1,5 +1,7 @@
 # `load` made one-way streets two-way
 
+> Area: backups, the commands and Python. Status: fixed.
+
 - **Found by** a tester of the clients, as a lead.
 - **How it showed:** DIMACS's arcs went into an undirected graph with status 0. Python refuses such a graph of NetworkX.
 - **Cause:** Nothing read what the file said of directions.

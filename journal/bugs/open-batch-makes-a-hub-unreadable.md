@@ -1,5 +1,7 @@
 # With text ids, many changes make a vertex's edges unreadable
 
+> Area: the matching. Status: fixed.
+
 **Found by** a tester of moves and a tester of the gateway.
 
 **How it showed.** Once an open manual batch had changed over 32,768 edges of a vertex in a cell, its `edges` got 503 until the batch was closed. A timed batch did the same until its result came.

@@ -1,5 +1,7 @@
 # Idle clients took the log's file descriptors, and writes stopped
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** With `ulimit -n 1024`, 380 long polls and 400 stalled uploads to each gateway left no file for the log. Every node said
 that its disk had failed, until the clients left.
 

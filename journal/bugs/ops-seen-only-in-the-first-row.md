@@ -1,5 +1,7 @@
 # A column of ops was noticed only by its name or its first row
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** In `src,dst,kind` with the rows `upsert` and `delete`, `load` and Python's `insert` saved the delete as an insert. Python's `delete` took no notice of ops at all.
 Two more of the kind: `set_capacities` swapped `max_capacity, carrier`, and half a line was saved if the pipe passed through `gzip`.
 

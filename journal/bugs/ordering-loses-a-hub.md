@@ -1,5 +1,7 @@
 # A legal route graph ended every node that was given one of its cells
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** 935,000 routes, a random network with hubs that have dead-end tours, and no fault. Nodes aborted with "a node is
 known at its home", and again at every replay.
 

@@ -1,5 +1,7 @@
 # A port of rank 60 was missing from the top 10,000
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** The graph was `tiered` with 300,000 vertices, and 1,720 more behind one long route, on three nodes of 64 MiB. All paths to those pass one port, whose
 score is 0.0113. Three results of eight lacked it, and none was `rough`. The other five had switched to 1,248 sources, which changed up to 163 of the top 1,000.
 

@@ -1,5 +1,7 @@
 # A batch without updates lost weight
 
+> Area: the matching. Status: fixed.
+
 **How it showed.** Once in some tens of thousands of results on real processes, the auction changed pairs in a batch that changed nothing, and the weight fell from 1,342,430 to 1,341,854. The matching was valid.
 
 **Cause.** A claim and a bid took a fleet's last place in one job. Its result had only the claim, but the next job began with a fleet that was too full. Any such fleet forced the job to publish

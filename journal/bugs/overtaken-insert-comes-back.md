@@ -1,5 +1,7 @@
 # After a restart on a full cluster, from-kafka brought back an edge that it had deleted
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** A delete had [overtaken](full-cluster-blocks-deletes.md) the refused insert of its edge, and the connector was killed. The next one
 applied that insert. Until it came to the delete again, a load whose claim had ended could be booked a second time.
 

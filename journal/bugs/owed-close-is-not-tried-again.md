@@ -1,5 +1,7 @@
 # A mended graph's manual batches stayed unpublished if too many results were readable just then
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** In the ledger alone. The graph ran again while the results were at their cap, and got no job once they had expired.
 
 **Cause.** The [owed close](mended-graph-waits-for-a-close.md) was tried only after a result or a move. The first close after a forced recovery was tried only once.

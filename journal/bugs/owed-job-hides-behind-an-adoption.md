@@ -1,5 +1,7 @@
 # Under manual batches, a graph could adopt a checkpoint and never publish again
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** In a random search on the ledger alone. A graph had halted and was owed a job when a second recovery was forced.
 
 **Cause.** The entry that adopted the checkpoint also closed the owed batch. Relays start after that entry, so they never heard of its job.

@@ -1,5 +1,7 @@
 # A vertex without an open edge could stop a graph that is searched by pairs
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **Found by.** The test of inserted vertices. No release has it, as closures are new.
 
 **How it showed.** A job panicked with an index out of bounds, which stops its graph.

@@ -1,5 +1,7 @@
 # From-postgres could keep a wrong edge, or lack one, if a partition moved a second time during an audit
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** A partition with a row was attached, the row was deleted and inserted again, and the partition was detached. It was attached once more between the
 audit's census and its lookups, and the edge was saved. The other way round, an edge that the table had was deleted. If the partition then moves back, the checksum is right,
 and no later audit looks at that edge.

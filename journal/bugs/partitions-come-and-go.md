@@ -1,5 +1,7 @@
 # A partition that was dropped left its edges in the graph, and one that was attached brought none
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** from-postgres ran on with a lag of 0 after a partition was attached, detached, dropped or truncated. Loads that were gone
 could be booked.
 

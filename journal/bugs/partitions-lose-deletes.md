@@ -1,5 +1,7 @@
 # A partitioned table lost every delete, after the statement that from-postgres had named
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** The table had a key of its own. After `ALTER TABLE … REPLICA IDENTITY FULL` the connector was content, but deleted rows
 stayed in the graph, and could be claimed.
 

@@ -1,5 +1,7 @@
 # Betweenness kept the names that one request inserted and deleted
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **Found by.** A tester of moves, by reading.
 
 **How it showed.** Requests that each insert an edge between new names and delete it again left their names in memory, until some other request deleted anything.

@@ -1,5 +1,7 @@
 # A deadline that had passed swallowed the inserts after it
 
+> Area: requests and claims. Status: fixed.
+
 **Found by** a tester of the connectors.
 
 **How it showed.** `from-kafka` was down for seconds. Offers that were made after a `block`, `retire_left` or `expire_left` had run out were lost.

@@ -1,5 +1,7 @@
 # After a forced recovery from a log that ended at its cut, a graph took writes and never published
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** On real nodes, in 5 runs of 5 on slow disks. The surviving node had lost its entries, and its newest checkpoint was damaged. Nodes that were named as lost had a sound copy.
 
 **Found by.** A tester who was trying to break [an earlier fix](log-ends-at-its-cut.md).

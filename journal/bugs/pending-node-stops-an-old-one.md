@@ -1,5 +1,7 @@
 # A node of 0.2.0 could not start while a new command's `add` was pending
 
+> Area: moves, growth and room. Status: fixed.
+
 **Found by** a tester of the operator's tools.
 
 **How it showed.** In a cluster that was half upgraded, restarting an old node failed with "unknown field `enlisted_as`".

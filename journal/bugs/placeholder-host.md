@@ -1,5 +1,7 @@
 # A program that wrote `Host: x` got 403 for every request
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** Programs that speak HTTP on a raw socket often put any word into `Host`. Since [the fix for DNS rebinding](dns-rebinding.md),
 a cluster from plain `up` refused them all, `/healthz` included. The checker's own crowd sends `Host: crowd`, so it got only refusals, and
 no longer held a stream or a long poll.

@@ -1,5 +1,7 @@
 # The position of a topic with 250 long partitions did not fit
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a developer, from a lead.
 
 **How it showed.** The cluster refused it, and the connector ended.

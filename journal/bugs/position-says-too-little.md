@@ -1,5 +1,7 @@
 # A position in a topic said too little
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a tester of the connectors.
 
 **How it showed.** After a broker had lost its last records, the connector skipped those that took their offsets. And it went on after a restart with `--src` and `--dst` swapped.

@@ -1,5 +1,7 @@
 # from-postgres did not work with PostgreSQL 13, which the documents promise
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** On 13.23 it ended with "permission denied for schema pg_toast". Past that, it would have asked for an option of version 14.
 
 **Cause.** The check of the publication cast the names of other tables to `regclass`, which needs a right to their schemas. On later versions that

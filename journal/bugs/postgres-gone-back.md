@@ -1,5 +1,7 @@
 # After Postgres was restored or failed over, from-postgres ran on and skipped committed rows
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** The server was started from an older copy. The connector stopped, its supervisor started it again, and once the new WAL
 had passed the saved place it ran on: 900 rows never arrived, and 1,000 that were gone stayed. A connector that was down meanwhile never
 said a word.

@@ -1,5 +1,7 @@
 # The connectors spoke to Postgres in plain text, where psql would not
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a tester of the connectors.
 
 **How it showed.** `sslmode = require`, with spaces or after a line break, was ignored. And a server with a P-521 certificate got plain text, without a warning.

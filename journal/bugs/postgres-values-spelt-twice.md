@@ -1,5 +1,7 @@
 # from-postgres spelt one value in two ways
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a tester of the connectors.
 
 **How it showed.** Rows with `inet` ends were copied as `10.0.0.1/32`, and deleted as `10.0.0.1`. Rows kept their edges after an enum's label had been renamed. A column `"Weight"` was ignored.

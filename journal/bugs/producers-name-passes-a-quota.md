@@ -1,5 +1,7 @@
 # Without tokens, a producer's name passed a quota
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** In a cluster without tokens, or with the admin's, any producer whose name began with `restore.` passed its graph's quota and took the spare room.
 
 **Cause.** The name was the only sign of a restore. A parameter had been tried, and was taken out with its test, because older gateways refuse a parameter that they do not know.

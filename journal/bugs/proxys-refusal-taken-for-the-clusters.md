@@ -1,5 +1,7 @@
 # A proxy's own 404 made the clients call a saved write refused, and a graph dropped that was not
 
+> Area: backups, the commands and Python. Status: fixed in part.
+
 **How it showed.** A proxy passed a write on, answered 502, and then had no route for a second. Python and `load` said that no row was
 saved, and a claim that was held counted as refused. `drop_graph` returned although the graph was still there. A tester found it, on real
 processes.

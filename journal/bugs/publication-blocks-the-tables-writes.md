@@ -1,5 +1,7 @@
 # On Postgres 18, from-postgres made the table's own updates and deletes fail
 
+> Area: connectors and the chart. Status: fixed in part.
+
 **Found by** a tester of the connectors.
 
 **How it showed.** A table had a serial key and a generated column. The connector asked for `REPLICA IDENTITY FULL`, and created its publication. The server then refused each `UPDATE` and `DELETE`.

@@ -1,5 +1,7 @@
 # Python saved weights of 1 in a graph that had just been made again with weights
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** Within five seconds of another program's replacing a graph, the `weight` column was left out without a word.
 
 **Cause.** The client kept a graph's definition for that long.

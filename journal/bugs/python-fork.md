@@ -1,5 +1,7 @@
 # A forked Python process was told that its write was saved, and it was not
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A program made a client, wrote once, and handed further writes to a `multiprocessing` pool. Of 120, eight returned a receipt
 and were never applied, and eight raised `Refused` and were. A claim's outcome could go astray in the same way.
 

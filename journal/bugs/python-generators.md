@@ -1,5 +1,7 @@
 # Python's `insert` returned a receipt and saved nothing
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** `client.insert("compat", {"src": map(hashed, loads), "dst": map(hashed, carriers)})` returned as if it had succeeded, and no edge was
 saved. `delete` removed none. It took columns that can be read only once, and an id of 2⁶³ or more in each, as half of all hashes are.
 

@@ -1,5 +1,7 @@
 # A large `apply` refused `delete_on_release`
 
+> Area: backups, the commands and Python. Status: fixed.
+
 - **Found by** a tester of the fixes to the tools.
 - **How it showed:** A large mix of updates raised "is no update", where a small one was saved.
 - **Cause:** A mix that is too large for Arrow goes as CSV, and the table of each op's fields lacked this op.

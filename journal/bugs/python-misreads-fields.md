@@ -1,5 +1,7 @@
 # Python dropped the weights of named tuples, and took a capacity for its vertex
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** Named tuples of `(src, dst, minutes)` got the weight 1. Capacities with the columns `(trucks, right)` were set the other way round.
 Rows of SQLite with `(weight, src, dst)` were saved in that order. A frame whose index was `src` was saved by its two other columns. Ids in `float32`
 over 2²⁴ were saved rounded once the client knew a name. A tester found it, on real processes.

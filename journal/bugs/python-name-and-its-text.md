@@ -1,5 +1,7 @@
 # Python booked one load twice, as a UUID and as its text
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A load was inserted as a `UUID`, came back from `to_polars()` as text, and was inserted again under that. Both were claimed.
 
 **Cause.** A name's id is the hash of its `repr`, and Arrow's columns have its `str`.

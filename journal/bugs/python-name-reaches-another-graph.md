@@ -1,5 +1,7 @@
 # In Python, the name `acme-x/../compat` read and dropped `compat`
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A service that makes graphs' names from its users' input gave them every graph. An empty name, given to
 `delete_vertices` or `edges`, stood for `compat` too.
 

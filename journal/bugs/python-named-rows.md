@@ -1,5 +1,7 @@
 # Python saved a price as a load, and a table's index as its loads
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** The rows of `frame.to_records()` were saved as (index, src) with `dst` for a weight. Named tuples of `(weight, load, carrier)` or
 `(right, left)` were saved in that order, though the same columns in a table are refused. Rows whose class does not list their fields, as with SQLAlchemy, raised `TypeError`.
 

@@ -1,5 +1,7 @@
 # Two Python processes gave one name two ids, and booked one load twice
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** Two dispatchers inserted a NetworkX graph whose load was a `frozenset`, and both claims were granted. And a
 client that had seen the nodes `17.0` and `44.0` saved hashes in place of the edge `(17, 44)`.
 

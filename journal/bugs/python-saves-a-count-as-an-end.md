@@ -1,5 +1,7 @@
 # Python saved a frame that was grouped by `src` and `dest` as the edges (src, count)
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** Nine trips from 1 to 2, grouped and counted, were saved as the edge (1, 9). Named tuples of `(src, dst, carrier)` with
 `dst="carrier"` got the carrier's id as their weight. A tester found it, on real processes.
 

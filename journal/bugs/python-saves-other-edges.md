@@ -1,5 +1,7 @@
 # Python saved other edges than it was given
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** `insert(graph, frame.to_dict())` saved the frame's index as both ends. So did `itertuples()` on a weighted
 graph, with the real `dst` as the weight. A dict of weights by edge lost its weights, as did `weight=` with a NetworkX graph where
 the graph has none. Of parallel edges, or of two columns with one name, the last won. Rows whose `op` said `delete` were inserted,

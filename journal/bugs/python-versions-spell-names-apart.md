@@ -1,5 +1,7 @@
 # Python 3.11 and 3.12 gave one name two ids, and a load was booked twice
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A load whose name had an emoji of Unicode 15 was claimed from both versions, and both claims were granted. A tester found it, on
 real processes.
 

@@ -1,5 +1,7 @@
 # Python's writes dropped input or reported untruly
 
+> Area: backups, the commands and Python. Status: fixed.
+
 - **Found by** a tester of the clients.
 - **How it showed:** `resume()` forgot an insert with `create=`, an empty write gave batch 0, `saved_rows` counted merged rows, and `create=` dropped costs and directions. A mix of 20,000 updates got 413.
 - **Cause:** Creating was not owed, and rows lost their origin before they were counted.

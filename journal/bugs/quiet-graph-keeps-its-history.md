@@ -1,5 +1,7 @@
 # A graph with no edges kept 283 MiB of files and a checkpoint of 201 MiB
 
+> Area: memory. Status: fixed.
+
 **How it showed.** A graph had a burst of inserts and deletes for 20 s, and then nothing. Its files stayed, long after its old results had expired.
 
 **Cause.** Cells forget old results only in a job that ends in a checkpoint, and a quiet graph has no jobs. Their undo logs kept the last 32 jobs, however large and old.

@@ -1,5 +1,7 @@
 # A gateway's memory grew with every graph that had ever been busy
 
+> Area: memory. Status: fixed.
+
 **How it showed.** By reading, and then in the test. The log caps the readable results of all graphs together. But a gateway kept 48 KiB for each graph that had once been
 written to for a minute, or 192 KiB with a `batch_pause_ms` of 20. For 256 graphs that is 12 or 48 MiB, and no budget had it.
 

@@ -1,5 +1,7 @@
 # from-kafka could stop for good on a compacted topic that it had read to the end
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** By reading: with transactions, one quiet partition and one busy one, it would say after a day that deletes may have expired.
 A test showed the cause: the quiet partition's offset stayed before its last marker.
 

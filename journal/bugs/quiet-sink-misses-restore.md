@@ -1,5 +1,7 @@
 # While the graph was quiet, to-postgres missed that Postgres had gone back
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** After the server came back from an older copy, the table kept an old matching until the next result, with a lag of 0.
 Likewise, a topic that was made again stayed empty.
 

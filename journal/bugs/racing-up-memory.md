@@ -1,5 +1,7 @@
 # Two `up --memory` at once both failed, and left the cluster stopped
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** Both ended with "node 0 ended", and no node ran afterwards.
 
 **Cause.** To lower the cap, `up` starts the nodes, stops them, writes the configuration and starts them again. It held no lock between those steps, so each

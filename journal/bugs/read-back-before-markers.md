@@ -1,5 +1,7 @@
 # After a slow write, to-kafka left a withdrawn pair in the committed topic
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** One write took over a minute, so the connector read the topic back straight after its commit. A consumer with
 `read_committed` was left with a carrier twice.
 

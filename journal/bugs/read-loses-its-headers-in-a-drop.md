@@ -1,5 +1,7 @@
 # A read that raced a drop lacked `Roundhouse-Ids`, and Python turned `007` into 7
 
+> Area: the gateway and keys. Status: fixed.
+
 **Found by** a tester of recorded runs.
 
 **How it showed.** The 200 had none of the headers that describe its graph, so the clients read text ids as numbers.

@@ -1,5 +1,7 @@
 # Every user of the machine could read the data, and with it the secret seed
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** By reading. Only the systemd unit set a umask.
 
 **Cause.** A node made its folders and files with the usual modes.

@@ -1,5 +1,7 @@
 # A token for reading one graph could stop all writes
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** Its holder sent each gateway a hundred long polls with an empty chunked body. No write to any graph was answered until
 they ended.
 

@@ -1,5 +1,7 @@
 # Both ways out of a stop on old copies lost the side that was to be kept
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by** a tester of the core and one of the operator's tools, who followed the advice of [an earlier fix](late-witness-is-ignored.md).
 
 **How it showed.** The operator forced a recovery to keep the writes since the copies were put back. The cluster was then healthy without them, and without their claims.

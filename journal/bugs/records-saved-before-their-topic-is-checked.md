@@ -1,5 +1,7 @@
 # from-kafka saved records of a topic that was new, or had grown
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a reviewer of the bug notes and of eased tests.
 
 **How it showed.** A topic that was made again put its records into the graph for a second or two. After partitions were added, a feed read its topic again without need, or stopped for good at a sound delete.

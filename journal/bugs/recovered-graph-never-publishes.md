@@ -1,5 +1,7 @@
 # After a forced recovery, a graph that had been moved or dropped took writes and never published
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** The surviving log was from before the move or the drop, or from the middle of the move. Writes got receipts, and no result came.
 
 **Cause.** The workers had removed the checkpoint that this log named. A moved graph had newer ones, but on a layout that only the lost log described.

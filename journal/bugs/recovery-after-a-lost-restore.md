@@ -1,5 +1,7 @@
 # A forced recovery from a log that lacked a restore sent batch numbers back
 
+> Area: the log, disks and recovery. Status: fixed in part.
+
 **Found by** a tester of the operator's tools.
 
 **How it showed.** Batch 1293329220799 was followed by 1000000000008. A later recovery or salvage then took the lost history's checkpoints for

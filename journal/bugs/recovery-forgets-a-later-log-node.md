@@ -1,5 +1,7 @@
 # A forced recovery lost everything if the surviving log node had come by `replace` and started last
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** On real nodes: `replace` node 2 by 3, force a recovery without 0 and 1, and start those two seconds before 3. The cluster was healthy and had no edges,
 and node 3 then threw its log away as outdated. With old logs on 0 or 1, all was lost that had been saved since.
 

@@ -1,5 +1,7 @@
 # A forced recovery deleted a graph that was newer than the surviving log
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** In the simulation, a graph was created and loaded after the survivor had stopped. Its checkpoints were whole on the workers, who
 removed them after the recovery. A graph that had been dropped and created again, as by a restore, came back as the old one.
 

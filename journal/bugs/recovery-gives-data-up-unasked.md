@@ -1,5 +1,7 @@
 # Two paths gave up saved updates without the operator's word
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** During a forced recovery, reads of one sector of the only long log failed for a minute. The recovery went on from the entries before it, and
 20 of 30 acknowledged edges were gone although the disk worked again. And a cluster of one whose folder was an old copy wrote the next generation into its own
 configuration, so a folder that was mounted by mistake became the truth.

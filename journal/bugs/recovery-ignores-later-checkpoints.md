@@ -1,5 +1,7 @@
 # A forced recovery threw away whole checkpoints, and with them acknowledged updates
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** On 16 nodes, the surviving log node had stopped while a graph had 100 edges. 6,000 more were acknowledged, and whole on 13 workers' disks.
 The graph came back with 100, and nothing said so.
 

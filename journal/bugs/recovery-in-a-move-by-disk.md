@@ -1,5 +1,7 @@
 # A forced recovery in the middle of a move by way of the disks lost the whole graph
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** The surviving log was from before the move. The graph then refused all updates for good, as no checkpoint of it was found.
 
 **Cause.** Once the export was stable, the workers removed the old layout's last checkpoint. Until the new cells had imported the graph and saved their

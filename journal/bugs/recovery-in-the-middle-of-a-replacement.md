@@ -1,5 +1,7 @@
 # A forced recovery from a log that ends in the middle of a replacement lost everything, or never became healthy
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** In the simulation, with the new node's log as the only one, as it was after each step of the replacement.
 Beside a voter with an older log, all was lost that had been saved since.
 

@@ -1,5 +1,7 @@
 # A forced recovery kept updates that only the nodes named as lost had saved
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** Two of three nodes were named as lost, so that their part of the history would be thrown away. One came back with its disk, and the graph had
 those updates after all.
 

@@ -1,5 +1,7 @@
 # A forced recovery deleted or stranded an undropped graph, and a salvage gave a name the wrong data
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by** a tester of the operator's tools.
 
 **How it showed.** The surviving log lacked an undrop. The recovery kept a namesake with 1 edge and removed the files of the real graph, or found no checkpoint for a graph that had a new name.

@@ -1,5 +1,7 @@
 # A forced recovery went on from a shorter log while the longest was being mended
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** In the simulation, the longest log had a hole that a shorter one could fill. It was mended, and yet all that only it had was lost.
 
 **Found by.** A reviewer who was trying to break an earlier fix.

@@ -1,5 +1,7 @@
 # A forced recovery took a damaged checkpoint although an intact one was there
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** On three real nodes, a graph's newest checkpoint was damaged on every copy. An older one was intact, but only on a node that was named as lost.
 The graph took the damaged one, the intact one was then removed, and it never had a result again. It was as stuck if the damaged one was that which the log named.
 

@@ -1,5 +1,7 @@
 # A forced recovery purged a dropped graph whose files a silent worker had
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by** a tester of the operator's tools, by reading.
 
 **How it showed.** In the simulation. Two of the three copies of a dropped graph's checkpoint were gone, and the worker with the third was down. After the recovery, `undrop` got 404.

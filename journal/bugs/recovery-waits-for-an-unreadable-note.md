@@ -1,5 +1,7 @@
 # A forced recovery waited for ever for a node that was running
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** The only log node could not read its file `layouts`. It counted as silent, and cannot be named as lost.
 
 **Cause.** That one failed read voided its whole list of checkpoints.

@@ -1,5 +1,7 @@
 # After a forced recovery, a log node stayed "catching up" for ever, and `replace` never ended
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** On real nodes, the surviving log had missed the replacement of node 2 by 3, while that of 1 by 4 was still unfinished in the configuration. No data was lost.
 
 **Found by.** A tester who wrote none of the engine.

@@ -1,5 +1,7 @@
 # After a forced recovery, the log stayed at two copies while it waited for a new node that never started
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** On real nodes, the surviving log had missed the replacement of 2 by 3. Node 4 was listed to replace 3, and was gone. Node 3 never got its vote back. No data was lost.
 
 **Found by.** A tester who was trying to break [an earlier fix](redone-replacement-takes-the-wrong-node.md).

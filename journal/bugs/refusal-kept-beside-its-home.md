@@ -1,5 +1,7 @@
 # After a move, a repeated claim was refused for another reason than at first
 
+> Area: the matching. Status: fixed.
+
 **How it showed.** In the simulation with the auction, dispatchers and growth, a claim got `no_edge`, and its repeat got `not_held` for the same batch.
 
 **Cause.** Every cell comes to the auction's verdicts. A cell took itself for a load's home if it was in the home's column, whatever its row, and so kept the refusal in its view too.

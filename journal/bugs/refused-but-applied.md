@@ -1,5 +1,7 @@
 # A write that was reported as refused was applied, and the client then got 409 for every write
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** The first attempt of a write waited at a paused gateway. The second got 404, as the graph was being replaced, and the
 client raised `Refused`. The graph was created, the gateway woke, and the write was applied. The client used its `seq` again.
 

@@ -1,5 +1,7 @@
 # A claim was answered `not_held`, and was held after an undrop
 
+> Area: requests and claims. Status: fixed.
+
 **Found by** a tester of recorded runs.
 
 **How it showed.** A claim was waiting when its graph was dropped, and its repeat got `granted: false`. After an undrop that owner held the pair without knowing, and others got `left_taken`.

@@ -1,5 +1,7 @@
 # A late repeat says that a refused group was granted
 
+> Area: requests and claims. Status: fixed in part.
+
 **How it showed.** A group was refused, and its owner then won each of its pairs singly, for a short time. Over a minute later, a repeat of the group said "granted".
 The dispatcher would have taken those pairs for booked on the group's terms, and lost them when they ran out.
 

@@ -1,5 +1,7 @@
 # An `up --memory` that failed left graphs on other layouts
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** Six nodes with 600,000 edges were to get 40 MiB. The command made five moves and then failed, although the contract says that it then changes nothing.
 
 **Cause.** Moves began as soon as the sum of all needs would fit, and nobody asked whether the cells could be placed.

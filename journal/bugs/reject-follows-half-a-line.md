@@ -1,5 +1,7 @@
 # A reject's line followed half of itself
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a tester of the connectors.
 
 **How it showed.** After a full disk, the record's only line was no JSON.

@@ -1,5 +1,7 @@
 # `release` said that a pair was free, and it stayed booked for good
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** A `claim` was killed once its request was saved. The `release` that followed ended with 0 and said that the owner did not hold the pair, in the very batch
 that granted it. Python's `release` in a new process did the same. The advice to read the claims after a crash missed such a claim too.
 

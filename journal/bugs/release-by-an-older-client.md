@@ -1,5 +1,7 @@
 # A Python client that had been writing for a while released a pair, and it stayed booked
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** One process was killed in the middle of a claim. Another, which had written to the graph before, released the pair. `release` returned,
 and the claim was granted after it.
 

@@ -1,5 +1,7 @@
 # A writer on a slow link saved nothing for as long as others were releasing pairs
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** One Python client released a pair ten times a second. Another, on a link of 4 Mbit/s, sent its first 20,000 rows again and again until its patience ran out.
 
 **Cause.** [Every release voids the tickets](release-by-an-older-client.md) of its graph, as each `claim` and `load` command does. After a void ticket the leader held

@@ -1,5 +1,7 @@
 # During an upgrade from 0.2.0, a write for a graph's former name could land in the renamed graph
 
+> Area: requests and claims. Status: that upgrade now stops all nodes.
+
 **Cause.** In format 15 a request does not name the life of its graph, and that format's entries must replay as they did.
 
 **Fix.** A leader refuses an undrop under a new name, with 503, until the format is raised.

@@ -1,5 +1,7 @@
 # After a forced recovery, a repeated claim was refused and then held
 
+> Area: requests and claims. Status: fixed.
+
 **Found by** a developer who was mending [repeats after a recovery](repeat-after-a-recovery.md).
 
 **How it showed.** Under manual batches, a claim waited in the open batch while the one before was computed. After a forced recovery its repeat got `not_held`.

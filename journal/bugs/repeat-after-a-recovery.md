@@ -1,5 +1,7 @@
 # After a forced recovery, a repeated write was applied twice
 
+> Area: requests and claims. Status: fixed in part.
+
 **Found by** a reader of [an earlier fix](repeat-of-a-dropped-request.md), whose cost admitted it.
 
 **How it showed.** On three nodes. A producer inserted an edge while one log node was down, and another client deleted it. A recovery from that node's

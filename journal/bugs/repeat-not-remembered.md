@@ -1,5 +1,7 @@
 # A producer could be forgotten minutes after its last request
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** Found by reading. A repeat that came while the leader was short of memory got its receipt. If that was the producer's
 only request in an hour, its next one got 409.
 

@@ -1,5 +1,7 @@
 # After a forced recovery, a repeated write was acknowledged although it was in no result
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** On real nodes. A leader that was cut off took a write, and answered nothing. A recovery from its log adopted the others' checkpoint. The producer's repeat got 200, and the edge never appeared.
 
 **Found by.** A tester who was trying to break [an earlier fix](request-replayed-on-a-checkpoint-that-has-it.md), which had added one such case.

@@ -1,5 +1,7 @@
 # The repeat of an applied write got 400 once the name had another definition
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** A weighted insert was saved, and its graph replaced by one without weights. The repeat got 400, which says that `seq` is
 unused, so the producer's next request got 409.
 

@@ -1,5 +1,7 @@
 # A claim that was made again returned a grant that had ended
 
+> Area: requests and claims. Status: fixed.
+
 - **Found by** a tester of the clients.
 - **How it showed:** `claim` raised `Unavailable`. The offer ran out, and another owner booked the pair. The same `claim` then said "granted".
 - **Cause:** The second call only repeats the first request, and so gets the outcome of that one's batch. The Rust client and `claim --settle` did the same.

@@ -1,5 +1,7 @@
 # The repeat of a claim on a dropped graph was answered without `Roundhouse-Receipt`
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** By reading, and then on one node. `docs/http.md` promises that header with every claim's answer.
 
 **Cause.** That answer was put together in a place of its own.

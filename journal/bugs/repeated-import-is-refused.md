@@ -1,5 +1,7 @@
 # The repeat of an applied claim or import got 409 once its name had passed to a graph with other ids
 
+> Area: requests and claims. Status: fixed.
+
 **Found by** a tester of the gateway.
 
 **How it showed.** A graph with text ids was replaced by one with numbers, and a producer repeated its last import.

@@ -1,5 +1,7 @@
 # Python's `saved_rows` was untrue with `repeats=`
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **Found by** a tester of the clients.
 
 **How it showed.** A table without any repeat was refused part way. Going on from `saved_rows` lost one to three rows.

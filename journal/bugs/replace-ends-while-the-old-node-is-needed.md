@@ -1,5 +1,7 @@
 # `replace` succeeded while the old node was still needed
 
+> Area: moves, growth and room. Status: fixed.
+
 **Found by.** A tester of changes of members.
 
 **How it showed.** The old node had the only checkpoint of 1.4 million edges, which went with its folder. In another run it was one of the last three

@@ -1,5 +1,7 @@
 # Of several `replace` commands at once, all but one failed
 
+> Area: moves, growth and room. Status: fixed.
+
 **Found by.** A tester of the log and the disks.
 
 **How it showed.** They waited for a leader until their patience ran out.

@@ -1,5 +1,7 @@
 # `replace` waited for a node that an older command had started
 
+> Area: moves, growth and room. Status: fixed.
+
 **Found by** a tester of the operator's tools.
 
 **How it showed.** Release 0.2.0's `replace --dir` failed on an upgraded cluster. The new command's repeat then made no progress either, until `down` and `up`.

@@ -1,5 +1,7 @@
 # A lone node that restarted during its own `replace` became a second cluster
 
+> Area: the log, disks and recovery. Status: fixed. Summary: A lone node that restarted during its own `replace` became a second cluster, and what it acknowledged was lost
+
 **How it showed.** On real nodes, with `replace --config` on a cluster of one, and one restart of the old node on its sound disk. Both nodes were then healthy and acknowledged writes,
 and those at the old one were lost with it. The first node of a cluster that had grown could shut itself out in the same way.
 

@@ -1,5 +1,7 @@
 # After a restore, from-kafka ended the restored claims, and a load was booked twice
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** An offer was made, withdrawn, made again and claimed. After a backup and a restore, the connector applied the old delete
 again. The claim was gone, and another owner was granted the load.
 

@@ -1,5 +1,7 @@
 # With no fault, all copies of a graph replayed for half a minute, and no message said why
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** Under manual batches, twelve copies stopped at batch 98 and started again from 56. Their nodes wrote only "stopping" and "starting".
 
 **Cause.** Under manual batches two things take a replay, because the cells have gone on into the open batch: a checkpoint that is ordered late to

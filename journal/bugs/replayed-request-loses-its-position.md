@@ -1,5 +1,7 @@
 # After a forced recovery, a source went back before a request that the log then replayed
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** By reading, and then in the ledger's tests. A graph adopts the checkpoint of a batch that the surviving log has closed and has no result of. The log's later requests
 run on top of it. If the log did not know the positions at that batch, or had others for any source, all sources went back to the checkpoint's. A connector then sent those requests again.
 If the checkpoint was further on than the replayed request, old records overwrote newer ones for good.

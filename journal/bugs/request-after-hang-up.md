@@ -1,5 +1,7 @@
 # A plain write, DELETE or PUT acted although its client had hung up long before
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** A program gave up on a paused gateway, closed its connection, and went on through another. When the gateway woke, it
 saved the write, made the claim or closed the batch. A request that a cut network delivered late did the same.
 

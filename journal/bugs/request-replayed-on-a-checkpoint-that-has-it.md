@@ -1,5 +1,7 @@
 # A forced recovery replayed a request on a checkpoint that already had it
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** A developer found it by reading, as what was left of [an earlier bug](replayed-request-loses-its-position.md), and then in the ledger and the simulation.
 The surviving log ended in a deposed leader's close and a request. The next leader had taken that request again, and another, before it closed the same batch. The graph adopted that batch's
 checkpoint and replayed the request on it. A connector's records were applied twice, which can end a claim. It also happened to a producer, and there an edge that had been deleted came back for good.

@@ -1,5 +1,7 @@
 # A full cluster that kept spare room stopped while a node was away, and then refused offers
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** A tester of the core filled four nodes of 32 MiB, and killed one. No result came while it was away. Once it was back the spare room was gone, and offers got 507.
 
 **Cause.** Spare room is kept for one packing: the largest cell first, each on the emptiest node. Rescues went by rank, so a small graph's relay took the only node that had room for the large cell.

@@ -1,5 +1,7 @@
 # With the leader's zone cut off, an update often waited over two seconds
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** On six simulated nodes, about half of all seeds took 2.1 s, and the others 1.5 s.
 
 **Cause.** The old leader's cell is rescued half a second before the work of its zone's other node, which had that cell's relay. By then the

@@ -1,5 +1,7 @@
 # Soon after a forced recovery, a restart waited for a node that had left
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** The surviving log was from before node 3 replaced node 2. The recovery had begun, but the replacement was not yet made again,
 when the nodes stopped. They then waited for node 2, until the recovery was forced once more.
 

@@ -1,5 +1,7 @@
 # A restart ended a dropped graph's wait for the archive
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A graph was dropped while the follower was a moment behind, and the log's nodes then restarted. The archive lacked the graph's last acknowledged updates, although its follower was back within seconds.
 
 **Cause.** The log says that a dropped graph waits, but the nodes keep only in memory which archives there are. A leader that had heard of none ended every wait at once.

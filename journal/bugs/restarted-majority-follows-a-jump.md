@@ -1,5 +1,7 @@
 # Two log nodes that restarted during a jump of the clocks followed it, although the third held it
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** In the simulation, with the third node far away and a write waiting, the first batch after the election had the jump.
 
 **Cause.** A new leader took the time as soon as a majority's clocks agreed. Those were the two that had just started, and the answer with the held step came later.

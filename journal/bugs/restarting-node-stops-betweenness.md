@@ -1,5 +1,7 @@
 # One worker that kept restarting stopped betweenness for as long as it did so
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** One of five nodes restarted every 4 s. Betweenness published nothing in 100 s, although another worker was free.
 
 **Cause.** A cell of betweenness has no twin, and each restart begins its job again. The node was never silent for long enough to lose the

@@ -1,5 +1,7 @@
 # To-postgres kept the stale pairs that a restore had copied into the table that it had just made again
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** `pg_restore --clean` of 600 tables dropped the result table, and the connector made and filled it anew before the restore came to
 that. The restore copied the dump's rows on top. They stayed under every later batch, with a carrier twice. A tester found it, on real processes.
 

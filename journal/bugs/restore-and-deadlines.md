@@ -1,5 +1,7 @@
 # Restores went wrong beside deadlines, other writers and manual batches
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **Found by** a tester of the operator's tools.
 
 **How it showed.** Restored edges vanished from a graph that had only deadlines. Edges that had to go with their claims stayed. `--again` failed for ever once

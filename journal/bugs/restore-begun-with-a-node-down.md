@@ -1,5 +1,7 @@
 # A restore that had found a node down did not fit once the node was back
 
+> Area: backups, the commands and Python. Status: fixed in part.
+
 **How it showed.** The backup of a full cluster was restored into its equal just after a worker had been killed. That failed while it created the graphs.
 With the worker back, `--again` failed too, in both of two clusters.
 

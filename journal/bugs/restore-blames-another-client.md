@@ -1,5 +1,7 @@
 # During an upgrade, `restore --again` blamed another client for its own writes
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **Found by** a tester of the operator's tools.
 
 **How it showed.** With two of three nodes upgraded, an interrupted restore was refused: "another client has written to it". Nobody had.

@@ -1,5 +1,7 @@
 # A restore into an equal cluster lost an edge, and said that all was well
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A graph had the edges (`mix(n)`, `mix(!n)`) for n from 1 to 72,000, and its cluster was over half full. The restored graph had 71,999.
 
 **Cause.** Such a restore ends each graph with a delete, which hands back the room that was kept for it. The edge was made from the number of edges

@@ -1,5 +1,7 @@
 # `restore` took a cluster with unpublished updates for empty, and dropped them
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** The target had acknowledged 1,000 edges in an open batch. The backup's `compat` was weighted, so `restore`
 dropped the target's, and succeeded.
 

@@ -1,5 +1,7 @@
 # Restoring one graph dropped `compat` and `routes`
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** One graph of a cluster that was over half full was backed up with `--graph`, and restored. The cluster's empty `compat` and `routes`
 were gone afterwards, and writes to them got 404.
 

@@ -1,5 +1,7 @@
 # A restore could put both twins of a cell into one zone
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** The backup of a full cluster without zones was restored into one that had them. The status then warned that cells were not spread over zones.
 
 **Cause.** The backup's workers were paired with the cluster's by their roles, memory and ids alone. No saved data was at risk: the keepers of a checkpoint are

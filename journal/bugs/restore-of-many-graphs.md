@@ -1,5 +1,7 @@
 # A backup of 256 graphs did not restore, and `--again` failed on a graph that was whole
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** The target's own empty `compat` and `routes` counted towards the cap. And a full cluster refused the edges that
 a second run sent again.
 

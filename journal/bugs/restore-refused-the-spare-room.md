@@ -1,5 +1,7 @@
 # A restore got 507 in a cluster that was half full
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A backup of 60 graphs went into three nodes with a little more memory than its own had. Creating the fourth graph failed, at 53% full.
 
 **Cause.** A restore's inserts may take the spare room, and so may a graph that it creates where it was. But in another cluster it created its graphs as any client does.

@@ -1,5 +1,7 @@
 # Restoring a full cluster of many graphs took up to ten times as long
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A tester of the fixes restored 24 graphs into three nodes without spare room in 94 s, where 0.2.0 took 23. With 72 graphs it had not ended after 300 s.
 
 **Cause.** A request must fit at its worst, so a restore halves one that gets 507. The [search before a 507](room-depends-on-the-placement.md) made room for the whole request instead.

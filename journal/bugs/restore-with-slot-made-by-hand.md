@@ -1,5 +1,7 @@
 # From-postgres kept rows that a restored server had lost, if the slot was then made by hand
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** Postgres was restored while the connector was down, and the slot was made anew, between the last lost commit and the saved place. The connector ran on.
 
 **Cause.** Its proof was that the last commit is sent again, and a slot that is past that commit sends nothing. The slot of an idle table looks the same.

@@ -1,5 +1,7 @@
 # After the restore of a named batch, from-kafka ran on with an edge that had been deleted
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** `backup --batch` named a batch that the source had left behind. The topic then discarded its oldest records, a delete among them. On the
 restored graph the connector began at the oldest that were left, said nothing, and the edge stayed.
 

@@ -1,5 +1,7 @@
 # A full backup of 0.2.0 no longer fitted, and then restored graphs took few claims
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A tester of the fixes restored a full node of 24 MiB with text ids, which 0.2.0 had filled, into its equal, and got 507.
 After a first mending, a restored graph with text ids took only 87 claims a batch there, and answered an import of 256 with 413.
 

@@ -1,5 +1,7 @@
 # To-postgres kept stale and doubled pairs after a dump was restored, and then stood still
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** While `psql` restored a dump of several tables, the connector filled the new, empty one. The dump's rows came on top, the key could
 not be added, and the table had a carrier twice under each later batch. Once a doubled pair left the matching, every session failed. A tester found
 it, on real processes.

@@ -1,5 +1,7 @@
 # To-postgres left its table without most pairs after that was truncated, or restored from a dump
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** After `TRUNCATE pairs`, only new pairs were written, while `roundhouse_results` named each batch as if the table had all of it.
 
 **Cause.** The check of each second showed only that the connection had lasted. A write noticed a change only if it met one of the rows.

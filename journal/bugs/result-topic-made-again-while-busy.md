@@ -1,5 +1,7 @@
 # To-kafka left a topic without its older pairs if that was made again while results were written
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** A short topic was deleted and made again, and a pair was added at once. The topic then had that pair and a summary of two, for good.
 
 **Cause.** The connector told a new topic only by its being shorter than at the last check, a second before. By then its own records could have made up for that.

@@ -1,5 +1,7 @@
 # Python's `resume()` returned as if done, with an insert not sent or a pair not released
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** After `Unavailable`, `resume()` did nothing for an insert with weights. After a claim and its release had both raised it,
 `resume()` finished the claim, and the pair stayed booked. A tester found it, on real processes.
 

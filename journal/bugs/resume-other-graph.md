@@ -1,5 +1,7 @@
 # A subscriber kept the pairs of a graph that had been dropped and made again
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** Under manual batches, a subscriber, Python's `subscribe()` and `watch --changes` went on from the old graph's last batch
 into the new graph. They kept the old pairs, and showed a vertex twice.
 

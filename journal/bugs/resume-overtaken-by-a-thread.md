@@ -1,5 +1,7 @@
 # Python's `resume()` returned while another thread was still resuming the write, and a deleted edge stayed
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** Two threads shared a client, and an outage broke off an insert with weights in each. One's `resume()` returned at once, while the
 node was still paused. Its delete was saved, and its insert came after that. A tester found it, on real processes.
 

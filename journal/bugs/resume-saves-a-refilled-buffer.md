@@ -1,5 +1,7 @@
 # Python's `resume()` saved what the caller's buffer held by then
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** An insert raised `Unavailable`, the caller refilled its matrix, and `resume()` saved the new rows in place of the old.
 A tester found it, on real processes.
 

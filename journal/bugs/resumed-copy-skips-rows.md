@@ -1,5 +1,7 @@
 # A copy that went on after a crash skipped rows
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a tester of the clients.
 
 **How it showed.** 200,001 of 400,001 rows arrived, if the ends were `citext` from a schema outside the search path, or had been given another collation.

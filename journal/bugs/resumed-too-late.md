@@ -1,5 +1,7 @@
 # A write that was resumed after more than an hour could be applied twice, or be called refused
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** `resume()` or `--settle` repeated a `seq=1` whose producer the cluster had forgotten. It got a new ticket, and was applied as
 a new request. With a later `seq` it got 409, and the client said that the rows were not saved.
 

@@ -1,5 +1,7 @@
 # Two replaced log nodes that booted again founded a second log with a wiped one
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** They had empty disks and their old configuration. With the wiped node they acknowledged a write, which was then lost, and
 the real nodes aborted.
 

@@ -1,5 +1,7 @@
 # A stranded graph stayed dead although its checkpoint had returned
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by** a tester of the operator's tools. Release 0.2.0 does the same.
 
 **How it showed.** Three workers were named as lost in a recovery from an older log, and then returned unharmed. Reads stayed at 503, also after a second recovery.

@@ -1,5 +1,7 @@
 # In an undirected graph, deleting one direction's row took the other's edge
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a tester of the connectors.
 
 **How it showed.** A transaction inserted (2, 3) and deleted (3, 2). The edge went.

@@ -1,5 +1,7 @@
 # Two inserts took minutes, where ranking the graph anew took two seconds
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **Found by.** A tester of betweenness.
 
 **How it showed.** Two roads joined two depots to a small town. After 125 s there was no result, and the cluster was unhealthy.

@@ -1,5 +1,7 @@
 # From-postgres kept the old edges and weights after `ALTER COLUMN … USING`
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** After `ALTER dst TYPE bigint USING dst + 1`, or `USING weight * 100`, the connector ran on with a lag of 0.
 
 **Cause.** Postgres replicates nothing of a table that it rewrites.

@@ -1,5 +1,7 @@
 # `replace` made a private configuration readable by all
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **Found by.** A tester of changes of members.
 
 **How it showed.** A file of mode 0600 with a `seed` had 0644 afterwards.

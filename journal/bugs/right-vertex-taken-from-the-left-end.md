@@ -1,5 +1,7 @@
 # From-kafka deleted another vertex's edges for a `delete_right` that had both ends
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** With `--src load --dst carrier`, a `delete_right` with load 12 and carrier 40 removed the edges of carrier 12. `capacity`
 did likewise. The HTTP API and `load` refuse such an update. A tester found it, on real processes.
 

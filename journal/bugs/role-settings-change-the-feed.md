@@ -1,5 +1,7 @@
 # A role's settings stalled, stopped or changed `from-postgres`
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a tester of the connectors, and by going through the other settings. Release 0.2.0 has them too.
 
 **How it showed.** With a `transaction_timeout` or a `lock_timeout`, a copy or a large transaction was ended at every try. With `quote_all_identifiers`, no type was recognised,

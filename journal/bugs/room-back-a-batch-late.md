@@ -1,5 +1,7 @@
 # The room of deletes came back a batch late if the batch also had inserts
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** A batch of 5,000 deletes and 5,000 inserts left a cell's need 4% too high until its next job. A nearly full cluster then
 answered 507, although a delete frees its room once its batch is published.
 

@@ -1,5 +1,7 @@
 # A 507 passed after a restart, and an undrop did not fit where it had been
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** A tester of full clusters saw five nodes of 32 MiB take 4% more after a restart, with nothing deleted. A tester of the operator's tools dropped a graph
 in a full cluster, and its undrop got 507 for good. In the simulation, a graph got back only 63% of its deleted edges.
 

@@ -1,5 +1,7 @@
 # An answer had `rough: true`, and the status had no warning
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **Found by.** A review of the changes to the contract.
 
 **How it showed.** Once [a ranking of edges had its own mark](edge-ranking-not-rough.md), the contract was reworded to promise a warning only for vertices. Release 0.2.0 promised one for every rough answer.

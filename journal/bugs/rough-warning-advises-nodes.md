@@ -1,5 +1,7 @@
 # The warning of a rough betweenness advised more nodes, where they would not have helped
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** A grid of 2 million edges gets the same work from four cells as from forty. Its warning, and the README, still said that more nodes
 allow more samples. The contract promises that the warning says what would help.
 

@@ -1,5 +1,7 @@
 # The best vertices missed `error_bound` by ten times where paths tied three ways
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **Found by.** A tester of betweenness.
 
 **How it showed.** 30,000 servers on three switches, in one cell: a bound of 5.5e-6, which has no variance in it, and errors of 5e-5.

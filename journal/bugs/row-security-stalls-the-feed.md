@@ -1,5 +1,7 @@
 # Row-level security stalled `from-postgres`, even with a policy that hides nothing
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a tester of the connectors.
 
 **How it showed.** The feed of an undirected graph tried its first delete again for ever. Release 0.2.0 did that only at a copy or an audit.

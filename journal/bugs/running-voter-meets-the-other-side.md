@@ -1,5 +1,7 @@
 # A voter that was only cut off brought its log into a run on old copies
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by** the simulation, with three of four voters put back from old copies while the fourth was cut off or paused.
 
 **How it showed.** When the fourth was reached again, Raft overwrote committed entries of one side and kept no copy, or an assertion of openraft failed.

@@ -1,5 +1,7 @@
 # A salvage put one history's log on another's checkpoint
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by** a tester of the operator's tools.
 
 **How it showed.** The log nodes ran on old copies until a returning witness stopped them. `salvage` then failed by its digest, also with `--accept-data-loss`.

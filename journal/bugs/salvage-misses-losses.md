@@ -1,5 +1,7 @@
 # A salvage lacked acknowledged updates, and did not say so
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by** a tester of the operator's tools.
 
 **How it showed.** It ended with 0 and 4,000 of 10,000 edges from a shortened log, and with 1 of 1,000 when a standby had the vote.

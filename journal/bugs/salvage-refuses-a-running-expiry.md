@@ -1,5 +1,7 @@
 # `salvage` refused sound folders if something was just running out
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A cluster with deadlines was stopped a few seconds after its last write. `salvage` then failed: a graph came to 68,151 edges, and its last result had 68,177.
 
 **Cause.** A salvage is compared with the last result if no update is unpublished. But a job that a deadline began has no updates, and still removes edges.

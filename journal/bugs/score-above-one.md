@@ -1,5 +1,7 @@
 # The hub of a star scored 1.0000017
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** A star that was searched by contraction listed its hub with a score just over 1.
 
 **Cause.** An estimate can pass 1. Only the searches of the whole graph cut it back.

@@ -1,5 +1,7 @@
 # A log node that caught up from another's state held the ledger three times
 
+> Area: memory. Status: fixed.
+
 **How it showed.** Three nodes of 24 MiB had 110,000 producers, 128 sources and a stream of manual batches. A follower was paused until the log had been cut past it.
 Catching up took it from 20.1 to 23.7 MiB. With a larger ledger, or clients at its gateway, that passes the cap.
 

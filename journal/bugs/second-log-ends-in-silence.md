@@ -1,5 +1,7 @@
 # Nothing told of a second log's lost writes
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by.** A review of the argument that [no fix exists](first-node-with-an-old-file.md).
 
 **How it showed.** The first node of a grown cluster ran alone on its old disk and old file, and took writes. When it heard the others again, no status said that those were lost.

@@ -1,5 +1,7 @@
 # One node's second log overruled two sound disks
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by** a tester of the core, who was trying to break [an earlier fix](second-log-ends-in-silence.md).
 
 **How it showed.** The first node of a grown cluster was started four times on its old disk and file. Then all nodes restarted with the new file. The cluster stopped, and after the

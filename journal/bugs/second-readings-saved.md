@@ -1,5 +1,7 @@
 # Input with a second reading was saved
 
+> Area: backups, the commands and Python. Status: fixed.
+
 - **Found by** a tester of the clients.
 - **How it showed:** `steel Acme 9,50` was split at its comma. Rows that said `cancelled` in a comment, or beside a column of ops, were inserted. A list of claims reset its edges' weights to 1. Gephi's directed edges went into an undirected graph, and a 2 by 2 matrix became two edges.
 - **Cause:** No check knew these forms.

@@ -1,5 +1,7 @@
 # After a second forced recovery, one old disk aborted both sound nodes
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** A node that the first recovery had given up came back later with its disk from before that. It fed relays from a cut in
 the lost history.
 

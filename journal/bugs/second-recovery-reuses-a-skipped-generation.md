@@ -1,5 +1,7 @@
 # Two forced recoveries after a lost restore used the same batch numbers
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by** a tester of [the fix](recovery-after-a-lost-restore.md) that caused it. It was never released.
 
 **How it showed.** A log node missed a restore, and a recovery was forced twice from copies of its log. Both published batch 2000000000004, with different results.

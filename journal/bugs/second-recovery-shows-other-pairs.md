@@ -1,5 +1,7 @@
 # After two forced recoveries, one batch had two results
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** On three real nodes, the first recovery kept a short log, and the second the long one that the first had given up. `left/9000?batch=20` had named
 a partner, and now named none.
 

@@ -1,5 +1,7 @@
 # A second restart during a replay stopped results for up to 36 s
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** Two workers without twins restarted 0.3 s apart. No result came for 7 to 36 s, on idle cores. A rolling restart did the same,
 because `/healthz` was 200 as soon as a node had loaded its cells.
 

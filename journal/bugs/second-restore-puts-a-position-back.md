@@ -1,5 +1,7 @@
 # `restore --again` put a connector's position back
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **Found by** a reader of the code.
 
 **How it showed.** After a restore, a connector moved its source on without any update. `restore --again` then ended with 0, and the source was back at the backup's position.

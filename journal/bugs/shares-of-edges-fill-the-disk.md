@@ -1,5 +1,7 @@
 # A job on 30,000 edges took 200 MiB of temporary files
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **Found by.** A tester of betweenness.
 
 **How it showed.** A trunk line of 100 depots took 7,000 bytes an edge, where 150 are promised. On disks of 128 MiB its job failed and began again for ever. A revision wrote over 1 GiB.

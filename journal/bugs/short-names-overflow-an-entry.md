@@ -1,5 +1,7 @@
 # A request of very short names ended the log's leader, and then the next
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** 1 MiB of edges between names of two or three letters made two of three nodes panic, one after the other.
 
 **Cause.** Each name took 24 bytes in the log, however short. The gateway allowed 4.5 MiB of records, and an entry has at most 3.

@@ -1,5 +1,7 @@
 # `roundhouse keys` replaced `ca.pem` without a word
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** By reading. A new `gateway.pem` came with a new `ca.pem`, which was not mentioned, so every client failed. A deleted
 `ca.pem` was neither made again nor mentioned.
 

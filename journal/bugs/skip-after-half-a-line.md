@@ -1,5 +1,7 @@
 # The advice to skip lost rows after a line that was partly saved
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** A street's `reverse_cost` was missing, so `load` saved its way there, stopped, and advised `--skip 1`. The user removed the bad line and did so. The next street then lacked its way there, and nothing said so.
 A matrix lost cells in the same way.
 

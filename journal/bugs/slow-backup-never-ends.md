@@ -1,5 +1,7 @@
 # A cluster that was written to gave no backup if the copy took over half a minute
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** Over a link on which the copy took 33 s, the command started again until its patience ran out. So would any
 backup of some 200 million edges.
 

@@ -1,5 +1,7 @@
 # One slow clock put batch time hours ahead
 
+> Area: requests and claims. Status: fixed.
+
 **Found by** a tester of the log, and later by seed 43 of `roundhouse-sim --dispatchers --deadlines`.
 
 **How it showed.** One of three clocks went from two hours slow to one hour slow while another node restarted. Batch time ended two

@@ -1,5 +1,7 @@
 # A to-kafka whose commit timed out took the topic back from its successor
 
+> Area: connectors and the chart. Status: fixed in part.
+
 **How it showed.** A commit got no answer for over ten seconds, and a second connector started meanwhile. The first opened a new session,
 and the second ended with an error. No record was wrong. The broker was the project's model. A tester found it, on real processes.
 

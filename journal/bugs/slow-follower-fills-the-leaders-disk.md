@@ -1,5 +1,7 @@
 # A log node that was slower than the writes filled the leader's disk
 
+> Area: memory. Status: fixed. Summary: A log node that was slower than the writes kept the leader from dropping any entry
+
 **How it showed.** While [2 billion edges were loaded](../real-size.md), the status gave the log as about 100 MB, and four log nodes had that much on their disks.
 The leader had 4.9 GB, and gained 50 MB a second. One follower was always behind. Pausing it for a few seconds freed all of that.
 

@@ -1,5 +1,7 @@
 # One release ended two claims, and another owner was granted a pair that was booked
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** A release was saved and published, while its look-up waited at a slow gateway. The same owner saw the pair free, and claimed it anew.
 The look-up then found the pair held, so Python's `release`, or the command, released it again.
 

@@ -1,5 +1,7 @@
 # On an uplink of 2 Mbit/s, `load` never got a full request to a healthy cluster
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** It gave up after a minute, where `curl` sent the same rows in four seconds. Python did so at 0.5 Mbit/s. A tester found it, on real
 processes.
 

@@ -1,5 +1,7 @@
 # Small graphs were not solved exactly
 
+> Area: the matching. Status: fixed.
+
 **Found by** a tester of the matching.
 
 **How it showed.** Three edges swapped a cost of 11 for one of 95. With 9,000 capacities, 300 edges had 0.87 of the best.

@@ -1,5 +1,7 @@
 # Beside a few small graphs, three nodes held under 500,000 edges
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** `roundhouse-check run full --nodes 3 --loads 3000 --rides` got 507 at about 440,000 edges of `compat`. Its floor was then lowered to 400,000, although the promise stayed.
 
 **Cause.** Four graphs of about 10,000 edges took 4.3 to 5.2 MB each, most of it working memory. With spare room, that is a third of what three nodes of 64 MiB have. Only large graphs ever became lean.

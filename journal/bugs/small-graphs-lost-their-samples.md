@@ -1,5 +1,7 @@
 # Grids and small graphs were ranked from up to half as many samples, for a wait that they had never caused
 
+> Area: betweenness, and graphs that fail. Status: fixed in part.
+
 **How it showed.** After jobs were shortened so that [they catch up](betweenness-slow-to-catch-up.md) and [keep no write waiting](nearly-full-routes-429.md),
 two seeds agreed on less of the top 1,000. These are recalls against exact scores, with one figure for each seed:
 

@@ -1,5 +1,7 @@
 # A full cluster's backup did not fit its equal if small hubs met under the new hash
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** In the simulation, three hubs of 2,000 edges in a cluster with 2% to spare got 507 with another seed. One restore on real
 nodes, of a graph with three hubs, had failed in that way.
 

@@ -1,5 +1,7 @@
 # On nodes of 24 MiB, a full cluster's backup often did not fit its equal
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** On real nodes, with one graph and no fault, 4 restores of 20 ended in 507. The backup was unharmed.
 
 **Found by.** A tester of the operator's commands.

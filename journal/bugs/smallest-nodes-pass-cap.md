@@ -1,5 +1,7 @@
 # Nodes of 24 and 32 MiB passed their caps, even with a graph of 100 edges
 
+> Area: memory. Status: fixed.
+
 **How it showed.** Thirty bodies of 1 MiB took an almost empty node past 24 MiB. The checker's `full --nodes 1 --seed 1665 -- --memory 24MiB` peaked at
 25.1 MiB with the dev profile, and `cornered --nodes 3 --seconds 10 --seed 1666 -- --memory 32MiB` at 32.1.
 

@@ -1,5 +1,7 @@
 # The test of a snapshot that goes on after kills failed by chance
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** In CI, it waited in vain for a connector that resumes. The snapshot had ended before the third kill.
 
 **Found by.** A developer, in a run of CI.

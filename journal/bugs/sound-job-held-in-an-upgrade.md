@@ -1,5 +1,7 @@
 # A long but sound job published nothing until the last node was upgraded
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by** a tester of the operator's tools.
 
 **How it showed.** On five nodes of 28 MiB, four of them upgraded, a fleet with 230,000 loads got the capacity 1. That job takes about 600 rounds and 4 s.

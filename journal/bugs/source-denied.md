@@ -1,5 +1,7 @@
 # A gateway that had been paused denied a source that was acknowledged
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** A graph was dropped, made again and fed from a source while a gateway was paused. On waking, that gateway answered
 `no_source`, and listed none.
 

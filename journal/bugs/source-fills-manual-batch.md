@@ -1,5 +1,7 @@
 # A source that only moved its position could leave a manual batch no room for its updates
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** With one update in the open batch and 400,000 empty requests of a source after it, every write got 429.
 
 **Cause.** An open batch keeps the log from being cut, each request takes an entry, and a log node has memory for only so many.

@@ -1,5 +1,7 @@
 # A manual batch was full at 32,768 updates when a source moved between them
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** Each update was followed by a request that only moved its source, as an idle connector sends. After 32,768 the answer was
 429, where the contract promises 200,000.
 

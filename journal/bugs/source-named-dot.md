@@ -1,5 +1,7 @@
 # A backup with a source named `.` or `..` did not restore
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** On real nodes, `restore` ended with "there is no route". The edges were in by then, but no source was.
 
 **Found by.** A tester of the operator's commands.

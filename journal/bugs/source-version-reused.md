@@ -1,5 +1,7 @@
 # After a forced recovery, a source's version was given out twice and a record was skipped
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** One copy of a program had saved a record that the recovery lost. Another took over, and got the same version. The first
 one's next request was accepted, and the second was fenced.
 

@@ -1,5 +1,7 @@
 # After restarts in turn, a full cluster did not get its spare room back
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** A tester of the fixes filled three graphs on five nodes of 32 MiB, and killed each node for 4 s. In 6 of 11 runs `survives_node_loss` then stayed false with all nodes up.
 In the simulation, 15 of 20 such clusters did not have it back within 20 s.
 

@@ -1,5 +1,7 @@
 # An empty graph got 507 for good, after its neighbour had spread
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** `roundhouse-sim --growth --from-one` broke the rule Live with seeds 3 and 21. A lone insert was refused however many edges were deleted.
 
 **Cause.** After a drain, `routes` spread to two cells because it counted as large. Each fitted the room that `compat` had left on its node, but only by taking the last 3%, which inserts never get.

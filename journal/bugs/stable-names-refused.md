@@ -1,5 +1,7 @@
 # Python refused some names that every process spells alike, and gave others a new id
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** Once unstable names were refused, so were pandas's periods, intervals and durations, NumPy's times in nanoseconds,
 subclasses of dataclasses, and enumerations with lists as values. A tuple within a dataclass or an enumeration got another id than in older backups.
 

@@ -1,5 +1,7 @@
 # A placement lost its newer fields after a restart of all nodes
 
+> Area: the matching. Status: fixed. Summary: After a restart of all nodes, workers built cells from a placement without its newer fields
+
 **How it showed.** Once layouts named their method, the simulation reported that two copies of a cell had come to different results.
 
 **Cause.** A node sends in the format that it knows the cluster to have reached, and learnt that only while Raft applied the log. A log node that serves stale reads applies it by another way.

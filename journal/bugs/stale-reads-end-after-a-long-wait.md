@@ -1,5 +1,7 @@
 # Stale reads lacked a dead node's cells once the log had waited for 10 s
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by** reading the code.
 
 **How it showed.** With three voters and one dead, a worker that started after the log had waited for 10 s was told of no stand-ins for the dead node's cells.

@@ -1,5 +1,7 @@
 # Stale reads failed if the log's last entry had made a checkpoint stable
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** All nodes restarted but one log node. Summaries could be read, and anything that needs the cells got 503. It had been foreseen, and came up
 in the simulation once checkpoints became frequent.
 

@@ -1,5 +1,7 @@
 # Stale reads failed unless every node had restarted
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by.** A tester of the log and the disks.
 
 **How it showed.** Two of three nodes crashed, and one returned. Reads with `min_batch` got 503 until the third was back.

@@ -1,5 +1,7 @@
 # Stalls and refusals that remain
 
+> Area: several areas. Status: open. Summary: The rarer stalls and refusals
+
 These bugs are open. They can delay a result, refuse a request, end a connector or take too much memory, and none of them loses data or gives a wrong answer.
 [The known issues](../../docs/known-issues.md) have the others. Each test that is named shows one, and is marked as expected to fail unless its row says otherwise.
 

@@ -1,5 +1,7 @@
 # A to-postgres that stood by stopped VACUUM in the whole database, and ended when Postgres restarted
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** An unrelated table grew 21-fold under VACUUM while a second connector stood by. That connector ended with status 1 at a
 restart of the server.
 

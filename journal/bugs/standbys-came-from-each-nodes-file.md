@@ -1,5 +1,7 @@
 # Each node worked the standbys out from its own file
 
+> Area: moves, growth and room. Status: fixed.
+
 **Found by.** A tester of the log and the disks.
 
 **How it showed.** After a `replace` onto the standby's machine, that machine had two of three votes, and acknowledged writes alone. After an `add`, a

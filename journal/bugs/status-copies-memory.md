@@ -1,5 +1,7 @@
 # 2,000 readers of the status took a gateway over its cap
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** With 254 graphs, and the leader paused for 0.4 s, a gateway of 64 MiB reached 111 MiB, and 121 for `/metrics`.
 
 **Cause.** All who wait share one call to the leader, but its answer was copied for each of them before any ran.

@@ -1,5 +1,7 @@
 # With all disks full, the status did not say so
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by.** A tester of the log and the disks.
 
 **How it showed.** It said only that there was no leader.

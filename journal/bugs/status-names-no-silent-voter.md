@@ -1,5 +1,7 @@
 # The status did not say why two of three log nodes elected no leader
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by** killing a log node and the standby of six real nodes.
 
 **How it showed.** Writes stopped, as two of four voters are no majority. After 65 s the status still said only that it could reach no leader. Nothing pointed to the standby, which looks like any worker.

@@ -1,5 +1,7 @@
 # A steady stream and two abandoned downloads took a node of 64 MiB past its cap
 
+> Area: memory. Status: fixed.
+
 **How it showed.** Pairs came and went at 300,000 updates a second, in a graph that was never full. Two clients began to download the pairs, and hung up. The node had 2.6 GB of open files.
 
 **Cause.** A view keeps a minute or two of changes on disk, so its size follows the rate. Its index took 1% of that in memory, for which no room was reserved.

@@ -1,5 +1,7 @@
 # A Rust follower with `sticky` never left a gateway that was cut off
 
+> Area: backups, the commands and Python. Status: fixed.
+
 - **Found by** a tester of the clients, who read the code.
 - **How it showed:** After "no news" it subscribed at the same gateway again.
 - **Cause:** That gateway had answered, so it kept its turn.

@@ -1,5 +1,7 @@
 # Pairs could not be read during a move by way of the disks
 
+> Area: moves, growth and room. Status: fixed.
+
 **Found by** a test of the simulation, once manual batches took other numbers of rounds.
 
 **How it showed.** Soon after workers were added, lookups got 503 from when the old cells had stopped.

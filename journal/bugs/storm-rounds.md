@@ -1,5 +1,7 @@
 # Deleting a thousand pairs took two thousand rounds
 
+> Area: the sampled matching, which is gone. Status: fixed.
+
 **How it showed.** In a weighted market, 40 deleted pairs took 50 rounds and 1,000 took 2,086. Beside one full fleet, 5,000 took 54 rounds
 on three nodes and 374 on a grid of 17 by 17.
 

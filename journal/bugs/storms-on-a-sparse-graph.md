@@ -1,5 +1,7 @@
 # Storms on a sparse graph once held results up for 4.7 s
 
+> Area: the matching. Status: cause not found.
+
 **Found by** a tester of the matching, on release 0.2.0, with one of two seeds and no script.
 
 **How it showed.** 128 nodes of 64 MiB on 32 cores had 50M edges on 4M vertices, at 150 ms a round and 500,000 updates a second. Storms deleted up to 400,000 pairs. No job took over three rounds.

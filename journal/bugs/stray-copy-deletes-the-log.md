@@ -1,5 +1,7 @@
 # An operator's copy of a log file made a node delete the original
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by.** A tester of the log and the disks.
 
 **How it showed.** With `log-entries-…-old` beside it, a segment was unlinked at the next start.

@@ -1,5 +1,7 @@
 # A stray mark made a twin of a truck
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **Found by** a tester of the clients.
 
 **How it showed.** One `40*` among numbers had `load --create` choose text ids, so truck 40 got two loads. 0.2.0 named the bad row.

@@ -1,5 +1,7 @@
 # Upgrading a cluster with a stuck job aborted two of its nodes
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by** a tester of the fixes for jobs without end.
 
 **How it showed.** Nodes were upgraded one at a time. Two log nodes ended in their mailboxes' assertions, and all writes got 503 until they were started again.

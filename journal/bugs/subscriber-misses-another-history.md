@@ -1,5 +1,7 @@
 # A subscriber kept a claim that the cluster had lost
 
+> Area: backups, the commands and Python. Status: fixed.
+
 - **Found by** a tester of the clients.
 - **How it showed:** All disks were put back, and another claim got the lost one's batch. The subscriber went on without an error or a snapshot.
 - **Cause:** It had only the bookmark from the start of its stream, and a result's fingerprint has only the count of claims.

@@ -1,5 +1,7 @@
 # Far over the cap, subscribers evicted each other
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** 1,500 subscribers came to three gateways that take 384. In a minute only 20 to 27 got a whole snapshot, and every download of `pairs` was cut off.
 
 **Cause.** A newcomer always took the place of whoever had gone longest without a byte, even one that was only waiting for the cluster. That client came back

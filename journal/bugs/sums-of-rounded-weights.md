@@ -1,5 +1,7 @@
 # `sum` added up rounded weights
 
+> Area: backups, the commands and Python. Status: fixed.
+
 - **Found by** a tester of the clients.
 - **How it showed:** With two decimals, four rows of 0.014 came to 0.04, and not 0.06, in `load` and in Python.
 - **Cause:** Each row was rounded first.

@@ -1,5 +1,7 @@
 # `survives_node_loss` was true although one loss stopped everything
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **Found by.** A tester of changes of members.
 
 **How it showed.** It was so with a degraded worker as the only spare, with the only copy of a cell on a leaving node, with one gateway left, and with

@@ -1,5 +1,7 @@
 # A large graph undoes pairs for far less than its switch cost
 
+> Area: the matching. Status: open. Summary: The auction undoes pairs for far less than its switch cost
+
 **Found by** a tester of the fixes.
 
 **How it showed.** 8,000 loads with 30 offers each had an `unmatched_cost` of 1,000 and a `switch_cost` of 200, and were at rest. After each further poor offer, up to 1,065 pairs were undone, for 40 to 100 each.

@@ -1,5 +1,7 @@
 # A table that was swapped, made again or taken out of its publication went unnoticed
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** The graph stood still, or lacked changes for good, while from-postgres ran on with a lag of 0.
 
 **Cause.** The table was checked once for each connection, and the publication once for each process. The position said nothing of the

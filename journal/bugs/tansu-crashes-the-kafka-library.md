@@ -1,5 +1,7 @@
 # An answer of Tansu's crashes the Kafka library (open)
 
+> Area: connectors and the chart. Status: open. Summary: An answer of Tansu's crashes the Kafka library
+
 **Found by** CI, where `test_it_notices_new_partitions` waited in vain now and then.
 
 **How it showed.** The connector said nothing more. In 4 of 866 runs on four busy cores, it had died of `SIGSEGV`.

@@ -1,5 +1,7 @@
 # A byte that changed in a gateway's temporary file would have been saved as another edge
 
+> Area: memory. Status: fixed.
+
 **How it showed.** By reading, and then in a test. Large bodies wait in temporary files, and so do answers and pages of pairs for slow clients.
 
 **Cause.** Unlike all other files, these were read back with no checksum.

@@ -1,5 +1,7 @@
 # A token for some graphs could use up another tenant's producer
 
+> Area: the gateway and keys. Status: fixed in part.
+
 **How it showed.** A tenant wrote to its own graph under another's producer name, and the other's next write got 409. Nothing was lost or applied twice.
 
 **Cause.** A producer numbers its requests across all graphs, so names belonged to the cluster.

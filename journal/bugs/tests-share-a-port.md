@@ -1,5 +1,7 @@
 # A connector's test failed now and then with "Address already in use"
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** Two connectors that were started together were given the same port for their metrics.
 
 **Cause.** A port counted as free until its process had bound it, and again while a server was restarting.

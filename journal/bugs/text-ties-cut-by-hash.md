@@ -1,5 +1,7 @@
 # With text ids, ties at rank 10,000 were cut by hash
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **Found by.** Testers of betweenness, of the gateway and of moves.
 
 **How it showed.** The exact ranking of a full mesh of 200 named depots lacked 705 of its first 1,000 edges.

@@ -1,5 +1,7 @@
 # After two restarts, betweenness had three long jobs to run before the cluster was healthy
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** `roundhouse-check run chaos --nodes 16 --seconds 40 --worlds 800000 --seed 1643 -- --checkpoint-every 1MiB` on three cores of a busy machine
 missed P8's 90 s at its last fault, on `95db7b2d` and on `1839575c` alike. Jobs took 30 to 60 s.
 

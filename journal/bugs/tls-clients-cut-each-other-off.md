@@ -1,5 +1,7 @@
 # With TLS, steady clients cut each other off
 
+> Area: the gateway and keys. Status: fixed.
+
 **Found by** a tester of the gateway.
 
 **How it showed.** Of 72 clients that downloaded the pairs at 600 kB/s, 16 were reset, under a cap of 80 streams. Uploads whose records arrive in parts did the same to each other.

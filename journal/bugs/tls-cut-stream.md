@@ -1,5 +1,7 @@
 # Over TLS and HTTP/1.0, a stream that was cut off looked whole
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** A gateway was killed during a download. Python's `http.client` gave 70,281 of 250,000 pairs, and no error.
 
 **Cause.** Such an answer ends with its connection, so a failure must be a reset. That was arranged only for the inner connection behind

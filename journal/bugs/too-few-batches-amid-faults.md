@@ -1,5 +1,7 @@
 # A test of to-kafka failed on a busy machine, though nothing was wrong
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** `test_the_topic_has_a_whole_matching_at_every_summary` found five batches in the topic, and wants more. With ten runs on two cores,
 two also waited in vain for the last batch.
 

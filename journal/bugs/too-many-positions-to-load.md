@@ -1,5 +1,7 @@
 # A checkpoint with very many long positions could be written, and never loaded
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** By reading. A forced recovery gives a graph the sources of the checkpoint that it adopts, and leaves it those that the log's end has created. That can be 256.
 With positions of 4 KiB, its next checkpoint passed its check and became stable, but counted as damaged when a cell started from it.
 

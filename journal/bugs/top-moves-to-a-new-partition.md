@@ -1,5 +1,7 @@
 # To-kafka moved `top` when its topic gained partitions, and a stale ranking stayed
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** After a topic had gone from one partition to six, the first kept its last `top` for ever, and newer ones went to the third. The
 broker was the project's model. A tester found it, on real processes.
 

@@ -1,5 +1,7 @@
 # After its topic was made again, from-kafka stopped, was started again, and skipped records
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** The connector stopped while the new topic was shorter than what it had read. Its supervisor kept starting it, and once
 the topic was long enough it applied 50 of its 150 records.
 

@@ -1,5 +1,7 @@
 # From-postgres kept wrong edges and weights after two columns, or two tables, had traded names for a while
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** A random test renamed `src` to `dst` and back, with updates between. The graph then had each of those edges in both directions, with a lag of 0.
 With `weight` and another column, it had that column's values as weights. A migration does that if it is rolled back because it has stopped the connector.
 And a snapshot that began just as another table took the name copied that table's rows.

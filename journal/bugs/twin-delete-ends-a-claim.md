@@ -1,5 +1,7 @@
 # A twin's delete ended a claim, if an update followed
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a tester of the clients.
 
 **How it showed.** One transaction dropped the key, loaded duplicates, deleted them, added the key and set prices. The connector went on, and a load was booked twice.

@@ -1,5 +1,7 @@
 # Three nodes with twins did not hold 500,000 edges if the cluster had begun with another size
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** By reading, and then in the test: with `--twins on`, a cluster that had grown from one node or been drained to three had the room that
 [was too little](twins-full-early.md) for one that began as three.
 

@@ -1,5 +1,7 @@
 # Three nodes with twins were full at 428,000 edges, and not 500,000
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** With `--twins on`, three nodes of 64 MiB answered 507 after 428,000 edges that share no vertex. The checker's
 `full --nodes 3 --seed 1667 -- --twins on` failed for it.
 

@@ -1,5 +1,7 @@
 # Two additions that waited side by side gave the log a fourth voter
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** On real nodes, after a forced recovery. A lost addition was being made again, while an unfinished `replace` of that node was repeated. Both nodes got votes, and the `replace` could never end.
 
 **Found by.** A tester who was trying to break [an earlier fix](called-off-replacement-is-made.md).

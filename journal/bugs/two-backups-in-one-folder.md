@@ -1,5 +1,7 @@
 # Two backups into one folder both succeeded, and it did not restore
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A backup stalled, a second one finished in the same folder, and the first then overwrote its later parts and
 its manifest. Nor did a backup ever look at what it had stored: that of a `degree` graph had some edges twice.
 

@@ -1,5 +1,7 @@
 # `load` saved the first of two columns that had the same name
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A file that came of a join had the header `id,name,id,carrier`. `--src id` took the first `id`, and so did the defaults for `src,dst,weight,weight`.
 It said "`id` as left", and "Ignoring `id`".
 

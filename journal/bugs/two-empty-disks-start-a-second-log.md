@@ -1,5 +1,7 @@
 # A cluster that had grown from one node began again, empty, when two of its three disks were lost
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** The first node and one other started with empty folders, and the third a few seconds later. The two did not wait for it. They founded a new log and
 acknowledged writes, and the third node's data was given up. A forced recovery that named the two as lost came up with no edges in the same way.
 

@@ -1,5 +1,7 @@
 # Two long jobs on a node held up every other graph of betweenness or degree
 
+> Area: betweenness, and graphs that fail. Status: fixed.
+
 **How it showed.** While two dense graphs had exact jobs of a minute, a degree graph of three edges on the same node had no result in 30 s.
 
 **Cause.** A node had two threads for all cells that are not urgent, and a search is one step.

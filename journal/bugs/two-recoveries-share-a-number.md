@@ -1,5 +1,7 @@
 # A second forced recovery lost a graph that had been filled since the first
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** A developer found it by reading, as what was left of [an earlier bug](uncommitted-entry-hides-a-checkpoint.md), and then in the ledger and the simulation.
 The first recovery kept a log that ended in a creation which was never committed, and found no file of the graph that the lost history had given the same number.
 The second kept that history's log. The graph was gone, although its checkpoint was whole.

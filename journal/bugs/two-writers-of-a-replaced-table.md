@@ -1,5 +1,7 @@
 # After a table was dropped, two to-postgres connectors wrote it, and a wrong pair stayed
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** The table was dropped while one answer to the first connector was a second late. The standby made it anew and filled it.
 The first then added a pair of an older batch, which stayed under every later one. A tester found it, on real processes.
 

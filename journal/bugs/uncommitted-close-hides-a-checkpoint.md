@@ -1,5 +1,7 @@
 # A forced recovery passed over a newer checkpoint if the log ended in an uncommitted close of the same batch
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** On real nodes. A leader that was cut off closed batch 2. The others took 2,000 edges and saved a checkpoint of their batch 2. A recovery from the first log had none of those edges.
 
 **Found by.** A tester who was trying to break [an earlier fix](request-replayed-on-a-checkpoint-that-has-it.md).

@@ -1,5 +1,7 @@
 # A forced recovery could miss a graph's checkpoint if the log ended in entries that were never committed
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** By reading, and then in the ledger and the simulation. A graph was stranded, or was gone if the lost history had created it. It needs a survivor that was deposed
 as leader between appending a move, a creation or a close and committing it.
 

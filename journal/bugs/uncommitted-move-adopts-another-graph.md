@@ -1,5 +1,7 @@
 # After a forced recovery, a graph could get another graph's edges, or none
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** In the ledger alone, with a log that ends in a move which was never committed. The lost history had given that layout's number to another graph.
 A random search also stranded graphs in a second recovery, from a log that the first had given up.
 

@@ -1,5 +1,7 @@
 # A setback of the clocks that was undone ended the offers made meanwhile
 
+> Area: requests and claims. Status: fixed in part.
+
 **How it showed.** All clocks were a day behind for 20 s. An offer for 15 s that was made just before they were mended ended at once. Release 0.3.0 kept it.
 
 **Cause.** Batch time looked ahead, so it stood still while nothing was to run out. When the clocks came back, it leapt over those 20 s.

@@ -1,5 +1,7 @@
 # An undrop or a skip published half of a manual batch
 
+> Area: requests and claims. Status: fixed in part.
+
 **How it showed.** A client had sent some of a manual batch's updates. An admin brought another graph back, or called `batches/skip`, and those updates were published without the rest.
 The contract had been reworded to allow that.
 

@@ -1,5 +1,7 @@
 # `roundhouse undrop --id` refused an id that HTTP takes
 
+> Area: backups, the commands and Python. Status: the fix was undone.
+
 - **Found by** a tester of the tools' fixes, by reading.
 - **How it showed:** After an undrop had given a graph a new id, and it was dropped again, the command knew no graph with the old id.
 - **Cause:** It looked the id up in the list of dropped graphs, which has only the newest.

@@ -1,5 +1,7 @@
 # From-postgres lost an edge that had two rows while its unique index was away
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** The index was dropped, a row was inserted twice and deleted once, and the index was made again. The row was there, and its edge was not.
 
 **Cause.** The connector asked every second whether there was such an index, and not whether it was the same one.

@@ -1,5 +1,7 @@
 # from-kafka missed records without a key that the cleaner had dropped
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a reviewer of the design notes.
 
 **How it showed.** The graph lacked them, without a word, if they left a gap of one offset or the topic's settings could not be read.

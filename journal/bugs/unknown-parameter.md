@@ -1,5 +1,7 @@
 # `updates?dry_run=true` really deleted
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** A write with `dry_run=true` was applied, and `claims?owner=99` listed everyone's claims. Neither parameter existed.
 
 **Cause.** A route reads its query through several structs, and each must ignore the fields of the others. So serde's

@@ -1,5 +1,7 @@
 # A message that no cell opened gave its room back twice
 
+> Area: memory. Status: fixed.
+
 **Found by** a tester of the core's fixes, in an upgrade with a stuck job.
 
 **How it showed.** An old cell sent messages for rounds that a new cell never took. The count of early bytes then went below zero, which ends the node.

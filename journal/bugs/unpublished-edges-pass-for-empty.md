@@ -1,5 +1,7 @@
 # From-postgres took a graph for empty whose edges were not published yet
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** By reading, and then under manual batches: the connector took its snapshot, and the graph kept edges that the table never
 had.
 

@@ -1,5 +1,7 @@
 # A forced recovery started anew, empty, when only the log's first file could not be read
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** On real nodes, reads of that file failed for 48 s. The cluster was then healthy, with none of its 650 edges. The old files were kept as `foreign-log-*`.
 
 **Found by.** A tester who was trying to break [an earlier fix](unreadable-log-is-written-over.md).

@@ -1,5 +1,7 @@
 # After a recovery and its replacements, a log that could not be read for 30 s was written over
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** On real nodes. Two lost nodes had been replaced, and the log's cut was still from before. One node lost its disk, and no node could read its entries for 48 s.
 One of them then wrote new voters over its entries, and 50 to 200 acknowledged edges were lost.
 

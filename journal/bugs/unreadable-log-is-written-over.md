@@ -1,5 +1,7 @@
 # A log that could not be read for half a minute was written over, once a recovery had ever been forced
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** In the simulation, reads of all `log-*` files failed for a minute on all log nodes, long after a forced recovery or during one. When they worked again, the cluster stayed down or was empty.
 
 **Found by.** A reviewer who was trying to break an earlier fix.

@@ -1,5 +1,7 @@
 # A damaged file of a stopped cell could keep its node from serving that batch's pairs
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** By reading only. It takes a cell that is stopped during a download, runs on the same node again, and has left a file that cannot be read.
 
 **Cause.** The pins of stopped copies are asked first. One that failed ended the read, and renewed its lease all the same, so the running copy was never asked.

@@ -1,5 +1,7 @@
 # `kill PID; roundhouse up` left the node down
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **Found by.** A tester of changes of members.
 
 **How it showed.** `up` ended with 0 and the worker then ended, or it waited minutes for a gateway.

@@ -1,5 +1,7 @@
 # `up` did not return on a cluster that had been given keys
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** After `keys` was added to a stopped cluster's configuration, `up` waited five minutes, and then killed the nodes, which
 were well.
 

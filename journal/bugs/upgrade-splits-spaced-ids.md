@@ -1,5 +1,7 @@
 # After an upgrade, from-kafka gave each text id with a space around it a twin
 
+> Area: connectors and the chart. Status: fixed.
+
 **Found by** a tester of the connectors.
 
 **How it showed.** Release 0.2.0 had read `insert, L1, Acme` as `L1` and `Acme`. Its successor read ` L1` and ` Acme`, so deleted offers stayed, and a booked truck got a second load.

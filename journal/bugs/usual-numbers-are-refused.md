@@ -1,5 +1,7 @@
 # Matrices and scores of 0 were refused, and other refusals named the wrong cause
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A matrix of costs was told to be pairs or triples, and a score of 0 ended a load. `-0.8` and `$950.50` were called "not a whole number". An empty file created a graph, with ids and weights that no row had chosen.
 
 **Fix.** `--matrix` and `matrix=` read a matrix. Negative numbers, signs and totals each have their message. A graph is created only once a row has been read, from a pipe too.

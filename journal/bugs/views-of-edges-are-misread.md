@@ -1,5 +1,7 @@
 # Python misread NetworkX's views of edges
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **Found by** a tester of the clients.
 
 **How it showed.** `G.edges(data=True)` and `G.edges(node)` ignored `bipartite`, so carriers became loads, and a delete of one carrier's edges deleted nothing. No view kept its graph's directions.

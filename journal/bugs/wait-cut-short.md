@@ -1,5 +1,7 @@
 # A read with `min_batch` got its 503 long before its `wait_ms`
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** All nodes were killed, one was started, and the others ten seconds later. A read with `wait_ms=20000` got 503 after 3.5 s, and was advised
 to use `min_batch`. A tester found it, on real processes.
 

@@ -1,5 +1,7 @@
 # `waiting_ms` started again under a new leader
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** The status gave 37 ms, beside the problem "an update has waited 33 s".
 
 **Cause.** The figure went by the log's clock, which stands still while there is no leader.

@@ -1,5 +1,7 @@
 # Waiting reads with large heads took a gateway over its cap
 
+> Area: the gateway and keys. Status: fixed.
+
 **How it showed.** 2,100 reads with heads of 7 KiB asked for a graph that did not exist, while the leader was out of reach for half a
 second. A gateway of 64 MiB reached 73.
 

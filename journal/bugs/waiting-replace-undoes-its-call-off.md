@@ -1,5 +1,7 @@
 # A `replace` that was still waiting undid its own call-off, and one that was repeated took a rival's success for its own
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** On real nodes. `drain` called a replacement off between two of the command's questions. It was then made all the same, the file had both nodes as left, and the cluster did not restart.
 And of two interrupted replacements of one node, the one that had lost ended by listing a node without a vote as a log node.
 

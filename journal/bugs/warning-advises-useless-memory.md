@@ -1,5 +1,7 @@
 # The status advised more memory where that gave a sparse graph no more room
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** On nodes of about 600 MiB or more, [a 507 no longer advises more memory](507-advises-useless-memory.md). The warning of a
 cluster that is nearly full still did.
 

@@ -1,5 +1,7 @@
 # A load's weight was taken for its cost
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** A table with the columns `weight` and `cost` fed a graph with costs, and the matching minimised the kilos. The connectors and Python said nothing, and `load` only that it ignored `cost`.
 
 **Cause.** Every reader looked for `weight` first, as it did before there were costs.

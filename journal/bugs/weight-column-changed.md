@@ -1,5 +1,7 @@
 # A weight column that was dropped or added left wrong weights
 
+> Area: connectors and the chart. Status: fixed.
+
 **How it showed.** After a drop the connector stopped, was started again, and went on with a weight of 1 for new rows. After an addition,
 old rows kept a weight of 1. A drop and an addition in one statement were never noticed.
 

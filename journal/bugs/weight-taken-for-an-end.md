@@ -1,5 +1,7 @@
 # `load --weight` took that column for a vertex too
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** `900,1,40` with `--weight 1`, and without `--src` and `--dst`, was saved as the edge (900, 1). A tester found it, on real
 processes.
 

@@ -1,5 +1,7 @@
 # Solving a modest graph whole stalled its stream
 
+> Area: the matching. Status: fixed in part. Summary: Storms on 100,000 edges stopped results for 4 to 10 s on shared cores
+
 **How it showed.** Under the checker's `--storms 100000`, 14 nodes on five or six busy cores had gaps of 4 to 10 s with no fault. Release 0.1.0 had 1.3 s.
 
 **Cause.** A batch that changes a quarter of a graph which fits one cell has it solved exactly, in every copy of every cell. The solver could take 64 million looks at edges,

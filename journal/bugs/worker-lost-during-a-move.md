@@ -1,5 +1,7 @@
 # One of nine workers was lost as a move began, and a graph that had fitted on three stopped for good
 
+> Area: moves, growth and room. Status: fixed.
+
 **How it showed.** Three nodes with 700,000 edges became nine. Node 8 was killed as the graph began to move. Nothing was published
 for as long as it was away.
 

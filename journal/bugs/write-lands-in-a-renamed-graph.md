@@ -1,5 +1,7 @@
 # A write for one name landed in a graph that had been brought back under another
 
+> Area: requests and claims. Status: fixed.
+
 **Found by** the testers of the gateway, of the operator's tools and of recorded runs.
 
 **How it showed.** `berlin` was dropped and made again, and the old one came back by `undrop --as berlin-old`. A write to `berlin` at a gateway that had missed all that got 200, and went to `berlin-old`.

@@ -1,5 +1,7 @@
 # A Python write failed with "module 'pandas' has no attribute 'DataFrame'"
 
+> Area: backups, the commands and Python. Status: fixed.
+
 **How it showed.** Two threads made their first writes at once, in a program that had not imported pandas.
 
 **Cause.** Arrow imports pandas by itself. The other thread saw the module, which had no classes yet, and asked it for one.
