@@ -10,6 +10,7 @@ for as long as a late copy can do no harm.
 import itertools
 import json
 import os
+import queue
 import random
 import re
 import threading
@@ -33,6 +34,9 @@ FIRST_TIMEOUT_S = 2.0
 _PATIENCE_S = 60.0
 _FIRST_CONTACT_PATIENCE_S = 2.0
 """If no gateway has taken a connection by then, the cluster is probably not running."""
+_UNPROBED_MAX = 3
+"""Of so few gateways a zone has one, and the next is as good a guess as a probe would give."""
+_PROBE_TIMEOUT_S = 1.0
 _TICKET = "Roundhouse-Ticket"
 _AFTER = "Roundhouse-After"
 _CODES = {
@@ -116,6 +120,25 @@ class Gateways:
     def move_on(self) -> None:
         """Has the next attempt go to another gateway."""
         self._turn += 1
+
+    def _move_to_one_that_answers(self, deadline: float) -> None:
+        """Probes the other gateways at once. A zone takes many with it, and each would cost a timeout."""
+        if len(self._urls) <= _UNPROBED_MAX:
+            return
+        well: queue.SimpleQueue[int] = queue.SimpleQueue()
+
+        def probe(turn: int) -> None:
+            with suppress(Exception):
+                url = self._urls[turn % len(self._urls)] + "/healthz"
+                if self._pool.request("GET", url, timeout=_PROBE_TIMEOUT_S).status < 500:
+                    well.put(turn)
+
+        turns = range(self._turn, self._turn + len(self._urls) - 1)
+        # The nearest in a fixed order would get all the clients of the lost zone.
+        for turn in random.SystemRandom().sample(turns, len(turns)):
+            threading.Thread(target=probe, args=[turn], daemon=True).start()
+        with suppress(queue.Empty):
+            self._turn = well.get(timeout=max(0.0, min(_PROBE_TIMEOUT_S, deadline - time.monotonic())))
 
     def post_meanwhile(self, target: str, body: bytes) -> Future[BaseHTTPResponse | None]:
         """Makes one attempt at a write, on another thread. Without a response, its outcome is unknown."""
@@ -214,6 +237,8 @@ class Gateways:
                     raise Unreachable(message) from None
                 timeout_s *= 2 if _has_run_out(error) else 1
                 self.move_on()
+                if type(error) is ConnectTimeoutError or _has_run_out(error):
+                    self._move_to_one_that_answers(deadline)
             else:
                 self.seen.check_refusal(refusal)
                 if headers and _AFTER in headers and refusal.status == 409 and "forced recovery" in refusal.message:

@@ -2,6 +2,7 @@
 //!
 //! A paused gateway and a slow cluster look alike, and a timeout short enough for the first would starve the second.
 //! So a slow attempt is not cancelled: another starts beside it, on another gateway, and the first answer wins.
+//! Just before that, [probes](crate::probe) find out which gateways are there.
 //!
 //! The others may still be served at any time. So every write shows a ticket, which the log honours only for as long as a late
 //! copy can do no harm. When it says that the ticket is void, no attempt that showed it is in doubt any more.
@@ -237,10 +238,14 @@ impl<I: VertexId> Client<I> {
         let mut standing = Standing::at_first(call, ticket, was_overdue || call.was_sent_before(forgetting()));
         let (mut hedge_after, mut failures, mut last_word) = (self.options.hedge_after, 0, "silence".to_owned());
         let (mut crowded_count, mut sent_count, mut page_count) = (0, 0, 0);
+        let mut probe_at = Some(began + hedge_after / 2);
         loop {
             let now = Instant::now();
             if now >= deadline {
                 return Err(Error::Unavailable(last_word));
+            }
+            if probe_at.take_if(|at| now >= *at).is_some() && !attempts.is_empty() {
+                self.probe_gateways(true);
             }
             if now >= next_start {
                 let mut rotation = self.shared.rotation.lock();
@@ -250,6 +255,8 @@ impl<I: VertexId> Client<I> {
                     hedge_after = call.slow_upload_time().clamp(hedge_after, 2 * hedge_after);
                 }
                 let gateway = rotation.pick(now, self.options.sticky);
+                drop(rotation);
+                self.probe_gateways(false);
                 attempts.truncate(ATTEMPTS_IN_FLIGHT_MAX - 1);
                 let outcome = self.attempt(gateway, call, standing.header(), finish).boxed();
                 sent_count += 1;
@@ -260,8 +267,8 @@ impl<I: VertexId> Client<I> {
                     Repeat::Unsafe => deadline,
                 };
             }
-            let Ok((gateway, started, outcome)) = timeout_at(next_start.min(deadline), first_done(&mut attempts)).await
-            else {
+            let wake_at = next_start.min(probe_at.unwrap_or(deadline)).min(deadline);
+            let Ok((gateway, started, outcome)) = timeout_at(wake_at, first_done(&mut attempts)).await else {
                 continue;
             };
             self.note(gateway, outcome.as_ref().err());

@@ -39,6 +39,7 @@ mod graphs;
 mod ids;
 mod numbers;
 mod prices;
+mod probe;
 mod producer;
 mod reads;
 mod rotation;

@@ -52,7 +52,8 @@ impl Script {
             addresses.push(listener.local_addr().unwrap().to_string());
             let script = script.clone();
             let handler = move |uri: Uri, body: String| async move { script.answer(gateway, uri, body).await };
-            tokio::spawn(axum::serve(listener, axum::Router::new().fallback(handler)).into_future());
+            let routes = axum::Router::new().route("/healthz", axum::routing::get("ok")).fallback(handler);
+            tokio::spawn(axum::serve(listener, routes).into_future());
         }
         (script, Client::new(addresses).unwrap().with_options(options))
     }
@@ -168,6 +169,32 @@ async fn a_silent_gateway_is_passed_over() {
     let requests = script.requests.lock();
     assert_ne!(requests[0].0, requests[1].0);
     assert_eq!(requests[0].1, requests[1].1);
+}
+
+/// They come one after another in the list, as those of a zone may.
+#[tokio::test]
+async fn eight_silent_gateways_cost_one_hedge_and_get_no_call_after_that() {
+    let (mut addresses, calls) = (Vec::new(), Arc::new(Mutex::new(0)));
+    for gateway in 0..10 {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        addresses.push(listener.local_addr().unwrap().to_string());
+        let calls = calls.clone();
+        let answer = async move |uri: Uri| {
+            if gateway < 8 {
+                *calls.lock() += usize::from(uri != "/healthz");
+                std::future::pending().await
+            }
+            r#"{"batch": 41, "position": 7}"#
+        };
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    }
+    let options = Options { hedge_after: Duration::from_secs(1), ..Options::default() };
+    let (mut producer, began) = (Client::new(addresses).unwrap().with_options(options).producer(), Instant::now());
+    while began.elapsed() < Duration::from_secs(5) {
+        assert_eq!(producer.send(Graph::Compat, ONE_EDGE).await.unwrap(), RECEIPT);
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    assert_eq!(*calls.lock(), 1);
 }
 
 #[tokio::test]
