@@ -123,10 +123,12 @@ impl<W: Weight, M> Store<W, M> {
     where
         M: Default,
     {
+        let mut sides = <[Vertices<W>; 2]>::default();
+        sides[Side::Right].adjacency.make_mirror();
         Self {
             layout,
             here: layout.positions(cell),
-            sides: Default::default(),
+            sides,
             sums: Sums::default(),
             unmatched_cost: None,
             method: M::default(),

@@ -75,6 +75,16 @@ impl<W: Weight, M> Stored for Store<W, M> {
             .flat_map(|side| side.striped_mut())
             .chain([&mut self.mates, self.expiry.deadlines.striped_mut()])
     }
+
+    /// An adjacency counts whole weights, as it does not know how few bits they take.
+    fn unsaved(&self) -> Unsaved {
+        let (sum, loads) = (self.striped().map(Striped::unsaved).sum::<Unsaved>(), &self.sides[0].adjacency);
+        let usual_weight = self.sums.edges.weight / self.sums.edges.count.max(1);
+        let spared_bits = (8 * W::BYTES as u64).saturating_sub((usual_weight | 1).ilog2() as u64 + 2);
+        // The shortest lists are not worth packing.
+        let packed_count = loads.link_count().saturating_sub(loads.lone_count() + 2 * loads.list_count());
+        Unsaved { whole_bytes: sum.whole_bytes - packed_count * spared_bits / 8, ..sum }
+    }
 }
 
 impl<W: Weight, M> Store<W, M> {
@@ -96,6 +106,8 @@ impl<W: Weight, M> Store<W, M> {
     /// Makes what is not saved, once all increments have been read.
     pub fn finish_loading(&mut self) -> io::Result<()> {
         self.expiry.deadlines.finish_loading()?;
+        let [loads, carriers] = &mut self.sides;
+        carriers.adjacency.fill_blanks(&loads.adjacency)?;
         self.sides.iter_mut().try_for_each(|side| side.finish_loading(self.sums.edges.count))
     }
 }

@@ -117,13 +117,18 @@ impl<W: Weight> Hubs<W> {
         self.links(self.leaf_for(hub, neighbour).1)
     }
 
+    #[inline]
+    pub fn leaf_links_mut(&mut self, hub: usize, neighbour: Slot) -> &mut [Link<W>] {
+        self.links_mut(self.leaf_for(hub, neighbour).1)
+    }
+
     pub fn link(&self, hub: usize, neighbour: Slot) -> Option<Link<W>> {
         let links = self.leaf_links(hub, neighbour);
         find(links, neighbour).ok().map(|at| links[at])
     }
 
     pub fn link_mut(&mut self, hub: usize, neighbour: Slot) -> Option<&mut Link<W>> {
-        let links = self.links_mut(self.leaf_for(hub, neighbour).1);
+        let links = self.leaf_links_mut(hub, neighbour);
         find(links, neighbour).ok().map(|at| &mut links[at])
     }
 

@@ -15,6 +15,8 @@ const MARK: u32 = 0x3f << 26;
 /// The last checkpoint has another link at this place of the list, or none. No link of a hub has this bit.
 const UNSAVED: u32 = 1 << 25;
 const PAIRED: u32 = 1;
+/// What a blank begins with. As a head it passes for a lone link, and it is lower than any link.
+const BLANK: u32 = 0xf0 << 24;
 
 impl<W: Weight> Link<W> {
     #[inline]
@@ -26,6 +28,17 @@ impl<W: Weight> Link<W> {
     #[inline]
     pub(super) fn word(bits: u32) -> Self {
         Self { bits, weight: W::default() }
+    }
+
+    /// What stands for a link of this `rank` while a [mirror](super::mirror) is loaded.
+    #[inline]
+    pub(super) fn blank(rank: u32) -> Self {
+        Self::word(BLANK | rank)
+    }
+
+    #[inline]
+    pub(super) fn is_blank(self) -> bool {
+        (BLANK..MARK).contains(&{ self.bits })
     }
 
     #[inline]

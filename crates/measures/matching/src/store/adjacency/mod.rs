@@ -10,8 +10,10 @@
 //! | up to 232 | names a list, in no order, in the `slab` for lists of about that length | 2 |
 //! | more | names a `hub` | 4 |
 
+mod bits;
 mod hub;
 mod link;
+mod mirror;
 mod saved;
 mod slab;
 #[cfg(test)]
@@ -136,6 +138,9 @@ pub struct Adjacency<W> {
     /// The slots whose links have changed since the last checkpoint, and about how many links that makes to save.
     changes: Changes,
     changed_links: u64,
+    /// Whether it is saved as a [`mirror`], and how many blanks are left while it is loaded.
+    is_mirror: bool,
+    blank_count: u64,
     /// A vertex's links on their way from one place to another.
     lifted: Vec<Link<W>>,
 }
@@ -148,9 +153,20 @@ impl<W: Weight> Default for Adjacency<W> {
 
 impl<W: Weight> Adjacency<W> {
     fn empty(lifted: Vec<Link<W>>) -> Self {
-        let (heads, hubs, changes) = Default::default();
+        let (heads, hubs, changes, is_mirror, blank_count) = Default::default();
         let slabs = ROOMS.map(Slab::new);
-        Self { heads, slabs, hubs, lone_count: 0, link_count: 0, changes, changed_links: 0, lifted }
+        Self {
+            heads,
+            slabs,
+            hubs,
+            lone_count: 0,
+            link_count: 0,
+            changes,
+            changed_links: 0,
+            is_mirror,
+            blank_count,
+            lifted,
+        }
     }
 
     /// Takes all of it away, with no allocation. The caller puts it back.
@@ -436,6 +452,7 @@ impl<W: Weight> Adjacency<W> {
     #[inline]
     fn note_change(&mut self, slot: Slot) {
         self.changed_links += match (self.changes.note(slot), self.place(slot)) {
+            (true, Place::Hub { at }) if self.is_mirror => (self.hubs.degree(at) / HUB_LEN_MIN) as u64 + 1,
             (true, Place::Hub { at }) => self.hubs.degree(at) as u64 + 1,
             _ => 1,
         };

@@ -1,7 +1,8 @@
 //! The links of one side in a checkpoint: vertex by vertex, in their order.
 //!
 //! Where a list lies in its slab is not saved, as nothing that a cell computes depends on it. A list's links take as many
-//! bytes as the highest slot among them needs, and a hub's only the step from one neighbour to the next.
+//! bits as their slots and weights differ in, or plain bytes if that is shorter. A hub's take only the step from one neighbour to
+//! the next, and those of a [mirror](super::mirror) next to nothing.
 //!
 //! An update changes one place of a list. So outside its stripe a list is saved as a *patch*: its length, and its unsaved links
 //! with their places. Increments are loaded newest first, and each place is taken from the first that has it.
@@ -13,8 +14,9 @@ use bytemuck::{bytes_of, pod_read_unaligned};
 use roundhouse_rounds::{Stripes, Unsaved, ensure};
 
 use super::hub::LEAF_LEN_MAX;
+use super::mirror::{pack_ranks, rank_in_order, unpack_ranks};
 use super::slab::{LIST_LEN_MAX, slab_for};
-use super::{Adjacency, Link, Place};
+use super::{Adjacency, Link, Place, bits};
 use crate::store::Slot;
 use crate::store::changes::{Packer, Striped, Unpacker, is_in};
 use crate::store::paged::Paged;
@@ -26,14 +28,26 @@ const VERTEX_BYTES: u64 = 3;
 /// A vertex begins with its *shape*: four times the length of its whole list, plus the bytes of a slot less one. So the shapes
 /// below four are free. Zero is for no links. A patch has one more than its number of links, or this, and then that number.
 const LONG_PATCH: usize = 3;
+/// The shape of a hub, and of a mirror's, which has only the outline of its leaves.
+const HUB: usize = 4 * Place::HUB_LEN;
+const OUTLINE: usize = HUB + 1;
+/// The later shapes are one of these plus the length of a list: in bits, a mirror's ranks, and a mirror's that is sorted.
+const IN_BITS: usize = 0x400;
+const RANKS: usize = 0x500;
+const SORTED: usize = 0x600;
+/// A mirror's patch takes about as much for one link as its ranks do for so many.
+const RANKS_PER_PATCHED_LINK: usize = 8;
+/// About what a list in bits takes for its lowest slot and weight, its widths and its longer shape.
+const FRAME_BYTES: usize = 8;
 
 impl<W: Weight> Striped for Adjacency<W> {
     fn unsaved(&self) -> Unsaved {
         let link_bytes = LINK_BYTES + W::BYTES as u64;
+        let all_links_bytes = self.link_count * if self.is_mirror { 1 } else { link_bytes };
         Unsaved {
             changed_bytes: self.changes.count() * VERTEX_BYTES
-                + self.changed_links.min(self.link_count) * (link_bytes + 1),
-            whole_bytes: u64::from(self.slots()) + self.link_count * link_bytes,
+                + all_links_bytes.min(self.changed_links * (link_bytes + 1)),
+            whole_bytes: u64::from(self.slots()) + all_links_bytes,
         }
     }
 
@@ -72,8 +86,8 @@ impl<W: Weight> Striped for Adjacency<W> {
             for slot in run {
                 match self.place(slot) {
                     Place::Hub { at } => self.pack_hub(at, packer)?,
-                    _ if is_in(stripes, slot) => pack_list(self.links(slot).run.as_slice(), packer),
-                    _ => pack_patch(self.links(slot).run.as_slice(), packer),
+                    _ if is_in(stripes, slot) => self.pack_list(self.links(slot).run.as_slice(), packer),
+                    _ => self.pack_changes(self.links(slot).run.as_slice(), packer),
                 }
                 packer.end_item()?;
             }
@@ -87,9 +101,19 @@ impl<W: Weight> Striped for Adjacency<W> {
             let len = match unpacker.number()? as usize {
                 0 => 0,
                 shape @ ..=LONG_PATCH => unpack_patch(shape, unpacker, &mut links)?,
-                shape if shape / 4 == Place::HUB_LEN => {
+                shape @ (HUB | OUTLINE) => {
                     ensure(!is_kept || self.is_bare(slot), "a patch is of a hub")?;
-                    return self.unpack_hub(is_kept.then_some(slot), unpacker, &mut links).map(|()| true);
+                    return self.unpack_hub(is_kept.then_some(slot), shape, unpacker, &mut links).map(|()| true);
+                }
+                shape @ IN_BITS.. => {
+                    let (kind, len) = (shape & !0xff, shape & 0xff);
+                    ensure(len <= LIST_LEN_MAX && kind <= SORTED, "a list is too long")?;
+                    match kind {
+                        IN_BITS => unpack_bits(unpacker, &mut links[..len], is_kept)?,
+                        RANKS => unpack_ranks(unpacker, &mut links[..len])?,
+                        _ => rank_in_order(&mut links[..len]),
+                    }
+                    len
                 }
                 shape => {
                     let (len, width) = (shape / 4, shape % 4 + 1);
@@ -108,7 +132,7 @@ impl<W: Weight> Striped for Adjacency<W> {
             Ok(is_kept && self.fill(slot, &links[..len]))
         });
         self.changes = changes;
-        loaded
+        loaded.and(ensure(self.is_mirror || self.blank_count == 0, "it has blanks that nothing fills"))
     }
 }
 
@@ -118,27 +142,56 @@ impl<W: Weight> Adjacency<W> {
     /// Where a patch has no link, the word is zero.
     #[inline]
     fn fill(&mut self, slot: Slot, links: &[Link<W>]) -> bool {
+        let is_filled = |link: &Link<W>| link.bits != 0;
         if !self.is_bare(slot) {
-            let own = self.list_mut(slot);
-            own.iter_mut().zip(links).filter(|(own, _)| !own.is_link()).for_each(|(own, link)| *own = *link);
-            return own.iter().all(|link| link.is_link());
+            let (own, mut blank_count) = (self.list_mut(slot), 0);
+            for (own, &link) in own.iter_mut().zip(links).filter(|(own, _)| !is_filled(own)) {
+                (*own, blank_count) = (link, blank_count + u64::from(link.is_blank()));
+            }
+            let has_all = own.iter().all(is_filled);
+            self.blank_count += blank_count;
+            return has_all;
         }
         self.link_count += links.len() as u64;
+        self.blank_count += links.iter().filter(|link| link.is_blank()).count() as u64;
         match links.len() {
             0 => {}
             1 => self.set_lone(slot, links[0]),
             len => self.heads[slot] = Place::head(len, self.slabs[slab_for(len)].add(slot, links)),
         }
-        links.iter().all(|link| link.is_link())
+        links.iter().all(is_filled)
+    }
+
+    #[inline]
+    fn pack_list(&self, links: &[Link<W>], packer: &mut Packer) {
+        if !self.is_mirror || links.is_empty() {
+            pack_links(links, packer);
+        } else if links.is_sorted_by_key(|link| link.neighbour()) {
+            packer.number((SORTED + links.len()) as u32);
+        } else {
+            packer.number((RANKS + links.len()) as u32);
+            pack_ranks(links, packer);
+        }
+    }
+
+    /// Writes the unsaved `links`, or all if that is about as short.
+    #[inline]
+    fn pack_changes(&self, links: &[Link<W>], packer: &mut Packer) {
+        let count = links.iter().filter(|link| link.is_unsaved()).count();
+        if links.len() < 2 || count * if self.is_mirror { RANKS_PER_PATCHED_LINK } else { 2 } > links.len() {
+            self.pack_list(links, packer);
+        } else {
+            pack_patch(links, count, packer);
+        }
     }
 
     fn pack_hub(&self, hub: usize, packer: &mut Packer) -> io::Result<()> {
-        packer.number(4 * Place::HUB_LEN as u32);
+        packer.number(if self.is_mirror { OUTLINE } else { HUB } as u32);
         for (floor, links) in self.hubs.floors(hub).zip(self.hubs.leaves(hub)) {
             packer.number(links.len() as u32);
             packer.number(floor);
             let mut last = 0;
-            for link in links {
+            for link in if self.is_mirror { &[] } else { links } {
                 packer.number(link.saved() - std::mem::replace(&mut last, link.saved()));
                 packer.block.extend_from_slice(bytes_of(&{ link.weight }));
             }
@@ -149,16 +202,27 @@ impl<W: Weight> Adjacency<W> {
     }
 
     /// Reads a hub, and gives it to `slot` if there is one.
-    fn unpack_hub(&mut self, slot: Option<Slot>, unpacker: &mut Unpacker, links: &mut [Link<W>]) -> io::Result<()> {
+    fn unpack_hub(
+        &mut self,
+        slot: Option<Slot>,
+        shape: usize,
+        unpacker: &mut Unpacker,
+        links: &mut [Link<W>],
+    ) -> io::Result<()> {
         let hub = slot.map(|slot| (slot, self.hubs.add_bare_hub(slot)));
         while let len @ 1.. = unpacker.number()? as usize {
             ensure(len <= LEAF_LEN_MAX, "a leaf is too long")?;
             let (floor, mut saved) = (unpacker.number()?, 0u32);
-            for link in &mut links[..len] {
-                saved = saved.wrapping_add(unpacker.number()?);
-                *link = Link::loaded(saved, unpack_weight(unpacker)?);
+            if shape == OUTLINE {
+                rank_in_order(&mut links[..len]);
+            } else {
+                for link in &mut links[..len] {
+                    saved = saved.wrapping_add(unpacker.number()?);
+                    *link = Link::loaded(saved, unpack_weight(unpacker)?);
+                }
             }
             if let Some((slot, at)) = hub {
+                self.blank_count += if shape == OUTLINE { len as u64 } else { 0 };
                 self.hubs.append_leaf(at as usize, floor, &links[..len]);
                 (self.heads[slot], self.link_count) = (Place::head(Place::HUB_LEN, at), self.link_count + len as u64);
             }
@@ -167,13 +231,9 @@ impl<W: Weight> Adjacency<W> {
     }
 }
 
-/// Writes the unsaved `links`, or all if that is about as short.
+/// Writes the `count` of `links` that are unsaved.
 #[inline]
-fn pack_patch<W: Weight>(links: &[Link<W>], packer: &mut Packer) {
-    let count = links.iter().filter(|link| link.is_unsaved()).count();
-    if links.len() < 2 || 2 * count > links.len() {
-        return pack_list(links, packer);
-    }
+fn pack_patch<W: Weight>(links: &[Link<W>], count: usize, packer: &mut Packer) {
     packer.number((count + 1).min(LONG_PATCH) as u32);
     (count + 1 >= LONG_PATCH).then(|| packer.number(count as u32));
     packer.number(links.len() as u32);
@@ -204,10 +264,49 @@ fn unpack_weight<W: Weight>(unpacker: &mut Unpacker) -> io::Result<W> {
     Ok(if W::IS_STORED { pod_read_unaligned(unpacker.bytes(W::BYTES)?) } else { W::default() })
 }
 
+/// The lowest of some `numbers`, and the highest.
 #[inline]
-fn pack_list<W: Weight>(links: &[Link<W>], packer: &mut Packer) {
-    let highest = links.iter().fold(0, |bits, link| bits | link.saved());
-    let width = (highest | 1).ilog2() as usize / 8 + 1;
+fn bounds(numbers: impl Iterator<Item = u32>) -> (u32, u32) {
+    let (lowest, highest) = numbers.fold((u32::MAX, 0), |(low, high), number| (low.min(number), high.max(number)));
+    (lowest.min(highest), highest)
+}
+
+/// Writes a whole list in bits or in bytes, whichever is shorter.
+#[inline]
+fn pack_links<W: Weight>(links: &[Link<W>], packer: &mut Packer) {
+    let (lowest, highest) = bounds(links.iter().map(|link| link.saved()));
+    let (lightest, heaviest) = bounds(links.iter().map(|link| link.weight()));
+    let (slot_width, weight_width) = (bits::width_of(highest - lowest), bits::width_of(heaviest - lightest));
+    let (width, width_bytes) = (slot_width + weight_width, (highest | 1).ilog2() as usize / 8 + 1);
+    if FRAME_BYTES + bits::len_bytes(links.len(), width) >= links.len() * (width_bytes + W::BYTES) {
+        return pack_bytes(links, width_bytes, packer);
+    }
+    [(IN_BITS + links.len()) as u32, lowest, slot_width].into_iter().for_each(|number| packer.number(number));
+    if W::IS_STORED {
+        [lightest, weight_width].into_iter().for_each(|number| packer.number(number));
+    }
+    let number = |link: &Link<W>| u64::from(link.saved() - lowest) | u64::from(link.weight() - lightest) << slot_width;
+    bits::pack(links.iter().map(number), width, &mut packer.block);
+}
+
+/// Reads a list in bits, and makes its `links` if it `is_kept`.
+#[inline]
+fn unpack_bits<W: Weight>(unpacker: &mut Unpacker, links: &mut [Link<W>], is_kept: bool) -> io::Result<()> {
+    let (lowest, slot_width) = (unpacker.number()?, unpacker.number()?);
+    let (lightest, weight_width) = if W::IS_STORED { (unpacker.number()?, unpacker.number()?) } else { (1, 0) };
+    let width = slot_width.saturating_add(weight_width);
+    ensure((1..=bits::WIDTH_MAX).contains(&width) && !links.is_empty(), "a list has no such width")?;
+    let bytes = unpacker.bytes(bits::len_bytes(links.len(), width))?;
+    for (place, link) in links.iter_mut().enumerate().take_while(|_| is_kept) {
+        let number = bits::get(bytes, place, width);
+        let saved = lowest.wrapping_add((number & ((1 << slot_width) - 1)) as u32);
+        *link = Link::loaded(saved, W::new(lightest.wrapping_add((number >> slot_width) as u32)));
+    }
+    Ok(())
+}
+
+#[inline]
+fn pack_bytes<W: Weight>(links: &[Link<W>], width: usize, packer: &mut Packer) {
     packer.number((4 * links.len() + width - 1) as u32);
     let (start, stride) = (packer.block.len(), width + W::BYTES);
     // Each link is written in four bytes, and what follows covers those that it does not need.

@@ -107,7 +107,11 @@ fn a_reloaded_copy_of_many_hubs_goes_on_as_the_live_one_does() {
 
 /// What these increments load as. The newest comes last.
 fn loaded(slots: Slot, increments: &[(Stripes, Vec<u8>)]) -> Adjacency<u32> {
-    let (mut adjacency, mut coverage) = (Adjacency::default(), Coverage::default());
+    loaded_into(Adjacency::default(), slots, increments)
+}
+
+fn loaded_into(mut adjacency: Adjacency<u32>, slots: Slot, increments: &[(Stripes, Vec<u8>)]) -> Adjacency<u32> {
+    let mut coverage = Coverage::default();
     adjacency.begin_loading(slots);
     for (stripes, bytes) in increments.iter().rev() {
         adjacency.load(&mut Unpacker::new(&mut Loader::new(&mut &bytes[..], *b"sample/1").unwrap())).unwrap();
@@ -165,4 +169,83 @@ fn an_update_costs_an_increment_a_few_bytes_however_long_its_list_is() {
     (0..32).for_each(|slot| adjacency.add(slot, 200_000, 7));
     (32..64).for_each(|slot| _ = adjacency.remove(slot, 100_050));
     assert!(increment(&adjacency, others).len() <= fixed_len + 64 * 11);
+}
+
+/// Both ends of the edges among so many vertices a side. The second is a mirror.
+fn sides(slots: Slot) -> [Adjacency<u32>; 2] {
+    let mut sides = [Adjacency::default(), Adjacency::default()];
+    sides[1].make_mirror();
+    sides.iter_mut().for_each(|side| (0..slots).for_each(|_| side.add_slot()));
+    sides
+}
+
+fn all_links(adjacency: &Adjacency<u32>) -> Vec<(Slot, u32, u32)> {
+    let of = |slot| adjacency.links(slot).map(move |link| (slot, link.saved(), link.weight()));
+    (0..adjacency.slots()).flat_map(of).collect()
+}
+
+/// Lists at both ends grow into hubs and shrink, and pairs and weights of all sizes change. One copy is loaded anew each time.
+#[test]
+fn a_mirror_loads_with_the_links_that_it_had_in_their_order() {
+    const SLOTS: Slot = 1024;
+    let (mut copies, mut increments) = ([sides(SLOTS), sides(SLOTS)], [Vec::new(), Vec::new()]);
+    let mut hub_counts = [0; 2];
+    for round in 0..200 {
+        let inserts_in_10 = [9, 5, 0, 3][round as usize / 25 % 4];
+        for coin in (0..8 << (round % 12)).map(|at| Coin::new(4).with(round).with(at)) {
+            let ends = [0, 1].map(|side| (coin.below(side, 1 << coin.below(side + 2, 11)) * 67) as Slot % SLOTS);
+            let weight = (coin.toss(4) as u32) >> (ends[0] % 32);
+            for (side, adjacency) in copies.iter_mut().flat_map(|copy| copy.iter_mut().enumerate()) {
+                let (slot, neighbour) = (ends[side], ends[1 - side]);
+                match (coin.below(5, 10) < inserts_in_10, adjacency.link(slot, neighbour)) {
+                    (true, None) => adjacency.add(slot, neighbour, weight),
+                    (true, Some(_)) if weight % 2 == 0 => adjacency.link_mut(slot, neighbour).unwrap().weight = weight,
+                    (true, Some(link)) => adjacency.link_mut(slot, neighbour).unwrap().set_paired(!link.is_paired()),
+                    (false, _) => _ = adjacency.remove(slot, neighbour),
+                }
+            }
+        }
+        let stripes = Stripes::in_turn(round as u8, if round == 0 { 1 } else { 8 });
+        for side in 0..2 {
+            increments[side].push((stripes, increment(&copies[0][side], stripes)));
+            assert!(increment(&copies[1][side], stripes) == increments[side][round as usize].1, "round {round}");
+            copies[0][side].forget_changes();
+            hub_counts[side] += copies[0][side].hubs.count();
+        }
+        let [loads, carriers] = sides(0);
+        let (loads, mut carriers) =
+            (loaded_into(loads, SLOTS, &increments[0]), loaded_into(carriers, SLOTS, &increments[1]));
+        carriers.fill_blanks(&loads).unwrap();
+        copies[1] = [loads, carriers];
+        assert!(copies[0].each_ref().map(all_links) == copies[1].each_ref().map(all_links), "round {round}");
+    }
+    assert!(hub_counts.iter().all(|&count| count > 0));
+}
+
+#[test]
+fn a_mirror_does_not_load_beside_other_edges() {
+    for (neighbours, is_sound) in [(&[1, 2][..], true), (&[1], false), (&[1, 3], false), (&[1, 2, 9], false)] {
+        let [mut loads, mut carriers] = sides(4);
+        [1, 2].into_iter().for_each(|slot| carriers.add(slot, 0, 7));
+        neighbours.iter().for_each(|&neighbour| loads.add(0, neighbour, 7));
+        let [_, empty] = sides(0);
+        let mut carriers = loaded_into(empty, 4, &[(Stripes::ALL, saved(&carriers))]);
+        assert_eq!(carriers.fill_blanks(&loads).is_ok(), is_sound, "{neighbours:?}");
+    }
+}
+
+/// In plain bytes at both ends it took fourteen.
+#[test]
+fn a_priced_edge_is_saved_in_under_six_bytes() {
+    const SLOTS: Slot = 50_000;
+    let mut sides = sides(SLOTS);
+    for coin in (0..17 * u64::from(SLOTS)).map(|at| Coin::new(5).with(at)) {
+        let [load, carrier] = [0, 1].map(|side| coin.below(side, SLOTS.into()) as Slot);
+        if sides[0].link(load, carrier).is_none() {
+            sides[0].add(load, carrier, 10_000 + coin.below(2, 4_000) as u32);
+            sides[1].add(carrier, load, 10_000 + coin.below(2, 4_000) as u32);
+        }
+    }
+    let bytes = sides.iter().map(|side| saved(side).len() as u64).sum::<u64>();
+    assert!(bytes < 6 * sides[0].link_count(), "{bytes}");
 }
