@@ -46,20 +46,29 @@ pub fn period(Unsaved { changed_bytes, whole_bytes }: Unsaved) -> u32 {
     1 << longest.clamp(1, Stripes::COUNT.into()).ilog2()
 }
 
-/// The longest period for a checkpoint on top of a chain of `chain_bytes`, if a whole one would take `whole_bytes`.
+/// The longest period for a checkpoint on top of a chain of `chain_bytes`, if the cell and its view have that much unsaved.
 ///
-/// A chain is usually about twice as large. After a busy time it may be mostly results that have expired, which a quiet graph
+/// A chain is usually up to twice as large as they are. After a busy time it may be mostly results that have expired, which a quiet graph
 /// would keep for ever. A large cell sheds those over several checkpoints: a whole one stops every cell's job for a quarter of
-/// a second, and among hundreds of cells some would always be due.
+/// a second, among hundreds of cells some would always be due, and it needs the room beside the old chain.
+///
+/// Large cells are what fills a disk, so they begin sooner. Their period is then so short that its changes come to half of the
+/// cell. In a bulk load, whose every checkpoint has many, that overrules the least [`period`].
 ///
 /// ```
+/// use roundhouse_rounds::Unsaved;
 /// use roundhouse_store::chain::period_max;
-/// assert_eq!([200, 400, 600].map(|chain| period_max(chain << 20, 100 << 20)), [None, Some(16), Some(1)]);
-/// assert_eq!([200, 400].map(|chain| period_max(chain << 10, 100 << 10)), [None, Some(1)]);
+/// let cell = |changed_bytes, whole_bytes| Unsaved { changed_bytes, whole_bytes };
+/// assert_eq!([170, 200, 600].map(|chain| period_max(chain << 20, cell(0, 100 << 20))), [None, Some(16), Some(1)]);
+/// assert_eq!([5, 10, 40].map(|changed| period_max(200 << 20, cell(changed << 20, 100 << 20))), [8, 4, 2].map(Some));
+/// assert_eq!([200, 400].map(|chain| period_max(chain << 10, cell(0, 100 << 10))), [None, Some(1)]);
 /// ```
-pub fn period_max(chain_bytes: u64, whole_bytes: u64) -> Option<u32> {
-    let is_gradual = whole_bytes >= LARGE_CELL.0 && chain_bytes <= 5 * whole_bytes;
-    (chain_bytes > 3 * whole_bytes).then_some(if is_gradual { 2 * LARGE_CELL.1 as u32 } else { 1 })
+pub fn period_max(chain_bytes: u64, Unsaved { changed_bytes, whole_bytes }: Unsaved) -> Option<u32> {
+    if whole_bytes < LARGE_CELL.0 || chain_bytes > 5 * whole_bytes {
+        return (chain_bytes > 3 * whole_bytes).then_some(1);
+    }
+    let period = (whole_bytes / (2 * changed_bytes).max(1)).clamp(2, 2 * LARGE_CELL.1);
+    (4 * chain_bytes > 7 * whole_bytes).then_some(1 << period.ilog2())
 }
 
 /// The longest period for a checkpoint on top of a chain of `file_count` files, if a chain may have about `files_max`.

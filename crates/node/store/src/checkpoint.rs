@@ -14,7 +14,7 @@ use std::sync::Arc;
 use roundhouse_environment::{Disk, File, FileReader, FileWriter};
 use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId};
 use roundhouse_protocol::{Holding, Provenance};
-use roundhouse_rounds::{Cell, Measure, Stripes, Tariff};
+use roundhouse_rounds::{Cell, Measure, Stripes, Tariff, Unsaved};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::{self, Chain, Joined, Link, Segment};
@@ -120,9 +120,10 @@ impl Lineage {
     }
 }
 
-/// About what a whole checkpoint of a cell that saves increments would take.
-pub fn whole_bytes(cell: &mut dyn Cell, history: &History) -> u64 {
-    cell.incremental().map_or(0, |cell| cell.unsaved().whole_bytes) + history.results().len_bytes()
+/// About what the changes of a cell that saves increments would take, and a whole checkpoint with its view.
+pub fn unsaved(cell: &mut dyn Cell, history: &History) -> Unsaved {
+    let own = cell.incremental().map(|cell| cell.unsaved()).unwrap_or_default();
+    Unsaved { whole_bytes: own.whole_bytes + history.results().len_bytes(), ..own }
 }
 
 /// What can be built on a checkpoint of `results`. Changes are told by their dates, and an import has dated some ahead.

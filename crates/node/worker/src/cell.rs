@@ -394,11 +394,11 @@ impl RunningCell<'_> {
         let is_lone = self.shared.with_placement(which.measure, |it| it.checkpoint_replicas[self.id.index()].len() < 2);
         let written = self.compute(move |State { cell, history, lineage, prover, .. }| {
             lineage.number = lineage.number.wrapping_add(job.checkpoint.is_some().into());
-            let whole_bytes = checkpoint::whole_bytes(&mut **cell, history);
+            let unsaved = checkpoint::unsaved(&mut **cell, history);
             lineage.previous.take_if(|_| is_lone);
             lineage.period_max = lineage
                 .previous
-                .and_then(|(batch, _)| files.period_max_after(Holding { batch, ..which }, whole_bytes, files_max));
+                .and_then(|(batch, _)| files.period_max_after(Holding { batch, ..which }, unsaved, files_max));
             let begin = |write_lock: checkpoints::WriteLock| {
                 let draft = checkpoint::Draft::begin(write_lock.create()?, which, &mut **cell, history, *lineage)?;
                 Ok((write_lock, draft.with_prices(prover.kept())))

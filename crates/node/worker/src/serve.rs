@@ -130,9 +130,14 @@ impl Server {
     }
 
     async fn piece(self: Arc<Self>, call: FetchPiece) -> Option<Piece> {
-        self.shared.checkpoint_files.leases.note_fetch(call.checkpoint, Instant::now());
-        let checkpoint_files = self.shared.checkpoint_files.clone();
-        self.bulk(move || checkpoint_files.piece(&call)).await?.ok()
+        let (checkpoint_files, leases) = (self.shared.checkpoint_files.clone(), &self.shared.checkpoint_files.leases);
+        let is_well_begun = call.offset >= checkpoints::LONG_FILE_BYTES / 2;
+        leases.note_fetch(call.checkpoint, is_well_begun, Instant::now());
+        let piece = self.bulk(move || checkpoint_files.piece(&call)).await?.ok()?;
+        if is_well_begun && piece.file_bytes < call.offset + checkpoints::LONG_FILE_BYTES / 2 {
+            leases.note_fetch(call.checkpoint, false, Instant::now());
+        }
+        Some(piece)
     }
 
     async fn recheck(self: Arc<Self>, Recheck(which): Recheck) {

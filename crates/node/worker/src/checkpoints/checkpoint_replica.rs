@@ -17,6 +17,8 @@ use crate::shared::Shared;
 
 /// A node that holds all that it should looks again at the next placement, or after this long, in case a file has gone bad.
 const REST_PAUSE: Duration = Duration::from_secs(3);
+/// A stable checkpoint that takes longer to fetch goes on by itself, or no other cell's could become stable meanwhile.
+const FETCH_PATIENCE: Duration = Duration::from_secs(1);
 const FAR_BEHIND_BATCHES: u64 = 8;
 
 /// Fetches what this node should hold and does not, and drops what a newer stable checkpoint or a drop has made needless.
@@ -37,10 +39,11 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
             strays::note_served(shared, &placement).await;
         }
         let wanted = wanted(&placement, shared.host.id());
+        // This comes first, so that a file whose fetch ends just now is not among those without being among the bases.
+        let needless = files.held().into_iter().chain(files.unproved());
         // With an older one, only the changes since have to be fetched.
         let lacking = wanted.iter().filter(|&&which| !files.is_held(which));
         let bases = Vec::from_iter(lacking.filter_map(|&it| Some(Holding { batch: files.held_before(it)?, ..it })));
-        let needless = files.held().into_iter().chain(files.unproved());
         let needless =
             needless.filter(|&which| is_in_step && is_needless(&placement, which) && !bases.contains(&which));
         let mut needless = Vec::from_iter(needless);
@@ -52,8 +55,11 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
             shared.host.blocking(move || files.discard(which)).await;
         }
         for &which in wanted.iter().filter(|&&which| !files.has(which)) {
+            if shared.fetch_turns.is_fetching_chain(which) {
+                continue;
+            }
             if Some(which.batch) == stable(&placement, which.measure) {
-                fetch_stable(shared, which).await;
+                let _ = timeout(FETCH_PATIENCE, fetch_stable(shared, which)).await;
             } else if !files.is_making_earlier(which) {
                 seek_pending(shared, which).await;
             }

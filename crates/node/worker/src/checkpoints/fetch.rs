@@ -1,15 +1,18 @@
 //! Copying a cell's checkpoint from another node: to start the cell here, or to keep one of the file's replicas.
 
+use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
+use parking_lot::Mutex;
 use roundhouse_environment::File;
-use roundhouse_model::NodeId;
+use roundhouse_model::{CellId, LayoutId, NodeId};
 use roundhouse_protocol::{FetchPiece, Holders, Holding, Piece, Recheck};
 use roundhouse_store::chain::Chain;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use super::WriteLock;
@@ -27,45 +30,82 @@ const PIECE_PAUSE: Duration = Duration::from_millis(1);
 const SPREAD_MAX: Duration = Duration::from_secs(3);
 const HOLDERS_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A file of this size is *long*: newer checkpoints may well overtake its fetch.
+pub(crate) const LONG_FILE_BYTES: u64 = 4 << 20;
+/// Only a node with memory to spare has a chain of this size.
+const HUGE_FILE_BYTES: u64 = 128 << 20;
+
 /// What bounds the pieces on their way to a node. One that has lost its disk wants those of all its cells at once.
 pub(crate) struct FetchTurns {
     /// Each has the first piece from every source.
     fetches: Semaphore,
     /// Of those, the ones that have more to come. Each has [`PIECES_IN_FLIGHT`].
     downloads: Semaphore,
+    /// In place of both, for the stable chains of [`HUGE_FILE_BYTES`]. Pending checkpoints would otherwise wait behind those.
+    huge_downloads: Semaphore,
+    /// The cells whose stable checkpoints are being fetched or synced.
+    chains: Mutex<BTreeSet<(LayoutId, CellId)>>,
 }
 
 impl Default for FetchTurns {
     fn default() -> Self {
-        Self { fetches: Semaphore::new(6), downloads: Semaphore::new(2) }
+        let [fetches, downloads, huge_downloads] = [6, 2, 2].map(Semaphore::new);
+        Self { fetches, downloads, huge_downloads, chains: Mutex::default() }
+    }
+}
+
+impl FetchTurns {
+    /// Whether a checkpoint of the same cell as `which` is on its way, which was stable when its fetch began.
+    pub(super) fn is_fetching_chain(&self, which: Holding) -> bool {
+        self.chains.lock().contains(&(which.measure, which.cell))
     }
 }
 
 /// A sound copy that is not synced yet.
 type Fetched = (WriteLock, Arc<dyn File>);
 
+/// A file that is being fetched.
+struct Download {
+    write_lock: WriteLock,
+    file: Arc<dyn File>,
+    /// The part that has yet to come.
+    lacking: Range<u64>,
+}
+
 /// Fetches a stable checkpoint and syncs it at once, as a cell is waiting for it or it is short of copies.
 ///
-/// Its checkpoint replicas may all have changed, so the leader is asked who else has it. Returns whether it is now on this disk, or
-/// on its way there.
+/// That goes on if the caller gives up because a newer checkpoint has become stable, and no other begins for the cell meanwhile.
+/// The next fetch then takes only what has been added since, so each is shorter than the last.
+///
+/// Returns whether it is now on this disk, or on its way there.
 pub(super) async fn fetch_stable(shared: &Arc<Shared>, which: Holding) -> bool {
-    let checkpoint_replicas = checkpoint_replicas(shared, which);
-    let mut fetched = from_any(shared, which, &checkpoint_replicas).await;
-    if fetched.is_none() {
-        let mut holders = shared.log.ask(&Holders(which), HOLDERS_TIMEOUT).await.unwrap_or_default();
-        holders.retain(|node| !checkpoint_replicas.contains(node));
-        fetched = from_any(shared, which, &holders).await;
-    }
-    if let Some((write_lock, file)) = fetched {
-        write_lock.lend(&file);
-        let shared = shared.clone();
+    if shared.fetch_turns.chains.lock().insert((which.measure, which.cell)) {
+        let (shared, (arrived, arrival)) = (shared.clone(), oneshot::channel());
         tokio::spawn(async move {
-            if let Err(error) = shared.degradation.sync(&shared.host, move || write_lock.commit(&file)).await {
+            let fetched = from_any_holder(&shared, which).await;
+            fetched.iter().for_each(|(write_lock, file)| write_lock.lend(file));
+            let _ = arrived.send(());
+            if let Some((write_lock, file)) = fetched
+                && let Err(error) = shared.degradation.sync(&shared.host, move || write_lock.commit(&file)).await
+            {
                 shared.degradation.note_disk_error("syncing a checkpoint", &error);
             }
+            shared.fetch_turns.chains.lock().remove(&(which.measure, which.cell));
         });
+        let _ = arrival.await;
     }
     shared.checkpoint_files.has(which)
+}
+
+/// A stable checkpoint's replicas may all have changed, so the leader is asked who else has it.
+async fn from_any_holder(shared: &Shared, which: Holding) -> Option<Fetched> {
+    let checkpoint_replicas = checkpoint_replicas(shared, which);
+    if let Some(fetched) = from_any(shared, which, &checkpoint_replicas).await {
+        return Some(fetched);
+    }
+    let mut holders = shared.log.ask(&Holders(which), HOLDERS_TIMEOUT).await.unwrap_or_default();
+    holders.retain(|node| !checkpoint_replicas.contains(node));
+    from_any(shared, which, &holders).await
 }
 
 /// Fetches a pending checkpoint, if it has been made. Every checkpoint replica waits for each new one, so none may ask the leader.
@@ -87,56 +127,89 @@ fn checkpoint_replicas(shared: &Shared, which: Holding) -> Vec<NodeId> {
 ///
 /// They are all asked at once. A cell is most often waiting just because some of them are dead, and nobody knows which.
 async fn from_any(shared: &Shared, which: Holding, sources: &[NodeId]) -> Option<Fetched> {
-    let _turn = shared.fetch_turns.fetches.acquire().await;
+    let mut turn = shared.fetch_turns.fetches.acquire().await.ok();
     let call = FetchPiece { checkpoint: which, offset: 0, known: shared.checkpoint_files.held_before(which) };
     let others = sources.iter().copied().filter(|&node| node != shared.host.id());
     let mut offers = stream::iter(others.collect::<Vec<_>>())
         .map(|source| async move { (source, piece(shared, source, call, 1).await) })
         .buffer_unordered(PIECES_IN_FLIGHT);
+    let mut begun: Option<Download> = None;
     while let Some((source, first)) = offers.next().await {
         let Some(first) = first else { continue };
-        let is_large = first.file_bytes > Piece::BYTES_MAX;
-        let _turn = if is_large { shared.fetch_turns.downloads.acquire().await.ok() } else { None };
-        // Only now. A write lock held while a dead source times out would keep a replay that passes by from writing the file
-        // itself. If nobody else has it, that replay is then started again, and may meet the same write lock each time.
-        let write_lock = shared.checkpoint_files.write_lock(which)?;
-        let downloaded = download(shared, &write_lock, source, call, first).await;
-        let noted = downloaded.inspect_err(|error| shared.degradation.note_disk_error("copying a checkpoint", error));
-        if let Some(file) = noted.ok()? {
-            return Some((write_lock, file));
+        let turns = if first.file_bytes >= HUGE_FILE_BYTES && shared.fetch_turns.is_fetching_chain(which) {
+            turn.take();
+            &shared.fetch_turns.huge_downloads
+        } else {
+            &shared.fetch_turns.downloads
+        };
+        let _turn = if first.file_bytes > Piece::BYTES_MAX { turns.acquire().await.ok() } else { None };
+        let note = |error: &io::Error| shared.degradation.note_disk_error("copying a checkpoint", error);
+        // Chains of one length are the same but for a rare chance, which their checksums then show.
+        let (mut file, first) = match begun.take().filter(|it| it.lacking.end == first.file_bytes) {
+            Some(begun) => (begun, None),
+            None if !has_space_for(shared, first.file_bytes) => return None,
+            None => {
+                // Only now. A write lock held while a dead source times out would keep a replay that passes by from writing the file
+                // itself. If nobody else has it, that replay is then started again, and may meet the same write lock each time.
+                let write_lock = shared.checkpoint_files.write_lock(which)?;
+                let file = write_lock.create().inspect_err(note).ok()?;
+                (Download { write_lock, file, lacking: 0..first.file_bytes }, Some(first))
+            }
+        };
+        if !download(shared, &mut file, source, call, first).await.inspect_err(note).ok()? {
+            begun = Some(file).filter(|it| it.lacking.start >= LONG_FILE_BYTES / 2);
+        } else if is_sound(shared, which, file.file.clone(), source).await {
+            return Some((file.write_lock, file.file));
         }
     }
     None
 }
 
-/// The whole file that begins with `first`, if it comes and is sound. Only this node's own disk gives an error.
+/// Whether the disk can take a file. One that ran full on a long one would fail the cells and the log beside it too.
+fn has_space_for(shared: &Shared, file_bytes: u64) -> bool {
+    let needed_bytes = file_bytes.saturating_add(file_bytes / 4);
+    let has_space =
+        file_bytes < LONG_FILE_BYTES || shared.host.disk().space().is_none_or(|it| it.free_bytes >= needed_bytes);
+    if !has_space {
+        tracing::warn!(file_bytes, "the disk has no space for a checkpoint");
+    }
+    has_space
+}
+
+/// Adds to a file what it lacks, which may begin with `first`, and says whether all has come. Only this node's own disk gives an error.
 async fn download(
     shared: &Shared,
-    write_lock: &WriteLock,
+    Download { write_lock, file, lacking }: &mut Download,
     source: NodeId,
     call: FetchPiece,
-    first: Piece,
-) -> io::Result<Option<Arc<dyn File>>> {
-    let (which, file) = (write_lock.which, write_lock.create()?);
+    first: Option<Piece>,
+) -> io::Result<bool> {
+    let which = write_lock.which;
     let (mut due, pause) = (
         Instant::now(),
-        PIECE_PAUSE.min(SPREAD_MAX / (first.file_bytes / Piece::BYTES_MAX + 1).min(u32::MAX.into()) as u32),
+        PIECE_PAUSE.min(SPREAD_MAX / (lacking.end / Piece::BYTES_MAX + 1).min(u32::MAX.into()) as u32),
     );
-    let offsets = (Piece::BYTES_MAX..first.file_bytes).step_by(Piece::BYTES_MAX as usize);
+    let offsets = lacking.clone().step_by(Piece::BYTES_MAX as usize).skip(first.iter().len());
     let rest = stream::iter(offsets).map(|offset| piece(shared, source, FetchPiece { offset, ..call }, PIECE_ATTEMPTS));
-    let mut pieces = stream::iter([Some(first)]).chain(rest.buffered(PIECES_IN_FLIGHT));
+    let mut pieces = stream::iter(first.map(Some)).chain(rest.buffered(PIECES_IN_FLIGHT));
     while let Some(piece) = pieces.next().await {
         if shared.cell_handle(which.measure, which.cell).is_none() {
             due += pause;
             sleep_until(due).await;
         }
-        let (Some(piece), file) = (piece, file.clone()) else { return Ok(None) };
+        let (Some(piece), file) = (piece, file.clone()) else { return Ok(false) };
         shared.host.blocking(move || file.append(&piece.bytes)).await?;
+        lacking.start += Piece::BYTES_MAX;
     }
+    Ok(true)
+}
+
+/// Whether a `file` that has come from `source` is that checkpoint, and of this history.
+async fn is_sound(shared: &Shared, which: Holding, file: Arc<dyn File>, source: NodeId) -> bool {
     let placement = shared.placement.borrow().clone();
     let verify = move || {
         Chain::begin(&file, which)?.verify()?;
-        Ok::<_, io::Error>((!is_stray(placement.as_deref(), &*file, which)?).then_some(file))
+        is_stray(placement.as_deref(), &*file, which)
     };
     let verified = shared.host.blocking(verify).await;
     if let Err(error) = &verified {
@@ -145,7 +218,7 @@ async fn download(
         let (host, call) = (shared.host.clone(), Recheck(which));
         tokio::spawn(async move { host.call(source, &call, PIECE_TIMEOUT).await });
     }
-    Ok(verified.ok().flatten())
+    verified.is_ok_and(|is_stray| !is_stray)
 }
 
 async fn piece(shared: &Shared, source: NodeId, call: FetchPiece, attempts: usize) -> Option<Piece> {
@@ -162,7 +235,7 @@ async fn piece(shared: &Shared, source: NodeId, call: FetchPiece, attempts: usiz
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering};
 
-    use roundhouse_model::{Batch, CellId, LayoutId};
+    use roundhouse_model::Batch;
     use roundhouse_protocol::LogClient;
     use roundhouse_sim_machine::World;
     use tokio::sync::watch;

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use roundhouse_environment::{Disk, File};
 use roundhouse_model::Batch;
 use roundhouse_protocol::{FetchPiece, Holding, Piece};
+use roundhouse_rounds::Unsaved;
 use roundhouse_store::chain::{self, Chain};
 use roundhouse_store::inventory;
 
@@ -93,14 +94,14 @@ impl CheckpointFiles {
     /// The longest period of a checkpoint that builds on `which`. It is 1 if that is neither here nor on its way.
     ///
     /// Every file of a chain stays open, so the cells that are kept here share `files_max`.
-    pub(crate) fn period_max_after(&self, which: Holding, whole_bytes: u64, files_max: usize) -> Option<u32> {
+    pub(crate) fn period_max_after(&self, which: Holding, unsaved: Unsaved, files_max: usize) -> Option<u32> {
         let held = self.get(which);
         let cell_count = BTreeSet::from_iter(self.held().iter().map(|it| (it.measure, it.cell))).len().max(1);
         let by_files =
             chain::period_within(held.as_ref().map_or(0, |it| it.chain.files().count()), files_max / cell_count);
         let len_bytes = held.and_then(|held| held.chain.joined(None)?.len_bytes());
         let by_bytes =
-            len_bytes.map_or((!self.has(which)).then_some(1), |len_bytes| chain::period_max(len_bytes, whole_bytes));
+            len_bytes.map_or((!self.has(which)).then_some(1), |len_bytes| chain::period_max(len_bytes, unsaved));
         by_bytes.into_iter().chain([by_files]).min()
     }
 

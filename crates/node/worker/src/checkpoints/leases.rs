@@ -15,6 +15,8 @@ use tokio::time::Instant;
 const LEASES_MAX: usize = 8;
 /// A checkpoint stays for this long after a piece of it has been asked for.
 const FETCH_TERM: Duration = Duration::from_secs(2);
+/// The same in the middle of a long file. It outlasts all tries for one piece, as the asker could not go on with a newer checkpoint.
+const LONG_FETCH_TERM: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Leases {
@@ -36,10 +38,11 @@ impl Leases {
         }
     }
 
-    pub(crate) fn note_fetch(&self, which: Holding, now: Instant) {
+    /// Notes that a piece has been asked for, and whether it `is_midway` in a long file.
+    pub(crate) fn note_fetch(&self, which: Holding, is_midway: bool, now: Instant) {
         let mut fetched = self.fetched.lock();
         fetched.retain(|_, &mut until| now < until);
-        fetched.insert(which, now + FETCH_TERM);
+        fetched.insert(which, now + if is_midway { LONG_FETCH_TERM } else { FETCH_TERM });
     }
 
     pub(super) fn cover(&self, which: Holding, now: Instant) -> bool {

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep};
 use crate::shared::Shared;
 pub(crate) use checkpoint_replica::keep;
 pub(crate) use commit::{commit_gently, finish_in_turn};
-pub(crate) use fetch::FetchTurns;
+pub(crate) use fetch::{FetchTurns, LONG_FILE_BYTES};
 pub(crate) use files::{CheckpointFiles, WriteLock};
 pub(crate) use kept_views::KeptViews;
 pub(crate) use strays::{Strays, report as report_strays};
@@ -123,7 +123,7 @@ pub(crate) async fn obtain(shared: &Arc<Shared>, which: Holding) -> Arc<dyn File
             return file;
         }
         recheck(shared, which).await;
-        if shared.checkpoint_files.has(which) {
+        if shared.checkpoint_files.has(which) || shared.fetch_turns.is_fetching_chain(which) {
             sleep(RETRY_PAUSE / 10).await;
         } else if !fetch::fetch_stable(shared, which).await {
             sleep(RETRY_PAUSE).await;
