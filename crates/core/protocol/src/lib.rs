@@ -98,7 +98,7 @@ pub use placement::{
 pub use prices::{FindPrices, PricePage, ReadPrices};
 pub use quarantine::NoteQuarantine;
 pub use read::{Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage, trim_results};
-pub use roundhouse_environment::Vitals;
+pub use roundhouse_environment::{Space, Vitals};
 pub use sources::{
     CheckpointPositions, GetSource, ListSources, Positions, PositionsAt, Provenance, SOURCE_POSITION_BYTES_MAX,
     SourceState, SourceStep,

@@ -1,15 +1,23 @@
-//! Keeping the last of the disks for deletes and claims.
+//! Keeping the last of the disks for deletes and claims, and checkpoints off disks that cannot take them.
 //!
 //! A full disk takes no entry and no checkpoint, so not even a delete could then free it. Inserts therefore stop while some
 //! space is left. One node that runs low stops nothing, as the others can do without it.
+//!
+//! A node is given a cell's checkpoints only if they leave it well above that. If no third node has the space, a checkpoint becomes
+//! stable on two, as it does when there is no third node: only a new one lets the log and the outboxes go.
 
-use roundhouse_model::NodeId;
-use roundhouse_protocol::{Durations, Request, Roles, Vitals};
+use roundhouse_model::{LayoutId, NodeId};
+use roundhouse_protocol::{Durations, Holding, Request, Roles, Vitals};
 
 use super::Survey;
+use super::spread::Spread;
+use crate::placement::member::Member;
+use crate::{Assignment, Task};
 
 /// The most nodes that a warning names.
 const NAMED_MAX: usize = 12;
+/// A chain of this size takes a second or more to fetch, and counts on a disk.
+const LARGE_CHAIN_BYTES: u64 = 64 << 20;
 
 /// Whether `request` must wait until the disks have space. Claims and retirements are small, and keep a service going.
 pub fn needs_disk_space(request: &Request) -> bool {
@@ -38,6 +46,82 @@ impl Survey<'_> {
                 "the disks of nodes {nodes:?} are nearly full{remark}: free some space, enlarge them, or delete edges"
             )
         })
+    }
+
+    /// About what the checkpoints of one cell of `measure` take on a disk. A layout that is being placed has none yet.
+    fn chain_bytes(&self, measure: LayoutId) -> u64 {
+        self.cluster_state.states.layouts.get(&measure).map_or(0, |it| it.needs.settled_bytes() / 4 * 3)
+    }
+
+    pub(super) fn has_large_chains(&self, measure: LayoutId) -> bool {
+        self.chain_bytes(measure) >= LARGE_CHAIN_BYTES
+    }
+
+    /// Whether `node` lacks the stable checkpoint of the cell of `assignment`, although there is one.
+    pub(super) fn lacks_chain(&self, node: NodeId, assignment: Assignment) -> bool {
+        let part = self.cluster_state.placement().measures.get(&assignment.measure).filter(|it| it.has_checkpoint());
+        part.is_some_and(|part| !self.keeps(node, assignment.with(Task::Keep), part.stable.batch))
+    }
+
+    /// Whether the disk of `node` can take what `assignment` brings, after the chains that `member` has been given and still lacks.
+    ///
+    /// If it `leaves_reserve`, the disk must then still be well above the mark at which it is low.
+    pub(super) fn has_disk_for(
+        &self,
+        (node, member): (NodeId, &Member),
+        assignment: Assignment,
+        leaves_reserve: bool,
+    ) -> bool {
+        let Some(vitals @ Vitals { space: Some(space), .. }) = self.live_vitals(node) else { return true };
+        if assignment.task == Task::Relay || member.assignments.contains(&assignment.with(Task::Keep)) {
+            return true;
+        }
+        let kept = || member.assignments.iter().filter(|it| it.task == Task::Keep);
+        let (new_bytes, bytes_of) =
+            (self.chain_bytes(assignment.measure), |it: &Assignment| self.chain_bytes(it.measure));
+        let all_bytes = new_bytes + kept().map(bytes_of).sum::<u64>();
+        // Small graphs do not bring a disk nearer to the mark, and must be able to leave a node even if all disks are low.
+        let reserve_bytes = vitals.disk_reserve_bytes().filter(|_| leaves_reserve).unwrap_or(0);
+        let spare_bytes = space.free_bytes.saturating_sub(all_bytes.min(reserve_bytes / 2 * 3));
+        spare_bytes >= all_bytes
+            || spare_bytes >= new_bytes + kept().filter(|&&it| self.lacks_chain(node, it)).map(bytes_of).sum::<u64>()
+    }
+
+    /// Whether `node`, which has been given the checkpoints of `assignment`, is expected to hold them.
+    pub(super) fn can_keep(&self, node: NodeId, assignment: Assignment) -> bool {
+        let free_bytes = self.live_vitals(node).and_then(|it| it.space).map_or(u64::MAX, |it| it.free_bytes);
+        self.is_trusted(node, Task::Keep)
+            && (free_bytes >= self.chain_bytes(assignment.measure) || !self.lacks_chain(node, assignment))
+    }
+
+    /// Whether a checkpoint of `assignment` has as wide a `spread` as the nodes and their disks allow.
+    pub(super) fn is_spread_enough(&self, assignment: Assignment, spread: Spread) -> bool {
+        let placement_state = &self.cluster_state.placement_state;
+        let is_possible = |&(&node, member): &(&NodeId, &Member)| match member.assignments.contains(&assignment) {
+            true => self.can_keep(node, assignment),
+            false => self.is_trusted(node, Task::Keep) && self.has_disk_for((node, member), assignment, true),
+        };
+        let least = || {
+            let workers = placement_state.members.keys().copied().filter(|&node| placement_state.is_worker(node));
+            let possible = placement_state.members.iter().filter(is_possible).map(|(&node, _)| node);
+            let [workers, possible] = [Spread::of(placement_state, workers), Spread::of(placement_state, possible)];
+            Spread::least(workers, possible, placement_state.replicas)
+        };
+        let is_nearly_low = |&node: &NodeId| self.live_vitals(node).is_some_and(Vitals::is_disk_nearly_low);
+        let may_lack_space =
+            || self.has_large_chains(assignment.measure) || placement_state.members.keys().any(is_nearly_low);
+        spread.covers(self.least) || (may_lack_space() && spread.covers(least()))
+    }
+
+    /// Whether the disk of `node` is low, and has no large checkpoint that is only waiting for a newer one to be dropped.
+    pub(super) fn should_shed(&self, node: NodeId) -> bool {
+        let member = &self.cluster_state.placement_state.members[&node];
+        let is_left_over = |it: &Holding| {
+            let assignment = Assignment { measure: it.measure, task: Task::Keep, number: it.cell.0 };
+            self.has_large_chains(it.measure) && !member.assignments.contains(&assignment)
+        };
+        self.live_vitals(node).is_some_and(Vitals::is_disk_low)
+            && self.roll.heard(node).is_some_and(|heard| !heard.heartbeat.keeping.iter().any(is_left_over))
     }
 
     fn live_vitals(&self, node: NodeId) -> Option<&Vitals> {

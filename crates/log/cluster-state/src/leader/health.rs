@@ -251,7 +251,7 @@ impl Survey<'_> {
         // A cell's second replica holds no saved data, so one that is lost for good, with no room to rebuild it, is no lasting problem.
         let expected = self.holders_where(assignment, |node| self.is_trusted(node, assignment.task)).len();
         let is_done = match assignment.task {
-            Task::Keep => self.is_enough(&doing),
+            Task::Keep => self.is_enough(assignment, &doing),
             // The cluster is no worse off than before it began to add a replica.
             _ if self.roll.replicas.gaining.contains(&assignment.measure) => !doing.is_empty(),
             Task::Run | Task::Relay => {

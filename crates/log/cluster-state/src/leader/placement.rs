@@ -4,6 +4,8 @@
 //! *dropped* once the others are doing the assignment in full. Silence alone never removes anything. So a wrong guess about a
 //! slow node costs a needless copy for a while, and never the last copy of anything.
 
+mod checkpoint_replicas;
+mod lines;
 mod planner;
 pub(super) mod repacking;
 pub(super) mod replicas;
@@ -93,13 +95,15 @@ impl Survey<'_> {
         // A node that has come back is offered to the cells that are away from home first, or any other might take it.
         let mut assignments: Vec<Assignment> = self.cluster_state.placement_state.assignments().collect();
         assignments.sort_by_cached_key(|&assignment| !self.cluster_state.placement_state.is_away_from_home(assignment));
-        planner.plan(assignments.into_iter(), |planner, assignment| match assignment.task {
+        let moves = planner.plan(assignments.into_iter(), |planner, assignment| match assignment.task {
             // An old layout has no further job to run, and is about to go, unless its move keeps failing.
             Task::Run | Task::Relay
                 if !self.cluster_state.is_graph(assignment.measure) && !self.holds_up_a_drain(assignment) => {}
             Task::Run | Task::Relay => planner.tend_copies(assignment),
             Task::Keep => planner.tend_checkpoint_replicas(assignment),
-        })
+        });
+        // Only then are the nodes' counts of chains what they will stay.
+        if moves.is_empty() { Planner::new(self).spread_chains() } else { moves }
     }
 
     /// Where the work of `new` should go, if there is room for it.
@@ -192,6 +196,9 @@ impl Survey<'_> {
         for (number, checkpoint_replicas) in (0..).zip(&mut holders) {
             fill(Task::Keep, number, checkpoint_replicas, self.cluster_state.placement_state.replicas, &[])?;
         }
+        if placing.is_none() {
+            lines::untangle(&mut placement, grid);
+        }
         Some(placement)
     }
 
@@ -203,8 +210,10 @@ impl Survey<'_> {
         let Some(drained) = planner.members.get(&node).filter(|member| member.is_draining) else { return false };
         let has_place = |assignment: Assignment| {
             let mut others = planner.members.iter().filter(|&(&other, _)| self.is_trusted(other, assignment.task));
-            others.any(|(_, other)| {
-                !other.assignments.contains(&assignment) && planner.has_room(other, assignment, Need::Pressing)
+            others.any(|(&id, other)| {
+                !other.assignments.contains(&assignment)
+                    && planner.has_room(other, assignment, Need::Pressing)
+                    && self.has_disk_for((id, other), assignment, true)
             })
         };
         let mut left =

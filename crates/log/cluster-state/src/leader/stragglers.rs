@@ -46,6 +46,8 @@ pub(super) struct Lag {
     patience_ms: u64,
     /// Whether it would gain by a slower pace, and its cell is short of a replica until it has.
     wants_slack: bool,
+    /// Whether it has to start from the stable checkpoint, which newer ones should not overtake.
+    is_catching_up: bool,
 }
 
 /// Who is behind, and who is quarantined. It is not replicated, so a new leader gives everyone a new chance.
@@ -93,8 +95,7 @@ impl Stragglers {
     pub fn review(&mut self, lags: &[Lag], member_count: usize, now_ms: u64) {
         self.spells.retain(|_, spell| now_ms < spell.seen_ms + FORGIVEN_MS);
         self.wants_slack = false;
-        let running = lags.iter().map(|lag| lag.assignment).filter(|assignment| assignment.task == Task::Run);
-        self.catching_up = running.map(|assignment| assignment.measure).collect();
+        self.catching_up = lags.iter().filter(|lag| lag.is_catching_up).map(|lag| lag.assignment.measure).collect();
         for lag in lags {
             let spell = self.spells.entry((lag.node, lag.assignment)).or_insert_with(|| Spell::new(now_ms));
             self.wants_slack |= lag.wants_slack && HELPED_MS.contains(&(now_ms - spell.since_ms));
@@ -160,7 +161,7 @@ impl Stragglers {
         [Task::Run, task].iter().any(|&task| self.quarantines.get(&(node, task)).is_some_and(|it| now_ms < it.until_ms))
     }
 
-    /// Whether a replica of a cell of `measure` was behind at the last review.
+    /// Whether a replica of a cell of `measure`, or of a large checkpoint, was behind at the last review.
     pub fn is_catching_up(&self, measure: LayoutId) -> bool {
         self.catching_up.contains(&measure)
     }
@@ -264,6 +265,7 @@ impl Survey<'_> {
                 standing,
                 patience_ms,
                 wants_slack: policy.every_batch && doing.len() < policy.copies,
+                is_catching_up: true,
             }
         };
         behind.into_iter().map(lag).filter(|lag| !doing.is_empty() && lag.standing < 0).collect()
@@ -285,6 +287,7 @@ impl Survey<'_> {
                 standing: lacked.0.into(),
                 patience_ms: CHECKPOINT_REPLICA_PATIENCE_MS,
                 wants_slack: false,
+                is_catching_up: Some(lacked) == wanted[0] && self.has_large_chains(assignment.measure),
             })
         };
         checkpoint_replicas.iter().filter_map(lag).collect()
@@ -308,6 +311,7 @@ mod tests {
                 standing: standing(second),
                 patience_ms: 15_000,
                 wants_slack: true,
+                is_catching_up: true,
             };
             let working = nodes.clone().map(NodeId).filter(|&node| !is_quarantined(&stragglers, node));
             let lags: Vec<_> = working.map(lag).filter(|lag| lag.standing < 0).collect();

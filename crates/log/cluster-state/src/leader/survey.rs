@@ -217,18 +217,18 @@ impl<'a> Survey<'a> {
         let mut keeps = (0..cell_count).map(|number| Assignment { measure, task: Task::Keep, number });
         let is_saved = |assignment| {
             let copies = self.holders_where(assignment, |node| self.keeps(node, assignment, batch));
-            self.is_enough(&copies) || self.is_all_that_can_be(&copies)
+            self.is_enough(assignment, &copies) || self.is_all_that_can_be(assignment, &copies)
         };
         keeps.all(is_saved).then_some(batch)
     }
 
-    /// Whether too few workers are left for all of a checkpoint's replicas, and `copies` are on all of them, and two or more.
+    /// Whether too few workers with the disk space are left for all of a checkpoint's replicas, and `copies` are on all of them, and two or more.
     ///
     /// That is as safe as an entry of the log: the cluster is not healthy before the last copy is made, and until then
     /// only a minority may lose their disks. There is no copy to spare, so only those count that have just been confirmed.
-    fn is_all_that_can_be(&self, copies: &[NodeId]) -> bool {
+    fn is_all_that_can_be(&self, assignment: Assignment, copies: &[NodeId]) -> bool {
         let confirmed = copies.iter().copied().filter(|&node| self.is_fresh(node));
-        Spread::of(&self.cluster_state.placement_state, confirmed).covers(self.least)
+        self.is_spread_enough(assignment, Spread::of(&self.cluster_state.placement_state, confirmed))
     }
 
     /// Whether `node` is alive, and its last heartbeat was surely made lately.
@@ -378,9 +378,10 @@ impl<'a> Survey<'a> {
             .is_some_and(|heard| heard.heartbeat.keeping.contains(&holding(assignment, batch)))
     }
 
-    /// Whether copies on `nodes` are enough for a checkpoint.
-    pub(super) fn is_enough(&self, nodes: &[NodeId]) -> bool {
-        nodes.len() >= self.cluster_state.placement_state.replicas && self.spread(nodes).covers(self.least)
+    /// Whether copies on `nodes` are enough for a checkpoint of `assignment`.
+    pub(super) fn is_enough(&self, assignment: Assignment, nodes: &[NodeId]) -> bool {
+        nodes.len() >= self.cluster_state.placement_state.replicas
+            && self.is_spread_enough(assignment, self.spread(nodes))
     }
 
     pub(super) fn holders_where(&self, assignment: Assignment, is_wanted: impl Fn(NodeId) -> bool) -> Vec<NodeId> {

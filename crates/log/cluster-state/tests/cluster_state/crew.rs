@@ -6,7 +6,7 @@ use roundhouse_cluster_state::leader::{Roll, Survey};
 use roundhouse_cluster_state::{Command, Limits, Move};
 use roundhouse_model::{CellId, FormatVersion, NodeId};
 use roundhouse_plan::Cluster;
-use roundhouse_protocol::{DatedHeartbeat, Heartbeat, Holding, Vitals};
+use roundhouse_protocol::{DatedHeartbeat, Heartbeat, Holding, Space, Vitals};
 
 use crate::bench::Bench;
 
@@ -21,6 +21,10 @@ pub struct Crew {
     /// Nodes whose cells never catch up, as when their replays need a cell that has stopped.
     pub behind: BTreeSet<NodeId>,
     pub degraded: BTreeSet<NodeId>,
+    /// Nodes that never get a pending checkpoint. While there are any, the leader looks for stragglers.
+    pub slow_keepers: BTreeSet<NodeId>,
+    /// What is free of the 32 GiB of each disk that tells.
+    pub free_bytes: BTreeMap<NodeId, u64>,
     /// How often each node has been restarted.
     pub restarts: BTreeMap<NodeId, u64>,
     /// The newest format of each node that has been given another program.
@@ -43,6 +47,8 @@ impl Crew {
             down: BTreeSet::new(),
             behind: BTreeSet::new(),
             degraded: BTreeSet::new(),
+            slow_keepers: BTreeSet::new(),
+            free_bytes: BTreeMap::new(),
             restarts: BTreeMap::new(),
             programs: BTreeMap::new(),
             begun_ms: BTreeMap::new(),
@@ -78,6 +84,9 @@ impl Crew {
     }
 
     fn lead(&mut self) {
+        if !self.slow_keepers.is_empty() {
+            self.roll.review_stragglers(&self.bench.cluster_state, self.bench.now_ms);
+        }
         let survey = Survey::new(&self.bench.cluster_state, &self.roll, self.bench.now_ms);
         let mut moves = survey.rescues();
         if moves.is_empty() && self.bench.now_ms.is_multiple_of(500) {
@@ -103,7 +112,8 @@ impl Crew {
             wanted.extend(
                 own(&placement.replica_nodes, cluster_state.newest(measure)).into_iter().map(|held| (true, held)),
             );
-            for batch in placement.pending.into_iter().chain([placement.stable.batch]) {
+            let pending = placement.pending.filter(|_| !self.slow_keepers.contains(&node));
+            for batch in pending.into_iter().chain([placement.stable.batch]) {
                 wanted.extend(own(&placement.checkpoint_replicas, batch).into_iter().map(|held| (false, held)));
             }
         }
@@ -128,6 +138,8 @@ impl Crew {
             failures: Vec::new(),
             vitals: Vitals {
                 newest_format: self.programs.get(&node).copied().unwrap_or(FormatVersion::FIRST_TAGGED),
+                space: self.free_bytes.get(&node).map(|&free_bytes| Space { free_bytes, total_bytes: 32 << 30 }),
+                resident_bytes: if self.free_bytes.is_empty() { 0 } else { 8 << 30 },
                 ..Vitals::default()
             },
         };

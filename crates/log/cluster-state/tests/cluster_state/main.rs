@@ -8,6 +8,7 @@ mod claims;
 mod crew;
 mod crowd;
 mod deadlines;
+mod disks;
 mod dropped;
 mod feed;
 mod freeing;

@@ -34,7 +34,7 @@ const STEADY_MS: u64 = 3_000;
 
 /// How badly a node suits an assignment, counting the assignment itself.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Rank {
+pub(super) struct Rank {
     /// Another copy is in the same zone.
     shares_zone: bool,
     /// Another copy is on the same machine.
@@ -48,6 +48,13 @@ struct Rank {
     cells: usize,
     /// For a cell: the node also holds the log or serves clients.
     shares_node: bool,
+}
+
+impl Rank {
+    /// What another copy would fail together with.
+    pub fn risks(self) -> (bool, bool) {
+        (self.shares_zone, self.shares_machine)
+    }
 }
 
 const BEST_RANK: Rank =
@@ -70,7 +77,7 @@ pub(super) enum Need {
 
 /// The moves of one entry, as they are chosen one by one.
 pub(super) struct Planner<'a> {
-    survey: &'a Survey<'a>,
+    pub survey: &'a Survey<'a>,
     /// The members as they will be after `moves`.
     pub members: BTreeMap<NodeId, Member>,
     pub reservations: Reservations,
@@ -258,7 +265,7 @@ impl<'a> Planner<'a> {
         let node = self.best(assignment, &others, Need::Balance)?;
         let new = Some(self.rank(node, assignment, &others))
             .filter(|&new| new < rank && !self.is_tighter(node, holder, assignment))?;
-        let is_safer = (new.shares_zone, new.shares_machine) < (rank.shares_zone, rank.shares_machine);
+        let is_safer = new.risks() < rank.risks();
         if !is_safer && self.costs_room(Shift { assignment, from: holder, to: node }) {
             self.balance_tries = self.balance_tries.saturating_sub(1);
             return None;
@@ -318,6 +325,7 @@ impl<'a> Planner<'a> {
             if homes(&after, Some(assignment)).is_none()
                 && let Some(homes) = homes(&self.members, None)
                 && homes.iter().any(|&(_, held)| held == assignment)
+                && homes.iter().all(|&(node, held)| survey.has_disk_for((node, &self.members[&node]), held, false))
                 && homes.iter().all(|&(node, held)| self.has_room(&self.members[&node], held, Need::Rescue))
             {
                 return homes.into_iter().for_each(|(node, held)| self.give(node, held));
@@ -351,6 +359,7 @@ impl<'a> Planner<'a> {
                 after.give(assignment);
                 survey.is_sound(node, assignment)
                     && is_roomy(&after)
+                    && survey.has_disk_for((node, member), assignment, true)
                     && self.has_room(member, assignment, Need::Balance)
             });
             let best = hosts.min_by_key(|&(node, member)| {
@@ -378,53 +387,15 @@ impl<'a> Planner<'a> {
         true
     }
 
-    pub fn tend_checkpoint_replicas(&mut self, assignment: Assignment) {
-        let survey = self.survey;
-        // A node to which this plan gives a cell holds its checkpoints too, and the placement does not show it yet.
-        if self.moves.iter().any(|step| matches!(step, Move::Give(_, given) if given.with(Task::Keep) == assignment)) {
-            return;
-        }
-        let trusted = survey.holders_where(assignment, |node| survey.is_trusted(node, Task::Keep));
-        if !survey.is_enough(&trusted) {
-            let (now, least) = (survey.spread(&trusted), survey.least);
-            let helps = |&node: &NodeId| {
-                let then = survey.spread(&[&trusted[..], &[node]].concat());
-                now.nodes < survey.cluster_state.placement_state.replicas
-                    || now.machines < then.machines.min(least.machines)
-                    || now.zones < then.zones.min(least.zones)
-            };
-            if let Some(node) = self.best(assignment, &trusted, Need::Pressing).filter(helps) {
-                self.give(node, assignment);
-            }
-            return;
-        }
-        let doing = survey.dependable(assignment);
-        let pending = survey.cluster_state.pending(assignment.measure);
-        let has_pending =
-            survey.holders_where(assignment, |node| pending.is_some_and(|batch| survey.keeps(node, assignment, batch)));
-        // Readers look for the view of a cell that a move has stopped among the nodes that keep its checkpoints.
-        let is_read = survey.cluster_state.placement().migration_from(assignment.measure).is_some()
-            && !survey.cluster_state.runs(assignment.measure);
-        let spare = survey.holders_where(assignment, |node| {
-            let has_view = self.members[&node].assignments.contains(&assignment.with(Task::Run))
-                || (is_read && survey.is_live(node) && !self.members[&node].is_draining);
-            !has_view
-                && survey.is_enough(&without(&doing, node))
-                && (!has_pending.contains(&node) || survey.is_enough(&without(&has_pending, node)))
-        });
-        if let Some(node) = self.worst(assignment, &spare) {
-            self.take(node, assignment);
-        }
-    }
-
     /// The one of `nodes` that would be missed least.
-    fn worst(&self, assignment: Assignment, nodes: &[NodeId]) -> Option<NodeId> {
+    pub fn worst(&self, assignment: Assignment, nodes: &[NodeId]) -> Option<NodeId> {
         let survey = self.survey;
         let holders = survey.cluster_state.placement_state.holders(assignment);
         nodes.iter().copied().max_by_key(|&node| {
             let rank = self.rank(node, assignment, &without(holders, node));
             let is_doubtful = !survey.is_sound(node, assignment);
-            (!survey.is_live(node), is_doubtful, rank, !survey.is_doing(node, assignment))
+            let sheds = assignment.task == Task::Keep && survey.should_shed(node);
+            (!survey.is_live(node), is_doubtful, sheds, rank, !survey.is_doing(node, assignment))
         })
     }
 
@@ -439,12 +410,14 @@ impl<'a> Planner<'a> {
                 Need::Rescue => survey.is_at_hand(node),
                 Need::Pressing | Need::PeerReplica => survey.is_reliable(node, assignment.task),
                 Need::Balance => {
-                    survey.is_sound(node, assignment) && is_steady(node) && !self.unsettled.contains(&node)
+                    let is_free = !self.unsettled.contains(&node) || self.is_filling_up(node, assignment);
+                    survey.is_sound(node, assignment) && is_steady(node) && is_free
                 }
             };
             is_suited
                 && (need == Need::Rescue || !survey.keeps_restarting(node, assignment))
                 && !member.assignments.contains(&assignment)
+                && (need == Need::Reserve || survey.has_disk_for((node, member), assignment, need != Need::Rescue))
         });
         // Among equals, a node that has the checkpoint starts sooner. Results that wait for a large cell come before balance.
         let is_slow_to_fetch = need == Need::Rescue
@@ -459,11 +432,25 @@ impl<'a> Planner<'a> {
                     is_slow_to_fetch && assignment.task == Task::Run && !survey.keeps(node, assignment, stable());
                 let is_doubtful = !survey.is_sound(node, assignment);
                 let rank = self.rank(node, assignment, others);
-                (is_doubtful, must_fetch, rank, lacks_checkpoint, member.assignments.len(), node)
+                let is_tight = !survey.has_disk_for((node, member), assignment, true);
+                (is_doubtful, is_tight, must_fetch, rank, lacks_checkpoint, member.assignments.len(), node)
             })
             .collect();
         ranked.sort_unstable();
         ranked.into_iter().map(|(.., node)| node).find(|node| self.has_room(&self.members[node], assignment, need))
+    }
+
+    /// Whether `node`, which is taking up a cell of `measure`, has so few that it can be given another at the same time.
+    ///
+    /// Its rank is right, as it is losing none. And it stays far better than those of the nodes that give, so no move is undone.
+    fn is_filling_up(&self, node: NodeId, assignment: Assignment) -> bool {
+        let cluster_state = self.survey.cluster_state;
+        let Some(layout_state) = cluster_state.states.layouts.get(&assignment.measure) else { return false };
+        let copy_count = layout_state.policy.grid.cell_count() * layout_state.policy.copies;
+        let workers = self.members.keys().filter(|&&it| self.survey.is_sound(it, assignment));
+        let is_sibling = |it: &&Assignment| (it.measure, it.task) == (assignment.measure, Task::Run);
+        let cell_count = self.members[&node].assignments.iter().filter(is_sibling).count();
+        assignment.task == Task::Run && cell_count > 0 && (cell_count + 1) * workers.count() <= copy_count
     }
 
     pub fn has_room(&self, member: &Member, assignment: Assignment, need: Need) -> bool {
@@ -475,7 +462,7 @@ impl<'a> Planner<'a> {
         assignment.task == Task::Keep || self.reservations.on(&after) <= quota_bytes
     }
 
-    fn rank(&self, node: NodeId, assignment: Assignment, others: &[NodeId]) -> Rank {
+    pub fn rank(&self, node: NodeId, assignment: Assignment, others: &[NodeId]) -> Rank {
         let survey = self.survey;
         let beside = || {
             self.members[&node].assignments.iter().filter(|&&held| held != assignment && held.task == assignment.task)
@@ -493,7 +480,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn give(&mut self, node: NodeId, assignment: Assignment) {
+    pub fn give(&mut self, node: NodeId, assignment: Assignment) {
         self.members.entry(node).and_modify(|member| member.give(assignment));
         self.moves.push(Move::Give(node, assignment));
         if assignment.task != Task::Keep {
@@ -501,12 +488,12 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn take(&mut self, node: NodeId, assignment: Assignment) {
+    pub fn take(&mut self, node: NodeId, assignment: Assignment) {
         self.members.entry(node).and_modify(|member| member.take(assignment));
         self.moves.push(Move::Take(node, assignment));
     }
 }
 
-fn without(nodes: &[NodeId], node: NodeId) -> Vec<NodeId> {
+pub(super) fn without(nodes: &[NodeId], node: NodeId) -> Vec<NodeId> {
     nodes.iter().copied().filter(|&other| other != node).collect()
 }

@@ -115,6 +115,13 @@ fn all_survivors_share_the_cells_of_a_lost_machine_among_twelve_in_three_zones()
     (0..12).for_each(|node| story.sim.machines.world.set_slowness(NodeId(node), 0));
     story.longest_wait(|story| story.migration().is_none() && story.cell_counts() == [6; 12]);
     story.sim.await_health();
+    // A hub keeps a whole row or column busy.
+    let replica_nodes = story.layout().1.replica_nodes;
+    for line in (0..6).flat_map(|at| [[6 * at, 1], [at, 6]]) {
+        let mut nodes = Vec::from_iter((0..6).flat_map(|step| replica_nodes[line[0] + step * line[1]].clone()));
+        nodes.sort_unstable();
+        assert!(nodes.chunk_by(PartialEq::eq).all(|same| same.len() <= 2), "{replica_nodes:?}");
+    }
     story.sim.machines.world.kill(NodeId(7));
     let is_shared = |story: &Story| story.cell_counts().len() == 11 && story.cell_counts().iter().sum::<usize>() == 72;
     assert!(story.longest_wait(is_shared) < SECOND);

@@ -1,0 +1,144 @@
+//! Large chains of checkpoints go where there is space, evenly and a few at a time, and a full disk holds up no checkpoint.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use roundhouse_cluster_state::leader::{Pace, Turn};
+use roundhouse_cluster_state::{Answer, Command, Membership, Move, Task};
+use roundhouse_model::{Grid, NodeId};
+use roundhouse_plan::budget::MIB;
+use roundhouse_plan::{Cluster, MATCHING, Plan};
+use roundhouse_protocol::{Finished, Request};
+
+use crate::bench::{Bench, delete, report};
+use crate::crew::Crew;
+
+const GIB: u64 = 1024 * MIB;
+const CELL_BYTES: u64 = 1400 * MIB;
+
+/// Twelve large nodes in three zones, with 36 cells. A node's zone is its number modulo three.
+fn crew() -> Crew {
+    let (memory_bytes, matching_grid) = (32 * GIB, Some(Grid::new(6, 6)));
+    let mut crew = Crew::new(Cluster { memory_bytes, matching_grid, ..Cluster::of_size(12).in_zones(3) }, CELL_BYTES);
+    crew.free_bytes = (0..12).map(|node| (NodeId(node), 20 * GIB)).collect();
+    crew.run_ms(60_000);
+    crew.moves.clear();
+    crew
+}
+
+fn chain_counts(crew: &Crew) -> BTreeMap<u32, usize> {
+    let mut counts = BTreeMap::new();
+    let nodes = crew.bench.cluster_state.placement().measures[&MATCHING].checkpoint_replicas.concat();
+    nodes.into_iter().for_each(|node| *counts.entry(node.0).or_default() += 1);
+    counts
+}
+
+/// Whether a new checkpoint is stable after so long.
+fn stabilizes(crew: &mut Crew, ms: u64) -> bool {
+    crew.bench.save(delete(MATCHING)).unwrap();
+    let batch = crew.bench.run(false, [CELL_BYTES, 0]);
+    crew.run_ms(ms);
+    crew.bench.cluster_state.placement().measures[&MATCHING].stable.batch == batch
+}
+
+#[test]
+fn a_lost_nodes_chains_go_to_other_zones_if_its_own_has_no_space() {
+    let mut crew = crew();
+    crew.free_bytes.extend([3, 6, 9].map(|node| (NodeId(node), 4 * GIB)));
+    let before = chain_counts(&crew);
+    crew.kill(NodeId(0));
+    assert!(stabilizes(&mut crew, 60_000));
+    let after = chain_counts(&crew);
+    assert!([3, 6, 9].iter().all(|node| after[node] <= before[node]), "{before:?} became {after:?}");
+    assert!(!after.contains_key(&0) && after.values().sum::<usize>() == 3 * 36, "{after:?}");
+}
+
+#[test]
+fn without_space_for_third_copies_none_is_given_and_checkpoints_are_stable_on_two_until_there_is() {
+    let mut crew = crew();
+    crew.free_bytes.values_mut().for_each(|bytes| *bytes = 4 * GIB);
+    let before = chain_counts(&crew);
+    [0, 3, 6, 9].into_iter().for_each(|node| crew.kill(NodeId(node)));
+    assert!(stabilizes(&mut crew, 60_000));
+    assert_eq!(chain_counts(&crew), before);
+    assert!(!crew.problems().is_empty());
+
+    crew.free_bytes.values_mut().for_each(|bytes| *bytes = 20 * GIB);
+    assert!(stabilizes(&mut crew, 120_000));
+    let after = chain_counts(&crew);
+    assert!(after.len() == 8 && after.values().all(|count| (13..=14).contains(count)), "{after:?}");
+}
+
+#[test]
+fn a_low_disk_sheds_the_chains_of_the_cells_that_it_does_not_run_and_gets_its_share_back_later() {
+    let mut crew = crew();
+    assert!(chain_counts(&crew).values().all(|&count| count == 9), "{:?}", chain_counts(&crew));
+    crew.free_bytes.insert(NodeId(4), GIB);
+    crew.run_ms(60_000);
+    assert_eq!(chain_counts(&crew)[&4], 6, "{:?}", crew.moves);
+    crew.free_bytes.insert(NodeId(4), 20 * GIB);
+    crew.run_ms(60_000);
+    assert!(chain_counts(&crew).values().all(|&count| count == 9), "{:?}", chain_counts(&crew));
+    crew.moves.clear();
+    crew.run_ms(20_000);
+    assert_eq!(crew.moves, []);
+}
+
+#[test]
+fn a_node_that_is_slow_to_keep_checkpoints_loses_its_chains_a_few_at_a_time() {
+    let mut crew = crew();
+    crew.slow_keepers.insert(NodeId(4));
+    assert!(!stabilizes(&mut crew, 30_000));
+    let given = |crew: &Crew| {
+        let chains = crew
+            .moves
+            .iter()
+            .filter(|step| matches!(step, Move::Give(_, it) if (it.measure, it.task) == (MATCHING, Task::Keep)));
+        chains.count()
+    };
+    let counts = BTreeSet::from_iter((0..400).map(|_| {
+        crew.run_ms(100);
+        given(&crew)
+    }));
+    assert_eq!(Vec::from_iter(counts), [0, 3, 6, 9]);
+    assert!(crew.bench.cluster_state.placement().measures[&MATCHING].pending.is_none());
+}
+
+#[test]
+fn added_nodes_take_several_cells_at_once_and_none_moves_twice() {
+    let mut crew = crew();
+    let larger = Plan::new(&Cluster { memory_bytes: 32 * GIB, ..Cluster::of_size(15).in_zones(3) }).unwrap();
+    for new in (12..15).map(|node| larger.entry(NodeId(node)).unwrap()) {
+        crew.bench.commit(Command::Enrol(Membership::Join(new.clone(), crew.bench.plan.budget_for(&new))));
+    }
+    let given = |crew: &Crew| {
+        crew.moves
+            .iter()
+            .filter(|step| matches!(step, Move::Give(_, it) if (it.measure, it.task) == (MATCHING, Task::Run)))
+            .count()
+    };
+    while given(&crew) == 0 {
+        crew.run_ms(100);
+    }
+    assert!(given(&crew) >= 5, "{:?}", crew.moves);
+    crew.run_ms(60_000);
+    let nodes = crew.bench.cluster_state.placement().measures[&MATCHING].replica_nodes.concat();
+    let counts = Vec::from_iter((0..15).map(|node| nodes.iter().filter(|it| it.0 == node).count()));
+    assert!(counts.iter().all(|count| (4..=5).contains(count)), "{counts:?}");
+    assert_eq!(given(&crew), counts[12..].iter().sum::<usize>());
+}
+
+#[test]
+fn a_bulk_load_of_large_cells_has_a_checkpoint_long_before_its_log_is_as_large_as_they_are() {
+    let (mut bench, cell_bytes) = (Bench::new(Cluster { memory_bytes: GIB, ..Cluster::of_size(1) }), 64 * MIB);
+    let is_ordered = |_: &u64| {
+        bench.pass_ms(1_000);
+        bench.save(Request { records: Bytes::from(vec![0; MIB as usize]).into(), ..delete(MATCHING) }).unwrap();
+        let Turn::Close(closing) = Pace::default().turn(&bench.cluster_state, bench.now_ms) else { panic!() };
+        let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
+        bench.commit(Command::Publish(Finished { cell_per_change: 2, ..report(MATCHING, batch, cell_bytes) }));
+        bench.cluster_state.placement().measures[&MATCHING].pending.is_some()
+    };
+    let logged_mib = (1..100).find(is_ordered).unwrap();
+    assert!((4..=5).contains(&logged_mib), "{logged_mib}");
+}
