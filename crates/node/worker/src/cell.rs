@@ -405,24 +405,23 @@ impl RunningCell<'_> {
         let (files, files_max) = (self.shared.checkpoint_files.clone(), self.shared.checkpoint_files_max);
         // Damage to a lone copy of a chain would spoil all checkpoints that build on it before it is found.
         let is_lone = self.shared.with_placement(which.measure, |it| it.checkpoint_replicas[self.id.index()].len() < 2);
-        let written =
-            self.compute_on(Crew::Step, "checkpoint", move |State { cell, history, lineage, prover, .. }| {
-                lineage.number = lineage.number.wrapping_add(job.checkpoint.is_some().into());
-                let whole_bytes = checkpoint::whole_bytes(&mut **cell, history);
-                lineage.previous.take_if(|_| is_lone);
-                lineage.period_max = lineage
-                    .previous
-                    .and_then(|(batch, _)| files.period_max_after(Holding { batch, ..which }, whole_bytes, files_max));
-                let begin = |write_lock: checkpoints::WriteLock| {
-                    let draft = checkpoint::Draft::begin(write_lock.create()?, which, &mut **cell, history, *lineage)?;
-                    Ok((write_lock, draft.with_prices(prover.kept())))
-                };
-                let written = files.write_lock(which).map(begin).transpose();
-                lineage.advance(&mut **cell, history);
-                lineage.previous.take_if(|_| is_lone);
-                written
-            });
-        match written.await {
+        let save = move |State { cell, history, lineage, prover, .. }: &mut State| {
+            lineage.number = lineage.number.wrapping_add(job.checkpoint.is_some().into());
+            let unsaved = checkpoint::unsaved(&mut **cell, history);
+            lineage.previous.take_if(|_| is_lone);
+            lineage.period_max = lineage
+                .previous
+                .and_then(|(batch, _)| files.period_max_after(Holding { batch, ..which }, unsaved, files_max));
+            let begin = |write_lock: checkpoints::WriteLock| {
+                let draft = checkpoint::Draft::begin(write_lock.create()?, which, &mut **cell, history, *lineage)?;
+                Ok((write_lock, draft.with_prices(prover.kept())))
+            };
+            let written = files.write_lock(which).map(begin).transpose();
+            lineage.advance(&mut **cell, history);
+            lineage.previous.take_if(|_| is_lone);
+            written
+        };
+        match self.compute_on(Crew::Step, "checkpoint", save).await {
             Ok(None) => {}
             Ok(Some((write_lock, draft))) => drop(tokio::spawn(checkpoints::finish_in_turn(
                 self.shared.clone(),
