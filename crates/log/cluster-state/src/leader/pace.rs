@@ -69,6 +69,8 @@ const SHELTERING_NODES_MAX: usize = 7;
 /// Such cells also make one once the log since the last is this part of their memory. In a bulk load the log's nodes and the
 /// relays would otherwise keep several times the graph. See journal/small-disks.md.
 const STATE_PER_LOG: u64 = 16;
+/// The same if it would be whole, as the first after a move is. A load adds to the cells about as fast as to the log.
+const STATE_PER_LOG_IF_WHOLE: u64 = 4;
 /// A small cell's whole checkpoint is cheap after this many jobs, and a second of work for each mebibyte. See journal/stalls.md.
 const EARLY_JOBS_MIN: u32 = 64;
 /// Or after this much work, if all the graph's cells together then write no faster than so. They may share one disk.
@@ -238,8 +240,9 @@ impl Pace<'_> {
         let log_bytes =
             cluster_state.graph(measure).saved.log_bytes.saturating_sub(layout_state.last_checkpoint.log_bytes);
         let has_logged_much = cell_bytes >= EARLY_CELL_BYTES_MIN
-            && cell_per_change > 0
-            && STATE_PER_LOG * log_bytes >= layout_state.state_bytes();
+            && layout_state.policy.every_batch
+            && if cell_per_change > 0 { STATE_PER_LOG } else { STATE_PER_LOG_IF_WHOLE } * log_bytes
+                >= layout_state.state_bytes();
         let work_ms_min = if self.is_sheltered(cluster_state, measure) { SHELTERED_WORK_MS } else { EARLY_WORK_MS };
         (has_logged_much || (work_ms >= work_ms_min && (has_changed_little || is_small)))
             && cluster_state.pending(measure).is_none()

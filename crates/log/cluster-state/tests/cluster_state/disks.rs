@@ -130,15 +130,17 @@ fn added_nodes_take_several_cells_at_once_and_none_moves_twice() {
 
 #[test]
 fn a_bulk_load_of_large_cells_has_a_checkpoint_long_before_its_log_is_as_large_as_they_are() {
-    let (mut bench, cell_bytes) = (Bench::new(Cluster { memory_bytes: GIB, ..Cluster::of_size(1) }), 64 * MIB);
-    let is_ordered = |_: &u64| {
-        bench.pass_ms(1_000);
-        bench.save(Request { records: Bytes::from(vec![0; MIB as usize]).into(), ..delete(MATCHING) }).unwrap();
-        let Turn::Close(closing) = Pace::default().turn(&bench.cluster_state, bench.now_ms) else { panic!() };
-        let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
-        bench.commit(Command::Publish(Finished { cell_per_change: 2, ..report(MATCHING, batch, cell_bytes) }));
-        bench.cluster_state.placement().measures[&MATCHING].pending.is_some()
-    };
-    let logged_mib = (1..100).find(is_ordered).unwrap();
-    assert!((4..=5).contains(&logged_mib), "{logged_mib}");
+    for (cell_per_change, due_mib) in [(2, 4..=5), (0, 16..=17)] {
+        let (mut bench, cell_bytes) = (Bench::new(Cluster { memory_bytes: GIB, ..Cluster::of_size(1) }), 64 * MIB);
+        let is_ordered = |_: &u64| {
+            bench.pass_ms(1_000);
+            bench.save(Request { records: Bytes::from(vec![0; MIB as usize]).into(), ..delete(MATCHING) }).unwrap();
+            let Turn::Close(closing) = Pace::default().turn(&bench.cluster_state, bench.now_ms) else { panic!() };
+            let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
+            bench.commit(Command::Publish(Finished { cell_per_change, ..report(MATCHING, batch, cell_bytes) }));
+            bench.cluster_state.placement().measures[&MATCHING].pending.is_some()
+        };
+        let logged_mib = (1..100).find(is_ordered).unwrap();
+        assert!(due_mib.contains(&logged_mib), "{logged_mib}");
+    }
 }
