@@ -9,6 +9,7 @@
 
 use std::io;
 
+use prefetch_index::prefetch_index;
 use roundhouse_rounds::ensure;
 
 use super::link::position;
@@ -32,53 +33,83 @@ impl<W: Weight> Adjacency<W> {
         if self.blank_count == 0 {
             return Ok(());
         }
+        let mut cursors = Vec::from_iter((0..self.slots()).map(|slot| {
+            self.prefetch_links((slot + 4).min(self.slots() - 1), 0);
+            thread_blanks(self.list_mut(slot))
+        }));
         let mut bunch = Vec::with_capacity(LINKS_AT_ONCE);
         for slot in 0..other.slots() {
             other.prefetch_links((slot + 4).min(other.slots() - 1), 0);
             for link in other.links(slot) {
                 ensure(link.neighbour() < self.slots(), "a link leads nowhere")?;
                 self.prefetch_head(link.neighbour());
+                prefetch_index(&cursors, link.neighbour() as usize);
                 bunch.push((link.neighbour(), link.moved_to(slot)));
                 if bunch.len() == LINKS_AT_ONCE {
-                    self.fill_bunch(&mut bunch)?;
+                    self.fill_bunch(&mut bunch, &mut cursors)?;
                 }
             }
         }
-        self.fill_bunch(&mut bunch)?;
+        self.fill_bunch(&mut bunch, &mut cursors)?;
         ensure(self.blank_count == 0, "its sides have different edges")
     }
 
-    fn fill_bunch(&mut self, bunch: &mut Vec<(Slot, Link<W>)>) -> io::Result<()> {
-        bunch.iter().for_each(|&(slot, link)| self.prefetch_links(slot, link.neighbour()));
-        bunch
-            .drain(..)
-            .try_for_each(|(slot, link)| ensure(self.fill_blank(slot, link), "its sides have different edges"))
+    fn fill_bunch(&mut self, bunch: &mut Vec<(Slot, Link<W>)>, cursors: &mut [Cursor]) -> io::Result<()> {
+        for &(slot, link) in bunch.iter() {
+            match cursors[slot as usize] {
+                Cursor { place, has_links: false } => prefetch_index(self.list_mut(slot), place.into()),
+                _ => self.prefetch_links(slot, link.neighbour()),
+            }
+        }
+        let has_all = bunch.drain(..).all(|(slot, link)| self.fill_blank(slot, link, &mut cursors[slot as usize]));
+        ensure(has_all, "its sides have different edges")
     }
 
     /// Puts `link` into the lowest blank of `slot`, unless it is there. Says whether it now is.
     #[inline]
-    fn fill_blank(&mut self, slot: Slot, link: Link<W>) -> bool {
-        let (links, is_sorted) = match self.place(slot) {
-            Place::Hub { at } => (self.hubs.leaf_links_mut(at, link.neighbour()), true),
-            _ => (self.list_mut(slot), false),
+    fn fill_blank(&mut self, slot: Slot, link: Link<W>, cursor: &mut Cursor) -> bool {
+        let (links, place) = if let Place::Hub { at } = self.place(slot) {
+            let links = self.hubs.leaf_links_mut(at, link.neighbour());
+            let place = links.partition_point(|it| !it.is_blank());
+            (links, place)
+        } else {
+            (self.list_mut(slot), cursor.place.into())
         };
-        let place = match is_sorted {
-            true => Some(links.partition_point(|it| !it.is_blank())).filter(|&place| place < links.len()),
-            false => lowest_blank(links),
-        };
-        let Some(place) = place.filter(|_| is_sorted || position(links, link.neighbour()).is_none()) else {
-            return position(links, link.neighbour()).is_some();
-        };
-        links[place] = link;
+        if (cursor.has_links || place >= links.len()) && position(links, link.neighbour()).is_some() {
+            return true;
+        }
+        let Some(blank) = links.get_mut(place).filter(|it| it.is_blank()) else { return false };
+        cursor.place = std::mem::replace(blank, link).bits as u8;
         self.blank_count -= 1;
         true
     }
 }
 
+/// Where the next link of a list goes.
+#[derive(Clone, Copy)]
+struct Cursor {
+    place: u8,
+    /// Whether the list was loaded with some real links.
+    has_links: bool,
+}
+
+/// Has each blank name the place of the next higher one, in place of its rank, and returns that of the lowest.
 #[inline]
-fn lowest_blank<W: Weight>(links: &[Link<W>]) -> Option<usize> {
-    let lowest = Link::<W>::word(links.iter().map(|link| link.bits).min()?);
-    lowest.is_blank().then(|| links.iter().position(|link| { link.bits } == { lowest.bits }))?
+fn thread_blanks<W: Weight>(links: &mut [Link<W>]) -> Cursor {
+    const NONE: u8 = u8::MAX;
+    let (mut places, mut rank_count, mut cursor) = ([NONE; 256], 0, Cursor { place: NONE, has_links: false });
+    for (place, link) in (0..).zip(links.iter()) {
+        if link.is_blank() {
+            let rank = usize::from(link.bits as u8);
+            (places[rank], rank_count) = (place, rank_count.max(rank + 1));
+        } else {
+            cursor.has_links = true;
+        }
+    }
+    for &place in places[..rank_count].iter().rev().filter(|&&place| place != NONE) {
+        links[usize::from(place)] = Link::blank(std::mem::replace(&mut cursor.place, place).into());
+    }
+    cursor
 }
 
 fn rank_width(len: usize) -> u32 {
