@@ -225,7 +225,7 @@ impl Pace<'_> {
     ///
     /// That is for small cells with replicas, whose checkpoints are otherwise rare, and
     /// for large ones that change slowly enough. A replica that is
-    /// catching up must start again whenever a checkpoint overtakes it, so it is left the time.
+    /// catching up must start again whenever a checkpoint overtakes it, so it is left the time, unless it is far behind.
     fn checkpoints_early(self, cluster_state: &ClusterState, measure: LayoutId) -> bool {
         let layout_state = cluster_state.layout_state(measure);
         let (Wear { work_ms, cell_per_change, .. }, cell_bytes) =
@@ -244,9 +244,11 @@ impl Pace<'_> {
             && if cell_per_change > 0 { STATE_PER_LOG } else { STATE_PER_LOG_IF_WHOLE } * log_bytes
                 >= layout_state.state_bytes();
         let work_ms_min = if self.is_sheltered(cluster_state, measure) { SHELTERED_WORK_MS } else { EARLY_WORK_MS };
-        (has_logged_much || (work_ms >= work_ms_min && (has_changed_little || is_small)))
-            && cluster_state.pending(measure).is_none()
-            && !self.roll.is_some_and(|roll| roll.stragglers.is_catching_up(measure))
+        let is_wanted = match self.roll.map(|roll| &roll.stragglers).filter(|it| it.is_catching_up(measure)) {
+            Some(stragglers) => stragglers.wants_leap(measure, cell_bytes, work_ms),
+            None => has_logged_much || (work_ms >= work_ms_min && (has_changed_little || is_small)),
+        };
+        is_wanted && cluster_state.pending(measure).is_none()
     }
 
     /// Whether no replay of `measure` will be waited for, unless two of a few nodes fail.

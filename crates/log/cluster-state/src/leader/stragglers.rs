@@ -24,6 +24,10 @@ const HELPED_MS: Range<u64> = 20_000..140_000;
 const LOADING_MS: u64 = 10_000;
 /// Nor is it judged while it loads, for as long as its cell takes at this speed. A node that fetches several shares its link among them.
 const LOADING_BYTES_PER_MS: u64 = 4 << 10;
+/// To start again from a new checkpoint is worth it for a copy that is behind by this long, and by its cell at this speed.
+/// That is about twice what it takes to save, copy and load one.
+const LEAP_MS: u64 = 2_500;
+const LEAP_BYTES_PER_MS: u64 = 25 << 10;
 /// A copy must gain something within this many times the longest that a job may take.
 const PATIENCE_JOBS: u64 = 3;
 /// The time that a checkpoint replica has to fetch and sync one checkpoint.
@@ -51,6 +55,8 @@ pub(super) struct Lag {
     /// The size of its cell, and whether it has yet to load that.
     cell_bytes: u64,
     is_loading: bool,
+    /// Whether a new checkpoint would bring it level sooner than its replay.
+    is_far_behind: bool,
     /// Whether it would gain by a slower pace, and its cell is short of a replica until it has.
     wants_slack: bool,
     /// Whether it has to start from the stable checkpoint, which newer ones should not overtake.
@@ -68,6 +74,8 @@ pub(super) struct Stragglers {
     starved_ms: BTreeMap<NodeId, u64>,
     reviewed_ms: u64,
     catching_up: BTreeSet<LayoutId>,
+    /// The measures with a replica that is far behind, and none that is loading.
+    leaping: BTreeSet<LayoutId>,
     wants_slack: bool,
 }
 
@@ -105,6 +113,9 @@ impl Stragglers {
         self.spells.retain(|_, spell| now_ms < spell.seen_ms + FORGIVEN_MS);
         self.wants_slack = false;
         self.catching_up = lags.iter().filter(|lag| lag.is_catching_up).map(|lag| lag.assignment.measure).collect();
+        let measures = |is_such: fn(&&Lag) -> bool| lags.iter().filter(is_such).map(|lag| lag.assignment.measure);
+        let loading = BTreeSet::from_iter(measures(|lag| lag.is_loading && lag.is_catching_up));
+        self.leaping = measures(|lag| lag.is_far_behind).filter(|measure| !loading.contains(measure)).collect();
         for lag in lags {
             let spell = self.spells.entry((lag.node, lag.assignment)).or_insert_with(|| Spell::new(now_ms));
             spell.excuse_loading(lag, now_ms);
@@ -174,9 +185,18 @@ impl Stragglers {
         self.catching_up.contains(&measure)
     }
 
+    /// Whether a replica of `measure` should get a new checkpoint to start from, after so much work since the last.
+    pub fn wants_leap(&self, measure: LayoutId, cell_bytes: u64, work_ms: u64) -> bool {
+        self.leaping.contains(&measure) && work_ms >= leap_ms(cell_bytes)
+    }
+
     pub fn want_slack(&self) -> bool {
         self.wants_slack
     }
+}
+
+fn leap_ms(cell_bytes: u64) -> u64 {
+    LEAP_MS + cell_bytes / LEAP_BYTES_PER_MS
 }
 
 /// When more are slow, the cluster is overloaded, and rebuilding their work would only add to that.
@@ -272,6 +292,9 @@ impl Survey<'_> {
         let (doing, behind) = self.muster(assignment);
         let (policy, newest) =
             (self.cluster_state.layout_state(assignment.measure).policy, self.cluster_state.newest(assignment.measure));
+        let cell_bytes = self.cluster_state.layout_state(assignment.measure).needs.settled_bytes();
+        let results = &self.cluster_state.graph(assignment.measure).results;
+        let long_past = results.newest_at(self.now_ms.saturating_sub(leap_ms(cell_bytes)));
         let lag = |node| {
             // One that is still loading will start from the stable checkpoint.
             let reached = self.reached(node, assignment).unwrap_or(self.cluster_state.stable(assignment.measure));
@@ -282,8 +305,9 @@ impl Survey<'_> {
                 assignment,
                 standing,
                 patience_ms,
-                cell_bytes: self.cluster_state.layout_state(assignment.measure).needs.settled_bytes(),
+                cell_bytes,
                 is_loading: self.reached(node, assignment).is_none(),
+                is_far_behind: policy.every_batch && reached < long_past,
                 wants_slack: policy.every_batch && doing.len() < policy.copies,
                 is_catching_up: true,
             }
@@ -308,6 +332,7 @@ impl Survey<'_> {
                 patience_ms: CHECKPOINT_REPLICA_PATIENCE_MS,
                 cell_bytes: self.cluster_state.layout_state(assignment.measure).needs.settled_bytes(),
                 is_loading: Some(lacked) == wanted[0],
+                is_far_behind: false,
                 wants_slack: false,
                 is_catching_up: Some(lacked) == wanted[0] && self.has_large_chains(assignment.measure),
             })
@@ -343,6 +368,7 @@ mod tests {
                 patience_ms: 15_000,
                 cell_bytes,
                 is_loading: second < loading_s,
+                is_far_behind: false,
                 wants_slack: true,
                 is_catching_up: true,
             };
@@ -381,6 +407,32 @@ mod tests {
     #[test]
     fn a_node_that_never_loads_a_large_cell_is_quarantined_and_seldom_tried_again() {
         assert_eq!(follow_cell(0..1, (1 << 30, u64::MAX), |_| -7).0, [288, 1_536]);
+    }
+
+    #[test]
+    fn a_replica_that_is_far_behind_gets_a_checkpoint_unless_another_is_loading() {
+        let lag = |node, is_loading, is_far_behind| Lag {
+            node: NodeId(node),
+            assignment: CELL,
+            standing: -100,
+            patience_ms: 15_000,
+            cell_bytes: 25 << 20,
+            is_loading,
+            is_far_behind,
+            wants_slack: true,
+            is_catching_up: true,
+        };
+        let wants_leap = |lags: &[Lag], work_ms| {
+            let mut stragglers = Stragglers::default();
+            stragglers.review(lags, 3, 0);
+            stragglers.wants_leap(CELL.measure, 25 << 20, work_ms)
+        };
+        assert_eq!(
+            [3_000, 4_000].map(|ms| wants_leap(&[lag(0, false, true), lag(1, false, false)], ms)),
+            [false, true]
+        );
+        assert!(!wants_leap(&[lag(0, false, true), lag(1, true, true)], 9_000));
+        assert!(!wants_leap(&[lag(0, false, false)], 9_000));
     }
 
     #[test]
