@@ -42,6 +42,9 @@ const REVIEW_MS_MAX: u64 = 1_000;
 const SLOW_JOB_MS: u64 = 250;
 /// How long a node is quarantined the first time, the second, and from then on.
 const QUARANTINED_MS: [u64; 3] = [60_000, 240_000, 960_000];
+/// A node that is behind in a cell of this size, and keeps up in most of its graph's others, is busy and not slow.
+/// To move them all would put the next nodes behind.
+const LARGE_CELL_BYTES: u64 = 32 << 20;
 /// To try a node with a cell of this size costs the others so much that it is quarantined for the longest time at once.
 const DEAR_CELL_BYTES: u64 = 256 << 20;
 
@@ -57,6 +60,8 @@ pub(super) struct Lag {
     is_loading: bool,
     /// Whether a new checkpoint would bring it level sooner than its replay.
     is_far_behind: bool,
+    /// Whether its node keeps up in more of the graph's assignments of this kind than it is behind in.
+    is_exception: bool,
     /// Whether it would gain by a slower pace, and its cell is short of a replica until it has.
     wants_slack: bool,
     /// Whether it has to start from the stable checkpoint, which newer ones should not overtake.
@@ -121,6 +126,7 @@ impl Stragglers {
             spell.excuse_loading(lag, now_ms);
             self.wants_slack |= lag.wants_slack && HELPED_MS.contains(&(now_ms - spell.since_ms));
             if spell.has_stalled(lag, now_ms)
+                && !(lag.is_exception && lag.cell_bytes >= LARGE_CELL_BYTES)
                 && !self.is_quarantined(lag.node, lag.assignment.task, now_ms)
                 && self.suspect_count(lags, lag.assignment.task, now_ms) <= suspects_max(member_count)
             {
@@ -240,7 +246,18 @@ impl Survey<'_> {
             Task::Relay => Vec::new(),
         };
         let is_counted = |lag: &Lag| self.is_reliable(lag.node, lag.assignment.task);
-        self.cluster_state.placement_state.assignments().flat_map(lags).filter(is_counted).collect()
+        let mut lags =
+            Vec::from_iter(self.cluster_state.placement_state.assignments().flat_map(lags).filter(is_counted));
+        let kind = |node, assignment: Assignment| (node, assignment.measure, assignment.task);
+        let mut behind_counts = BTreeMap::<_, usize>::new();
+        lags.iter().for_each(|lag| *behind_counts.entry(kind(lag.node, lag.assignment)).or_default() += 1);
+        for lag in &mut lags {
+            let (own, member) =
+                (kind(lag.node, lag.assignment), self.cluster_state.placement_state.members.get(&lag.node));
+            let siblings = member.iter().flat_map(|it| &it.assignments).filter(|&&it| kind(lag.node, it) == own);
+            lag.is_exception = siblings.count() > 2 * behind_counts[&own];
+        }
+        lags
     }
 
     /// The nodes that hold results up because their machines starve them, or that have done so and are still starved.
@@ -308,6 +325,7 @@ impl Survey<'_> {
                 cell_bytes,
                 is_loading: self.reached(node, assignment).is_none(),
                 is_far_behind: policy.every_batch && reached < long_past,
+                is_exception: false,
                 wants_slack: policy.every_batch && doing.len() < policy.copies,
                 is_catching_up: true,
             }
@@ -332,6 +350,7 @@ impl Survey<'_> {
                 patience_ms: CHECKPOINT_REPLICA_PATIENCE_MS,
                 cell_bytes: self.cluster_state.layout_state(assignment.measure).needs.settled_bytes(),
                 is_loading: Some(lacked) == wanted[0],
+                is_exception: false,
                 is_far_behind: false,
                 wants_slack: false,
                 is_catching_up: Some(lacked) == wanted[0] && self.has_large_chains(assignment.measure),
@@ -349,13 +368,13 @@ mod tests {
 
     /// The seconds at which node 0 of sixteen is quarantined, and those with slack, if `nodes` have this `standing`.
     fn follow(nodes: Range<u32>, standing: impl Fn(u64) -> i128) -> (Vec<u64>, Vec<u64>) {
-        follow_cell(nodes, (32 << 20, 0), standing)
+        follow_cell(nodes, (16 << 20, 0, false), standing)
     }
 
-    /// The same for a cell of so many bytes, which takes so many seconds to load.
+    /// The same for a cell of so many bytes, which takes so many seconds to load, and is its node's only one that is behind or not.
     fn follow_cell(
         nodes: Range<u32>,
-        (cell_bytes, loading_s): (u64, u64),
+        (cell_bytes, loading_s, is_exception): (u64, u64, bool),
         standing: impl Fn(u64) -> i128,
     ) -> (Vec<u64>, Vec<u64>) {
         let (mut stragglers, mut quarantined, mut slack) = (Stragglers::default(), Vec::new(), Vec::new());
@@ -368,6 +387,7 @@ mod tests {
                 patience_ms: 15_000,
                 cell_bytes,
                 is_loading: second < loading_s,
+                is_exception,
                 is_far_behind: false,
                 wants_slack: true,
                 is_catching_up: true,
@@ -400,13 +420,13 @@ mod tests {
     #[test]
     fn a_copy_of_a_large_cell_is_not_held_to_be_slow_while_it_loads() {
         let standing = |second: u64| if second < 70 { -i128::from(second) } else { i128::from(second) - 140 };
-        assert_eq!(follow_cell(0..1, (1 << 30, 70), standing), (vec![], (89..140).collect()));
-        assert!(!follow_cell(0..1, (32 << 20, 70), standing).0.is_empty());
+        assert_eq!(follow_cell(0..1, (1 << 30, 70, false), standing), (vec![], (89..140).collect()));
+        assert!(!follow_cell(0..1, (32 << 20, 70, false), standing).0.is_empty());
     }
 
     #[test]
     fn a_node_that_never_loads_a_large_cell_is_quarantined_and_seldom_tried_again() {
-        assert_eq!(follow_cell(0..1, (1 << 30, u64::MAX), |_| -7).0, [288, 1_536]);
+        assert_eq!(follow_cell(0..1, (1 << 30, u64::MAX, false), |_| -7).0, [288, 1_536]);
     }
 
     #[test]
@@ -419,6 +439,7 @@ mod tests {
             cell_bytes: 25 << 20,
             is_loading,
             is_far_behind,
+            is_exception: false,
             wants_slack: true,
             is_catching_up: true,
         };
@@ -433,6 +454,12 @@ mod tests {
         );
         assert!(!wants_leap(&[lag(0, false, true), lag(1, true, true)], 9_000));
         assert!(!wants_leap(&[lag(0, false, false)], 9_000));
+    }
+
+    #[test]
+    fn a_node_that_keeps_up_in_most_of_its_large_cells_is_not_quarantined_for_the_rest() {
+        let is_quarantined = |cell_bytes| !follow_cell(0..1, (cell_bytes, 0, true), |_| -7).0.is_empty();
+        assert_eq!([16 << 20, 200 << 20].map(is_quarantined), [true, false]);
     }
 
     #[test]
