@@ -78,6 +78,11 @@ impl Stripes {
         Self { mask, turn: number & mask }
     }
 
+    /// The period in which they take their turn.
+    pub fn period(self) -> u32 {
+        u32::from(self.mask) + 1
+    }
+
     /// Whether they have a stripe. Numbers wrap around.
     #[inline]
     pub fn has(self, stripe: usize) -> bool {

@@ -33,6 +33,9 @@ const SEGMENT_COST_BYTES: u64 = 2 << 10;
 /// A cell of this many bytes has at least that period, unless nearly all of it has changed.
 const LARGE_CELL: (u64, u64) = (16 << 20, 8);
 
+/// In a bulk load, a cell grows by more than one such part from checkpoint to checkpoint.
+const LOAD_GROWTH_PARTS: u64 = 128;
+
 /// How many checkpoints may pass until a stripe is saved again, if a cell has that much `unsaved`. With 1, all of it is saved.
 ///
 /// The stripes of a checkpoint are then one to two times its changes. Fewer would cost less, and leave more outdated changes
@@ -46,29 +49,56 @@ pub fn period(Unsaved { changed_bytes, whole_bytes }: Unsaved) -> u32 {
     1 << longest.clamp(1, Stripes::COUNT.into()).ilog2()
 }
 
-/// The longest period for a checkpoint on top of a chain of `chain_bytes`, if the cell and its view have that much unsaved.
+/// What the next period depends on, of the chain that it builds on.
+#[derive(Clone, Copy, Debug)]
+pub struct Extent {
+    /// Its size.
+    pub len_bytes: u64,
+    /// The period of its newest segment.
+    pub newest_period: u32,
+    /// The shortest of all.
+    pub shortest_period: u32,
+    /// Whether the cell has grown at its last two checkpoints as it does in a bulk load.
+    pub is_growing: bool,
+}
+
+/// The longest period for a checkpoint on top of `chain`, if the cell and its view have that much unsaved.
 ///
 /// A chain is usually up to twice as large as they are. After a busy time it may be mostly results that have expired, which a quiet graph
 /// would keep for ever. A large cell sheds those over several checkpoints: a whole one stops every cell's job for a quarter of
 /// a second, among hundreds of cells some would always be due, and it needs the room beside the old chain.
 ///
-/// Large cells are what fills a disk, so they begin sooner. Their period is then so short that its changes come to half of the
-/// cell. In a bulk load, whose every checkpoint has many, that overrules the least [`period`].
+/// Large cells are what fills a disk. A segment stays until the last of its stripes has been saved again, so a period that
+/// leaps or wavers keeps the cell twice. Theirs therefore only doubles, once a whole lap has had it and with a margin. In a bulk load, whose
+/// every checkpoint has many changes, it is half the least [`period`]. See journal/small-disks.md.
 ///
 /// ```
 /// use roundhouse_rounds::Unsaved;
-/// use roundhouse_store::chain::period_max;
-/// let cell = |changed_bytes, whole_bytes| Unsaved { changed_bytes, whole_bytes };
-/// assert_eq!([170, 200, 600].map(|chain| period_max(chain << 20, cell(0, 100 << 20))), [None, Some(16), Some(1)]);
-/// assert_eq!([5, 10, 40].map(|changed| period_max(200 << 20, cell(changed << 20, 100 << 20))), [8, 4, 2].map(Some));
-/// assert_eq!([200, 400].map(|chain| period_max(chain << 10, cell(0, 100 << 10))), [None, Some(1)]);
+/// use roundhouse_store::chain::{Extent, period_max};
+/// let after = |len_bytes, [newest_period, shortest_period]: [u32; 2], whole_bytes| {
+///     let chain = Extent { len_bytes, newest_period, shortest_period, is_growing: false };
+///     period_max(chain, Unsaved { changed_bytes: 0, whole_bytes })
+/// };
+/// assert_eq!([200, 400, 600].map(|chain| after(chain << 20, [32, 32], 100 << 20)), [64, 16, 1].map(Some));
+/// assert_eq!(after(200 << 20, [32, 16], 100 << 20), Some(32));
+/// assert_eq!([200, 400].map(|chain| after(chain << 10, [32, 32], 100 << 10)), [None, Some(1)]);
 /// ```
-pub fn period_max(chain_bytes: u64, Unsaved { changed_bytes, whole_bytes }: Unsaved) -> Option<u32> {
-    if whole_bytes < LARGE_CELL.0 || chain_bytes > 5 * whole_bytes {
-        return (chain_bytes > 3 * whole_bytes).then_some(1);
+pub fn period_max(chain: Extent, Unsaved { changed_bytes, whole_bytes }: Unsaved) -> Option<u32> {
+    let Extent { len_bytes, newest_period, shortest_period, is_growing } = chain;
+    if whole_bytes < LARGE_CELL.0 || len_bytes > 5 * whole_bytes {
+        return (len_bytes > 3 * whole_bytes).then_some(1);
     }
-    let period = (whole_bytes / (2 * changed_bytes).max(1)).clamp(2, 2 * LARGE_CELL.1);
-    (4 * chain_bytes > 7 * whole_bytes).then_some(1 << period.ilog2())
+    let least = LARGE_CELL.1 as u32;
+    // A short period makes slow checkpoints with many changes, and with a margin it might never be left.
+    let margin = u64::from(newest_period / least + 1).min(4);
+    let may_double =
+        shortest_period >= newest_period && whole_bytes >= margin * u64::from(newest_period) * changed_bytes;
+    let steady = least.max(newest_period << u32::from(may_double));
+    Some(match len_bytes > 3 * whole_bytes {
+        _ if is_growing => least / 2,
+        true => steady.min(2 * least),
+        false => steady,
+    })
 }
 
 /// The longest period for a checkpoint on top of a chain of `file_count` files, if a chain may have about `files_max`.
@@ -182,6 +212,19 @@ impl Chain {
         self.segments.iter().try_fold(0u32, |sum, it| Ok(sum.wrapping_add(checkpoint::checksum(&*it.file)?)))
     }
 
+    /// Its size and its periods.
+    pub fn extent(&self) -> io::Result<Extent> {
+        let period = |segment: &Segment| segment.link.map_or(1, |link| link.stripes.period());
+        let sizes = Vec::from_iter(self.segments.iter().take(3).map_while(|it| Some(it.link?.loaded_bytes)));
+        Ok(Extent {
+            is_growing: sizes.len() == 3
+                && sizes.windows(2).all(|it| it[0].saturating_sub(it[1]) > it[1] / LOAD_GROWTH_PARTS),
+            len_bytes: self.joined(None)?.len_bytes()?,
+            newest_period: self.segments.first().map_or(1, period),
+            shortest_period: self.segments.iter().map(period).min().unwrap_or(1),
+        })
+    }
+
     /// The checkpoints whose files it needs, some of them several times.
     pub fn files(&self) -> impl Iterator<Item = Holding> {
         self.segments.iter().map(|segment| Holding { batch: segment.lies_in, ..segment.which })
@@ -246,5 +289,42 @@ impl File for Joined {
 
     fn sync(&self) -> io::Result<()> {
         self.0.iter().try_for_each(|part| part.file.sync())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_model::Coin;
+
+    use super::*;
+
+    /// The most that a chain and the next segment take of a cell's size, and the last period. So many thousandths of the cell
+    /// change between two checkpoints, give or take a quarter: first in a load, and then in a stream.
+    fn follow([in_load, in_stream]: [u64; 2]) -> (f64, u32) {
+        const WHOLE_BYTES: u64 = 400 << 20;
+        let (mut segments, mut most_bytes) = (vec![(WHOLE_BYTES, Stripes::ALL)], 0);
+        for number in 1..900 {
+            let share = if number < 40 { in_load } else { in_stream } * (750 + Coin::new(1).below(number, 500));
+            let unsaved = Unsaved { changed_bytes: WHOLE_BYTES * share / 1_000_000, whole_bytes: WHOLE_BYTES };
+            let (len_bytes, periods) = (segments.iter().map(|it| it.0).sum(), segments.iter().map(|it| it.1.period()));
+            let (newest_period, shortest_period) = (segments[0].1.period(), periods.min().unwrap());
+            let extent = Extent { len_bytes, newest_period, shortest_period, is_growing: (3..42).contains(&number) };
+            let period = period(unsaved).min(period_max(extent, unsaved).unwrap_or(u32::MAX));
+            let new_bytes = unsaved.changed_bytes + (WHOLE_BYTES - unsaved.changed_bytes) / u64::from(period);
+            // The first lap is beside the whole checkpoint.
+            most_bytes = most_bytes.max(if number > 12 { len_bytes + new_bytes } else { 0 });
+            segments.insert(0, (new_bytes, Stripes::in_turn(number as u8, period)));
+            let mut coverage = Coverage::default();
+            segments.truncate(1 + segments.iter().position(|it| coverage.add(it.1)).unwrap());
+        }
+        (most_bytes as f64 / WHOLE_BYTES as f64, segments[0].1.period())
+    }
+
+    #[test]
+    fn a_large_cells_chain_stays_near_twice_its_size_through_a_load_and_a_stream() {
+        for changes in [[120, 5], [300, 10], [300, 20], [200, 40], [100, 13], [150, 7]] {
+            let (most, period) = follow(changes);
+            assert!(most < 2.6 && u64::from(period) * changes[1] > 250, "{changes:?}: {most} and {period}");
+        }
     }
 }

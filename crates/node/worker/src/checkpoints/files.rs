@@ -99,9 +99,8 @@ impl CheckpointFiles {
         let cell_count = BTreeSet::from_iter(self.held().iter().map(|it| (it.measure, it.cell))).len().max(1);
         let by_files =
             chain::period_within(held.as_ref().map_or(0, |it| it.chain.files().count()), files_max / cell_count);
-        let len_bytes = held.and_then(|held| held.chain.joined(None)?.len_bytes());
-        let by_bytes =
-            len_bytes.map_or((!self.has(which)).then_some(1), |len_bytes| chain::period_max(len_bytes, unsaved));
+        let extent = held.and_then(|held| held.chain.extent());
+        let by_bytes = extent.map_or((!self.has(which)).then_some(1), |extent| chain::period_max(extent, unsaved));
         by_bytes.into_iter().chain([by_files]).min()
     }
 
