@@ -106,6 +106,7 @@ On twelve machines, the same commit loaded 80,000 to 250,000 edges a second, whe
 
 A later cycle of a job could undo a pair that an earlier one had published, and so split a chain that paid into two, of which one did not.
 Such pairs now stay until the job ends. `tests/blocks.rs` judges P10 on every result.
+A late count of a carrier's places [could do the same](bugs/blocks-give-away-lost-places.md).
 
 ## A bug: a job that never ended
 
@@ -123,7 +124,5 @@ If such loads had only closed carriers, nothing else moved their prices, and the
 - **`sparse` fails the gate:** after 30 jobs of rest it has 0.976 against the auction's 0.995, for five times the CPU.
 - **Room fails the gate.** Three nodes of 64 MiB hold 386,000 lone edges, where the checker's story `full` asks for 500,000. `wide` was not measured.
 - **The story `outbid` fails:** a fleet of 20,000 places that are all outbid tenfold did not reach 90% in 90 s.
-- **P10 is not yet sure.** Of 500 random streams with claims and moves, five each had a change at a loss. In the three that were traced, the next cycle of the job ended a chain's new pair with no successor.
-  That is probably a claim or a recall that came late. Solving could wait for those. The ignored test in `tests/blocks_found.rs` has the three seeds.
-- Three of 500 such runs with manual batches had a job of 1,000 to 5,000 exchanges.
+- Three of 500 random runs with claims, moves and manual batches had a job of 1,000 to 5,000 exchanges.
 - `chaos` on nodes of 1 GiB once did not heal within 90 s of flipped bytes, on an overloaded machine. It passed a second time, and the cause is unknown.

@@ -9,6 +9,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [auction-leaves-a-heavy-load-out](auction-leaves-a-heavy-load-out.md) | A load could bid in vain for ever, or never bid again |
 | [auction-price-wraps](auction-price-wraps.md) | The auction's bound was below the optimum |
 | [blocks-changed-pairs-in-a-move](blocks-changed-pairs-in-a-move.md) | Blocks made new pairs during a move |
+| [blocks-give-away-lost-places](blocks-give-away-lost-places.md) | Blocks undid pairs for places that their carriers no longer had |
 | [blocks-lost-at-the-founding](blocks-lost-at-the-founding.md) | A cluster with `--blocks` ran the auction for `compat` |
 | [blocks-lowered-capacities-unpaced](blocks-lowered-capacities-unpaced.md) | Lowered capacities took blocks too much memory, or too many exchanges |
 | [blocks-miscounted-claims-in-a-move](blocks-miscounted-claims-in-a-move.md) | After a move, blocks kept pairs on carriers without capacity |

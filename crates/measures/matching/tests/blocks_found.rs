@@ -96,8 +96,8 @@ fn a_job_ends_although_most_loads_have_only_carriers_without_capacity() {
     run_with_moves(0);
 }
 
+/// These streams lower more capacities in one batch than its first cycle counts.
 #[test]
-#[ignore = "known issue: journal/blocks.md"]
 fn a_job_of_several_cycles_among_claims_keeps_p10() {
     crate::cases::side_by_side([8, 21, 108], run_with_moves);
 }

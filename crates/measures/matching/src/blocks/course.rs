@@ -24,6 +24,8 @@ packed! {
         seeds: u64,
         /// Whether closed vertices may have places.
         opened: u64,
+        /// Its carriers that have lent more places than they have, and are not counted in this cycle.
+        uncounted: u64,
         heaviest: u32,
         /// What its block has, and can take. In the sum, `members` is the number of blocks that have any.
         members: u32,
@@ -68,6 +70,7 @@ impl News {
             busy: self.busy + it.busy,
             seeds: self.seeds + it.seeds,
             opened: self.opened + it.opened,
+            uncounted: self.uncounted + it.uncounted,
             heaviest: self.heaviest.max(it.heaviest),
             members: self.members + u32::from(it.members > 0),
             room: 0,

@@ -3,6 +3,7 @@
 //! A home counts the copies of a vertex, tells new ones its price and address, and adds that price to the bound. It owns the vertex
 //! while that rests without a pair. For a carrier it also keeps the *ledger* of places, and has all that it has not lent.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use roundhouse_model::CellId;
@@ -106,6 +107,14 @@ impl Homes {
 
     pub fn overdrawn_count(&self) -> u64 {
         self.sides[Side::Right].queues[OVERDRAWN].count()
+    }
+
+    /// How many of those are not among the `counted` carriers.
+    pub fn uncounted(&self, counted: &[u64]) -> u64 {
+        let carriers = &self.sides[Side::Right];
+        let slots = counted.iter().filter_map(|&id| carriers.find(id));
+        let overdrawn = BTreeSet::from_iter(slots.filter(|&slot| carriers.queues[OVERDRAWN].has(slot)));
+        self.overdrawn_count() - overdrawn.len() as u64
     }
 
     /// The slot of a vertex. If it is new, it has `capacity`.

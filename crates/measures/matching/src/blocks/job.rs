@@ -231,7 +231,10 @@ impl Job {
         if !is_proved && news.imported == 0 {
             let mean_weight = { news.edges }.weight / { news.edges }.count.max(1);
             let enough = (self.bound / 1024).min(mean_weight.saturating_mul(self.terms.block_vertices.into()) / 16);
-            self.patience = self.patience.after(weight, self.bound, enough);
+            // Blocks that have waited for a count have not stalled.
+            if totals.overdrawn == 0 {
+                self.patience = self.patience.after(weight, self.bound, enough);
+            }
             let lasting = if resort >= Resort::Thawed { resort } else { Resort::None };
             (urgency, next) = (self.terms.urgency + 1, Resort::after(self.patience.idle_cycles).max(lasting));
             course.switch_cost = match next {

@@ -43,6 +43,7 @@ impl Job {
         if !(has_told && shard.leave(&mut self.cursors, post)) {
             return false;
         }
+        let uncounted = homes.uncounted(&heard.counted);
         shard.give_evidence(std::mem::take(&mut heard.counted), post);
         let joins_max =
             super::mail_bytes(self.working_bytes) / JOIN_BYTES / u64::from(layout.grid.rows + layout.grid.columns);
@@ -81,10 +82,11 @@ impl Job {
             capacities: sums.capacities,
             raises: shard.raises(&joined),
             unjoined,
-            waiting: u64::from(!post.take_silence()) + found.waiting + unjoined + due,
+            waiting: u64::from(!post.take_silence()) + found.waiting + unjoined + due + uncounted,
             busy: found.wishes + copies.doubtful.count(),
             seeds: seeds + 2 * found.seeds,
             opened: self.has_opened.into(),
+            uncounted,
             heaviest: copies.heaviest,
             members: block.len(),
             room: block.room(terms),
@@ -118,7 +120,7 @@ impl Job {
         verdicts.enter_at_homes(shard, homes, view);
         let recalls_max = mail_bytes / (COUNT_BYTES * (column_len + 1) * u64::from(cell_count));
         homes.recall(recalls_max.max(1) as usize, mover.post);
-        block.solve(&mut mover);
+        block.solve(heard.news.uncounted == 0 && !verdicts.is_partial, &mut mover);
         block.see_guests_off(&mut mover);
         let bidding = std::mem::take(&mut heard.bidding);
 

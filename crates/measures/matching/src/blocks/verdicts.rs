@@ -49,6 +49,8 @@ pub struct Count {
 pub struct Verdicts {
     pub granted: Vec<Request>,
     pub counts: Vec<Count>,
+    /// Whether a count has left a carrier overdrawn.
+    pub is_partial: bool,
 }
 
 impl Evidence {
@@ -141,7 +143,7 @@ impl<W: Weight> Shard<W> {
         judge(&layout, &mut granted, |it| it.claim, (&mut groups, vouchers.into_iter()), room, refuse);
         own.groups = groups;
 
-        let mut endings_left = vec![endings_max; layout.grid.cell_count()];
+        let (mut endings_left, mut is_partial) = (vec![endings_max; layout.grid.cell_count()], false);
         let count = |&Limit { carrier, capacity }: &Limit| {
             let start = granted.partition_point(|it| it.claim.pair.right < carrier);
             let grants = &granted[start..granted.partition_point(|it| it.claim.pair.right <= carrier)];
@@ -169,13 +171,14 @@ impl<W: Weight> Shard<W> {
                     kept = kept.max(held.saturating_sub(endings_left[cell.index()]));
                     endings_left[cell.index()] -= held - kept;
                 }
+                is_partial |= kept > count.spare;
                 (count.pairs, count.spare) = (count.pairs + kept, count.spare.saturating_sub(kept));
                 count.kept_in_block += if holder == Address::block(here) { kept } else { 0 };
                 count.ended_here += if holder == Address::edge(here) { held - kept } else { 0 };
             }
             count
         };
-        Verdicts { counts: limits.iter().map(count).collect(), granted }
+        Verdicts { counts: limits.iter().map(count).collect(), granted, is_partial }
     }
 
     /// Books the granted claims on this cell's edges, and ends the resting pairs that must give way. Returns the refused groups.

@@ -294,7 +294,9 @@ impl Block {
     }
 
     /// Solves, and publishes what pays.
-    pub fn solve(&mut self, mover: &mut Mover) {
+    ///
+    /// Unless all places `are_sure`, it undoes no pair by choice. A later count could end the pair that was to pay for that.
+    pub fn solve(&mut self, are_sure: bool, mover: &mut Mover) {
         let terms = mover.terms;
         for side in Side::BOTH {
             let [unfloored, _, held, _] = &mut self.members.sides[side].queues;
@@ -316,6 +318,8 @@ impl Block {
         let tenure = |load| {
             if terms.resort >= Resort::Thawed {
                 Tenure::Old
+            } else if !are_sure {
+                Tenure::Binding
             } else {
                 Tenure::of(members.sides[Side::Left].values[load].tenure)
             }
