@@ -45,6 +45,7 @@ suite! { auction, Stream, false:
     mod ticks;
     mod exchanges;
     mod costs;
+    mod refinement;
     #[cfg(feature = "planted-bugs")] mod planted;
     #[cfg(feature = "planted-bugs")] mod bids_planted;
 }

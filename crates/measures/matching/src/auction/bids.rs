@@ -219,7 +219,8 @@ impl<W: Weight> Market<W> {
     pub fn hear_bids(&mut self, judging: &Judging, own: &[Slot], spares: bool, agenda: &mut Agenda<W>, rules: &Rules) {
         let here = self.here[Side::Right];
         let pairs_before = self.sums.pairs.count;
-        let sweep = if rules.scale == Default::default() { SWEEP } else { SWEEP << rules.heat };
+        let sweep =
+            if rules.scale == Default::default() { rules.refinement.of_sweeps(SWEEP) } else { SWEEP << rules.heat };
         for (carrier, load, age) in judging.evicted_from(here) {
             let link = self.partner(Side::Left, load).expect("a seat stays until it has been judged");
             debug_assert_eq!(self.sides[Side::Right].ids.id(link.neighbour()), carrier);
@@ -260,7 +261,7 @@ impl<W: Weight> Market<W> {
                     } else {
                         agenda.sweep[Side::Right][0] += sweep;
                         self.method.undone += 1;
-                        agenda.sweep[Side::Left][0] = agenda.sweep[Side::Left][0].saturating_sub(SWEEP);
+                        agenda.sweep[Side::Left][0] = agenda.sweep[Side::Left][0].saturating_sub(sweep.min(SWEEP));
                     }
                     self.set_margin(load, BUSY);
                     let carriers = &mut self.sides[Side::Right];

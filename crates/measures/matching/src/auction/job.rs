@@ -21,7 +21,8 @@ use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
 use super::proof::{Basis, bounds};
-use super::ration::Ration;
+use super::ration::{Ration, effort};
+use super::refinement::Refinement;
 use super::rules::Mode;
 use super::scale::{Heat, Scale};
 use super::standstill::Standstill;
@@ -96,6 +97,8 @@ pub struct Carried {
     /// Whether the prices that prove `bound` were kept. The grid does not rest until they are.
     #[serde(with = "Since::<17>")]
     pub has_prices: bool,
+    #[serde(with = "Since::<17>")]
+    pub refinement: Refinement,
 }
 
 impl Carried {
@@ -674,9 +677,16 @@ impl Job {
             Basis::Duals(..) | Basis::Places(_) => self.keeps_prices,
         };
         let is_busy = is_busy || !has_prices;
+        let may_refine = W::IS_STORED && measure.batching == Batching::Stream && totals.scale == Scale::default();
+        let changes = [counts.updates, totals.items().saturating_sub(carried.items)];
+        let refinement =
+            if may_refine { carried.refinement.after(pairs, gap, changes, cells as u64) } else { Default::default() };
+        let usual = effort(counts.updates / cells as u64, quiet_jobs);
+        let effort = if counts.updates > 0 { refinement.of_effort(usual, pairs.weight, gap) } else { usual };
         *carried = Carried {
             has_prices,
-            ration: Ration::after(totals, is_thrifty.then_some(self.bound), cells, quiet_jobs)
+            refinement,
+            ration: Ration::after(totals, is_thrifty.then_some(self.bound), cells, effort)
                 .filter(|_| measure.batching == Batching::Stream),
             is_rough: if self.has_gathered { is_rough } else { carried.is_rough || (counts.imported > 0 && has_costs) },
             passes_left,

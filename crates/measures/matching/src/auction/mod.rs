@@ -42,6 +42,7 @@
 //!   the places add up before any reports the result.
 //! - **Within 2+ε.** The prices are dual values, so their sum bounds every matching (`bound`). A job that is not proved at once
 //!   takes larger steps. If it stalls, it keeps its pairs and goes on without the auction, by a method that is sure to end (`swaps`).
+//!   A large graph that is near its bound takes finer steps, which tighten that (`refinement`).
 //! - **Steady.** Readers see the auction's pairs only if the batch has changed something, or the weight has risen (`publish`).
 //! - **Thrifty.** Long searches take turns, so that jobs stay short, and near the bound churn follows the updates (`ration`).
 //! - **Bounded.** Everything that is sent has a quota, and every queue is one bit a vertex.
@@ -69,6 +70,7 @@ mod proof;
 mod publish;
 mod quotas;
 mod ration;
+mod refinement;
 mod rules;
 mod scale;
 mod standstill;

@@ -93,7 +93,7 @@ impl<W: Weight> Market<W> {
         self.set_margin(load, kept.saturating_sub(elsewhere));
         let Some(link) = self.pair_of(load) else { return };
         let (carrier, full) = (self.sides[Side::Right].record(link.neighbour()), rules.scale.value(link.weight()));
-        let bid = (full + step).saturating_sub(elsewhere).min(full);
+        let bid = (full + rules.refinement.overbid(step)).saturating_sub(elsewhere).min(full);
         let may_fall = rules.haste > 0 || self.is_narrow([load, link.neighbour()]);
         let falls = (may_fall && bid + FALL_STEPS * step < carrier.ask()) || full < carrier.ask();
         if carrier.is(Flag::Fleet) {
@@ -191,10 +191,12 @@ impl<W: Weight> Market<W> {
         let own = taken.iter().filter(|&&(position, _)| position == self.here[Side::Right]).count() * stride;
         if own > 0 {
             for Reverse((_, _, load, _)) in self.suitors(carrier, own.min(quotas.shortlist), rules) {
+                let is_patient = rules.is_patient && !self.is_narrow([load, carrier]);
                 let luring_age = match W::IS_STORED {
                     _ if record.is(Flag::Fleet) => LURING_AGE,
+                    true if is_patient => rules.refinement.patience().min(PATIENT_AGE),
                     true => 0,
-                    false if rules.is_patient && !self.is_narrow([load, carrier]) => PATIENT_AGE,
+                    false if is_patient => PATIENT_AGE,
                     false => LURING_AGE,
                 };
                 let loads = &mut self.sides[Side::Left];

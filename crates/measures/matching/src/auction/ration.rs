@@ -44,14 +44,14 @@ pub struct Ration {
 }
 
 impl Ration {
-    /// The ration after a job that ended with these `totals`, on so many `cells`. Without one, no search rests.
+    /// The ration after a job that ended with these `totals`, on so many `cells` with this `effort` each. Without one, no search rests.
     ///
     /// If it is given a `bound`, a narrow gap to that lowers it further.
-    pub fn after(totals: &Totals, bound: Option<u64>, cells: usize, quiet_jobs: u32) -> Option<Self> {
+    pub fn after(totals: &Totals, bound: Option<u64>, cells: usize, effort: u64) -> Option<Self> {
         // The totals have what one of the job's two exchanges undid.
         let (undone, count) = (2 * totals.counts.undone * ONE, cells as u64);
         // The searches settle where half of the allowance is undone.
-        let most = (2 * ONE * count).saturating_mul(effort(totals.counts.updates / count, quiet_jobs));
+        let most = (2 * ONE * count).saturating_mul(effort);
         let near = bound.and_then(|bound| Self::near_allowance(totals, bound, cells));
         let allowed = near.or((undone > most / 4).then_some(most))?.min(most);
         Some(Self { searches: allowed.saturating_sub(undone) / UNDONE_PER_SEARCH / count, is_near: near.is_some() })

@@ -4,6 +4,7 @@ use roundhouse_model::Coin;
 
 use super::market::TIRED_AGE;
 use super::ration::Ration;
+use super::refinement::Refinement;
 use super::scale::Scale;
 pub use crate::money::UNIT;
 use crate::store::Flag;
@@ -28,6 +29,8 @@ pub struct Rules {
     pub haste: u32,
     /// The same, because many pairs are being undone.
     pub heat: u32,
+    /// A job that is late has none.
+    pub refinement: Refinement,
     /// The graph's, or zero in a job that is late, as the proof of 2+ε comes first.
     pub switch_cost: u32,
     /// Whether updates keep coming that may bring a free carrier its load, so that it need not undo a pair to get one.
@@ -53,7 +56,7 @@ impl Rules {
 
     #[inline]
     pub fn step(&self, weight: u32) -> u64 {
-        self.scale.step(weight) << self.haste.max(self.heat)
+        self.refinement.of_step(self.scale.step(weight)) << self.haste.max(self.heat)
     }
 
     /// What it takes off an edge's worth to evict a load, or for a load to leave its pair.

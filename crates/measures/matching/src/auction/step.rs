@@ -153,18 +153,20 @@ impl<W: Weight> Progress<W> {
 
     fn rules(&self, state: &State<W>, at: Moment) -> Rules {
         let coin = state.measure.job_coin(at.batch).with(at.round.0.into());
+        let refinement = if self.job.haste == 0 { state.carried.refinement } else { Default::default() };
         Rules {
             mode: self.job.mode,
             scale: state.market.method.scale,
             haste: self.job.haste,
             heat: state.carried.heat.doublings(),
+            refinement,
             switch_cost: if self.job.haste == 0 { state.measure.switch_cost } else { 0 },
             is_patient: state.measure.batching == Batching::Stream && !state.carried.is_quiet() && self.job.haste == 0,
             is_quiet: state.carried.is_quiet(),
             is_searching: state.carried.is_searching(),
             ration: state.carried.ration.filter(|_| self.job.haste == 0 && self.job.mode == Mode::Open),
             taken: Flag::Full,
-            spare_lead: if W::IS_STORED { 2 } else { 3 },
+            spare_lead: if W::IS_STORED { refinement.steps_in(2) } else { 3 },
             coin,
         }
     }
