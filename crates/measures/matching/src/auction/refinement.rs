@@ -15,7 +15,7 @@ const PARTS_MIN: u64 = 10;
 /// A step is at least this share of the gap to the bound. Steps cause a little more than their own size of it, so they can go on falling.
 const GAP_SHARE: u64 = 3;
 /// With a gap of less than the first share of the weight, searches get the second share of their effort. The first that holds counts.
-const EFFORT_SHARES: [(u64, u64); 2] = [(100, 8), (64, 4)];
+const EFFORT_SHARES: [(u64, u64); 2] = [(128, 8), (80, 4)];
 
 /// Every cell has the same. The default changes nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -33,7 +33,8 @@ impl Refinement {
     pub fn after(self, pairs: Sum, gap: u64, [updates, added]: [u64; 2], cells: u64) -> Self {
         let parts =
             |part: u64, whole: u64| (1024 * u128::from(part) / u128::from(whole.max(1))).min(PARTS.into()) as u64;
-        let for_churn = |updates: u64| parts(effort(updates / cells, 0) * cells, pairs.count);
+        // A cell of any size has this effort at most.
+        let for_churn = |updates: u64| parts(effort(0, updates / cells, 0) * cells, pairs.count);
         let needed = parts(gap / GAP_SHARE, pairs.weight).max(for_churn(updates)).max(PARTS_MIN);
         Self {
             parts_off: (PARTS - needed).min(self.parts_off + 1),
