@@ -1,12 +1,13 @@
 """What the client makes of answers that a real cluster gives only by chance."""
 
+import socket
 import threading
 import time
 import tracemalloc
 from array import array
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from http.server import BaseHTTPRequestHandler, HTTPServer, ThreadingHTTPServer
 from typing import Any
 from unittest.mock import Mock
@@ -142,6 +143,23 @@ def test_a_body_that_is_slow_to_send_is_given_more_time() -> None:
             assert gateways.call("/", lambda response: response.status, body=bytes(32 << 20), timeout_s=0.2) == 200
         finally:
             server.shutdown()
+
+
+def test_silent_gateways_that_come_in_a_row_cost_one_timeout() -> None:
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.wfile.write(RECEIPT)
+
+    with ExitStack() as stack:
+        silent = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(4)]
+        server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        stack.callback(server.shutdown)
+        ports = [each.getsockname()[1] for each in silent] + [server.server_port]
+        gateways = Client([f"127.0.0.1:{port}" for port in ports])._gateways
+        gateways._turn, gateways.patience_s = 0, 5
+        # One after another, they would take 7.5 s.
+        assert gateways.call("/", lambda response: response.status, timeout_s=0.5) == 200
 
 
 def test_an_attempt_that_the_deadline_cuts_short_does_not_hide_the_reason(monkeypatch: pytest.MonkeyPatch) -> None:
