@@ -79,6 +79,18 @@ fn the_leaders_zone_is_cut_off_and_no_update_waits_two_seconds() {
     });
 }
 
+#[test]
+fn relays_do_not_keep_trying_a_silent_log_node() {
+    let mut sim = start(Cluster { twins: Some(false), ..Cluster::of_size(16) }, 1);
+    let leader = sim.await_health().leader.unwrap();
+    let away = [sim.machines.log_nodes().into_iter().find(|&node| node != leader).unwrap()];
+    let calm = work(&mut sim, &away, 5 * SECOND);
+    sim.machines.world.set_paused(away[0], true);
+    work(&mut sim, &away, 2 * SECOND);
+    let longest = work(&mut sim, &away, 15 * SECOND);
+    assert!(longest < calm + SECOND / 20, "{longest:?}, and {calm:?} before");
+}
+
 /// On six nodes a cell is rescued before its relay, and has by then asked the dead one many times.
 #[test]
 fn a_cell_that_has_long_waited_for_its_relay_asks_the_new_one_at_once() {

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select_all;
+use roundhouse_environment::Host;
 use roundhouse_model::{LaneSet, LayoutId, NodeId};
-use roundhouse_protocol::{Feed, Follow, LogIndex};
-use tokio::time::{Instant, sleep, timeout};
+use roundhouse_protocol::{Feed, Follow, LogClient, LogIndex, WhoLeads};
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
 
 use super::line::Line;
 use crate::shared::Shared;
@@ -16,15 +18,45 @@ use crate::shared::Shared;
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
 /// The same for a new relay. A job may be waiting for it, because the very node that it would ask first has failed.
 const FIRST_HEDGE_AFTER: Duration = Duration::from_millis(40);
-const STAND_IN_FOR: Duration = Duration::from_secs(3);
+/// How often a relay that reads from a stand-in asks whether its own log node is back, and how long it waits for the answer.
+const RETURN_PAUSE: Duration = Duration::from_secs(3);
+const RETURN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A log node that answered when a relay's own did not. It is asked first until that one does.
+///
+/// To try that one with a call for the log would hold results up for [`HEDGE_AFTER`] each time.
+struct StandIn {
+    node: NodeId,
+    awaiting_return: JoinHandle<()>,
+}
+
+impl StandIn {
+    fn new(node: NodeId, host: Host, log: LogClient) -> Self {
+        let awaiting_return = tokio::spawn(async move {
+            loop {
+                sleep(RETURN_PAUSE).await;
+                let Some(own) = usual_order(host.id(), &log).next() else { return };
+                if host.call(own, &WhoLeads, RETURN_TIMEOUT).await.is_ok_and(|leader| leader.is_some()) {
+                    return;
+                }
+            }
+        });
+        Self { node, awaiting_return }
+    }
+}
+
+impl Drop for StandIn {
+    fn drop(&mut self) {
+        self.awaiting_return.abort();
+    }
+}
 
 pub(super) struct Follower<'a> {
     shared: &'a Shared,
     call: Follow,
     /// The line that brought the last feed.
     line: Option<Line<'a>>,
-    /// A log node that answered when this relay's own did not, and until when it is asked first.
-    stand_in: Option<(NodeId, Instant)>,
+    stand_in: Option<StandIn>,
 }
 
 impl<'a> Follower<'a> {
@@ -59,7 +91,7 @@ impl<'a> Follower<'a> {
             lines.retain(|line| log_nodes.contains(&line.node));
         };
         if Some(line.node) != first_choice {
-            self.stand_in = Some((line.node, Instant::now() + STAND_IN_FOR));
+            self.stand_in = Some(StandIn::new(line.node, self.shared.host.clone(), self.shared.log.clone()));
         }
         (self.call.after, self.line) = (feed.through, Some(line));
         feed
@@ -70,19 +102,23 @@ impl<'a> Follower<'a> {
     }
 
     /// The log nodes, in the order to ask them.
-    ///
-    /// A relay's own node needs no network.
-    /// Other relays spread over the followers, and spare the leader, which has every write to take and to send on. Staying with
-    /// whoever answered first would gather them all there, because a leader is the first to know that an entry is committed.
     fn preferences(&self) -> impl Iterator<Item = NodeId> {
-        let leader = self.shared.log.leader();
-        let (mut followers, leader): (Vec<_>, Vec<_>) =
-            self.shared.log.log_nodes().into_iter().partition(|&node| Some(node) != leader);
-        let own_place = self.shared.host.id().index() % followers.len().max(1);
-        followers.rotate_left(own_place);
-        let stand_in = self.stand_in.filter(|&(_, until)| Instant::now() < until).map(|(node, _)| node);
-        let is_listed = |node: &NodeId| followers.contains(node) || leader.contains(node);
-        let first = [stand_in, Some(self.shared.host.id())].map(|node| node.filter(is_listed));
-        first.into_iter().flatten().chain(followers).chain(leader)
+        let stand_in = self.stand_in.as_ref().filter(|it| !it.awaiting_return.is_finished()).map(|it| it.node);
+        let listed = stand_in.filter(|node| self.shared.log.log_nodes().contains(node));
+        listed.into_iter().chain(usual_order(self.shared.host.id(), &self.shared.log))
     }
+}
+
+/// The log nodes, in the order in which a relay on the node `here` asks them while all are up.
+///
+/// A relay's own node needs no network.
+/// Other relays spread over the followers, and spare the leader, which has every write to take and to send on. Staying with
+/// whoever answered first would gather them all there, because a leader is the first to know that an entry is committed.
+fn usual_order(here: NodeId, log: &LogClient) -> impl Iterator<Item = NodeId> + use<> {
+    let (nodes, leader) = (log.log_nodes(), log.leader());
+    let own = nodes.contains(&here).then_some(here);
+    let (mut followers, leader): (Vec<_>, Vec<_>) = nodes.into_iter().partition(|&node| Some(node) != leader);
+    let own_place = here.index() % followers.len().max(1);
+    followers.rotate_left(own_place);
+    own.into_iter().chain(followers).chain(leader)
 }
