@@ -32,15 +32,18 @@ const REMEMBERED: Duration = Duration::from_secs(60);
 
 /// Hands the lead over whenever this node's disk is slow, and a majority has far faster ones.
 pub(crate) async fn leave_slow_disk(node: &Node, copy: &LocalCopy) -> ! {
+    let mut took = Duration::ZERO;
     loop {
         sleep(LOOK_PAUSE).await;
-        let took = copy.write_times().current();
+        // It is counted look by look, so that a pause of the whole process is not blamed on the disk.
+        took = copy.write_times().current().min(took + LOOK_PAUSE);
         if took >= SLOW_WRITE
             && let Some(successor) = find_successor(node, took / FASTER_BY).await
         {
             tracing::warn!(?took, %successor, "the log's disk is slow, so this node hands over the lead");
             hand_over(node, copy, successor, Some(Frailty::Disk)).await;
             sleep(RETRY_PAUSE).await;
+            took += RETRY_PAUSE;
         }
     }
 }

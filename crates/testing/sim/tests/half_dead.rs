@@ -75,6 +75,22 @@ fn a_leader_whose_disk_hangs_hands_over_within_two_seconds_and_is_named() {
     assert!(hand_over(|world, node| world.disk(node).set_trouble(Some(Trouble::SyncsHang)), "its disk") < 2 * SECOND);
 }
 
+/// The pause falls into one of its syncs, which ends a moment later.
+#[test]
+fn a_pause_of_the_leaders_whole_computer_is_not_taken_for_a_slow_disk() {
+    let (mut sim, leader) = started(&Cluster::of_size(3), 1);
+    sim.machines.world.disk(leader).set_trouble(Some(Trouble::SyncsHang));
+    sim.save(vec![Update::insert(1, 1)]);
+    for (is_paused, time) in [(true, 3 * SECOND), (false, SECOND / 10)] {
+        sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.set_paused(node, is_paused));
+        sim.run_for(time);
+    }
+    sim.machines.world.disk(leader).set_trouble(None);
+    work(&mut sim, 2 * SECOND);
+    let warnings = status(&mut sim).warnings.concat();
+    assert!(!warnings.contains("its disk"), "{warnings}");
+}
+
 #[test]
 fn the_lead_stays_if_all_nodes_are_starved_or_all_links_are_lossy() {
     side_by_side([false, true], |is_lossy| {
