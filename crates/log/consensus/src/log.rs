@@ -263,7 +263,13 @@ impl<M: StateMachine> Log<M> {
 
     /// Whether `node` can open its log, or `None` if it is silent.
     pub async fn is_ready(&self, node: NodeId) -> Option<bool> {
-        self.0.node.host.call(node, &AskReport, CALL_TIMEOUT).await.ok().map(|report| report.is_some())
+        self.last_index_of(node).await.map(|index| index.is_some())
+    }
+
+    /// The same, with the index of its last entry if it can.
+    pub async fn last_index_of(&self, node: NodeId) -> Option<Option<u64>> {
+        let report = self.0.node.host.call(node, &AskReport, CALL_TIMEOUT).await.ok()?;
+        Some(report.map(|report| report.holds.entry.index))
     }
 
     /// Ends a change of members that was left halfway, while `is_abandoned`: the voters stay as they were to become, and all others go.

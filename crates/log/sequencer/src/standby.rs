@@ -37,6 +37,8 @@ pub(crate) struct Attendance {
     away: BTreeMap<NodeId, (Instant, bool)>,
     /// Since when each standby has been behind, with a vote or on its way to one.
     behind: BTreeMap<NodeId, Instant>,
+    /// Where the logs of those that were last asked have ended.
+    answers: BTreeMap<NodeId, Option<Option<u64>>>,
 }
 
 impl Attendance {
@@ -66,11 +68,18 @@ async fn take_attendance(log_node: Arc<LogNode>) {
         let away = Vec::from_iter(log_node.attendance.lock().away.keys().copied());
         let is_member = |node: &NodeId| log_node.read(|cluster_state| cluster_state.member(*node).is_some());
         let asked = BTreeSet::from_iter(behind.iter().copied().chain(away.into_iter().filter(is_member)));
-        let answers = join_all(asked.iter().map(|&node| log_node.log.is_ready(node))).await;
+        let answers = join_all(asked.iter().map(|&node| log_node.log.last_index_of(node))).await;
         let (mut attendance, now) = (log_node.attendance.lock(), Instant::now());
-        let unready = asked.into_iter().zip(answers).filter(|&(_, answer)| answer != Some(true));
+        let answers = BTreeMap::from_iter(asked.into_iter().zip(answers));
+        let earlier = std::mem::replace(&mut attendance.answers, answers.clone());
+        // A standby with a full disk can open its log, and takes no entry. Its vote would leave the log no slack.
+        let is_stuck = |node: NodeId| {
+            let is_voting_standby = voters.contains(&node) && !is_log_node(&log_node, node);
+            is_voting_standby && behind.contains(&node) && earlier.get(&node) == answers.get(&node)
+        };
+        let unready = answers.iter().filter(|&(&node, answer)| answer.flatten().is_none() || is_stuck(node));
         let since = |node| attendance.away.get(&node).map_or(now, |&(since, _)| since);
-        let away = BTreeMap::from_iter(unready.map(|(node, answer)| (node, (since(node), answer.is_none()))));
+        let away = BTreeMap::from_iter(unready.map(|(&node, answer)| (node, (since(node), answer.is_none()))));
         // One whose disk keeps failing is ready every other moment.
         let is_behind =
             |node: &NodeId| behind.contains(node) && away.get(node).is_none_or(|&(_, is_silent)| !is_silent);

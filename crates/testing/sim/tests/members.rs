@@ -146,7 +146,7 @@ fn a_standby_that_cannot_write_is_given_up_once_the_log_node_is_back() {
     sim.machines.world.disk(NodeId(3)).set_trouble(Some(Trouble::Full));
     // Until it has lost its vote, it is the one voter that the log can do without.
     publish(&mut sim, 1);
-    sim.run_for(50 * SECOND);
+    sim.run_for(12 * SECOND);
     problems_a_minute_after_losing(&mut sim, 0);
     sim.machines.start(NodeId(0));
     sim.run_for(15 * SECOND);
