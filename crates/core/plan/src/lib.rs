@@ -32,4 +32,4 @@ pub use plan::{BETWEENNESS, MATCHING, Plan, REPLICAS};
 pub use policy::Policy;
 pub use second_replica::{GAINING_PERCENT_MAX, SecondReplica};
 pub use target::{Demand, Room, Target};
-pub use voters::Electorate;
+pub use voters::{Electorate, choose_standbys};

@@ -9,6 +9,7 @@ use roundhouse_rounds::{Definition, Kinds, Layout, Measure, Method, Setup};
 
 use crate::budget::{Budget, MEMORY_BYTES_MIN};
 use crate::seating::Seating;
+use crate::voters::choose_standbys;
 use crate::{Cluster, Electorate, NodeConfig, Pending, PlanError, Policy, shape};
 
 /// The `compat` graph that a new cluster has.
@@ -74,19 +75,14 @@ impl Plan {
         Ok(Self { log_standbys: plan.choose_log_standbys(), ..plan })
     }
 
-    /// In each zone, the first node on a machine without the log.
     fn choose_log_standbys(&self) -> Vec<NodeId> {
         if self.cluster.log_standby_patience_ms().is_none() {
             return Vec::new();
         }
-        let log_machines =
-            Vec::from_iter(self.cluster.present().filter(|it| self.roles(it.id).log).map(NodeConfig::machine));
-        let mut by_zone = BTreeMap::new();
-        for node in self.cluster.present().filter(|it| !self.roles(it.id).log && !log_machines.contains(&it.machine()))
-        {
-            by_zone.entry(&node.zone).and_modify(|first| *first = node.id.min(*first)).or_insert(node.id);
-        }
-        BTreeSet::from_iter(by_zone.into_values()).into_iter().collect()
+        let mut nodes = Vec::from_iter(self.cluster.present().filter_map(|it| self.entry(it.id)));
+        nodes.sort_by_key(|node| node.id);
+        let log_nodes = Vec::from_iter(nodes.iter().filter(|node| node.roles.log));
+        choose_standbys(&log_nodes, nodes.iter(), |_| true).into_iter().map(|node| node.id).collect()
     }
 
     /// The nodes that are likely to vote beside the log nodes, or in the place of a dead one. The leader decides, by the cluster state.

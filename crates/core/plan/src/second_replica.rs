@@ -5,7 +5,7 @@ use roundhouse_protocol::NodeEntry;
 use crate::{Cluster, MATCHING, Plan, REPLICAS};
 
 /// Smaller nodes hold cells so small that another takes one over in about a second.
-const LARGE_NODE_BYTES: u64 = 1_000_000_000;
+pub(crate) const LARGE_NODE_BYTES: u64 = 1_000_000_000;
 
 /// A second replica is added if its nodes and its graph's quota are then at most this full.
 pub const GAINING_PERCENT_MAX: u64 = 60;

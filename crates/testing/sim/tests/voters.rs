@@ -56,6 +56,22 @@ fn without_any_one_voter_each_other_and_all_together_restart_within_five_seconds
 }
 
 #[test]
+fn on_six_large_machines_any_two_voters_may_fail_together_and_all_restart_without_one() {
+    side_by_side([[0, 3], [0, 2], [3, 4]].map(|pair| pair.map(NodeId)), |lost| {
+        let mut sim = started(&Cluster { memory_bytes: 1 << 30, ..Cluster::of_size(6) });
+        lost.iter().for_each(|&node| sim.machines.world.cut_power(node));
+        assert!(gap_after_restart(&mut sim, &[]) < GAP_MAX);
+        sim.machines.start(lost[1]);
+        sim.run_for(3 * SECOND);
+        let rest = all_but(sim.machines.nodes(), &lost[..1]);
+        assert!(gap_after_restart(&mut sim, &rest) < GAP_MAX);
+        sim.machines.start(lost[0]);
+        sim.await_health();
+        sim.finish().unwrap();
+    });
+}
+
+#[test]
 fn without_a_zone_any_voter_restarts_within_five_seconds_and_all_do_after_a_minute() {
     let mut sim = started(&Cluster::of_size(9).in_zones(3));
     let zone = sim.machines.zone_of(NodeId(0));

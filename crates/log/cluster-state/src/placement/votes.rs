@@ -1,6 +1,7 @@
 //! Who may vote in the log. Every leader must come to the same answers, so no configuration file has a say.
 
 use roundhouse_model::NodeId;
+use roundhouse_plan::choose_standbys;
 use roundhouse_protocol::NodeEntry;
 
 use crate::ClusterState;
@@ -21,21 +22,13 @@ impl ClusterState {
         self.member(node).is_some_and(|node| node.roles.log)
     }
 
-    /// The nodes that may vote beside those: in each zone the first that `is_fit`, is not leaving, and whose machine has no log node.
-    ///
-    /// Any other could give one machine two votes, and its loss would stop the log.
+    /// The nodes that may vote beside those: each `is_fit`, and is not leaving.
     pub fn standbys(&self, is_fit: impl Fn(&NodeEntry) -> bool) -> Vec<&NodeEntry> {
         let stays = |node: &&NodeEntry| {
             (node.roles.gateway || self.placement_state.is_worker(node.id))
                 && !self.placement_state.retired.contains(&node.id)
         };
-        let (log_nodes, mut standbys) = (Vec::from_iter(self.log_nodes()), Vec::<&NodeEntry>::new());
-        for node in self.placement().nodes.iter().filter(|node| log_nodes.iter().all(|it| it.machine != node.machine)) {
-            if standbys.iter().all(|it| it.zone != node.zone) && stays(&node) && is_fit(node) {
-                standbys.push(node);
-            }
-        }
-        standbys
+        choose_standbys(&Vec::from_iter(self.log_nodes()), self.placement().nodes.iter().filter(stays), is_fit)
     }
 
     /// The log node that has lost its vote, if the `voters` have too few log nodes. Some standby is then among them.
