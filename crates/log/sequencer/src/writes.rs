@@ -164,9 +164,17 @@ impl Writes {
 
     /// The last look at `request`, once there is nothing to wait for or it has waited long enough.
     async fn wait_out_obstacles(&self, request: &Request, place: &mut Place<'_>) -> FromLeader<Look> {
-        let (mut news, mut held_until) = (self.log_node.news(), place.came_at + HOLD);
+        let (mut news, mut held_until, mut has_contended) = (self.log_node.news(), place.came_at + HOLD, false);
         loop {
-            let look = self.log_node.lead(|cluster_state, tenure| self.look(cluster_state, tenure, request, place))?;
+            let (look, verdict) = self.log_node.lead(|cluster_state, tenure| {
+                let verdict = judge(&self.log_node, cluster_state, tenure, request);
+                (self.look(cluster_state, tenure, (request, verdict), place), verdict)
+            })?;
+            if let (Look::Held { .. }, Verdict::Refuse(obstacle)) = (look, verdict)
+                && !std::mem::replace(&mut has_contended, true)
+            {
+                Box::pin(keep_place(&self.log_node, request, obstacle, true)).await;
+            }
             let (now, last) = (Instant::now(), place.came_at + QUEUE_HOLD);
             let until = match look {
                 Look::Commit | Look::Answer => return Ok(look),
@@ -183,8 +191,14 @@ impl Writes {
         }
     }
 
-    fn look(&self, cluster_state: &ClusterState, tenure: &mut Tenure, request: &Request, place: &mut Place) -> Look {
-        let (verdict, now_ms) = (judge(&self.log_node, cluster_state, tenure, request), tenure.now_ms());
+    fn look(
+        &self,
+        cluster_state: &ClusterState,
+        tenure: &mut Tenure,
+        (request, verdict): (&Request, Verdict),
+        place: &mut Place,
+    ) -> Look {
+        let now_ms = tenure.now_ms();
         if verdict == Verdict::Accept {
             place.is_in_line = !Intake::is_small(request);
             return match tenure.intake.ask(cluster_state, (place.number, request), self.memory_bytes / 2, now_ms) {
@@ -262,7 +276,7 @@ async fn answer_without_the_log(log_node: &LogNode, request: &Request) -> Saved 
         Verdict::Repeat(receipt) => Ok(receipt),
         verdict if is_renewal(request, verdict) => Err(Refusal::Busy),
         Verdict::Refuse(obstacle) => {
-            Box::pin(keep_place(log_node, request, obstacle)).await;
+            Box::pin(keep_place(log_node, request, obstacle, false)).await;
             Err(log_node.read(|cluster_state| cluster_state.refusal(obstacle)))
         }
         Verdict::Accept => Err(Refusal::Busy),
@@ -297,11 +311,14 @@ fn judge(log_node: &LogNode, cluster_state: &ClusterState, tenure: &mut Tenure, 
     verdict
 }
 
-/// Has others leave room for a refused request, if it has waited longest. If that fails, its next try does it.
-async fn keep_place(log_node: &LogNode, request: &Request, obstacle: Obstacle) {
+/// Has others leave room for a request, if it has waited longest. If that fails, its next try does it.
+///
+/// One that can be held gets that only while it `is_held`. Its writer sleeps a second after a refusal, and the room would lie idle.
+async fn keep_place(log_node: &LogNode, request: &Request, obstacle: Obstacle, is_held: bool) {
     let contender = log_node.lead(|cluster_state, tenure| {
         let now_ms = tenure.now_ms();
-        tenure.waiters.refused(cluster_state, request, obstacle, now_ms)
+        let contender = tenure.waiters.refused(cluster_state, request, obstacle, now_ms);
+        contender.filter(|_| is_held || !is_passing(cluster_state, request, Verdict::Refuse(obstacle)))
     });
     if let Ok(Some(contender)) = contender {
         let _ = log_node.propose(Command::Precede(contender)).await;
