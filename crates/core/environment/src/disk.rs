@@ -54,6 +54,11 @@ pub trait Disk: Send + Sync {
         0
     }
 
+    /// If an append is under way, how many have ended so far. That stays the same while the disk hangs.
+    fn append_under_way(&self) -> Option<u64> {
+        None
+    }
+
     /// How full the device is, if the system tells.
     fn space(&self) -> Option<Space> {
         None

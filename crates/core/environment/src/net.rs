@@ -41,6 +41,11 @@ pub trait Net: Send + Sync {
         self.newest_format()
     }
 
+    /// Whether most links have had to send much twice since this was last asked. The fault is then at this node's end.
+    fn has_been_lossy(&self) -> bool {
+        false
+    }
+
     /// Says that frames from `nodes`, and from no others now, are not worth waking up for until all that is awaited has come.
     /// It is only a hint.
     ///

@@ -38,6 +38,10 @@ pub enum Starvation {
     Some,
     /// Three quarters or more.
     Severe,
+    /// From format 17: most of its links lose packets.
+    Lossy,
+    /// From format 17: a write to its disk has lately begun, and none has ended.
+    Hung,
 }
 
 /// A cell that has met a bug in the program.

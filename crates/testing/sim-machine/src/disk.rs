@@ -46,6 +46,8 @@ pub enum Trouble {
     SyncsFail,
     /// Work that syncs does not return until the trouble ends. All that it did has been done by then.
     SyncsHang,
+    /// The same for work that appends, too.
+    WritesHang,
     /// Work that syncs returns this much later, or up to a quarter sooner.
     SyncsTake(Duration),
 }
@@ -242,12 +244,17 @@ impl State {
     }
 
     fn check_sync(&mut self) -> io::Result<()> {
-        self.has_hung |= matches!(self.trouble, Some(Trouble::SyncsHang | Trouble::SyncsTake(_)));
+        self.has_hung |= matches!(self.trouble, Some(Trouble::SyncsHang | Trouble::WritesHang | Trouble::SyncsTake(_)));
         if self.trouble == Some(Trouble::SyncsFail) { Err(io::Error::other("a simulated sync failed")) } else { Ok(()) }
     }
 }
 
 impl Disk for Mount {
+    fn append_under_way(&self) -> Option<u64> {
+        let state = self.disk.0.lock();
+        (state.trouble == Some(Trouble::WritesHang) && !state.hanging.is_empty()).then_some(0)
+    }
+
     fn space(&self) -> Option<Space> {
         self.disk.0.lock().space
     }
@@ -303,6 +310,7 @@ struct OpenFile {
 impl File for OpenFile {
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.mount.changing()?;
+        state.has_hung |= state.trouble == Some(Trouble::WritesHang);
         let is_full = state.trouble == Some(Trouble::Full) && !bytes.is_empty();
         let written = if is_full { state.rng.usize(..bytes.len()) } else { bytes.len() };
         self.inode.lock().bytes.extend_from_slice(&bytes[..written]);

@@ -1,7 +1,7 @@
 //! One life of one node: a runtime whose clock moves only when the world says so.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -38,6 +38,7 @@ pub(crate) struct Process {
 
 pub(crate) struct Outbox {
     pub(crate) frames: Mutex<Vec<(NodeId, Bytes)>>,
+    pub(crate) is_lossy: AtomicBool,
     disk: SimDisk,
     newest_format: FormatVersion,
 }
@@ -50,6 +51,10 @@ impl Net for Outbox {
     }
 
     fn learn(&self, _: NodeId, _: &str) {}
+
+    fn has_been_lossy(&self) -> bool {
+        self.is_lossy.load(Ordering::Relaxed)
+    }
 
     fn newest_format(&self) -> FormatVersion {
         self.newest_format
@@ -69,7 +74,8 @@ impl Process {
         #[cfg(tokio_unstable)]
         builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&incarnation.to_le_bytes()));
         let runtime = builder.build().expect("a runtime without I/O needs nothing from the system");
-        let outbox = Arc::new(Outbox { frames: Mutex::default(), disk: disk.clone(), newest_format });
+        let outbox =
+            Arc::new(Outbox { frames: Mutex::default(), is_lossy: false.into(), disk: disk.clone(), newest_format });
         let (work_ms_max, rng) = (Arc::new(AtomicU64::new(1)), Mutex::new(fastrand::Rng::with_seed(incarnation)));
         let slowness = work_ms_max.clone();
         let draw_waits = Box::new(move || {

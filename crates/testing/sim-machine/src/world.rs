@@ -154,6 +154,9 @@ impl World {
     /// Loses this `share` of the frames that a node sends and receives.
     pub fn set_loss(&mut self, node: NodeId, share: f64) {
         self.network.losses.insert(node, share);
+        if let Some(process) = self.processes.get(&node) {
+            process.outbox.is_lossy.store(share > 0.0, Ordering::Relaxed);
+        }
     }
 
     /// The true time since the world began.

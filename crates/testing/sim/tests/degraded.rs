@@ -154,6 +154,31 @@ fn the_cell_of_a_very_slow_node_is_moved() {
 }
 
 #[test]
+fn results_wait_under_two_seconds_for_a_worker_whose_writes_all_hang() {
+    let mut sim = start(9, false);
+    let victim = replica_nodes(&sim).concat().into_iter().rfind(|node| workers(&sim).contains(node)).unwrap();
+    sim.machines.world.disk(victim).set_trouble(Some(Trouble::WritesHang));
+    let longest = work(&mut sim, 20 * SECOND);
+    assert!(longest < 2 * SECOND, "{longest:?}");
+    let warnings = crate::stalls::status(&mut sim).warnings.concat();
+    assert!(warnings.contains(&format!("nodes [{victim}] are too slow")), "{warnings}");
+    sim.machines.world.disk(victim).set_trouble(None);
+    sim.finish().unwrap();
+}
+
+#[test]
+fn a_worker_that_loses_packets_loses_its_cell() {
+    let mut sim = start(9, false);
+    let victim = replica_nodes(&sim).concat().into_iter().rfind(|node| workers(&sim).contains(node)).unwrap();
+    sim.machines.world.set_loss(victim, 0.15);
+    work(&mut sim, 10 * SECOND);
+    let longest = work(&mut sim, 20 * SECOND);
+    assert!(longest < SECOND / 8, "{longest:?}");
+    sim.machines.world.set_loss(victim, 0.0);
+    sim.finish().unwrap();
+}
+
+#[test]
 fn a_checkpoint_replica_whose_disk_hangs_does_not_keep_the_log_from_being_cut() {
     let mut sim = start(16, true);
     let placement = sim.machines.plan.first_placement(1).measures[&MATCHING].clone();

@@ -20,7 +20,8 @@ impl<I: VertexId> Client<I> {
         let due = self.shared.rotation.lock().take_probes(Instant::now(), is_slow);
         for gateway in due {
             let url = format!("{}/healthz", self.shared.base_urls[gateway]);
-            let (answer, shared) = (self.shared.http.get(url).timeout(PROBE_TIMEOUT).send(), Arc::downgrade(&self.shared));
+            let (answer, shared) =
+                (self.shared.http.get(url).timeout(PROBE_TIMEOUT).send(), Arc::downgrade(&self.shared));
             tokio::spawn(async move {
                 let response = answer.await.ok()?;
                 // A proxy that does not pass the probe on may still pass calls on.

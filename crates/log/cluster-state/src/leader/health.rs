@@ -150,8 +150,8 @@ impl Survey<'_> {
     }
 
     fn slow_nodes(&self) -> Option<String> {
-        let slow =
-            self.cluster_state.placement_state.members.keys().filter(|&&node| self.is_quarantined(node, Task::Keep));
+        let is_slow = |node| self.is_quarantined(node, Task::Keep) || (self.is_hung(node) && self.is_live(node));
+        let slow = self.cluster_state.placement_state.members.keys().filter(|&&node| is_slow(node));
         let nodes = Vec::from_iter(slow.map(|node| node.0).take(PROBLEMS_MAX));
         (!nodes.is_empty()).then(|| {
             format!(

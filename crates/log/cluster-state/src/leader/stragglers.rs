@@ -6,7 +6,7 @@
 //! tried again, so each time that it fails it is quarantined for longer.
 //!
 //! A slow cell without a peer replica is never behind, as its peers wait for it. Its node is quarantined if it says that its machine
-//! starves it, while most of its peers' nodes say that theirs do not.
+//! starves it or loses its packets, while most of its peers' nodes say that theirs do not.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -34,6 +34,10 @@ const STARVED_MS_MAX: u64 = 2_500;
 const REVIEW_MS_MAX: u64 = 1_000;
 /// Jobs that are faster than this are not worth a move.
 const SLOW_JOB_MS: u64 = 250;
+/// The same if the node loses packets. Each costs 200 ms, and not every job loses one.
+const LOSSY_JOB_MS: u64 = 100;
+/// No pause makes a node seem lossy, so its time counts this many times.
+const LOSSY_FACTOR: u64 = 2;
 /// How long a node is quarantined the first time, the second, and from then on.
 const QUARANTINED_MS: [u64; 3] = [60_000, 240_000, 960_000];
 
@@ -108,15 +112,15 @@ impl Stragglers {
     }
 
     /// Notes that exactly the `starved` nodes hold results up at `now_ms`, and quarantines those that have for long.
-    pub fn review_starved(&mut self, starved: &BTreeSet<NodeId>, member_count: usize, now_ms: u64) {
+    pub fn review_starved(&mut self, starved: &BTreeMap<NodeId, Starvation>, member_count: usize, now_ms: u64) {
         let passed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.reviewed_ms, now_ms)).min(REVIEW_MS_MAX);
         self.starved_ms.retain(|node, ms| {
-            *ms = if starved.contains(node) { *ms } else { ms.saturating_sub(passed_ms) };
+            *ms = if starved.contains_key(node) { *ms } else { ms.saturating_sub(passed_ms) };
             *ms > 0
         });
-        for &node in starved {
+        for (&node, &level) in starved {
             let ms = self.starved_ms.entry(node).or_default();
-            *ms = STARVED_MS_MAX.min(*ms + passed_ms);
+            *ms = STARVED_MS_MAX.min(*ms + passed_ms * if level == Starvation::Lossy { LOSSY_FACTOR } else { 1 });
             if *ms == STARVED_MS_MAX
                 && !self.is_quarantined(node, Task::Run, now_ms)
                 && self.suspect_count(&[], Task::Run, now_ms) < suspects_max(member_count).min(member_count / 2)
@@ -207,7 +211,7 @@ impl Survey<'_> {
     /// The nodes that hold results up because their machines starve them, or that have done so and are still starved.
     ///
     /// On a machine whose cores are all busy, most of a graph's nodes are somewhat starved, and none is singled out.
-    pub(super) fn starved(&self) -> BTreeSet<NodeId> {
+    pub(super) fn starved(&self) -> BTreeMap<NodeId, Starvation> {
         let level = |node| self.roll.heard(node).filter(|_| self.is_live(node)).map(|heard| heard.heartbeat.starvation);
         let holds_up = |node: NodeId, assignment: Assignment| {
             let layout_state = self.cluster_state.layout_state(assignment.measure);
@@ -221,17 +225,17 @@ impl Survey<'_> {
                 replica_nodes.filter(|&&peer| peer != node).partition(|&&peer| level(peer) == Some(Starvation::Little));
             layout_state.policy.every_batch
                 && running_ms.max(self.cluster_state.graph(assignment.measure).typical(|timing| timing.ran_ms))
-                    >= SLOW_JOB_MS
+                    >= if level(node) == Some(Starvation::Lossy) { LOSSY_JOB_MS } else { SLOW_JOB_MS }
                 && self.muster(assignment).0.iter().all(|&doing| doing == node)
                 && 2 * others.len() <= sound.len()
         };
         let starved = self.cluster_state.placement_state.members.iter().filter(|&(&node, member)| {
             let mut cells = member.assignments.iter().filter(|assignment| assignment.task == Task::Run);
             let has_held_up = self.roll.stragglers.starved_ms.get(&node) == Some(&STARVED_MS_MAX);
-            level(node) == Some(Starvation::Severe)
+            matches!(level(node), Some(Starvation::Severe | Starvation::Lossy | Starvation::Hung))
                 && (has_held_up || cells.any(|&assignment| holds_up(node, assignment)))
         });
-        starved.map(|(&node, _)| node).collect()
+        starved.filter_map(|(&node, _)| Some((node, level(node)?))).collect()
     }
 
     /// The measures with a cell that has lost a published job before its checkpoint was stable, and is doing it again.

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId, NodeId};
-use roundhouse_protocol::{CellFailure, Holding};
+use roundhouse_protocol::{CellFailure, Holding, Starvation};
 
 use super::Roll;
 use super::roll::Heard;
@@ -60,7 +60,7 @@ impl<'a> Survey<'a> {
         let (placement_state, member_count) =
             (&cluster_state.placement_state, cluster_state.placement_state.members.len() as u64);
         let busy = || placement_state.members.iter().filter(|(_, member)| !member.assignments.is_empty());
-        let is_missing = |node| !survey.is_live_within(node, WAITING_PATIENCE_MS) || survey.is_degraded(node);
+        let is_missing = |node| !survey.is_responsive(node) || survey.is_degraded(node);
         let missing_count = busy().filter(|&(&node, _)| is_missing(node)).count();
         let patience_if_over = |share: usize| match missing_count > (busy().count() / share).max(2) {
             true => UPHEAVAL_PATIENCE_MS,
@@ -272,7 +272,17 @@ impl<'a> Survey<'a> {
 
     /// Whether `node` could take up work now. It must not be near being taken for lost, or its stand-in would be dropped.
     pub(super) fn is_at_hand(&self, node: NodeId) -> bool {
-        self.is_fit(node) && self.is_live_within(node, WAITING_PATIENCE_MS)
+        self.is_fit(node) && self.is_responsive(node)
+    }
+
+    fn is_responsive(&self, node: NodeId) -> bool {
+        self.is_live_within(node, WAITING_PATIENCE_MS) && !self.is_hung(node)
+    }
+
+    /// Whether the disk of `node` has ended no write for as long as a job waits for a silent node.
+    pub(super) fn is_hung(&self, node: NodeId) -> bool {
+        self.roll.heard(node).is_some_and(|heard| heard.heartbeat.starvation == Starvation::Hung)
+            && !self.is_stranger(node)
     }
 
     /// Whether a `task` can be left to `node`.
@@ -325,7 +335,8 @@ impl<'a> Survey<'a> {
         };
         let silence_ms =
             |node| self.roll.silence_ms(node, self.now_ms) + self.roll.head_start_ms(self.cluster_state, node);
-        let is_gone = |&node: &NodeId| self.is_degraded(node) || silence_ms(node) >= patience_ms;
+        let is_stuck = |node| !is_idle && self.rescue_slack_ms == 0 && self.is_hung(node);
+        let is_gone = |&node: &NodeId| self.is_degraded(node) || is_stuck(node) || silence_ms(node) >= patience_ms;
         self.cluster_state.placement_state.holders(assignment).iter().all(is_gone)
     }
 

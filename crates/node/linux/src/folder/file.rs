@@ -20,6 +20,27 @@ pub(super) const LARGE_BYTES: u64 = 4 << 20;
 const PIECE_BYTES: u64 = 1 << 20;
 const COPY_BYTES: usize = 64 << 10;
 
+/// How many appends to a folder's files have begun, and how many have ended.
+#[derive(Default)]
+pub(super) struct Appends {
+    begun: AtomicU64,
+    ended: AtomicU64,
+}
+
+impl Appends {
+    fn count<T>(&self, append: impl FnOnce() -> T) -> T {
+        self.begun.fetch_add(1, Ordering::Relaxed);
+        let outcome = append();
+        self.ended.fetch_add(1, Ordering::Relaxed);
+        outcome
+    }
+
+    /// See [`roundhouse_environment::Disk::append_under_way`].
+    pub(super) fn under_way(&self) -> Option<u64> {
+        Some(self.ended.load(Ordering::Relaxed)).filter(|&ended| ended < self.begun.load(Ordering::Relaxed))
+    }
+}
+
 pub(super) struct OpenFile {
     file: Option<fs::File>,
     janitor: Arc<Janitor>,
@@ -89,7 +110,7 @@ impl Drop for OpenFile {
 impl File for OpenFile {
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
         let _appending = self.appending.lock();
-        self.file().write_all(bytes)?;
+        self.janitor.appends.count(|| self.file().write_all(bytes))?;
         self.appended_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         self.janitor.note_written(bytes.len() as u64);
         Ok(())

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use roundhouse_environment::File;
 use rustix::fs::{FlockOperation, flock};
 
-use super::file::{LARGE_BYTES, OpenFile};
+use super::file::{Appends, LARGE_BYTES, OpenFile};
 use super::share::Share;
 
 /// With more files than this to free, each is freed whole and without a pause.
@@ -29,6 +29,7 @@ const SCRATCH_PAUSE_FACTOR: u32 = 2;
 
 pub(super) struct Janitor {
     pub(super) share: Share,
+    pub(super) appends: Appends,
     written_bytes: AtomicU64,
     next_look: Mutex<Instant>,
     chores: Mutex<Chores>,
@@ -47,6 +48,7 @@ impl Janitor {
     pub(super) fn new(share: Share) -> Arc<Self> {
         Arc::new(Self {
             share,
+            appends: Appends::default(),
             written_bytes: AtomicU64::new(0),
             next_look: Mutex::new(Instant::now()),
             chores: Mutex::default(),

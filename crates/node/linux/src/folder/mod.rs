@@ -318,6 +318,10 @@ impl Disk for Folder {
         self.restored_count.load(Ordering::Relaxed)
     }
 
+    fn append_under_way(&self) -> Option<u64> {
+        self.janitor.appends.under_way()
+    }
+
     fn space(&self) -> Option<Space> {
         // Some file systems have no size.
         fstatvfs(&self.root_handle).ok().filter(|it| it.f_blocks > 0).map(|figures| usable_space(&figures))

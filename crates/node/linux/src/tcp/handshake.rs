@@ -4,7 +4,7 @@
 
 use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::time::Duration;
 
 use roundhouse_keys::NodeTls;
@@ -61,6 +61,8 @@ pub(super) struct Greeted {
     pub(super) writer: Writer,
     /// The socket under those two, to wait on.
     pub(super) handle: OwnedFd,
+    /// Its descriptor for as long as the writer lives.
+    pub(super) socket: RawFd,
 }
 
 /// Exchanges hellos. The side that dialled names the node that it `expects`.
@@ -73,6 +75,7 @@ pub(super) async fn greet(
     stream.set_nodelay(true)?;
     socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
     let (address, handle) = (stream.peer_addr()?, stream.as_fd().try_clone_to_owned()?);
+    let socket = stream.as_raw_fd();
     let exchange = async {
         let (mut reader, mut writer): (Reader, Writer) = match keys {
             // Boxed, so that a plain handshake does not need the memory of this one.
@@ -91,7 +94,7 @@ pub(super) async fn greet(
             return Err(invalid(format!("it is {}, and this is {}", hello.identity, ours.identity)));
         }
         hello.check_formats(ours)?;
-        Ok(Greeted { hello, reader, writer, handle })
+        Ok(Greeted { hello, reader, writer, handle, socket })
     };
     tokio::time::timeout(HELLO_TIMEOUT, exchange).await?.inspect_err(|error| {
         if error.kind() == ErrorKind::InvalidData {

@@ -9,6 +9,7 @@ mod frame;
 mod handshake;
 mod incoming;
 mod lobby;
+mod losses;
 mod names;
 mod outgoing;
 mod peers;
@@ -77,6 +78,10 @@ impl Net for Tcp {
 
     fn assume(&self, node: NodeId, address: &str) {
         self.0.peers.lock().assume(node, address);
+    }
+
+    fn has_been_lossy(&self) -> bool {
+        self.0.peers.lock().have_been_lossy()
     }
 
     fn hush(&self, nodes: &[Hushed]) {
@@ -168,7 +173,7 @@ impl Tcp {
     async fn carry(self, link: LinkId, greeted: Greeted) {
         self.note_format(*greeted.hello.formats.end());
         let watched = self.0.doze.as_ref().map(|doze| doze.watch(link.node, greeted.handle));
-        let needs_help = self.0.peers.lock().open(link, greeted.writer, watched);
+        let needs_help = self.0.peers.lock().open(link, greeted.writer, greeted.socket, watched);
         // The task is nearly always woken to read, and should not have to look up its queue to learn that.
         let writing = poll_fn(|context| match needs_help.load(Ordering::Relaxed) {
             true => self.0.peers.lock().poll_failure(link, context),

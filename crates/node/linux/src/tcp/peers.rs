@@ -4,6 +4,7 @@
 //! and the other idles: closing it could lose frames.
 
 use std::io;
+use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Waker};
@@ -16,6 +17,7 @@ use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
 use super::handshake::Writer;
+use super::losses::{Counts, are_mostly_lossy};
 use super::outgoing::{Full, Pools, Queue};
 use crate::threads::Watched;
 
@@ -52,6 +54,7 @@ struct Link {
     queue: Queue,
     /// There once the hellos have been exchanged, with the time of that.
     writer: Option<(Writer, Instant)>,
+    counts: Option<Counts>,
     watched: Option<Watched>,
     /// Tells the connection's task that the last write was left unfinished, or failed.
     needs_help: Arc<AtomicBool>,
@@ -63,7 +66,7 @@ struct Link {
 impl Link {
     fn new(id: LinkId, task: AbortHandle) -> Box<Self> {
         let (queue, needs_help, waker) = (Queue::new(), Arc::new(true.into()), Waker::noop().clone());
-        Box::new(Self { number: id.number, queue, writer: None, watched: None, needs_help, waker, task })
+        Box::new(Self { number: id.number, queue, writer: None, counts: None, watched: None, needs_help, waker, task })
     }
 
     /// Writes on behalf of the connection's task, which is woken if there is anything left for it to do.
@@ -165,10 +168,23 @@ impl Peers {
     }
 
     /// Starts writing. The flag says when to call [`Peers::poll_failure`], and is set at first.
-    pub(super) fn open(&mut self, id: LinkId, writer: Writer, watched: Option<Watched>) -> Arc<AtomicBool> {
+    pub(super) fn open(
+        &mut self,
+        id: LinkId,
+        writer: Writer,
+        socket: RawFd,
+        watched: Option<Watched>,
+    ) -> Arc<AtomicBool> {
         let Some(Some(link)) = self.slot(id) else { return Arc::default() };
         (link.writer, link.watched) = (Some((writer, Instant::now())), watched);
+        link.counts = Some(Counts::new(socket));
         link.needs_help.clone()
+    }
+
+    /// See [`roundhouse_environment::Net::has_been_lossy`].
+    pub(super) fn have_been_lossy(&mut self) -> bool {
+        let links = self.peers.iter_mut().filter_map(|(&node, peer)| peer.best(self.own_id < node));
+        are_mostly_lossy(links.filter_map(|link| link.counts.as_mut()?.look()))
     }
 
     /// Keeps a connection's queue moving, until a write fails.
