@@ -45,3 +45,16 @@ If batch time has got ahead and offers run without a pause, it still takes 32 ti
 To end that at once, the cells would have to keep durations and fixed deadlines apart, so that the first could be moved.
 
 **Tests.** `crates/testing/sim/tests/clocks.rs`, and those in `sequencer/src/calendar.rs`.
+
+## Why a time that is ahead cannot stand still at once
+
+The test `a_time_that_is_ahead_stands_still_…` first asked for an error of 40 s to be gone in 40 s, and now allows 78. We looked for a way to the old limit.
+Until a setback is undone, a false one looks like a true one. So the old test makes the time stand still through a false one too, and the seconds that it has lost must then go somewhere.
+
+| they are made up | harm |
+|---|---|
+| when the calendars come back | offers that were made meanwhile end early. That was [the bug](bugs/undone-setback-ends-offers.md), which release 0.3.0 did not have |
+| when the first offer is made | a deadline that a client has worked out from the last batch's time may be past at once |
+| never, while any offer runs | fixed deadlines are late |
+
+Each gives a wrong answer, and the wait only keeps the time ahead for longer. So the old limit was wrong. The present test bounds the hold from both sides, and then asks for the old pace.

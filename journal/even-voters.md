@@ -79,3 +79,28 @@ On five real nodes under the checker's load, the longest gap between results was
 - **Copies.** The log is written four or six times, and a commit waits for the third or fourth disk. That was not measured.
 - **Old copies of most disks.** If three of four are put back while the fourth is away, the log starts, as it did when all three were. So it does if two are put back and the third had been down, where three voters waited for the absent one.
   The fourth is [outvoted when it returns](bugs/running-voter-meets-the-other-side.md), and stops the cluster.
+
+## Two voters that fail together
+
+Release 0.3.0 went on without a log node and any other node. We looked for a rule that does so on four machines, and also restarts without one. There is none.
+
+Call the log nodes A, B and C, and the standby S. To go on without C and S, A and B must be able to save an entry by themselves, whether by weights, by a witness or by dropping votes.
+Now all lose power, A stays away, and B comes back with an older disk. What B, C and S then have is just what they would have if that entry had never been saved.
+In that second history they are to start, so they start in the first too, and the entry is lost. Clocks do not help, as all have been down.
+
+| voters | any two may fail together | all restart without one | |
+|---|---|---|---|
+| three | no, but only log nodes count | no | `"log_standbys": false` |
+| four | no | yes | the default on four and five machines, and on small nodes |
+| five | yes | no | not chosen. A power cut that one machine does not survive would need an operator again |
+| five that fear only one lost disk | yes | yes | not built. It weakens the promise about a minority of disks, and changes the rule that the model has checked |
+| **six** | yes | yes | the default from six machines with 1 GB a node |
+
+Six voters need no new rule, as three zones have had them all along. They cost two more standbys 6 MiB each, which is an eighth of a small worker's room, so small nodes keep four.
+So does a cluster on loopback, whose one disk would take two more syncs for every commit, and whose nodes fail together anyway. That cost was not measured.
+
+Four stay better than three where six cannot be had. Their stop ends by itself when either node returns, even with an empty disk, and the stop of three voters ends only with an operator if the machine is gone.
+
+**A standby with a full disk** kept its vote for 45 s, as it could open its log and so counted as one that is catching up. It now loses the vote once it has lagged for 10 s without taking an entry.
+The test `a_standby_that_cannot_write_is_given_up_once_the_log_node_is_back` once cut a log node's power at the moment when the disk filled. With four voters that is two failures together, so by the above it cannot hold.
+It had been given 50 s between the two, and now has 12. `a_log_node_that_dies_as_the_standbys_disk_fills_ends_the_wait_by_its_return` keeps the old timing.

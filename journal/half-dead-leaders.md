@@ -40,6 +40,5 @@ On three real nodes, on busy cores, one run each:
 
 ## What is left
 
-A node whose every write hangs also holds up its cell. That is seen as starvation, which had to last 4 s and now 2.5 s. The gap was 5.4 s with the former, and is 3.9 s (one run each).
-
-A lossy node keeps its cells, so claims still took 350 ms. Its successor could quarantine it, but a false alarm would then move large cells on a machine that is already short of CPU. That was not built.
+The cells of a node whose writes hang, or that loses packets, are moved by [other rules](half-dead-workers.md).
+Before those, a shorter wait for starved nodes had taken the gap from 5.4 to 3.9 s (one run each).

@@ -463,6 +463,8 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [second-recovery-reuses-a-skipped-generation](second-recovery-reuses-a-skipped-generation.md) | Two forced recoveries after a lost restore used the same batch numbers |
 | [second-recovery-shows-other-pairs](second-recovery-shows-other-pairs.md) | After two forced recoveries, one batch had two results |
 | [second-restart-stalls-a-replay](second-restart-stalls-a-replay.md) | A second restart during a replay stopped results for up to 36 s |
+| [pause-taken-for-a-slow-disk](pause-taken-for-a-slow-disk.md) | After a pause, a leader handed over for a slow disk that was not slow |
+| [silent-nodes-are-tried-in-turn](silent-nodes-are-tried-in-turn.md) | Clients and relays kept waiting for silent nodes |
 | [slow-leader-waits-for-a-mended-follower](slow-leader-waits-for-a-mended-follower.md) | A leader with a slow disk kept leading, because a follower's had been slow a little earlier |
 | [sound-job-held-in-an-upgrade](sound-job-held-in-an-upgrade.md) | A long but sound job published nothing until the last node was upgraded |
 | [stale-reads-end-after-a-long-wait](stale-reads-end-after-a-long-wait.md) | Stale reads lacked a dead node's cells once the log had waited for 10 s |
@@ -609,6 +611,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [late-plain-request](late-plain-request.md) | A plain DELETE that had waited at a paused gateway dropped the next graph of that name. **Fixed in part** |
 | [late-write](late-write.md) | After a long pause of a gateway, a claim that had been released was booked again |
 | [lean-graphs-judge-few-claims](lean-graphs-judge-few-claims.md) | A full graph took under 1,000 claims a batch, and refused an import of 256 |
+| [precedence-for-a-sleeping-writer](precedence-for-a-sleeping-writer.md) | Under overload, room was kept for writers that were asleep |
 | [load-starves-claims](load-starves-claims.md) | A load that outruns the cells keeps all claims out |
 | [long-position](long-position.md) | A source's position of 4,096 bytes got 431 |
 | [namesake-on-a-worker-that-is-no-witness](namesake-on-a-worker-that-is-no-witness.md) | After a run on old copies, a graph went on from the other history on a worker that was no witness |
