@@ -7,7 +7,8 @@ Start with [layout](layout.md), [own-rounds](own-rounds.md), [auction](auction.m
 
 Each entry is a record of its time. Its figures are those of the commit that it names, and [BENCHMARKS.md](../BENCHMARKS.md) has the current ones. Many use [older names](#older-names).
 In a table of options the chosen one is in bold, and one that lost after it was built names the commit that has it. "The starting design" is the plan that was
-written before any code, and P1 to P10 are [the contract's promises](../docs/contract.md#promises).
+written before any code, and P1 to P18 are [the contract's promises](../docs/contract.md#promises).
+Each entry begins with its area and its status, from which [index.py](index.py) writes the tables here and in `bugs/`.
 
 ## Today's design
 
@@ -122,6 +123,8 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [recovery-rule](recovery-rule.md) | how a log node regains its vote, and how a voter leaves |
 | [dead-log-node](dead-log-node.md) | standbys, stale reads without a leader, and why four of five log nodes may not start |
 | [even-voters](even-voters.md) | restarts without a lost machine: four or six voters, the fence, and what they cost |
+| [silent-gateways](silent-gateways.md) | why a lost zone stopped a client for seconds, and what is left when all replicas of a cell are cut off |
+| [half-dead-workers](half-dead-workers.md) | how a worker finds that its disk hangs or its link loses packets |
 | [half-dead-leaders](half-dead-leaders.md) | how a starved, lossy or distant leader finds out, and hands over |
 | [forced-recovery](forced-recovery.md) | going on without lost log nodes |
 | [salvage](salvage.md) | a backup from a stopped cluster's folders, and a forced recovery in one entry |
@@ -173,7 +176,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 
 The code of these is only in the history. They say what was tried, and why it was not enough.
 
-| the second matching, or "sampled method": that of release 0.1.0, which 0db576ae removed | |
+| the sampled matching of release 0.1.0, which 0db576ae removed | |
 |---|---|
 | [matching-priced](matching-priced.md) | one method for counts, weights and capacities, and how it came to beat the first |
 | [matching-exchanges](matching-exchanges.md) | five exchanges that all repair, and what storms cost |
@@ -194,7 +197,7 @@ The code of these is only in the history. They say what was tried, and why it wa
 | [matching-bound](matching-bound.md) | a cover from the prices, which stays tight under a stream |
 | [light-jobs](light-jobs.md) | most jobs of a stream repaired nothing, and took two exchanges |
 
-| searching for betweenness across cells, which [the disk](betweenness-disk.md) replaced | |
+| searching for betweenness across cells, which the disk replaced | |
 |---|---|
 | [betweenness-method](betweenness-method.md) | a ladder of searches under one promise of room. Contraction has stayed |
 | [betweenness-plain](betweenness-plain.md) | graphs that do not contract. Sampling pairs and sources has stayed |

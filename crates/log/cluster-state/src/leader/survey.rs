@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId, NodeId};
-use roundhouse_protocol::{CellFailure, Holding};
+use roundhouse_protocol::{CellFailure, Holding, Starvation};
 
 use super::Roll;
 use super::roll::Heard;
@@ -60,7 +60,7 @@ impl<'a> Survey<'a> {
         let (placement_state, member_count) =
             (&cluster_state.placement_state, cluster_state.placement_state.members.len() as u64);
         let busy = || placement_state.members.iter().filter(|(_, member)| !member.assignments.is_empty());
-        let is_missing = |node| !survey.is_live_within(node, WAITING_PATIENCE_MS) || survey.is_degraded(node);
+        let is_missing = |node| !survey.is_responsive(node) || survey.is_degraded(node);
         let missing_count = busy().filter(|&(&node, _)| is_missing(node)).count();
         let patience_if_over = |share: usize| match missing_count > (busy().count() / share).max(2) {
             true => UPHEAVAL_PATIENCE_MS,
@@ -217,18 +217,18 @@ impl<'a> Survey<'a> {
         let mut keeps = (0..cell_count).map(|number| Assignment { measure, task: Task::Keep, number });
         let is_saved = |assignment| {
             let copies = self.holders_where(assignment, |node| self.keeps(node, assignment, batch));
-            self.is_enough(&copies) || self.is_all_that_can_be(&copies)
+            self.is_enough(assignment, &copies) || self.is_all_that_can_be(assignment, &copies)
         };
         keeps.all(is_saved).then_some(batch)
     }
 
-    /// Whether too few workers are left for all of a checkpoint's replicas, and `copies` are on all of them, and two or more.
+    /// Whether too few workers with the disk space are left for all of a checkpoint's replicas, and `copies` are on all of them, and two or more.
     ///
     /// That is as safe as an entry of the log: the cluster is not healthy before the last copy is made, and until then
     /// only a minority may lose their disks. There is no copy to spare, so only those count that have just been confirmed.
-    fn is_all_that_can_be(&self, copies: &[NodeId]) -> bool {
+    fn is_all_that_can_be(&self, assignment: Assignment, copies: &[NodeId]) -> bool {
         let confirmed = copies.iter().copied().filter(|&node| self.is_fresh(node));
-        Spread::of(&self.cluster_state.placement_state, confirmed).covers(self.least)
+        self.is_spread_enough(assignment, Spread::of(&self.cluster_state.placement_state, confirmed))
     }
 
     /// Whether `node` is alive, and its last heartbeat was surely made lately.
@@ -272,7 +272,17 @@ impl<'a> Survey<'a> {
 
     /// Whether `node` could take up work now. It must not be near being taken for lost, or its stand-in would be dropped.
     pub(super) fn is_at_hand(&self, node: NodeId) -> bool {
-        self.is_fit(node) && self.is_live_within(node, WAITING_PATIENCE_MS)
+        self.is_fit(node) && self.is_responsive(node)
+    }
+
+    fn is_responsive(&self, node: NodeId) -> bool {
+        self.is_live_within(node, WAITING_PATIENCE_MS) && !self.is_hung(node)
+    }
+
+    /// Whether the disk of `node` has ended no write for as long as a job waits for a silent node.
+    pub(super) fn is_hung(&self, node: NodeId) -> bool {
+        self.roll.heard(node).is_some_and(|heard| heard.heartbeat.starvation == Starvation::Hung)
+            && !self.is_stranger(node)
     }
 
     /// Whether a `task` can be left to `node`.
@@ -325,7 +335,8 @@ impl<'a> Survey<'a> {
         };
         let silence_ms =
             |node| self.roll.silence_ms(node, self.now_ms) + self.roll.head_start_ms(self.cluster_state, node);
-        let is_gone = |&node: &NodeId| self.is_degraded(node) || silence_ms(node) >= patience_ms;
+        let is_stuck = |node| !is_idle && self.rescue_slack_ms == 0 && self.is_hung(node);
+        let is_gone = |&node: &NodeId| self.is_degraded(node) || is_stuck(node) || silence_ms(node) >= patience_ms;
         self.cluster_state.placement_state.holders(assignment).iter().all(is_gone)
     }
 
@@ -378,9 +389,10 @@ impl<'a> Survey<'a> {
             .is_some_and(|heard| heard.heartbeat.keeping.contains(&holding(assignment, batch)))
     }
 
-    /// Whether copies on `nodes` are enough for a checkpoint.
-    pub(super) fn is_enough(&self, nodes: &[NodeId]) -> bool {
-        nodes.len() >= self.cluster_state.placement_state.replicas && self.spread(nodes).covers(self.least)
+    /// Whether copies on `nodes` are enough for a checkpoint of `assignment`.
+    pub(super) fn is_enough(&self, assignment: Assignment, nodes: &[NodeId]) -> bool {
+        nodes.len() >= self.cluster_state.placement_state.replicas
+            && self.is_spread_enough(assignment, self.spread(nodes))
     }
 
     pub(super) fn holders_where(&self, assignment: Assignment, is_wanted: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
