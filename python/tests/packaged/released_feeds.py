@@ -45,7 +45,7 @@ TOPICS = {
     "trusted-many": Topic("--format debezium --trust-table", 65),
     "row-key": Topic("--format debezium --row-key id"),
     "mysql": Topic("--format debezium --trust-table"),
-    "unwrapped": Topic("--format json --trust-table"),
+    "unwrapped": Topic("--format json --trust-table --never-truncated"),
 }
 """Each feeds the graph of its name."""
 

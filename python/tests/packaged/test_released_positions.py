@@ -39,7 +39,7 @@ def check_next_changes(cluster: Cluster, graph: str, connector: Connector) -> No
 def test_from_kafka_goes_on(cluster: Cluster, broker: ModelBroker, connect: Connect, positions: Any, name: str) -> None:
     words, count = fill_topic(broker, name), feed_and_claim(cluster, name, positions[name])
     write(broker, name, [("d", 1, 7), ("c", 5, 8)])
-    connector = connect(cluster, *words, *["--never-truncated"] * (name == "unwrapped"))
+    connector = connect(cluster, *words)
     check_next_changes(cluster, name, connector)
     assert cluster.status()["saved_updates"][name] == count + 2
     if TOPICS[name].is_debezium:
