@@ -12,13 +12,19 @@ The matching's own weight has 64 bits as before, which hold 4.29 billion pairs o
 
 **Test.** `a_sum_of_edges_that_has_wrapped_is_no_bound` and `an_audit_that_passes_64_bits_is_no_bound` in `measures/matching/src/job.rs`, on made-up totals.
 
-**Why the log does not refuse such a graph yet.** It refuses inserts beyond an outcome's `edges_left`, and three values for that were weighed. None was built.
+## The matching's own weight
 
-| the limit | why not |
+Beyond 2^32 + 1 pairs of the greatest weight, that wrapped too. The log refuses inserts beyond an outcome's `edges_left` with 507, and three values for that were weighed.
+
+| the limit | why not, or why |
 |---|---|
 | What `upper_bound` leaves of 64 bits | A greater capacity or a release raises the best weight without any insert, by up to a million pairs for one update. |
-| What the weight of all edges leaves | It is safe, but with costs every edge weighs about 2^32. Such a graph would get 507 at 4.29 billion edges, however few its pairs, and it is right today. |
-| 2^32 less the number of left vertices | It is safe and tight, as an insert adds at most one. But the auction's totals do not count vertices, so it takes a new word in every message between cells. |
+| What the weight of all edges leaves | It is safe, but with costs every edge weighs about 2^32. Such a graph would get 507 at 4.29 billion edges, however few its pairs. |
+| **2^32 + 1 less the number of loads** | It is safe and tight, as an insert adds at most one. |
 
-The last is the one to build, with the next change to those totals. No figure that they have stands in for it. A cell's stored bytes bound its vertices only loosely, and `upper_bound` may be the greatest number in just such a graph.
-The exact method needs no limit, as its one cell numbers the loads with 32 bits.
+**Fix.** Every result of a weighted graph has the last. We had thought that it takes a new word in every message between cells. But both distributed methods already sum the loads' free places for a bound.
+Those, the claims, and what the homes have yet to hear of come to no fewer than the loads.
+
+**Cost.** Five bytes in each report.
+
+**Tests.** `the_edges_that_a_graph_may_still_get_and_its_loads_come_to_the_most_pairs_that_fit` under each method, and `a_graph_takes_no_more_edges_than_its_measure_can_count_…` for the refusal.

@@ -29,6 +29,15 @@ impl Matching {
     }
 }
 
+impl Matching {
+    /// How many more edges a graph may get that has at most so many loads, if its matching's weight is to fit in 64 bits.
+    ///
+    /// Each may bring a load. Nothing less than the loads bounds the pairs, as one update of a capacity can let a million more be made.
+    pub(crate) fn edges_left(&self, loads_max: u64) -> Option<u64> {
+        self.is_weighted.then(|| (u64::MAX / u64::from(u32::MAX)).saturating_sub(loads_max))
+    }
+}
+
 impl Measure for Matching {
     fn setup(&self) -> Setup {
         self.setup
@@ -134,6 +143,7 @@ impl Measure for Matching {
             cell_bytes,
             peak_bytes: cell_bytes,
             ramp: self.budget.ramp(0),
+            edges_left: self.edges_left(0),
             ..Outcome::default()
         }
     }

@@ -28,6 +28,7 @@ suite! { manual_auction, Manual, false:
     mod rounds;
     mod solver;
     mod ticks;
+    mod weight_limit;
     mod own_job;
     #[cfg(feature = "planted-bugs")] mod planted;
     #[cfg(feature = "planted-bugs")] mod bids_planted;
@@ -43,6 +44,7 @@ suite! { auction, Stream, false:
     mod rounds;
     mod solver;
     mod ticks;
+    mod weight_limit;
     mod exchanges;
     mod costs;
     #[cfg(feature = "planted-bugs")] mod planted;
@@ -53,6 +55,7 @@ suite! { manual_blocks, Manual, true:
     mod blocks;
     mod expiry;
     mod ticks;
+    mod weight_limit;
 }
 
 suite! { stream_blocks, Stream, true:
@@ -60,4 +63,5 @@ suite! { stream_blocks, Stream, true:
     mod blocks_found;
     mod expiry;
     mod ticks;
+    mod weight_limit;
 }

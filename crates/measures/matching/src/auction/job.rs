@@ -706,7 +706,7 @@ impl Job {
             peak_bytes,
             ramp: budget.ramp(items),
             deadline_ms: crate::store::deadline_ms(totals.urgency),
-            edges_left: None,
+            edges_left: measure.edges_left(totals.loads_max()),
             pause_ms: 0,
             refused_groups: Vec::new(),
             unfinished: is_busy || (gap > 0 && idle_jobs < IDLE_JOBS_MAX) || carried.is_solve_due::<W>(measure),

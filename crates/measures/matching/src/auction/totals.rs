@@ -83,6 +83,12 @@ impl Totals {
         (2 * self.heaviest).saturating_mul(self.counts.released)
     }
 
+    /// No more loads than this have an edge. Each has room, or a claim, or its home has yet to hear of it or of its claim's end.
+    pub fn loads_max(&self) -> u64 {
+        let Self { duals: [loads, _], sums, counts, .. } = self;
+        (loads.room as u64 + sums.claims.count + counts.released + counts.unheard).min(sums.edges.count)
+    }
+
     pub fn graph_digest(&self) -> u64 {
         self.sums.edges.digest.wrapping_add(self.sums.capacities.digest)
     }

@@ -288,7 +288,8 @@ impl Job {
             ramp: measure.budget.ramp(course.items),
             unfinished: has_work || !self.may_be_last(measure.batching) || totals.is_untidy > 0 || is_shrinking,
             deadline_ms: deadline_ms(totals.urgency),
-            edges_left: None,
+            edges_left: measure
+                .edges_left(edges.count.min({ totals.account.places }[0] + summary.claimed + news.unjoined)),
             pause_ms: 0,
             refused_groups: std::mem::take(&mut self.refused_groups),
         }

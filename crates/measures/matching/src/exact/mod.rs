@@ -125,7 +125,7 @@ impl<W: Weight> ExactCell<W> {
             ramp: budget.ramp(self.items),
             unfinished: !proof.is_exact || (self.chosen_switch_cost.cost() > 0 && summary.upper_bound > summary.weight),
             deadline_ms: self.facts.deadline_ms(),
-            edges_left: None,
+            edges_left: self.measure.edges_left(self.facts.contents().records[0]),
             pause_ms: if proof.is_exact { QUIET_PAUSE_MS } else { 0 },
             refused_groups,
         }
