@@ -92,6 +92,7 @@ class Gateways:
         self.clock = Clock()
         self._ticket = "0"
         self._forgetting_at = -1.0
+        self._signs_errors = False
         self._taken_over: set[str | None] = {None}
 
     @property
@@ -202,6 +203,10 @@ class Gateways:
                 if response.status in (200, 201):
                     return finish(response)
                 refusal, is_signed = _refusal(response.status, response.data)
+                self._signs_errors |= is_signed
+                if self._signs_errors and not is_signed and refusal.status in (404, 410):
+                    # If one of a cluster's errors says that it is a gateway's, all do.
+                    refusal = Refused(refusal.status, _FOREIGN, refusal.message)
             except HTTPError as error:
                 # An attempt that had only a remnant of the time says less than the one before it.
                 is_cut_short = failures > 1 and left_s < timeout_s and time.monotonic() >= deadline

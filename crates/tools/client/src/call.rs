@@ -424,17 +424,19 @@ impl<I: VertexId> Client<I> {
         if status.is_success() {
             return Ok(finish(response).await?);
         }
-        if let (StatusCode::PRECONDITION_FAILED, Some(ticket)) = (status, number(TICKET)) {
+        let (new_ticket, wait_s) = (number(TICKET), number("retry-after"));
+        let (error, is_signed) = refusal(status, &response.bytes().await?);
+        let signs_errors = self.shared.signs_errors.fetch_or(is_signed, Relaxed);
+        if let (StatusCode::PRECONDITION_FAILED, Some(ticket)) = (status, new_ticket) {
             return Err(Setback::Void(ticket));
         }
-        let wait_s = number("retry-after");
-        let (error, is_signed) = refusal(status, &response.bytes().await?);
         if let Error::Refused { code, message, .. } = &error
             && code == "history_changed"
         {
             return Err(Setback::Refused(self.shared.seen.lock().contradict(message)));
         }
-        let is_foreign = matches!(&error, Error::Refused { code, .. } if code == FOREIGN);
+        let is_foreign =
+            matches!(&error, Error::Refused { code, .. } if code == FOREIGN) || (signs_errors && !is_signed);
         let is_write = call.method != Method::GET;
         Err(match status {
             StatusCode::TOO_MANY_REQUESTS => {

@@ -343,6 +343,13 @@ async fn only_a_gateway_can_say_that_there_is_no_such_graph() {
 }
 
 #[tokio::test]
+async fn once_a_gateway_has_signed_an_error_no_other_with_its_codes_says_that_there_is_no_such_graph() {
+    let definition = Reply::Chunks(&[r#"{"measure": "matching", "weighted": false}"#]);
+    let (_, client) = Script::serve(&[Reply::Status(503), Reply::Unsigned(404), definition], unhurried()).await;
+    assert!(client.definition(Graph::Compat).await.unwrap().is_some());
+}
+
+#[tokio::test]
 async fn a_write_or_claim_that_lands_before_a_batch_that_was_read_fails_and_no_other_is_sent() {
     let old = Reply::Chunks(&[r#"{"batch": 3, "position": 7, "granted": true}"#]);
     for is_claim in [false, true] {
