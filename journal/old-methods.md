@@ -37,4 +37,4 @@ as an old format would drop fields that the other replica still has in memory.
 A later release that changes a method has two ways. It keeps the old rule for one release, and upgrades one node at a time. Or it raises `OLDEST`, and all nodes stop.
 Pausing one graph's results while the nodes change is not built. A paused graph fills its open batch, so its writes would soon be refused, and no node would count as healthy enough for the next to stop.
 
-The checkpoint that was under way at the stop stays on the disks until a later one is stable, which takes seconds. A forced recovery in that time could adopt it. Its facts are right, but its pairs are the old method's.
+The checkpoint that was under way at the stop stays on the disks until a later one is stable, which takes seconds. A forced recovery in that time can adopt it, and then [withdraws the results since](bugs/recovery-adopts-an-old-releases-pairs.md).

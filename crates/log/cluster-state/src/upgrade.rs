@@ -77,15 +77,12 @@ impl ClusterState {
     }
 
     fn rebuild_layout(&mut self, measure: LayoutId) {
-        let (is_adopted, closed, index) = (self.has_adopted(measure), self.newest_job(measure), self.end.index);
+        let (is_adopted, closed) = (self.has_adopted(measure), self.newest_job(measure));
         let through = if is_adopted { self.stable(measure) } else { self.newest(measure) };
         // A history that a forced recovery has lost may have published the jobs in flight.
-        let withdrawn = if closed.generation() < self.generation() { through.max(closed) } else { through };
-        let results = &mut self.graph_mut(measure).results;
-        if !results.is_withheld(withdrawn) {
-            results.withhold_before(withdrawn.next(), index);
-        }
-        let summary = results.get(through).filter(|_| !is_adopted).map(|it| it.summary.clone());
+        let jobs = self.layout_state(measure).in_flight.iter().map(|it| it.job.batch).chain([closed]);
+        self.withdraw_through(measure, jobs.filter(|it| it.generation() < self.generation()).fold(through, Batch::max));
+        let summary = self.graph(measure).results.get(through).filter(|_| !is_adopted).map(|it| it.summary.clone());
         let migration = self.placement().migration_from(measure);
         if self.is_importing(measure) || migration.is_some_and(|it| !self.placement().runs_old_cells(it)) {
             return;
@@ -94,6 +91,24 @@ impl ClusterState {
         let part = self.placement_state.edit(measure);
         part.pending = migration.and_then(|it| it.saved_as);
         part.rebuild = Some(Arc::new(Rebuild { through, summary, closed }));
+    }
+
+    /// Prepares the graph under `measure` for going on from the checkpoint of `layout` at `batch`, in a forced recovery.
+    ///
+    /// If the older method may have left that, the jobs since come to other pairs than they did from the stable checkpoint. So all
+    /// results go whose batches keep their numbers.
+    pub(crate) fn withdraw_for_old_checkpoint(&mut self, measure: LayoutId, layout: LayoutId, batch: Batch) {
+        let rebuild = self.placement().measures.get(&layout).and_then(|part| part.rebuild.as_ref());
+        if rebuild.is_some_and(|rebuild| batch <= rebuild.closed) {
+            self.withdraw_through(measure, self.newest_job(measure).min(self.last_proved()));
+        }
+    }
+
+    fn withdraw_through(&mut self, measure: LayoutId, batch: Batch) {
+        let (index, results) = (self.end.index, &mut self.graph_mut(measure).results);
+        if !results.is_withheld(batch) {
+            results.withhold_before(batch.next(), index);
+        }
     }
 
     /// Applies a [`Command::Upgrade`]. From format 16 on, an [untimed](Self::untimed) graph shows no result until it is told the time.

@@ -145,6 +145,7 @@ impl Draft {
         if after.is_left_pending(measure, noted, batch) {
             return after.stabilize(noted.measure, batch);
         }
+        after.withdraw_for_old_checkpoint(measure, noted.measure, batch);
         if !(after.is_layout(measure, noted) && after.can_skip_to(measure, batch)) {
             after.replace_layouts(measure, noted, after.whole_states(measure, &noted.part));
         }

@@ -104,3 +104,41 @@ fn a_rebuild_withdraws_the_results_and_gives_up_the_names_of_all_jobs_that_were_
     bench.commit(Command::Stabilize(MATCHING, next));
     assert_eq!(part(&bench).rebuild, None);
 }
+
+#[test]
+fn a_recovery_that_adopts_a_checkpoint_of_the_old_release_withdraws_the_results_since_the_upgrade() {
+    let mut bench = Bench::new(Cluster::of_size(3));
+    bench.save(insert(MATCHING, 1 << 20)).unwrap();
+    bench.commit(Command::Close(Closing { early: vec![MATCHING], ..Closing::default() }));
+    let old = bench.cluster_state.placement().measures[&MATCHING].pending.unwrap();
+    bench.commit(Command::Rebuild(FormatVersion::OLDEST));
+    bench.commit(Command::Publish(report(MATCHING, old, 0)));
+    bench.save(delete(MATCHING)).unwrap();
+    let newest = bench.run(false, [0, 0]);
+    let shown = |bench: &Bench| {
+        Vec::from_iter(bench.cluster_state.publishing(MATCHING, None).results.iter().map(|it| it.batch))
+    };
+    assert_eq!(shown(&bench), [old, newest]);
+
+    bench.adopt(old, None, 1);
+    assert_eq!(shown(&bench), []);
+    let next = bench.run(false, [0, 0]);
+    assert_eq!(shown(&bench), [next]);
+}
+
+#[test]
+fn a_rebuild_after_a_recovery_withdraws_a_job_that_keeps_its_number_although_a_later_one_does_not() {
+    let mut bench = Bench::new(Cluster::of_size(3));
+    bench.commit(Command::Upgrade(FormatVersion(16)));
+    let mut close = || {
+        bench.save(delete(MATCHING)).unwrap();
+        bench.try_close(false).unwrap()
+    };
+    let (proved, _unproved) = (close(), close());
+    bench.commit(Command::Publish(report(BETWEENNESS, proved, 0)));
+    bench.recover(&Remains::default(), 1);
+    bench.commit(Command::Rebuild(FormatVersion::OLDEST));
+    bench.commit(Command::Publish(report(MATCHING, proved, 0)));
+    assert_eq!(bench.cluster_state.newest(MATCHING), proved);
+    assert_eq!(bench.cluster_state.publishing(MATCHING, None).results, []);
+}
