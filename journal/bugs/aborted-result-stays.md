@@ -36,6 +36,8 @@ That case of `test_an_aborted_pair_is_withdrawn_although_it_has_been_compacted_a
 |---|---|
 | A first transaction that sets each key to the value it has (built) | It doubles the records, and breaks the promise that a pair comes only once. A consumer with `read_committed` got withdrawals of pairs that it never had, and crashed at the first. |
 | A second topic that is required (built) | It stopped every connector whose broker lets it create none. |
+| Refusing such a set-up before anything is written | Release 0.3.0 documents one topic, so its connectors would stop at the upgrade. That includes all whose consumers have `read_committed`, and get no false pair. To refuse only a new topic would still break the scripts that make one. |
+| Stopping only if aborted records have gone without notes | The consumer has its false pair by then, and a stop takes every later result from it too. |
 | A source's position in the cluster | It takes the write token, which a writer of results is not given. It has 4,096 bytes, or about 100 UUIDs, and a result has any number of keys. |
 | Commit them to the topic first, under a key of their own | Every consumer would meet a kind of record that it does not know. |
 | The same in a header of the last summary | It doubles the transactions and the summaries. A large result does not fit, and the first has no summary before it. |

@@ -31,4 +31,11 @@ These smaller ways were worked through, and each trades the bug for another:
 Remains that are stored as deadlines would get checkpoints, moves and backups for nothing. But an expired load would then keep its room and its name for a week, which the contract gives back at once.
 So they have to be a choice in a graph's definition.
 
+Two more were worked through, and not built.
+
+- The connector could drop offers from before a deadline that had already run out when it saved that. No other writer can have replaced such a deadline, and the test would pass.
+  But a later record of the same backlog may have moved it in time, and those live offers would be lost. It would also miss every deadline that was saved before the outage.
+- Remains in the cells compare a record's time with batch time. The first is set by a producer's clock. One that is a minute slow would have all its new offers for a load dropped, without a word,
+  for a minute after each expiry. So that fix needs the same choice, and cannot be the default.
+
 **Test.** `test_an_offer_from_before_a_deadline_goes_although_it_is_saved_after` passes with that repeat, and is expected to fail without.
