@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, FormatVersion, Grid, LayoutId, NodeId, Since};
+use roundhouse_model::{Batch, FormatVersion, Grid, LayoutId, NodeId, Since, Timeline};
 use roundhouse_rounds::{Definition, Kinds, Layout, Measure, Method};
 use serde::{Deserialize, Serialize};
 
@@ -320,6 +320,9 @@ pub struct Watch {
     /// The ids of the graphs whose ranking of edges it has lately shown as rough.
     #[serde(with = "Since::<16>")]
     pub rough_edges: Vec<u64>,
+    /// The last [`Watched::timeline`], which tells its `after` from the same entry of another history.
+    #[serde(with = "Since::<17>")]
+    pub timeline: Option<Timeline>,
 }
 call!(32, Watch => FromLeader<Watched>);
 
@@ -351,4 +354,13 @@ pub struct Watched {
     /// If the log nodes' calendars have lately been set back: the time by which earlier requests are to be aged.
     #[serde(with = "Since::<17>")]
     pub time_without_setback_ms: Option<u64>,
+    /// The timeline of the entry `through`.
+    #[serde(with = "Since::<17>")]
+    pub timeline: Option<Timeline>,
+    /// Whether this history lacks what the asker has heard. The answer is then that for one who has heard nothing.
+    #[serde(with = "Since::<17>")]
+    pub is_afresh: bool,
+    /// Whether the log has only one voter.
+    #[serde(with = "Since::<17>")]
+    pub is_alone: bool,
 }

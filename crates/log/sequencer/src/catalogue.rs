@@ -194,12 +194,17 @@ async fn watch(log_node: Arc<LogNode>, call: Watch) -> FromLeader<Watched> {
     let deadline = Instant::now() + Duration::from_millis(call.wait_ms.into()).min(WATCH_WAIT_MAX);
     log_node.lead_until(deadline, |cluster_state, _| cluster_state.has_news(&call)).await?;
     // A gateway proves that it has the newest only by a call that does not wait. What any leader has applied may be shown.
-    if call.wait_ms == 0 || call.after.is_none() {
+    // But one that has been deposed may lack what its successor has told the gateway.
+    if log_node.lead(|cluster_state, _| cluster_state.lacks_what_was_heard(&call))? {
+        log_node.confirm().await?;
+    } else if call.wait_ms == 0 || call.after.is_none() {
         log_node.vouch().await?;
     }
+    let is_alone = log_node.is_alone();
     // Not a plain read: a node whose disk has just failed steps down, and its cluster state goes back to the cut.
     log_node.lead(|cluster_state, tenure| Watched {
         leaders_mark: Some(log_node.mark(tenure)),
+        is_alone,
         rough_edges: tenure
             .rough_edges
             .iter()

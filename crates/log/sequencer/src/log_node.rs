@@ -131,6 +131,8 @@ pub(crate) struct Tenure {
     pub rough_edges: BTreeMap<NodeId, Vec<u64>>,
     /// When an insert last found room that only a checkpoint can free.
     pub wanted_room_ms: Option<u64>,
+    /// When a graph was last to be dropped.
+    pub dropped_ms: Option<u64>,
     /// When a write last met an obstacle.
     pub held_write_ms: Option<u64>,
     /// Whether inserts are refused to keep the disks from filling up.
@@ -152,7 +154,7 @@ pub(crate) struct Tenure {
 }
 
 impl Tenure {
-    fn new(term: u64, predecessor: Option<NodeId>, now_ms: u64) -> Self {
+    pub fn new(term: u64, predecessor: Option<NodeId>, now_ms: u64) -> Self {
         let (clock, looked_at) = (Duration::from_millis(now_ms), Instant::now());
         let roll = Roll::new(term, predecessor, now_ms);
         Self {
@@ -167,6 +169,7 @@ impl Tenure {
             watchers: BTreeMap::new(),
             rough_edges: BTreeMap::new(),
             wanted_room_ms: None,
+            dropped_ms: None,
             held_write_ms: None,
             lacks_disk_space: false,
             asked_batch: None,
@@ -291,6 +294,11 @@ impl LogNode {
     /// A random number for [bookmarks](roundhouse_protocol::Bookmark). A leader of the same term on a copy of this disk has another.
     pub fn mark(&self, tenure: &Tenure) -> u32 {
         Timeline::drawn(self.host.incarnation(), tenure.term).0
+    }
+
+    /// Whether the log has only one voter.
+    pub fn is_alone(&self) -> bool {
+        self.status.borrow().voters.len() == 1
     }
 
     /// Stamps a command and commits it.

@@ -99,7 +99,7 @@ async fn note_rollback(log_node: &LogNode, witness: NodeId) -> FromLeader<()> {
 }
 
 async fn judge(log_node: Arc<LogNode>, call: RenewBookmark) -> FromLeader<Option<KeptBookmark>> {
-    let is_alone = log_node.status.borrow().voters.len() == 1;
+    let is_alone = log_node.is_alone();
     let renewed = || {
         log_node.lead(|cluster_state, _| {
             let history = cluster_state.placement().history;

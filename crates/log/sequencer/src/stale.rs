@@ -8,7 +8,7 @@ use futures::future::join_all;
 use roundhouse_cluster_state::ClusterState;
 use roundhouse_consensus::{Obstacle, Status};
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{GetStalePlacement, StaleAnswer, StalePlacement, WatchStale, WhoLeads};
+use roundhouse_protocol::{GetStalePlacement, StaleAnswer, StalePlacement, WatchStale, Watched, WhoLeads};
 
 use crate::log_node::LogNode;
 
@@ -18,7 +18,10 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let server = log_node.clone();
     log_node.host.serve(move |_, GetStalePlacement(known_version)| placement(server.clone(), known_version));
     let server = log_node.clone();
-    log_node.host.serve(move |_, WatchStale(call)| ready(read(&server, |cluster_state| cluster_state.news(&call))));
+    log_node.host.serve(move |_, WatchStale(call)| {
+        let is_alone = server.is_alone();
+        ready(read(&server, |cluster_state| Watched { is_alone, ..cluster_state.news(&call) }))
+    });
 }
 
 async fn placement(log_node: Arc<LogNode>, known_version: u64) -> StaleAnswer {

@@ -40,6 +40,11 @@ impl Bookmarks {
         heard.leader = leaders_mark.map(|mark| (mark, Instant::now())).or(heard.leader);
     }
 
+    /// Forgets a history that this gateway has given up, so that it vouches for none of its bookmarks.
+    pub fn forget(&self) {
+        *self.heard.lock() = Heard::default();
+    }
+
     /// Stands for all that this gateway has shown or acknowledged.
     pub fn newest(&self) -> Bookmark {
         self.heard.lock().newest

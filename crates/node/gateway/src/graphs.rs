@@ -12,12 +12,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roundhouse_matching::Matching;
 use roundhouse_model::{LayoutId, NodeId, Rules};
-use roundhouse_protocol::{FormerGraph, GraphEntry, LogClient, LogIndex, Watch, WatchStale, Watched};
+use roundhouse_protocol::{FormerGraph, GraphEntry, LogClient, Watch, WatchStale, Watched};
 use roundhouse_rounds::{Kind, Kinds, Measure, Named};
 use tokio::time::{Instant, sleep};
 
 use crate::Limits;
 use crate::bookmarks::Bookmarks;
+use crate::course::{Course, Step};
 use crate::error::Error;
 use crate::lender::Lender;
 use crate::places::Places;
@@ -30,8 +31,6 @@ use crate::write::Packer;
 const FOLLOW_WAIT: Duration = Duration::from_millis(250);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const STALE_PAUSE: Duration = Duration::from_secs(2);
-/// How soon a leader is asked again whose log is shorter than one that has been heard.
-const BEHIND_PAUSE: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 tokio::task_local! {
@@ -112,7 +111,7 @@ pub(crate) struct Graphs {
 
 #[derive(Default)]
 struct Heard {
-    through: Option<LogIndex>,
+    course: Course,
     version: u64,
     by_id: BTreeMap<LayoutId, Arc<Graph>>,
     /// The first of those with each name.
@@ -174,7 +173,7 @@ impl Graphs {
 
     /// Whether the log has ever answered.
     pub fn is_known(&self) -> bool {
-        self.heard.lock().through.is_some()
+        self.heard.lock().course.through.is_some()
     }
 
     /// What is poor about the newest result of `graph` that this gateway has heard of, if anything is.
@@ -265,8 +264,9 @@ impl Graphs {
     async fn follow_without_leader(&self) {
         loop {
             sleep(STALE_PAUSE).await;
-            if let Some(news) = self.log.ask_any(&WatchStale(self.watch(Duration::ZERO)), CALL_TIMEOUT).await {
-                self.learn(news);
+            let call = WatchStale(self.watch(Duration::ZERO));
+            if let Some(news) = self.log.ask_any(&call, CALL_TIMEOUT).await {
+                self.learn(&call.0, news);
             }
         }
     }
@@ -279,7 +279,8 @@ impl Graphs {
             awaited: resting.filter_map(|(&id, graph)| Some((id, graph.results.awaited()?))).collect(),
             rough_edges,
             gateway: self.gateway,
-            after: heard.through,
+            after: heard.course.through,
+            timeline: heard.course.timeline,
             version: heard.version,
             wait_ms: wait.as_millis() as u32,
         }
@@ -287,16 +288,22 @@ impl Graphs {
 
     /// Asks the leader for news, and says whether it answered.
     async fn refresh(&self, wait: Duration) -> bool {
-        let call = self.watch(wait);
-        let Ok(news) = self.log.ask(&call, wait + CALL_TIMEOUT).await else { return false };
-        self.confirmer.note_answer();
-        let is_behind = Some(news.through) < call.after;
-        self.learn(news);
-        // A second log may have been heard, which was longer. Such an answer teaches nothing, and the next would come at once.
-        if is_behind && !wait.is_zero() {
-            sleep(BEHIND_PAUSE).await;
+        loop {
+            let call = self.watch(wait);
+            let Ok(news) = self.log.ask(&call, wait + CALL_TIMEOUT).await else { return false };
+            match self.learn(&call, news) {
+                Step::AskAgain => {}
+                Step::Refuse => {
+                    // Or the readers that insist would ask without a pause.
+                    sleep(RETRY_PAUSE).await;
+                    return false;
+                }
+                Step::GoOn | Step::StartOver | Step::Pass => {
+                    self.confirmer.note_answer();
+                    return true;
+                }
+            }
         }
-        true
     }
 
     /// See [`Watched::time_without_setback_ms`].
@@ -305,9 +312,32 @@ impl Graphs {
     }
 
     /// Answers may overlap and come in any order, but each begins no later than where those before it ended.
-    fn learn(&self, news: Watched) {
+    fn learn(&self, call: &Watch, news: Watched) -> Step {
+        let mut heard = self.heard.lock();
+        let step = heard.course.step(call, &news);
+        if step == Step::StartOver {
+            self.forget(&mut heard);
+        }
+        if matches!(step, Step::GoOn | Step::StartOver) {
+            self.take(&mut heard, news);
+        }
+        step
+    }
+
+    /// Gives up the graphs of another history, whose ids and batches may mean other things in this one.
+    fn forget(&self, heard: &mut Heard) {
+        tracing::warn!("the leader lacks entries that this gateway has heard of, so it forgets all graphs and results");
+        for graph in std::mem::take(&mut heard.by_id).into_values() {
+            graph
+                .results
+                .end(Error::unavailable("this node had followed a log that the cluster has given up: ask again"));
+        }
+        heard.rough_edges = RoughEdges::default();
+        self.bookmarks.forget();
+    }
+
+    fn take(&self, heard: &mut Heard, news: Watched) {
         let Watched {
-            through,
             version,
             ticket,
             graphs,
@@ -318,12 +348,9 @@ impl Graphs {
             leaders_mark,
             rough_edges,
             time_without_setback_ms,
+            ..
         } = news;
-        let mut heard = self.heard.lock();
-        if Some(through) < heard.through {
-            return;
-        }
-        (heard.through, heard.version) = (Some(through), version);
+        heard.version = version;
         heard.rough_edges.others = rough_edges;
         heard.time_without_setback_ms = time_without_setback_ms;
         self.lender.learn(ticket);

@@ -24,6 +24,7 @@ mod arrow;
 mod bookmarks;
 mod closes;
 mod coalesce;
+mod course;
 mod error;
 mod gateway;
 mod graphs;

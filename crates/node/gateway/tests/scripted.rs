@@ -90,6 +90,9 @@ fn play_leader(host: &roundhouse_environment::Host, graph: Arc<GraphEntry>, scri
             leaders_mark: Some(1),
             rough_edges: Vec::new(),
             time_without_setback_ms: None,
+            timeline: None,
+            is_afresh: false,
+            is_alone: false,
         };
         // The answer is fixed now and comes later, so it can be out of date on arrival.
         async move {

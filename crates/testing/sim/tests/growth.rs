@@ -538,6 +538,28 @@ fn a_second_log_ends_when_the_cluster_is_heard_and_the_status_tells_of_its_write
     });
 }
 
+#[test]
+fn a_gateway_that_has_heard_a_second_log_forgets_its_graphs_and_results() {
+    // The second log ends up shorter than the cluster's, or longer.
+    crate::cases::side_by_side([(1, 40), (40, 0)], |(second_count, cluster_count)| {
+        let mut sim = put_the_first_node_back(&Cluster::of_size(1), 1);
+        assert_eq!(ask(&mut sim, Method::PUT, "graphs/stray", r#"{"measure": "matching"}"#).0, 201);
+        for id in 100..100 + second_count {
+            assert_eq!(ask(&mut sim, Method::POST, "graphs/compat/updates", &format!("insert,{id},{id}")).0, 200);
+            sim.run_for(SECOND / 2);
+        }
+        for _ in 0..cluster_count {
+            assert_eq!(crate::graphs::ask(&mut sim, 1, Method::POST, "graphs/compat/updates", "insert,1,1").0, 200);
+            sim.run_for(SECOND / 2);
+        }
+        sim.machines.world.heal();
+        sim.run_for(20 * SECOND);
+        let expected = crate::graphs::ask(&mut sim, 1, Method::GET, "graphs/compat/matching", "");
+        assert_eq!(insist(&mut sim, Method::GET, "graphs/compat/matching", ""), expected);
+        assert_eq!(insist(&mut sim, Method::GET, "graphs/stray/matching?min_batch=0", "").0, 404);
+    });
+}
+
 /// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic = "a second log takes writes"]

@@ -112,6 +112,7 @@ impl Source {
             wait_ms: 0,
             awaited: Vec::new(),
             rough_edges: Vec::new(),
+            timeline: None,
         };
         let is_lost = self.log.ask(&call, self.patience).await?.lost_batches.iter().any(|lost| lost.contains(&batch));
         ensure!(!is_lost, "batch {batch} was lost in a forced recovery");

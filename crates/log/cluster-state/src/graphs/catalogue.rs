@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, FormatVersion, Grid, LayoutId, NodeId};
+use roundhouse_model::{Batch, FormatVersion, Grid, LayoutId, NodeId, Position};
 use roundhouse_plan::budget::USUAL_MEMORY_BYTES;
 use roundhouse_plan::{Plan, Policy};
 use roundhouse_protocol::{
@@ -261,11 +261,19 @@ impl ClusterState {
         call.version != self.placement().members_version || is_news
     }
 
+    /// Whether the gateway which asks `call` has heard of an entry that this history lacks.
+    pub fn lacks_what_was_heard(&self, call: &Watch) -> bool {
+        let heard = call.timeline.zip(call.after).map(|(timeline, LogIndex(index))| Position { timeline, index });
+        heard.is_some_and(|heard| self.ancestry().order(heard).is_lacking())
+    }
+
     /// The results that the gateway which asks `call` lacks, and the catalogue if its own is outdated.
     pub fn news(&self, call: &Watch) -> Watched {
         let version = self.placement().members_version;
-        let results = self.graphs().filter_map(|id| Some((id, self.graph(id).results.since(call.after)?)));
-        let graphs = (call.version != version).then(|| self.readable_layouts());
+        let is_afresh = self.lacks_what_was_heard(call);
+        let after = call.after.filter(|_| !is_afresh);
+        let results = self.graphs().filter_map(|id| Some((id, self.graph(id).results.since(after)?)));
+        let graphs = (is_afresh || call.version != version).then(|| self.readable_layouts());
         let quota = |id| Some((self.name(id).to_owned(), self.graph(id).max_bytes?));
         Watched {
             through: LogIndex(self.end.index),
@@ -279,6 +287,9 @@ impl ClusterState {
             leaders_mark: None,
             rough_edges: Vec::new(),
             time_without_setback_ms: self.time_without_setback_ms(),
+            timeline: self.ancestry().last().map(|last| last.timeline),
+            is_afresh,
+            is_alone: false,
         }
     }
 }

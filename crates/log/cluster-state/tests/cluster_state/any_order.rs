@@ -141,6 +141,7 @@ impl Story {
             wait_ms: 0,
             awaited: Vec::new(),
             rough_edges: Vec::new(),
+            timeline: None,
         });
         let (lost, generation) = (news.lost_batches.last().unwrap(), self.cluster_state().generation());
         let unproved = self.applied.values_mut().flatten().filter(|(batch, _)| lost.contains(batch));
@@ -331,6 +332,7 @@ impl Story {
                 wait_ms: 0,
                 awaited: Vec::new(),
                 rough_edges: Vec::new(),
+                timeline: None,
             });
         }
     }
