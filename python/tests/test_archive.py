@@ -372,6 +372,35 @@ def test_the_newest_batch_has_the_positions_of_its_sources(cluster: Cluster, tmp
         assert int(position) == other.client().matching().edges >= 1000
 
 
+@pytest.mark.parametrize("is_based", [False, True])
+def test_every_batch_has_the_positions_of_its_sources(cluster: Cluster, tmp_path: Path, is_based: bool) -> None:
+    client, place = cluster.client(), tmp_path / "archive"
+    versions, counts, counts_at = {"a": 0, "b": 0}, {"a": 0, "b": 0}, {}
+
+    def url(graph: str, tail: str) -> str:
+        return f"http://{cluster.nodes[0]['http']}/v1/graphs/{graph}/{tail}"
+
+    def feed(name: str) -> int:
+        counts[name] += 1
+        query = f"updates?source={name}&source_version={versions[name]}&source_position={counts[name]}"
+        body = f"insert,{sum(counts.values())},1\n"
+        receipt = urllib3.request("POST", url("compat", query), body=body, headers={"content-type": "text/csv"}).json()
+        versions[name], counts_at[receipt["batch"]] = receipt["position"], dict(counts)
+        return int(client.matching(min_batch=receipt["batch"]).batch)
+
+    for name in "ab" * is_based:
+        feed(name)
+    with following(cluster, place) as follower:
+        counts_at.clear()
+        follower.reach(max(feed(name) for name in "aaabab"))
+    for batch, expected in counts_at.items():
+        assert b"lack" not in cluster.run("restore", place, "--graph=compat", "--as=copy", "--batch", batch).stderr
+        found = {name: urllib3.request("GET", url("copy", f"sources/{name}")).json() for name in expected}
+        assert {name: int(source.get("position", 0)) for name, source in found.items()} == expected
+        assert client.matching(graph="copy").edges == sum(expected.values())
+        client.drop_graph("copy")
+
+
 @pytest.mark.parametrize("text", [False, True])
 def test_a_history_leads_to_the_batch_before_a_mass_delete(cluster: Cluster, tmp_path: Path, text: bool) -> None:
     """It follows the runbook."""

@@ -87,6 +87,24 @@ def test_a_dropped_graph_waits_for_the_archive_through_a_restart(start: Start, t
     assert (sorted(events), warnings) == (["claim", "granted", "insert", "paired"], b"")
 
 
+def test_a_graph_that_is_purged_just_after_a_restart_waits_for_the_archive(cluster: Cluster, tmp_path: Path) -> None:
+    client, place = cluster.client(), tmp_path / "archive"
+    with following(cluster, place) as follower:
+        client.create_graph("g")
+        with paused(follower):
+            cluster.run("down")
+            cluster.run("up")
+            client = cluster.client()
+            client.insert("g", [(1, 1)])
+            assert client.claim(1, 1, 7, graph="g")
+            end(cluster, "drop with purge")
+        assert len(follower.reach(client.insert("compat", [(1, 1)]).batch)) == 1
+        time.sleep(1)  # Results are copied after their updates.
+        follower.stop()
+    events, warnings = history(cluster, place, 1)
+    assert (sorted(events), warnings) == (["claim", "granted", "insert", "paired"], b"")
+
+
 def test_the_last_grants_before_a_drop_and_an_undrop_are_archived(cluster: Cluster, tmp_path: Path) -> None:
     client, place = cluster.client(), tmp_path / "archive"
     with following(cluster, place) as follower:
@@ -138,10 +156,8 @@ def test_an_end_that_the_cluster_could_not_keep_is_named(cluster: Cluster, tmp_p
         client.create_graph("g")
         client.matching(graph="g", after=client.insert("g", [(1, 1)]))
         follower.stop()
-        # The log's nodes forget an archive when they restart.
-        cluster.run("down")
-        cluster.run("up")
-        client = cluster.client()
+        # The cluster gives an archive up that is so far behind.
+        eventually("a long lag", lambda: ask(cluster, "GET", "status").json()["archive_lag_ms"] > 30_000)
         batch = client.matching(graph="g", after=client.insert("g", [(1, 2)])).batch
         end(cluster, "drop with purge")
         client.create_graph("later")

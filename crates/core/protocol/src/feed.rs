@@ -1,7 +1,7 @@
 //! Between the log and the cells: updates go down, and outcomes come up.
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, CellId, FormatVersion, LaneSet, LayoutId, Position, Records};
+use roundhouse_model::{Batch, CellId, FormatVersion, LaneSet, LayoutId, Position, Records, Since};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,18 @@ pub struct Feed {
     /// The entry that has closed the job which it ends in, if it does.
     #[serde(with = "roundhouse_model::Since::<17>")]
     pub closed_at: Option<Position>,
+    /// How the requests of these updates have moved their sources. Only a [`FollowThrough`] is told.
+    #[serde(with = "Since::<17>")]
+    pub moves: Option<SourceMoves>,
+}
+
+/// What some requests have done to the sources of their graph.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceMoves {
+    /// The last position of each source that has moved, or none if it has been deleted.
+    pub positions: std::collections::BTreeMap<String, Option<String>>,
+    /// Whether others may have moved too, as the log has kept only the updates of some requests.
+    pub is_partial: bool,
 }
 
 /// One thing that the cells must act on.

@@ -79,10 +79,10 @@ pub use edges::{CellEdges, ReadEdges, Terms};
 pub use eras::Era;
 pub use feed::{
     CheckpointOrder, EndOfBatch, Feed, FeedError, FeedItem, Finished, Follow, FollowThrough, GetPublished, Job,
-    LogIndex, Weigh,
+    LogIndex, SourceMoves, Weigh,
 };
 pub use forward::Forward;
-pub use groups::{MEMBER_TAG_BITS, WereGranted};
+pub use groups::{MEMBER_TAG_BITS, PRODUCER_BUCKET_BITS, WereGranted, producer_hash, producer_tag, tag_of_record};
 pub use heartbeat::{
     Beacon, Bulletin, CellFailure, DatedHeartbeat, Heartbeat, Heartbeats, Holders, MayStop, Starvation,
 };

@@ -83,6 +83,9 @@ pub struct ClusterState {
     /// No graph that has been purged had updates in a later batch.
     #[serde(with = "Since::<17>")]
     pub(crate) purged_through: Batch,
+    /// See [`Command::NoteFollowed`].
+    #[serde(with = "Since::<17>")]
+    pub(crate) is_followed: bool,
     #[serde(with = "Since::<17>")]
     pub(crate) refused_groups: RefusedGroups,
     #[serde(with = "Since::<17>")]
@@ -137,6 +140,7 @@ impl ClusterState {
             strays: BTreeMap::new(),
             when_full: WhenFull::default(),
             purged_through: Batch(0),
+            is_followed: false,
             refused_groups: RefusedGroups::default(),
             memo: Memo::default(),
             clock: Clock::default(),
@@ -270,6 +274,7 @@ impl ClusterState {
             Command::Drop(call) => answer = Answer::Dropped(self.admit_drop(call).map(|it| self.discard(it))),
             Command::DropFollowed(call, farewell) => answer = Answer::Dropped(self.drop_followed(call, *farewell)),
             Command::PurgeOnceArchived(measure) => self.purge_once_archived(*measure),
+            Command::NoteFollowed(is_followed) => self.is_followed = *is_followed,
             Command::EndFarewell(measure) => self.end_farewell(*measure),
             Command::DropAndKeep(call) => answer = Answer::Dropped(self.drop_and_keep(call)),
             Command::WindDown(measure) => self.wind_down(*measure),

@@ -136,6 +136,8 @@ pub enum Command {
     StabilizeEach(Vec<(LayoutId, Batch)>),
     /// As [`Command::Upgrade`], from a format whose methods the members lack. No cell is running.
     Rebuild(FormatVersion),
+    /// Notes whether an archive follows the log, for the nodes that restart and have yet to hear of it. From format 17.
+    NoteFollowed(bool),
 }
 
 /// What goes with the end of a batch.

@@ -1,11 +1,13 @@
 //! Serves the backups that follow the log, and keeps it for them.
 //!
 //! Every log node hears how far each archive has come, so that a new leader knows that before it cuts anything.
+//! The log itself notes only that there is one, so that a node which has restarted waits to hear of it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use roundhouse_cluster_state::ClusterState;
 use roundhouse_model::Batch;
 use roundhouse_protocol::{ListBatches, ListResults, NoteArchived};
 use tokio::time::Instant;
@@ -48,21 +50,29 @@ impl Archives {
         }
     }
 
-    /// Tells the leader's roll how far the archives have come that are waited for, and says whether there are any.
-    pub fn report_to(&self, tenure: &mut Tenure) -> bool {
+    /// Tells the leader's roll how far the archives have come that are waited for.
+    pub fn report_to(&self, cluster_state: &ClusterState, tenure: &mut Tenure) {
         let is_recent = |at_ms: Option<u64>| at_ms.is_some_and(|at_ms| tenure.now_ms() < at_ms + PRESSED_LAG_MS_MAX);
         let is_pressed = is_recent(tenure.wanted_room_ms);
-        let lag_ms_max = if is_pressed { PRESSED_LAG_MS_MAX } else { LAG_MS_MAX };
-        let silence_ms_max = if is_recent(tenure.held_write_ms) { PRESSED_LAG_MS_MAX } else { LAG_MS_MAX };
-        let all = self.0.lock();
-        let awaited = || all.values().filter(|heard| heard.lag_ms() < lag_ms_max);
-        tenure.roll.archived = awaited().filter(|it| it.silence_ms() < silence_ms_max).map(|it| it.0.through).min();
+        // A load that was waiting for room before a drop may have been the dropped graph's own.
+        let is_end_pressed = is_pressed && tenure.wanted_room_ms > tenure.dropped_ms;
+        let [lag_ms_max, end_lag_ms_max, silence_ms_max] =
+            [is_pressed, is_end_pressed, is_recent(tenure.held_write_ms)]
+                .map(|is_pressed| if is_pressed { PRESSED_LAG_MS_MAX } else { LAG_MS_MAX });
+        let mut all = Vec::from_iter(self.0.lock().values().map(|heard| (heard.0, heard.lag_ms(), heard.silence_ms())));
+        let is_unheard = all.is_empty();
+        if is_unheard && cluster_state.is_followed() {
+            // This node has restarted, so the archive may lack anything.
+            let nothing = NoteArchived { archive: 0, through: Batch(0), ended_through: Batch(0), lag_ms: 0 };
+            all.push((nothing, tenure.age_ms(), tenure.age_ms()));
+        }
+        let within = |ms_max| all.iter().filter(move |&&(_, lag_ms, _)| lag_ms < ms_max);
+        tenure.roll.archived = within(lag_ms_max).filter(|it| it.2 < silence_ms_max).map(|it| it.0.through).min();
         // Writes are held for many reasons, and a dropped graph is none of them.
-        let ended_through = awaited().map(|heard| heard.0.ended_through).min();
-        // A node that has restarted has not heard of the archive that a dropped graph was waiting for.
-        let unheard = (all.is_empty() && !is_pressed).then_some(Batch(0));
-        tenure.roll.archived_ends = ended_through.or(unheard);
-        ended_through.is_some()
+        let ended_through = within(end_lag_ms_max).map(|it| it.0.ended_through).min();
+        // A graph may have been dropped just before the log was to note its archive.
+        tenure.roll.archived_ends = ended_through.or((is_unheard && !is_end_pressed).then_some(Batch(0)));
+        tenure.roll.is_followed = within(LAG_MS_MAX).next().is_some();
     }
 
     /// How far the freshest archive is behind, and a warning if that is too far.
@@ -94,4 +104,25 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
             std::future::ready(())
         },
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_plan::{Cluster, Plan};
+
+    use super::*;
+
+    #[test]
+    fn a_dropped_graph_waits_for_a_lagging_archive_unless_writers_want_room_after_the_drop() {
+        let state =
+            ClusterState::new(&Plan::new(&Cluster::of_size(1)).unwrap(), &[Default::default(), Default::default()]);
+        let (archives, mut tenure) = (Archives::default(), Tenure::new(1, None, 10_000));
+        archives.hear(NoteArchived { archive: 1, through: Batch(5), ended_through: Batch(5), lag_ms: 8_000 });
+        for (wanted_room_ms, awaited) in [(9_000, Some(Batch(5))), (9_900, None)] {
+            (tenure.wanted_room_ms, tenure.dropped_ms) = (Some(wanted_room_ms), Some(9_500));
+            archives.report_to(&state, &mut tenure);
+            let roll = &tenure.roll;
+            assert_eq!((roll.is_followed, roll.archived, roll.archived_ends), (true, None, awaited));
+        }
+    }
 }

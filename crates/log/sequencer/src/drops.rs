@@ -43,7 +43,11 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
 }
 
 async fn drop_graph(log_node: Arc<LogNode>, call: DropGraph, farewell: Farewell) -> FromLeader<Result<(), DropError>> {
-    let is_followed = log_node.lead(|_, tenure| log_node.archives.report_to(tenure))?;
+    let is_followed = log_node.lead(|cluster_state, tenure| {
+        tenure.dropped_ms = Some(tenure.now_ms());
+        log_node.archives.report_to(cluster_state, tenure);
+        tenure.roll.is_followed
+    })?;
     let command = match farewell {
         _ if is_followed => Command::DropFollowed(call, farewell),
         Farewell::Keep => Command::DropAndKeep(call),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use roundhouse_cluster_state::{Fences, Mark, Stretch};
 use roundhouse_consensus::Status;
 use roundhouse_model::{Lane, Lineage, RecordsBuilder, Timeline};
-use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, FollowThrough, LogIndex, Placement};
+use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, FollowThrough, LogIndex, Placement, SourceMoves};
 use roundhouse_rounds::Measure;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
@@ -39,6 +39,7 @@ const GATHERED_UPDATES_MIN: u64 = 256;
 const MOVING_WAIT: Duration = Duration::from_millis(200);
 /// How long it waits while the log is still.
 const STILL_WAIT: Duration = Duration::from_secs(1);
+const UNBOUNDED: LogIndex = LogIndex(u64::MAX);
 
 struct Feeder {
     log_node: Arc<LogNode>,
@@ -80,7 +81,7 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     tokio::spawn(bells.clone().ring(log_node.clone()));
     let feeder = Arc::new(Feeder { log_node: log_node.clone(), entries, pipes, bells, reads, cores, sift_bytes });
     let bounded = feeder.clone();
-    log_node.serve(|| Err(FeedError::Unable), move |call| feeder.clone().follow(call, LogIndex(u64::MAX)));
+    log_node.serve(|| Err(FeedError::Unable), move |call| feeder.clone().follow(call, UNBOUNDED));
     log_node.serve_rare(|| Err(FeedError::Unable), move |FollowThrough(call, last)| bounded.clone().follow(call, last));
 }
 
@@ -92,11 +93,13 @@ impl Feeder {
         let (mut stretch, terms) = self.wait(&call, last, arrived, cursor.is_behind).await?;
         stretch.marks.retain(|&(index, _)| index <= last);
         stretch.through = stretch.through.min(last);
-        let (items, through) = self.read(&call, &stretch, &terms).await?;
+        // No relay's call has a bound, and none needs these.
+        let mut moves = (last != UNBOUNDED).then(SourceMoves::default);
+        let (items, through) = self.read(&call, &stretch, &terms, &mut moves).await?;
         (cursor.through, cursor.is_behind) = (through, through < stretch.through);
         let is_closed = matches!(items.last(), Some(FeedItem::Close(_, format)) if *format >= Timeline::FORMAT);
         let closed_at = terms.timelines.at(through.0).filter(|_| is_closed);
-        Ok(Feed { items, after: call.after, through, held_ms: arrived.elapsed().as_millis() as u32, closed_at })
+        Ok(Feed { items, after: call.after, through, held_ms: arrived.elapsed().as_millis() as u32, closed_at, moves })
     }
 
     /// Waits until there is enough to answer with, or the call has waited long enough.
@@ -156,6 +159,7 @@ impl Feeder {
         call: &Follow,
         stretch: &Stretch,
         terms: &Terms,
+        moves: &mut Option<SourceMoves>,
     ) -> Result<(Vec<FeedItem>, LogIndex), FeedError> {
         if stretch.marks.is_empty() {
             return Ok((Vec::new(), stretch.through));
@@ -176,7 +180,9 @@ impl Feeder {
             match mark {
                 Mark::Closed(job) => end = Some(FeedItem::Close(job, terms.placement.format_at(job.batch))),
                 Mark::Weighed => end = Some(FeedItem::Weigh(index)),
-                Mark::Saved { skipped } => self.pick(call, stretch, &inherited, index, skipped, &mut picking).await?,
+                Mark::Saved { skipped } => {
+                    self.pick(call, stretch, &inherited, (index, skipped), &mut picking, moves).await?
+                }
             }
             if picking.waiting_bytes >= self.sift_bytes {
                 picking.picked = self.sift(std::mem::take(&mut picking)).await;
@@ -210,9 +216,9 @@ impl Feeder {
         call: &Follow,
         stretch: &Stretch,
         inherited: &Option<Arc<dyn Measure>>,
-        index: LogIndex,
-        skipped: u64,
+        (index, skipped): (LogIndex, u64),
         picking: &mut Picking,
+        moves: &mut Option<SourceMoves>,
     ) -> Result<(), FeedError> {
         let holder = stretch.carriers.holder(index.0);
         // They may have been carried on since the stretch was read, and the next call will find them.
@@ -221,6 +227,12 @@ impl Feeder {
         let entry = entry.map_err(|error| if has_moved() { FeedError::Unable } else { error })?;
         let Some(entry) = entry else { return Ok(()) };
         let former = stretch.former_at(index).zip(inherited.clone());
+        if let Some(moves) = moves {
+            let layout = former.as_ref().map_or(call.measure, |(id, _)| *id);
+            let steps = entry.command.saved(skipped).filter(|it| it.measure == layout).flat_map(|it| &it.source);
+            moves.positions.extend(steps.map(|step| (step.name.clone(), step.position.clone())));
+            moves.is_partial |= holder != index.0;
+        }
         let call = call.clone();
         picking.waiting_bytes += entry.command.weight_bytes();
         picking.waiting.push(Box::new(move |sifted| {

@@ -151,7 +151,7 @@ async fn do_chores(log_node: Arc<LogNode>) {
         log_node.note_time();
         log_node.begin_generation().await;
         let chore = log_node.lead(|cluster_state, tenure| {
-            log_node.archives.report_to(tenure);
+            log_node.archives.report_to(cluster_state, tenure);
             next_chore(cluster_state, tenure, &log_node.plan, &mut upkept_ms)
         });
         if let Ok(Some(command)) = chore {

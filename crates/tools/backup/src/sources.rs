@@ -49,13 +49,22 @@ pub(crate) async fn store(draft: &Draft, contents: &Contents, positions: Positio
     Ok(positions.len() as u64)
 }
 
+/// Those that a backup has of one graph.
+pub(crate) async fn read(archive: &Archive, &Contents { graph, sources, .. }: &Contents) -> Result<Positions> {
+    let mut positions = Positions::new();
+    for number in 0..sources {
+        let part = archive.read(Series::Sources(graph), number).await?;
+        let (name, position) =
+            serde_json::from_slice(part.as_ref()).with_context(|| format!("a source of {graph} is damaged"))?;
+        positions.insert(name, position);
+    }
+    Ok(positions)
+}
+
 /// Gives a restored graph its sources. That comes last, since a connector may go on from them at once.
 pub(crate) async fn restore(archive: &Archive, contents: &Contents, client: &Client) -> Result<()> {
     let graph = contents.graph;
-    for number in 0..contents.sources {
-        let part = archive.read(Series::Sources(graph), number).await?;
-        let (name, position): (String, String) =
-            serde_json::from_slice(part.as_ref()).with_context(|| format!("a source of {graph} is damaged"))?;
+    for (name, position) in read(archive, contents).await? {
         let save = |version| client.advance_source(graph, &name, version, &position, Body::new(&[]));
         // It is asked for only if need be, as no URL's path can hold the names `.` and `..`.
         let saved = match save(0).await {

@@ -8,7 +8,7 @@
 
 use bytes::Bytes;
 use roundhouse_model::{Batch, mix};
-use roundhouse_protocol::{Producer, Receipt};
+use roundhouse_protocol::{PRODUCER_BUCKET_BITS, Producer, Receipt, producer_hash as hash, tag_of_record};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::PRODUCERS_MAX;
@@ -19,8 +19,7 @@ pub(crate) const MINUTE_MS: u64 = 60_000;
 const REFRESH_AFTER_MINUTES: u16 = 5;
 /// The contract's hour, the age of a record that was not refreshed, and slack for slow commits and fast clocks.
 pub(super) const REMEMBER_MINUTES: u16 = 60 + REFRESH_AFTER_MINUTES + 5;
-/// A full table has some fifty records in each.
-const BUCKET_COUNT: u64 = 2048;
+const BUCKET_COUNT: u64 = 1 << PRODUCER_BUCKET_BITS;
 /// The keys of namesakes differ only in so many first bytes.
 const TENANT_BYTES: usize = 3;
 
@@ -67,6 +66,13 @@ impl Producers {
 
     pub fn count(&self) -> usize {
         self.count
+    }
+
+    /// The batches of the requests that can still be repeated under the name with this [tag](roundhouse_protocol::producer_tag).
+    pub fn latest_batches(&self, tag: u64) -> impl Iterator<Item = Batch> {
+        let bucket = tag % BUCKET_COUNT;
+        let is_namesake = move |it: &Latest| tag_of_record(bucket, u64::from_le_bytes(it.key)) == tag;
+        self.records(bucket as usize).filter(is_namesake).map(|it| it.receipt.batch)
     }
 
     /// Notes an applied request.
@@ -183,7 +189,6 @@ fn minute(now_ms: u64) -> u16 {
 
 /// A producer's bucket, and its key there.
 fn place(producer: &Producer) -> (usize, [u8; 8]) {
-    let hash = |start, text: &str| text.bytes().fold(mix(start), |state, byte| mix(state ^ u64::from(byte)));
     let (name, tenant) = Producer::split_name(&producer.name);
     let of_tenant = tenant.map_or(0, |tenant| hash(3, tenant) >> (64 - 8 * TENANT_BYTES));
     ((hash(1, name) % BUCKET_COUNT) as usize, (hash(2, name) ^ of_tenant).to_le_bytes())

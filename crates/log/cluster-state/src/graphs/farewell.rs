@@ -31,6 +31,16 @@ impl ClusterState {
         self.farewell(measure).is_some()
     }
 
+    /// Whether an archive was following the log, when a leader last said so.
+    pub fn is_followed(&self) -> bool {
+        self.is_followed
+    }
+
+    /// The entry that keeps that true.
+    pub(crate) fn following_chore(&self, is_followed: bool) -> Option<Command> {
+        (self.has_format_17() && is_followed != self.is_followed).then_some(Command::NoteFollowed(is_followed))
+    }
+
     /// Whether clients are to take it for purged.
     pub(crate) fn is_doomed(&self, measure: LayoutId) -> bool {
         self.farewell(measure) == Some(Farewell::Purge)

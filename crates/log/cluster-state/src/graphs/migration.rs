@@ -273,7 +273,8 @@ impl ClusterState {
             }
         } else if let Some(result) = layout_state.publish(graph, report, index, now_ms) {
             let id = self.placement().measures[&measure].graph.id;
-            self.refused_groups.note(id, report.batch, &report.outcome.refused_groups);
+            let latest_batches = |producer| self.producers.latest_batches(producer).collect();
+            self.refused_groups.note(id, report.batch, &report.outcome.refused_groups, latest_batches);
             self.copy_result_as_first_release(measure, result);
         }
     }

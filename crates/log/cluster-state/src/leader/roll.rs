@@ -59,6 +59,8 @@ pub struct Roll {
     pub archived: Option<Batch>,
     /// The archives that are waited for have the end of each graph that was dropped up to this batch.
     pub archived_ends: Option<Batch>,
+    /// Whether there is an archive that a dropped graph would wait for.
+    pub is_followed: bool,
     /// The latest batch that a reader of each graph has waited for.
     pub(super) awaited: BTreeMap<LayoutId, Batch>,
 }
@@ -158,6 +160,7 @@ impl Roll {
             log_holds: BTreeMap::new(),
             archived: None,
             archived_ends: None,
+            is_followed: false,
             awaited: BTreeMap::new(),
         }
     }

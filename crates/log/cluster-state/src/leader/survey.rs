@@ -90,6 +90,7 @@ impl<'a> Survey<'a> {
             .or_else(|| self.rescue_by_way_of_disks())
             .or_else(|| cluster_state.graphs().find(|&measure| self.cannot_load(measure)).map(Command::Strand))
             .or_else(|| self.newly_halted().map(Command::Halt))
+            .or_else(|| cluster_state.following_chore(self.roll.is_followed))
             .or_else(|| cluster_state.farewell_chore(self.roll.archived_ends, self.now_ms))
             .or_else(|| cluster_state.dropped_chore(self.now_ms))
             .or_else(|| is_tick_wanted().then_some(Command::Tick))

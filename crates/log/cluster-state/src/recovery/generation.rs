@@ -110,6 +110,7 @@ impl ClusterState {
             }
         };
         self.lost_batches.push(proved.next()..Batch(0).in_generation(generation));
+        self.note_skipped_jobs(proved);
         renumber(&mut self.open_batch);
         self.clock.batches_mut().for_each(renumber);
         self.tickets.begin(recovery_number, self.has_forgotten_writers());

@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use roundhouse_model::{FormatVersion, LayoutId, Records};
+use roundhouse_protocol::Request;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::ENTRIES_MAX;
@@ -79,16 +80,18 @@ fn request_bytes(records: &Records) -> u64 {
 impl Command {
     /// The requests that the entry `index` has applied, if this is the entry that holds them. `skipped` is from its mark.
     pub fn applied(&self, index: u64, skipped: u64) -> impl Iterator<Item = (LayoutId, &Records)> {
-        let (saved, carried) = match self {
-            Self::Save(requests) => (&requests[..], &[][..]),
-            Self::Carry(Carrier { requests, .. }) => {
-                (&[][..], &requests[requests.partition_point(|it| it.0 < index)..])
-            }
-            _ => (&[][..], &[][..]),
+        let carried = match self {
+            Self::Carry(Carrier { requests, .. }) => &requests[requests.partition_point(|it| it.0 < index)..],
+            _ => &[],
         };
-        let saved = saved.iter().enumerate().filter(move |(slot, _)| skipped >> slot & 1 == 0);
         let carried = carried.iter().take_while(move |it| it.0 == index).map(|(_, layout, records)| (*layout, records));
-        saved.map(|(_, request)| (request.measure, &request.records)).chain(carried)
+        self.saved(skipped).map(|request| (request.measure, &request.records)).chain(carried)
+    }
+
+    /// The whole of those requests, if this is the entry that has saved them. A carrier has only their updates.
+    pub fn saved(&self, skipped: u64) -> impl Iterator<Item = &Request> {
+        let requests = if let Self::Save(requests) = self { &requests[..] } else { &[] };
+        requests.iter().enumerate().filter(move |(slot, _)| skipped >> slot & 1 == 0).map(|(_, request)| request)
     }
 }
 

@@ -3,11 +3,11 @@
 use roundhouse_cluster_state::leader::{Pace, Turn};
 use roundhouse_cluster_state::{Answer, Closing, Command, Mark};
 use roundhouse_model::{Batch, LayoutId};
-use roundhouse_plan::{Cluster, MATCHING};
-use roundhouse_protocol::{DropGraph, LogIndex, Request};
+use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
+use roundhouse_protocol::{DropGraph, LogIndex, MEMBER_TAG_BITS, Producer, Request, WereGranted, producer_tag};
 use roundhouse_rounds::Definition;
 
-use crate::bench::{Bench, delete, empty_graph, report};
+use crate::bench::{Bench, delete, empty_graph, from, report};
 
 pub const OTHER: LayoutId = LayoutId(2);
 
@@ -114,4 +114,40 @@ fn a_dropped_graphs_claims_are_judged_in_their_own_batch() {
     assert!(last_job(&bench) < Some(receipt.batch));
     close(&mut bench, OTHER);
     assert_eq!(last_job(&bench), Some(receipt.batch));
+}
+
+#[test]
+fn a_refused_group_is_remembered_whatever_another_tenant_claims_under_the_same_name() {
+    let mut bench = Bench::new(Cluster::of_size(1));
+    let tag = |member: u64| producer_tag("desk") << MEMBER_TAG_BITS | member;
+    let mut refuse = |tenant, seq, members: std::ops::Range<u64>| {
+        let name = Producer::tenants_name("desk", tenant);
+        let batch = bench.save(from(&name, seq, members.start.into(), claim())).unwrap().batch;
+        let mut report = report(MATCHING, close(&mut bench, MATCHING), 0);
+        report.outcome.refused_groups = members.map(tag).collect();
+        bench.commit(Command::Publish(report));
+        batch
+    };
+    let batch = refuse("acme", 1, 0..1);
+    // They come to more than are kept, so each of these requests must still replace the last.
+    (1..20).for_each(|seq| _ = refuse("zenith", seq, 500 * seq..500 * (seq + 1)));
+    assert_eq!(bench.cluster_state.were_granted(&WereGranted(batch, vec![tag(0), tag(1)])), [false, true]);
+}
+
+#[test]
+fn a_forced_recovery_leaves_only_those_groups_in_doubt_whose_jobs_it_has_lost_or_skipped() {
+    let mut bench = Bench::upgraded(Cluster::of_size(3));
+    let [published, skipped, lost] = [(); 3].map(|()| {
+        bench.save(claim()).unwrap();
+        bench.save(delete(BETWEENNESS)).unwrap();
+        bench.try_close(false).unwrap()
+    });
+    let mut judged = report(MATCHING, published, 0);
+    judged.outcome.refused_groups = vec![1];
+    for report in [judged, report(BETWEENNESS, published, 0), report(BETWEENNESS, skipped, 0)] {
+        bench.commit(Command::Publish(report));
+    }
+    bench.adopt(lost, None, 1);
+    let answers = [published, skipped, lost].map(|it| bench.cluster_state.were_granted(&WereGranted(it, vec![1, 2])));
+    assert_eq!(answers, [[false, true], [false, false], [false, false]]);
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::http::StatusCode;
 use roundhouse_model::{Term, Update, fnv, mix};
-use roundhouse_protocol::{MEMBER_TAG_BITS, Producer};
+use roundhouse_protocol::{MEMBER_TAG_BITS, producer_tag};
 use roundhouse_rounds::Namer;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -110,8 +110,8 @@ impl Asks {
         } else if body.len() > CLAIM_BYTES_MAX && !body.windows(8).any(|it| it == b"\"claims\"") {
             return Err(Error::larger_than(CLAIM_BYTES_MAX));
         }
-        let (producer, seq) = sender.map_or(("", 0), |(name, seq)| (Producer::split_name(name).0, *seq));
-        let producer = mix(fnv(producer.as_bytes()));
+        let (producer, seq) = sender.map_or(("", 0), |(name, seq)| (name.as_str(), *seq));
+        let producer = producer_tag(producer);
         let salt = mix(producer ^ mix(seq));
         let (mut updates, mut each) = (Vec::with_capacity(texts.len()), Vec::with_capacity(texts.len()));
         let (mut groups, mut member_count) = (BTreeMap::new(), 0);

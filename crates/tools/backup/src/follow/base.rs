@@ -5,13 +5,14 @@ use object_store::ObjectStoreExt;
 use roundhouse_client::{Claim, Id, NamedUpdate};
 use roundhouse_gateway::{Format, parse_updates};
 use roundhouse_model::{Batch, Rules, Update};
+use roundhouse_protocol::Positions;
 use roundhouse_rounds::Namer;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::archive::{MANIFEST, Series};
 use crate::claims::Reclaim;
-use crate::{Archive, Contents, Manifest, Source};
+use crate::{Archive, Contents, Manifest, Source, sources};
 
 /// A base that is whole.
 pub(super) struct Taken {
@@ -27,6 +28,9 @@ pub(super) struct Vouched {
     pub edges: u64,
     pub graph_digest: u64,
     pub claims: Vec<NamedUpdate>,
+    pub positions: Positions,
+    /// Whether those only say that they are lost.
+    pub lacks_sources: bool,
 }
 
 /// Takes one as of a new batch. That has a thread of its own, as it would otherwise keep the follower from the log.
@@ -96,7 +100,8 @@ pub(super) async fn read(
     for number in 0..contents.deadline_parts {
         sink(&parsed(Series::Deadlines(graph), number).await?)?;
     }
-    Ok(Vouched { edges, graph_digest, claims })
+    let positions = sources::read(place, contents).await?;
+    Ok(Vouched { edges, graph_digest, claims, positions, lacks_sources: contents.lacks_sources })
 }
 
 /// How the graphs of a base lay in their cluster, if it says so and has just the graphs `names`.

@@ -12,7 +12,7 @@ use futures::StreamExt;
 use roundhouse_client::Graph;
 use roundhouse_environment::Disk;
 use roundhouse_model::{Batch, FormatVersion, RecordsBuilder, Update};
-use roundhouse_protocol::{GraphEntry, Positions};
+use roundhouse_protocol::{GraphEntry, Positions, SourceMoves};
 use roundhouse_rounds::{Kind, Kinds, Measure};
 use roundhouse_store::Runs;
 use tempfile::TempDir;
@@ -62,6 +62,7 @@ struct Gathered<'a> {
     results: Vec<Outcome>,
     /// As of the last batch of each segment.
     positions: Vec<(Batch, Result<Positions, Vec<String>>)>,
+    moves: Vec<(Batch, SourceMoves)>,
 }
 
 impl Past {
@@ -115,9 +116,9 @@ impl Past {
         let kind =
             &**kinds.get(&definition.measure).with_context(|| format!("this program lacks the measure of {name}"))?;
         let (measure, runs) = (kind.build(definition, layout), Runs::new(disk)?);
-        let (base, run_batches, jobs, results, positions) = Default::default();
+        let (base, run_batches, jobs, results, positions, moves) = Default::default();
         let mut graph =
-            Gathered { track, name, start, kind, measure, base, runs, run_batches, jobs, results, positions };
+            Gathered { track, name, start, kind, measure, base, runs, run_batches, jobs, results, positions, moves };
         if let Some(base) = start.base {
             let then = (track.life_at(start.batch).map_or(name, |life| &*life.name), base.checksum);
             let (place, rules) = (self.archive.base(base.name), definition.rules(kind.is_bipartite()));
@@ -185,6 +186,7 @@ impl Gathered<'_> {
             match item {
                 Item::Updates(records) => self.push(batch, records.updates())?,
                 Item::JobEnd(format) => self.end_job(batch, format),
+                Item::Moves(moves) => self.moves.push((batch, moves)),
             }
         }
         self.results.extend(results.into_iter().filter(|result| result.at.batch > after));
@@ -259,13 +261,35 @@ impl Gathered<'_> {
         let (earlier, later) = self.positions.split_at(self.positions.partition_point(|it| it.0 < batch));
         let is_same = |it: &&(Batch, _)| self.run_count(it.0) == self.run_count(batch);
         let mut same = later.iter().take_while(is_same).chain(earlier.iter().rev().take_while(is_same));
-        if let Some(known) = same.find_map(|it| it.1.clone().ok()) {
+        if let Some(known) = same.find_map(|it| it.1.clone().ok()).or_else(|| self.moved_positions(batch)) {
             return Ok(known);
         }
         let names =
             |it: &(Batch, Result<Positions, _>)| it.1.clone().map_or_else(|names| names, |it| it.into_keys().collect());
         let names = Vec::from_iter(earlier.last().into_iter().chain(later.first()).flat_map(names));
         if names.is_empty() { Ok(Positions::new()) } else { Err(names) }
+    }
+
+    /// The last positions that are known before `batch`, moved on by the requests since.
+    ///
+    /// A move without updates may be missing. The source then stands where it did before, and has no update twice.
+    fn moved_positions(&self, batch: Batch) -> Option<Positions> {
+        let earlier =
+            self.positions.iter().rev().filter(|it| it.0 <= batch).find_map(|it| Some((it.0, it.1.as_ref().ok()?)));
+        let at_start = (!self.base.lacks_sources).then_some((self.start.batch, &self.base.positions));
+        let (known, mut positions) = earlier.or(at_start).map(|(known, positions)| (known, positions.clone()))?;
+        for (_, moves) in self.moves.iter().filter(|it| known < it.0 && it.0 <= batch) {
+            if moves.is_partial {
+                return None;
+            }
+            for (name, position) in moves.positions.clone() {
+                match position {
+                    Some(position) => positions.insert(name, position),
+                    None => positions.remove(&name),
+                };
+            }
+        }
+        Some(positions)
     }
 
     /// Fails unless the graph was published so after `count` results.

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use roundhouse_model::{Batch, LayoutId};
-use roundhouse_protocol::{BatchEnd, Feed, FeedError, FeedItem, Follow, FollowThrough, LogIndex, Placement};
+use roundhouse_protocol::{
+    BatchEnd, Feed, FeedError, FeedItem, Follow, FollowThrough, LogIndex, Placement, SourceMoves,
+};
 use tokio::time::sleep;
 
 use super::segment::Item;
@@ -60,7 +62,9 @@ impl Round<'_> {
         while let Some(next) = ends.get(ends.partition_point(|end| end.index <= call.after)) {
             let bound = if call.after < mixed_through { next } else { last };
             let feed = self.feed(FollowThrough(call.clone(), bound.index)).await?;
-            if feed.through > next.index && feed.items.iter().any(|item| matches!(item, FeedItem::Updates(..))) {
+            let moves = feed.moves.filter(|moves| *moves != SourceMoves::default());
+            let has_updates = feed.items.iter().any(|item| matches!(item, FeedItem::Updates(..)));
+            if feed.through > next.index && (has_updates || moves.is_some()) {
                 mixed_through = feed.through;
                 continue;
             }
@@ -69,6 +73,7 @@ impl Round<'_> {
                 FeedItem::Close(job, format) => Some((job.batch.max(next.batch), Item::JobEnd(format))),
                 FeedItem::Weigh(_) => None,
             }));
+            items.extend(moves.map(|moves| (next.batch, Item::Moves(moves))));
             call.after = feed.through;
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use roundhouse_client::NamedUpdate;
 use roundhouse_model::{Batch, FormatVersion, Op, Records, Update};
-use roundhouse_protocol::Positions;
+use roundhouse_protocol::{Positions, SourceMoves};
 use serde::{Deserialize, Serialize};
 
 use super::catalogue::{Catalogue, Point, TrackId};
@@ -37,6 +37,8 @@ pub(super) enum Item {
     Updates(Records),
     /// The end of a job, at which claims are judged, and the format that it has run in.
     JobEnd(FormatVersion),
+    /// What the requests of the updates before this have done to their sources.
+    Moves(SourceMoves),
 }
 
 /// One result.
