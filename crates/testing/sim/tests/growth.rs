@@ -544,19 +544,26 @@ fn a_gateway_that_has_heard_a_second_log_forgets_its_graphs_and_results() {
     crate::cases::side_by_side([(1, 40), (40, 0)], |(second_count, cluster_count)| {
         let mut sim = put_the_first_node_back(&Cluster::of_size(1), 1);
         assert_eq!(ask(&mut sim, Method::PUT, "graphs/stray", r#"{"measure": "matching"}"#).0, 201);
-        for id in 100..100 + second_count {
-            assert_eq!(ask(&mut sim, Method::POST, "graphs/compat/updates", &format!("insert,{id},{id}")).0, 200);
-            sim.run_for(SECOND / 2);
+        for (gateway, count) in [(0, second_count), (1, cluster_count)] {
+            for id in 100..100 + count {
+                let insert = format!("insert,{id},{id}");
+                assert_eq!(
+                    crate::graphs::ask(&mut sim, gateway, Method::POST, "graphs/compat/updates", &insert).0,
+                    200
+                );
+                sim.run_for(SECOND / 2);
+            }
         }
-        for _ in 0..cluster_count {
-            assert_eq!(crate::graphs::ask(&mut sim, 1, Method::POST, "graphs/compat/updates", "insert,1,1").0, 200);
-            sim.run_for(SECOND / 2);
-        }
+        // The first node starts again when it gives up, and so has a new gateway. The others' hear it before they have a leader.
+        [1, 2].into_iter().for_each(|node| sim.machines.world.cut_power(NodeId(node)));
         sim.machines.world.heal();
+        sim.machines.start_all();
         sim.run_for(20 * SECOND);
-        let expected = crate::graphs::ask(&mut sim, 1, Method::GET, "graphs/compat/matching", "");
-        assert_eq!(insist(&mut sim, Method::GET, "graphs/compat/matching", ""), expected);
-        assert_eq!(insist(&mut sim, Method::GET, "graphs/stray/matching?min_batch=0", "").0, 404);
+        for gateway in 0..3 {
+            let mut read = |path| crate::graphs::ask(&mut sim, gateway, Method::GET, path, "");
+            assert_eq!(read("graphs/compat/matching").1["edges"], 20 + cluster_count, "gateway {gateway}");
+            assert_eq!(read("graphs/stray/matching?min_batch=0").0, 404, "gateway {gateway}");
+        }
     });
 }
 
