@@ -10,7 +10,7 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use roundhouse_gateway::{Limits, Parts, router};
 use roundhouse_matching::{Summary, Table, digest_term};
-use roundhouse_model::{Batch, Grid, NodeId};
+use roundhouse_model::{Batch, Grid, NodeId, Timeline};
 use roundhouse_plan::{Cluster, MATCHING, Plan};
 use roundhouse_protocol::*;
 use roundhouse_rounds::{Change, Key};
@@ -31,6 +31,9 @@ const RECEIPT: Receipt = Receipt { batch: Batch(4), position: 9 };
 struct Script {
     oldest: u64,
     published: Vec<u64>,
+    /// Each stands for another history.
+    timeline: Timeline,
+    is_alone: bool,
     /// The leader's answers to the next submissions.
     verdicts: VecDeque<FromLeader<Result<Receipt, Refusal>>>,
     confirmations: usize,
@@ -72,8 +75,10 @@ fn play_leader(host: &roundhouse_environment::Host, graph: Arc<GraphEntry>, scri
     let each = next_verdict.clone();
     host.serve(move |_, Submit(_)| std::future::ready(next_verdict()));
     host.serve(move |_, SubmitEach(all)| std::future::ready(Ok(all.iter().map(|_| each()).collect())));
-    host.serve(move |_, Watch { after, version, wait_ms, .. }| {
+    host.serve(move |_, Watch { after, version, wait_ms, timeline, .. }| {
         let mut script = script.lock();
+        let is_afresh = timeline.is_some_and(|it| it != script.timeline);
+        let after = after.filter(|_| !is_afresh);
         script.confirmations += usize::from(wait_ms == 0);
         // Each batch is published by the entry of the same number.
         let fresh = script.published.iter().filter(|&&batch| batch >= script.oldest && Some(LogIndex(batch)) > after);
@@ -82,7 +87,7 @@ fn play_leader(host: &roundhouse_environment::Host, graph: Arc<GraphEntry>, scri
             through: script.published.last().copied().map(LogIndex).max(after).unwrap_or_default(),
             version: 1,
             ticket: 1,
-            graphs: (version != 1).then(|| [(MATCHING, graph.clone())].into()),
+            graphs: (version != 1 || is_afresh).then(|| [(MATCHING, graph.clone())].into()),
             quotas: Default::default(),
             results: vec![(MATCHING, results)],
             lost_batches: Vec::new(),
@@ -90,9 +95,9 @@ fn play_leader(host: &roundhouse_environment::Host, graph: Arc<GraphEntry>, scri
             leaders_mark: Some(1),
             rough_edges: Vec::new(),
             time_without_setback_ms: None,
-            timeline: None,
-            is_afresh: false,
-            is_alone: false,
+            timeline: Some(script.timeline),
+            is_afresh,
+            is_alone: script.is_alone,
         };
         // The answer is fixed now and comes later, so it can be out of date on arrival.
         async move {
@@ -253,6 +258,20 @@ fn a_refusal_is_passed_on_only_if_no_earlier_copy_can_still_be_applied() {
     {
         assert_eq!(stage.post("?producer=p&seq=1", &[Ok(Err(refusal.clone()))]), (status, 0));
         assert_eq!(stage.post("?producer=p&seq=1", &[Err(NotServed::Unsure), Ok(Err(refusal))]), (503, 0));
+    }
+}
+
+#[test]
+fn a_gateway_leaves_a_groups_history_only_after_the_witnesses_have_had_their_time_and_never_for_a_lone_log() {
+    for is_alone in [false, true] {
+        let mut stage = Stage::new(&[0, 5]);
+        *stage.script.lock() =
+            Script { published: vec![0, 3, 8], timeline: Timeline(7), is_alone, ..Script::default() };
+        assert_eq!(stage.get("").0, 503);
+        assert_eq!(label(stage.get("?min_batch=0")), 5);
+        stage.world.run_for(Duration::from_secs(12));
+        let statuses = ["", "?batch=3", "?batch=5"].map(|tail| stage.get(tail).0);
+        assert_eq!(statuses, if is_alone { [503, 404, 200] } else { [200, 200, 404] });
     }
 }
 

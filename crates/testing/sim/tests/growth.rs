@@ -542,28 +542,38 @@ fn a_second_log_ends_when_the_cluster_is_heard_and_the_status_tells_of_its_write
 fn a_gateway_that_has_heard_a_second_log_forgets_its_graphs_and_results() {
     // The second log ends up shorter than the cluster's, or longer.
     crate::cases::side_by_side([(1, 40), (40, 0)], |(second_count, cluster_count)| {
-        let mut sim = put_the_first_node_back(&Cluster::of_size(1), 1);
-        assert_eq!(ask(&mut sim, Method::PUT, "graphs/stray", r#"{"measure": "matching"}"#).0, 201);
+        let cluster = crate::disks::histories::without_standbys(Cluster::of_size(1));
+        let (mut sim, [first, last]) = (Simulation::start(&cluster, 1), [0, 3].map(NodeId));
+        sim.save(lone_edges(0..10));
+        let (old_disk, old_file) = (sim.machines.world.disk(first).copy(), sim.machines.plan.clone());
+        (0..3).for_each(|_| sim.make(Change::AddWorker));
+        sim.save(lone_edges(10..20));
+        [first, last].into_iter().for_each(|node| sim.machines.world.cut_power(node));
+        sim.machines.world.disk(first).restore(&old_disk);
+        sim.machines.world.partition(&[first, last], &[1, 2].map(NodeId));
+        let mut newest = std::mem::replace(&mut sim.machines.plan, old_file).cluster().clone();
+        sim.machines.start(first);
+        // A log node would end the second log before its gateway had heard that.
+        newest.nodes[last.index()].roles.iter_mut().for_each(|roles| roles.gateway = true);
+        sim.machines.plan = Arc::new(Plan::new(&newest).unwrap());
+        sim.run_for(30 * SECOND);
+        let ask = crate::graphs::ask;
+        assert_eq!(ask(&mut sim, 0, Method::PUT, "graphs/stray", r#"{"measure": "matching"}"#).0, 201);
         for (gateway, count) in [(0, second_count), (1, cluster_count)] {
             for id in 100..100 + count {
                 let insert = format!("insert,{id},{id}");
-                assert_eq!(
-                    crate::graphs::ask(&mut sim, gateway, Method::POST, "graphs/compat/updates", &insert).0,
-                    200
-                );
+                assert_eq!(ask(&mut sim, gateway, Method::POST, "graphs/compat/updates", &insert).0, 200);
                 sim.run_for(SECOND / 2);
             }
         }
-        // The first node starts again when it gives up, and so has a new gateway. The others' hear it before they have a leader.
-        [1, 2].into_iter().for_each(|node| sim.machines.world.cut_power(NodeId(node)));
+        sim.machines.start(last);
+        sim.run_for(5 * SECOND);
+        let stray = "graphs/stray/matching?min_batch=0";
+        assert_eq!(ask(&mut sim, last.0, Method::GET, stray, "").0, 200, "it has not heard the second log");
         sim.machines.world.heal();
-        sim.machines.start_all();
         sim.run_for(20 * SECOND);
-        for gateway in 0..3 {
-            let mut read = |path| crate::graphs::ask(&mut sim, gateway, Method::GET, path, "");
-            assert_eq!(read("graphs/compat/matching").1["edges"], 20 + cluster_count, "gateway {gateway}");
-            assert_eq!(read("graphs/stray/matching?min_batch=0").0, 404, "gateway {gateway}");
-        }
+        assert_eq!(ask(&mut sim, last.0, Method::GET, "graphs/compat/matching", "").1["edges"], 20 + cluster_count);
+        assert_eq!(ask(&mut sim, last.0, Method::GET, stray, "").0, 404);
     });
 }
 
