@@ -35,8 +35,8 @@ const SLOWDOWN_MAX: u64 = 4;
 ///
 /// It grows with the cell's `updates`, and with the `quiet_jobs` since the last one. It shrinks with the cell's `items`.
 pub fn effort(items: u64, updates: u64, quiet_jobs: u32) -> u64 {
-    let least = EFFORT_MIN * CACHED_ITEMS_MAX / items.clamp(CACHED_ITEMS_MAX, SLOWDOWN_MAX * CACHED_ITEMS_MAX);
-    least * (4 + u64::from(quiet_jobs)) / 4 + updates / 4
+    let usual = EFFORT_MIN * (4 + u64::from(quiet_jobs)) / 4 + updates / 4;
+    usual * CACHED_ITEMS_MAX / items.clamp(CACHED_ITEMS_MAX, SLOWDOWN_MAX * CACHED_ITEMS_MAX)
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
