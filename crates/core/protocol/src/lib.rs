@@ -94,6 +94,7 @@ pub use news::{Amendment, PlacementNews};
 pub use pieces::{ExportPart, FetchExport, FetchPiece, HoldLog, Lease, PartStart, Piece, Recheck};
 pub use placement::{
     Checkpoint, Conversion, GetPlacement, Holding, LayoutPlacement, NodeEntry, Placement, Rebuild, Roles,
+    replayed_batches_max,
 };
 pub use prices::{FindPrices, PricePage, ReadPrices};
 pub use quarantine::NoteQuarantine;

@@ -201,6 +201,13 @@ pub struct Holding {
     pub batch: Batch,
 }
 
+/// About how many batches a replica replays in the time that it takes to load a cell of `cell_bytes`.
+///
+/// One that is behind by fewer should not start again from a newer checkpoint.
+pub fn replayed_batches_max(cell_bytes: u64) -> u64 {
+    cell_bytes / (16 << 20)
+}
+
 /// Asks the leader for the placement. It first proves that it still leads, so no graph that was created before is missing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetPlacement;

@@ -10,6 +10,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -157,6 +158,7 @@ pub(crate) async fn run(
             taken = copy.take_pages(after) => taken,
         };
         let (outcome, exchanges) = copy.run_rounds(after, job, last_page, Stage::Round).await?;
+        handle.cell_bytes.store(outcome.cell_bytes, Ordering::Relaxed);
         if let Some(rebuild) = rebuild.as_ref().filter(|it| job.batch <= it.through) {
             if job.batch == rebuild.through {
                 copy.check_rebuilt(rebuild.summary.as_deref(), &outcome.summary).await;

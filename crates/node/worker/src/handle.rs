@@ -44,6 +44,8 @@ pub(crate) struct CopyHandle {
     pub(crate) failure: OnceLock<String>,
     /// Held while a cell applies a page or runs a job, and while it counts for another layout. It goes in turn.
     pub(crate) turn: tokio::sync::Mutex<()>,
+    /// What the largest cell took at the last job.
+    pub(crate) cell_bytes: AtomicU64,
     reached: AtomicU64,
     restart_reason: OnceLock<&'static str>,
     restart_wanted: Arc<Notify>,
@@ -82,6 +84,7 @@ impl CopyHandle {
             export: watch::Sender::new(None),
             failure: OnceLock::new(),
             turn: tokio::sync::Mutex::default(),
+            cell_bytes: AtomicU64::new(0),
             reached: AtomicU64::new(start.0),
             restart_reason: OnceLock::new(),
             restart_wanted: shared.restart_wanted.clone(),

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use roundhouse_model::{LayoutId, NodeId};
-use roundhouse_protocol::Starvation;
+use roundhouse_protocol::{Starvation, replayed_batches_max};
 
 use super::Survey;
 use crate::{Assignment, Task};
@@ -315,6 +315,7 @@ impl Survey<'_> {
         let lag = |node| {
             // One that is still loading will start from the stable checkpoint.
             let reached = self.reached(node, assignment).unwrap_or(self.cluster_state.stable(assignment.measure));
+            let is_loading = self.reached(node, assignment).is_none();
             let (standing, patience_ms) =
                 (i128::from(reached.0) - i128::from(newest.0), PATIENCE_JOBS * policy.overdue_ms);
             Lag {
@@ -323,11 +324,12 @@ impl Survey<'_> {
                 standing,
                 patience_ms,
                 cell_bytes,
-                is_loading: self.reached(node, assignment).is_none(),
+                is_loading,
                 is_far_behind: policy.every_batch && reached < long_past,
                 is_exception: false,
                 wants_slack: policy.every_batch && doing.len() < policy.copies,
-                is_catching_up: true,
+                // With half of its margin to spare, it is sure to make the next checkpoint itself, which then waits for it.
+                is_catching_up: is_loading || -2 * standing >= replayed_batches_max(cell_bytes).into(),
             }
         };
         behind.into_iter().map(lag).filter(|lag| !doing.is_empty() && lag.standing < 0).collect()

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use roundhouse_environment::Crew;
 use roundhouse_model::{Batch, CellId, LayoutId, NodeId};
-use roundhouse_protocol::{Era, GraphEntry, Holding, NotedLayout, Placement};
+use roundhouse_protocol::{Era, GraphEntry, Holding, NotedLayout, Placement, replayed_batches_max};
 use roundhouse_store::layouts;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -127,7 +127,8 @@ async fn seek_pending(shared: &Arc<Shared>, which: Holding) {
 /// cluster a replay gains on the others only slowly, and would hold up the checkpoint all that time.
 fn will_make(shared: &Shared, copy: &CopyHandle, which: Holding) -> bool {
     let has_peer_replica = shared.with_placement(which.measure, |placement| placement.copies(copy.sender).len() > 1);
-    copy.reached() < which.batch && !(has_peer_replica && copy.reached().0 + FAR_BEHIND_BATCHES <= which.batch.0)
+    let far_batches = FAR_BEHIND_BATCHES + replayed_batches_max(copy.cell_bytes.load(Ordering::Relaxed));
+    copy.reached() < which.batch && !(has_peer_replica && copy.reached().0 + far_batches <= which.batch.0)
 }
 
 /// This is safe on any placement, however old: stable only moves forward, and a dropped graph's number is never used again.
