@@ -1,5 +1,7 @@
 # A folder from a copy of the cluster overruled the original's logs
 
+> Area: the log, disks and recovery. Status: fixed in part.
+
 **Found by.** A tester of the core.
 
 **How it showed.** A node was given its folder from a copy that had run. Its log won, and acknowledged updates were lost. A salvage mixed the two too.
@@ -19,3 +21,5 @@ refuse a folder that does not list their cluster. Putting `copy` into the finger
 [Timelines](../facts-and-timelines.md) will tell such a log by its entries.
 
 **Test.** `the_folder_of_a_copy_that_has_run_is_refused_by_the_original_and_by_its_salvage` in `crates/tools/roundhouse/tests/operate/members.rs`.
+
+The test `the_folder_of_a_copy_is_refused_although_it_lists_no_owners` shows what remains of this among [the known issues](../../docs/known-issues.md).

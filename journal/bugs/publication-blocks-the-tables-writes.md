@@ -1,5 +1,7 @@
 # On Postgres 18, from-postgres made the table's own updates and deletes fail
 
+> Area: connectors and the chart. Status: fixed in part.
+
 **Found by** a tester of the connectors.
 
 **How it showed.** A table had a serial key and a generated column. The connector asked for `REPLICA IDENTITY FULL`, and created its publication. The server then refused each `UPDATE` and `DELETE`.
@@ -11,3 +13,5 @@
 **Test.** `test_on_version_18_a_generated_column_is_not_published_with_the_full_identity`. It has also passed on a real server of that version.
 
 **Cost.** One more index, and the ends must be `NOT NULL`. A publication that exists already is not judged.
+
+The test `test_on_version_18_a_later_generated_column_is_noticed` shows what remains of this among [the known issues](../../docs/known-issues.md).
