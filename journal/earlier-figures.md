@@ -748,3 +748,213 @@ These runs are from before the connectors were mended. `from-postgres` now reads
 | Postgres, the snapshot | 100,000 | 985,000; 1,007,000 | 0.4 s | 19 MiB | 76f83fd |
 | Postgres, transactions of 100 rows | 100,000 | 491,000; 490,000 | 1.2 s | 21 MiB | 76f83fd |
 | Postgres, transactions of one row | 100,000 | 141,000 | 6.1 s | 16 MiB | 24e3069 |
+
+## What BENCHMARKS.md had until release 0.3.0
+
+All nodes and the generator shared one virtual machine with 32 cores, and every answer of every run that finished was correct. The rows are those of `peers/rows.py`.
+A cell lists its runs in order, each with a new seed. Release 0.1.0 is commit 5c9c6afd. Figures in bold missed the target of their time, and a dagger † marks a run that waited over 100 s for the host's processors.
+The exact method came later, so the cities here were matched by the auction.
+
+### The auction
+
+#### Beside 0.1.0
+
+These are of 96a68fa4, with seeds 1141 to 1143. Its second run of `claims` waited 1,047 s for the host, and no run of 0.1.0 waited over 10 s. No node passed 47 MiB.
+
+| at 150 ms a round | target | that commit | 0.1.0 |
+|---|--:|--:|--:|
+| `claims`, 2,500 a second on `dense`: freshness p99, s | 1.0 | 0.84, **1.44**†, 0.85 | 2.05, 2.20, 2.80 |
+| pair wait p99, s | 1.5 | 1.48, **2.17**†, 1.47 | 2.35, 2.29, 2.90 |
+| a claim's answer, p99, s | 1.5 | 0.87, **1.56**†, 0.87 | 2.13, 2.26, 2.90 |
+| proved share, median | | 0.982, 0.974†, 0.980 | 0.971, 0.970, 0.964 |
+| churn, % of the pairs a second | 1.5 times 0.1.0's | 1.75, **1.99**†, **2.10** | 1.19, 1.24, 1.33 |
+| load, s | | 28, 40†, 28 | 38, 38, 38 |
+| `storm`, up to every pair deleted each 3 s: longest gap, s | 1.0 | 0.56, 0.66, 0.59 | 3.61, 3.07, 3.62 |
+| freshness p99, s | 1.5 | 1.23, 1.46, 1.28 | 4.83, 5.78, 4.85 |
+| pair wait p99, s | | 2.01, 2.04, 2.10 | 4.84, 5.78, 4.87 |
+| most rounds for a result | 10 | 3, 3, 3 | 14, 14, 14 |
+| proved share, median | | 0.947, 0.943, 0.939 | 0.948, 0.947, 0.943 |
+| that of the worst result | | 0.51, 0.51, 0.51 | 0.93, 0.93, 0.92 |
+| churn, % of the pairs a second | 1.5 times 0.1.0's | **10.9, 10.9, 11.6** | 1.6, 1.5, 1.6 |
+
+| without the delay | target | that commit | 0.1.0 |
+|---|--:|--:|--:|
+| `dense`: freshness p99, ms | 80 | 60, **177**†, 62 | 141, 138, 175 |
+| pair wait p99, ms | 200 | 138, **257**†, 140 | 143, 148, 218 |
+| proved share, median | | 0.997, 0.997†, 0.996 | 0.995, 0.995, 0.995 |
+| churn, % of the pairs a second | 1.5 times 0.1.0's | **1.61, 1.67**†, **1.87** | 0.84, 0.89, 1.01 |
+| CPU-s a million updates | 8 | **18.3, 23.1**†, **19.0** | 12.5, 13.0, 14.0 |
+| load, s | 4 | **5.8, 6.2**†, **5.8** | 7.9, 8.6, 9.0 |
+
+So it publishes two and a half times as often as 0.1.0, and pays with CPU and churn. [The journal](runtime-cost.md#each-target) holds each miss of speed against the hardware's limit.
+
+#### Faults on 128 nodes
+
+In `faults`, a node goes away for 3 s in every 10, under the stream of `dense`. This is one run of 96a68fa4 with seed 1141, in which all 1,892 results were correct.
+
+| killed; paused; back with an empty disk | target | a worker | the log's leader |
+|---|--:|--:|--:|
+| longest gap between results, s | 2 | 0.05; 0.05; 0.08 | 0.74; 1.01; 0.76 |
+| healthy after its return, s | 60 | 0.4; 0.1; 1.0 | 0.3; 0.2; 0.7 |
+
+#### Quality, weights, hubs and offers
+
+These targets were **missed** when they were last measured, in one or two runs each. [The journal](#the-auction-beside-the-first-version) has the whole tables with their commits, and a comparison with the first version.
+
+| row | target | measured |
+|---|--:|--:|
+| `delay`: share of the maximum at the end of the stream | 0.985 | **0.984**†, 0.991† |
+| from the end of the load to 0.99, s | 15 | **over 15**†, 10† |
+| `recovery`, where storms delete every pair: proved share 2 s after one; after 4 s | 0.90; 0.95 | **0.63; 0.89** |
+| `wide-delay`, with a hub of 5M edges on 400 nodes: share of the maximum at the end | 0.99 | 0.993, **0.986**† |
+| proved share of its worst result | 0.97 | **0.960, 0.945**† |
+| its freshness p99, s | 2 | **2.5, 5.9**† |
+| CPU over that of `dense`: `weighted`; `wide`; `offers`† | 1.5; 2.5; 1.2 | **1.6; 2.9; 1.4** |
+| `offers`†: freshness p99, s | 1.2 times `dense`'s | **0.18** |
+
+A result is published as soon as it is proved to be within 2+ε, so the first after such a storm has about half of the pairs.
+On small graphs, four families [lose over 0.005](auction.md#it-became-the-default-without-meeting-every-condition) of 0.1.0's quality at 150 ms a round.
+On a grid of under nine cells, a very large change can take [dozens of rounds or more](../docs/known-issues.md#the-matching-and-betweenness), against a target of 10.
+
+#### A few large nodes
+
+Each node may use 8 GiB. These are of 99b3fffa, with seeds 1111 to 1113. The third run of `three` on 0.1.0† was stopped at its time limit.
+
+| | target | that commit | 0.1.0 |
+|---|--:|--:|--:|
+| `one` node, 12M edges, offered 4M a second: updates saved a second | 4M | 4.00M, 4.00M, 3.99M | 0.29M, 0.39M, 0.33M |
+| freshness p99, s | 1 | 0.18, 0.18, 0.31 | 35, 34, 35 |
+| `three` nodes, 50M edges, 500,000 a second: freshness p99, s | 2 | 0.06, 0.07, 0.19 | 2.0, 2.5 |
+| proved share, median | | 0.994, 0.997, 0.988 | 0.966, 0.970 |
+| CPU-s a million updates | | 13.3, 8.8, 14.8 | 7.2, 7.3 |
+| load, s | 4 | **5.6, 5.5, 7.4** | 30, 29 |
+
+With text ids, on three nodes with 5M edges (`uuids` against `numbers`), the target is half the rate at the same freshness.
+Loading runs at **0.41 to 0.45** of the rate, an update takes twice the CPU, and freshness p99 is **65, 47 and 70 ms** against 39, 36 and 39.
+
+#### Costs
+
+In `city`, five cars to four loads drive about, and the matching minimises the time to the pickups. In `city-short` there are four to five.
+Both have 250,000 edges and 50,000 updates a second on three nodes, and are held against an exact solver: 5 s after the load, and at the worst of three results in the stream.
+The runs are of 753aaae5 with seed 1101 and, but for the last row, of 9b08b654 with 1131.
+
+| | mean cost over the best's, after the load | in the stream | pairs fewer than the best, after the load | in the stream | the same for greedy, at best |
+|---|--:|--:|--:|--:|--:|
+| *target* | *1.01* | *1.04* | *0* | | |
+| `city` | 1.000, 1.000 | 1.009, 1.015 | 0, 0 | 34, 43 | 213, 208 |
+| `city-short` | 1.000, 1.000 | 1.001, 1.007 | 0, 0 | 92, 65 | 305, 224 |
+| `city --memory 64MiB` | 1.001, 1.001 | 1.000, 1.005 | 0, 0 | 69, 68 | 197, 225 |
+| `city-short --memory 64MiB` | 1.010 | 1.013 | **55** | 107 | 286 |
+
+These graphs have no `switch_cost`, and 39% to 61% of their pairs change in a second.
+
+### Beside differential-dataflow, NetworKit and OR-Tools
+
+    peers/rows.py fastest
+    MIMALLOC_PURGE_DELAY=-1 cargo run --release --manifest-path peers/Cargo.toml -- \
+        feedback --threads 32 --edges 50000000 --rates 8000000,10000000,12000000 --seconds 3
+
+`feedback` keeps a maximal matching with differential-dataflow, in one process that saves nothing. It is the fastest of [four peers](peers.md), and its clock runs only while it works.
+It took turns with 96a68fa4 on `dense`, with seeds 1141 to 1143. It has only two runs, and its share is from [an earlier run](#against-others).
+
+| | updates a second | freshness p99, s | quality | CPU-s a million | load, s |
+|---|--:|--:|--:|--:|--:|
+| *target* | *10M* | *1* | | *2* | *4* |
+| Roundhouse, on three nodes of 8 GiB | 10M offered; 9.95M, 9.92M, 9.97M saved | 0.32, 0.72, 0.44 | proved 0.92, 0.91, 0.91 | **3.1, 3.0, 2.9** | **6.0, 7.4, 5.7** |
+| `feedback` | 8M | 0.42, 0.47 | 0.84 of the maximum | | 10.8, 11.2 |
+| | 10M | 1.09, 1.14 | | | |
+
+So Roundhouse takes at least `feedback`'s rate with a p99 under 1 s, which meets the first target. The second, of twice that rate, is **missed**. The streams lasted only 3 to 4 s.
+
+    peers/weighted.sh weighted-dense --edges 2M --rate 50k --duration 10s --settle 5s --nodes 3 --memory 1GiB --quality-samples 1
+
+With weights and capacities, the peers get the very same writes. These are of 28c70786, with seeds 1121 to 1123.
+
+| | share of the optimum, at the end | CPU-s a million updates | a result |
+|---|--:|--:|---|
+| Roundhouse | 0.990, 0.990, 0.990 | 39, 30, 43, on all nodes | within 36, 32, 75 ms at p99, saved on three nodes |
+| NetworKit 11.3's dynamic b-Suitor | 0.926, 0.928, 0.925 | 1.4, 0.9, 1.2, for its own calls alone | after each update, in one process |
+| OR-Tools 9.15's min-cost flow | 1 | | in 3.1, 2.0, 2.4 s on one core, from scratch |
+
+If the graph fits one machine and nothing must survive a crash, these are simpler. Roundhouse is for a matching that must be near the best, fresh and durable at once.
+
+### Betweenness beside 0.1.0
+
+`roads --duration 20s` has 3M depots and 5,000 updates a second, on 128 nodes of 64 MiB at 150 ms a round. These are of 99b3fffa, with seeds 1111 to 1113.
+
+| | target | that commit | 0.1.0 |
+|---|--:|--:|--:|
+| longest time between results, s | 30 | 3.8, 3.7, 3.7 | 15.9, 4.7, 18.6† |
+| an update's longest wait, s | 60 | 7.2, 7.1, 7.2 | 19.1, 9.3, 18.7† |
+| rounds of a job in the stream; in the load | 12; 40 | **13; 45 to 46** | 12; 36 to 45 |
+| load, s | | 56, 57, 62 | 92, 50, 86† |
+
+Accuracy and work are measured in one process, by `cargo run --release -p roundhouse-betweenness --example accuracy`. They were last measured at becae5f7, and the recalls at 3M vertices before it.
+[The journal](#betweenness) has each command, and more families. In nearly full clusters, [six of those](#graphs-that-do-not-contract-and-full-clusters) **miss** the accuracy that they had before their samples were cut.
+
+| | target | measured |
+|---|--:|--:|
+| recall of the top 1,000: `roads`, 3M vertices | 0.97 | 0.972 to 0.998 |
+| `tiered`; `small-world` | 0.95; 0.90 | 0.966; 0.959 |
+| Bremen with one-way streets, against exact scores | 0.97 | 0.987 to 0.994 |
+| new names in the top 1,000 of `tiered` after one change | 2 | 0 |
+| CPU of a job of 100 changes over a cold one: `tiered`; `small-world` | 0.1 | 0.05 to 0.07; 0.05 |
+| CPU over 0.1.0's: such a job of `roads`, median and worst | 0.5 | 0.49, **0.93** |
+| a cold job of `tiered` | 0.4 | **0.79** |
+| CPU-s to load `tiered` | 350 | **340 for four of its five jobs** |
+| CPU over NetworKit's KADABRA at equal recall | 0.5 | 0.23 to 0.35 |
+
+### The run of 2 billion edges on 497 machines
+
+    roundhouse node --config config.json --dir /data --id N         # each node, in a memory cgroup of 256 MiB
+    roundhouse bench planted --edges 2B --load-part 1/3 --producers 24 --gateways $G        # and 2/3 and 3/3, on three machines
+    roundhouse bench roads --depots 3M --duration 960s --gateways $G &                      # from the end of the load on
+    roundhouse-check beside --gateways $G --writes writes.jsonl --record run.jsonl --without-routes &
+    roundhouse bench planted --edges 2B --rate 500k --duration 300s --settle 0s --readers 10000 --claims 2500 --gateways $G --writes writes.jsonl --trail trail
+
+**One run** at 89d7e3d7, with a hub of 5M. The 600 nodes ran on **497 virtual machines** in three zones, with a core for each worker.
+Five machines of four cores had the log, with `log_bytes_max` at 6 GiB, and twelve of two cores were gateways. Their speeds differed, and their traffic passed through tunnels on their own cores.
+The calm began four minutes after the load. Four more trials of 45 to 120 s followed, with the same traffic.
+
+| | target | measured | |
+|---|---|---|---|
+| wrong answers, faults included | none | none in 8,082 results; the outside checker passed all five trials | met |
+| load | 200 s | 317 s | **missed** |
+| from then to 0.99 | 30 s | 7 s; 0.997 in the calm | met |
+| calm: freshness p99 | 0.3 s | 0.18 s; p50 0.10, worst 1.2 | met |
+| calm: pair wait p99 | 0.6 s | 0.30 s | met |
+| calm: claims; lookups, p99 | | 0.19 s; 0.07 s | |
+| a real delay of 150 ms: freshness p99 | 1.2 s | 1.57 s; p50 0.92. After the first three seconds, the worst was 1.28 | **missed** |
+| the same: pair wait p99 | 2 s | 2.25 s, of 194 waits; p50 1.4 | **missed** |
+| with the delay, storms of 100,000 pairs and the hub leaving: longest gap | 2 s | 0.58 s; freshness p99 1.22 | met |
+| a machine loses power: longest gap | 1 s | 0.18 s | met |
+| the leader's zone loses power: longest gap | 2 s | 0.73 s | met |
+| a random tenth cut off, with the leader and both replicas of a cell: longest gap | 2 s | 4.2 s; freshness 5.2 at worst | **missed** |
+| betweenness, longest between results, faults included | 30 s | 12.2 s; p50 1.4. While a new graph of 3M depots was being loaded, 30.2 | met in the stream |
+| peak memory of a worker | 130 MiB | median 177, most 187 | **missed** |
+
+Every result's digest and bound were checked. That its pairs are edges was checked for a sample of the loads, and for all in each trial's first and last result. So were 87% of the lookups with a tenth cut off, and 99% or more otherwise.
+Of betweenness, only the graphs were checked. [journal/real-size.md](real-size.md) has the causes, the profiles, and a run of 1,000 nodes.
+
+### Tools, and other targets
+
+    ROUNDHOUSE_BIN=target/release/roundhouse python python/benchmarks/calls.py --edges 5000000 --ids number    # or text
+    ROUNDHOUSE_BIN=dist/roundhouse python python/benchmarks/connectors.py kafka --updates 1500000            # or postgres
+
+These are single runs on four cores of a busy machine, and the connectors had the dev profile, so the times are upper bounds.
+The journal has every [call](users-calls.md#all-calls-after-these-changes) and [connector](connectors.md#all-four-against-their-limits), with what limits it.
+
+| | with numbers | with UUIDs |
+|---|--:|--:|
+| 5M edges on three nodes: `load` of CSV; of Parquet; Python's `insert`, s | 11; 11; 16 | 24; 27; 25 |
+| `backup`; `restore`, s | 3.5; 8.6 | 10; 18 |
+| Python's `pairs`, of 498,000, s | 0.13 | 1.0 |
+| a `partner`; an `insert` of one row; a claim, ms | 0.7; 4.0; 34 | 1.2; 7.4; 36 |
+| 1.5M records `from-kafka`: JSON; Debezium, s | 6.6; 21 to 45 | |
+| `from-postgres`: a snapshot of 0.5M rows; 1M changes, s | 1.5; 8.0 | |
+
+| | target | measured |
+|---|--:|--:|
+| [bytes for an edge](matching-storage.md#at-the-real-size) in each copy, in cells of the real size | 14 | **22** |
+| [10,000 followers](followers.md#text-ids-and-the-roofline) of single vertices hear of a change, p99: if a tenth change; if all do | 100 ms | 23; **163** ms. With text ids 63; **739** |
+| the first `cargo run --release` on 32 cores, with the sources fetched, at 28c70786 and 9b08b654 | 90 s | 72, 67 s |

@@ -3,7 +3,7 @@
 > Area: speed and scale. Status: current. Summary: 2 billion edges on 600 nodes with the auction: the rehearsals, the misses, and what gives out next
 
 **With 2 billion edges on 600 nodes, no check found a wrong answer, with faults or without. The calm, the storms, and the loss of a machine or a zone met their targets.
-The load, the memory, a takeover, and freshness and pair wait under the delay missed theirs.** There were two runs, and [BENCHMARKS.md](../BENCHMARKS.md#at-2-billion-edges) has every row of the later.
+The load, the memory, a takeover, and freshness and pair wait under the delay missed theirs.** There were two runs, and [earlier-figures.md](earlier-figures.md#the-run-of-2-billion-edges-on-497-machines) has every row of the later.
 Each figure here is from one run, on virtual machines whose traffic passes through tunnels on their own cores. Some lost half their CPU to their hosts.
 
 ## The questions
