@@ -729,7 +729,7 @@ fn costs_text_ids_directions_and_deadlines_of_format_17_outlast_a_salvage_a_star
 #[test]
 fn groups_and_freight_of_format_17_outlast_a_salvage_a_start_and_a_restore() {
     let lines = outlasts_a_salvage_a_start_and_a_restore("0.4.0/booked");
-    for ending in [" demand,0,101,5", " close,2,3", " é2011,é3011,7"] {
+    for ending in [" demand,0,101,5", " close,2,3", " claim,é2011,é3011,7"] {
         assert!(lines.iter().any(|line| line.ends_with(ending)), "the backup lacks{ending}");
     }
 }
