@@ -1,5 +1,7 @@
 # Blocks: the exact solver for a graph that fits no cell
 
+> Area: the matching. Status: current. Summary: the exact solver on a grid, for steady pairs at any size, and why it is off by default
+
 The auction's weighted pairs are 2 to 4% short on a wide grid, and it publishes chains of evictions half done. Blocks put the exact solver of
 [exact-solver.md](exact-solver.md) in its place. `crates/measures/matching/src/blocks/mod.rs` has the design. The rival is in [filter.md](filter.md).
 
@@ -127,3 +129,5 @@ If such loads had only closed carriers, nothing else moved their prices, and the
   That is probably a claim or a recall that came late. Solving could wait for those. The ignored test in `tests/blocks_found.rs` has the three seeds.
 - Three of 500 such runs with manual batches had a job of 1,000 to 5,000 exchanges.
 - `chaos` on nodes of 1 GiB once did not heal within 90 s of flipped bytes, on an overloaded machine. It passed a second time, and the cause is unknown.
+
+The test `a_job_of_several_cycles_among_claims_…` shows what remains of this among [the known issues](../docs/known-issues.md).

@@ -1,5 +1,7 @@
 # A late repeat says that a refused group was granted
 
+> Area: requests and claims. Status: fixed in part.
+
 **How it showed.** A group was refused, and its owner then won each of its pairs singly, for a short time. Over a minute later, a repeat of the group said "granted".
 The dispatcher would have taken those pairs for booked on the group's terms, and lost them when they ran out.
 
@@ -35,3 +37,5 @@ And one producer's flood of refusals cost all producers their answers. What has 
 110,000 producers' last requests, which may have 14,000 each: 190 MB of the cluster state. So these get `unknown`, which is true, and never `granted`.
 
 **Tests.** `a_forced_recovery_leaves_only_those_groups_in_doubt_…` and `one_producers_flood_of_refusals_leaves_another_its_grant`.
+
+The test `a_refusal_outlasts_any_number_of_one_producers_…` shows what remains of this among [the known issues](../../docs/known-issues.md).
