@@ -7,12 +7,14 @@
 **Cause.** The follower asked the cluster state, which knows only where each source stands now, and where it stood at one noted batch.
 
 **Fix.** Each request in the log has its source's new position. The follower's feed now brings the last of those for each batch. A restore moves the last known positions on by them.
-A request without updates may be missing. Its source then stands where it did before, and still has no update twice.
+Requests without updates are left out, as the log does not note whether they were refused. Such a source stands where it did before, and still has no update twice.
+But a restore creates sources in that way, and a connector that found none would begin afresh. So the sources must be just those that the file's last batch has, less those that later updates create.
 
 To keep each batch's positions in the cluster state would take 4 KiB for each source and batch. To close only one batch for each file would cost the graph its freshness.
 
 **Cost.** One position for each batch in which a source has moved, before compression. A relay's feed has one more byte.
 
 **What is left.** A carrier has only the updates of the requests that it [carries](../carried-updates.md). If the follower is so far behind that it reads one, those batches lack their positions as before, and the restore says so.
+So do the batches of a file within which a source was deleted, or was created without updates.
 
-**Test.** `test_every_batch_has_the_positions_of_its_sources`.
+**Test.** `test_every_batch_has_the_positions_of_its_sources`, and the one after it.

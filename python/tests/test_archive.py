@@ -401,6 +401,18 @@ def test_every_batch_has_the_positions_of_its_sources(cluster: Cluster, tmp_path
         client.drop_graph("copy")
 
 
+def test_no_batch_lacks_a_source_that_was_created_without_updates(cluster: Cluster, tmp_path: Path) -> None:
+    client, place, url = cluster.client(), tmp_path / "archive", f"http://{cluster.nodes[0]['http']}/v1/graphs"
+    with following(cluster, place) as follower:
+        target = f"{url}/compat/updates?source=feed&source_version=0&source_position=p"
+        assert urllib3.request("POST", target, body="", headers={"content-type": "text/csv"}).status == 200
+        batches = [client.matching(after=client.insert("compat", [(load, 1)])).batch for load in range(3)]
+        follower.reach(batches[-1])
+    warnings = cluster.run("restore", place, "--graph=compat", "--as=copy", "--batch", batches[0]).stderr
+    position = urllib3.request("GET", f"{url}/copy/sources/feed").json()["position"]
+    assert position == "p" or (position.startswith("lost") and b"lack" in warnings)
+
+
 @pytest.mark.parametrize("text", [False, True])
 def test_a_history_leads_to_the_batch_before_a_mass_delete(cluster: Cluster, tmp_path: Path, text: bool) -> None:
     """It follows the runbook."""

@@ -1,5 +1,7 @@
 //! Between the log and the cells: updates go down, and outcomes come up.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, FormatVersion, LaneSet, LayoutId, Position, Records, Since};
 use roundhouse_rounds::Outcome;
@@ -57,11 +59,13 @@ pub struct Feed {
     pub moves: Option<SourceMoves>,
 }
 
-/// What some requests have done to the sources of their graph.
+/// What some requests with updates have done to the sources of their graph.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourceMoves {
     /// The last position of each source that has moved, or none if it has been deleted.
-    pub positions: std::collections::BTreeMap<String, Option<String>>,
+    pub positions: BTreeMap<String, Option<String>>,
+    /// Those that one of them has created.
+    pub created: BTreeSet<String>,
     /// Whether others may have moved too, as the log has kept only the updates of some requests.
     pub is_partial: bool,
 }

@@ -229,8 +229,12 @@ impl Feeder {
         let former = stretch.former_at(index).zip(inherited.clone());
         if let Some(moves) = moves {
             let layout = former.as_ref().map_or(call.measure, |(id, _)| *id);
-            let steps = entry.command.saved(skipped).filter(|it| it.measure == layout).flat_map(|it| &it.source);
-            moves.positions.extend(steps.map(|step| (step.name.clone(), step.position.clone())));
+            // Nothing says whether a request without updates was refused.
+            let requests = entry.command.saved(skipped).filter(|it| it.measure == layout && !it.only_moves_source());
+            for step in requests.flat_map(|it| &it.source) {
+                moves.positions.insert(step.name.clone(), step.position.clone());
+                moves.created.extend((step.version == 0).then(|| step.name.clone()));
+            }
             moves.is_partial |= holder != index.0;
         }
         let call = call.clone();
