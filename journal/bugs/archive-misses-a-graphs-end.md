@@ -36,3 +36,5 @@ Two cases were left, in which a graph was purged at once although its follower w
 
 **Tests.** `test_a_graph_that_is_purged_just_after_a_restart_waits_for_the_archive`, and `a_dropped_graph_waits_for_a_lagging_archive_…` in `sequencer`.
 `test_an_end_that_the_cluster_could_not_keep_is_named` had used the first case to cause a loss, and now waits for a lag of 30 s.
+
+The test `test_an_end_that_the_cluster_could_not_keep_is_named` shows what remains of this among [the known issues](../../docs/known-issues.md).
