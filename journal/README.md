@@ -117,6 +117,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [cut-links](cut-links.md) † | nodes that are alive and cannot work: go round a cut link, and quarantine a node that stays behind |
 | [stalls](stalls.md) | results through a second fault, a planned stop, a slow disk and a starved worker |
 | [fault-thresholds](fault-thresholds.md) | after how long a slow leader or worker is given up on, and tried again |
+| [small-disks](small-disks.md) | an edge saved at one end, steady periods, and checkpoints that go where there is space |
 
 | faults of the log | |
 |---|---|

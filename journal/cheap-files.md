@@ -3,7 +3,7 @@
 > Area: faults of workers. Status: current. Summary: what files cost, and three things that made them cheaper
 
 **The targets were 200 bytes of files an update and 30 bytes of disk an edge, with a cold restart within 15 s. The restart is met, and both others are missed.**
-At 100,000 updates a second files fell from 1,325 bytes an update to 326, of which the log and the checkpoints are 173. The disk did not shrink.
+At 100,000 updates a second files fell from 1,325 bytes an update to 326, of which the log and the checkpoints are 173. The disk did not shrink, [until later](small-disks.md).
 
 ## Where the bytes went
 

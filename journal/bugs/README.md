@@ -487,6 +487,8 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [unreadable-log-gets-new-voters](unreadable-log-gets-new-voters.md) | After a recovery and its replacements, a log that could not be read for 30 s was written over |
 | [unreadable-log-is-written-over](unreadable-log-is-written-over.md) | A log that could not be read for half a minute was written over, once a recovery had ever been forced |
 | [waiting-replace-undoes-its-call-off](waiting-replace-undoes-its-call-off.md) | A `replace` that was still waiting undid its own call-off, and one that was repeated took a rival's success for its own |
+| [chains-given-to-full-disks](chains-given-to-full-disks.md) | A slow node's checkpoints were given to nodes whose disks were nearly full |
+| [overtaken-fetch-starts-again](overtaken-fetch-starts-again.md) | The fetch of a large chain began again whenever a newer checkpoint became stable |
 
 | moves, growth and room | |
 |---|---|
