@@ -199,7 +199,9 @@ fn a_mirror_loads_with_the_links_that_it_had_in_their_order() {
                 let (slot, neighbour) = (ends[side], ends[1 - side]);
                 match (coin.below(5, 10) < inserts_in_10, adjacency.link(slot, neighbour)) {
                     (true, None) => adjacency.add(slot, neighbour, weight),
-                    (true, Some(_)) if weight % 2 == 0 => adjacency.link_mut(slot, neighbour).unwrap().weight = weight,
+                    (true, Some(_)) if weight.is_multiple_of(2) => {
+                        adjacency.link_mut(slot, neighbour).unwrap().weight = weight
+                    }
                     (true, Some(link)) => adjacency.link_mut(slot, neighbour).unwrap().set_paired(!link.is_paired()),
                     (false, _) => _ = adjacency.remove(slot, neighbour),
                 }
