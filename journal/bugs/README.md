@@ -491,6 +491,8 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [unreadable-log-is-written-over](unreadable-log-is-written-over.md) | A log that could not be read for half a minute was written over, once a recovery had ever been forced |
 | [waiting-replace-undoes-its-call-off](waiting-replace-undoes-its-call-off.md) | A `replace` that was still waiting undid its own call-off, and one that was repeated took a rival's success for its own |
 | [recovery-adopts-an-old-releases-pairs](recovery-adopts-an-old-releases-pairs.md) | A forced recovery just after an upgrade could give a batch other pairs than were shown |
+| [chains-given-to-full-disks](chains-given-to-full-disks.md) | A slow node's checkpoints were given to nodes whose disks were nearly full |
+| [overtaken-fetch-starts-again](overtaken-fetch-starts-again.md) | The fetch of a large chain began again whenever a newer checkpoint became stable |
 
 | moves, growth and room | |
 |---|---|
