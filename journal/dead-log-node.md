@@ -92,7 +92,7 @@ A forced recovery now waits for the standbys too, before it waits for other work
 
 - The leader chooses standbys by the present members, so no node needs a restart after a change. The cluster is healthy only once they vote.
 - A standby's disk counts among the log's. `cluster.json` gives it the role `log`, and `"standby": true`.
-- One that is drained, has been silent for 10 s or has been behind for 45 s loses its vote to the next node of its zone. It needs no `replace`.
+- One that is drained, has been silent or taken no entry for 10 s, or has been behind for 45 s loses its vote to the next node of its zone. It needs no `replace`.
 - From its first vote on, a standby keeps memory for the log: a worker of 64 MiB has 6 MiB less room. One that is too full for that is passed over, and `warnings` says so if all are.
 - `"log_standbys": false` keeps the log on the log nodes. That saves the memory and the copies, and the log then restarts only as it does on three machines.
 

@@ -1,5 +1,7 @@
 # When a zone takes many gateways with it
 
+> Area: faults of the log. Status: current. Summary: why a lost zone stopped a client for seconds, and what is left when all replicas of a cell are cut off
+
 **Problem.** On twelve machines in three zones, the benchmark saw no result for 6.44 s when a zone was cut off, and its saves were slow. One lost machine had cost 0.87 s.
 
 We suspected the cluster: a log that needs all four remaining voters, relays that read from a dead node, and the burst of new replicas. Twelve local nodes with a paused zone showed 0.75 s at most.

@@ -28,7 +28,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [job-never-ends](job-never-ends.md) | A job beside a huge fleet never ended |
 | [manual-batch-leaves-a-load-waiting](manual-batch-leaves-a-load-waiting.md) | A manual batch left a free load beside a free carrier |
 | [manual-job-waits-for-cancelled-bidders](manual-job-waits-for-cancelled-bidders.md) | A manual batch that cancelled bidders was never published |
-| [matching-bound-wraps](matching-bound-wraps.md) | Beyond billions of edges of the greatest weight, `upper_bound` could have been below the optimum. **Fixed in part** |
+| [matching-bound-wraps](matching-bound-wraps.md) | Beyond billions of edges of the greatest weight, `upper_bound` could have been below the optimum |
 | [method-follows-requests](method-follows-requests.md) | Under manual batches, the size of requests decided when a graph left the exact method |
 | [names-lose-their-age-when-batches-jump](names-lose-their-age-when-batches-jump.md) | Names lose their age when batch numbers jump |
 | [nested-market-rests-poor](nested-market-rests-poor.md) | A nested market came to rest at 0.68 of the best |
@@ -396,7 +396,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [foreign-disk-replaces-the-data](foreign-disk-replaces-the-data.md) | One disk from another cluster, or from before a fresh start, replaced everybody's data |
 | [full-disk-gets-its-work-back](full-disk-gets-its-work-back.md) | A worker with a full disk stopped results every 15 s |
 | [full-disks-look-like-no-quorum](full-disks-look-like-no-quorum.md) | Full disks are reported as a lost quorum |
-| [gateway-spins-after-a-second-log](gateway-spins-after-a-second-log.md) | A gateway that had heard a second log asked the leader without end. **Fixed in part** |
+| [gateway-spins-after-a-second-log](gateway-spins-after-a-second-log.md) | A gateway that had heard a second log asked the leader without end |
 | [grown-cluster-recovers-to-one-replica](grown-cluster-recovers-to-one-replica.md) | After a forced recovery from before it grew, a cluster kept one replica for good |
 | [healthy-after-a-pause](healthy-after-a-pause.md) | After a pause of the log's nodes, the cluster said healthy on the word of heartbeats from before it |
 | [healthy-just-after-a-disk-was-emptied](healthy-just-after-a-disk-was-emptied.md) | Emptying one log disk after another, each as soon as the status said `healthy`, stopped the cluster for good |
@@ -437,7 +437,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [pending-checkpoint-needs-cut-entries](pending-checkpoint-needs-cut-entries.md) | After a forced recovery from a log that ended at its cut, a graph took writes and never published |
 | [recipes-after-a-rollback-lose-data](recipes-after-a-rollback-lose-data.md) | Both ways out of a stop on old copies lost the side that was to be kept |
 | [recovered-graph-never-publishes](recovered-graph-never-publishes.md) | After a forced recovery, a graph that had been moved or dropped took writes and never published |
-| [recovery-after-a-lost-restore](recovery-after-a-lost-restore.md) | A forced recovery from a log that lacked a restore sent batch numbers back |
+| [recovery-after-a-lost-restore](recovery-after-a-lost-restore.md) | A forced recovery from a log that lacked a restore sent batch numbers back. **Fixed in part** |
 | [recovery-adopts-an-old-releases-pairs](recovery-adopts-an-old-releases-pairs.md) | A forced recovery just after an upgrade could give a batch other pairs than were shown |
 | [recovery-forgets-a-later-log-node](recovery-forgets-a-later-log-node.md) | A forced recovery lost everything if the surviving log node had come by `replace` and started last |
 | [recovery-forgets-a-new-graph](recovery-forgets-a-new-graph.md) | A forced recovery deleted a graph that was newer than the surviving log |
@@ -596,8 +596,8 @@ the row or the file says otherwise. What is still open is in [the known issues](
 
 | requests and claims | |
 |---|---|
-| [archive-misses-a-graphs-end](archive-misses-a-graphs-end.md) | The archive missed the end of a dropped graph |
-| [moment-lacks-positions](moment-lacks-positions.md) | A moment between two of an archive's files lacked its connectors' positions |
+| [archive-misses-a-graphs-end](archive-misses-a-graphs-end.md) | The archive missed the end of a dropped graph. **Fixed in part** |
+| [moment-lacks-positions](moment-lacks-positions.md) | A moment between two of an archive's files lacked its connectors' positions. **Fixed in part** |
 | [batch-has-two-times](batch-has-two-times.md) | A drop or a usage probe gave a batch a second time |
 | [carrying-starts-over](carrying-starts-over.md) | Carrying started over again and again, and filled the log |
 | [claim-in-another-history](claim-in-another-history.md) | A claim was granted in a history that had gone back |

@@ -1,5 +1,7 @@
 # Blocks undid pairs for places that their carriers no longer had
 
+> Area: the matching. Status: fixed.
+
 **How it showed.** Five of 500 random streams on blocks had a result that broke P10: a pair was undone for a lighter one.
 
 **Cause.** We had guessed at a late claim. But a job's first cycle counts the pairs of at most 64 carriers in a column whose capacity has fallen, and the others later.

@@ -1,6 +1,6 @@
 # A gateway that had heard a second log asked the leader without end
 
-> Area: the log, disks and recovery. Status: fixed in part.
+> Area: the log, disks and recovery. Status: fixed.
 
 **Symptom.** `a_second_log_that_is_restarted_before_it_hears_the_cluster_overrules_nothing` never ended: a gateway asked the leader for news again and again, and no time passed.
 

@@ -1,6 +1,6 @@
 # Beyond billions of edges of the greatest weight, `upper_bound` could have been below the optimum
 
-> Area: the matching. Status: fixed in part.
+> Area: the matching. Status: fixed.
 
 **How it showed.** By reading. Nobody has run a graph of that size.
 

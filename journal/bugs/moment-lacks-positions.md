@@ -1,5 +1,7 @@
 # A moment between two of an archive's files lacked its connectors' positions
 
+> Area: requests and claims. Status: fixed in part.
+
 **How it showed.** A graph was restored at the batch before a mistake, and its connector refused to go on. Only the last batch of each file had positions.
 
 **Cause.** The follower asked the cluster state, which knows only where each source stands now, and where it stood at one noted batch.

@@ -1,5 +1,7 @@
 # After a pause, a leader handed over for a slow disk that was not slow
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** A pause of the leader's computer fell into a write of the log. The leader then gave way, and the status blamed its disk for a minute.
 
 **Cause.** The write's time was read from the clock, and so included the pause.

@@ -1,5 +1,7 @@
 # Under overload, room was kept for writers that were asleep
 
+> Area: requests and claims. Status: fixed.
+
 **How it showed.** Three nodes of 64 MiB were sent ten times what they could take, and saved a fifth of what they do with four writers.
 
 **Cause.** A request that had waited 2 s got precedence as it was refused. Its writer then slept for a second, or never came back, and all others were kept out meanwhile. Under overload every request has waited that long.

@@ -1,5 +1,7 @@
 # A forced recovery just after an upgrade could give a batch other pairs than were shown
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** By reading, and then in the cluster state alone.
 
 **Cause.** [An upgrade](../old-methods.md) runs the old jobs again from the stable checkpoint, with the present method. The checkpoint that was under way stays on the disks for some seconds, with the old method's pairs.

@@ -1,5 +1,7 @@
 # Clients and relays kept waiting for silent nodes
 
+> Area: the log, disks and recovery. Status: fixed.
+
 **How it showed.** With a zone cut off, a client saw no result for 4.5 s, and for 3 s again and again after that. Results also came 0.25 s late every 3 s.
 
 **Cause.** Clients tried silent gateways one after another. They and the relays used real calls to find out whether a silent node was back.
