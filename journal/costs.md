@@ -1,5 +1,7 @@
 # Costs, and a switch cost
 
+> Area: the matching. Status: current. Summary: minimising costs, solving on a selection of the edges, and the switch cost
+
 **A graph with costs stores `K − cost` as an edge's weight, and always has the auction. One that is too large to be gathered is solved on a selection of its edges.**
 
 ## Where a cost becomes a weight
@@ -63,3 +65,5 @@ and stops lowering the prices of full carriers. A job that is not proved by its 
 | 20 | 1.080, 0.5% | 1.119, 2.1% |
 
 So where no solver helps, S has not yet lowered the churn 300 exchanges after a load: prices that are still settling undo pairs by chains of evictions, each of which pays S only by estimates.
+
+The test `a_city_of_which_no_selection_fits_one_cell_…` shows what remains of this among [the known issues](../docs/known-issues.md).

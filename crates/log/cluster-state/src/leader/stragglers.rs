@@ -22,6 +22,12 @@ use crate::{Assignment, Task};
 const HELPED_MS: Range<u64> = 20_000..140_000;
 /// A new copy falls further behind while it loads, so its first standings are not held against it.
 const LOADING_MS: u64 = 10_000;
+/// Nor is it judged while it loads, for as long as its cell takes at this speed. A node that fetches several shares its link among them.
+const LOADING_BYTES_PER_MS: u64 = 4 << 10;
+/// To start again from a new checkpoint is worth it for a copy that is behind by this long, and by its cell at this speed.
+/// That is about twice what it takes to save, copy and load one.
+const LEAP_MS: u64 = 2_500;
+const LEAP_BYTES_PER_MS: u64 = 25 << 10;
 /// A copy must gain something within this many times the longest that a job may take.
 const PATIENCE_JOBS: u64 = 3;
 /// The time that a checkpoint replica has to fetch and sync one checkpoint.
@@ -40,6 +46,11 @@ const LOSSY_JOB_MS: u64 = 100;
 const LOSSY_FACTOR: u64 = 2;
 /// How long a node is quarantined the first time, the second, and from then on.
 const QUARANTINED_MS: [u64; 3] = [60_000, 240_000, 960_000];
+/// A node that is behind in a cell of this size, and keeps up in most of its graph's others, is busy and not slow.
+/// To move them all would put the next nodes behind.
+const LARGE_CELL_BYTES: u64 = 32 << 20;
+/// To try a node with a cell of this size costs the others so much that it is quarantined for the longest time at once.
+const DEAR_CELL_BYTES: u64 = 256 << 20;
 
 /// A live node that is behind in an assignment, although another shows that it can be done.
 pub(super) struct Lag {
@@ -48,8 +59,17 @@ pub(super) struct Lag {
     /// Grows if it gains: minus the batches that a copy is behind, or the batch of the checkpoint that a checkpoint replica lacks.
     standing: i128,
     patience_ms: u64,
+    /// The size of its cell, and whether it has yet to load that.
+    cell_bytes: u64,
+    is_loading: bool,
+    /// Whether a new checkpoint would bring it level sooner than its replay.
+    is_far_behind: bool,
+    /// Whether its node keeps up in more of the graph's assignments of this kind than it is behind in.
+    is_exception: bool,
     /// Whether it would gain by a slower pace, and its cell is short of a replica until it has.
     wants_slack: bool,
+    /// Whether it has to start from the stable checkpoint, which newer ones should not overtake.
+    is_catching_up: bool,
 }
 
 /// Who is behind, and who is quarantined. It is not replicated, so a new leader gives everyone a new chance.
@@ -63,6 +83,8 @@ pub(super) struct Stragglers {
     starved_ms: BTreeMap<NodeId, u64>,
     reviewed_ms: u64,
     catching_up: BTreeSet<LayoutId>,
+    /// The measures with a replica that is far behind, and none that is loading.
+    leaping: BTreeSet<LayoutId>,
     wants_slack: bool,
 }
 
@@ -70,6 +92,8 @@ pub(super) struct Stragglers {
 #[derive(Clone, Debug)]
 struct Spell {
     since_ms: u64,
+    /// By how much that has been put off, as it was loading a large cell.
+    excused_ms: u64,
     seen_ms: u64,
     /// Its best standing so far.
     best: Option<i128>,
@@ -97,16 +121,22 @@ impl Stragglers {
     pub fn review(&mut self, lags: &[Lag], member_count: usize, now_ms: u64) {
         self.spells.retain(|_, spell| now_ms < spell.seen_ms + FORGIVEN_MS);
         self.wants_slack = false;
-        let running = lags.iter().map(|lag| lag.assignment).filter(|assignment| assignment.task == Task::Run);
-        self.catching_up = running.map(|assignment| assignment.measure).collect();
+        self.catching_up = lags.iter().filter(|lag| lag.is_catching_up).map(|lag| lag.assignment.measure).collect();
+        let measures = |is_such: fn(&&Lag) -> bool| lags.iter().filter(is_such).map(|lag| lag.assignment.measure);
+        let loading = BTreeSet::from_iter(measures(|lag| lag.is_loading && lag.is_catching_up));
+        self.leaping = measures(|lag| lag.is_far_behind).filter(|measure| !loading.contains(measure)).collect();
         for lag in lags {
             let spell = self.spells.entry((lag.node, lag.assignment)).or_insert_with(|| Spell::new(now_ms));
+            spell.excuse_loading(lag, now_ms);
             self.wants_slack |= lag.wants_slack && HELPED_MS.contains(&(now_ms - spell.since_ms));
             if spell.has_stalled(lag, now_ms)
+                && !(lag.is_exception && lag.cell_bytes >= LARGE_CELL_BYTES)
                 && !self.is_quarantined(lag.node, lag.assignment.task, now_ms)
                 && self.suspect_count(lags, lag.assignment.task, now_ms) <= suspects_max(member_count)
             {
-                self.quarantine(lag.node, lag.assignment.task, now_ms);
+                let quarantine = self.quarantines.entry((lag.node, lag.assignment.task)).or_default();
+                quarantine.count += QUARANTINED_MS.len() * usize::from(lag.cell_bytes >= DEAR_CELL_BYTES);
+                quarantine.begin(now_ms);
             }
         }
     }
@@ -125,13 +155,9 @@ impl Stragglers {
                 && !self.is_quarantined(node, Task::Run, now_ms)
                 && self.suspect_count(&[], Task::Run, now_ms) < suspects_max(member_count).min(member_count / 2)
             {
-                self.quarantine(node, Task::Run, now_ms);
+                self.quarantines.entry((node, Task::Run)).or_default().begin(now_ms);
             }
         }
-    }
-
-    fn quarantine(&mut self, node: NodeId, task: Task, now_ms: u64) {
-        self.quarantines.entry((node, task)).or_default().begin(now_ms);
     }
 
     pub fn note_degraded(&mut self, node: NodeId, now_ms: u64) {
@@ -164,14 +190,23 @@ impl Stragglers {
         [Task::Run, task].iter().any(|&task| self.quarantines.get(&(node, task)).is_some_and(|it| now_ms < it.until_ms))
     }
 
-    /// Whether a replica of a cell of `measure` was behind at the last review.
+    /// Whether a replica of a cell of `measure`, or of a large checkpoint, was behind at the last review.
     pub fn is_catching_up(&self, measure: LayoutId) -> bool {
         self.catching_up.contains(&measure)
+    }
+
+    /// Whether a replica of `measure` should get a new checkpoint to start from, after so much work since the last.
+    pub fn wants_leap(&self, measure: LayoutId, cell_bytes: u64, work_ms: u64) -> bool {
+        self.leaping.contains(&measure) && work_ms >= leap_ms(cell_bytes)
     }
 
     pub fn want_slack(&self) -> bool {
         self.wants_slack
     }
+}
+
+fn leap_ms(cell_bytes: u64) -> u64 {
+    LEAP_MS + cell_bytes / LEAP_BYTES_PER_MS
 }
 
 /// When more are slow, the cluster is overloaded, and rebuilding their work would only add to that.
@@ -181,7 +216,17 @@ fn suspects_max(member_count: usize) -> usize {
 
 impl Spell {
     fn new(now_ms: u64) -> Self {
-        Self { since_ms: now_ms, seen_ms: now_ms, best: None, due_ms: now_ms + HELPED_MS.start, bar: None }
+        let due_ms = now_ms + HELPED_MS.start;
+        Self { since_ms: now_ms, excused_ms: 0, seen_ms: now_ms, best: None, due_ms, bar: None }
+    }
+
+    /// Takes the time out of the spell that a large cell needs to load. It can gain nothing meanwhile, and no slack would help it.
+    fn excuse_loading(&mut self, lag: &Lag, now_ms: u64) {
+        let allowed_ms = (lag.cell_bytes / LOADING_BYTES_PER_MS).saturating_sub(LOADING_MS + self.excused_ms);
+        let ms = if lag.is_loading { allowed_ms.min(now_ms - self.seen_ms) } else { 0 };
+        for time_ms in [&mut self.since_ms, &mut self.due_ms, &mut self.excused_ms] {
+            *time_ms += ms;
+        }
     }
 
     /// Notes that it goes on. Says whether it was due to be judged, and has gained nothing since the last time.
@@ -205,7 +250,18 @@ impl Survey<'_> {
             Task::Relay => Vec::new(),
         };
         let is_counted = |lag: &Lag| self.is_reliable(lag.node, lag.assignment.task);
-        self.cluster_state.placement_state.assignments().flat_map(lags).filter(is_counted).collect()
+        let mut lags =
+            Vec::from_iter(self.cluster_state.placement_state.assignments().flat_map(lags).filter(is_counted));
+        let kind = |node, assignment: Assignment| (node, assignment.measure, assignment.task);
+        let mut behind_counts = BTreeMap::<_, usize>::new();
+        lags.iter().for_each(|lag| *behind_counts.entry(kind(lag.node, lag.assignment)).or_default() += 1);
+        for lag in &mut lags {
+            let (own, member) =
+                (kind(lag.node, lag.assignment), self.cluster_state.placement_state.members.get(&lag.node));
+            let siblings = member.iter().flat_map(|it| &it.assignments).filter(|&&it| kind(lag.node, it) == own);
+            lag.is_exception = siblings.count() > 2 * behind_counts[&own];
+        }
+        lags
     }
 
     /// The nodes that hold results up because their machines starve them, or that have done so and are still starved.
@@ -257,6 +313,9 @@ impl Survey<'_> {
         let (doing, behind) = self.muster(assignment);
         let (policy, newest) =
             (self.cluster_state.layout_state(assignment.measure).policy, self.cluster_state.newest(assignment.measure));
+        let cell_bytes = self.cluster_state.layout_state(assignment.measure).needs.settled_bytes();
+        let results = &self.cluster_state.graph(assignment.measure).results;
+        let long_past = results.newest_at(self.now_ms.saturating_sub(leap_ms(cell_bytes)));
         let lag = |node| {
             // One that is still loading will start from the stable checkpoint.
             let reached = self.reached(node, assignment).unwrap_or(self.cluster_state.stable(assignment.measure));
@@ -267,7 +326,12 @@ impl Survey<'_> {
                 assignment,
                 standing,
                 patience_ms,
+                cell_bytes,
+                is_loading: self.reached(node, assignment).is_none(),
+                is_far_behind: policy.every_batch && reached < long_past,
+                is_exception: false,
                 wants_slack: policy.every_batch && doing.len() < policy.copies,
+                is_catching_up: true,
             }
         };
         behind.into_iter().map(lag).filter(|lag| !doing.is_empty() && lag.standing < 0).collect()
@@ -288,7 +352,12 @@ impl Survey<'_> {
                 assignment,
                 standing: lacked.0.into(),
                 patience_ms: CHECKPOINT_REPLICA_PATIENCE_MS,
+                cell_bytes: self.cluster_state.layout_state(assignment.measure).needs.settled_bytes(),
+                is_loading: Some(lacked) == wanted[0],
+                is_exception: false,
+                is_far_behind: false,
                 wants_slack: false,
+                is_catching_up: Some(lacked) == wanted[0] && self.has_large_chains(assignment.measure),
             })
         };
         checkpoint_replicas.iter().filter_map(lag).collect()
@@ -303,6 +372,15 @@ mod tests {
 
     /// The seconds at which node 0 of sixteen is quarantined, and those with slack, if `nodes` have this `standing`.
     fn follow(nodes: Range<u32>, standing: impl Fn(u64) -> i128) -> (Vec<u64>, Vec<u64>) {
+        follow_cell(nodes, (16 << 20, 0, false), standing)
+    }
+
+    /// The same for a cell of so many bytes, which takes so many seconds to load, and is its node's only one that is behind or not.
+    fn follow_cell(
+        nodes: Range<u32>,
+        (cell_bytes, loading_s, is_exception): (u64, u64, bool),
+        standing: impl Fn(u64) -> i128,
+    ) -> (Vec<u64>, Vec<u64>) {
         let (mut stragglers, mut quarantined, mut slack) = (Stragglers::default(), Vec::new(), Vec::new());
         for (second, now_ms) in (0..2_000).map(|second| (second, second * 1_000)) {
             let is_quarantined = |stragglers: &Stragglers, node| stragglers.is_quarantined(node, Task::Run, now_ms);
@@ -311,7 +389,12 @@ mod tests {
                 assignment: CELL,
                 standing: standing(second),
                 patience_ms: 15_000,
+                cell_bytes,
+                is_loading: second < loading_s,
+                is_exception,
+                is_far_behind: false,
                 wants_slack: true,
+                is_catching_up: true,
             };
             let working = nodes.clone().map(NodeId).filter(|&node| !is_quarantined(&stragglers, node));
             let lags: Vec<_> = working.map(lag).filter(|lag| lag.standing < 0).collect();
@@ -336,6 +419,51 @@ mod tests {
     #[test]
     fn a_copy_that_keeps_up_only_for_a_moment_after_each_checkpoint_is_quarantined() {
         assert!(follow(0..1, |second| -i128::from(second % 13)).0[0] <= 55);
+    }
+
+    #[test]
+    fn a_copy_of_a_large_cell_is_not_held_to_be_slow_while_it_loads() {
+        let standing = |second: u64| if second < 70 { -i128::from(second) } else { i128::from(second) - 140 };
+        assert_eq!(follow_cell(0..1, (1 << 30, 70, false), standing), (vec![], (89..140).collect()));
+        assert!(!follow_cell(0..1, (32 << 20, 70, false), standing).0.is_empty());
+    }
+
+    #[test]
+    fn a_node_that_never_loads_a_large_cell_is_quarantined_and_seldom_tried_again() {
+        assert_eq!(follow_cell(0..1, (1 << 30, u64::MAX, false), |_| -7).0, [288, 1_536]);
+    }
+
+    #[test]
+    fn a_replica_that_is_far_behind_gets_a_checkpoint_unless_another_is_loading() {
+        let lag = |node, is_loading, is_far_behind| Lag {
+            node: NodeId(node),
+            assignment: CELL,
+            standing: -100,
+            patience_ms: 15_000,
+            cell_bytes: 25 << 20,
+            is_loading,
+            is_far_behind,
+            is_exception: false,
+            wants_slack: true,
+            is_catching_up: true,
+        };
+        let wants_leap = |lags: &[Lag], work_ms| {
+            let mut stragglers = Stragglers::default();
+            stragglers.review(lags, 3, 0);
+            stragglers.wants_leap(CELL.measure, 25 << 20, work_ms)
+        };
+        assert_eq!(
+            [3_000, 4_000].map(|ms| wants_leap(&[lag(0, false, true), lag(1, false, false)], ms)),
+            [false, true]
+        );
+        assert!(!wants_leap(&[lag(0, false, true), lag(1, true, true)], 9_000));
+        assert!(!wants_leap(&[lag(0, false, false)], 9_000));
+    }
+
+    #[test]
+    fn a_node_that_keeps_up_in_most_of_its_large_cells_is_not_quarantined_for_the_rest() {
+        let is_quarantined = |cell_bytes| !follow_cell(0..1, (cell_bytes, 0, true), |_| -7).0.is_empty();
+        assert_eq!([16 << 20, 200 << 20].map(is_quarantined), [true, false]);
     }
 
     #[test]

@@ -21,7 +21,8 @@ use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
 use super::proof::{Basis, bounds};
-use super::ration::Ration;
+use super::ration::{Ration, effort};
+use super::refinement::Refinement;
 use super::rules::Mode;
 use super::scale::{Heat, Scale};
 use super::standstill::Standstill;
@@ -42,6 +43,8 @@ const PASSES_MAX: u32 = 12;
 const RATIONED_JOBS: u32 = 4;
 /// So many jobs without an update are no mere gap in a stream.
 const REST_JOBS: u32 = 16;
+/// A graph of so many items takes hundreds to come to rest, and to copy its prices in each would double their time.
+const SLOW_REST_ITEMS: u64 = 16_000_000;
 /// After so many jobs with no update and no progress, evictions stop so that the grid can rest.
 const IDLE_JOBS_MAX: u32 = 24;
 /// Up to so many more do not count, while prices have far to go.
@@ -96,6 +99,8 @@ pub struct Carried {
     /// Whether the prices that prove `bound` were kept. The grid does not rest until they are.
     #[serde(with = "Since::<17>")]
     pub has_prices: bool,
+    #[serde(with = "Since::<17>")]
+    pub refinement: Refinement,
 }
 
 impl Carried {
@@ -106,7 +111,8 @@ impl Carried {
 
     /// Whether the coming job may be the last for a long time, and is not just in a gap of a stream.
     fn may_rest(&self) -> bool {
-        self.quiet_jobs >= REST_JOBS || (self.is_quiet() && self.idle_jobs >= IDLE_JOBS_MAX)
+        (self.quiet_jobs >= REST_JOBS && self.items < SLOW_REST_ITEMS)
+            || (self.is_quiet() && self.idle_jobs >= IDLE_JOBS_MAX)
     }
 
     /// Whether the weight is so far from the bound that prices may hide a gain.
@@ -674,9 +680,16 @@ impl Job {
             Basis::Duals(..) | Basis::Places(_) => self.keeps_prices,
         };
         let is_busy = is_busy || !has_prices;
+        let may_refine = W::IS_STORED && measure.batching == Batching::Stream && totals.scale == Scale::default();
+        let changes = [counts.updates, totals.items().saturating_sub(carried.items)];
+        let refinement =
+            if may_refine { carried.refinement.after(pairs, gap, changes, cells as u64) } else { Default::default() };
+        let usual = effort(totals.items() / cells as u64, counts.updates / cells as u64, quiet_jobs);
+        let effort = if counts.updates > 0 { refinement.of_effort(usual, pairs.weight, gap) } else { usual };
         *carried = Carried {
             has_prices,
-            ration: Ration::after(totals, is_thrifty.then_some(self.bound), cells, quiet_jobs)
+            refinement,
+            ration: Ration::after(totals, is_thrifty.then_some(self.bound), cells, effort)
                 .filter(|_| measure.batching == Batching::Stream),
             is_rough: if self.has_gathered { is_rough } else { carried.is_rough || (counts.imported > 0 && has_costs) },
             passes_left,

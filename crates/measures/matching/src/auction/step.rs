@@ -153,18 +153,20 @@ impl<W: Weight> Progress<W> {
 
     fn rules(&self, state: &State<W>, at: Moment) -> Rules {
         let coin = state.measure.job_coin(at.batch).with(at.round.0.into());
+        let refinement = if self.job.haste == 0 { state.carried.refinement } else { Default::default() };
         Rules {
             mode: self.job.mode,
             scale: state.market.method.scale,
             haste: self.job.haste,
             heat: state.carried.heat.doublings(),
+            refinement,
             switch_cost: if self.job.haste == 0 { state.measure.switch_cost } else { 0 },
             is_patient: state.measure.batching == Batching::Stream && !state.carried.is_quiet() && self.job.haste == 0,
             is_quiet: state.carried.is_quiet(),
             is_searching: state.carried.is_searching(),
             ration: state.carried.ration.filter(|_| self.job.haste == 0 && self.job.mode == Mode::Open),
             taken: Flag::Full,
-            spare_lead: if W::IS_STORED { 2 } else { 3 },
+            spare_lead: if W::IS_STORED { refinement.steps_in(2) } else { 3 },
             coin,
         }
     }
@@ -416,7 +418,8 @@ impl<W: Weight> Turn<'_, W> {
         let (State { market, agenda, applied, carried, measure, .. }, outbox) = (&mut *self.state, &mut self.outbox);
         let is_paced =
             measure.batching == Batching::Stream && rules.mode == Mode::Open && !self.progress.job.lacks_proof;
-        let effort = if is_paced { effort(applied.updates, carried.quiet_jobs) } else { u64::MAX };
+        let effort =
+            if is_paced { effort(market.sums.edges.count, applied.updates, carried.quiet_jobs) } else { u64::MAX };
         if self.progress.job.lacks_proof {
             market.cover_crowds();
         }
