@@ -117,14 +117,14 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [cut-links](cut-links.md) † | nodes that are alive and cannot work: go round a cut link, and quarantine a node that stays behind |
 | [stalls](stalls.md) | results through a second fault, a planned stop, a slow disk and a starved worker |
 | [fault-thresholds](fault-thresholds.md) | after how long a slow leader or worker is given up on, and tried again |
+| [silent-gateways](silent-gateways.md) | why a lost zone stopped a client for seconds, and what is left when all replicas of a cell are cut off |
+| [half-dead-workers](half-dead-workers.md) | how a worker finds that its disk hangs or its link loses packets |
 
 | faults of the log | |
 |---|---|
 | [recovery-rule](recovery-rule.md) | how a log node regains its vote, and how a voter leaves |
 | [dead-log-node](dead-log-node.md) | standbys, stale reads without a leader, and why four of five log nodes may not start |
 | [even-voters](even-voters.md) | restarts without a lost machine: four or six voters, the fence, and what they cost |
-| [silent-gateways](silent-gateways.md) | why a lost zone stopped a client for seconds, and what is left when all replicas of a cell are cut off |
-| [half-dead-workers](half-dead-workers.md) | how a worker finds that its disk hangs or its link loses packets |
 | [half-dead-leaders](half-dead-leaders.md) | how a starved, lossy or distant leader finds out, and hands over |
 | [forced-recovery](forced-recovery.md) | going on without lost log nodes |
 | [salvage](salvage.md) | a backup from a stopped cluster's folders, and a forced recovery in one entry |

@@ -131,7 +131,7 @@ fn claims_and_small_writes_go_before_a_load_that_outruns_the_cells_and_results_s
     });
 }
 
-/// How many requests `count` writers get saved in ten seconds, once they have waited for four, and how many are refused.
+/// How many requests `count` writers get saved in six seconds, once they have waited for four, and how many are refused.
 ///
 /// There is room for only one or two at a time. A writer that is refused sleeps a second, as it is told to.
 fn saved_by_writers_that_wait_for_room(count: u64) -> (usize, usize) {
@@ -139,10 +139,12 @@ fn saved_by_writers_that_wait_for_room(count: u64) -> (usize, usize) {
     sim.await_health();
     let (began, mut saved_count, mut refused_count) = (sim.machines.world.now(), 0, 0);
     let mut writers = Vec::from_iter((0..count).map(|_| (began, None::<Task<Reply>>)));
-    while sim.machines.world.now() < began + 14 * SECOND {
+    while sim.machines.world.now() < began + 10 * SECOND {
         let now = sim.machines.world.now();
         for (number, (due, sent)) in writers.iter_mut().enumerate().filter(|(_, (due, _))| *due <= now) {
-            let (gateway, body) = (NodeId(number as u32 % 3), || "insert,1,1\n".repeat(1_000 + number));
+            let line = |at| format!("insert,{},{}\n", mix(at % 20), mix(at % 21));
+            let (gateway, body) =
+                (NodeId(number as u32 % 3), || String::from_iter((0..10_000 + number as u64).map(line)));
             let send = || sim.machines.send_plain(gateway, Method::POST, "/v1/graphs/compat/updates", body()).unwrap();
             let Some(reply) = sent.get_or_insert_with(send).poll() else { continue };
             *sent = None;
@@ -159,6 +161,6 @@ fn saved_by_writers_that_wait_for_room(count: u64) -> (usize, usize) {
 
 #[test]
 fn a_crowd_that_waits_for_room_gets_as_much_saved_as_one_writer() {
-    let [(alone, _), (together, refused_count)] = [1, 100].map(saved_by_writers_that_wait_for_room);
+    let [(alone, _), (together, refused_count)] = [1, 30].map(saved_by_writers_that_wait_for_room);
     assert!(refused_count > 100 && 10 * together >= 9 * alone, "{together} for {alone}, and {refused_count} refused");
 }

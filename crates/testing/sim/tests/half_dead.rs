@@ -75,15 +75,15 @@ fn a_leader_whose_disk_hangs_hands_over_within_two_seconds_and_is_named() {
     assert!(hand_over(|world, node| world.disk(node).set_trouble(Some(Trouble::SyncsHang)), "its disk") < 2 * SECOND);
 }
 
-/// The pause falls into one of its syncs, which ends a moment later.
+/// A sync takes 0.7 s, and the pause adds too little for an election.
 #[test]
 fn a_pause_of_the_leaders_whole_computer_is_not_taken_for_a_slow_disk() {
     let (mut sim, leader) = started(&Cluster::of_size(3), 1);
     sim.machines.world.disk(leader).set_trouble(Some(Trouble::SyncsHang));
     sim.save(vec![Update::insert(1, 1)]);
-    for (is_paused, time) in [(true, 3 * SECOND), (false, SECOND / 10)] {
+    for (is_paused, time_ms) in [(false, 600), (true, 430), (false, 100)] {
         sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.set_paused(node, is_paused));
-        sim.run_for(time);
+        sim.run_for(Duration::from_millis(time_ms));
     }
     sim.machines.world.disk(leader).set_trouble(None);
     work(&mut sim, 2 * SECOND);

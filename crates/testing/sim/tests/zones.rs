@@ -81,14 +81,24 @@ fn the_leaders_zone_is_cut_off_and_no_update_waits_two_seconds() {
 
 #[test]
 fn relays_do_not_keep_trying_a_silent_log_node() {
-    let mut sim = start(Cluster { twins: Some(false), ..Cluster::of_size(16) }, 1);
-    let leader = sim.await_health().leader.unwrap();
-    let away = [sim.machines.log_nodes().into_iter().find(|&node| node != leader).unwrap()];
-    let calm = work(&mut sim, &away, 5 * SECOND);
-    sim.machines.world.set_paused(away[0], true);
-    work(&mut sim, &away, 2 * SECOND);
-    let longest = work(&mut sim, &away, 15 * SECOND);
-    assert!(longest < calm + SECOND / 20, "{longest:?}, and {calm:?} before");
+    side_by_side([0, 1], |place| {
+        let mut sim = Simulation::start(&Cluster { twins: Some(false), ..Cluster::of_size(16) }, 1);
+        let leader = sim.await_health().leader.unwrap();
+        let away = sim.machines.log_nodes().into_iter().filter(|&node| node != leader).nth(place).unwrap();
+        let gateway = sim.machines.gateways().into_iter().find(|&node| node != away).unwrap();
+        let wait = |sim: &mut Simulation, id| {
+            let (began, write) = (sim.machines.world.now(), sim.draft(vec![Update::insert(id, id)]));
+            let Answer::Saved(receipt) = sim.ask(gateway, write) else { panic!("it is not saved") };
+            let answer = sim.ask(gateway, Ask::Read(What::Summary, When::AtLeast(receipt.batch)));
+            assert!(matches!(answer, Answer::Result(..)));
+            sim.machines.world.now() - began
+        };
+        let longest = |sim: &mut Simulation, count| (0..count).map(|id| wait(sim, id)).max().unwrap();
+        let calm = longest(&mut sim, 30);
+        sim.machines.world.set_paused(away, true);
+        let [_until_noticed, later] = [30, 150].map(|count| longest(&mut sim, count));
+        assert!(later < calm + SECOND / 20, "{later:?}, and {calm:?} before");
+    });
 }
 
 /// On six nodes a cell is rescued before its relay, and has by then asked the dead one many times.
