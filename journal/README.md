@@ -117,12 +117,9 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [cut-links](cut-links.md) † | nodes that are alive and cannot work: go round a cut link, and quarantine a node that stays behind |
 | [stalls](stalls.md) | results through a second fault, a planned stop, a slow disk and a starved worker |
 | [fault-thresholds](fault-thresholds.md) | after how long a slow leader or worker is given up on, and tried again |
-<<<<<<< HEAD
 | [small-disks](small-disks.md) | an edge saved at one end, steady periods, and checkpoints that go where there is space |
-=======
 | [silent-gateways](silent-gateways.md) | why a lost zone stopped a client for seconds, and what is left when all replicas of a cell are cut off |
 | [half-dead-workers](half-dead-workers.md) | how a worker finds that its disk hangs or its link loses packets |
->>>>>>> 518664e1
 
 | faults of the log | |
 |---|---|

@@ -62,10 +62,7 @@ When clocks that were set back are mended, running durations lose whatever batch
 A machine's sleep counts as time at once. But a virtual machine that is paused from outside may show the pause as a step, which is then held.
 
 The test `a_time_that_is_ahead_runs_for_each_offer_and_holds_another_jump` shows what remains of this among [the known issues](../docs/known-issues.md).
-<<<<<<< HEAD
-=======
 
->>>>>>> 518664e1
 ## Why a time that is ahead cannot stand still at once
 
 The test `a_time_that_is_ahead_stands_still_…` first asked for an error of 40 s to be gone in 40 s, and now allows 78. We looked for a way to the old limit.

@@ -85,10 +85,7 @@ On five real nodes under the checker's load, the longest gap between results was
 The test `a_voter_that_was_down_while_the_rest_ran_on_old_copies_…` shows what remains of this among [the known issues](../docs/known-issues.md).
 
 The test `while_a_log_node_and_the_standby_are_lost_…` shows what remains of this among [the known issues](../docs/known-issues.md).
-<<<<<<< HEAD
-=======
 
->>>>>>> 518664e1
 ## Two voters that fail together
 
 Release 0.3.0 went on without a log node and any other node. We looked for a rule that does so on four machines, and also restarts without one. There is none.

@@ -1,10 +1,6 @@
 # A worker that answers, and holds results up
 
-<<<<<<< HEAD
-> Area: faults of the log. Status: current. Summary: how a worker finds that its disk hangs or its link loses packets
-=======
 > Area: faults of workers. Status: current. Summary: how a worker finds that its disk hangs or its link loses packets
->>>>>>> 518664e1
 
 **Problem.** A cell without a second replica makes all its peers wait. If every write of its node hung, results stopped for 4 s. If the node lost 15% of its packets, it kept its cell for good.
 Both looked alive, and the leader had only the meter of starvation, which must wait long enough to rule out a pause.

@@ -1,10 +1,6 @@
 # When a zone takes many gateways with it
 
-<<<<<<< HEAD
-> Area: faults of the log. Status: current. Summary: why a lost zone stopped a client for seconds, and what is left when all replicas of a cell are cut off
-=======
 > Area: faults of workers. Status: current. Summary: why a lost zone stopped a client for seconds, and what is left when all replicas of a cell are cut off
->>>>>>> 518664e1
 
 **Problem.** On twelve machines in three zones, the benchmark saw no result for 6.44 s when a zone was cut off, and its saves were slow. One lost machine had cost 0.87 s.
 
