@@ -15,6 +15,7 @@ pub fn source(name: &str, edges: usize, degree: Option<usize>, seed: u64) -> Res
         "planted" | "weighted-planted" => {
             Ok(Source::Planted(Planted::with_degree(edges, degree, name != "planted", seed), 0))
         }
+        "uneven-planted" => Ok(Source::Planted(Planted::with_degree(edges, degree, true, seed).uneven(), 0)),
         _ => workload(name, edges, seed).map(Source::Market),
     }
 }

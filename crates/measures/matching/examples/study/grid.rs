@@ -103,6 +103,14 @@ impl TimedGrid {
         }
     }
 
+    pub fn slack(&self, graph: &roundhouse_workload::reference::Graph) {
+        self.seats.iter().for_each(|s| drop(s.cell.weigh()));
+        let t = roundhouse_matching::knob::take();
+        let p = |at: usize| 100.0 * t[at] as f64 / t[6] as f64;
+        let _ = graph;
+        print!("  [raise {:.2} {:.2} free {:.2} {:.2} pair {:.2} {:.2} price {:.1} mv {} ev {}]", p(0), p(1), p(2), p(3), p(4), p(5), p(9), t[10], t[11]);
+    }
+
     fn take_busy(&mut self) -> Duration {
         self.seats.iter_mut().map(|seat| std::mem::take(&mut seat.busy)).sum()
     }

@@ -219,7 +219,7 @@ impl<W: Weight> Market<W> {
     pub fn hear_bids(&mut self, judging: &Judging, own: &[Slot], spares: bool, agenda: &mut Agenda<W>, rules: &Rules) {
         let here = self.here[Side::Right];
         let pairs_before = self.sums.pairs.count;
-        let sweep = if rules.scale == Default::default() { SWEEP } else { SWEEP << rules.heat };
+        let sweep = if rules.scale == Default::default() { (rules.fineness as u32 / 2).clamp(crate::knob::k('W', 8) as u32, 8) } else { SWEEP << rules.heat };
         for (carrier, load, age) in judging.evicted_from(here) {
             let link = self.partner(Side::Left, load).expect("a seat stays until it has been judged");
             debug_assert_eq!(self.sides[Side::Right].ids.id(link.neighbour()), carrier);
@@ -246,6 +246,7 @@ impl<W: Weight> Market<W> {
         self.walk_sure(Side::Right, judging.sales(), |sale| sale.carrier, reach, sell);
         agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * sweep;
         self.method.undone += pairs_before - self.sums.pairs.count;
+        crate::knob::add(11, (pairs_before - self.sums.pairs.count) as i64);
         agenda.demands = crate::lists::collect(|| judging.demands());
         for (&load, fate) in own.iter().zip(judging.fates_of(here)) {
             self.sides[Side::Left].queues.moving.clear(load);
@@ -259,8 +260,8 @@ impl<W: Weight> Market<W> {
                         self.confirm(slots, weight);
                     } else {
                         agenda.sweep[Side::Right][0] += sweep;
-                        self.method.undone += 1;
-                        agenda.sweep[Side::Left][0] = agenda.sweep[Side::Left][0].saturating_sub(SWEEP);
+                        self.method.undone += 1; crate::knob::add(10, 1);
+                        agenda.sweep[Side::Left][0] = agenda.sweep[Side::Left][0].saturating_sub(sweep.min(SWEEP));
                     }
                     self.set_margin(load, BUSY);
                     let carriers = &mut self.sides[Side::Right];

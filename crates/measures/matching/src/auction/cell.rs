@@ -117,6 +117,27 @@ impl<W: Weight> Cell for AuctionCell<W> {
     }
 
     fn weigh(&self) -> Bytes {
+        {
+            use crate::knob::add;
+            use crate::store::Flag;
+            let m = &self.state.market;
+            for side in Side::BOTH {
+                let (v, at) = (&m.sides[side], side as usize);
+                for slot in v.occupied() {
+                    let r = v.record(slot);
+                    add(at, r.raise() as i64);
+                    if r.is(Flag::Home) { add(2 + at, r.ask() as i64); add(8 + at, r.ask() as i64); }
+                    if side == Side::Left && let Some(link) = m.pair_of(slot) {
+                        let c = m.sides[Side::Right].record(link.neighbour());
+                        add(2, -(r.ask() as i64));
+                        add(3, -(c.ask() as i64));
+                        let slack = (r.ask() + c.ask()) as i64 - m.method.scale.value(link.weight()) as i64;
+                        add(if slack > 0 { 4 } else { 5 }, slack);
+                        add(6, m.method.scale.value(link.weight()) as i64);
+                    }
+                }
+            }
+        }
         let State { measure, market, carried, applied, .. } = &self.state;
         let stored_bytes = applied.peak_stored_bytes(&measure.budget, market.contents());
         Probe::of(market, carried.items, applied.inserted, stored_bytes).encode()

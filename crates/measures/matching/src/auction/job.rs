@@ -96,9 +96,11 @@ pub struct Carried {
     /// Whether the prices that prove `bound` were kept. The grid does not rest until they are.
     #[serde(with = "Since::<17>")]
     pub has_prices: bool,
+    pub calm: u64,
 }
 
 impl Carried {
+    pub fn fineness(&self) -> u64 { 32 - self.calm }
     /// Whether the last job had no updates.
     pub fn is_quiet(&self) -> bool {
         self.quiet_jobs > 0
@@ -674,9 +676,17 @@ impl Job {
             Basis::Duals(..) | Basis::Places(_) => self.keeps_prices,
         };
         let is_busy = is_busy || !has_prices;
+        let calm = {
+            use crate::knob::k;
+            let wide = (u128::from(gap) * 1024).checked_div(pairs.weight.into()).unwrap_or(1024) as u64 / k('Q', 3);
+            let changed = (super::ration::effort(counts.updates / cells as u64, 0) * cells as u64 * 1024) / pairs.count.max(1);
+            (32 - wide.max(changed).clamp(k('X', 8), 32)).min(carried.calm + 1)
+        };
+        let ration = Ration::after(totals, is_thrifty.then_some(self.bound), cells, quiet_jobs, if W::IS_STORED && counts.updates > 0 { calm } else { 0 }, self.bound);
         *carried = Carried {
+            calm,
             has_prices,
-            ration: Ration::after(totals, is_thrifty.then_some(self.bound), cells, quiet_jobs)
+            ration: ration
                 .filter(|_| measure.batching == Batching::Stream),
             is_rough: if self.has_gathered { is_rough } else { carried.is_rough || (counts.imported > 0 && has_costs) },
             passes_left,

@@ -240,9 +240,9 @@ impl Judging {
     ) -> Option<u32> {
         let (lot, full) = (&mut self.lots[number as usize], rules.scale.value(weight));
         let (evicted, step) = match lot.spare {
-            0 => (lot.weakest, rules.step(weight)),
+            0 => (lot.weakest, rules.step(weight) * crate::knob::k('V', 16) / 16),
             // Otherwise a light load could evict a heavy one at once, whose weight would be missing until it had another pair.
-            _ if W::IS_STORED && !lot.is_fleet => (NONE, rules.step(weight) / 2),
+            _ if W::IS_STORED && !lot.is_fleet => (NONE, rules.step(weight) * crate::knob::k('O', 8) / 16),
             _ => (NONE, 0),
         };
         let holder = &mut self.holders[bidder as usize];

@@ -40,6 +40,7 @@ pub struct Auction {
     pub has_cut_capacity: bool,
     /// Whether searches were rationed in the last exchange.
     pub is_rationed: bool,
+    pub fineness: u64,
 }
 
 /// What updates put in the queues.
@@ -157,7 +158,7 @@ impl<W: Weight> Market<W> {
             return;
         }
         let (step, gain) = (
-            self.method.scale.step(weight),
+            self.method.scale.step(weight) * if crate::knob::k('Y', 0) > 0 { self.method.fineness } else { 32 } / 32,
             self.method.scale.value(weight).saturating_sub(load.ask() + carrier.ask()),
         );
         let is_open = !carrier.is(Flag::Full);

@@ -71,7 +71,7 @@ impl<W: Weight> Market<W> {
             // A path from a free load cannot, if that has bid the carrier's price up to its whole worth.
             _ => {
                 (rules.is_searching || offer.weight.get() > own.weight.get())
-                    && offer.worth.get() > kept + EVICTING_MOVE_STEPS * step
+                    && offer.worth.get() > kept + crate::knob::k('N', EVICTING_MOVE_STEPS) * step
             }
         };
         if let Some((winner, offer)) = best.filter(is_better) {
@@ -93,9 +93,9 @@ impl<W: Weight> Market<W> {
         self.set_margin(load, kept.saturating_sub(elsewhere));
         let Some(link) = self.pair_of(load) else { return };
         let (carrier, full) = (self.sides[Side::Right].record(link.neighbour()), rules.scale.value(link.weight()));
-        let bid = (full + step).saturating_sub(elsewhere).min(full);
+        let bid = (full + step * crate::knob::k('R', 16) / 16).saturating_sub(elsewhere).min(full);
         let may_fall = rules.haste > 0 || self.is_narrow([load, link.neighbour()]);
-        let falls = (may_fall && bid + FALL_STEPS * step < carrier.ask()) || full < carrier.ask();
+        let falls = (crate::knob::k('D', 0) > 0 && bid + step * crate::knob::k('D', 0) / 16 < carrier.ask()) || (may_fall && bid + FALL_STEPS * step < carrier.ask()) || full < carrier.ask();
         if carrier.is(Flag::Fleet) {
             // Only the weakest pairs set its price.
             if falls || (bid > carrier.ask() && full.saturating_sub(old_price) <= carrier.ask() + step) {
@@ -143,7 +143,7 @@ impl<W: Weight> Market<W> {
         }
         let (old_margin, fall) = (
             self.margin(link.neighbour()),
-            record.ask().saturating_sub(pays + FALL_STEPS * step).min(step << rules.heat),
+            record.ask().saturating_sub(pays + step * crate::knob::k('F', 32) / 16).min(step << rules.heat),
         );
         let margin = rules.scale.value(link.weight()).saturating_sub(pays + load.ask()).max(old_margin);
         if fall > 0 {
@@ -193,7 +193,8 @@ impl<W: Weight> Market<W> {
             for Reverse((_, _, load, _)) in self.suitors(carrier, own.min(quotas.shortlist), rules) {
                 let luring_age = match W::IS_STORED {
                     _ if record.is(Flag::Fleet) => LURING_AGE,
-                    true => 0,
+                    true if rules.is_patient && rules.scale == Default::default() && (crate::knob::k('H', 0) == 0 || !self.is_narrow([load, carrier])) => ((32 - rules.fineness) / 4).min(crate::knob::k('U', 0)) as u8,
+ true => 0,
                     false if rules.is_patient && !self.is_narrow([load, carrier]) => PATIENT_AGE,
                     false => LURING_AGE,
                 };

@@ -32,7 +32,7 @@ const EFFORT_MIN: u64 = 1024;
 ///
 /// It grows with the cell's `updates`, and with the `quiet_jobs` since the last one.
 pub fn effort(updates: u64, quiet_jobs: u32) -> u64 {
-    EFFORT_MIN * (4 + u64::from(quiet_jobs)) / 4 + updates / 4
+    crate::knob::k('E', EFFORT_MIN) * (4 + u64::from(quiet_jobs)) / 4 + updates / 4
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -47,13 +47,18 @@ impl Ration {
     /// The ration after a job that ended with these `totals`, on so many `cells`. Without one, no search rests.
     ///
     /// If it is given a `bound`, a narrow gap to that lowers it further.
-    pub fn after(totals: &Totals, bound: Option<u64>, cells: usize, quiet_jobs: u32) -> Option<Self> {
+    pub fn after(totals: &Totals, bound: Option<u64>, cells: usize, quiet_jobs: u32, calm: u64, all: u64) -> Option<Self> {
         // The totals have what one of the job's two exchanges undid.
         let (undone, count) = (2 * totals.counts.undone * ONE, cells as u64);
         // The searches settle where half of the allowance is undone.
-        let most = (2 * ONE * count).saturating_mul(effort(totals.counts.updates / count, quiet_jobs));
+        let most = (2 * ONE * count).saturating_mul(effort(totals.counts.updates / count, quiet_jobs)) / 32 * if calm > 0 && all - totals.sums.pairs.weight.min(all) < all / crate::knob::k('I', 64) { crate::knob::k('G', 32) } else { 32 };
+        let most = if calm > 0 && crate::knob::k('J', 0) > 0 {
+            let pairs = totals.sums.pairs;
+            let gap = (u128::from(all - pairs.weight.min(all)) * u128::from(ONE) / u128::from(pairs.weight.max(1))) as u64;
+            most.min(pairs.count * gap / crate::knob::k('J', 0))
+        } else { most };
         let near = bound.and_then(|bound| Self::near_allowance(totals, bound, cells));
-        let allowed = near.or((undone > most / 4).then_some(most))?.min(most);
+        let allowed = near.or((undone > most / 4 || crate::knob::k('A', 0) > 0).then_some(most))?.min(most);
         Some(Self { searches: allowed.saturating_sub(undone) / UNDONE_PER_SEARCH / count, is_near: near.is_some() })
     }
 

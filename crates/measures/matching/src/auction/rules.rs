@@ -28,6 +28,7 @@ pub struct Rules {
     pub haste: u32,
     /// The same, because many pairs are being undone.
     pub heat: u32,
+    pub fineness: u64,
     /// The graph's, or zero in a job that is late, as the proof of 2+ε comes first.
     pub switch_cost: u32,
     /// Whether updates keep coming that may bring a free carrier its load, so that it need not undo a pair to get one.
@@ -53,7 +54,7 @@ impl Rules {
 
     #[inline]
     pub fn step(&self, weight: u32) -> u64 {
-        self.scale.step(weight) << self.haste.max(self.heat)
+        (self.scale.step(weight) * self.fineness).div_ceil(32) << self.haste.max(self.heat)
     }
 
     /// What it takes off an edge's worth to evict a load, or for a load to leave its pair.
@@ -80,15 +81,15 @@ impl Rules {
     /// What is added to an edge's worth when a load chooses: luck, so that equal loads spread, and some steps for a spare place.
     #[inline]
     pub fn lead(&self, weight: u32, is_open: bool, ends: [u32; 2]) -> u64 {
-        let luck = self.coin.toss((u64::from(ends[0]) << 32) | u64::from(ends[1])) >> 58;
-        let parts = luck + if is_open { 256 * self.spare_lead } else { 0 };
+        let luck = self.coin.toss((u64::from(ends[0]) << 32) | u64::from(ends[1])) >> crate::knob::k('L', 58);
+        let parts = luck + if is_open { crate::knob::k('P', 256) * self.spare_lead } else { 0 };
         self.step(weight) * parts
     }
 
     /// How much less a bidder will take than it has seen in another column.
     #[inline]
     pub fn slack(&self, weight: u32) -> u64 {
-        2 * self.step(weight)
+        crate::knob::k('K', 32) * self.step(weight) / 16
     }
 }
 

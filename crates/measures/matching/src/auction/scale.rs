@@ -90,7 +90,7 @@ impl Scale {
         match self.cost {
             // Among equal weights, prices are all that tells a search where to go, so they have more levels.
             0 if weight == 1 => UNIT / 48,
-            0 => u64::from(weight) * UNIT / 32,
+            0 => u64::from(weight) * UNIT * crate::knob::k('S', 32) / 1024,
             cost => (u64::from(cost) * UNIT / 24).min(self.value(weight) / 32).max(1),
         }
     }

@@ -153,7 +153,9 @@ impl<W: Weight> Progress<W> {
 
     fn rules(&self, state: &State<W>, at: Moment) -> Rules {
         let coin = state.measure.job_coin(at.batch).with(at.round.0.into());
+        let fineness = if W::IS_STORED && self.job.haste == 0 && state.market.method.scale == Default::default() { state.carried.fineness() } else { 32 };
         Rules {
+            fineness,
             mode: self.job.mode,
             scale: state.market.method.scale,
             haste: self.job.haste,
@@ -164,7 +166,7 @@ impl<W: Weight> Progress<W> {
             is_searching: state.carried.is_searching(),
             ration: state.carried.ration.filter(|_| self.job.haste == 0 && self.job.mode == Mode::Open),
             taken: Flag::Full,
-            spare_lead: if W::IS_STORED { 2 } else { 3 },
+            spare_lead: if W::IS_STORED { 2 + (64 / fineness - 2) * crate::knob::k('B', 4) / 4 } else { 3 },
             coin,
         }
     }
@@ -437,6 +439,7 @@ impl<W: Weight> Turn<'_, W> {
                 market.sweep(side, &mut agenda.sweep[side], calls[side].saturating_sub(spared).min(effort as usize));
             }
         }
+        market.method.fineness = rules.fineness;
         market.method.is_rationed = rules.ration.is_some();
         let luck = rules.coin.with(market.here[Side::Left].into()).toss(market.here[Side::Right].into());
         for side in Side::BOTH {

@@ -181,6 +181,9 @@ impl Planted {
         totals
     }
 
+    /// Trial.
+    pub fn quick_optimum(&self, n: usize) -> u64 { (0..n).map(|p| u64::from(self.formula.profit(self.loads[p]) + self.formula.price(p))).sum() }
+
     /// The weight of an edge, if it is there.
     pub fn weight(&self, (left, right): Edge) -> Option<u32> {
         let edge = self.edges(self.loads[self.find(left)?]).find(|edge| edge.1 == right)?;
