@@ -339,10 +339,10 @@ fn main() -> Result<()> {
         Study { flags, workload, grid, graph, pairs, rows: Vec::new(), waits: Waits::default(), unfinished: false };
 
     study.load()?;
-    roundhouse_matching::knob::init("K2");
     if !study.flags.restless {
         study.rest()?;
     }
+    roundhouse_matching::knob::init("K2");
     match study.flags.gauntlet {
         Some(updates_max) => study.gauntlet(updates_max),
         None => study.stream().and_then(|()| study.rest()),

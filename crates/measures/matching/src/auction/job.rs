@@ -679,7 +679,7 @@ impl Job {
         let calm = {
             use crate::knob::k;
             let wide = (u128::from(gap) * 1024).checked_div(pairs.weight.into()).unwrap_or(1024) as u64 / k('Q', 3);
-            let changed = (super::ration::effort(counts.updates / cells as u64, 0) * cells as u64 * 1024) / pairs.count.max(1);
+            let changed = (super::ration::effort(counts.updates / cells as u64 * k('C', 1), 0) * cells as u64 * 1024) / pairs.count.max(1);
             (32 - wide.max(changed).clamp(k('X', 8), 32)).min(carried.calm + 1)
         };
         let ration = Ration::after(totals, is_thrifty.then_some(self.bound), cells, quiet_jobs, if W::IS_STORED && counts.updates > 0 { calm } else { 0 }, self.bound);

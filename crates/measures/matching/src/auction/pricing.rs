@@ -95,7 +95,7 @@ impl<W: Weight> Market<W> {
         let (carrier, full) = (self.sides[Side::Right].record(link.neighbour()), rules.scale.value(link.weight()));
         let bid = (full + step * crate::knob::k('R', 16) / 16).saturating_sub(elsewhere).min(full);
         let may_fall = rules.haste > 0 || self.is_narrow([load, link.neighbour()]);
-        let falls = (crate::knob::k('D', 0) > 0 && bid + step * crate::knob::k('D', 0) / 16 < carrier.ask()) || (may_fall && bid + FALL_STEPS * step < carrier.ask()) || full < carrier.ask();
+        let falls = (crate::knob::k('D', 0) > 0 && rules.fineness < 32 && bid + step * crate::knob::k('D', 0) / 16 < carrier.ask()) || (may_fall && bid + FALL_STEPS * step < carrier.ask()) || full < carrier.ask();
         if carrier.is(Flag::Fleet) {
             // Only the weakest pairs set its price.
             if falls || (bid > carrier.ask() && full.saturating_sub(old_price) <= carrier.ask() + step) {
@@ -143,7 +143,7 @@ impl<W: Weight> Market<W> {
         }
         let (old_margin, fall) = (
             self.margin(link.neighbour()),
-            record.ask().saturating_sub(pays + step * crate::knob::k('F', 32) / 16).min(step << rules.heat),
+            record.ask().saturating_sub(pays + step * crate::knob::k('F', 32) / 16).min((step * crate::knob::k('A', 1)) << rules.heat),
         );
         let margin = rules.scale.value(link.weight()).saturating_sub(pays + load.ask()).max(old_margin);
         if fall > 0 {

@@ -58,7 +58,7 @@ impl Ration {
             most.min(pairs.count * gap / crate::knob::k('J', 0))
         } else { most };
         let near = bound.and_then(|bound| Self::near_allowance(totals, bound, cells));
-        let allowed = near.or((undone > most / 4 || crate::knob::k('A', 0) > 0).then_some(most))?.min(most);
+        let allowed = near.or((undone > most / 4).then_some(most))?.min(most);
         Some(Self { searches: allowed.saturating_sub(undone) / UNDONE_PER_SEARCH / count, is_near: near.is_some() })
     }
 

@@ -436,6 +436,7 @@ impl<W: Weight> Turn<'_, W> {
             for side in Side::BOTH {
                 // Sweeps would double a storm's traffic, and so the time that updates wait, and keep free loads from their turn.
                 let spared = if carried.is_quiet() { 0 } else { quotas.calls[side] * 3 / 4 };
+                if rules.fineness < 32 { agenda.sweep[side][0] += (effort.min(1<<20) * crate::knob::k(['T','Z'][side], 0) / 8) as u32; }
                 market.sweep(side, &mut agenda.sweep[side], calls[side].saturating_sub(spared).min(effort as usize));
             }
         }
