@@ -62,6 +62,7 @@ mod flow;
 mod forecast;
 mod groups;
 mod homes;
+pub mod knob;
 mod layout;
 mod lists;
 mod mail;

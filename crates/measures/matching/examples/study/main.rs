@@ -316,6 +316,7 @@ impl Study {
 }
 
 fn main() -> Result<()> {
+    roundhouse_matching::knob::init("K");
     let flags = gate::with_switch_cost(Flags::parse())?;
     let (rows, columns) = flags.grid.split_once('x').context("a grid is written like 7x7")?;
     let grid = Grid::new(rows.parse()?, columns.parse()?);

@@ -35,7 +35,7 @@ impl Naming {
     pub fn new<W: Weight>(claims: &Claims, quotas: &Quotas) -> Self {
         let mut claimed = claims.named().clone();
         claimed.iter_mut().for_each(|ids| ids.sort_unstable());
-        let bytes = quotas.share(Side::Left, 10).min(quotas.share(Side::Right, 10));
+        let bytes = quotas.share(Side::Left, crate::knob::k('N', 10) as usize).min(quotas.share(Side::Right, crate::knob::k('N', 10) as usize));
         Self { left: bytes / PairChange::<W>::BYTES, guesses: 0, claimed }
     }
 

@@ -49,7 +49,8 @@ impl<W: Weight> Market<W> {
             return 0;
         }
         // A poor edge is taken only as far as the proof of 2+ε needs it, since the auction will have to undo it.
-        let enough = (self.sums.pairs.count + vacated) * 9 / 16;
+        let enough = (self.sums.pairs.count + vacated) * crate::knob::k('Z', 9) / 16;
+        let guessed = (self.sums.pairs.count + vacated) * crate::knob::k('Y', 9) / 16;
         let is_choosy = self.sums.pairs.count >= enough;
         let (loads, mut problem) = self.vacated_edges(is_choosy, quotas.working_bytes / 2 / EDGE_BYTES, rules);
         let mut carriers = Vec::from_iter(problem.offers.iter().map(|edge| edge.carrier));
@@ -72,7 +73,7 @@ impl<W: Weight> Market<W> {
                 }
             }
         }
-        enough.saturating_sub(self.sums.pairs.count)
+        guessed.saturating_sub(self.sums.pairs.count)
     }
 
     /// Up to about `most` edges between vacated places, and their loads. If it `is_choosy`, they must be good.
@@ -94,7 +95,7 @@ impl<W: Weight> Market<W> {
                 let is_usable = (is_good || !is_choosy) && carrier.is_tradable() && carriers.usage(slot).spare() >= 0;
                 is_usable.then_some(Edge { carrier: slot, weight, is_good })
             });
-            edges.take(EDGES_MAX).for_each(|edge| push(&mut problem.offers, edge));
+            edges.take(crate::knob::k('X', EDGES_MAX as u64) as usize).for_each(|edge| push(&mut problem.offers, edge));
             if problem.starts.last() != Some(&(problem.offers.len() as u32)) {
                 push(&mut slots, load);
                 push(&mut problem.starts, problem.offers.len() as u32);

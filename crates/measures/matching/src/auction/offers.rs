@@ -148,7 +148,7 @@ impl<W: Weight> Market<W> {
             let (slot, weight, load) = (link.neighbour(), link.weight(), loads.record(link.neighbour()));
             // It must gain something by coming, or among equal loads none would.
             let pays = rules.scale.value(weight).saturating_sub(load.ask() + rules.step(weight) / 2);
-            let for_move = pays.saturating_sub(self.margin(slot) + rules.toll(weight));
+            let for_move = pays.saturating_sub(self.margin(slot) + rules.toll(weight) + rules.step(weight) * crate::knob::k('M', 0) / 2);
             let is_free = !load.is(Flag::Full);
             let pays = if is_free { pays.max(1) } else { for_move * u64::from(rules.mode == Mode::Open) };
             // Only this last test is a branch that the processor cannot foresee, and most loads fail it.

@@ -194,7 +194,7 @@ impl<W: Weight> Market<W> {
                 let is_patient = rules.is_patient && !self.is_narrow([load, carrier]);
                 let luring_age = match W::IS_STORED {
                     _ if record.is(Flag::Fleet) => LURING_AGE,
-                    true if is_patient => rules.refinement.patience().min(PATIENT_AGE),
+                    true if is_patient => rules.refinement.patience().max(if rules.scale == Default::default() { crate::knob::k('U', 0) as u8 } else { 0 }).min(PATIENT_AGE),
                     true => 0,
                     false if is_patient => PATIENT_AGE,
                     false => LURING_AGE,

@@ -166,7 +166,7 @@ impl<W: Weight> Progress<W> {
             is_searching: state.carried.is_searching(),
             ration: state.carried.ration.filter(|_| self.job.haste == 0 && self.job.mode == Mode::Open),
             taken: Flag::Full,
-            spare_lead: if W::IS_STORED { refinement.steps_in(2) } else { 3 },
+            spare_lead: if W::IS_STORED { refinement.steps_in(crate::knob::k('P', 2)) } else { 3 },
             coin,
         }
     }
