@@ -42,6 +42,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [auction-ration](auction-ration.md) | limiting long searches, so that work follows the updates |
 | [auction-effort](auction-effort.md) | shorter jobs and coarser steps on hard graphs, and what gathering a sample gains |
 | [auction-scale](auction-scale.md) | price steps that follow how much weights differ |
+| [auction-refinement](auction-refinement.md) | where the slack of the auction's bound lies, and proving 0.99 of a large graph for 0.96 |
 | [costs](costs.md) | minimising costs, solving on a selection of the edges, and the switch cost |
 | [matching-storage](matching-storage.md) † | how a cell holds its edges, and how many it holds |
 | [claims-at-the-gateway](claims-at-the-gateway.md) † | where a claim's answer comes from, what waiting costs, and claims in backups |

@@ -46,3 +46,29 @@ With weights, luring later only lost quality (`no-geometry` 0.979 to 0.975), so 
 
 Three quarters of the time in `cover_edges` was two loads: the links, and the neighbours' records. Fetching those for sixteen vertices at once, wherever the auction walks edges,
 took 12% off the CPU of a stream with storms and 17% to 27% off a rest, with the same results.
+
+## With weights, on the markets
+
+Three more attempts went through [the gate](market-gate.md), with 300,000 edges and its usual switch cost. None was kept, as each lost 0.003 or more on some family. Their code is in 202903eb.
+On `planted`, moves to free carriers were two fifths of all that was undone, so all three make such moves rarer.
+
+Entries are the quality and the churn in percent a second, each the worst of seeds 11 to 13. The settings were chosen on seed 1.
+
+| family, and delay in ms | as it is | a carrier lures at its second call | at its fourth | a lured load must gain a step more |
+|---|--:|--:|--:|--:|
+| rush, 0 | 0.9870; 7.2 | 0.9864; 6.6 | 0.9867; 5.3 | 0.9860; 6.9 |
+| freight, 0 | 0.9865; 10.6 | 0.9871; 7.7 | 0.9857; 6.4 | 0.9856; 10.3 |
+| freight, 150 | 0.9745; 5.9 | 0.9759; 5.2 | **0.9702**; 4.9 | 0.9722; 5.3 |
+| highways, 0 | 0.9893; 22.3 | 0.9885; 17.4 | 0.9873; 14.4 | 0.9885; 17.3 |
+| bookings, 150 | 0.9715; 4.8 | 0.9715; 3.9 | 0.9715; 3.4 | 0.9711; 4.8 |
+| fleets, 0 | 0.9853; 17.6 | 0.9856; 19.5 | 0.9844; 18.7 | 0.9844; 15.1 |
+| `no-geometry`, 150 | 0.9449; 13.9 | **0.9419**; 12.7 | 0.9422; 12.1 | 0.9462; 13.7 |
+| `weighted-dense`, 150 | 0.9411; 12.8 | 0.9422; 12.4 | 0.9422; 11.7 | **0.9358**; 14.0 |
+
+The first came nearest. In the means of four further seeds it took 2% to 24% off the markets' churn, and lost at most 0.0028 there. But `no-geometry` lost 0.0031 again, and without a switch cost `weighted-dense` lost 0.004.
+With costs, luring at the sixth call took the churn of `market-shortage` from 28% to 18%, and 0.005 off its quality.
+
+## A rise that was not the method's
+
+With faults, `bench dense` on 128 nodes once had 9% more churn than release 0.3.0. But `study dense` with 5M edges on 7×7 cells gives the same churn at both commits to the last digit, on three seeds and at two rates.
+What is left is the pace of jobs and the faults' timing. Two seeds of that stream differ by 75%.

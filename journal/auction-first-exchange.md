@@ -76,3 +76,18 @@ But a column hears of the carriers that are given back in the same exchange as i
 A cell that is short of its share bids for that many loads at once, on the guess that the other cells' carriers are free. The first result has 0.51, after two exchanges.
 
 0.90 still takes 12 exchanges, and 0.95 takes 26. Half of the pairs are chosen among two edges of a load, and the last free carriers are those that few loads can take.
+
+## A fuller first result
+
+The target for a storm's first result is 0.90. Three ways to fill it were tried with 500,000 edges on 4×4 cells, and one seed. Their code is in 202903eb.
+Entries are the first, second and fourth results, as shares of the last one before a storm of every pair.
+
+| | `dense` | `weighted-dense` | `market-rush` | `market-highways` |
+|---|--:|--:|--:|--:|
+| as it is | 0.62, 0.84, 0.91 | 0.57, 0.74, 0.83 | 0.68, 0.82, 0.92 | 0.66, 0.84, 0.95 |
+| mending takes every edge that it can | 0.69, 0.81, 0.89 | 0.66, 0.73, 0.83 | 0.69, 0.82, 0.89 | 0.66, 0.78, 0.94 |
+| all loads bid on a guess, and three times as many may win early | 0.73, 0.75, 0.91 | 0.68, 0.74, 0.83 | 0.79, 0.84, 0.90 | 0.76, 0.91, 0.95 |
+| both | 0.73, 0.76, 0.90 | 0.69, 0.75, 0.83 | 0.80, 0.83, 0.89 | 0.76, 0.86, 0.95 |
+
+None was kept. Guessing gains a tenth in the first result, but its poor pairs cost up to 0.09 in the second, and 0.02 in the fourth.
+Nor can 0.90 be reached that way. In its own job a load can be paired only within the one column that holds its place, so it sees a quarter of its edges here, and a seventh on 7×7 cells.
