@@ -12,4 +12,4 @@ and another source with a chain of the same length goes on from where that stopp
 
 **Cost.** A source keeps a chain for up to 10 s after its asker has died. A chain that has been replaced entirely during its fetch is still fetched again.
 
-**Test.** `a_fetch_keeps_what_it_has_when_newer_checkpoints_overtake_it`, in the simulation. A far node fetches 8.9 MB in 7 s, while several checkpoints become stable, and then 1.9 and 0.5 MB.
+**Test.** `a_fetch_keeps_what_it_has_when_newer_checkpoints_overtake_it`, in the simulation. A far node fetches 8.9 MB once while newer checkpoints become stable, and then 1.7 and 0.5 MB. It used to begin twice. No test covers the change of source.

@@ -28,7 +28,8 @@ fn nodes(sim: &mut Simulation) -> serde_json::Value {
 ///
 /// It has been away for so long that checkpoints become stable without it.
 fn start() -> (Simulation, NodeId) {
-    let (matching_grid, checkpoint_every_bytes) = (Some(Grid::new(1, 1)), Some(100));
+    // Checkpoints are so far apart that the replica has begun its fetch before the next is stable.
+    let (matching_grid, checkpoint_every_bytes) = (Some(Grid::new(1, 1)), Some(5_000));
     let cluster = Cluster { matching_grid, checkpoint_every_bytes, memory_bytes: 512 << 20, ..Cluster::of_size(8) };
     let mut sim = Simulation::start(&cluster, 1);
     for first in (0..LOADS).step_by(20_000) {
@@ -39,15 +40,15 @@ fn start() -> (Simulation, NodeId) {
     let far = NodeId(nodes(&mut sim)["grids"]["compat"][0][0][0].as_u64().unwrap() as u32);
     sim.machines.world.cut_power(far);
     sim.machines.world.disk(far).wipe();
-    stream(&mut sim, 8);
+    stream(&mut sim, 160);
     sim.machines.world.set_distance(far, 400);
     sim.machines.start(far);
     (sim, far)
 }
 
-/// Writes for so many seconds, and so often that the cell never rests.
-fn stream(sim: &mut Simulation, seconds: u64) {
-    for _ in 0..20 * seconds {
+/// Writes so many times, and so often that the cell never rests.
+fn stream(sim: &mut Simulation, count: u64) {
+    for _ in 0..count {
         let load = sim.machines.world.now().as_millis() as u64 % LOADS;
         sim.save(vec![Update::delete(load, load), Update::insert(load, LOADS + load)]);
         sim.run_for(SECOND / 20);
@@ -58,8 +59,8 @@ fn stream(sim: &mut Simulation, seconds: u64) {
 fn a_fetch_keeps_what_it_has_when_newer_checkpoints_overtake_it() {
     let (mut sim, far) = start();
     let (mut begun, mut chain) = (BTreeSet::new(), Vec::new());
-    for _ in 0..13 {
-        stream(&mut sim, 1);
+    for _ in 0..80 {
+        stream(&mut sim, 4);
         let (unfinished, whole): (Vec<_>, Vec<_>) =
             files(&mut sim, far).into_iter().partition(|(name, _)| name.ends_with(".unfinished"));
         begun.extend(unfinished.into_iter().filter(|_| whole.is_empty()).map(|(name, _)| name));
