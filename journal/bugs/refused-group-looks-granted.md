@@ -37,3 +37,5 @@ And one producer's flood of refusals cost all producers their answers. What has 
 110,000 producers' last requests, which may have 14,000 each: 190 MB of the cluster state. So these get `unknown`, which is true, and never `granted`.
 
 **Tests.** `a_forced_recovery_leaves_only_those_groups_in_doubt_…` and `one_producers_flood_of_refusals_leaves_another_its_grant`.
+
+The test `a_refusal_outlasts_any_number_of_one_producers_…` shows what remains of this among [the known issues](../../docs/known-issues.md).
