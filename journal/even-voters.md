@@ -105,6 +105,8 @@ In that second history they are to start, so they start in the first too, and th
 Six voters need no new rule, as three zones have had them all along. They cost two more standbys 6 MiB each, which is an eighth of a small worker's room, so small nodes keep four.
 So does a cluster on loopback, whose one disk would take two more syncs for every commit, and whose nodes fail together anyway. That cost was not measured.
 
+On twelve real nodes without zones, the leader and a standby were cut off together, and the longest gap was 0.66 s (one run).
+
 Four stay better than three where six cannot be had. Their stop ends by itself when either node returns, even with an empty disk, and the stop of three voters ends only with an operator if the machine is gone.
 
 **A standby with a full disk** kept its vote for 45 s, as it could open its log and so counted as one that is catching up. It now loses the vote once it has lagged for 10 s without taking an entry.

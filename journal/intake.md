@@ -49,3 +49,21 @@ The 60 downloads came to 22.5 a second in place of 27.3, while the other graph's
 
 On a grid, the window for claims grew until batches were nearly full. Those are closed at once, so up to four queued, and claims took 1.35 s in the simulation in place of 0.7.
 That window now ends at three quarters of the cap, and they take 0.8 s at most.
+
+## Ten times the capacity
+
+An earlier trial had 240 writers that each waited for an answer, and so never offered more than twice the capacity. This one sends requests of 10,000 updates by the clock, and repeats none.
+Three nodes had three cores of a machine at a load average of 55 to 105. The capacity is what four writers got saved in the 12 s before. Each figure is one run of 15 s.
+
+| | aim | 64 MiB, before | 64 MiB, now | 1 GiB |
+|---|--:|--:|--:|--:|
+| goodput, % of the capacity | over 90 | 18, 23 | 86, 97, 74 | 91, 70, 73 |
+| claims p99, s | 1 | 0.16 | 0.35, 0.24, 0.34 | 1.43, 1.59 |
+| freshness p99, s | 2 | 0.19, 0.19 | 0.22, 0.18, 0.25 | 1.43, 1.92, 1.53 |
+
+Small nodes are bound by room, and [kept it for writers that were asleep](bugs/precedence-for-a-sleeping-writer.md). That is the one change.
+The capacity itself was not steady: measured again after each trial, it was 35 to 119% of the first figure. So the goodput is **not shown** to meet its aim.
+On large nodes the claims **miss** theirs, but they took 1.1 to 1.7 s beside four writers too. Nothing was tried for that.
+
+Held requests still race when room comes free. All go into the log, and those that lose get 429 at once. With four writers on small nodes that was half of the requests.
+To let losers go one at a time was not built, as the room was used all the same.
