@@ -79,8 +79,11 @@ impl Plan {
         if self.cluster.log_standby_patience_ms().is_none() {
             return Vec::new();
         }
-        let mut nodes = Vec::from_iter(self.cluster.present().filter_map(|it| self.entry(it.id)));
+        let (mut nodes, mut kinds) = (Vec::from_iter(self.cluster.present()), BTreeSet::new());
         nodes.sort_by_key(|node| node.id);
+        // A machine has one standby at most, and may have a thousand nodes.
+        nodes.retain(|it| self.roles(it.id).log || kinds.insert((it.machine(), &it.zone, it.memory_bytes)));
+        let nodes = Vec::from_iter(nodes.iter().filter_map(|it| self.entry(it.id)));
         let log_nodes = Vec::from_iter(nodes.iter().filter(|node| node.roles.log));
         choose_standbys(&log_nodes, nodes.iter(), |_| true).into_iter().map(|node| node.id).collect()
     }
