@@ -155,6 +155,24 @@ Near its cap a node hands free pages back, which these never needed to. The firs
 
 ## What the campaigns found
 
+### Seeds from 77000
+
+On `2dc19942` and three later builds up to `6d0cdaf9`, on six cores that other work shared. **81 of 83 runs passed, and none lost data or showed a wrong result.**
+They were about half of the campaign, and runs that it lacks: freight, text ids, blocks, six voters, and nodes of 1 GiB. None had over nine nodes, and `stalls`, `half-dead` and `upgrade` were not among them.
+
+| failed | how | what followed |
+|---|---|---|
+| `chaos` with 600,000 edges on three nodes of 1 GiB, seed 77002 | Not healthy in 90 s. Six other clusters ran on its cores, and a checkpoint of 3 KB took 0.4 s to read | With that seed and two other clusters beside it, it passed on `d2125218` |
+| `frenzy --spread-from 20000 -- --blocks` on four nodes, seed 77003 | Inserts of 5,000 edges got 507 for good, at 79% full | Under blocks each cell of a tiny graph takes 5 MB, and the flag had spread three such graphs over three cells each |
+
+The recorder passed 14 runs. Another outside program replayed the receipts of ticks, groups and withdrawals on up to 9 million weighted edges while nodes failed.
+It added up the prices' proof, and restored batches from the archive. All its 12 runs passed.
+
+Two slow upgrades from 0.3.0 had been reported. Under overload, claims came back after 4 to 9 s, in which the cells ran the old jobs again. With 250 graphs, writes came back within about a second in three runs.
+
+One stall is open. Three nodes of 1 GiB were given 200 matchings of 16,000 edges. From the 90th on they lacked room, and exact graphs went over to the auction one at a time.
+Each move took 0.75 s, of which the export and the import were 60 ms, and the rest was the pauses of several loops. One write got 429 for 30 s. Release 0.3.0 loads all 200 in 8 s.
+
 ### Seed 90210
 
 On `d6b4d13a`, in a release build, on 32 cores. **All 127 runs passed.** Those of `upgrade` went from 3e8a577a to that build.
@@ -644,6 +662,17 @@ rounds went from 13 to 10.
 | A full table of producers may take 2.5 MiB, not 2, and `throng` has 50 s, not 30 (726b3ae, b0607aa) | Stricter: both are for 110,000 producers, not 40,000 | |
 | The storms' `scattered` graph is drawn anew (9e10a64) | As strict, and the grids and counts are stricter | The old graph passes on all the new grids |
 | Waves get 16 times the traffic, and need a bound below 0.25, not 1 (709354d) | Another workload, on which the bound says something. None now covers the bound with under 20 samples | |
+
+### The tests that changed before 0.4.0
+
+| change | verdict |
+|---|---|
+| `a_download_goes_on_across_two_moves` adds one more worker (70d0e977) | As strict. It still waits for both moves |
+| `workers_that_outlive_every_disk_…` wipes the standby too (70f03074) | As strict. That is a disk of the log |
+| `the_oldest_dropped_graphs_go_early_…` runs in format 17 (623df973) | As strict. The program runs no other |
+| `restore_behind_a_nodes_back` waits for the note of the era (a1cd3142) | As strict for its tests, which remove files by hand. None has a stop in the moment before a worker writes that note |
+| `a_split_is_taken_back_…` searches for a seed (a1cd3142) | **It showed nothing.** The second replica went instead of the split, and the test passed without the rule that it defends. It now has one replica, and fails without that rule |
+| `a_long_job_that_moves_is_not_stuck` was deleted (31ee5ffe) | What it asked about is gone, but it was the only job longer than a standstill. `a_job_of_hundreds_of_exchanges_…` has that job again |
 
 ## By hand
 
