@@ -215,14 +215,7 @@ pub(super) async fn top(
     let ranks = how_many.checked()?;
     let (result, summary) = choose(&graph, wanted).await?;
     let answer = |_| Betweenness { estimate: Estimate::of(&result, &summary, &graph), top: Vec::new() };
-    with_ranking::<Ranked, _>(
-        &gateway,
-        &graph,
-        (result.batch, bound_of_margins(&summary)),
-        answer,
-        if summary.edges > 0 { ranks } else { 0 },
-    )
-    .await
+    with_own_ranking::<Ranked, _>(&gateway, &graph, (result.batch, &summary), answer, ranks).await
 }
 
 /// The most central edges.
@@ -244,14 +237,7 @@ pub(super) async fn top_edges(
         gateway.graphs.note_edge_ranking(&graph, rough);
         EdgeBetweenness { estimate: Estimate { rough, ..Estimate::of(&result, &summary, &graph) }, top: Vec::new() }
     };
-    with_ranking::<RankedEdge, _>(
-        &gateway,
-        &graph,
-        (result.batch, bound_of_margins(&summary)),
-        answer,
-        if summary.edges > 0 { ranks } else { 0 },
-    )
-    .await
+    with_own_ranking::<RankedEdge, _>(&gateway, &graph, (result.batch, &summary), answer, ranks).await
 }
 
 /// Any vertex's score.
@@ -280,9 +266,17 @@ pub(super) async fn vertex(
     Ok(labelled(batch, Json(VertexScore { batch: batch.0, vertex, score, error_bound })))
 }
 
-/// A result that an earlier release has published is listed as it was, without margins.
-fn bound_of_margins(summary: &Summary) -> Option<f64> {
-    summary.has_all_edges().then_some(summary.error_bound)
+/// [`with_ranking`] for the result of betweenness that has this `summary`.
+async fn with_own_ranking<T: Listed, A: Serialize>(
+    gateway: &Gateway,
+    graph: &Graph,
+    (batch, summary): (Batch, &Summary),
+    answer: impl FnOnce(f64) -> A,
+    ranks: usize,
+) -> Result<Response, Error> {
+    // A result that an earlier release has published is listed as it was, without margins.
+    let error_bound = summary.has_all_edges().then_some(summary.error_bound);
+    with_ranking::<T, A>(gateway, graph, (batch, error_bound), answer, if summary.edges > 0 { ranks } else { 0 }).await
 }
 
 pub(super) async fn choose(graph: &Graph, wanted: Wanted) -> Result<(Published, Summary), Error> {
