@@ -57,6 +57,18 @@ impl Unpacker {
         &mut self.padded[..len]
     }
 
+    /// Passes the block's versions that come before `start`. Only [`Unpacker::advance`] may follow.
+    pub(super) fn skip_to(&mut self, start: Key) {
+        let (mut key, mut at) = (self.version.change.key, self.at);
+        while let Some(bytes) = self.padded.get(at..).and_then(<[u8]>::first_chunk)
+            && let (next, len) = Version::glance(key, bytes)
+            && next < start
+        {
+            (key, at) = (next, at + len);
+        }
+        (self.version.change.key, self.at) = (key, at);
+    }
+
     /// Moves to the block's next version, and says whether there is one.
     #[inline]
     pub(super) fn advance(&mut self) -> bool {

@@ -6,15 +6,14 @@
 use std::io;
 
 use roundhouse_rounds::Key;
-use serde::{Deserialize, Serialize};
-
-use crate::damaged;
 
 /// How many entries are on a page of the tree, which then takes about as long to read as a block.
 const FANOUT: usize = 64;
+/// All entries take the same on a page, so that it is searched as it lies.
+const ENTRY_BYTES: usize = 32;
 
 /// A block of versions, or a page of the entries one level below.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(super) struct Entry {
     /// The last key in it, or under it.
     pub(super) last_key: Key,
@@ -23,6 +22,20 @@ pub(super) struct Entry {
     pub(super) checksum: u32,
     /// It is 0 for a block.
     pub(super) level: u8,
+}
+
+impl Entry {
+    fn pack(&self) -> [u8; ENTRY_BYTES] {
+        let Self { last_key: Key { table, id, second }, start, len, checksum, level } = *self;
+        let rest = u64::from(table) | u64::from(level) << 8 | u64::from(len) << 16 | u64::from(checksum) << 32;
+        *[id, second, start, rest].map(u64::to_le_bytes).as_flattened().as_array().expect("it is four words")
+    }
+
+    fn unpack(bytes: &[u8; ENTRY_BYTES]) -> Self {
+        let [id, second, start, rest] = std::array::from_fn(|at| u64::from_le_bytes(bytes.as_chunks().0[at]));
+        let (last_key, level) = (Key { table: rest as u8, id, second }, (rest >> 8) as u8);
+        Self { last_key, start, len: (rest >> 16) as u16, checksum: (rest >> 32) as u32, level }
+    }
 }
 
 /// Builds the tree while the blocks are written.
@@ -47,7 +60,7 @@ impl Builder {
             && let level = self.roots[first].level
             && level == self.roots[first + FANOUT - 1].level
         {
-            let page = postcard::to_stdvec(&self.roots.split_off(first)).expect("it is plain data");
+            let page = Vec::from_iter(self.roots.drain(first..).flat_map(|entry| entry.pack()));
             append(&page)?;
             self.note(&page, last_key, level + 1);
         }
@@ -85,10 +98,10 @@ impl<'a> Walk<'a> {
             if entry.level == 0 {
                 return Ok(Some(entry));
             }
-            let mut page = vec![0; entry.len.into()];
-            read(&entry, &mut page)?;
-            let below: Vec<Entry> = postcard::from_bytes(&page).map_err(|_| damaged("a view's index"))?;
-            self.pending.extend(below.into_iter().rev().take_while(|entry| entry.last_key >= self.start));
+            let mut page = [[0; ENTRY_BYTES]; FANOUT];
+            read(&entry, page.as_flattened_mut())?;
+            let first = page.partition_point(|below| Entry::unpack(below).last_key < self.start);
+            self.pending.extend(page[first..].iter().rev().map(Entry::unpack));
         }
         Ok(None)
     }

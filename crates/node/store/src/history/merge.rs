@@ -64,11 +64,11 @@ impl<'a> Merge<'a> {
         let cursor = |run: &'a Arc<Run>| Cursor { run, blocks: run.blocks_from(start), unpacker: Unpacker::default() };
         let (mut cursors, mut turns) = (runs.iter().map(cursor).collect::<Vec<_>>(), Vec::with_capacity(runs.len()));
         for (place, cursor) in cursors.iter_mut().enumerate() {
-            while cursor.advance()? {
-                if cursor.unpacker.version.change.key >= start {
-                    turns.push(Turn::new(cursor.unpacker.version.change.key, place));
-                    break;
-                }
+            // The first block is the first that reaches `start`.
+            cursor.run.read_block(&mut cursor.blocks, &mut cursor.unpacker)?;
+            cursor.unpacker.skip_to(start);
+            if cursor.unpacker.advance() {
+                turns.push(Turn::new(cursor.unpacker.version.change.key, place));
             }
         }
         turns.sort_unstable();

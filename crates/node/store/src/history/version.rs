@@ -8,6 +8,16 @@ pub(super) const BYTES_MAX: usize = HEAD_BYTES + 5 * 8;
 const HEAD_BYTES: usize = 4;
 /// In place of a word's length: there is no such word.
 const ABSENT: u8 = 15;
+/// What two words take, for each byte that has their lengths.
+const BOTH_BYTES: [u8; 256] = {
+    let (mut table, mut lens) = ([0; 256], 0);
+    while lens < table.len() {
+        let (low, high) = (lens as u8 & 15, lens as u8 >> 4);
+        table[lens] = (if low <= 8 { low } else { 0 }) + (if high <= 8 { high } else { 0 });
+        lens += 1;
+    }
+    table
+};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Version {
@@ -45,16 +55,51 @@ impl Version {
         let (lens, mut end) = (u32::from_le_bytes([bytes[1], bytes[2], bytes[3], 0]), HEAD_BYTES);
         let mut word = |shift: u32| {
             let len = (lens >> shift) as usize & 15;
-            (len <= 8).then(|| {
-                let whole = u64::from_le_bytes(*bytes[end..].first_chunk().expect("five words fit"));
-                end += len;
-                whole & u64::MAX.unbounded_shr(64 - 8 * len as u32)
-            })
+            word_at(bytes, end, len).inspect(|_| end += len)
         };
         let (id, batch, old, new) =
             (word(0).unwrap_or(self.change.key.id), Batch(word(4).unwrap_or(0)), word(8), word(12));
         let key = Key { table: bytes[0], id, second: word(16).unwrap_or(self.change.key.second) };
         *self = Self { batch, change: Change { key, old, new } };
         end
+    }
+
+    /// The key of the version at the start of `bytes`, which follows the key `before`, and how many of them it takes.
+    ///
+    /// A lookup passes half a block on its way. Here the next version's place waits for no word, so that is several times as fast.
+    #[inline]
+    pub(super) fn glance(before: Key, bytes: &[u8; BYTES_MAX]) -> (Key, usize) {
+        let both_bytes = |lens: u8| usize::from(BOTH_BYTES[usize::from(lens)]);
+        let second_at = HEAD_BYTES + both_bytes(bytes[1]) + both_bytes(bytes[2]);
+        let id = word_at(bytes, HEAD_BYTES, usize::from(bytes[1] & 15)).unwrap_or(before.id);
+        let second = word_at(bytes, second_at, usize::from(bytes[3] & 15)).unwrap_or(before.second);
+        (Key { table: bytes[0], id, second }, second_at + both_bytes(bytes[3] & 15))
+    }
+}
+
+/// The word of `len` bytes that begins `at` there, unless that length says that there is none.
+#[inline]
+fn word_at(bytes: &[u8; BYTES_MAX], at: usize, len: usize) -> Option<u64> {
+    (len <= 8).then(|| {
+        let whole = u64::from_le_bytes(*bytes[at..].first_chunk().expect("five words fit"));
+        whole & u64::MAX.unbounded_shr(64 - 8 * len as u32)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_model::mix;
+
+    use super::*;
+
+    #[test]
+    fn a_glance_at_any_bytes_gives_the_key_and_the_length_that_unpacking_does() {
+        let mut version = Version::default();
+        for case in 0..100_000 {
+            let bytes = std::array::from_fn(|at| mix(64 * case + at as u64) as u8);
+            let (key, len) = Version::glance(version.change.key, &bytes);
+            assert_eq!(len, version.unpack(&bytes));
+            assert_eq!(key, version.change.key);
+        }
     }
 }
