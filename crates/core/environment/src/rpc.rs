@@ -51,6 +51,8 @@ type Caller = Box<dyn FnOnce(&[u8]) + Send>;
 
 pub(crate) struct Switchboard {
     handlers: RwLock<BTreeMap<u8, Handler>>,
+    /// For each kind of call: whether this node's own are served [on any thread](Host::serve_on_any_thread).
+    suits_any_thread: [AtomicBool; 1 << u8::BITS],
     waiting: Mutex<BTreeMap<(NodeId, u64), Caller>>,
     /// Starts at random, or a late reply to the node's previous life could pass for the answer to a new call.
     next_call: AtomicU64,
@@ -62,6 +64,7 @@ impl Switchboard {
     pub(crate) fn new(incarnation: u64) -> Self {
         Self {
             handlers: RwLock::default(),
+            suits_any_thread: std::array::from_fn(|_| AtomicBool::default()),
             waiting: Mutex::default(),
             next_call: AtomicU64::new(incarnation),
             is_outdated: AtomicBool::default(),
@@ -73,7 +76,8 @@ thread_local! {
     static HOME: OnceCell<Handle> = const { OnceCell::new() };
 }
 
-/// Has all that this thread sends leave from the node's own loop, `home`. So connections and handlers stay on that.
+/// Has all that this thread sends leave from the node's own loop, `home`. So connections stay on that, and so do
+/// handlers, unless they [need not](Host::serve_on_any_thread).
 pub fn send_from(home: Handle) {
     HOME.with(|slot| drop(slot.set(home)));
 }
@@ -135,8 +139,19 @@ impl Host {
         });
     }
 
+    /// The same for a `handler` that need not run on the node's loop. A thread that [sends from that](send_from) then
+    /// serves its own calls to this node, and the loop has no part in them.
+    pub fn serve_on_any_thread<C: Call, F>(&self, handler: impl Fn(NodeId, C) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = C::Reply> + Send + 'static,
+    {
+        self.serve(handler);
+        self.0.rpc.suits_any_thread[usize::from(C::KIND)].store(true, Ordering::Relaxed);
+    }
+
     /// Undoes [`Host::serve`], so that another handler can take over.
     pub fn stop_serving<C: Call>(&self) {
+        self.0.rpc.suits_any_thread[usize::from(C::KIND)].store(false, Ordering::Relaxed);
         let _handler = self.0.rpc.handlers.write().remove(&C::KIND);
     }
 
@@ -196,7 +211,8 @@ impl Host {
     }
 
     fn send(&self, to: NodeId, kind: u8, frame: &Bytes) {
-        if let Some(home) = HOME.with(|home| home.get().cloned()) {
+        let stays_here = to == self.id() && self.0.rpc.suits_any_thread[usize::from(kind)].load(Ordering::Relaxed);
+        if !stays_here && let Some(home) = HOME.with(|home| home.get().cloned()) {
             let (host, frame) = (self.clone(), frame.clone());
             return drop(home.spawn(async move { host.send(to, kind, &frame) }));
         }

@@ -5,7 +5,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::thread;
 use std::time::Duration;
 
-use roundhouse_environment::{Crew, Hushed};
+use roundhouse_environment::{Call, Crew, Hushed, send_from};
 use roundhouse_linux::{EventLoop, Folder, Identity, Port, start};
 use roundhouse_model::NodeId;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -127,4 +127,31 @@ fn give_up_root() {
     const NOBODY: libc::uid_t = 65_534;
     // SAFETY: it takes only a number.
     unsafe { libc::setuid(NOBODY) };
+}
+
+/// Asks for the name of the thread that serves it.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Where<const KIND: u8>;
+
+impl<const KIND: u8> Call for Where<KIND> {
+    const KIND: u8 = KIND;
+    type Reply = Option<String>;
+}
+
+#[tokio::test]
+async fn a_further_thread_serves_its_own_calls_only_if_their_handler_suits_any_thread() {
+    let (identity, root) = (Identity { cluster: 1, node: NodeId(0) }, tempfile::tempdir().unwrap());
+    let (folder, port) = (Folder::open(root.path(), identity).unwrap(), Port::bind("127.0.0.1:0").await.unwrap());
+    let (host, name) = (start(identity, folder, port, 1 << 20, None), || thread::current().name().map(String::from));
+    host.serve(move |_, Where::<1>| async move { name() });
+    host.serve_on_any_thread(move |_, Where::<2>| async move { name() });
+    let (home, (answers, answered)) = (tokio::runtime::Handle::current(), tokio::sync::oneshot::channel());
+    let lane = thread::Builder::new().name("lane".into()).spawn(move || {
+        send_from(home);
+        let (id, wait) = (host.id(), Duration::from_secs(60));
+        let asking = async { (host.call(id, &Where::<1>, wait).await, host.call(id, &Where::<2>, wait).await) };
+        answers.send(tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(asking))
+    });
+    assert_eq!(answered.await.unwrap(), (Ok(name()), Ok(Some("lane".into()))));
+    lane.unwrap().join().unwrap().unwrap();
 }

@@ -80,7 +80,8 @@ pub(crate) fn register(shared: &Arc<Shared>) {
     shared.host.serve(with(&server, Server::export_part));
     shared.host.serve(with(&server, Server::weigh));
     shared.host.serve(with(&server, Server::count_for));
-    shared.host.serve(with(&server, Server::lookup));
+    // A view never changes, and is reached through locks. So a busy gateway's lanes read it themselves.
+    shared.host.serve_on_any_thread(with(&server, Server::lookup));
     shared.host.serve(with(&server, Server::scan));
     shared.host.serve(with(&server, Server::edges));
     shared.host.serve(with(&server, Server::find_prices));

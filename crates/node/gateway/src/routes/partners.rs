@@ -9,7 +9,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
 use futures::future::try_join;
 use futures::{StreamExt, stream};
-use roundhouse_matching::{Side, Table};
+use roundhouse_matching::{Side, Summary, Table};
 use roundhouse_model::Batch;
 use roundhouse_protocol::{Holding, Lookup, Published, ScanPage};
 use roundhouse_rounds::Key;
@@ -67,14 +67,14 @@ pub(super) async fn pair_in(
     (side, id): (Side, &Id),
     patience: Patience,
 ) -> Result<Response, Error> {
-    let (batch, has_pairs) = (result.batch, figures(result)?.size > 0);
+    let (batch, Summary { size, claimed, .. }) = (result.batch, figures(result)?);
     let names = gateway.names.at(graph, batch, patience);
-    let number = if has_pairs { names.number(side, id).await? } else { None };
+    let number = if size > 0 { names.number(side, id).await? } else { None };
     if side == Side::Right {
         return right_vertex(gateway, graph, batch, (id.clone(), number), patience).await;
     }
     let [pair, claim] = match number {
-        Some(id) if figures(result)?.claimed == 0 => {
+        Some(id) if claimed == 0 => {
             [first_entry(gateway, graph, batch, Key::first(Table::PairsByLeft as u8, id), patience).await?, None]
         }
         Some(id) => pair_and_claim(gateway, graph, batch, id, patience).await?,

@@ -3,7 +3,7 @@
 //! Such a request is mostly system calls, parsing and formatting, and the node's one loop would be full at some ten thousand
 //! a second. So while many are in hand, a connection that has just had one answered moves to a *lane*: a thread with a loop of its own.
 //! It has the same routes there. It goes back to the lobby with any other request, or when it falls silent.
-//! Messages to nodes still leave from the node's loop. See journal/gateway-threads.md.
+//! It reads the views of its own node itself, and other messages leave from the node's loop. See journal/gateway-threads.md.
 
 use std::io;
 use std::net::TcpStream as IdleSocket;
