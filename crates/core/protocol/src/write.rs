@@ -20,7 +20,7 @@ call!(203, SubmitEach => FromLeader<Vec<Fate>>);
 
 impl SubmitEach {
     /// The most requests in one.
-    pub const COUNT_MAX: usize = 16;
+    pub const COUNT_MAX: usize = 64;
 }
 
 /// One client's updates, which are applied together or not at all.

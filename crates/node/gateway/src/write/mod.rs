@@ -52,6 +52,11 @@ const FULL_DISK_FREE_BYTES: u64 = 4 << 20;
 const INLINE_BYTES_MAX: usize = 32 << 10;
 /// How long a claim waits for others to share its call, while they keep coming. It is answered only after its job anyway.
 const CLAIMS_PAUSE: Duration = Duration::from_millis(8);
+const CLAIMS_PER_CALL_MAX: usize = 16;
+/// While so many calls with small writes are under way, the next gathers them for this long. A call and its entry of the log cost
+/// the nodes as much as dozens of writes do. See journal/gateway-threads.md.
+const BUSY_FROM_CALLS: usize = 3;
+const BUSY_PAUSE: Duration = Duration::from_millis(1);
 /// A write whose records take no more than this shares its call with those to its graph that have come at the same moment.
 const POOLED_BYTES_MAX: usize = 256;
 
@@ -91,8 +96,8 @@ pub(crate) struct Writer {
 
 impl Writer {
     pub fn new(host: Host, log: LogClient, graphs: Arc<Graphs>, memory_bytes: usize) -> Self {
-        let claims = Pool::new(SubmitEach::COUNT_MAX, CLAIMS_PAUSE);
-        let small_writes = Pool::new(SubmitEach::COUNT_MAX, Duration::ZERO);
+        let claims = Pool::new(CLAIMS_PER_CALL_MAX, CLAIMS_PAUSE);
+        let small_writes = Pool::new(SubmitEach::COUNT_MAX, BUSY_PAUSE).pausing_from(BUSY_FROM_CALLS);
         Self { host, log, graphs, queue: Queue::new(memory_bytes), claims, small_writes }
     }
 
