@@ -196,6 +196,8 @@ pub struct Archive {
     run: Option<u32>,
     /// The graph whose parts are read, whichever is asked for.
     original: Option<Graph>,
+    /// Whether its parts are gzipped, as those of every backup that is kept are.
+    is_packed: bool,
 }
 
 impl Archive {
@@ -204,11 +206,20 @@ impl Archive {
         let Some(rest) = place.strip_prefix("s3://") else {
             ensure!(!place.contains("://"), "a backup is in a folder, or at s3://BUCKET/PREFIX");
             ensure!(std::path::Path::new(place).is_dir(), "there is no folder {place}");
-            let store = LocalFileSystem::new_with_prefix(place)?.with_fsync(true);
-            return Ok(Self { store: Arc::new(store), prefix: Path::default(), run: None, original: None });
+            return Ok(Self::in_store(LocalFileSystem::new_with_prefix(place)?.with_fsync(true), Path::default()));
         };
         let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-        Ok(Self { store: Arc::new(s3(bucket)?), prefix: Path::parse(prefix)?, run: None, original: None })
+        Ok(Self::in_store(s3(bucket)?, Path::parse(prefix)?))
+    }
+
+    /// One in a `folder` that goes with this process, and so is not worth packing or syncing.
+    pub(crate) fn temporary(folder: &std::path::Path) -> Result<Self> {
+        let packed = Self::in_store(LocalFileSystem::new_with_prefix(folder)?, Path::default());
+        Ok(Self { is_packed: false, ..packed })
+    }
+
+    fn in_store(store: impl ObjectStore, prefix: Path) -> Self {
+        Self { store: Arc::new(store), prefix, run: None, original: None, is_packed: true }
     }
 
     /// The same, in a folder that is made if it is missing.
@@ -336,6 +347,10 @@ impl Archive {
     pub(crate) async fn read(&self, series: Series, number: u64) -> Result<Body> {
         let (path, mut csv) = (self.part_path(series, number), Vec::new());
         let packed = self.store.get(&path).await?.bytes().await?;
+        if !self.is_packed {
+            let sound = packed.split_last_chunk().filter(|(csv, sum)| crc32fast::hash(csv).to_le_bytes() == **sum);
+            return Ok(Body::of_csv(packed.slice_ref(sound.with_context(|| format!("{path} is damaged"))?.0)));
+        }
         let unpack = move || GzDecoder::new(&packed[..]).take(PART_BYTES_MAX + 1).read_to_end(&mut csv).map(|_| csv);
         let csv = spawn_blocking(unpack).await?.with_context(|| format!("{path} is damaged"))?;
         Ok(Body::of_csv(csv.into()))
@@ -398,7 +413,7 @@ pub(crate) struct Draft {
 impl Draft {
     /// Stores a part.
     pub async fn write(&self, series: Series, number: u64, bytes: &[u8]) -> Result<()> {
-        self.write_packed(series, number, pack(bytes)?).await
+        self.write_packed(series, number, pack(bytes, self.archive.is_packed)?).await
     }
 
     async fn write_packed(&self, series: Series, number: u64, packed: Vec<u8>) -> Result<()> {
@@ -451,7 +466,11 @@ impl Draft {
     }
 }
 
-fn pack(bytes: &[u8]) -> std::io::Result<Vec<u8>> {
+/// A part as an archive that `is_packed`, or is not, stores it.
+fn pack(bytes: &[u8], is_packed: bool) -> std::io::Result<Vec<u8>> {
+    if !is_packed {
+        return Ok([bytes, &crc32fast::hash(bytes).to_le_bytes()].concat());
+    }
     let mut packer = GzEncoder::new(Vec::new(), Compression::fast());
     packer.write_all(bytes)?;
     packer.finish()
@@ -524,7 +543,8 @@ impl<'a> Parts<'a> {
     fn begin_packing(&mut self) {
         let (updates, rules) = (std::mem::take(&mut self.unwritten), self.rules);
         self.unwritten.reserve(updates.len());
-        self.packing.push(spawn_blocking(move || pack(Body::named_by_rules(&updates, rules).as_ref())));
+        let is_packed = self.draft.archive.is_packed;
+        self.packing.push(spawn_blocking(move || pack(Body::named_by_rules(&updates, rules).as_ref(), is_packed)));
         self.size = 0;
     }
 
@@ -551,6 +571,19 @@ mod tests {
         };
         assert!(!needs_it(""));
         assert!([r#","objective":"min_cost""#, r#","directed":true"#, r#","ids":"text""#].into_iter().all(needs_it));
+    }
+
+    #[tokio::test]
+    async fn a_temporary_part_is_read_back_as_it_was_or_named_as_damaged() {
+        let (folder, series) = (tempfile::tempdir().unwrap(), Series::Updates(Graph::Compat));
+        let archive = Archive::temporary(folder.path()).unwrap();
+        archive.begin(0).await.unwrap().write(series, 0, b"insert,1,2\n").await.unwrap();
+        assert_eq!(archive.read(series, 0).await.unwrap().as_ref(), b"insert,1,2\n");
+        let file = folder.path().join(archive.part_path(series, 0).as_ref());
+        let mut bytes = std::fs::read(&file).unwrap();
+        bytes[7] ^= 2;
+        std::fs::write(file, bytes).unwrap();
+        assert!(archive.read(series, 0).await.is_err_and(|error| error.to_string().ends_with("is damaged")));
     }
 
     #[test]

@@ -141,13 +141,15 @@ impl Makings<'_> {
             let lanes = grid.cells_on(diagonal).flat_map(|cell| self.measure.lanes_of(cell)).collect();
             let updates = self.updates.only(&lanes, &**disk)?;
             for cell in grid.cells_on(diagonal) {
-                let (lanes, mut net) = (LaneSet::from_iter(self.measure.lanes_of(cell)), Net::new(self.is_undirected));
-                let mut names = Dictionary::of(self.measure);
-                for records in updates.iter() {
-                    let records = records?;
+                let lanes = LaneSet::from_iter(self.measure.lanes_of(cell));
+                let (mut names, mut outcome) = (Dictionary::of(self.measure), Ok(()));
+                let runs = updates.iter().map_while(|records| records.map_err(|error| outcome = Err(error)).ok());
+                let own = runs.flat_map(|records| {
                     let own = records.iter().filter(|it| lanes.contains(it.lane));
-                    own.filter_map(|it| names.renumber(it.update)).for_each(|update| net.apply(update));
-                }
+                    Vec::from_iter(own.filter_map(|it| names.renumber(it.update)))
+                });
+                let net = Net::of(self.is_undirected, own);
+                outcome?;
                 let (net, mut names) = (Arc::new(net), Arc::new(names));
                 // A whole column hears of a capacity, and in some measures two cells hear of an edge.
                 let is_news = |update: &Update| !heard_lanes.contains(&self.measure.lane(update));

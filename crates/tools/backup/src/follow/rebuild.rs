@@ -41,7 +41,7 @@ pub struct Rebuilt {
 impl Rebuilt {
     async fn begin() -> Result<(Self, Draft)> {
         let folder = tempfile::tempdir()?;
-        let archive = Archive::at(&folder.path().to_string_lossy())?;
+        let archive = Archive::temporary(folder.path())?;
         let draft = archive.begin(0).await?;
         Ok((Self { archive, warnings: Vec::new(), _folder: folder }, draft))
     }
