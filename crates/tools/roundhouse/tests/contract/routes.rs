@@ -184,6 +184,22 @@ fn the_results_of_the_last_minute_fit_in_the_promised_temporary_files() {
     assert!(edge_bytes <= 150, "{edge_bytes} bytes an edge for old results");
 }
 
+/// A new vertex rescales every score, so each of these results is stored whole.
+#[test]
+fn an_old_result_takes_no_more_temporary_files_than_is_allowed_for_its_rankings_vertices_and_edges() {
+    const RESULT_COUNT: u64 = 5;
+    let (cluster, mut network) = (Cluster::new(1, ""), Network::default());
+    let gateway = cluster.gateway(0);
+    let mut rank = |updates| read(gateway, &format!("min_batch={}", send(gateway, &mut network, updates)));
+    let first = rank((0..300).flat_map(|one| (300..600).map(move |other| Update::insert(one, other))).collect());
+    let [vertices, edges] = ["vertices", "edges"].map(|field| first[field].as_u64().unwrap());
+    let (_, before_bytes) = cluster.disk_bytes();
+    (0..RESULT_COUNT).for_each(|at| drop(rank(vec![Update::insert(at, 600 + at)])));
+    let result_bytes = cluster.disk_bytes().1.saturating_sub(before_bytes) / RESULT_COUNT;
+    assert!((edges..=1_500_000 + 50 * (vertices + edges)).contains(&result_bytes), "{result_bytes} bytes a result");
+    println!("{result_bytes} bytes a result");
+}
+
 /// Among lone edges every score is zero, so any error bound is too wide.
 #[test]
 fn a_rough_result_says_so_in_the_status_and_the_metrics_until_it_is_mended() {
