@@ -53,6 +53,10 @@ pub struct Cluster {
     /// by how long jobs take.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub batch_pause_ms: Option<u64>,
+    /// The time between two jobs without updates, once a large matching is proved within a thousandth of its best.
+    /// Up to 3,000, and unset 1,000. With 0 they follow each other as any jobs do.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub polish_pause_ms: Option<u64>,
     /// On how many nodes each cell of a matching runs, from 1 to 3. Unset, it is 2 from eight nodes up, and from
     /// three large ones while they have the room.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -242,6 +246,7 @@ impl Default for Cluster {
             round_delay_ms: 0,
             manual_batches: false,
             batch_pause_ms: None,
+            polish_pause_ms: None,
             replicas: None,
             checkpoint_replicas: None,
             twins: None,

@@ -256,6 +256,9 @@ pub struct Outcome {
 }
 
 impl Outcome {
+    /// As [`Self::pause_ms`]: further jobs can gain so little that they wait as long as the operator allows.
+    pub const POLISH_PAUSE: u32 = u32::MAX;
+
     /// What the cells need from now on.
     pub fn need(&self) -> Need {
         Need { cell_bytes: self.cell_bytes, ramp: self.ramp }

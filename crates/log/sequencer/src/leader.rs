@@ -88,6 +88,7 @@ async fn close_batches(log_node: Arc<LogNode>) {
                 wants_room,
                 has_held_writes,
                 pause_ms,
+                polish_pause_ms: log_node.plan.cluster().polish_pause_ms,
                 has_own_cores,
                 wants_slack,
                 is_asked,

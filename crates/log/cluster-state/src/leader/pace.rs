@@ -21,6 +21,7 @@
 
 use roundhouse_model::{Batch, LayoutId};
 use roundhouse_plan::budget::MIB;
+use roundhouse_rounds::Outcome;
 
 use super::Roll;
 use super::intake::{FOR_CLAIMS, JOB_MS};
@@ -42,6 +43,10 @@ const CLOSE_PAUSE_MS_MIN: u64 = 20;
 const CLOSE_PAUSE_MS_MAX: u64 = 1_000;
 /// It is also a millisecond for each busy graph, up to this, so that a few hundred graphs do not fill all cores with tiny jobs.
 const CROWDED_PAUSE_MS: u64 = 125;
+/// The pause before a job that only polishes a result, unless an operator sets it, and the longest that can be set.
+/// A reader of prices waits ten seconds for a job that keeps them, and may need three. See journal/polishing.md.
+const POLISH_PAUSE_MS: u64 = 1_000;
+const POLISH_PAUSE_MS_MAX: u64 = 3_000;
 /// The least pause while the log cannot be cut and is running out of entries.
 const SPARING_PAUSE_MS: u64 = 500;
 /// While a straggler is helped, the cells get as long to rest as they worked, but closes are no further apart than this.
@@ -85,6 +90,8 @@ pub struct Pace<'a> {
     pub has_held_writes: bool,
     /// The least time between two closes, if the operator has set it.
     pub pause_ms: Option<u64>,
+    /// The same before a job that only polishes a result.
+    pub polish_pause_ms: Option<u64>,
     /// Whether each of several nodes has a computer to itself. A resting cell then leaves its core to nobody.
     pub has_own_cores: bool,
     /// Whether a copy needs the others to rest, if it is to catch up with them.
@@ -312,10 +319,18 @@ impl Pace<'_> {
         let is_outdated = cluster_state.is_outdated(measure);
         let has_other_work = graph.has_updates || wants_checkpoint || is_asked || is_outdated;
         let has_work = has_other_work || graph.is_unfinished;
-        let pause_ms = if has_other_work { pause_ms } else { pause_ms.max(graph.unfinished_pause_ms.into()) };
         // A client of the first two graphs may wait, in either, for a batch that any receipt named.
         let is_behind = cluster_state.newest_job(measure) < awaited
             && cluster_state.placement().measures[&measure].graph.created == Batch(0);
+        // Jobs that polish also give back the room of what was deleted.
+        let is_needed = self.has_held_writes || (is_behind && self.is_awaited(cluster_state, measure));
+        let pause_ms = match graph.unfinished_pause_ms {
+            _ if has_other_work => 0,
+            Outcome::POLISH_PAUSE if is_needed => 0,
+            Outcome::POLISH_PAUSE => self.polish_pause_ms.unwrap_or(POLISH_PAUSE_MS).min(POLISH_PAUSE_MS_MAX),
+            unfinished_ms => unfinished_ms.into(),
+        }
+        .max(pause_ms);
         let since_ms = if graph.has_updates { graph.closed_updates_ms } else { graph.closed_ms };
         match since_ms {
             _ if cluster_state.job_obstacle(measure).is_some() => None,

@@ -247,6 +247,31 @@ fn empty_batches_close_while_the_cells_have_work_left() {
 }
 
 #[test]
+fn a_job_that_only_polishes_waits_as_long_as_is_set_and_holds_up_no_update_reader_or_held_write() {
+    let mut bench = Bench::new(Cluster::of_size(3));
+    let batch = bench.try_close(false).unwrap();
+    let mut polished = report(MATCHING, batch, 0);
+    (polished.outcome.unfinished, polished.outcome.pause_ms) = (true, roundhouse_rounds::Outcome::POLISH_PAUSE);
+    bench.commit(Command::Publish(polished));
+    for (polish_pause_ms, at_ms) in [(None, 1_000), (Some(0), 20), (Some(250), 250), (Some(u64::MAX), 3_000)] {
+        assert_eq!(Pace { polish_pause_ms, ..Pace::default() }.turn(&bench.cluster_state, 0), Turn::WaitUntil(at_ms));
+    }
+    let mut roll = Roll::new(1, None, 0);
+    assert!(roll.hear_readers(&bench.cluster_state, &[(MATCHING, batch.next())]));
+    let (held, read) =
+        (Pace { has_held_writes: true, ..Pace::default() }, Pace { roll: Some(&roll), ..Pace::default() });
+    assert_eq!(held.turn(&bench.cluster_state, 0), Turn::WaitUntil(20));
+    // A follower always waits for the next batch. That counts only once a receipt has named it.
+    assert_eq!(read.turn(&bench.cluster_state, 0), Turn::WaitUntil(1_000));
+    bench.save(delete(BETWEENNESS)).unwrap();
+    let joins =
+        |pace: Pace| matches!(pace.turn(&bench.cluster_state, 20), Turn::Close(it) if it.joining.contains(&MATCHING));
+    assert_eq!([read, Pace::default()].map(joins), [true, false]);
+    bench.save(delete(MATCHING)).unwrap();
+    assert_eq!(Pace::default().turn(&bench.cluster_state, 0), Turn::WaitUntil(20));
+}
+
+#[test]
 fn a_long_job_waits_a_while_for_the_last_checkpoint_so_that_it_has_one_too() {
     let mut bench = Bench::new(Cluster::of_size(1));
     let joins = |bench: &Bench| match Pace::default().turn(&bench.cluster_state, bench.now_ms) {

@@ -707,7 +707,7 @@ impl Job {
             ramp: budget.ramp(items),
             deadline_ms: crate::store::deadline_ms(totals.urgency),
             edges_left: None,
-            pause_ms: 0,
+            pause_ms: super::polish::pause_ms(items, pairs.weight, gap, quiet_jobs, idle_jobs >= IDLE_JOBS_MAX),
             refused_groups: Vec::new(),
             unfinished: is_busy || (gap > 0 && idle_jobs < IDLE_JOBS_MAX) || carried.is_solve_due::<W>(measure),
         }

@@ -64,6 +64,7 @@ mod mend;
 mod messages;
 mod offers;
 mod places;
+mod polish;
 mod pricing;
 mod proof;
 mod publish;

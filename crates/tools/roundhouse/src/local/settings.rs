@@ -30,6 +30,9 @@ pub struct Settings {
     /// The least time between two batches, from 20ms to 1s. A longer one saves CPU and costs freshness [default: 20ms to 100ms, by how long jobs take].
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub batch_pause: Option<Duration>,
+    /// The time between two jobs without updates, up to 3s, once a matching of a million edges is within 0.1% of its bound [default: 1s].
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub polish_pause: Option<Duration>,
     /// Solves large matchings in blocks, which keep pairs steadier than the auction and take more CPU. It cannot be changed later.
     #[arg(long)]
     pub blocks: bool,
@@ -71,6 +74,7 @@ impl Settings {
             round_delay_ms: ms(self.round_delay).unwrap_or(cluster.round_delay_ms),
             manual_batches: self.manual_batches || cluster.manual_batches,
             batch_pause_ms: ms(self.batch_pause).or(cluster.batch_pause_ms),
+            polish_pause_ms: ms(self.polish_pause).or(cluster.polish_pause_ms),
             blocks: self.blocks || cluster.blocks,
             replicas: self.replicas.or(cluster.replicas),
             checkpoint_replicas: self.checkpoint_replicas.or(cluster.checkpoint_replicas),

@@ -131,7 +131,8 @@ fn no_number_in_a_request_ends_a_node() {
 
 #[test]
 fn no_number_in_the_configuration_ends_a_node() {
-    let limits = ["log_standby_after_ms", "batch_pause_ms", "checkpoint_every_bytes", "spread_from_bytes"];
+    let limits =
+        ["log_standby_after_ms", "batch_pause_ms", "polish_pause_ms", "checkpoint_every_bytes", "spread_from_bytes"];
     let sizes = ["id", "seed", "memory_bytes", "cores", "log_bytes_max", "room_bytes_max"];
     for (fields, number) in [([&limits[..], &sizes].concat(), MAX), (limits.into(), 0)] {
         let cluster = Cluster::configured(3, |config| {
