@@ -1,5 +1,7 @@
 # A forced recovery from a log that lacked a restore sent batch numbers back
 
+> Area: the log, disks and recovery. Status: fixed in part.
+
 **Found by** a tester of the operator's tools.
 
 **How it showed.** Batch 1293329220799 was followed by 1000000000008. A later recovery or salvage then took the lost history's checkpoints for
@@ -26,3 +28,5 @@ The clients know, though. So `force-recovery --above BATCH` makes the recovery c
 **Cost.** One small file, synced on each worker at a restore or a recovery, and a byte in a checkpoint.
 
 **Test.** `test_a_recovery_goes_on_above_a_restore_that_its_log_lacks` and those after it in `python/tests/test_whole_restores.py`.
+
+The test `test_a_recovery_goes_on_above_a_restore_that_has_left_no_trace` shows what remains of this among [the known issues](../../docs/known-issues.md).

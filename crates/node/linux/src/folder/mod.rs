@@ -21,7 +21,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use parking_lot::Mutex;
 use roundhouse_environment::{Disk, File, Space, quarantine};
 use roundhouse_model::{FormatVersion, NodeId};
-use rustix::fs::{FlockOperation, flock, fstatvfs};
+use rustix::fs::{FlockOperation, StatVfs, flock, fstatvfs};
 
 use self::file::OpenFile;
 use self::janitor::Janitor;
@@ -320,11 +320,15 @@ impl Disk for Folder {
 
     fn space(&self) -> Option<Space> {
         // Some file systems have no size.
-        let figures = fstatvfs(&self.root_handle).ok().filter(|it| it.f_blocks > 0)?;
-        let [free_bytes, total_bytes] =
-            [figures.f_bavail, figures.f_blocks].map(|it| it.saturating_mul(figures.f_frsize));
-        Some(Space { free_bytes, total_bytes })
+        fstatvfs(&self.root_handle).ok().filter(|it| it.f_blocks > 0).map(|figures| usable_space(&figures))
     }
+}
+
+/// Blocks that are free, but kept for others, are no part of the disk's size. A quota or a thin volume can keep most of them.
+fn usable_space(figures: &StatVfs) -> Space {
+    let usable = figures.f_blocks.saturating_sub(figures.f_bfree.saturating_sub(figures.f_bavail));
+    let [free_bytes, total_bytes] = [figures.f_bavail, usable].map(|it| it.saturating_mul(figures.f_frsize));
+    Space { free_bytes, total_bytes }
 }
 
 #[cfg(test)]
@@ -332,6 +336,14 @@ mod tests {
     use super::*;
 
     const OURS: Identity = Identity { cluster: 7, node: NodeId(1) };
+
+    #[test]
+    fn blocks_that_are_kept_for_others_are_no_part_of_a_disks_size() {
+        let mut figures = rustix::fs::statvfs("/").unwrap();
+        (figures.f_frsize, figures.f_blocks, figures.f_bfree, figures.f_bavail) = (1 << 30, 252, 232, 24);
+        let Space { free_bytes, total_bytes } = usable_space(&figures);
+        assert_eq!([free_bytes >> 30, total_bytes >> 30], [24, 44]);
+    }
 
     #[test]
     fn a_folder_serves_one_process_of_one_node_in_one_format() {
