@@ -57,6 +57,11 @@ pub struct Cluster {
     /// Up to 3,000, and unset 1,000. With 0 they follow each other as any jobs do.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub polish_pause_ms: Option<u64>,
+    /// Whether that pause also comes before the first four jobs after an update.
+    // It took a trickle of updates to 20M edges from 0.7 cores to 0.2. It is off because loads then wait several times as long for
+    // their pairs. Turn it on where CPU matters more than that wait. See journal/polishing.md.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub polish_at_once: bool,
     /// On how many nodes each cell of a matching runs, from 1 to 3. Unset, it is 2 from eight nodes up, and from
     /// three large ones while they have the room.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -247,6 +252,7 @@ impl Default for Cluster {
             manual_batches: false,
             batch_pause_ms: None,
             polish_pause_ms: None,
+            polish_at_once: false,
             replicas: None,
             checkpoint_replicas: None,
             twins: None,

@@ -258,6 +258,8 @@ pub struct Outcome {
 impl Outcome {
     /// As [`Self::pause_ms`]: further jobs can gain so little that they wait as long as the operator allows.
     pub const POLISH_PAUSE: u32 = u32::MAX;
+    /// The same, but the next may still serve a recent update. So it waits only if the operator has asked for that too.
+    pub const EARLY_POLISH_PAUSE: u32 = u32::MAX - 1;
 
     /// What the cells need from now on.
     pub fn need(&self) -> Need {

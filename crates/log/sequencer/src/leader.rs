@@ -89,6 +89,7 @@ async fn close_batches(log_node: Arc<LogNode>) {
                 has_held_writes,
                 pause_ms,
                 polish_pause_ms: log_node.plan.cluster().polish_pause_ms,
+                polishes_at_once: log_node.plan.cluster().polish_at_once,
                 has_own_cores,
                 wants_slack,
                 is_asked,

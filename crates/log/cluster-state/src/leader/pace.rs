@@ -97,6 +97,8 @@ pub struct Pace<'a> {
     pub pause_ms: Option<u64>,
     /// The same before a job that only polishes a result.
     pub polish_pause_ms: Option<u64>,
+    /// Whether that also goes for the first few jobs after an update.
+    pub polishes_at_once: bool,
     /// Whether each of several nodes has a computer to itself. A resting cell then leaves its core to nobody.
     pub has_own_cores: bool,
     /// Whether a copy needs the others to rest, if it is to catch up with them.
@@ -337,8 +339,9 @@ impl Pace<'_> {
         let is_needed = self.has_held_writes || (is_behind && self.is_awaited(cluster_state, measure));
         let pause_ms = match graph.unfinished_pause_ms {
             _ if has_other_work => 0,
-            Outcome::POLISH_PAUSE if is_needed => 0,
-            Outcome::POLISH_PAUSE => self.polish_pause_ms.unwrap_or(POLISH_PAUSE_MS).min(POLISH_PAUSE_MS_MAX),
+            Outcome::EARLY_POLISH_PAUSE if !self.polishes_at_once => 0,
+            Outcome::EARLY_POLISH_PAUSE.. if is_needed => 0,
+            Outcome::EARLY_POLISH_PAUSE.. => self.polish_pause_ms.unwrap_or(POLISH_PAUSE_MS).min(POLISH_PAUSE_MS_MAX),
             unfinished_ms => unfinished_ms.into(),
         }
         .max(pause_ms);

@@ -9,6 +9,7 @@ use roundhouse_plan::budget::MEMORY_BYTES_MIN;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 
 use roundhouse_protocol::{Finished, Request};
+use roundhouse_rounds::Outcome;
 
 use crate::bench::{Bench, delete, report};
 use crate::crew::Crew;
@@ -251,7 +252,7 @@ fn a_job_that_only_polishes_waits_as_long_as_is_set_and_holds_up_no_update_reade
     let mut bench = Bench::new(Cluster::of_size(3));
     let batch = bench.try_close(false).unwrap();
     let mut polished = report(MATCHING, batch, 0);
-    (polished.outcome.unfinished, polished.outcome.pause_ms) = (true, roundhouse_rounds::Outcome::POLISH_PAUSE);
+    (polished.outcome.unfinished, polished.outcome.pause_ms) = (true, Outcome::POLISH_PAUSE);
     bench.commit(Command::Publish(polished));
     for (polish_pause_ms, at_ms) in [(None, 1_000), (Some(0), 20), (Some(250), 250), (Some(u64::MAX), 3_000)] {
         assert_eq!(Pace { polish_pause_ms, ..Pace::default() }.turn(&bench.cluster_state, 0), Turn::WaitUntil(at_ms));
@@ -269,6 +270,17 @@ fn a_job_that_only_polishes_waits_as_long_as_is_set_and_holds_up_no_update_reade
     assert_eq!([read, Pace::default()].map(joins), [true, false]);
     bench.save(delete(MATCHING)).unwrap();
     assert_eq!(Pace::default().turn(&bench.cluster_state, 0), Turn::WaitUntil(20));
+}
+
+#[test]
+fn the_first_jobs_after_an_update_are_put_off_only_if_that_is_asked_for() {
+    let mut bench = Bench::new(Cluster::of_size(3));
+    let mut early = report(MATCHING, bench.try_close(false).unwrap(), 0);
+    (early.outcome.unfinished, early.outcome.pause_ms) = (true, Outcome::EARLY_POLISH_PAUSE);
+    bench.commit(Command::Publish(early));
+    for (polishes_at_once, at_ms) in [(false, 20), (true, 1_000)] {
+        assert_eq!(Pace { polishes_at_once, ..Pace::default() }.turn(&bench.cluster_state, 0), Turn::WaitUntil(at_ms));
+    }
 }
 
 #[test]

@@ -17,8 +17,11 @@ const PROMPT_JOBS: u32 = 4;
 ///
 /// One that `is_closing` looks for no more pairs. All that is left is to copy its prices, which the next update makes useless.
 pub fn pause_ms(items: u64, weight: u64, gap: u64, quiet_jobs: u32, is_closing: bool) -> u32 {
-    let is_polishing = items >= ITEMS_MIN && gap <= weight / GAP_SHARE && (quiet_jobs >= PROMPT_JOBS || is_closing);
-    if is_polishing { Outcome::POLISH_PAUSE } else { 0 }
+    match quiet_jobs >= PROMPT_JOBS || is_closing {
+        _ if items < ITEMS_MIN || gap > weight / GAP_SHARE => 0,
+        true => Outcome::POLISH_PAUSE,
+        false => Outcome::EARLY_POLISH_PAUSE,
+    }
 }
 
 #[cfg(test)]
@@ -26,11 +29,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_large_graph_near_its_bound_polishes_and_not_straight_after_an_update() {
+    fn only_a_large_graph_near_its_bound_polishes_and_its_first_jobs_after_an_update_are_early_ones() {
         assert_eq!(pause_ms(1_000_000, 50_000, 50, 4, false), Outcome::POLISH_PAUSE);
         assert_eq!(pause_ms(999_999, 50_000, 50, 4, false), 0);
         assert_eq!(pause_ms(1_000_000, 50_000, 51, 4, false), 0);
-        assert_eq!(pause_ms(1_000_000, 50_000, 50, 3, false), 0);
+        assert_eq!(pause_ms(1_000_000, 50_000, 50, 3, false), Outcome::EARLY_POLISH_PAUSE);
         assert_eq!(pause_ms(1_000_000, 50_000, 50, 1, true), Outcome::POLISH_PAUSE);
     }
 }

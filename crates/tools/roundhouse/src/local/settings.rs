@@ -33,6 +33,9 @@ pub struct Settings {
     /// The time between two jobs without updates, up to 3s, once a matching of a million edges is within 0.1% of its bound [default: 1s].
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub polish_pause: Option<Duration>,
+    /// Has that pause come straight after each update, and not four jobs later. It saves CPU, and loads wait longer for their pairs.
+    #[arg(long)]
+    pub polish_at_once: bool,
     /// Solves large matchings in blocks, which keep pairs steadier than the auction and take more CPU. It cannot be changed later.
     #[arg(long)]
     pub blocks: bool,
@@ -75,6 +78,7 @@ impl Settings {
             manual_batches: self.manual_batches || cluster.manual_batches,
             batch_pause_ms: ms(self.batch_pause).or(cluster.batch_pause_ms),
             polish_pause_ms: ms(self.polish_pause).or(cluster.polish_pause_ms),
+            polish_at_once: self.polish_at_once || cluster.polish_at_once,
             blocks: self.blocks || cluster.blocks,
             replicas: self.replicas.or(cluster.replicas),
             checkpoint_replicas: self.checkpoint_replicas.or(cluster.checkpoint_replicas),
