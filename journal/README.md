@@ -100,6 +100,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [thousand-nodes](thousand-nodes.md) † | what broke at a thousand nodes, and what grew faster than √N |
 | [scale](scale.md) † | what showed only on real machines |
 | [real-size](real-size.md) | 2 billion edges on 600 nodes with the auction: the rehearsals, the misses, and what gives out next |
+| [polishing](polishing.md) | a pause before the jobs that can gain under a thousandth, and what it costs new loads |
 
 | faults of workers | |
 |---|---|

@@ -51,7 +51,24 @@ These are four runs of each, in turn.
 | the greatest lag in the status, in ms | | 617, 598, 555, 568 |
 
 The cost in CPU is lost in the noise. Freshness was worse in three of the four pairs, and these runs cannot say whether the follower's bursts or the machine did that.
-The archive took 71 MB, or 8 bytes for each update. `history` read all of it in 0.24 s. A restore of its million edges took 9.4 s, of which the command's own CPU was 7.3 s.
+The archive took 71 MB, or 8 bytes for each update. `history` read all of it in 0.24 s. At first, a restore of its million edges took 9.4 s, of which the command's own CPU was 7.3 s.
+
+## A faster restore
+
+This archive had `dense` with 5M edges, and 4.5M updates after its load. The command and three nodes shared three busy cores. The builds had no debug assertions, and took turns.
+
+| | seconds | the command's CPU, s |
+|---|--:|--:|
+| before | 22.7; 16.2; 16.1 | 13.2; 14.1; 13.2 |
+| **now** | 11.7; 10.8; 12.4 | 7.0; 7.0; 7.4 |
+| a plain backup of the same graph | 6.0; 5.9; 7.6 | 1.6 |
+
+- **The net effect of the updates is found by sorting,** and not in a tree. That part took 3.5 CPU-s, and in its first version 2.3.
+- **The temporary backup is neither gzipped nor synced.** Packing and unpacking it took 4 CPU-s. It now needs its full text under `TMPDIR`, and each part has a checksum.
+  A first try kept gzip with no compression. That saved the unpacking, but `miniz_oxide` takes as long to store as to compress.
+
+**Three times the speed is missed,** and a plain backup is still faster. The cluster's own load takes the 6 s, and cannot begin before all is checked.
+**Pairs are still computed anew.** A base has none, and no route takes pairs that are not claimed. Both need files that the cells import.
 
 ## What went wrong
 

@@ -28,7 +28,26 @@ A connection moves to a lane only while sixteen requests are in hand, so a quiet
 | now, in the next, built with debug assertions | **40,500** | 10.7 | 53 |
 
 The runs with lanes were short of cores. By the last row, the loop would be full at 93,000 a second on such cores, and eight lanes at 150,000. **Eight cores were not tried, and the target of 300,000 is missed.**
-What is left on the loop is reading the views and sending. Lanes could read a view of their own node themselves.
+What is left on the loop is reading the views and sending.
+
+### The views
+
+With uneven lookups among 100,000 pairs, the loop took 20 µs for each, and so was full at 50,000 a second. Over half of that was unpacking the versions before the wanted one in its block, and a page of the index.
+The runs of this part had three nodes and the generator on three cores, at a load average of 60 to 95, with 512 connections and two lanes. Their builds had no debug assertions.
+
+| each change by itself, µs for a lookup | the gateway's loop | the lanes |
+|---|--:|--:|
+| before, two runs | 21.0; 17.0 | 43.5; 39.2 |
+| **Versions are passed by their keys alone, and the index has entries of one size** | 9.1; 9.1 | 37.1; 35.9 |
+| before, three runs in a busier minute, in turn with the next row | 21.7; 21.3; 20.2 | 47.3; 46.5; 48.9 |
+| **and a lane reads the views of its own node itself** | 1.9; 2.2; 3.5 | 48.1; 52.4; 64.6 |
+
+So the loop would now be full at 290,000 to 500,000 a second, and the lanes are the limit. Seven would serve about 140,000 on such cores. **The target of 300,000 is still missed, and eight cores were still not tried.**
+A view on another node costs that node's loop about 9 µs, where it cost 16, and the gateway's loop 4.
+
+The floor is three system calls for each lookup: a peek, a read and a write. They take about 12 µs here, and the target allows 26. Of a lane's time the kernel has a quarter, the allocator and copying a fifth,
+and axum and `http` an eighth, and no function of ours has 2%. Each layer of axum copies all those within it, so checking origins and tokens outside the router should save a tenth. That was not built.
+A cache of 1,000 blocks of each size in glibc, in place of 7, gave 54 and 36 µs for a lookup and a write in one run, which is within the noise.
 
 **A first version starved clients.** The lanes took the server's own turns. Hundreds of connections then stood in that line, and the lobby's one queue had a single place in it. Of 512 writers, 145 got next to no answer
 in five seconds, and the percentiles did not show it. The lanes now have turns of their own.
@@ -44,7 +63,18 @@ Writes to one graph that come at the same moment now share a call to the leader,
 | the same beside 250 idle graphs | 23,900 | 17 | 28 |
 
 The four cores were full. **The target of 150,000 is missed,** as it allows the leader 6 µs. Each entry costs every log node a sync, messages and openraft's work, and holds 64 requests at most.
-A bundler that waits a millisecond while writes keep coming was not tried.
+
+The profile then showed calls of a few writes, and entries of about 24. A quarter of the gateway's loop was sending those calls. Now a call has up to 64 writes, and **while three calls are under way, the next gathers for a millisecond.**
+A pause after every call would have slowed a client that waits for each receipt. These are three runs of each in turn, as for the views.
+
+| µs for a write, 512 connections | all nodes | the leader's loop | the gateway's loop | the lanes | context switches |
+|---|--:|--:|--:|--:|--:|
+| before | 125; 116; 130 | 28; 24; 29 | 17; 15; 18 | 51; 50; 53 | 1.9; 1.7; 2.0 |
+| now | 86; 87; 82 | 16; 17; 14 | 9; 9; 9 | 39; 41; 38 | 1.3; 1.2; 1.2 |
+
+With one connection the median receipt took 1.3 ms before and after, and with eight 1.9 to 2.2. At these rates of 18,000 a second the entries are still not full, so a higher rate should cost less for each.
+As measured, the leader's loop would be full at 65,000. **The target is still missed.** Its profile is flat: each request is decoded twice, judged twice, and has a task's state and a channel of its own.
+Judging and saving a call's requests as one would take that away, and an entry cannot have over 64 without a new format.
 
 ## Subscribers
 

@@ -56,3 +56,6 @@ The cost follows the entries, of which a lone update has three. Neither of these
 |---|---|---|
 | Propose the close right behind a write that finds the cells free, so that they share a sync | 13% | The pace would have to judge a request that has not been applied. |
 | A longer pause between batches, as `--batch-pause 100ms` gives today | half | Freshness suffers. |
+
+A later profile with call stacks, at 0.25 to 0.28 cores, found nothing else to take. An idle cluster took 0.03. Each update made 8.6 syncs, 35 writes to sockets and 40 waits, and cost 5 ms.
+The kernel had 29%. Of the leader's loop, replication had 15%, Raft's core 10%, writing the log 9%, timing the closes 5%, and the cell with its relay 5%. The step itself had under 1%.
