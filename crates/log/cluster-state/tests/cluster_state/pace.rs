@@ -265,9 +265,7 @@ fn a_job_that_only_polishes_waits_as_long_as_is_set_and_holds_up_no_update_reade
     // A follower always waits for the next batch. That counts only once a receipt has named it.
     assert_eq!(read.turn(&bench.cluster_state, 0), Turn::WaitUntil(1_000));
     bench.save(delete(BETWEENNESS)).unwrap();
-    let joins =
-        |pace: Pace| matches!(pace.turn(&bench.cluster_state, 20), Turn::Close(it) if it.joining.contains(&MATCHING));
-    assert_eq!([read, Pace::default()].map(joins), [true, false]);
+    assert_eq!([read, Pace::default()].map(|it| it.turn(&bench.cluster_state, 0)), [20, 1_000].map(Turn::WaitUntil));
     bench.save(delete(MATCHING)).unwrap();
     assert_eq!(Pace::default().turn(&bench.cluster_state, 0), Turn::WaitUntil(20));
 }

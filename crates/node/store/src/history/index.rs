@@ -28,7 +28,7 @@ impl Entry {
     fn pack(&self) -> [u8; ENTRY_BYTES] {
         let Self { last_key: Key { table, id, second }, start, len, checksum, level } = *self;
         let rest = u64::from(table) | u64::from(level) << 8 | u64::from(len) << 16 | u64::from(checksum) << 32;
-        *[id, second, start, rest].map(u64::to_le_bytes).as_flattened().as_array().expect("it is four words")
+        [id, second, start, rest].map(u64::to_le_bytes).as_flattened().try_into().expect("it is four words")
     }
 
     fn unpack(bytes: &[u8; ENTRY_BYTES]) -> Self {

@@ -189,15 +189,21 @@ impl Cluster {
             let chosen = files.filter(|file| file.file_name().to_string_lossy().starts_with("log-") == of_log);
             chosen.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
         };
-        let nameless = |node: &NodeEntry| -> u64 {
-            let open = fs::read_dir(format!("/proc/{}/fd", node.pid)).unwrap().flatten();
-            let files = open.filter_map(|entry| fs::metadata(entry.path()).ok());
-            files.filter(|file| file.is_file() && file.nlink() == 0).map(|file| file.len()).sum()
-        };
         let log = self.nodes.iter().map(|node| size(node, true));
-        let rest = self.nodes.iter().map(|node| size(node, false) + nameless(node));
+        let rest = self.nodes.iter().map(|node| size(node, false) + nameless_bytes(node));
         (log.max().unwrap(), rest.max().unwrap())
     }
+
+    /// The most that any node has in temporary files.
+    pub fn temporary_bytes(&self) -> u64 {
+        self.nodes.iter().map(nameless_bytes).max().unwrap()
+    }
+}
+
+fn nameless_bytes(node: &NodeEntry) -> u64 {
+    let open = fs::read_dir(format!("/proc/{}/fd", node.pid)).unwrap().flatten();
+    let files = open.filter_map(|entry| fs::metadata(entry.path()).ok());
+    files.filter(|file| file.is_file() && file.nlink() == 0).map(|file| file.len()).sum()
 }
 
 impl Drop for Cluster {

@@ -193,9 +193,9 @@ fn an_old_result_takes_no_more_temporary_files_than_is_allowed_for_its_rankings_
     let mut rank = |updates| read(gateway, &format!("min_batch={}", send(gateway, &mut network, updates)));
     let first = rank((0..300).flat_map(|one| (300..600).map(move |other| Update::insert(one, other))).collect());
     let [vertices, edges] = ["vertices", "edges"].map(|field| first[field].as_u64().unwrap());
-    let (_, before_bytes) = cluster.disk_bytes();
+    let before_bytes = cluster.temporary_bytes();
     (0..RESULT_COUNT).for_each(|at| drop(rank(vec![Update::insert(at, 600 + at)])));
-    let result_bytes = cluster.disk_bytes().1.saturating_sub(before_bytes) / RESULT_COUNT;
+    let result_bytes = cluster.temporary_bytes().saturating_sub(before_bytes) / RESULT_COUNT;
     assert!((edges..=1_500_000 + 50 * (vertices + edges)).contains(&result_bytes), "{result_bytes} bytes a result");
     println!("{result_bytes} bytes a result");
 }
