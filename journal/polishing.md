@@ -42,7 +42,7 @@ These single runs include the replay after the start, so they can be compared on
 | The same with a stream's short review in those eight. It would change results, for a gain within the noise | 0.92 |
 | A pause after two jobs. A new load waited up to 553 ms | 0.72 |
 
-At first there was no pause while any reader waited for a later batch. A follower always does, so that saved nothing. Now only a batch that a receipt has named counts.
+At first there was no pause while any reader waited for a later batch. A follower always does, so that saved nothing. Now only a batch that another graph has had counts.
 
 ## What is left
 

@@ -21,6 +21,10 @@ So three promises cannot hold together by storing: 150 bytes an edge, a minute f
 | Keep the views in files that have names | They would no longer count as temporary, and take the same disk |
 | Keep the changes of the graph, and compute an old result again when it is read | It is the only way to keep all three. A result depends on the regions and pairs that earlier jobs have kept, so it takes a second set of cells that replays from a checkpoint, with memory of its own. It has not been built |
 
+Since all edges have scores, a result also takes room for each of them. One of 90,000 edges and 600 vertices took 2.1 to 2.3 MB, which is over the 1.5 MB and 50 bytes a vertex that users were told to allow.
+They are now told 50 bytes for each edge too.
+
 **Cost.** None.
 
 **Test.** `the_results_of_the_last_minute_fit_in_the_promised_temporary_files` (`tests/contract/routes.rs`) is expected to fail.
+`an_old_result_takes_no_more_temporary_files_than_is_allowed_for_its_rankings_vertices_and_edges` holds that allowance.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use roundhouse_cluster_state::leader::{Pace, Roll, Turn};
-use roundhouse_cluster_state::{Answer, Command, Limits};
+use roundhouse_cluster_state::{Answer, Closing, Command, Limits};
 use roundhouse_model::{Batch, LayoutId, NodeId};
 use roundhouse_plan::budget::MEMORY_BYTES_MIN;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
@@ -249,8 +249,14 @@ fn empty_batches_close_while_the_cells_have_work_left() {
 
 #[test]
 fn a_job_that_only_polishes_waits_as_long_as_is_set_and_holds_up_no_update_reader_or_held_write() {
-    let mut bench = Bench::new(Cluster::of_size(3));
-    let batch = bench.try_close(false).unwrap();
+    let mut bench = graphs_in(Cluster::of_size(3), 3);
+    let close_for = |bench: &mut Bench, measure| {
+        bench.save(delete(measure)).unwrap();
+        let closing = Closing { joining: vec![measure], ..Closing::default() };
+        let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
+        batch
+    };
+    let batch = close_for(&mut bench, MATCHING);
     let mut polished = report(MATCHING, batch, 0);
     (polished.outcome.unfinished, polished.outcome.pause_ms) = (true, Outcome::POLISH_PAUSE);
     bench.commit(Command::Publish(polished));
@@ -262,9 +268,9 @@ fn a_job_that_only_polishes_waits_as_long_as_is_set_and_holds_up_no_update_reade
     let (held, read) =
         (Pace { has_held_writes: true, ..Pace::default() }, Pace { roll: Some(&roll), ..Pace::default() });
     assert_eq!(held.turn(&bench.cluster_state, 0), Turn::WaitUntil(20));
-    // A follower always waits for the next batch. That counts only once a receipt has named it.
+    // A follower always waits for the next batch. That counts only once another graph's updates have closed it.
     assert_eq!(read.turn(&bench.cluster_state, 0), Turn::WaitUntil(1_000));
-    bench.save(delete(BETWEENNESS)).unwrap();
+    close_for(&mut bench, LayoutId(2));
     assert_eq!([read, Pace::default()].map(|it| it.turn(&bench.cluster_state, 0)), [20, 1_000].map(Turn::WaitUntil));
     bench.save(delete(MATCHING)).unwrap();
     assert_eq!(Pace::default().turn(&bench.cluster_state, 0), Turn::WaitUntil(20));

@@ -197,7 +197,6 @@ fn an_old_result_takes_no_more_temporary_files_than_is_allowed_for_its_rankings_
     (0..RESULT_COUNT).for_each(|at| drop(rank(vec![Update::insert(at, 600 + at)])));
     let result_bytes = cluster.temporary_bytes().saturating_sub(before_bytes) / RESULT_COUNT;
     assert!((edges..=1_500_000 + 50 * (vertices + edges)).contains(&result_bytes), "{result_bytes} bytes a result");
-    println!("{result_bytes} bytes a result");
 }
 
 /// Among lone edges every score is zero, so any error bound is too wide.
