@@ -62,3 +62,15 @@ When clocks that were set back are mended, running durations lose whatever batch
 A machine's sleep counts as time at once. But a virtual machine that is paused from outside may show the pause as a step, which is then held.
 
 The test `a_time_that_is_ahead_runs_for_each_offer_and_holds_another_jump` shows what remains of this among [the known issues](../docs/known-issues.md).
+## Why a time that is ahead cannot stand still at once
+
+The test `a_time_that_is_ahead_stands_still_…` first asked for an error of 40 s to be gone in 40 s, and now allows 78. We looked for a way to the old limit.
+Until a setback is undone, a false one looks like a true one. So the old test makes the time stand still through a false one too, and the seconds that it has lost must then go somewhere.
+
+| they are made up | harm |
+|---|---|
+| when the calendars come back | offers that were made meanwhile end early. That was [the bug](bugs/undone-setback-ends-offers.md), which release 0.3.0 did not have |
+| when the first offer is made | a deadline that a client has worked out from the last batch's time may be past at once |
+| never, while any offer runs | fixed deadlines are late |
+
+Each gives a wrong answer, and the wait only keeps the time ahead for longer. So the old limit was wrong. The present test bounds the hold from both sides, and then asks for the old pace.

@@ -13,6 +13,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [auction-leaves-a-heavy-load-out](auction-leaves-a-heavy-load-out.md) | A load could bid in vain for ever, or never bid again |
 | [auction-price-wraps](auction-price-wraps.md) | The auction's bound was below the optimum |
 | [blocks-changed-pairs-in-a-move](blocks-changed-pairs-in-a-move.md) | Blocks made new pairs during a move |
+| [blocks-give-away-lost-places](blocks-give-away-lost-places.md) | Blocks undid pairs for places that their carriers no longer had |
 | [blocks-lost-at-the-founding](blocks-lost-at-the-founding.md) | A cluster with `--blocks` ran the auction for `compat` |
 | [blocks-lowered-capacities-unpaced](blocks-lowered-capacities-unpaced.md) | Lowered capacities took blocks too much memory, or too many exchanges |
 | [blocks-miscounted-claims-in-a-move](blocks-miscounted-claims-in-a-move.md) | After a move, blocks kept pairs on carriers without capacity |
@@ -436,7 +437,8 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [pending-checkpoint-needs-cut-entries](pending-checkpoint-needs-cut-entries.md) | After a forced recovery from a log that ended at its cut, a graph took writes and never published |
 | [recipes-after-a-rollback-lose-data](recipes-after-a-rollback-lose-data.md) | Both ways out of a stop on old copies lost the side that was to be kept |
 | [recovered-graph-never-publishes](recovered-graph-never-publishes.md) | After a forced recovery, a graph that had been moved or dropped took writes and never published |
-| [recovery-after-a-lost-restore](recovery-after-a-lost-restore.md) | A forced recovery from a log that lacked a restore sent batch numbers back. **Fixed in part** |
+| [recovery-after-a-lost-restore](recovery-after-a-lost-restore.md) | A forced recovery from a log that lacked a restore sent batch numbers back |
+| [recovery-adopts-an-old-releases-pairs](recovery-adopts-an-old-releases-pairs.md) | A forced recovery just after an upgrade could give a batch other pairs than were shown |
 | [recovery-forgets-a-later-log-node](recovery-forgets-a-later-log-node.md) | A forced recovery lost everything if the surviving log node had come by `replace` and started last |
 | [recovery-forgets-a-new-graph](recovery-forgets-a-new-graph.md) | A forced recovery deleted a graph that was newer than the surviving log |
 | [recovery-gives-data-up-unasked](recovery-gives-data-up-unasked.md) | Two paths gave up saved updates without the operator's word |
@@ -467,6 +469,8 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [second-recovery-reuses-a-skipped-generation](second-recovery-reuses-a-skipped-generation.md) | Two forced recoveries after a lost restore used the same batch numbers |
 | [second-recovery-shows-other-pairs](second-recovery-shows-other-pairs.md) | After two forced recoveries, one batch had two results |
 | [second-restart-stalls-a-replay](second-restart-stalls-a-replay.md) | A second restart during a replay stopped results for up to 36 s |
+| [pause-taken-for-a-slow-disk](pause-taken-for-a-slow-disk.md) | After a pause, a leader handed over for a slow disk that was not slow |
+| [silent-nodes-are-tried-in-turn](silent-nodes-are-tried-in-turn.md) | Clients and relays kept waiting for silent nodes |
 | [slow-leader-waits-for-a-mended-follower](slow-leader-waits-for-a-mended-follower.md) | A leader with a slow disk kept leading, because a follower's had been slow a little earlier |
 | [sound-job-held-in-an-upgrade](sound-job-held-in-an-upgrade.md) | A long but sound job published nothing until the last node was upgraded |
 | [stale-reads-end-after-a-long-wait](stale-reads-end-after-a-long-wait.md) | Stale reads lacked a dead node's cells once the log had waited for 10 s |
@@ -592,7 +596,8 @@ the row or the file says otherwise. What is still open is in [the known issues](
 
 | requests and claims | |
 |---|---|
-| [archive-misses-a-graphs-end](archive-misses-a-graphs-end.md) | The archive missed the end of a dropped graph. **Fixed in part** |
+| [archive-misses-a-graphs-end](archive-misses-a-graphs-end.md) | The archive missed the end of a dropped graph |
+| [moment-lacks-positions](moment-lacks-positions.md) | A moment between two of an archive's files lacked its connectors' positions |
 | [batch-has-two-times](batch-has-two-times.md) | A drop or a usage probe gave a batch a second time |
 | [carrying-starts-over](carrying-starts-over.md) | Carrying started over again and again, and filled the log |
 | [claim-in-another-history](claim-in-another-history.md) | A claim was granted in a history that had gone back |
@@ -613,6 +618,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [late-plain-request](late-plain-request.md) | A plain DELETE that had waited at a paused gateway dropped the next graph of that name. **Fixed in part** |
 | [late-write](late-write.md) | After a long pause of a gateway, a claim that had been released was booked again |
 | [lean-graphs-judge-few-claims](lean-graphs-judge-few-claims.md) | A full graph took under 1,000 claims a batch, and refused an import of 256 |
+| [precedence-for-a-sleeping-writer](precedence-for-a-sleeping-writer.md) | Under overload, room was kept for writers that were asleep |
 | [load-starves-claims](load-starves-claims.md) | A load that outruns the cells keeps all claims out |
 | [long-position](long-position.md) | A source's position of 4,096 bytes got 431 |
 | [namesake-on-a-worker-that-is-no-witness](namesake-on-a-worker-that-is-no-witness.md) | After a run on old copies, a graph went on from the other history on a worker that was no witness |

@@ -79,10 +79,10 @@ pub use edges::{CellEdges, ReadEdges, Terms};
 pub use eras::Era;
 pub use feed::{
     CheckpointOrder, EndOfBatch, Feed, FeedError, FeedItem, Finished, Follow, FollowThrough, GetPublished, Job,
-    LogIndex, Weigh,
+    LogIndex, SourceMoves, Weigh,
 };
 pub use forward::Forward;
-pub use groups::{MEMBER_TAG_BITS, WereGranted};
+pub use groups::{MEMBER_TAG_BITS, PRODUCER_BUCKET_BITS, WereGranted, producer_hash, producer_tag, tag_of_record};
 pub use heartbeat::{
     Beacon, Bulletin, CellFailure, DatedHeartbeat, Heartbeat, Heartbeats, Holders, MayStop, Starvation,
 };
@@ -94,6 +94,7 @@ pub use news::{Amendment, PlacementNews};
 pub use pieces::{ExportPart, FetchExport, FetchPiece, HoldLog, Lease, PartStart, Piece, Recheck};
 pub use placement::{
     Checkpoint, Conversion, GetPlacement, Holding, LayoutPlacement, NodeEntry, Placement, Rebuild, Roles,
+    replayed_batches_max,
 };
 pub use prices::{FindPrices, PricePage, ReadPrices};
 pub use quarantine::NoteQuarantine;
