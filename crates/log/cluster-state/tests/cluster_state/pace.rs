@@ -256,6 +256,8 @@ fn a_job_that_only_polishes_waits_as_long_as_is_set_and_holds_up_no_update_reade
         let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
         batch
     };
+    // Its job does not end, so it asks for no other.
+    close_for(&mut bench, BETWEENNESS);
     let batch = close_for(&mut bench, MATCHING);
     let mut polished = report(MATCHING, batch, 0);
     (polished.outcome.unfinished, polished.outcome.pause_ms) = (true, Outcome::POLISH_PAUSE);
