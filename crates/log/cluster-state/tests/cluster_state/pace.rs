@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 
 use roundhouse_cluster_state::leader::{Pace, Roll, Turn};
-use roundhouse_cluster_state::{Answer, Command, Limits};
+use roundhouse_cluster_state::{Answer, Closing, Command, Limits};
 use roundhouse_model::{Batch, LayoutId, NodeId};
 use roundhouse_plan::budget::MEMORY_BYTES_MIN;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 
 use roundhouse_protocol::{Finished, Request};
+use roundhouse_rounds::Outcome;
 
 use crate::bench::{Bench, delete, report};
 use crate::crew::Crew;
@@ -243,6 +244,48 @@ fn empty_batches_close_while_the_cells_have_work_left() {
             Pace { pause_ms: Some(set_ms), ..Pace::default() }.turn(&bench.cluster_state, 0),
             Turn::WaitUntil(at_ms)
         );
+    }
+}
+
+#[test]
+fn a_job_that_only_polishes_waits_as_long_as_is_set_and_holds_up_no_update_reader_or_held_write() {
+    let mut bench = graphs_in(Cluster::of_size(3), 3);
+    let close_for = |bench: &mut Bench, measure| {
+        bench.save(delete(measure)).unwrap();
+        let closing = Closing { joining: vec![measure], ..Closing::default() };
+        let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
+        batch
+    };
+    // Its job does not end, so it asks for no other.
+    close_for(&mut bench, BETWEENNESS);
+    let batch = close_for(&mut bench, MATCHING);
+    let mut polished = report(MATCHING, batch, 0);
+    (polished.outcome.unfinished, polished.outcome.pause_ms) = (true, Outcome::POLISH_PAUSE);
+    bench.commit(Command::Publish(polished));
+    for (polish_pause_ms, at_ms) in [(None, 1_000), (Some(0), 20), (Some(250), 250), (Some(u64::MAX), 3_000)] {
+        assert_eq!(Pace { polish_pause_ms, ..Pace::default() }.turn(&bench.cluster_state, 0), Turn::WaitUntil(at_ms));
+    }
+    let mut roll = Roll::new(1, None, 0);
+    assert!(roll.hear_readers(&bench.cluster_state, &[(MATCHING, batch.next())]));
+    let (held, read) =
+        (Pace { has_held_writes: true, ..Pace::default() }, Pace { roll: Some(&roll), ..Pace::default() });
+    assert_eq!(held.turn(&bench.cluster_state, 0), Turn::WaitUntil(20));
+    // A follower always waits for the next batch. That counts only once another graph's updates have closed it.
+    assert_eq!(read.turn(&bench.cluster_state, 0), Turn::WaitUntil(1_000));
+    close_for(&mut bench, LayoutId(2));
+    assert_eq!([read, Pace::default()].map(|it| it.turn(&bench.cluster_state, 0)), [20, 1_000].map(Turn::WaitUntil));
+    bench.save(delete(MATCHING)).unwrap();
+    assert_eq!(Pace::default().turn(&bench.cluster_state, 0), Turn::WaitUntil(20));
+}
+
+#[test]
+fn the_first_jobs_after_an_update_are_put_off_only_if_that_is_asked_for() {
+    let mut bench = Bench::new(Cluster::of_size(3));
+    let mut early = report(MATCHING, bench.try_close(false).unwrap(), 0);
+    (early.outcome.unfinished, early.outcome.pause_ms) = (true, Outcome::EARLY_POLISH_PAUSE);
+    bench.commit(Command::Publish(early));
+    for (polishes_at_once, at_ms) in [(false, 20), (true, 1_000)] {
+        assert_eq!(Pace { polishes_at_once, ..Pace::default() }.turn(&bench.cluster_state, 0), Turn::WaitUntil(at_ms));
     }
 }
 
