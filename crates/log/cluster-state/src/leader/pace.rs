@@ -339,8 +339,13 @@ impl Pace<'_> {
             && cluster_state.placement().measures[&measure].graph.created == Batch(0);
         // Jobs that polish also give back the room of what was deleted.
         let is_needed = self.has_held_writes || (is_behind && self.is_awaited(cluster_state, measure));
+        // A checkpoint that is due but put off stays due for hundreds of jobs.
+        let is_unhurried = || {
+            !(graph.has_updates || is_asked || is_outdated)
+                && self.puts_checkpoint_off(cluster_state, measure, pause_ms)
+        };
         let pause_ms = match graph.unfinished_pause_ms {
-            _ if has_other_work => 0,
+            set_ms if has_other_work && !(set_ms >= Outcome::EARLY_POLISH_PAUSE && is_unhurried()) => 0,
             Outcome::EARLY_POLISH_PAUSE if !self.polishes_at_once => 0,
             Outcome::EARLY_POLISH_PAUSE.. if is_needed => 0,
             Outcome::EARLY_POLISH_PAUSE.. => self.polish_pause_ms.unwrap_or(POLISH_PAUSE_MS).min(POLISH_PAUSE_MS_MAX),

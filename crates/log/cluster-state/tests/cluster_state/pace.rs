@@ -279,6 +279,25 @@ fn a_job_that_only_polishes_waits_as_long_as_is_set_and_holds_up_no_update_reade
 }
 
 #[test]
+fn a_checkpoint_that_is_put_off_does_not_end_the_pause_of_jobs_that_polish() {
+    let mut bench = Bench::new(Cluster::of_size(3));
+    // The job of betweenness does not end, so it asks for no other.
+    let first = bench.try_close(false).unwrap();
+    bench.commit(Command::Publish(report(MATCHING, first, 0)));
+    bench.save(delete(MATCHING)).unwrap();
+    bench.pass_ms(1_000);
+    for job in 0..400 {
+        let Turn::Close(closing) = Pace::default().turn(&bench.cluster_state, bench.now_ms) else { panic!("{job}") };
+        let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
+        let mut polished = report(MATCHING, batch, 0);
+        (polished.outcome.unfinished, polished.outcome.pause_ms) = (true, Outcome::POLISH_PAUSE);
+        bench.commit(Command::Publish(polished));
+        assert!(matches!(Pace::default().turn(&bench.cluster_state, bench.now_ms + 999), Turn::WaitUntil(_)), "{job}");
+        bench.pass_ms(1_000);
+    }
+}
+
+#[test]
 fn the_first_jobs_after_an_update_are_put_off_only_if_that_is_asked_for() {
     let mut bench = Bench::new(Cluster::of_size(3));
     let mut early = report(MATCHING, bench.try_close(false).unwrap(), 0);
