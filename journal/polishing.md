@@ -30,7 +30,8 @@ One cluster was started again for each run, and measured for 12 s from the eight
 | at once, one run | 0.19 | 7 | 0.9995, and 0.9992 at the end | 98; 457 | 21 |
 
 The last row is `polish_at_once`. A freed load waited up to 730 ms there, and up to 228 in the others. That wait is what a dispatcher feels, so it is not the default. Each run had only 11 to 25 such loads.
-Its share was still falling, and once that passes a thousandth the jobs follow each other again.
+Its share was still falling. In a longer run it stayed at 0.9990, where the rule lets jobs follow each other again, and four stretches of 10 s took 0.20 to 0.24 cores.
+The default took 0.68 to 0.83 in such a run, and came to 0.9996. Both were single runs, while the machine grew calmer.
 
 ## What did not help
 
@@ -43,6 +44,7 @@ These single runs include the replay after the start, so they can be compared on
 | A pause after two jobs. A new load waited up to 553 ms | 0.72 |
 
 At first there was no pause while any reader waited for a later batch. A follower always does, so that saved nothing. Now only a batch that another graph has had counts.
+The pause also ended after 256 jobs, as a checkpoint is then due, and is put off for hundreds more. The table above is from before that was mended, so its second row may be too high.
 
 ## What is left
 
