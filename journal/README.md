@@ -42,6 +42,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [auction-ration](auction-ration.md) | limiting long searches, so that work follows the updates |
 | [auction-effort](auction-effort.md) | shorter jobs and coarser steps on hard graphs, and what gathering a sample gains |
 | [auction-scale](auction-scale.md) | price steps that follow how much weights differ |
+| [auction-refinement](auction-refinement.md) | where the slack of the auction's bound lies, and proving 0.99 of a large graph for 0.96 |
 | [costs](costs.md) | minimising costs, solving on a selection of the edges, and the switch cost |
 | [matching-storage](matching-storage.md) † | how a cell holds its edges, and how many it holds |
 | [claims-at-the-gateway](claims-at-the-gateway.md) † | where a claim's answer comes from, what waiting costs, and claims in backups |
@@ -117,12 +118,9 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [cut-links](cut-links.md) † | nodes that are alive and cannot work: go round a cut link, and quarantine a node that stays behind |
 | [stalls](stalls.md) | results through a second fault, a planned stop, a slow disk and a starved worker |
 | [fault-thresholds](fault-thresholds.md) | after how long a slow leader or worker is given up on, and tried again |
-<<<<<<< HEAD
 | [small-disks](small-disks.md) | an edge saved at one end, steady periods, and checkpoints that go where there is space |
-=======
 | [silent-gateways](silent-gateways.md) | why a lost zone stopped a client for seconds, and what is left when all replicas of a cell are cut off |
 | [half-dead-workers](half-dead-workers.md) | how a worker finds that its disk hangs or its link loses packets |
->>>>>>> 518664e1
 
 | faults of the log | |
 |---|---|
