@@ -438,7 +438,6 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [recipes-after-a-rollback-lose-data](recipes-after-a-rollback-lose-data.md) | Both ways out of a stop on old copies lost the side that was to be kept |
 | [recovered-graph-never-publishes](recovered-graph-never-publishes.md) | After a forced recovery, a graph that had been moved or dropped took writes and never published |
 | [recovery-after-a-lost-restore](recovery-after-a-lost-restore.md) | A forced recovery from a log that lacked a restore sent batch numbers back. **Fixed in part** |
-| [recovery-adopts-an-old-releases-pairs](recovery-adopts-an-old-releases-pairs.md) | A forced recovery just after an upgrade could give a batch other pairs than were shown |
 | [recovery-forgets-a-later-log-node](recovery-forgets-a-later-log-node.md) | A forced recovery lost everything if the surviving log node had come by `replace` and started last |
 | [recovery-forgets-a-new-graph](recovery-forgets-a-new-graph.md) | A forced recovery deleted a graph that was newer than the surviving log |
 | [recovery-gives-data-up-unasked](recovery-gives-data-up-unasked.md) | Two paths gave up saved updates without the operator's word |
@@ -600,7 +599,6 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | requests and claims | |
 |---|---|
 | [archive-misses-a-graphs-end](archive-misses-a-graphs-end.md) | The archive missed the end of a dropped graph. **Fixed in part** |
-| [moment-lacks-positions](moment-lacks-positions.md) | A moment between two of an archive's files lacked its connectors' positions. **Fixed in part** |
 | [batch-has-two-times](batch-has-two-times.md) | A drop or a usage probe gave a batch a second time |
 | [carrying-starts-over](carrying-starts-over.md) | Carrying started over again and again, and filled the log |
 | [claim-in-another-history](claim-in-another-history.md) | A claim was granted in a history that had gone back |
