@@ -174,6 +174,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [measuring](measuring.md) | measuring without disturbing |
 | [peers](peers.md) | making the peers as strong as they can be |
 | [earlier-figures](earlier-figures.md) | the benchmarks of earlier commits, on one machine and on up to 497 |
+| [where-the-time-goes](where-the-time-goes.md) | the main job at full size, phase by phase, beside the hardware's limit |
 
 ## Designs that are gone
 

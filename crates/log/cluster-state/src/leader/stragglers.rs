@@ -49,6 +49,8 @@ const QUARANTINED_MS: [u64; 3] = [60_000, 240_000, 960_000];
 /// A node that is behind in a cell of this size, and keeps up in most of its graph's others, is busy and not slow.
 /// To move them all would put the next nodes behind.
 const LARGE_CELL_BYTES: u64 = 32 << 20;
+/// Nor is it slow while such cells grow by this part between two judgements. A bulk load goes as fast as each cell's faster replica.
+const BULK_GROWTH_SHARE: u64 = 128;
 /// To try a node with a cell of this size costs the others so much that it is quarantined for the longest time at once.
 const DEAR_CELL_BYTES: u64 = 256 << 20;
 
@@ -101,6 +103,8 @@ struct Spell {
     /// ahead at each checkpoint and then falls back, so to beat a single earlier standing would prove nothing.
     due_ms: u64,
     bar: Option<i128>,
+    /// The size of its cell at the last time.
+    cell_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -126,11 +130,10 @@ impl Stragglers {
         let loading = BTreeSet::from_iter(measures(|lag| lag.is_loading && lag.is_catching_up));
         self.leaping = measures(|lag| lag.is_far_behind).filter(|measure| !loading.contains(measure)).collect();
         for lag in lags {
-            let spell = self.spells.entry((lag.node, lag.assignment)).or_insert_with(|| Spell::new(now_ms));
+            let spell = self.spells.entry((lag.node, lag.assignment)).or_insert_with(|| Spell::new(lag, now_ms));
             spell.excuse_loading(lag, now_ms);
             self.wants_slack |= lag.wants_slack && HELPED_MS.contains(&(now_ms - spell.since_ms));
             if spell.has_stalled(lag, now_ms)
-                && !(lag.is_exception && lag.cell_bytes >= LARGE_CELL_BYTES)
                 && !self.is_quarantined(lag.node, lag.assignment.task, now_ms)
                 && self.suspect_count(lags, lag.assignment.task, now_ms) <= suspects_max(member_count)
             {
@@ -215,9 +218,17 @@ fn suspects_max(member_count: usize) -> usize {
 }
 
 impl Spell {
-    fn new(now_ms: u64) -> Self {
+    fn new(lag: &Lag, now_ms: u64) -> Self {
         let due_ms = now_ms + HELPED_MS.start;
-        Self { since_ms: now_ms, excused_ms: 0, seen_ms: now_ms, best: None, due_ms, bar: None }
+        Self {
+            since_ms: now_ms,
+            excused_ms: 0,
+            seen_ms: now_ms,
+            best: None,
+            due_ms,
+            bar: None,
+            cell_bytes: lag.cell_bytes,
+        }
     }
 
     /// Takes the time out of the spell that a large cell needs to load. It can gain nothing meanwhile, and no slack would help it.
@@ -229,7 +240,7 @@ impl Spell {
         }
     }
 
-    /// Notes that it goes on. Says whether it was due to be judged, and has gained nothing since the last time.
+    /// Notes that it goes on. Says whether it was due to be judged, and has gained nothing since the last time, with no excuse.
     fn has_stalled(&mut self, lag: &Lag, now_ms: u64) -> bool {
         self.seen_ms = now_ms;
         self.best = self.best.max(Some(lag.standing).filter(|_| now_ms >= self.since_ms + LOADING_MS));
@@ -237,7 +248,10 @@ impl Spell {
             return false;
         }
         self.due_ms = now_ms + lag.patience_ms;
+        let grown_bytes = lag.cell_bytes.saturating_sub(std::mem::replace(&mut self.cell_bytes, lag.cell_bytes));
+        let is_excused = lag.is_exception || grown_bytes > lag.cell_bytes / BULK_GROWTH_SHARE;
         std::mem::replace(&mut self.bar, self.best) >= Some(lag.standing)
+            && !(is_excused && lag.cell_bytes >= LARGE_CELL_BYTES)
     }
 }
 
@@ -374,13 +388,13 @@ mod tests {
 
     /// The seconds at which node 0 of sixteen is quarantined, and those with slack, if `nodes` have this `standing`.
     fn follow(nodes: Range<u32>, standing: impl Fn(u64) -> i128) -> (Vec<u64>, Vec<u64>) {
-        follow_cell(nodes, (16 << 20, 0, false), standing)
+        follow_cell(nodes, (|_| 16 << 20, 0, false), standing)
     }
 
-    /// The same for a cell of so many bytes, which takes so many seconds to load, and is its node's only one that is behind or not.
+    /// The same for a cell of so many bytes at each second, which takes so many seconds to load, and is its node's only one that is behind or not.
     fn follow_cell(
         nodes: Range<u32>,
-        (cell_bytes, loading_s, is_exception): (u64, u64, bool),
+        (cell_bytes, loading_s, is_exception): (impl Fn(u64) -> u64, u64, bool),
         standing: impl Fn(u64) -> i128,
     ) -> (Vec<u64>, Vec<u64>) {
         let (mut stragglers, mut quarantined, mut slack) = (Stragglers::default(), Vec::new(), Vec::new());
@@ -391,7 +405,7 @@ mod tests {
                 assignment: CELL,
                 standing: standing(second),
                 patience_ms: 15_000,
-                cell_bytes,
+                cell_bytes: cell_bytes(second),
                 is_loading: second < loading_s,
                 is_exception,
                 is_far_behind: false,
@@ -426,13 +440,13 @@ mod tests {
     #[test]
     fn a_copy_of_a_large_cell_is_not_held_to_be_slow_while_it_loads() {
         let standing = |second: u64| if second < 70 { -i128::from(second) } else { i128::from(second) - 140 };
-        assert_eq!(follow_cell(0..1, (1 << 30, 70, false), standing), (vec![], (89..140).collect()));
-        assert!(!follow_cell(0..1, (32 << 20, 70, false), standing).0.is_empty());
+        assert_eq!(follow_cell(0..1, (|_| 1 << 30, 70, false), standing), (vec![], (89..140).collect()));
+        assert!(!follow_cell(0..1, (|_| 32 << 20, 70, false), standing).0.is_empty());
     }
 
     #[test]
     fn a_node_that_never_loads_a_large_cell_is_quarantined_and_seldom_tried_again() {
-        assert_eq!(follow_cell(0..1, (1 << 30, u64::MAX, false), |_| -7).0, [288, 1_536]);
+        assert_eq!(follow_cell(0..1, (|_| 1 << 30, u64::MAX, false), |_| -7).0, [288, 1_536]);
     }
 
     #[test]
@@ -464,8 +478,14 @@ mod tests {
 
     #[test]
     fn a_node_that_keeps_up_in_most_of_its_large_cells_is_not_quarantined_for_the_rest() {
-        let is_quarantined = |cell_bytes| !follow_cell(0..1, (cell_bytes, 0, true), |_| -7).0.is_empty();
+        let is_quarantined = |cell_bytes| !follow_cell(0..1, (|_| cell_bytes, 0, true), |_| -7).0.is_empty();
         assert_eq!([16 << 20, 200 << 20].map(is_quarantined), [true, false]);
+    }
+
+    #[test]
+    fn a_node_that_falls_behind_in_a_bulk_load_of_large_cells_is_judged_only_afterwards() {
+        let cell_bytes = |second: u64| (100 + 2 * second.min(600)) << 20;
+        assert!((600..640).contains(&follow_cell(0..1, (cell_bytes, 0, false), |_| -7).0[0]));
     }
 
     #[test]
