@@ -101,6 +101,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [thousand-nodes](thousand-nodes.md) † | what broke at a thousand nodes, and what grew faster than √N |
 | [scale](scale.md) † | what showed only on real machines |
 | [real-size](real-size.md) | 2 billion edges on 600 nodes with the auction: the rehearsals, the misses, and what gives out next |
+| [polishing](polishing.md) | a pause before the jobs that can gain under a thousandth, and what it costs new loads |
 
 | faults of workers | |
 |---|---|
@@ -173,6 +174,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [measuring](measuring.md) | measuring without disturbing |
 | [peers](peers.md) | making the peers as strong as they can be |
 | [earlier-figures](earlier-figures.md) | the benchmarks of earlier commits, on one machine and on up to 497 |
+| [where-the-time-goes](where-the-time-goes.md) | the main job at full size, phase by phase, beside the hardware's limit |
 
 ## Designs that are gone
 
