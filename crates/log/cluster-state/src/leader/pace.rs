@@ -51,6 +51,9 @@ const POLISH_PAUSE_MS_MAX: u64 = 3_000;
 const SPARING_PAUSE_MS: u64 = 500;
 /// While a straggler is helped, the cells get as long to rest as they worked, but closes are no further apart than this.
 const SLACK_PAUSE_MS_MAX: u64 = 1_200;
+/// A job without updates gives way to a replica that is behind for this many times its own length, but not so soon after an update.
+const PAUSE_PER_YIELDING_JOB: u64 = 4;
+const PROMPT_MS: u64 = 2_000;
 /// A graph that has claims keeps two closes no further apart than this. After that its jobs queue.
 const CLAIMS_PAUSE_MS_MAX: u64 = 1_200;
 /// The least time between two closes for a measure that skips batches.
@@ -278,6 +281,15 @@ impl Pace<'_> {
         joining.map(|measure| self.free_ms(cluster_state, measure, pause_ms)).max().unwrap_or(0)
     }
 
+    /// The least time between two jobs without updates, while a replica is behind. Such jobs leave no idle time in which it could gain.
+    fn yielding_ms(self, cluster_state: &ClusterState, measure: LayoutId) -> u64 {
+        let graph = cluster_state.graph(measure);
+        let is_quiet = graph.closed_ms > graph.closed_updates_ms.map(|closed_ms| closed_ms + PROMPT_MS);
+        let is_waited_for = self.roll.is_some_and(|roll| roll.stragglers.is_behind(measure));
+        let pause_ms = PAUSE_PER_YIELDING_JOB * graph.typical(|timing| timing.busy_ms);
+        if is_quiet && is_waited_for { pause_ms.min(POLISH_PAUSE_MS_MAX) } else { 0 }
+    }
+
     /// Whether a reader is waiting for a batch that `measure` has no job for yet.
     fn is_awaited(self, cluster_state: &ClusterState, measure: LayoutId) -> bool {
         self.roll.and_then(|roll| roll.awaited.get(&measure)) > Some(&cluster_state.newest_job(measure))
@@ -351,7 +363,8 @@ impl Pace<'_> {
             Outcome::EARLY_POLISH_PAUSE.. => self.polish_pause_ms.unwrap_or(POLISH_PAUSE_MS).min(POLISH_PAUSE_MS_MAX),
             unfinished_ms => unfinished_ms.into(),
         }
-        .max(pause_ms);
+        .max(pause_ms)
+        .max(if has_other_work || is_needed { 0 } else { self.yielding_ms(cluster_state, measure) });
         let since_ms = if graph.has_updates { graph.closed_updates_ms } else { graph.closed_ms };
         match since_ms {
             _ if cluster_state.job_obstacle(measure).is_some() => None,

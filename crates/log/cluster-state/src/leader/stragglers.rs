@@ -85,6 +85,8 @@ pub(super) struct Stragglers {
     starved_ms: BTreeMap<NodeId, u64>,
     reviewed_ms: u64,
     catching_up: BTreeSet<LayoutId>,
+    /// The measures with a replica of a large cell that is behind at all.
+    behind: BTreeSet<LayoutId>,
     /// The measures with a replica that is far behind, and none that is loading.
     leaping: BTreeSet<LayoutId>,
     wants_slack: bool,
@@ -128,6 +130,7 @@ impl Stragglers {
         self.catching_up = lags.iter().filter(|lag| lag.is_catching_up).map(|lag| lag.assignment.measure).collect();
         let measures = |is_such: fn(&&Lag) -> bool| lags.iter().filter(is_such).map(|lag| lag.assignment.measure);
         let loading = BTreeSet::from_iter(measures(|lag| lag.is_loading && lag.is_catching_up));
+        self.behind = measures(|lag| lag.assignment.task == Task::Run && lag.cell_bytes >= LARGE_CELL_BYTES).collect();
         self.leaping = measures(|lag| lag.is_far_behind).filter(|measure| !loading.contains(measure)).collect();
         for lag in lags {
             let spell = self.spells.entry((lag.node, lag.assignment)).or_insert_with(|| Spell::new(lag, now_ms));
@@ -196,6 +199,10 @@ impl Stragglers {
     /// Whether a replica of a cell of `measure`, or of a large checkpoint, was behind at the last review.
     pub fn is_catching_up(&self, measure: LayoutId) -> bool {
         self.catching_up.contains(&measure)
+    }
+
+    pub fn is_behind(&self, measure: LayoutId) -> bool {
+        self.behind.contains(&measure)
     }
 
     /// Whether a replica of `measure` should get a new checkpoint to start from, after so much work since the last.

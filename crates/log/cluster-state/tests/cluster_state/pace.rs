@@ -279,6 +279,35 @@ fn a_job_that_only_polishes_waits_as_long_as_is_set_and_holds_up_no_update_reade
 }
 
 #[test]
+fn jobs_without_updates_give_way_to_a_large_replica_that_is_behind_and_an_update_does_not() {
+    let pauses_ms = |behind: Option<NodeId>| {
+        let cluster = Cluster { memory_bytes: 2 << 30, replicas: Some(2), ..Cluster::of_size(5) };
+        let mut crew = Crew::new(cluster, 100 << 20);
+        crew.behind.extend(behind);
+        crew.bench.commit(Command::Limit(Limits::default()));
+        for _ in 0..3 {
+            crew.run_ms(1_000);
+            let closing = Closing { joining: vec![MATCHING], ..Closing::default() };
+            let Answer::Closed(Ok(batch)) = crew.bench.commit(Command::Close(closing)) else { panic!() };
+            let mut unfinished = Finished { busy_ms: 200, ..report(MATCHING, batch, 100 << 20) };
+            unfinished.outcome.unfinished = true;
+            crew.bench.commit(Command::Publish(unfinished));
+        }
+        let Crew { bench, roll, .. } = &mut crew;
+        roll.review_stragglers(&bench.cluster_state, bench.now_ms);
+        let pause_ms = |bench: &Bench| {
+            let pace = Pace { roll: Some(roll), ..Pace::default() };
+            let Turn::WaitUntil(at_ms) = pace.turn(&bench.cluster_state, bench.now_ms) else { panic!() };
+            at_ms - bench.now_ms
+        };
+        let without_update = pause_ms(bench);
+        bench.save(delete(MATCHING)).unwrap();
+        [without_update, pause_ms(bench)]
+    };
+    assert_eq!([None, Some(NodeId(0))].map(pauses_ms), [[100, 100], [800, 100]]);
+}
+
+#[test]
 fn a_checkpoint_that_is_put_off_does_not_end_the_pause_of_jobs_that_polish() {
     let mut bench = Bench::new(Cluster::of_size(3));
     // The job of betweenness does not end, so it asks for no other.
