@@ -494,6 +494,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [recovery-adopts-an-old-releases-pairs](recovery-adopts-an-old-releases-pairs.md) | A forced recovery just after an upgrade could give a batch other pairs than were shown |
 | [chains-given-to-full-disks](chains-given-to-full-disks.md) | A slow node's checkpoints were given to nodes whose disks were nearly full |
 | [overtaken-fetch-starts-again](overtaken-fetch-starts-again.md) | The fetch of a large chain began again whenever a newer checkpoint became stable |
+| [hung-disk-holds-up-checkpoints](hung-disk-holds-up-checkpoints.md) | A node that was excused from being a straggler held up all checkpoints for ever |
 
 | moves, growth and room | |
 |---|---|

@@ -167,6 +167,18 @@ fn results_wait_under_two_seconds_for_a_worker_whose_writes_all_hang() {
 }
 
 #[test]
+fn a_worker_whose_writes_all_hang_does_not_keep_the_log_from_being_cut() {
+    side_by_side([false, true], |twins| {
+        let mut sim = start(9, twins);
+        let victim = replica_nodes(&sim).concat().into_iter().rfind(|node| workers(&sim).contains(node)).unwrap();
+        sim.machines.world.disk(victim).set_trouble(Some(Trouble::WritesHang));
+        work(&mut sim, 90 * SECOND);
+        let log_bytes = crate::stalls::status(&mut sim).log_bytes;
+        assert!(log_bytes < Some(10 * LOG_BYTES_PER_CHECKPOINT), "{twins}: {log_bytes:?}");
+    });
+}
+
+#[test]
 fn a_worker_that_loses_packets_loses_its_cell() {
     let mut sim = start(9, false);
     let victim = replica_nodes(&sim).concat().into_iter().rfind(|node| workers(&sim).contains(node)).unwrap();

@@ -64,7 +64,7 @@ pub(super) struct Lag {
     is_loading: bool,
     /// Whether a new checkpoint would bring it level sooner than its replay.
     is_far_behind: bool,
-    /// Whether its node keeps up in more of the graph's assignments of this kind than it is behind in.
+    /// Whether it is a loaded cell, and its node keeps up in more of the graph's cells than it is behind in.
     is_exception: bool,
     /// Whether it would gain by a slower pace, and its cell is short of a replica until it has.
     wants_slack: bool,
@@ -249,13 +249,15 @@ impl Survey<'_> {
             Task::Keep => self.checkpoint_replica_lags(assignment),
             Task::Relay => Vec::new(),
         };
-        let is_counted = |lag: &Lag| self.is_reliable(lag.node, lag.assignment.task);
+        // One whose disk hangs is still trusted, so nothing else would end the wait for it.
+        let is_counted = |lag: &Lag| self.is_reliable_but_for_its_disk(lag.node, lag.assignment.task);
         let mut lags =
             Vec::from_iter(self.cluster_state.placement_state.assignments().flat_map(lags).filter(is_counted));
         let kind = |node, assignment: Assignment| (node, assignment.measure, assignment.task);
         let mut behind_counts = BTreeMap::<_, usize>::new();
         lags.iter().for_each(|lag| *behind_counts.entry(kind(lag.node, lag.assignment)).or_default() += 1);
-        for lag in &mut lags {
+        // A busy node still loads its cells and gets its checkpoints, for which all others wait.
+        for lag in lags.iter_mut().filter(|lag| lag.assignment.task == Task::Run && !lag.is_loading) {
             let (own, member) =
                 (kind(lag.node, lag.assignment), self.cluster_state.placement_state.members.get(&lag.node));
             let siblings = member.iter().flat_map(|it| &it.assignments).filter(|&&it| kind(lag.node, it) == own);

@@ -288,7 +288,15 @@ impl<'a> Survey<'a> {
 
     /// Whether a `task` can be left to `node`.
     pub(super) fn is_reliable(&self, node: NodeId, task: Task) -> bool {
-        self.is_at_hand(node) && !self.is_quarantined(node, task) && !self.roll.is_stopping(node)
+        self.is_reliable_but_for_its_disk(node, task) && !self.is_hung(node)
+    }
+
+    /// The same, whether or not its disk [hangs](Self::is_hung).
+    pub(super) fn is_reliable_but_for_its_disk(&self, node: NodeId, task: Task) -> bool {
+        self.is_fit(node)
+            && self.is_live_within(node, WAITING_PATIENCE_MS)
+            && !self.is_quarantined(node, task)
+            && !self.roll.is_stopping(node)
     }
 
     /// Whether `node` is still expected to do its part of a `task` that others also do.

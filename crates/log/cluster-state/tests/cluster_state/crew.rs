@@ -23,6 +23,8 @@ pub struct Crew {
     pub degraded: BTreeSet<NodeId>,
     /// Nodes that never get a pending checkpoint. While there are any, the leader looks for stragglers.
     pub slow_keepers: BTreeSet<NodeId>,
+    /// The one cell of which they never do, if not all.
+    pub slow_cell: Option<CellId>,
     /// What is free of the 32 GiB of each disk that tells.
     pub free_bytes: BTreeMap<NodeId, u64>,
     /// How often each node has been restarted.
@@ -48,6 +50,7 @@ impl Crew {
             behind: BTreeSet::new(),
             degraded: BTreeSet::new(),
             slow_keepers: BTreeSet::new(),
+            slow_cell: None,
             free_bytes: BTreeMap::new(),
             restarts: BTreeMap::new(),
             programs: BTreeMap::new(),
@@ -112,9 +115,13 @@ impl Crew {
             wanted.extend(
                 own(&placement.replica_nodes, cluster_state.newest(measure)).into_iter().map(|held| (true, held)),
             );
-            let pending = placement.pending.filter(|_| !self.slow_keepers.contains(&node));
-            for batch in pending.into_iter().chain([placement.stable.batch]) {
-                wanted.extend(own(&placement.checkpoint_replicas, batch).into_iter().map(|held| (false, held)));
+            let comes = |held: &Holding| {
+                let is_slow = self.slow_keepers.contains(&node) && self.slow_cell.is_none_or(|it| it == held.cell);
+                !is_slow || held.batch == placement.stable.batch
+            };
+            for batch in placement.pending.into_iter().chain([placement.stable.batch]) {
+                let kept = own(&placement.checkpoint_replicas, batch).into_iter().filter(comes);
+                wanted.extend(kept.map(|held| (false, held)));
             }
         }
         let begun: BTreeMap<_, _> = wanted.into_iter().map(|key| (key, *before.get(&key).unwrap_or(&now_ms))).collect();

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use roundhouse_cluster_state::leader::{Pace, Turn};
 use roundhouse_cluster_state::{Answer, Command, Membership, Move, Task};
-use roundhouse_model::{Grid, NodeId};
+use roundhouse_model::{CellId, Grid, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, MATCHING, Plan};
 use roundhouse_protocol::{Finished, Request};
@@ -102,6 +102,14 @@ fn a_node_that_is_slow_to_keep_checkpoints_loses_its_chains_a_few_at_a_time() {
     }));
     assert_eq!(Vec::from_iter(counts), [0, 3, 6, 9]);
     assert!(crew.bench.cluster_state.placement().measures[&MATCHING].pending.is_none());
+}
+
+#[test]
+fn a_node_that_never_gets_one_of_its_large_checkpoints_does_not_hold_them_all_up_for_ever() {
+    let mut crew = crew();
+    let node = crew.bench.cluster_state.placement().measures[&MATCHING].checkpoint_replicas[7][0];
+    (crew.slow_keepers, crew.slow_cell) = ([node].into(), Some(CellId(7)));
+    assert!(stabilizes(&mut crew, 90_000));
 }
 
 #[test]
