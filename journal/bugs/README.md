@@ -249,6 +249,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [restore-refused-the-spare-room](restore-refused-the-spare-room.md) | A restore got 507 in a cluster that was half full |
 | [restore-shifts-cells-in-vain](restore-shifts-cells-in-vain.md) | Restoring a full cluster of many graphs took up to ten times as long |
 | [restored-graph-takes-few-claims](restored-graph-takes-few-claims.md) | A full backup of 0.2.0 no longer fitted, and then restored graphs took few claims |
+| [client-keeps-to-a-dead-gateway](client-keeps-to-a-dead-gateway.md) | The Rust client kept to a dead gateway while the others were unwell |
 | [resume-forgets-a-call](resume-forgets-a-call.md) | Python's `resume()` returned as if done, with an insert not sent or a pair not released |
 | [resume-overtaken-by-a-thread](resume-overtaken-by-a-thread.md) | Python's `resume()` returned while another thread was still resuming the write, and a deleted edge stayed |
 | [resume-saves-a-refilled-buffer](resume-saves-a-refilled-buffer.md) | Python's `resume()` saved what the caller's buffer held by then |

@@ -47,7 +47,10 @@ impl Rotation {
         let count = self.rests_until.len();
         let in_turn = (0..count).map(|step| (self.next + step) % count);
         let ready_at = |&gateway: &usize| self.rests_until[gateway].map_or(now, |until| until.max(now));
-        let gateway = in_turn.min_by_key(|it| (self.conditions[*it].0, ready_at(it))).expect("a client has a gateway");
+        // One that fails at once makes no call slow, and so is never probed.
+        let at_best = |gateway: &usize| if ready_at(gateway) > now { Condition::Unwell } else { Condition::Well };
+        let rank = |gateway: &usize| (self.conditions[*gateway].0.max(at_best(gateway)), ready_at(gateway));
+        let gateway = in_turn.min_by_key(rank).expect("a client has a gateway");
         // One request finds out whether it is back. If it is still paused, only that request is held up.
         if self.rests_until[gateway].is_some() {
             self.failed(gateway, now);
@@ -98,5 +101,15 @@ mod tests {
         rotation.answered(1);
         assert_eq!([start + REST; 3].map(|now| rotation.pick(now, false)), [0, 1, 2]);
         assert_eq!([start + REST; 2].map(|now| rotation.pick(now, true)), [0, 0]);
+    }
+
+    #[test]
+    fn a_gateway_that_was_well_and_now_fails_leaves_an_unwell_one_its_turn() {
+        let (mut rotation, now) = (Rotation::new(3, 0), Instant::now());
+        rotation.probed(1, Condition::Silent, now);
+        rotation.probed(2, Condition::Unwell, now);
+        assert_eq!(rotation.pick(now, false), 0);
+        rotation.failed(0, now);
+        assert_eq!(rotation.pick(now, false), 2);
     }
 }
