@@ -66,7 +66,7 @@ pub(super) struct Lag {
     is_loading: bool,
     /// Whether a new checkpoint would bring it level sooner than its replay.
     is_far_behind: bool,
-    /// Whether its node keeps up in more of the graph's assignments of this kind than it is behind in.
+    /// Whether it is a loaded cell, and its node keeps up in more of the graph's cells than it is behind in.
     is_exception: bool,
     /// Whether it would gain by a slower pace, and its cell is short of a replica until it has.
     wants_slack: bool,
@@ -85,6 +85,8 @@ pub(super) struct Stragglers {
     starved_ms: BTreeMap<NodeId, u64>,
     reviewed_ms: u64,
     catching_up: BTreeSet<LayoutId>,
+    /// The measures with a replica of a large cell that is behind at all.
+    behind: BTreeSet<LayoutId>,
     /// The measures with a replica that is far behind, and none that is loading.
     leaping: BTreeSet<LayoutId>,
     wants_slack: bool,
@@ -128,6 +130,7 @@ impl Stragglers {
         self.catching_up = lags.iter().filter(|lag| lag.is_catching_up).map(|lag| lag.assignment.measure).collect();
         let measures = |is_such: fn(&&Lag) -> bool| lags.iter().filter(is_such).map(|lag| lag.assignment.measure);
         let loading = BTreeSet::from_iter(measures(|lag| lag.is_loading && lag.is_catching_up));
+        self.behind = measures(|lag| lag.assignment.task == Task::Run && lag.cell_bytes >= LARGE_CELL_BYTES).collect();
         self.leaping = measures(|lag| lag.is_far_behind).filter(|measure| !loading.contains(measure)).collect();
         for lag in lags {
             let spell = self.spells.entry((lag.node, lag.assignment)).or_insert_with(|| Spell::new(lag, now_ms));
@@ -198,6 +201,10 @@ impl Stragglers {
         self.catching_up.contains(&measure)
     }
 
+    pub fn is_behind(&self, measure: LayoutId) -> bool {
+        self.behind.contains(&measure)
+    }
+
     /// Whether a replica of `measure` should get a new checkpoint to start from, after so much work since the last.
     pub fn wants_leap(&self, measure: LayoutId, cell_bytes: u64, work_ms: u64) -> bool {
         self.leaping.contains(&measure) && work_ms >= leap_ms(cell_bytes)
@@ -263,13 +270,15 @@ impl Survey<'_> {
             Task::Keep => self.checkpoint_replica_lags(assignment),
             Task::Relay => Vec::new(),
         };
-        let is_counted = |lag: &Lag| self.is_reliable(lag.node, lag.assignment.task);
+        // One whose disk hangs is still trusted, so nothing else would end the wait for it.
+        let is_counted = |lag: &Lag| self.is_reliable_but_for_its_disk(lag.node, lag.assignment.task);
         let mut lags =
             Vec::from_iter(self.cluster_state.placement_state.assignments().flat_map(lags).filter(is_counted));
         let kind = |node, assignment: Assignment| (node, assignment.measure, assignment.task);
         let mut behind_counts = BTreeMap::<_, usize>::new();
         lags.iter().for_each(|lag| *behind_counts.entry(kind(lag.node, lag.assignment)).or_default() += 1);
-        for lag in &mut lags {
+        // A busy node still loads its cells and gets its checkpoints, for which all others wait.
+        for lag in lags.iter_mut().filter(|lag| lag.assignment.task == Task::Run && !lag.is_loading) {
             let (own, member) =
                 (kind(lag.node, lag.assignment), self.cluster_state.placement_state.members.get(&lag.node));
             let siblings = member.iter().flat_map(|it| &it.assignments).filter(|&&it| kind(lag.node, it) == own);
