@@ -53,8 +53,7 @@ async fn create(
     let shape = log_node.lead(|cluster_state, _| match &placing {
         Some(placing) => cluster_state.shape_like(&log_node.plan, &**kind, placing),
         None => {
-            let method =
-                cluster_state.best_method(&log_node.plan.for_members(cluster_state.staying_members()), &**kind);
+            let method = cluster_state.first_method(&log_node.plan, &**kind);
             Some(cluster_state.first_shape(&log_node.plan, kind.is_urgent(), method))
         }
     })?;

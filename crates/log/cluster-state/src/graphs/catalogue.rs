@@ -138,8 +138,14 @@ impl ClusterState {
         if self.bounds_cells(plan, is_urgent) { plan.bounded_shape(grid) } else { plan.shape(is_urgent, grid) }
     }
 
+    /// The method that a new graph of this kind starts with, in a cluster that was founded by `plan`.
+    pub fn first_method(&self, plan: &Plan, kind: &dyn Kind) -> Method {
+        let plan = plan.for_members(self.staying_members());
+        if self.has_room_for_new_exact(&plan) { self.best_method(&plan, kind) } else { Method::Distributed }
+    }
+
     /// The method for a small graph of this kind. A configuration that says how graphs are to be spread rules the exact one out.
-    pub fn best_method(&self, plan: &Plan, kind: &dyn Kind) -> Method {
+    pub(crate) fn best_method(&self, plan: &Plan, kind: &dyn Kind) -> Method {
         let is_possible = kind.has_exact_method()
             && self.format() >= FormatVersion(17)
             && plan.exact_shape().0.setup.cell_bytes_max >= EXACT_ROOM_BYTES_MIN

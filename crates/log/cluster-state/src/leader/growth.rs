@@ -283,7 +283,9 @@ impl<'a> Layouts<'a> {
         });
         let lean = full.into_iter().flat_map(|id| self.leaner_for(id));
         let graphs = self.survey.cluster_state.graphs().filter(|_| full.is_none());
-        let narrowings = graphs.flat_map(|id| self.gathering(id).into_iter().chain(self.narrowing(id)));
+        let edges_min = self.returning_edges_min();
+        let gathering = |id| self.gathering(id, edges_min?);
+        let narrowings = graphs.flat_map(|id| gathering(id).into_iter().chain(self.narrowing(id)));
         let yielding = refused.into_iter().flat_map(|it| self.yielding_for(it.measure));
         due.flatten()
             .chain(self.splits_and_merges(full))

@@ -1,5 +1,6 @@
 //! The workers' memory: what cells need, what is reserved for inserts, and the caps on both. Start with [`room`].
 
+mod ample;
 pub(crate) mod headroom;
 pub(crate) mod needs;
 pub(crate) mod outgrowing;

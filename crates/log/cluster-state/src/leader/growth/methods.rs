@@ -2,6 +2,7 @@
 //!
 //! A graph leaves the exact method when it is too large for that, when its cell cannot keep up, or when some graph needs the room.
 //! More cores are no reason. It returns once it is well within those limits, so that it does not move to and fro.
+//! Among many graphs, the cluster must also have [ample room](crate::memory::ample).
 
 use roundhouse_model::{Batch, Grid, LayoutId};
 use roundhouse_rounds::Method;
@@ -13,6 +14,8 @@ use crate::memory::needs::Depth;
 /// A larger cell would take too long to be taken over, and to repair a storm.
 const EDGES_MAX: u64 = 8_000_000;
 const RETURNING_EDGES_MAX: u64 = 6_000_000;
+/// The other methods solve so small a graph exactly too.
+const TINY_EDGES_MAX: u64 = 8_192;
 /// A graph leaves once it stores this share of what its cell may take, and returns only if it then needs at most that.
 const FULLNESS_PERCENT_MAX: u64 = 60;
 const RETURNING_FULLNESS_PERCENT_MAX: u64 = 40;
@@ -38,8 +41,15 @@ impl Layouts<'_> {
         is_large || self.edge_count(graph) > EDGES_MAX || is_swamped
     }
 
+    /// How many edges a graph must have to return to the exact method. `None` if there is too little room for any to return.
+    pub(super) fn returning_edges_min(&self) -> Option<u64> {
+        let cluster_state = self.survey.cluster_state;
+        let is_ample = || cluster_state.is_ample(&self.plan, |id| cluster_state.layout_state(id).state_bytes());
+        if cluster_state.has_few_graphs() { Some(0) } else { is_ample().then_some(TINY_EDGES_MAX + 1) }
+    }
+
     /// The move of a small and calm graph to the exact method. The first graph stays on the grid that it was founded with.
-    pub(super) fn gathering(&self, id: LayoutId) -> Option<Prospect> {
+    pub(super) fn gathering(&self, id: LayoutId, edges_min: u64) -> Option<Prospect> {
         let cluster_state = self.survey.cluster_state;
         let is_due = self.survey.roll.demands.is_calm(id)
             && cluster_state.placement().measures[&id].graph.created > Batch(0)
@@ -53,7 +63,7 @@ impl Layouts<'_> {
             .share_bytes(graph, shape, RETURNING_FULLNESS_PERCENT_MAX)
             .min(quota_bytes / 100 * RETURNING_FULLNESS_PERCENT_MAX);
         let is_possible = cluster_state.best_method(&self.plan, &**graph.kind) == Method::Exact;
-        (is_possible && self.edge_count(graph) <= RETURNING_EDGES_MAX)
+        (is_possible && (edges_min..=RETURNING_EDGES_MAX).contains(&self.edge_count(graph)))
             .then(|| self.prospect(graph, Reason::Light, shape, allowance_bytes))
     }
 

@@ -3,6 +3,7 @@
 mod exports;
 mod flawed;
 mod large_nodes;
+mod many;
 mod method_changes;
 mod methods;
 mod neighbours;
