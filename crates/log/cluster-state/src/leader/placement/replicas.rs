@@ -65,12 +65,24 @@ impl ClusterState {
         quota_bytes.is_none_or(|bytes| layout_state.needs.settled_bytes() <= bytes / 100 * percent)
     }
 
-    /// The largest graph with two replicas on some node that is nearly full.
-    fn most_in_the_way(&self) -> Option<LayoutId> {
-        let (members, reservations) = (self.members_at_rest(), self.reservations_bytes(Depth::Settled, None, true));
-        let full = members.values().filter(|it| reservations.on(it) > it.quota_bytes() / 100 * KEEPING_PERCENT_MAX);
-        let tenants = BTreeSet::from_iter(full.flat_map(|member| member.tenants(Task::Run)).map(|it| it.measure));
-        self.replicated().filter(|id| tenants.contains(id)).max_by_key(|&id| self.layout_state(id).state_bytes())
+    /// The graphs that must give up their second replicas so that no node is nearly full. The largest go first.
+    ///
+    /// They share one entry. Each such entry takes the turn of the upkeep, which is what drops the replicas.
+    fn in_the_way(&self) -> Vec<LayoutId> {
+        let (mut members, reservations) = (self.members_at_rest(), self.reservations_bytes(Depth::Settled, None, true));
+        let mut measures = Vec::new();
+        loop {
+            let full = members.values().filter(|it| reservations.on(it) > it.quota_bytes() / 100 * KEEPING_PERCENT_MAX);
+            let tenants = BTreeSet::from_iter(full.flat_map(|member| member.tenants(Task::Run)).map(|it| it.measure));
+            let left = self.replicated().filter(|id| tenants.contains(id) && !measures.contains(id));
+            let Some(id) = left.max_by_key(|&id| self.layout_state(id).state_bytes()) else { return measures };
+            for (node, member) in &mut members {
+                member
+                    .assignments
+                    .retain(|&it| it.measure != id || self.placement_state.holders(it).last() == Some(node));
+            }
+            measures.push(id);
+        }
     }
 
     /// Whether a replica that has been given up may still take room.
@@ -155,7 +167,7 @@ impl Survey<'_> {
         }));
         // A node may be full only for as long as it has both layouts of a move.
         if measures.is_empty() && !cluster_state.is_moving() && cluster_state.replicated().next().is_some() {
-            measures.extend(cluster_state.most_in_the_way());
+            measures = cluster_state.in_the_way();
         }
         (!measures.is_empty()).then(|| Command::SetReplicas(measures, 1, Vec::new()))
     }

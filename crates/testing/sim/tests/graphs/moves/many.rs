@@ -1,4 +1,4 @@
-//! Many matchings get the exact method only in ample room, so that loading them waits for few moves.
+//! Loading many matchings waits little for the room that the exact method and second replicas have taken.
 
 use axum::http::Method as Verb;
 use roundhouse_plan::Cluster;
@@ -56,9 +56,12 @@ fn matchings_that_fit_only_under_the_auction_are_loaded_with_few_moves_and_then_
         }
         let (taken, move_count) = (story.sim.machines.world.now() - began, story.move_count());
         story.sim.run_for(20 * SECOND);
-        eprintln!("TEMP {is_manual} {are_created_first} {taken:?} {move_count} {} {}", story.move_count(), story.insist(Verb::GET, "status", "").1["fullness"]);
         assert!(move_count <= 12 && taken < 15 * SECOND, "{move_count} moves in {taken:?}");
-        assert_eq!(story.move_count(), move_count, "graphs return to the exact method in a cluster that is nearly full");
+        assert_eq!(
+            story.move_count(),
+            move_count,
+            "graphs return to the exact method in a cluster that is nearly full"
+        );
     });
 }
 
@@ -71,4 +74,19 @@ fn a_few_cities_start_exact_and_one_among_many_small_graphs_becomes_so() {
     story.await_that("the last city is exact", |story| story.is_exact(29));
     story.sim.run_for(5 * SECOND);
     assert_eq!(story.move_count(), 1);
+}
+
+#[test]
+fn many_second_replicas_give_their_room_back_together() {
+    let cluster = Cluster { memory_bytes: 1024 * MIB, quota_bytes_max: Some(256 * MIB), ..Cluster::of_size(3) };
+    let mut story = Story::new(&cluster, 1, "matching");
+    (0..100).for_each(|number| story.create_numbered(number));
+    story.sim.run_for(10 * SECOND);
+    assert_eq!(story.layout().1.replica_nodes[0].len(), 2);
+    for number in 0..100 {
+        let began = story.sim.machines.world.now();
+        story.load_numbered(number);
+        let waited = story.sim.machines.world.now() - began;
+        assert!(waited < 3 * SECOND, "graph {number} waits {waited:?}");
+    }
 }
