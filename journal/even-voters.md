@@ -85,10 +85,7 @@ On five real nodes under the checker's load, the longest gap between results was
 The test `a_voter_that_was_down_while_the_rest_ran_on_old_copies_…` shows what remains of this among [the known issues](../docs/known-issues.md).
 
 The test `while_a_log_node_and_the_standby_are_lost_…` shows what remains of this among [the known issues](../docs/known-issues.md).
-<<<<<<< HEAD
-=======
 
->>>>>>> 518664e1
 ## Two voters that fail together
 
 Release 0.3.0 went on without a log node and any other node. We looked for a rule that does so on four machines, and also restarts without one. There is none.
@@ -107,6 +104,8 @@ In that second history they are to start, so they start in the first too, and th
 
 Six voters need no new rule, as three zones have had them all along. They cost two more standbys 6 MiB each, which is an eighth of a small worker's room, so small nodes keep four.
 So does a cluster on loopback, whose one disk would take two more syncs for every commit, and whose nodes fail together anyway. That cost was not measured.
+
+On twelve real nodes without zones, the leader and a standby were cut off together, and the longest gap was 0.66 s (one run).
 
 Four stay better than three where six cannot be had. Their stop ends by itself when either node returns, even with an empty disk, and the stop of three voters ends only with an operator if the machine is gone.
 
