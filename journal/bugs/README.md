@@ -571,6 +571,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [wait-starts-again](wait-starts-again.md) | `waiting_ms` started again under a new leader |
 | [warning-advises-useless-memory](warning-advises-useless-memory.md) | The status advised more memory where that gave a sparse graph no more room |
 | [worker-lost-during-a-move](worker-lost-during-a-move.md) | One of nine workers was lost as a move began, and a graph that had fitted on three stopped for good |
+| [many-matchings-load-slowly](many-matchings-load-slowly.md) | Many middling matchings loaded over 20 times slower than in 0.3.0. **Fixed in part** |
 
 | memory | |
 |---|---|
