@@ -7,7 +7,7 @@
 //! stable on two, as it does when there is no third node: only a new one lets the log and the outboxes go.
 
 use roundhouse_model::{LayoutId, NodeId};
-use roundhouse_protocol::{Durations, Holding, Request, Roles, Vitals};
+use roundhouse_protocol::{Durations, Holding, NodeEntry, Request, Vitals};
 
 use super::Survey;
 use super::spread::Spread;
@@ -25,14 +25,16 @@ pub fn needs_disk_space(request: &Request) -> bool {
 }
 
 impl Survey<'_> {
-    /// Whether some disks are low, and no majority of the log nodes or of the workers is left beside them.
+    /// Whether some disks are low, and no majority of the log nodes or of the live workers is left beside them.
+    ///
+    /// Workers need no majority, so those that are down do not count. A lost zone would otherwise stop inserts for two low disks.
     pub fn lacks_disk_space(&self) -> bool {
-        let lacks = |has_role: fn(Roles) -> bool| {
-            let nodes = || self.cluster_state.placement().nodes.iter().filter(|it| has_role(it.roles)).map(|it| it.id);
+        let lacks = |counts: &dyn Fn(&NodeEntry) -> bool| {
+            let nodes = || self.cluster_state.placement().nodes.iter().filter(|it| counts(it)).map(|it| it.id);
             let is_low = |node| self.live_vitals(node).is_some_and(Vitals::is_disk_low);
             nodes().any(is_low) && 2 * nodes().filter(|&it| self.is_live(it) && !is_low(it)).count() <= nodes().count()
         };
-        lacks(|roles| roles.log) || lacks(|roles| roles.worker)
+        lacks(&|it| it.roles.log) || lacks(&|it| it.roles.worker && self.is_live(it.id))
     }
 
     /// Which disks are low or soon will be, in words for an operator.

@@ -280,14 +280,17 @@ fn a_job_that_only_polishes_waits_as_long_as_is_set_and_holds_up_no_update_reade
 
 #[test]
 fn jobs_without_updates_give_way_to_a_large_replica_that_is_behind_and_an_update_does_not() {
-    let pauses_ms = |behind: Option<NodeId>| {
+    let pauses_ms = |is_behind: bool| {
         let cluster = Cluster { memory_bytes: 2 << 30, replicas: Some(2), ..Cluster::of_size(5) };
         let mut crew = Crew::new(cluster, 100 << 20);
-        crew.behind.extend(behind);
+        let replica_nodes = &crew.bench.cluster_state.placement().measures[&MATCHING].replica_nodes;
+        crew.behind.extend(is_behind.then(|| replica_nodes[0][0]));
         crew.bench.commit(Command::Limit(Limits::default()));
-        for _ in 0..3 {
+        for job in 0..9 {
             crew.run_ms(1_000);
-            let closing = Closing { joining: vec![MATCHING], ..Closing::default() };
+            // The job of betweenness does not end, so it asks for no other.
+            let joining = if job == 0 { vec![MATCHING, BETWEENNESS] } else { vec![MATCHING] };
+            let closing = Closing { joining, ..Closing::default() };
             let Answer::Closed(Ok(batch)) = crew.bench.commit(Command::Close(closing)) else { panic!() };
             let mut unfinished = Finished { busy_ms: 200, ..report(MATCHING, batch, 100 << 20) };
             unfinished.outcome.unfinished = true;
@@ -304,7 +307,7 @@ fn jobs_without_updates_give_way_to_a_large_replica_that_is_behind_and_an_update
         bench.save(delete(MATCHING)).unwrap();
         [without_update, pause_ms(bench)]
     };
-    assert_eq!([None, Some(NodeId(0))].map(pauses_ms), [[100, 100], [800, 100]]);
+    assert_eq!([false, true].map(pauses_ms), [[100, 100], [800, 100]]);
 }
 
 #[test]
