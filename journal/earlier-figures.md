@@ -958,3 +958,10 @@ The journal has every [call](users-calls.md#all-calls-after-these-changes) and [
 | [bytes for an edge](matching-storage.md#at-the-real-size) in each copy, in cells of the real size | 14 | **22** |
 | [10,000 followers](followers.md#text-ids-and-the-roofline) of single vertices hear of a change, p99: if a tenth change; if all do | 100 ms | 23; **163** ms. With text ids 63; **739** |
 | the first `cargo run --release` on 32 cores, with the sources fetched, at 28c70786 and 9b08b654 | 90 s | 72, 67 s |
+
+## On the way to 0.4.0
+
+Before 2dc19942, `dense` with 50M edges and faults had a freshness p99 of 560 to 701 ms against 68cf52fc's 610 to 742, with equal CPU, and a churn of 5.1 against 4.7. The commit and the command were not noted.
+
+A trial of 2dc19942's nodes, with one run of each row and the seed 4100, found two steps backward. In `weighted-three`, the second kill stopped results for 21.4 s, against 5.1 s in 0.3.0.
+That was mended before [the counted runs](../BENCHMARKS.md). In `roads`, results came 7.4 s apart at the median and 16.6 s at worst, against 3.7 and 3.9 s. That was not.
