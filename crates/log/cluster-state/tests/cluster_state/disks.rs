@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use roundhouse_cluster_state::leader::{Pace, Turn};
+use roundhouse_cluster_state::leader::{Pace, Survey, Turn};
 use roundhouse_cluster_state::{Answer, Command, Membership, Move, Task};
 use roundhouse_model::{CellId, Grid, NodeId};
 use roundhouse_plan::budget::MIB;
@@ -151,4 +151,18 @@ fn a_bulk_load_of_large_cells_has_a_checkpoint_long_before_its_log_is_as_large_a
         let logged_mib = (1..100).find(is_ordered).unwrap();
         assert!(due_mib.contains(&logged_mib), "{logged_mib}");
     }
+}
+
+#[test]
+fn a_lost_zone_and_two_low_disks_stop_no_inserts() {
+    let mut crew = crew();
+    let lacks_space = |crew: &mut Crew| {
+        crew.run_ms(3_000);
+        Survey::new(&crew.bench.cluster_state, &crew.roll, crew.bench.now_ms).lacks_disk_space()
+    };
+    crew.down.extend([0, 3, 6, 9].map(NodeId));
+    crew.free_bytes.extend([4, 7].map(|node| (NodeId(node), GIB)));
+    assert!(!lacks_space(&mut crew));
+    crew.free_bytes.extend([10, 11].map(|node| (NodeId(node), GIB)));
+    assert!(lacks_space(&mut crew));
 }

@@ -296,12 +296,15 @@ fn jobs_without_updates_give_way_to_a_large_replica_that_is_behind_and_an_update
             unfinished.outcome.unfinished = true;
             crew.bench.commit(Command::Publish(unfinished));
         }
+        // The other replicas say that they have that job.
+        let closed_ms = crew.bench.now_ms;
+        crew.run_ms(3_000);
         let Crew { bench, roll, .. } = &mut crew;
         roll.review_stragglers(&bench.cluster_state, bench.now_ms);
         let pause_ms = |bench: &Bench| {
             let pace = Pace { roll: Some(roll), ..Pace::default() };
-            let Turn::WaitUntil(at_ms) = pace.turn(&bench.cluster_state, bench.now_ms) else { panic!() };
-            at_ms - bench.now_ms
+            let Turn::WaitUntil(at_ms) = pace.turn(&bench.cluster_state, closed_ms) else { panic!() };
+            at_ms - closed_ms
         };
         let without_update = pause_ms(bench);
         bench.save(delete(MATCHING)).unwrap();
