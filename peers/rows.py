@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs rows of BENCHMARKS.md by name, and prints one line of figures for each.
+"""Runs rows of BENCHMARKS.md by name, and prints one line of figures for each. `tables.py` makes tables of such lines.
 
     peers/rows.py dense storm --seed 7
     peers/rows.py dense --edges 1M --nodes 9 --rate 20k    # flags replace the row's own
@@ -25,10 +25,14 @@ from typing import Any
 Flags = dict[str, list[str]]
 Report = dict[str, Any]
 
+PROGRAM = os.environ.get("ROUNDHOUSE", str(Path(__file__).parent.parent / "target/release/roundhouse"))
 FULL_SIZE = "--edges 50M --nodes 128 --memory 64MiB --rate 500k --duration 25s --settle 15s --quality-samples 1"
 DELAY = "--round-delay 150ms"
 FLAT_OUT = "--memory 8GiB --nice 19 --duration 4s --lead 10s --settle 3s --quality-samples 0"
 CITY = "--edges 250k --nodes 3 --memory 1GiB --rate 50k --duration 10s --settle 5s --quality-samples 3"
+QUICK_FAULTS = "--duration 36s --fault-every 6s --settle 8s --quality-samples 0"
+SHORT = "--duration 15s --settle 10s --quality-samples 0"
+KILLS = "--duration 22s --fault kill --victim log,leader"
 IDS = "--edges 5M --nodes 3 --memory 1GiB --duration 5s --settle 3s --quality-samples 0"
 ROUTES = f"--depots 3M --duration 40s {DELAY}"
 
@@ -38,20 +42,27 @@ ROWS = {
     "delay": f"dense {DELAY}",
     "claims": f"dense {DELAY} --claims 2500",
     "storm": f"storm {DELAY}",
+    "quick-storm": f"storm {DELAY} {SHORT}",
     "recovery": f"storm {DELAY} --storm-every 8s --storm-pairs 500k --duration 22s --quality-samples 0",
     "offers": "dense --claims 2500 --offer-ms 1000 --refresh-share 0.5 --markets 4",
     "faults": "dense --duration 65s --fault kill,pause,wipe --victim worker,leader",
+    "quick-faults": f"dense {QUICK_FAULTS} --fault kill,pause,wipe --victim worker,leader",
     "weighted": "weighted-dense",
+    "weighted-delay": f"weighted-dense {DELAY} {SHORT}",
+    "weighted-three": f"weighted-dense --nodes 3 --memory 8GiB {KILLS} --settle 8s --quality-samples 0",
     "wide": "wide --nodes 400",
     "wide-delay": f"wide --nodes 400 --settle 30s {DELAY}",
     "city": f"city {CITY}",
     "city-short": f"city-short {CITY}",
+    "city-1M": f"city {CITY} --edges 1M --rate 100k --quality-samples 1",
+    "city-5M": f"city {CITY} --edges 5M --rate 50k --quality-samples 0",
     "one": f"dense {FLAT_OUT} --nodes 1 --edges 12M --rate 4M --markets 4",
     "three": "dense --nodes 3 --memory 8GiB --duration 15s --settle 8s --quality-samples 0",
     "fastest": f"dense {FLAT_OUT} --nodes 3 --rate 10M --markets 10",
     "numbers": f"dense {IDS}",
     "uuids": f"dense {IDS} --uuids",
     "roads": f"roads {ROUTES}",
+    "quick-roads": f"roads {ROUTES} --duration 20s",
     "hubs": f"hubs {ROUTES}",
     "tiered": f"tiered {ROUTES}",
     "both": f"dense --routes roads {ROUTES} --quality-samples 0",
@@ -100,10 +111,9 @@ def cluster_for(flags: Flags) -> Iterator[Flags]:
 
 
 def measure(row: str, changes: list[str]) -> Report:
-    program = os.environ.get("ROUNDHOUSE", str(Path(__file__).parent.parent / "target/release/roundhouse"))
     shape, flags = arguments_of(row, changes)
     with cluster_for(flags) as flags:
-        report: Report = json.loads(output_of(program, "bench", shape, *as_words(flags), "--json"))
+        report: Report = json.loads(output_of(PROGRAM, "bench", shape, *as_words(flags), "--json"))
     return report
 
 
@@ -131,6 +141,7 @@ FIGURES = [
     ("healthy_s", 1, "stream.faults.healthy_after_s"),
     ("rounds", 0, "stream.rounds.max"),
     ("exact", 4, "quality.quality"),
+    ("exact%", 1, "stream.exact_percent"),
     ("cost", 3, "quality.costs.mean_cost"),
     ("fewer_pairs", 0, "quality.costs.fewer_pairs"),
     ("proved", 3, "stream.of_bound.min stream.of_bound.median"),
@@ -149,10 +160,7 @@ FIGURES = [
 
 def summarise(report: Report) -> str:
     if stream := report.get("stream"):
-        # Churn is a mean over the matchings that were fetched, and a fetch may span several results.
-        fetched = min(stream["results"], report["matchings_checked"] - 1)
-        seconds = stream["updates"] / stream["saved_per_s"] + stream["freshness_ms"]["p50"] / 1000
-        stream["churn_percent_per_s"] = stream["churn_percent"] * fetched / seconds
+        stream["exact_percent"] = 100 * stream["exact_results"] / stream["results"]
     parts = ["GAVE_UP"] if stream and stream["gave_up"] else []
     for label, decimals, paths in FIGURES:
         if numbers := [number for path in paths.split() for number in find(report, path)]:
