@@ -170,7 +170,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [a-node-that-ended](a-node-that-ended.md) | a failure in CI that looked like a rare race |
 | [workloads](workloads.md) | graphs and streams that do not flatter the engine, their references, and measuring pair wait |
 | [market-gate](market-gate.md) | six marketplaces and two rivals, by which a method for large matchings is judged |
-| [priced-target](priced-target.md) | the workload for 2 billion priced edges on twelve machines, and what it does not test |
+| [priced-target](priced-target.md) | 2 billion priced edges on twelve machines: the workload, what it does not test, and the runs |
 | [measuring](measuring.md) | measuring without disturbing |
 | [peers](peers.md) | making the peers as strong as they can be |
 | [earlier-figures](earlier-figures.md) | the benchmarks of earlier commits, on one machine and on up to 497 |

@@ -55,7 +55,7 @@ These are single runs of `planted` at 20,000 updates a second, with a debug buil
 | after: the same, and the grid stays | 0.24 | 0.12 | 0.13 | 0.14 | 0.12 |
 | after: 10M edges on 6×6 cells; twelve nodes of 32 GiB in three zones gain one | 0.23 | 0.14 | 0.19 | 0.15 | 0.19 |
 
-No victim held the log. In the last run the killed node's six cells went to six others. Cells of gigabytes were not run.
+No victim held the log. In the last run the killed node's six cells went to six others. [priced-target.md](priced-target.md) has cells of a gigabyte.
 
 ## What is not built
 

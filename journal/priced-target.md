@@ -1,6 +1,6 @@
-# A workload for 2 billion priced edges on twelve machines
+# 2 billion priced edges on twelve machines
 
-> Area: testing and measuring. Status: current. Summary: the workload for 2 billion priced edges on twelve machines, and what it does not test
+> Area: testing and measuring. Status: current. Summary: 2 billion priced edges on twelve machines: the workload, what it does not test, and the runs
 
 The target asks for 0.99 of the best weight on a graph that no reference can solve, while machines fail. [docs/benchmarking.md](../docs/benchmarking.md#priced-edges-on-several-machines) has the commands.
 
@@ -39,3 +39,48 @@ One machine has neither the memory for cells of the real size on twelve nodes, n
 1. Do 2 billion edges fit, and what do a lost machine, a lost zone and three added ones cost?
 2. Where does a job's time go, and why was the calm's p99 three times its target?
 3. Are the causes gone once they are mended, at the full size?
+
+## The first run
+
+a98654f8 missed the target. Its files took 133 bytes an edge, so 2B did not fit. At 1.2B, the calm's freshness p99 was 1.55 s, a lost machine's gap 0.87 s, and 0.96 was proved.
+The leader then moved a slow node's checkpoints [onto full disks](bugs/chains-given-to-full-disks.md). At 300M, a lost zone gave a gap of 6.44 s, which was [the client's doing](silent-gateways.md).
+
+## The run at the full size
+
+**The size, the quality and two of the three gaps are met. Freshness is missed, and so is the gap of a lost leader, by 0.04 s.**
+
+Each machine had 8 cores, 32 GiB, 24 GiB of free disk and one node with a cap of 28 GiB. The graph had 6×6 cells with two replicas, and loaded in 706 s. Every stream had 500,000 updates a second,
+2,500 claims a second in ticks of 400 ms, and 10,000 readers. Each column is one run of 50 to 90 s, and the benchmark found every answer correct. The first two are of 1e32623c, and the others of d7439c71.
+
+| | target | calm | the hub leaves; the leader's machine is off for 23 s | a zone without the leader is off for 26 s | three machines join | on fifteen: 3M depots beside it | on fifteen: 150 ms a round |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| freshness p50, ms | | 161 | 346 | 238 | 183 | 150 | 834 |
+| freshness p99, ms | 500; 1,000 with the delay | **632** | **2,074** | **634** | **614** | **588** | **1,287** |
+| longest gap, ms | 1,000 | 634 | **1,044** | 505 | 541 | 761 | 793 |
+| share of the optimum, least | 0.99 | 0.9963 | 0.9961 | 0.9969 | 0.9969 | 0.9970 | 0.9961 |
+| proved, least | 0.98 | 0.987 | 0.988 | 0.990 | 0.989 | 0.989 | 0.988 |
+| churn, % a second | | 0.25 | 0.21 | 0.19 | 0.23 | 0.23 | 0.12 |
+| a claim's answer, p99, ms | | 613 | 1,514 | 636 | 579 | 725 | 1,394 |
+| a lookup, p99, ms | | 158 | 4,425 | 2,206 | 142 | 115 | 64 |
+| cores | | 33 | 27 | 24 | 35 | 35 | 17 |
+| memory; disk at the peak, GiB | | 98; 195 | 104; 184 | 100; 185 | 112; 176 | 100; 175 | 89; 182 |
+| the outside checker | | | no rule broken | no rule broken | | | |
+
+The depots' ranking came every 3.3 s, and was at most 9.4 s old. The added machines started 41 s into their stream, and had loaded six cells by its end. The cluster was healthy 25 s after the stream with the lost machine, and 95 s after that with the lost zone.
+[where-the-time-goes.md](where-the-time-goes.md) explains the misses.
+
+### What went worse than that table
+
+- **Before the graph had rested,** five minutes after the load, freshness p99 was 1.55 s and the least proved share 0.957.
+- **Slower machines lost their cells.** Three did during the load, and five more times one did afterwards. We restarted the nodes, as the status advises, and replaced two machines whose hosts withheld a third of their CPU.
+  The calm came after that. The rule that [judges no node during a bulk load](bugs/large-cells-chase-each-other.md) came too late to be tried on a load of this size.
+- **The first try with a lost zone ended in 507.** Two disks were low, and four dead workers counted as low too. [That is mended](bugs/false-want-of-disk-space.md), and the table has the second try.
+- **The disks are tight.** After a rest, a chain took 1.2 to 1.45 GB, which is about three times a whole cell. All files then took 105 bytes an edge, where the load had peaked at 75.
+- **A cold restart** took 20 to 40 s, and about 100 s with 200 jobs to replay.
+- One loaded cluster was lost by our own doing. We changed the auction's effort without a new format, so its replay gave other pairs than had been published. The gateways noticed, and cut their answers off.
+
+### What was not run
+
+- **The archive.** Its base alone would not fit one such machine.
+- **Lost writes of a power cut.** A machine was cut off and its node killed, but its disk kept what had not been synced.
+- Storms, keys, the zone of the leader, and 600 small machines. The method for the largest graphs is still the auction, whose rounds [have not changed](real-size.md).

@@ -1,3 +1,83 @@
 # Where the time goes at 2 billion edges
 
 > Area: testing and measuring. Status: current. Summary: the main job at full size, phase by phase, beside the hardware's limit
+
+**A typical update takes 4.5 times the hardware's limit, the slowest 1% take 14 times, and the load twice.** Cells mostly wait for the slowest of their peers, and the slowest 1% wait for a checkpoint.
+
+The graph is `planted --weighted --uneven` with 2 billion edges, under 500,000 updates, 2,500 claims and 5,000 lookups a second. It ran on twelve virtual machines of 8 cores and 32 GiB, in three zones.
+Their traffic passes through tunnels on their own cores, and their hosts withheld 2 to 47% of each one's CPU. Every column is one run. [priced-target.md](priced-target.md) has the runs with faults.
+
+## The table
+
+The stream is 90 s of 1e32623c, and the load is of 7345c974. [The benchmark's guide](../docs/benchmarking.md#where-the-time-goes) has the commands.
+
+| | the stream: all 1,123 jobs | its slowest 1% | the load: all 1,427 jobs |
+|---|--:|--:|--:|
+| **it took** | 161 ms, at the median update | 632 ms, at p99 | 706 s |
+| **the limit** | 36 ms | 46 ms | 325 s |
+| **single requests, typical and p99, ms** | | | |
+| a write's receipt | 25 | 91 | not timed |
+| a claim's answer | 181 | 613 | |
+| a lookup | 33 | 158 | |
+| **ms from a batch's close until half; 90%; all machines had finished, in the median job** | | | |
+| the close is committed | 9 | 9 | 34 |
+| the cells have the batch, and have ended the last job | 62; 85; 95 | 419; 480; 487 | 82; 183; 293 |
+| step 1 | 73; 98; 108 | 442; 492; 496 | 134; 246; 369 |
+| exchange 1 | 87; 111; 122 | 487; 533; 543 | 208; 300; 394 |
+| step 2 | 106; 132; 147 | 502; 549; 555 | 310; 417; 537 |
+| exchange 2 | 121; 146; 157 | 518; 565; 570 | 370; 458; 557 |
+| step 3, and the view | 131; 158; 171 | 557; 624; 631 | 435; 546; 663 |
+| the long tail, from 90% to the last | 13 | 7 | 117 |
+| published, which needs only one replica of each cell | 102 | 488 | 516 |
+| replicas of 72 that had not begun by then, and are left out | 33 | 25 | 11 |
+| **the cells' time, up to the 90%** | | | |
+| computing: the method's steps; applying updates | 29%; 2% | 6%; 1% | 36%; 3% |
+| writing files: checkpoints; outboxes and views | 2%; 1% | **44%**; 13% | 1%; 1% |
+| blocked on the disk or a lock, or stopped by the host | 4% | 3% | 4% |
+| waiting for peers' messages | **44%** | 23% | **39%** |
+| waiting for the batch | 11% | 3% | 5% |
+| waiting for a core or a thread; for the node's event loop | 4%; 3% | 5%; 1% | 9%; 2% |
+| **the machines' 96 cores, over the whole run** | | | |
+| programs; the kernel; its network; idle on the disk; withheld; idle | 27; 11; 2; 1; 15; 40 | | 32; 12; 2; 1; 12; 36 |
+| MB a second sent; written | 812; 532 | | 1,578; 887 |
+| **why the last were last: the slowest cell's excess over the median cell, and the log's part** | | | |
+| a slower machine: blocked or stopped; without a core or a thread | 26%; 19% | 8%; 20% | 13%; 21% |
+| more work: steps and updates; checkpoints and views | 13%; 2% | 4%; **40%** | 17%; 2% |
+| waiting for others: the log's two commits; the event loop | **31%**; 8% | 25%; 3% | **43%**; 4% |
+| a fault | none | none | three machines were judged slow, and lost their cells |
+| the machine that was last most often; its steps' CPU over the median's | 40% of jobs; 1.09 | 27%; 0.96 | 29%; 1.07 |
+
+A cell does not send: its node's event loop does, which is in the machines' rows and in the peers' wait. The second replicas send to each other, so they trail together behind their slowest machine, and hold up no result.
+
+**The stream's limit** is its chain of messages, with the least round trip of 3 ms and a sync of 1 ms. Reaching the leader takes 3 ms, the commits of the update and the close 8, reaching the cells 3,
+two exchanges 3, the report and its commit 6, and reaching the reader 3. An update also waits for its batch, which closes at most every 20 ms. Applying the updates takes under 2 of the 96 cores, and the search for better pairs is counted as free.
+
+**The load's limit** is the leader's link. It sends an edge to five followers, in about 13 bytes by our estimate, and no machine was seen to send over 400 MB a second. Applying the edges would take all cores about 25 s.
+
+## How it got there
+
+Each row is the calm stream, and one run on other machines or at another hour. So the rows show a direction, and not each change's own gain.
+
+| | edges | freshness p50; p99, ms | ms of steps in a cell's job | proved |
+|---|--:|--:|--:|--:|
+| before, while disks filled and cells were moved about | 1.2B | 659; 2,377 | 130 | 0.962 |
+| [smaller checkpoints](small-disks.md), and a fixed part of the effort that shrinks with the cell | 2B | 628; 3,343 | 190 | 0.965 |
+| all of the effort shrinks, and [prices are finer](auction-refinement.md); five minutes after the load, while the pairs still improved | 2B | 545; 1,551 | about 110 | 0.980 |
+| the same once the graph had rested, with the two slowest machines replaced | 2B | 161; 632 | about 35 | 0.992 |
+
+- **A wrong guess: the disk.** We expected to find slow saves and dirty pages. Cells were blocked for 2 to 6% of their time.
+- **The auction's effort fed on itself.** It grows with a job's updates, and a unit of it takes 135 µs in a cell of 55M edges, where it was sized for 10. With the wait for the slowest peer, each second of
+  a job earned the next one 0.8 s. We first shrank only its fixed part, which gained nothing. Now all of it shrinks, down to a quarter at 48M edges a cell.
+  In one process, with 24M edges, a quarter of the fixed part took 15 s to reach 0.99 of the optimum and not 7. The longest job of the first ten seconds fell from 140 to 81 ms.
+- **Jobs without updates copied all prices in every step,** which took as long as the steps. A graph of 16M edges or more now does so only when it is about to rest.
+- **Replicas that were behind** kept checkpoints off, and got their nodes taken for slow. [That has its own note](bugs/large-cells-chase-each-other.md).
+
+## What stands in the way
+
+| | the measurement | what it would take |
+|---|---|---|
+| A checkpoint stops both replicas of every cell. | Six in 90 s took 290 to 460 ms each. All four of the later stretches with a freshness of over 450 ms held one. In the other seconds, the worst update mostly took 170 to 300 ms. | Saving beside the next job, from a snapshot. Or only one replica saves, and a checkpoint can be given up if that one dies. We let frequent checkpoints go on beside a replica that is a little behind, but they stayed 9 to 27 s apart, and we did not find all the reasons. |
+| Every exchange waits for the slowest peer. | 44% of the cells' time, while 40 cores were idle and the hosts withheld 15. | Taking each message from whichever replica is first, which doubles the traffic. Now a replica stands in only after 25 ms. |
+| A node has one event loop for its log, its gateway and all its cells' messages. | A commit takes 9 ms, against 4. While a lost machine's cells were rebuilt, one node's cells waited 85 ms a job for their loop, and the others' mostly under 2. | A loop for each role. Nodes that are only gateways, or only hold the log, may avoid it, which was not tried. |
+| Jobs without updates grow to 0.8 s. | The first second of a stream after such a rest had a freshness of 1.3 s. | A cap on their effort, and a rule for resting that counts work and not jobs. |
+| The load searches for pairs as it goes. | The steps take twelve times as long as applying the edges. | [Putting that off](auction-effort.md#what-did-not-help) left the loader's last result poor. |

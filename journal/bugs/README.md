@@ -495,6 +495,8 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [chains-given-to-full-disks](chains-given-to-full-disks.md) | A slow node's checkpoints were given to nodes whose disks were nearly full |
 | [overtaken-fetch-starts-again](overtaken-fetch-starts-again.md) | The fetch of a large chain began again whenever a newer checkpoint became stable |
 | [hung-disk-holds-up-checkpoints](hung-disk-holds-up-checkpoints.md) | A node that was excused from being a straggler held up all checkpoints for ever |
+| [false-want-of-disk-space](false-want-of-disk-space.md) | Inserts got 507 for disks that had room |
+| [large-cells-chase-each-other](large-cells-chase-each-other.md) | Nodes that were given a large cell were taken for slow, one after another. **Fixed in part** |
 
 | moves, growth and room | |
 |---|---|
