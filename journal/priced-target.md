@@ -76,7 +76,7 @@ The depots' ranking came every 3.3 s, and was at most 9.4 s old. The added machi
   The calm came after that. The rule that [judges no node during a bulk load](bugs/large-cells-chase-each-other.md) came too late to be tried on a load of this size.
 - **The first try with a lost zone ended in 507.** Two disks were low, and four dead workers counted as low too. [That is mended](bugs/false-want-of-disk-space.md), and the table has the second try.
 - **The disks are tight.** After a rest, a chain took 1.2 to 1.45 GB, which is about three times a whole cell. All files then took 105 bytes an edge, where the load had peaked at 75.
-- **A cold restart** took 20 to 40 s, and about 100 s with 200 jobs to replay.
+- **A cold restart** took 25 to 45 s, and about 100 s with 200 jobs to replay.
 - One loaded cluster was lost by our own doing. We changed the auction's effort without a new format, so its replay gave other pairs than had been published. The gateways noticed, and cut their answers off.
 
 ### What was not run

@@ -61,9 +61,9 @@ Each row is the calm stream, and one run on other machines or at another hour. S
 | | edges | freshness p50; p99, ms | ms of steps in a cell's job | proved |
 |---|--:|--:|--:|--:|
 | before, while disks filled and cells were moved about | 1.2B | 659; 2,377 | 130 | 0.962 |
-| [smaller checkpoints](small-disks.md), and a fixed part of the effort that shrinks with the cell | 2B | 628; 3,343 | 190 | 0.965 |
-| all of the effort shrinks, and [prices are finer](auction-refinement.md); five minutes after the load, while the pairs still improved | 2B | 545; 1,551 | about 110 | 0.980 |
-| the same once the graph had rested, with the two slowest machines replaced | 2B | 161; 632 | about 35 | 0.992 |
+| [smaller checkpoints](small-disks.md), and a fixed part of the effort that shrinks with the cell | 2B | 628; 3,343 | 195 | 0.965 |
+| all of the effort shrinks, and [prices are finer](auction-refinement.md); five minutes after the load, while the pairs still improved | 2B | 545; 1,551 | 108 | 0.980 |
+| the same once the graph had rested, with the two slowest machines replaced | 2B | 161; 632 | 44 | 0.992 |
 
 - **A wrong guess: the disk.** We expected to find slow saves and dirty pages. Cells were blocked for 2 to 6% of their time.
 - **The auction's effort fed on itself.** It grows with a job's updates, and a unit of it takes 135 µs in a cell of 55M edges, where it was sized for 10. With the wait for the slowest peer, each second of
@@ -76,7 +76,7 @@ Each row is the calm stream, and one run on other machines or at another hour. S
 
 | | the measurement | what it would take |
 |---|---|---|
-| A checkpoint stops both replicas of every cell. | Six in 90 s took 290 to 460 ms each. All four of the later stretches with a freshness of over 450 ms held one. In the other seconds, the worst update mostly took 170 to 300 ms. | Saving beside the next job, from a snapshot. Or only one replica saves, and a checkpoint can be given up if that one dies. We let frequent checkpoints go on beside a replica that is a little behind, but they stayed 9 to 27 s apart, and we did not find all the reasons. |
+| A checkpoint stops both replicas of every cell. | Five in 90 s took 290 to 460 ms each. All four of the later stretches with a freshness of over 450 ms held one. In the other seconds, the worst update mostly took 170 to 300 ms. | Saving beside the next job, from a snapshot. Or only one replica saves, and a checkpoint can be given up if that one dies. We let frequent checkpoints go on beside a replica that is a little behind, but they stayed 17 to 26 s apart, and we did not find all the reasons. |
 | Every exchange waits for the slowest peer. | 44% of the cells' time, while 40 cores were idle and the hosts withheld 15. | Taking each message from whichever replica is first, which doubles the traffic. Now a replica stands in only after 25 ms. |
 | A node has one event loop for its log, its gateway and all its cells' messages. | A commit takes 9 ms, against 4. While a lost machine's cells were rebuilt, one node's cells waited 85 ms a job for their loop, and the others' mostly under 2. | A loop for each role. Nodes that are only gateways, or only hold the log, may avoid it, which was not tried. |
 | Jobs without updates grow to 0.8 s. | The first second of a stream after such a rest had a freshness of 1.3 s. | A cap on their effort, and a rule for resting that counts work and not jobs. |
