@@ -162,6 +162,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [unpublished-edges-pass-for-empty](unpublished-edges-pass-for-empty.md) | From-postgres took a graph for empty whose edges were not published yet |
 | [upgrade-splits-spaced-ids](upgrade-splits-spaced-ids.md) | After an upgrade, from-kafka gave each text id with a space around it a twin |
 | [weight-column-changed](weight-column-changed.md) | A weight column that was dropped or added left wrong weights |
+| [kafka-start-over-tls-stalls](kafka-start-over-tls-stalls.md) | A feed from Kafka over TLS once read nothing after its start. **Open** |
 
 | backups, the commands and Python | |
 |---|---|
