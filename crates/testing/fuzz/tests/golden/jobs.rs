@@ -6,17 +6,16 @@ use std::collections::BTreeSet;
 use std::hash::Hasher;
 use std::sync::Arc;
 
-use expect_test::expect_file;
 use roundhouse_betweenness::Effort;
 use roundhouse_matching::{Summary, Table};
 use roundhouse_model::{Batch, FormatVersion, Grid, Op, Update, mix};
 use roundhouse_node::{BetweennessKind, kinds};
 use roundhouse_plan::Cluster;
-use roundhouse_rounds::{Definition, JobReport, Kind, Layout, Lockstep, Namer, Setup};
+use roundhouse_rounds::{Definition, JobReport, Kind, Layout, Lockstep, Method, Namer, Setup};
 use roundhouse_workload::routes::{self, Tiers, Traffic};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{assert_golden, assert_released};
+use crate::{RELEASED, assert_golden, assert_golden_if_running, in_each};
 
 /// They have one FNV-1a, also with any common ending.
 const COLLIDING: [&str; 2] = ["8yn0iYCKYHlIj4-BwPqk", "GReLUrM4wMqfg9yzV3KQ"];
@@ -25,7 +24,7 @@ const COLLIDING: [&str; 2] = ["8yn0iYCKYHlIj4-BwPqk", "GReLUrM4wMqfg9yzV3KQ"];
 struct History {
     kind: Arc<dyn Kind>,
     definition: Definition,
-    grid: Grid,
+    layout: Layout,
     cells: Lockstep,
     exchanges: Vec<u32>,
     hash: Xxh3,
@@ -40,15 +39,7 @@ fn layout(grid: Grid) -> Layout {
 impl History {
     fn new(kind: Arc<dyn Kind>, definition: Definition, layout: Layout) -> Self {
         let cells = Lockstep::new(kind.build(&definition, &layout));
-        Self {
-            kind,
-            definition,
-            grid: layout.setup.grid,
-            cells,
-            exchanges: Vec::new(),
-            hash: Xxh3::new(),
-            facts: Xxh3::new(),
-        }
+        Self { kind, definition, layout, cells, exchanges: Vec::new(), hash: Xxh3::new(), facts: Xxh3::new() }
     }
 
     fn of_matching(definition: Definition, manual_batches: bool, layout: Layout) -> Self {
@@ -79,7 +70,7 @@ impl History {
         let report =
             self.cells.run_watched(Batch(batch), &updates, |_, _, inbox| inbox.iter().for_each(|it| hash.write(it)));
         hash.write(&FormatVersion::in_use().encode(&report.outcome));
-        for cell in self.grid.cells() {
+        for cell in self.layout.setup.grid.cells() {
             hash.write(&FormatVersion::in_use().encode(self.cells.view(cell)));
             if batch % 3 == 0 && batch % 12 != 0 && self.kind.is_bipartite() && !self.definition.has_text_ids {
                 hash.write(&self.cells.save_increment(cell, 4));
@@ -100,9 +91,13 @@ impl History {
         while self.run(Vec::new()).outcome.unfinished {}
     }
 
+    /// The method stays, so the exact one moves to another single cell.
     fn move_to(&mut self, grid: Grid) {
-        let successor = self.kind.build(&self.definition, &layout(grid));
-        (self.cells, self.grid) = (self.cells.migration_plan(successor, Batch(self.exchanges.len() as u64)), grid);
+        let Layout { method, has_blocks, has_real_charges, .. } = self.layout;
+        let grid = if method == Method::Exact { Grid::new(1, 1) } else { grid };
+        self.layout = Layout { method, has_blocks, has_real_charges, ..layout(grid) };
+        let successor = self.kind.build(&self.definition, &self.layout);
+        self.cells = self.cells.migration_plan(successor, Batch(self.exchanges.len() as u64));
     }
 
     fn pairs(&self) -> Vec<(u64, u64)> {
@@ -164,8 +159,23 @@ fn trade(history: &mut History, edges: u64, is_blind: bool) {
     (!is_blind).then(|| history.rest());
 }
 
-/// A line for each kind of matching, once it has traded.
-fn all_trades(is_blind: bool, line: impl Fn(&History, &str) -> String) -> String {
+/// Counts of edges, with a layout for each.
+fn auctions() -> [(u64, Layout); 4] {
+    let (one, four) = (layout(Grid::new(1, 1)), layout(Grid::new(2, 2)));
+    let lean = Layout { is_lean: true, working_quota_bytes: 16 << 20, ..layout(Grid::new(1, 3)) };
+    [(900, four), (12_000, one), (20_000, four), (60_000, lean)]
+}
+
+fn exact() -> Layout {
+    Layout { method: Method::Exact, has_real_charges: true, ..layout(Grid::new(1, 1)) }
+}
+
+fn blocks(grid: Grid) -> Layout {
+    Layout { has_blocks: true, has_real_charges: true, ..layout(grid) }
+}
+
+/// A line for each kind of matching at each of these `sizes`, once it has traded.
+fn all_trades(sizes: &[(u64, Layout)], is_blind: bool, line: impl Fn(&History, &str) -> String) -> String {
     let weights = Definition::new("matching", true);
     let definitions = [
         ("counts", Definition::new("matching", false)),
@@ -174,11 +184,9 @@ fn all_trades(is_blind: bool, line: impl Fn(&History, &str) -> String) -> String
         ("switch cost", Definition { unmatched_cost: Some(1500), switch_cost: Some(40), ..weights.clone() }),
         ("text ids", Definition { has_text_ids: true, ..weights }),
     ];
-    let (one, four) = (layout(Grid::new(1, 1)), layout(Grid::new(2, 2)));
-    let lean = Layout { is_lean: true, working_quota_bytes: 16 << 20, ..layout(Grid::new(1, 3)) };
     let mut text = String::new();
     for (name, definition) in &definitions {
-        for (edges, layout) in [(900, four), (12_000, one), (20_000, four), (60_000, lean)] {
+        for &(edges, layout) in sizes {
             for (batches, is_manual) in [("timed", false), ("manual", true)] {
                 let mut history = History::of_matching(definition.clone(), is_manual, layout);
                 trade(&mut history, edges, is_blind);
@@ -191,14 +199,58 @@ fn all_trades(is_blind: bool, line: impl Fn(&History, &str) -> String) -> String
 
 #[test]
 fn the_matching_trades_as_its_format_has_it() {
-    assert_golden(expect_file!["17/matching.txt"], &all_trades(false, History::line));
+    assert_golden_if_running("matching", || all_trades(&auctions(), false, History::line));
+}
+
+#[test]
+fn the_exact_method_trades_as_its_format_has_it() {
+    let sizes = [900, 12_000, 60_000].map(|edges| (edges, exact()));
+    assert_golden_if_running("exact", || all_trades(&sizes, false, History::line));
+}
+
+#[test]
+fn blocks_trade_as_their_format_has_it() {
+    let sizes = [(900, blocks(Grid::new(1, 1))), (12_000, blocks(Grid::new(2, 2)))];
+    assert_golden_if_running("blocks", || all_trades(&sizes, false, History::line));
+}
+
+/// Loads pay nearly the same at a few fleets, which fill, leave and return. So searches break many ties, and a stream's are cut off.
+#[test]
+fn fleets_are_solved_as_their_format_has_it() {
+    let line = |name: &str, layout: Layout, loads: u64, switch_cost, is_manual| {
+        let definition = Definition { switch_cost, ..Definition::new("matching", true) };
+        let mut history = History::of_matching(definition, is_manual, layout);
+        let offer = |load, right| Update::weighted(load, right, 100 + (mix(load) % 50 + mix(load + right) % 2) as u32);
+        let fleet = |right| {
+            let offers = (0..loads).map(move |load| offer(load, right));
+            offers.chain([Update::capacity(right, loads as u32 / 5)])
+        };
+        let trucks = (0..loads).map(|load| offer(load, 3 + mix(load) % (loads / 4)));
+        history.run((0..3).flat_map(fleet).chain(trucks).collect());
+        for right in 0..3 {
+            history.run(vec![Update::on_vertex(Op::DeleteRight, right)]);
+            history.run(fleet(right).collect());
+            history.run(vec![Update::capacity(right, loads as u32 / (3 + 4 * right as u32))]);
+            history.run(Vec::new());
+        }
+        history.line(&format!("{name}, {loads} loads, switch cost {switch_cost:?}, manual {is_manual}"))
+    };
+    assert_golden_if_running("fleets", || {
+        let mut text = String::new();
+        for (name, layout, loads) in [("exact", exact(), 6_000), ("blocks", blocks(Grid::new(2, 2)), 1_000)] {
+            for (switch_cost, is_manual) in [(None, false), (None, true), (Some(20), false), (Some(5_000), true)] {
+                text += &line(name, layout, loads, switch_cost, is_manual);
+            }
+        }
+        text
+    });
 }
 
 /// An upgrade runs an older release's last jobs with the present method.
 #[test]
 fn the_jobs_of_a_released_format_leave_the_edges_and_claims_that_they_did() {
     let line = |history: &History, name: &str| format!("{name}: hash {:016x}\n", history.facts.finish());
-    assert_released(&["facts"], || all_trades(true, line));
+    in_each(RELEASED, || assert_golden("facts", &all_trades(&auctions(), true, line)));
 }
 
 /// Many loads bid for a few places, whose pairs are deleted, so that jobs stall.
@@ -217,11 +269,15 @@ fn a_stalled_auction_ends_as_its_format_has_it() {
         let exchanges = Vec::from_iter((0..4).map(storm));
         history.line(&format!("{name}, storms of {exchanges:?} exchanges"))
     };
-    assert_golden(expect_file!["17/stalls.txt"], &[("timed", false), ("manual", true)].map(line).concat());
+    assert_golden_if_running("stalls", || [("timed", false), ("manual", true)].map(line).concat());
 }
 
 #[test]
 fn betweenness_samples_and_revises_as_its_format_has_it() {
+    assert_golden_if_running("betweenness", rankings);
+}
+
+fn rankings() -> String {
     let plain = Effort { samples: 0, visits_per_cell: 4_000_000, pairs_max: 6_000, ..Effort::USUAL };
     let graphs = [
         ("town", routes::roads(2_500, 1), Effort::USUAL),
@@ -249,5 +305,5 @@ fn betweenness_samples_and_revises_as_its_format_has_it() {
             text += &history.line(&format!("{name}, {variant}, {}", jobs.join(", ")));
         }
     }
-    assert_golden(expect_file!["17/betweenness.txt"], &text);
+    text
 }

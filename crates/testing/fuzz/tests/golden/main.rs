@@ -1,13 +1,15 @@
 //! What nodes store and send, held against the files in this folder.
 //!
 //! The encoding is positional, so a field that is added, moved or retyped makes old bytes mean something else.
-//! The files in `15/` and `16/` have what releases 0.2.0 and 0.3.0 did, and nothing rewrites them. `17/` is of the newest format.
+//! Each format has a folder. Those of the released formats have what their releases did, and nothing rewrites them.
 
 mod jobs;
 mod schema;
 mod verdicts;
 
-use expect_test::{ExpectFile, expect_file};
+use std::path::PathBuf;
+
+use expect_test::expect_file;
 use roundhouse_cluster_state::{ClusterState, Entry};
 use roundhouse_environment::{Call, Notice};
 use roundhouse_fuzz::Target;
@@ -21,39 +23,74 @@ A stored or sent format has changed, as the difference above shows. If that is p
 
     UPDATE_EXPECT=1 cargo nextest run -p roundhouse-fuzz --test golden
 
-and commit crates/testing/fuzz/tests/golden/17. The same command settles a merge conflict in those files.";
+and commit the newest format's folder. The same command settles a merge conflict in those files.";
 
-fn assert_golden(file: ExpectFile, text: &str) {
-    assert!(std::panic::catch_unwind(|| file.assert_eq(text)).is_ok(), "{AFTER_A_PLANNED_CHANGE}");
+/// The formats of releases 0.2.0, 0.3.0 and 0.4.0.
+const RELEASED: [FormatVersion; 3] = [FormatVersion(15), FormatVersion(16), FormatVersion(17)];
+
+/// The file of this `name` for the format in use.
+fn path(name: &str) -> PathBuf {
+    format!("{}/tests/golden/{}/{name}.txt", env!("CARGO_MANIFEST_DIR"), FormatVersion::in_use()).into()
 }
 
-/// The formats of releases 0.2.0 and 0.3.0.
-const RELEASED: [FormatVersion; 2] = [FormatVersion(15), FormatVersion(16)];
-
-/// What the files of these `names` have for the format in use.
-fn released(names: &[&str]) -> String {
-    let folder = format!("{}/tests/golden/{}", env!("CARGO_MANIFEST_DIR"), FormatVersion::in_use());
-    names.iter().map(|name| std::fs::read_to_string(format!("{folder}/{name}.txt")).unwrap()).collect()
+fn golden(name: &str) -> String {
+    std::fs::read_to_string(path(name)).unwrap()
 }
 
-/// In each released format, `describe` must give every line of these files. Variants may have been appended.
-fn assert_released(names: &[&str], describe: impl Fn() -> String + Sync) {
+/// Runs `check` with each of these formats in use.
+fn in_each(formats: impl IntoIterator<Item = FormatVersion>, check: impl Fn() + Sync) {
+    std::thread::scope(|scope| {
+        for format in formats {
+            let check = &check;
+            scope.spawn(move || format.applying_to(check));
+        }
+    });
+}
+
+/// The formats in which this program runs a cluster, perhaps beside the nodes of a release.
+fn running_formats() -> impl Iterator<Item = FormatVersion> {
+    (FormatVersion::OLDEST.0..=FormatVersion::NEWEST.0).map(FormatVersion)
+}
+
+/// `text` must have every line of a released format's file, as variants may have been appended. Otherwise it must equal the file.
+fn assert_golden(name: &str, text: &str) {
+    let format = FormatVersion::in_use();
+    if !RELEASED.contains(&format) {
+        let compare = || expect_file![path(name)].assert_eq(text);
+        return assert!(std::panic::catch_unwind(compare).is_ok(), "{AFTER_A_PLANNED_CHANGE}");
+    }
     let beyond = |one: &str, other: &str| {
         Vec::from_iter(one.lines().filter(|line| !other.lines().any(|it| it == *line))).join("\n")
     };
-    let compare = || {
-        let (format, released, text) = (FormatVersion::in_use(), released(names), describe());
-        let (lost, new) = (beyond(&released, &text), beyond(&text, &released));
-        assert!(
-            !released.is_empty() && lost.is_empty(),
-            "Format {format} is released, and must not change: see docs/formats.md. It had\n{lost}\nand now has\n{new}\n"
-        );
-    };
-    std::thread::scope(|scope| {
-        for format in RELEASED {
-            scope.spawn(move || format.applying_to(compare));
-        }
-    });
+    let released = golden(name);
+    let (lost, new) = (beyond(&released, text), beyond(text, &released));
+    assert!(
+        !released.is_empty() && lost.is_empty(),
+        "Format {format} is released, and must not change: see docs/formats.md. It had\n{lost}\nand now has\n{new}\n"
+    );
+}
+
+/// For what only the nodes of one cluster must agree on.
+fn assert_golden_if_running(name: &str, describe: impl Fn() -> String + Sync) {
+    in_each(running_formats(), || assert_golden(name, &describe()));
+}
+
+fn all_formats() -> impl Iterator<Item = FormatVersion> {
+    (RELEASED[0].0..=FormatVersion::NEWEST.0).map(FormatVersion)
+}
+
+/// For what later programs must still read.
+fn assert_golden_for_good(name: &str, describe: impl Fn() -> String + Sync) {
+    in_each(all_formats(), || assert_golden(name, &describe()));
+}
+
+/// Returns the description of a schema, once it is seen to give no type of a released format another field.
+fn without_new_fields(name: &str, text: String) -> String {
+    if RELEASED.contains(&FormatVersion::in_use()) {
+        let added = schema::added_fields(&golden(name), &text);
+        assert_eq!(added, [""; 0], "a new field needs `Since`: see docs/formats.md");
+    }
+    text
 }
 
 fn stored_types() -> Schema {
@@ -62,26 +99,13 @@ fn stored_types() -> Schema {
 
 #[test]
 fn entries_and_snapshots_have_their_golden_schema() {
-    assert_golden(expect_file!["17/stored.txt"], &stored_types().describe_beyond(&Schema::default()));
+    let describe = || without_new_fields("stored", stored_types().describe_beyond(&Schema::default()));
+    assert_golden_for_good("stored", describe);
 }
 
 #[test]
 fn messages_have_their_golden_numbers_and_schema() {
-    assert_golden(expect_file!["17/messages.txt"], &messages());
-}
-
-#[test]
-fn a_released_format_keeps_its_variants_and_fields_and_gains_no_field() {
-    let names = ["stored"];
-    assert_released(&names, || {
-        let text = stored_types().describe_beyond(&Schema::default());
-        assert_eq!(
-            schema::added_fields(&released(&names), &text),
-            [""; 0],
-            "a new field needs `Since`: see docs/formats.md"
-        );
-        text
-    });
+    assert_golden_if_running("messages", || without_new_fields("messages", messages()));
 }
 
 fn messages() -> String {
@@ -119,8 +143,9 @@ fn log_files_checkpoints_and_the_messages_of_cells_have_their_golden_bytes() {
         let bytes = Target::named(name).unwrap().samples().concat();
         format!("{name}: {} bytes, hash {:016x}\n", bytes.len(), xxhash_rust::xxh3::xxh3_64(&bytes))
     };
-    assert_released(&["bytes"], || line("log_files"));
-    let of_newest = [
+    in_each(all_formats().filter(|&it| it < FormatVersion(17)), || assert_golden("bytes", &line("log_files")));
+    in_each(all_formats().filter(|&it| it >= FormatVersion(17)), || assert_golden("log_files", &line("log_files")));
+    let others = [
         "identity",
         "summaries",
         "matching_checkpoints",
@@ -128,7 +153,7 @@ fn log_files_checkpoints_and_the_messages_of_cells_have_their_golden_bytes() {
         "betweenness_checkpoints",
         "betweenness_letters",
     ];
-    assert_golden(expect_file!["17/bytes.txt"], &of_newest.map(line).concat());
+    assert_golden_if_running("bytes", || others.map(line).concat());
 }
 
 /// These types are private, and partly a library's. So this notes how much of many seeded inputs each decoder needs.
@@ -142,7 +167,7 @@ fn the_messages_of_consensus_decode_as_the_golden_ones_did() {
         format!("decoder {place}: {:016x}\n", xxhash_rust::xxh3::xxh3_64(&lengths))
     };
     let lines = roundhouse_consensus::decoders().into_iter().enumerate().map(line);
-    assert_released(&["consensus"], || String::from_iter(lines.clone()));
+    assert_golden_for_good("consensus", || String::from_iter(lines.clone()));
 }
 
 #[test]
@@ -153,6 +178,5 @@ fn every_operation_packs_to_its_golden_bytes() {
         records.push(Lane(6), Update { weight: 1, owner: 0, ..update });
         format!("{op:?}: {:02x?}\n", records.finish().as_bytes()).replace(", ", "")
     };
-    assert_released(&["updates"], || String::from_iter(Op::ALL.map(line)));
-    assert_golden(expect_file!["17/updates.txt"], &String::from_iter(Op::ALL.map(line)));
+    assert_golden_for_good("updates", || String::from_iter(Op::ALL.map(line)));
 }

@@ -2,7 +2,7 @@
 //!
 //! `verdicts-0.1.0.zst` was recorded in `ClusterState::apply`, while that release ran its own tests of the cluster state. It has the 120 runs with
 //! the most kinds of refusal, and is never made again. `15/verdicts.zst` is the same for 0.2.0, and has runs of its simulation too.
-//! `16/verdicts.zst` is the same for 0.3.0.
+//! `17/verdicts.zst` is the same for 0.4.0.
 
 use roundhouse_cluster_state::{Answer, ClusterState, Entry};
 use roundhouse_model::{FormatVersion, fnv};
@@ -67,4 +67,9 @@ fn assert_replays(format: FormatVersion, recording: &[u8], run_count: usize) {
 #[test]
 fn a_log_of_format_15_gets_its_verdicts_and_leads_to_its_snapshots() {
     assert_replays(FormatVersion(15), include_bytes!("15/verdicts.zst"), 238);
+}
+
+#[test]
+fn a_log_of_format_17_gets_its_verdicts_and_leads_to_its_snapshots() {
+    assert_replays(FormatVersion(17), include_bytes!("17/verdicts.zst"), 63);
 }

@@ -329,6 +329,11 @@ fn folders_of_format_17_with_grids_replicas_and_zones_open_whole() {
 }
 
 #[test]
+fn folders_of_format_17_with_blocks_open_whole() {
+    opens_whole("0.4.0/blocks");
+}
+
+#[test]
 fn folders_of_format_17_open_whole_near_the_end_of_a_move() {
     opens_whole("0.4.0/importing");
 }
@@ -735,9 +740,8 @@ fn groups_and_freight_of_format_17_outlast_a_salvage_a_start_and_a_restore() {
 }
 
 /// This holds while the program runs format 17. One that does not withdraws these results, as it does format 16's.
-#[test]
-fn jobs_of_format_17_replay_to_the_pairs_claims_and_scores_that_were_published() {
-    let (mut cluster, record) = stopped_cluster("0.4.0/booked");
+fn replays_to_its_answers(story: &str) {
+    let (mut cluster, record) = stopped_cluster(story);
     cluster.up();
     assert!(!record.answers.is_empty());
     for [path, body, expected] in &record.answers {
@@ -750,4 +754,14 @@ fn jobs_of_format_17_replay_to_the_pairs_claims_and_scores_that_were_published()
             assert_eq!(BTreeSet::from_iter(answer.text().lines()), BTreeSet::from_iter(expected.lines()), "{path}");
         }
     }
+}
+
+#[test]
+fn jobs_of_format_17_replay_to_the_pairs_claims_and_scores_that_were_published() {
+    replays_to_its_answers("0.4.0/booked");
+}
+
+#[test]
+fn jobs_of_blocks_replay_to_the_pairs_and_claims_that_were_published() {
+    replays_to_its_answers("0.4.0/booked_in_blocks");
 }
