@@ -43,7 +43,7 @@ impl FormatVersion {
     /// The oldest that this program can run a cluster in. It keeps only the facts and pairs of an older one.
     pub const OLDEST: Self = Self(17);
     /// The newest.
-    pub const NEWEST: Self = Self(17);
+    pub const NEWEST: Self = Self(18);
     /// The length of a tag.
     pub const TAG_BYTES: usize = TAG_START.len() + 1;
 
