@@ -6,6 +6,7 @@ mod disk;
 mod exact;
 mod failing_disk;
 mod freight;
+mod lone;
 mod misses;
 mod mixtures;
 mod plain;

@@ -256,19 +256,23 @@ impl<'a> Plain<'a> {
         let (scaling, ways) =
             if is_exact { (Scaling::Even, Ways::Undirected) } else { (Scaling::Cubic, self.layout.ways) };
         let mut hop_sums = HopSums::new(&search.graph, !is_exact, memory)?;
-        let mut run =
-            |(_, source)| ways.each().try_for_each(|way: Way| search.run_with(source, way, scaling, &mut hop_sums));
+        let mut run = |source, is_needed: bool| {
+            ways.each().try_for_each(|way: Way| match is_needed || !search.graph.is_lone(source, way)? {
+                true => search.run_with(source, way, scaling, &mut hop_sums),
+                false => Ok(()),
+            })
+        };
         let (mut count, searches) = (vertices, ways.count() as u64);
         if !is_exact {
             // Only a search shows how often it goes to the disk. The first is never left out, which would be a bias.
             let before = memory.transfers();
-            sources.next().into_iter().try_for_each(&mut run)?;
+            sources.next().into_iter().try_for_each(|(_, source)| run(source, true))?;
             let transfers = link.share(memory.transfers() - before).await.into_iter().max().unwrap_or(0);
             let affordable =
                 affordable(searches * source_visits + transfers * VISITS_PER_TRANSFER).max(effort.sources_min);
             count = affordable.min(effort.samples_max).max(cells as u64).min(vertices);
         }
-        sources.take_while(|&(at, _)| at < count as usize).try_for_each(run)?;
+        sources.take_while(|&(at, _)| at < count as usize).try_for_each(|(_, source)| run(source, false))?;
         let ((graph, moments), own_count) = (search.end(), count.saturating_sub(me as u64).div_ceil(cells as u64));
         let edges = hop_sums.into_shares(graph, memory)?;
         let drawn = Drawn::of_sources(own_count, searches);

@@ -109,8 +109,16 @@ impl Reduced {
     }
 
     /// About what a search from one source to all targets costs, apart from the disk and from its far hops.
+    ///
+    /// A search also passes each lone vertex. But none starts from those, so that is made up for on average.
     pub fn source_visits(&self) -> u64 {
-        (3 * self.kept.count() + (self.kept.hops.len() + 2 * self.fringe.hops.len()) / 3) as u64
+        (3 * self.kept.count() + (self.kept.hops.len() + 2 * self.fringe.hops.len()) / 3).max(1) as u64
+    }
+
+    /// Whether `vertex` is of the fringe and has no open edge in this `way`, so that it reaches nothing.
+    pub fn is_lone(&mut self, vertex: u32, way: Way) -> Result<bool> {
+        let Some(of_fringe) = vertex.checked_sub(self.kept.count() as u32) else { return Ok(false) };
+        Ok(self.fringe.places(of_fringe, way)?.is_empty())
     }
 
     /// How many hops it has. Those of the fringe count on from the kept ones.

@@ -24,6 +24,8 @@ pub struct Meter {
     pub files: AtomicU64,
     /// What those of all cells take now, and the most that they have taken.
     pub disk_bytes: Arc<[AtomicU64; 2]>,
+    /// How often the cells have asked whether their job is still wanted, as each search does once.
+    pub polls: AtomicU64,
 }
 
 /// Real files, so that they take no heap and cost what they do on a node.
@@ -32,6 +34,11 @@ impl Scratch for Meter {
         self.files.fetch_add(1, Ordering::Relaxed);
         let (file, disk_bytes) = (tempfile::tempfile().unwrap(), self.disk_bytes.clone());
         Ok(Box::new(Pages { file, buffer: vec![0; page_bytes], len_bytes: 0, disk_bytes }))
+    }
+
+    fn ensure_wanted(&self) -> Result<(), ScratchFailed> {
+        self.polls.fetch_add(1, Ordering::Relaxed);
+        Ok(())
     }
 }
 

@@ -43,7 +43,7 @@ pub struct Rig {
     pub weighed_bytes: u64,
     measure: Arc<dyn Measure>,
     cells: Lockstep,
-    meter: Arc<Meter>,
+    pub meter: Arc<Meter>,
     batch: Batch,
     ramp: Ramp,
 }

@@ -91,7 +91,8 @@ impl WhatIf {
         let mut sides = intake.into_sides(&memory)?;
         let (vertices, edges) = (sides.vertex_count as u64, sides.edge_count as u64);
         let affordable = (effort.visits_per_cell / (vertices + 2 * edges).max(1)).max(effort.sources_min);
-        let is_exact = has_demand || vertices <= EXACT_VERTICES_MAX || affordable >= vertices;
+        let is_small = sides.versions.iter().all(|it| it.vertices <= EXACT_VERTICES_MAX);
+        let is_exact = has_demand || is_small || affordable >= vertices;
         let source_count = if is_exact { vertices } else { affordable };
         let mut scores = |side| {
             let mut flows = Paged::<f64>::new(edges as usize, Access::Random, &memory, 15)?;
