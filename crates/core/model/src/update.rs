@@ -264,6 +264,8 @@ impl Update {
 
     /// The most pairs that a right vertex can be allowed.
     pub const CAPACITY_MAX: u32 = 1_000_000;
+    /// No client can set this capacity. It means 1, for a right vertex that is about to be given more claimed pairs than that.
+    pub const COUNTED_CAPACITY: u32 = u32::MAX;
 
     /// Adds an edge of weight 1.
     pub const fn insert(src: u64, dst: u64) -> Self {
