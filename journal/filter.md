@@ -1,13 +1,13 @@
 # A filter before the auction's results
 
-> Area: the matching. Status: current. Summary: the rival that blocks were compared with
+> Area: the matching. Status: current. Summary: the way to P10 at any size, which is still off
 
 ## The problem
 
 The auction publishes chains of evictions half done. In [the gate](market-gate.md), 42 to 80% of its changes with weights gain less than the switch cost S a pair, which breaks P10.
 One cure is another method, [blocks](blocks.md). In the other, the auction goes on unseen, and readers get only what pays.
 
-**The filter lost, and its code is only in commit 2343297c,** as `Matching::filtered` and `study --filter`. On the six markets, blocks had more weight in all twelve runs and less churn in nine, on another seed.
+**The filter first lost to blocks,** and was kept only in commit 2343297c. Blocks then failed their gate, so it [has been restored](#restored), as `up --filter` and `study --filter`. On the six markets, blocks had more weight in all twelve runs and less churn in nine, on another seed.
 The filter mostly takes less CPU than they do, but a storm and the proof stay the auction's.
 
 **It keeps P10 in the auction's two rounds, with less churn and mostly more weight. It does not do so in the auction's CPU or room,** and it does nothing for the proof or for a storm's first result.
@@ -106,4 +106,27 @@ The profile is flat: binary searches, sorts and lookups of edges, none over 6%.
 - Every cell repeats the same choice, so more cells do not make it faster. Giving each chain an owner would take more exchanges.
 - Readers may have a free load beside a spare place, at rest and under manual batches, if a withheld chain ends there.
 - A claim on a pair that is neither published nor in the first cut costs two more rounds. So does every manual batch, and every change of a graph that is solved whole.
-- S is the definition's or 0, with no default formula. No result is called exact. Checkpoints are whole, and not increments. It has run only in `Lockstep` and `study`.
+- S is the definition's or 0, with no default formula. A result is called exact only with an S of 0 and no gap to its bound.
+
+## Restored
+
+The code of 2343297c applied to the auction of 0.4.0 without a conflict in its hooks. Three things are new.
+
+- **It begins in place.** Jobs of format 17 pass through it, with the auction's own messages and checkpoints. The first job of format 18 starts from the last result, with no differences. So making it the default will move no graph.
+  A field of the layout was the other choice. That would allow new charges, but a full cluster cannot move its graphs.
+- **It saves increments.** Its differences go whole into each checkpoint's head, at 40 bytes each.
+- **Both checkers judge every filtered result by P10,** and a planted bug that ignores the switch cost is caught.
+
+| first runs | outcome |
+|---|---|
+| the simulation with `--filter`: 25 plain seeds, 25 with dispatchers, 8 with ticks, 8 with tenants, 4 with growth | all pass |
+| the checker's `chaos --nodes 4 --seconds 25 --loads 2500 --spread-from 65536 --rides --followers`, once each, on three busy cores | the auction made 93 changes for a loss in 140 consecutive results, and the filter none in 115 |
+| the same runs | subscribers followed 673 batches of the auction, and 306 of the filter. These graphs are solved whole, which always costs a second pass |
+
+**It stays off, as it breaks two other promises.** Each has a test that is expected to fail.
+
+- P7: cells with 2 MB of room took 2.8 MB while 40,000 lone pairs were loaded, where the auction alone keeps to its room. Every new pair goes along both lines at once.
+- Under manual batches, a withheld chain can leave a free load beside a spare place.
+
+One idea for the quota has not been tried. Several passes in one job are safe if all move the readers towards the same pairs of the auction: no pass then takes another's change back, so parts only merge, and their gains add up.
+That covers deleted pairs and pairs between free places, which need only their lines. A chain that is longer than one pass can carry still has to be gathered through the disk, if P4 needs it.

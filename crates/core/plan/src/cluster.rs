@@ -104,6 +104,11 @@ pub struct Cluster {
     // small nodes lose quality after great changes. Turn them on where steady pairs matter most. See journal/blocks.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub blocks: bool,
+    /// Whether the auction's results pass a filter, which withholds the changes that do not pay their switch cost.
+    // It keeps P10 at any size and undoes fewer pairs. It is off because its memory is not charged, so a great change can take a node
+    // over its cap. Turn it on only to measure or test it. See journal/filter.md.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub filter: bool,
     /// The matching's grid, in place of the one that suits the number of nodes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub matching_grid: Option<Grid>,
@@ -265,6 +270,7 @@ impl Default for Cluster {
             quota_bytes_max: None,
             spread_from_bytes: None,
             blocks: false,
+            filter: false,
             matching_grid: None,
             betweenness_grid: None,
             is_compat_weighted: false,

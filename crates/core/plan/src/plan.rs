@@ -124,10 +124,11 @@ impl Plan {
     /// Nodes and disks that differ in it refuse each other: a slip in one host's file would otherwise mix two clusters. It is
     /// shown in messages, so the seed must stay out of it.
     pub fn fingerprint(&self) -> u64 {
-        let Cluster { id, manual_batches, epsilon_thousandths, blocks, .. } = *self.cluster();
+        let Cluster { id, manual_batches, epsilon_thousandths, blocks, filter, .. } = *self.cluster();
         let log_nodes = self.log_nodes().into_iter().map(|node| u64::from(node.0));
         let settings = [u64::from(manual_batches), epsilon_thousandths.into()];
-        log_nodes.chain(settings).chain(blocks.then_some(u64::MAX)).fold(mix(id), |hash, setting| mix(hash ^ setting))
+        let methods = blocks.then_some(u64::MAX).into_iter().chain(filter.then_some(u64::MAX - 1));
+        log_nodes.chain(settings).chain(methods).fold(mix(id), |hash, setting| mix(hash ^ setting))
     }
 
     /// The log's first voters, in order.

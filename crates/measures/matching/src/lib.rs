@@ -35,7 +35,7 @@
 //! The module `auction` follows one load through all that, and says why each promise holds. `budget` has every figure about memory.
 //!
 //! Two other methods share the grid and the facts. `exact` solves a graph that fits one cell. `blocks` takes that solver to any grid,
-//! and is off by default until it has passed the gate of `journal/blocks.md`.
+//! and is off by default until it has passed the gate of `journal/blocks.md`. `filter` stands between the auction and its readers, to keep P10.
 //!
 //! # The papers, and where we depart from them
 //!
@@ -58,6 +58,7 @@ mod charged;
 mod claims;
 mod exact;
 mod facts;
+mod filter;
 mod flow;
 mod forecast;
 mod groups;
@@ -83,6 +84,6 @@ mod word;
 
 pub use claims::Reason;
 pub use layout::Side;
-pub use settings::{Batching, Blocks, Exact, Matching};
+pub use settings::{Batching, Blocks, Exact, Filter, Matching};
 pub use summary::{Exactness, Summary, digest_term};
 pub use table::Table;

@@ -21,6 +21,8 @@ pub enum Bug {
     EvictionIgnored,
     /// A cell keeps a pair whose load has moved to another cell.
     MoveKeepsOldPair,
+    /// The filter publishes every change that gains, and still reports the switch cost.
+    SwitchCostIgnored,
 }
 
 thread_local! {

@@ -44,6 +44,21 @@ pub struct Blocks {
     pub switch_cost: Option<u32>,
 }
 
+/// How a filter hides the auction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Filter {
+    /// The auction goes by so many percent of the switch cost. Less finds more weight, and leaves more differences standing.
+    pub percent: u8,
+    /// Of the undone pairs that have stopped changing, a job looks at about so many, and at the chains that a change has touched.
+    pub awake_max: u64,
+}
+
+impl Default for Filter {
+    fn default() -> Self {
+        Self { percent: 100, awake_max: 16_384 }
+    }
+}
+
 /// The matching of one graph.
 #[derive(Clone, Debug)]
 pub struct Matching {
@@ -59,6 +74,7 @@ pub struct Matching {
     pub(crate) claim_shares: u32,
     pub(crate) exact: Option<Exact>,
     pub(crate) blocks: Option<Blocks>,
+    pub(crate) filter: Option<Filter>,
 }
 
 impl Matching {
@@ -78,6 +94,7 @@ impl Matching {
             claim_shares: 1,
             exact: None,
             blocks: None,
+            filter: None,
         }
     }
 
@@ -129,6 +146,18 @@ impl Matching {
     #[must_use]
     pub fn solved_in_blocks(self, blocks: Blocks) -> Self {
         Self { blocks: Some(blocks), ..self }.budgeted()
+    }
+
+    /// The same with a filter before the auction's results, which keeps P10 from format 18 on.
+    #[must_use]
+    pub fn filtered(self, filter: Filter) -> Self {
+        Self { filter: Some(filter), ..self }
+    }
+
+    /// The measure of the auction behind the filter.
+    pub(crate) fn hidden(&self) -> Self {
+        let percent = self.filter.map_or(100, |it| it.percent.min(100));
+        Self { switch_cost: (u64::from(self.switch_cost) * u64::from(percent) / 100) as u32, ..self.clone() }
     }
 
     fn budgeted(mut self) -> Self {

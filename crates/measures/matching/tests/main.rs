@@ -30,6 +30,7 @@ suite! { manual_auction, Manual, false:
     mod ticks;
     mod weight_limit;
     mod own_job;
+    mod filter_manual;
     #[cfg(feature = "planted-bugs")] mod planted;
     #[cfg(feature = "planted-bugs")] mod bids_planted;
 }
@@ -48,6 +49,7 @@ suite! { auction, Stream, false:
     mod exchanges;
     mod costs;
     mod refinement;
+    mod filter;
     #[cfg(feature = "planted-bugs")] mod planted;
     #[cfg(feature = "planted-bugs")] mod bids_planted;
 }

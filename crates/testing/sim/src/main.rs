@@ -51,6 +51,9 @@ struct Flags {
     /// Solves matchings in blocks, and not by the auction.
     #[arg(long, conflicts_with = "stalls")]
     blocks: bool,
+    /// Puts the filter before the auction's results.
+    #[arg(long, conflicts_with_all = ["stalls", "undrops", "blocks"])]
+    filter: bool,
     /// Makes half of the faults the loss of a worker for good.
     #[arg(long)]
     losses: bool,
@@ -91,6 +94,7 @@ fn main() -> ExitCode {
         from_one,
         cores,
         blocks,
+        filter,
         losses,
         tenants,
         disks,
@@ -116,6 +120,7 @@ fn main() -> ExitCode {
     };
     let scenario = |seed| if cores { scenario(seed).with_cores() } else { scenario(seed) };
     let scenario = |seed| if blocks { scenario(seed).with_blocks() } else { scenario(seed) };
+    let scenario = |seed| if filter { scenario(seed).with_filter() } else { scenario(seed) };
     let scenario = |seed| if deadlines { scenario(seed).with_deadlines() } else { scenario(seed) };
     let scenario = |seed| if ticks { scenario(seed).with_ticks() } else { scenario(seed) };
     let scenario = |seed| if losses { scenario(seed).with_losses() } else { scenario(seed) };

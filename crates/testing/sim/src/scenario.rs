@@ -183,6 +183,13 @@ impl Scenario {
         Self { cluster, slowness_ms: self.slowness_ms.max(15 * (self.seed % 2)), ..self }
     }
 
+    /// The same with the filter before the auction's results.
+    #[must_use]
+    pub fn with_filter(mut self) -> Self {
+        self.cluster.filter = true;
+        self
+    }
+
     /// The same with blocks in place of the auction.
     #[must_use]
     pub fn with_blocks(mut self) -> Self {

@@ -58,6 +58,11 @@ fn every_promise_is_kept_by_blocks() {
     assert_pass_as(|seed| Scenario::with_dispatchers(seed).with_blocks(), 0..10);
 }
 
+#[test]
+fn every_promise_is_kept_behind_the_filter() {
+    assert_pass_as(|seed| Scenario::with_dispatchers(seed).with_filter(), 0..10);
+}
+
 /// Twenty-one copies replay at once, and each asks one slow node for the messages of four cells.
 #[test]
 fn cells_that_are_all_peers_catch_up_although_their_requests_swamp_a_node() {

@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use grid::{Job, TimedGrid};
-use roundhouse_matching::{Blocks, Exact, Exactness, Matching, Summary};
+use roundhouse_matching::{Blocks, Exact, Exactness, Filter, Matching, Summary};
 use roundhouse_model::{Grid, Op, Update};
 use roundhouse_rounds::{Change, Setup};
 use roundhouse_workload::reference::{Graph, Indexed, Pairs};
@@ -39,6 +39,9 @@ struct Flags {
     /// Use the exact solver, on one cell.
     #[arg(long)]
     exact: bool,
+    /// Put the filter before the auction's results.
+    #[arg(long, conflicts_with = "exact")]
+    filter: bool,
     /// Use blocks in place of the auction.
     #[arg(long, conflicts_with = "exact")]
     blocks: bool,
@@ -324,6 +327,7 @@ fn main() -> Result<()> {
     let measure = Matching::new(setup)
         .weighted(workload.is_weighted())
         .with_costs(workload.unmatched_cost(), flags.switch_cost.unwrap_or(0));
+    let measure = if flags.filter { measure.filtered(Filter::default()) } else { measure };
     let exact = Exact { switch_cost: flags.switch_cost, looks_per_job: flags.looks, ..Exact::default() };
     let measure =
         if flags.blocks { measure.solved_in_blocks(Blocks { switch_cost: flags.switch_cost }) } else { measure };

@@ -39,7 +39,7 @@ pub struct State<W> {
 }
 
 pub struct AuctionCell<W> {
-    state: State<W>,
+    pub(super) state: State<W>,
     peers: Peers,
     job: Option<Progress<W>>,
     /// See [`Market::imported`].

@@ -15,7 +15,7 @@ use crate::claims::Claims;
 use crate::layout::{Position, Side};
 use crate::lists::push;
 use crate::mail::{Inbox, Outbox};
-use crate::store::Sum;
+use crate::store::{Pair, Sum};
 use crate::summary::digest_term;
 use crate::weight::Weight;
 use crate::word::Word;
@@ -61,12 +61,13 @@ pub struct Early<W> {
 }
 
 impl<W: Weight> Early<W> {
-    /// Draws them from the messages alone, so that all cells of the column agree. This one is `here` in it.
-    pub fn of(here: Position, judging: &Judging, surplus: &[(Position, Surplus<W>)], inbox: &Inbox) -> Self {
+    /// Draws them from the messages alone, so that all cells of the column agree.
+    pub fn of(market: &mut Market<W>, judging: &Judging, surplus: &[(Position, Surplus<W>)], inbox: &Inbox) -> Self {
         let (mut pairs, mut excess, mut own) = (Sum::default(), 0, Vec::new());
         let mut note = |sender, [left, right]: [u64; 2], weight, has_begun: bool| {
             pairs.note(weight, digest_term(left, right), has_begun);
-            if sender == here {
+            market.trail.iter_mut().for_each(|trail| trail.early.push((Pair { left, right, weight }, has_begun)));
+            if sender == market.here[Side::Right] {
                 push(&mut own, PairChange { left, right, weight: W::new(weight), has_begun: has_begun.into() });
             }
         };

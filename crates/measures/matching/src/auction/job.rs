@@ -76,7 +76,7 @@ pub struct Carried {
     /// The edges and capacities that the working memory is sized for.
     pub items: u64,
     /// The last result.
-    pairs: Sum,
+    pub pairs: Sum,
     graph_digest: u64,
     bound: u64,
     /// Updates since the graph was last gathered whole.

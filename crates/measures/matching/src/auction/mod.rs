@@ -58,6 +58,7 @@ mod copies;
 mod early;
 mod fill;
 mod fleets;
+mod hidden;
 mod job;
 mod judge;
 mod market;

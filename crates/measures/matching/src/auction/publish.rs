@@ -97,6 +97,8 @@ impl<W: Weight> Market<W> {
     }
 
     pub fn set_published(&mut self, load: Slot, pair: Pair) {
+        let old = self.trail.is_some().then(|| self.mated(load));
+        self.trail.iter_mut().for_each(|trail| trail.shown.extend(old));
         let mut mate = self.mates.edit(load);
         mate.set_slot(pair.map(|(carrier, _)| carrier));
         mate.weight = W::new(pair.map_or(0, |(_, weight)| weight));

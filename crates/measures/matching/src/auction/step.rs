@@ -213,7 +213,7 @@ impl<W: Weight> Turn<'_, W> {
             (self.at.round.0 == 1, Judging::of::<W>(market.layout.line_len(Side::Right), rules, inbox));
         market.hear_bids(&judging, &std::mem::take(&mut progress.bids), is_first, agenda, rules);
         if is_first {
-            progress.early = Early::of(market.here[Side::Right], &judging, &surplus, inbox);
+            progress.early = Early::of(market, &judging, &surplus, inbox);
         }
         drop((judging, surplus));
         market.hear_announcements(inbox);

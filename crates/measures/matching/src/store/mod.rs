@@ -16,6 +16,7 @@ mod paged;
 mod queues;
 mod record;
 mod saved;
+mod trail;
 mod vertices;
 
 use roundhouse_model::{CellId, Update};
@@ -33,6 +34,7 @@ pub use marks::{Gaps, Marks};
 pub use queues::Queues;
 pub use record::{AGE_MAX, Flag, Mate, Record, Usage};
 pub use saved::Stored;
+pub use trail::{Pair, Trail};
 pub use vertices::Vertices;
 
 use crate::layout::{Layout, Position, Side};
@@ -44,8 +46,7 @@ pub type Slot = u32;
 pub const SLOTS_MAX: Slot = (1 << 24) - 1;
 /// How many lookups are begun together: enough that the first has arrived by the time the last is begun.
 pub const BUNCH: usize = 32;
-/// No client can set this capacity. It means 1, for a carrier that is about to be given more claimed pairs than that.
-pub const COUNTED_CAPACITY: u32 = u32::MAX;
+pub const COUNTED_CAPACITY: u32 = Update::COUNTED_CAPACITY;
 /// About how many records or edges can be visited in order, in the time that it takes to move one.
 const VISITS_PER_MOVE: u64 = 16;
 /// A job with no more inserts than this in a cell may be one of the last that a nearly full cluster takes.
@@ -116,6 +117,8 @@ pub struct Store<W, M> {
     pub method: M,
     pub mates: Tracked<Mate<W>>,
     pub expiry: Expiry,
+    /// If a filter hides the pairs.
+    pub trail: Option<Trail>,
 }
 
 impl<W: Weight, M> Store<W, M> {
@@ -134,6 +137,7 @@ impl<W: Weight, M> Store<W, M> {
             method: M::default(),
             mates: Tracked::default(),
             expiry: Expiry::default(),
+            trail: None,
         }
     }
 

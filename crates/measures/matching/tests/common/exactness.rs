@@ -24,8 +24,8 @@ impl Checked {
     pub(super) fn check_exactness(&self, Exactness { switch_cost_hundredths, is_exact }: Exactness) {
         let (at, summary) = ((self.setup, self.batch), self.summary);
         let price = |right| (self.grid.cell(CellId(0)).price(Side::Right, right).unwrap() * 100.0).round() as u64;
-        // The prices of blocks have moved on since their bound.
-        if !super::super::HAS_BLOCKS {
+        // The prices of blocks and of the auction have moved on since their bound. `check_prices` has those that prove it.
+        if !super::super::HAS_BLOCKS && !self.is_filtered {
             assert!(self.graph.bound_by_prices(self.claims.keys().copied(), price) <= summary.upper_bound, "{at:?}");
         }
         // The batch may have been one request, or each update one.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash};
 use std::sync::Arc;
 
-use roundhouse_matching::{Batching, Blocks, Exact, Exactness, Matching, Summary, Table};
+use roundhouse_matching::{Batching, Blocks, Exact, Exactness, Filter, Matching, Summary, Table};
 use roundhouse_model::{Batch, Coin, Grid, Op, Update};
 use roundhouse_rounds::{JobReport, Lockstep, Moment, Setup};
 use roundhouse_workload::reference::{Graph, digest};
@@ -64,6 +64,7 @@ pub struct Checked {
     pub mail: DefaultHasher,
     setup: Setup,
     is_weighted: bool,
+    is_filtered: bool,
     batch: Batch,
     past: exactness::Past,
 }
@@ -89,6 +90,7 @@ impl Checked {
             mail,
             setup,
             is_weighted,
+            is_filtered: false,
             batch,
             past,
         }
@@ -108,6 +110,12 @@ impl Checked {
     pub fn solved_exactly(self, exact: Exact) -> Self {
         let measure = self.measure.solved_exactly(exact);
         Self { grid: Lockstep::new(Arc::new(measure.clone())), measure, ..self }
+    }
+
+    /// The same new grid with a filter.
+    pub fn filtered(self, switch_cost: u32, filter: Filter) -> Self {
+        let measure = self.measure.with_costs(None, switch_cost).filtered(filter);
+        Self { grid: Lockstep::new(Arc::new(measure.clone())), measure, is_filtered: true, ..self }
     }
 
     /// Runs one job, and checks all that is promised of its result.

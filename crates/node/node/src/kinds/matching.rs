@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roundhouse_matching::{Batching, Blocks, Exact, Matching, Summary, Table};
+use roundhouse_matching::{Batching, Blocks, Exact, Filter, Matching, Summary, Table};
 use roundhouse_plan::Cluster;
 use roundhouse_rounds::{ClaimsTable, Definition, Figures, Kind, Layout, Measure, Method, Setup, TICK_CLAIMS_MIN};
 
@@ -14,12 +14,14 @@ const LEAN_CELL_BYTES_MAX: u64 = 128 << 20;
 /// `{"measure": "matching"}`.
 pub struct MatchingKind {
     batching: Batching,
+    has_filter: bool,
 }
 
 impl MatchingKind {
     /// For the batches that `cluster` has.
     pub fn of(cluster: &Cluster) -> Self {
-        Self { batching: if cluster.manual_batches { Batching::Manual } else { Batching::Stream } }
+        let batching = if cluster.manual_batches { Batching::Manual } else { Batching::Stream };
+        Self { batching, has_filter: cluster.filter }
     }
 }
 
@@ -69,6 +71,7 @@ impl Kind for MatchingKind {
             Method::Distributed if layout.has_blocks => {
                 matching.solved_in_blocks(Blocks { switch_cost: definition.switch_cost })
             }
+            Method::Distributed if self.has_filter => matching.filtered(Filter::default()),
             Method::Distributed => matching,
             Method::Exact => matching.solved_exactly(Exact { switch_cost: definition.switch_cost, ..Exact::default() }),
         };
@@ -114,7 +117,7 @@ mod tests {
             let layout =
                 Layout { working_quota_bytes: 4 << 20, is_lean: flags & 1 > 0, claims_min: TICK_CLAIMS_MIN, ..alone };
             let definition = Definition { has_text_ids: flags & 2 > 0, ..Definition::new("matching", true) };
-            let measure = MatchingKind { batching: Batching::Stream }.build(&definition, &layout);
+            let measure = MatchingKind::of(&Cluster::default()).build(&definition, &layout);
             let matching = (Named::unwrapped(&*measure) as &dyn Any).downcast_ref::<Matching>().unwrap();
             assert!(matching.claims_per_job_max() >= 1_024, "{layout:?}, {definition:?}");
         }

@@ -40,11 +40,20 @@ pub struct Settings {
     /// `--blocks`, which leaves no graph to the auction.
     #[serde(default)]
     pub has_blocks: bool,
+    /// `--filter`, with which every result keeps P10.
+    #[serde(default)]
+    pub has_filter: bool,
 }
 
 /// Those of the contract.
 impl Default for Settings {
     fn default() -> Self {
-        Settings { memory_kib: 64 * 1024, epsilon_thousandths: 100, batch_pause_us: None, has_blocks: false }
+        Settings {
+            memory_kib: 64 * 1024,
+            epsilon_thousandths: 100,
+            batch_pause_us: None,
+            has_blocks: false,
+            has_filter: false,
+        }
     }
 }

@@ -194,7 +194,8 @@ impl Run {
 
     /// What the judge has to know of the flags for `roundhouse up`.
     fn settings(&self) -> Result<Settings> {
-        let mut settings = Settings { has_blocks: self.flags.iter().any(|it| it == "--blocks"), ..Settings::default() };
+        let [has_blocks, has_filter] = ["--blocks", "--filter"].map(|flag| self.flags.iter().any(|it| it == flag));
+        let mut settings = Settings { has_blocks, has_filter, ..Settings::default() };
         for (flag, value) in self.flags.iter().zip(self.flags.iter().skip(1)) {
             match flag.as_str() {
                 "--memory" => settings.memory_kib = value.parse::<ByteSize>().map_err(Error::msg)?.as_u64() / 1024,

@@ -91,7 +91,7 @@ pub(crate) fn check_all(sim: &mut Simulation) -> Result<(), Broken> {
         let standings = exclusive::check(record, &truth).map_err(of(Promise::Exclusive))?;
         good::check(&truth, &standings, plan).map_err(of(Promise::Good))?;
         let results = repeatable::check(&truth, plan, &sim.machines.layouts).map_err(of(Promise::Repeatable))?;
-        steady::check(&truth, &results).map_err(of(Promise::Steady))?;
+        steady::check(&truth, &results, plan.cluster().blocks).map_err(of(Promise::Steady))?;
     }
     liveness
 }

@@ -12,13 +12,15 @@ use super::{Verdict, require};
 /// A job of blocks that has had more exchanges may give P10 up for P4.
 const STEADY_EXCHANGES_MAX: u32 = 20;
 
-/// The auction states no switch cost, so its results are not judged.
-pub(super) fn check(truth: &Truth, results: &[CalmResult]) -> Verdict {
+/// The auction states no switch cost unless it is filtered, and its results are then not judged.
+pub(super) fn check(truth: &Truth, results: &[CalmResult], has_blocks: bool) -> Verdict {
     let mut graph = truth.empty_graph();
     for (batch, (old, new)) in truth.batches.iter().skip(1).zip(results.iter().zip(results.iter().skip(1))) {
         let (capacities, mut interrupted) = (BTreeMap::from_iter(graph.capacities()), BTreeSet::new());
         batch.updates.iter().for_each(|&update| graph.apply_watching(update, |edge| _ = interrupted.insert(edge)));
-        let Some(exactness) = new.exactness.filter(|_| new.exchanges <= STEADY_EXCHANGES_MAX) else { continue };
+        let Some(exactness) = new.exactness.filter(|_| !has_blocks || new.exchanges <= STEADY_EXCHANGES_MAX) else {
+            continue;
+        };
         // A claim may have ended and been granted again within the batch, and that changes no pair.
         let (lefts, rights): (BTreeSet<_>, BTreeSet<_>) = new.claims.difference(&old.claims).copied().unzip();
         let old_claims = |right| old.claims.iter().filter(|claim| claim.1 == right).count() as u32;

@@ -8,7 +8,7 @@ use clap::builder::BoolishValueParser;
 use roundhouse_plan::Cluster;
 
 /// What is not given keeps its default in a new cluster, and its stored value in an old one.
-// Those that are off by default are `round_delay`, `manual_batches`, `blocks`, `twins` and `json_messages`. The fields of the same names
+// Those that are off by default are `round_delay`, `manual_batches`, `blocks`, `filter`, `twins` and `json_messages`. The fields of the same names
 // in core/plan/src/cluster.rs say what each gains, why it is off and when to turn it on, and name its entry in the journal.
 #[derive(clap::Args, Clone, Default)]
 pub struct Settings {
@@ -39,6 +39,9 @@ pub struct Settings {
     /// Solves large matchings in blocks, which keep pairs steadier than the auction and take more CPU. It cannot be changed later.
     #[arg(long)]
     pub blocks: bool,
+    /// Puts the unfinished filter before the auction's results. It cannot be changed later.
+    #[arg(long, hide = true, conflicts_with = "blocks")]
+    pub filter: bool,
     /// On how many nodes each cell of a matching runs, from 1 to 3 [default: 2 from eight nodes up, and from three of 1 GB while there is room].
     #[arg(long)]
     pub replicas: Option<usize>,
@@ -80,6 +83,7 @@ impl Settings {
             polish_pause_ms: ms(self.polish_pause).or(cluster.polish_pause_ms),
             polish_at_once: self.polish_at_once || cluster.polish_at_once,
             blocks: self.blocks || cluster.blocks,
+            filter: self.filter || cluster.filter,
             replicas: self.replicas.or(cluster.replicas),
             checkpoint_replicas: self.checkpoint_replicas.or(cluster.checkpoint_replicas),
             twins: self.twins.or(cluster.twins),

@@ -76,7 +76,7 @@ fn count_moves(history: &History, verdict: &mut Verdict) {
     }
 }
 
-fn replay(life: &Life, Settings { epsilon_thousandths, has_blocks, .. }: Settings, verdict: &mut Verdict) {
+fn replay(life: &Life, settings @ Settings { epsilon_thousandths, .. }: Settings, verdict: &mut Verdict) {
     let mut writes = life.log().into_iter().peekable();
     let (bids, repeats) = (claims::bids(life), repeats(life));
     let batches = BTreeSet::from_iter(life.reads.keys().chain(repeats.keys()).copied());
@@ -84,7 +84,7 @@ fn replay(life: &Life, Settings { epsilon_thousandths, has_blocks, .. }: Setting
         (NamedGraph::new(life.graph.kind, life.graph.ids), bids.iter().peekable(), Vec::new());
     // Each right vertex's earlier capacities, with the batches that replaced them.
     let mut replaced = BTreeMap::<u64, Vec<(u64, usize)>>::new();
-    let (mut unchanged, mut since_optimum, mut past) = (None, 0, steady::Past::new(has_blocks));
+    let (mut unchanged, mut since_optimum, mut past) = (None, 0, steady::Past::new(settings));
     for &batch in batches.range(..=life.horizon()) {
         while let Some((saved, lines, _)) = writes.next_if(|&(saved, ..)| saved <= batch) {
             for &line in lines {

@@ -6,7 +6,7 @@ use super::life::Life;
 use super::results::{Batch, Finding, missing, require};
 use super::shown::{PRICE_UNIT, Steadiness, Weighed};
 use crate::judge::{Rule, Verdict};
-use crate::record::{At, Call, View};
+use crate::record::{At, Call, Settings, View};
 use crate::reference::{Claim, Pair, Side, UNMATCHED_CENTS};
 
 /// A job of blocks that has had more exchanges may give P10 up for P4.
@@ -21,7 +21,7 @@ pub struct Past {
     last: Option<(u64, Option<Vec<Claim>>)>,
     /// How much may be spent on optima, of which one costs the square of the number of edges.
     allowance: u64,
-    has_blocks: bool,
+    settings: Settings,
 }
 
 impl Life<'_> {
@@ -38,8 +38,8 @@ impl Life<'_> {
 }
 
 impl Past {
-    pub fn new(has_blocks: bool) -> Self {
-        Self { has_blocks, ..Self::default() }
+    pub fn new(settings: Settings) -> Self {
+        Self { settings, ..Self::default() }
     }
 
     /// Judges the next `result`. `highest` gives the greatest capacity of a right vertex that was replaced from some batch on.
@@ -74,7 +74,8 @@ impl Past {
             // The contract's exceptions. The auction publishes chains of evictions that it has not finished.
             let may_lose = steadiness.hundredths() == 0
                 && !steadiness.exact
-                && (!self.has_blocks || summary.summary.rounds > STEADY_ROUNDS_MAX);
+                && !self.settings.has_filter
+                && (!self.settings.has_blocks || summary.summary.rounds > STEADY_ROUNDS_MAX);
             for part in parts(&standing, &missing(new, old)).iter().filter(|it| !it.iter().flatten().any(is_exempt)) {
                 (!part[0].is_empty() && steadiness.hundredths() > 0).then(|| verdict.count("switches"));
                 match result.check_switch(part, steadiness) {

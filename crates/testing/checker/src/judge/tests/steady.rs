@@ -41,6 +41,12 @@ fn p10_lets_no_short_job_of_blocks_change_for_a_loss() {
 }
 
 #[test]
+fn p10_lets_no_filtered_job_change_for_a_loss() {
+    let filter = Event::Settings(Settings { has_filter: true, ..Settings::default() });
+    assert_breaks(&[P10Steady], &[vec![filter], released(&[], &[(1, 7), (3, 8)], 0.0, false)].concat());
+}
+
+#[test]
 fn p10_leaves_out_a_pair_only_if_a_request_left_its_edge_absent() {
     let [gone, back] = [Delete(2, 7), Insert(2, 7, 6)].map(Line::Edges);
     assert_breaks(&[], &released(&[&[gone], &[back]], &SWITCHED, 9.0, false));

@@ -1,0 +1,178 @@
+//! The auction behind its filter. `Checked` holds each of its results to P10 too.
+
+use std::hash::Hasher;
+use std::sync::Arc;
+
+use super::common::weighed::Weighed;
+use super::common::{Checked, ROOMY, TINY, lighter_bidders, setup};
+use crate::cases::side_by_side;
+use roundhouse_matching::{Exactness, Filter, Table};
+use roundhouse_model::{Batch, Coin, FormatVersion, Update, mix};
+use roundhouse_rounds::{JobReport, Setup};
+use roundhouse_workload::reference::Switch;
+
+const SHAPES: [(u16, u16); 6] = [(1, 1), (1, 3), (2, 2), (3, 5), (4, 1), (4, 4)];
+const SLEEPY: Filter = Filter { percent: 0, awake_max: 20 };
+
+fn filtered(setup: Setup, is_weighted: bool, switch_cost: u32) -> Checked {
+    let [percent, cap] = [0, 1].map(|what| Coin::new(setup.seed).with(103).below(what, 3) as usize);
+    let filter = Filter { percent: [0, 50, 100][percent], awake_max: [2, 30, u64::MAX][cap] };
+    Checked::with_weights(setup, is_weighted).filtered(switch_cost, filter)
+}
+
+fn switch_cost(report: &JobReport) -> u64 {
+    Exactness::decode(&report.outcome.summary).unwrap().switch_cost_hundredths / 100
+}
+
+/// Edges of a graph that is too large to be solved whole.
+fn edges(numbers: std::ops::Range<u64>) -> Vec<Update> {
+    numbers.map(|i| Update::weighted(mix(i) % 2000, mix(!i) % 1500, 500 + (mix(i << 20) % 500) as u32)).collect()
+}
+
+#[test]
+fn p4_p9_and_p10_hold_after_every_batch_of_any_updates() {
+    side_by_side(0..std::env::var("MATCHING_SEEDS").map_or(72, |it| it.parse().unwrap()), |seed: u64| {
+        let (coin, room) = (Coin::new(seed), [TINY, 600 << 10, ROOMY][seed as usize / 6 % 3]);
+        let cost = [0, 1, 1000, 1 << 28][coin.below(100, 4) as usize];
+        let mut grid = filtered(setup(seed, SHAPES[seed as usize % 6], room), coin.below(101, 4) > 0, cost);
+        let vertices = [12, 300, 3000][coin.below(102, 3) as usize];
+        (0..40).for_each(|batch| drop(grid.run(&grid.chaos(coin.with(batch), vertices, 2 * vertices, true))));
+    });
+}
+
+#[test]
+fn a_stream_with_fleets_and_claims_keeps_its_switch_cost_and_mostly_two_exchanges() {
+    side_by_side((0..6).flat_map(|seed| [(seed, u64::MAX), (seed, 30)]), |(seed, awake_max): (u64, u64)| {
+        let (plain, coin) = (Checked::with_weights(setup(seed, SHAPES[seed as usize], ROOMY), true), Coin::new(seed));
+        let mut grid = plain.filtered(25, Filter { percent: (seed % 3 * 50) as u8, awake_max });
+        grid.run(&[edges(0..12_000), Vec::from_iter((0..100).map(|id| Update::capacity(id, 4)))].concat());
+        let mut short_count = 0;
+        for batch in 0..40 {
+            let (coin, mut updates) = (coin.with(batch), edges(12_000 + 100 * batch..12_100 + 100 * batch));
+            updates.extend((0..3).map(|at| Update::capacity(coin.below(at, 100), coin.below(9 + at, 6) as u32)));
+            for &(left, right) in &grid.pairs {
+                match coin.with(1).below(left, 400) {
+                    0..4 => updates.push(Update::delete(left, right)),
+                    4 => updates.extend([Update::delete(left, right), Update::weighted(left, right, 700)]),
+                    5 => updates.push(Update::weighted(left, right, 600)),
+                    6 => updates.push(Update::claim(left, right, 7)),
+                    _ => {}
+                }
+            }
+            let report = grid.run(&updates);
+            assert_eq!(switch_cost(&report), 25);
+            short_count += u32::from(report.exchanges == 2);
+        }
+        // So low a cap costs weight, and is here for the promises.
+        assert!(awake_max == 30 || grid.quality() > 0.95, "seed {seed}: {}", grid.quality());
+        assert!(short_count >= 20, "seed {seed}: {short_count}");
+    });
+}
+
+#[test]
+fn p4_holds_after_storms_and_lowers_the_switch_cost_only_when_it_must() {
+    let mut grid = filtered(setup(2, (3, 3), 2 << 20), true, 100_000);
+    grid.run(&edges(0..12_000));
+    for _ in 0..2 {
+        let storm = Vec::from_iter(grid.pairs.iter().map(|&(left, right)| Update::delete(left, right)));
+        assert_eq!(switch_cost(&grid.run(&storm)), 100_000);
+    }
+    let heavy = Vec::from_iter((0..1500).map(|id| Update::weighted(id, id, 50_000)));
+    assert!((1..50_000).contains(&switch_cost(&grid.run(&heavy))));
+}
+
+#[test]
+fn withheld_differences_survive_a_reload_and_do_not_move_to_another_grid() {
+    let [mut calm, mut crashing] =
+        [0; 2].map(|_| Checked::with_weights(setup(3, (2, 2), 1 << 20), true).filtered(50, SLEEPY));
+    let mut plain = Checked::with_weights(setup(3, (2, 2), 1 << 20), true);
+    for batch in 0..12 {
+        let updates = edges(if batch == 0 { 0..12_000 } else { 12_000 + 300 * batch..12_300 + 300 * batch });
+        assert_eq!(calm.run(&updates), crashing.run(&updates));
+        for cell in setup(3, (2, 2), 0).grid.cells() {
+            if batch % 6 == 5 {
+                crashing.grid.reload(cell);
+            } else {
+                crashing.grid.save_increment(cell, 4);
+                crashing.grid.reload_increments(cell);
+            }
+        }
+        plain.run(&updates);
+    }
+    assert!(plain.pairs.difference(&calm.pairs).count() > 20, "nothing was withheld");
+    let successor = filtered(setup(4, (3, 2), 1 << 20), true, 50).measure;
+    let moved = calm.grid.migration_plan(Arc::new(successor), Batch(12));
+    assert_eq!(calm.pairs, moved.entries(Table::PairsByLeft as u8).map(|it| (it.0, it.1)).collect());
+}
+
+#[test]
+fn sleeping_differences_are_not_sent_to_every_cell() {
+    let [sleepy, awake] = [SLEEPY, Filter { awake_max: u64::MAX, ..SLEEPY }].map(|filter| {
+        let mut grid = Checked::with_weights(setup(1, (2, 3), ROOMY), true).filtered(100, filter);
+        grid.run(&edges(0..12_000));
+        (0..20).for_each(|batch| drop(grid.run(&edges(12_000 + 200 * batch..12_200 + 200 * batch))));
+        (0..40).map(|batch| grid.run(&edges(20_000 + batch..20_001 + batch)).sent_bytes).sum::<u64>()
+    });
+    assert!(sleepy < awake * 4 / 5, "{sleepy} bytes against {awake}");
+}
+
+#[test]
+fn it_leaves_format_17_to_the_auction_and_then_begins_from_the_last_result() {
+    let mut plain = Checked::with_costs(setup(3, (2, 2), 1 << 20), None, 50);
+    let mut grid = Checked::with_weights(setup(3, (2, 2), 1 << 20), true).filtered(50, Filter::default());
+    let batch = |number: u64| edges(if number == 0 { 0..12_000 } else { 12_000 + 300 * number..12_300 + 300 * number });
+    FormatVersion(17).applying_to(|| {
+        for updates in (0..5).map(batch) {
+            assert_eq!(grid.run(&updates), plain.run(&updates));
+            for cell in setup(3, (2, 2), 0).grid.cells() {
+                assert!(grid.grid.reload(cell) == plain.grid.reload(cell));
+            }
+        }
+    });
+    assert_eq!(grid.mail.finish(), plain.mail.finish());
+    (5..12).for_each(|number| assert_eq!(switch_cost(&grid.run(&batch(number))), 50));
+}
+
+#[cfg(feature = "planted-bugs")]
+mod planted {
+    use roundhouse_matching::planted::{Bug, plant};
+
+    use super::*;
+
+    #[test]
+    #[should_panic = "Switch"]
+    fn a_filter_that_ignores_the_switch_cost_is_caught() {
+        plant(Some(Bug::SwitchCostIgnored));
+        let mut grid = filtered(setup(1, (2, 2), ROOMY), true, 50);
+        grid.run(&edges(0..12_000));
+        (0..20).for_each(|batch| drop(grid.run(&edges(12_000 + 200 * batch..12_200 + 200 * batch))));
+    }
+}
+
+/// Expected to fail, as the filter is not yet the default: see docs/known-issues.md.
+#[test]
+#[should_panic = "at a loss"]
+fn by_default_a_large_graph_undoes_no_pair_at_a_loss() {
+    let mut grid = Checked::with_weights(setup(1, (2, 2), ROOMY), true);
+    grid.run(&edges(0..12_000));
+    for batch in 0..20 {
+        let before = grid.pairs.clone();
+        grid.run(&edges(12_000 + 200 * batch..12_200 + 200 * batch));
+        for switch in Switch::between(&before, &grid.pairs) {
+            assert!(switch.gain(&grid.graph) >= 0, "{switch:?} is at a loss");
+        }
+    }
+}
+
+/// Expected to fail: see journal/filter.md.
+#[test]
+#[should_panic = "Moment { batch"]
+fn a_filtered_cell_keeps_to_its_room_when_every_pair_is_outbid() {
+    let run = |mut grid: Weighed| {
+        lighter_bidders(20_000).iter().for_each(|updates| _ = grid.run(updates));
+        (0..20).for_each(|_| _ = grid.run(&[]));
+    };
+    let plain = || Weighed::with_weights(2, 2, 2 << 20, true);
+    assert!(std::panic::catch_unwind(|| run(plain())).is_ok(), "the auction alone passes its room");
+    run(Weighed::of(plain().measure.filtered(Filter::default())));
+}
