@@ -56,7 +56,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: The archive is behind, so a lost cluster would lose updates. See to `roundhouse backup --follow` and its store.
+          summary: The archive is behind, so a lost cluster would lose updates. See to `roundhouse backup --follow` and its store, or run `roundhouse backup --unfollow`.
       # A jump of the clocks is held for an hour at most, and cannot be taken back after that.
       - alert: RoundhouseClockOffset
         expr: max by (job) (abs(roundhouse_clock_offset_seconds)) > 3

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, LayoutId};
+use roundhouse_model::{Batch, LayoutId, NodeId, Since};
 use serde::{Deserialize, Serialize};
 
 use crate::{Bookmark, FromLeader, LogIndex, Placement, Positions, Published};
@@ -94,7 +94,7 @@ pub struct ListResults(pub LayoutId, pub Option<Batch>);
 call!(160, ListResults => FromLeader<Vec<Published>>);
 
 /// Tells any log node how far an archive has come. Whichever leads keeps the log after that, while it can afford to.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct NoteArchived {
     /// Tells the archive from others.
     pub archive: u64,
@@ -104,5 +104,18 @@ pub struct NoteArchived {
     pub ended_through: Batch,
     /// How long ago it had all that had been closed.
     pub lag_ms: u64,
+    /// For how long it has lacked a base that its last batch needs.
+    #[serde(with = "Since::<18>")]
+    pub unbased_ms: u64,
 }
 call!(212, NoteArchived => ());
+
+/// Asks any log node where the members listen, as the leader may have joined since the asker last heard. From format 18.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListAddresses;
+call!(176, ListAddresses => Option<Vec<(NodeId, String)>>);
+
+/// Tells the leader that no archive is meant to follow the log any more. From format 18.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ForgetArchive;
+call!(175, ForgetArchive => FromLeader<()>);

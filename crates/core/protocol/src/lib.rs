@@ -64,7 +64,9 @@ mod zones;
 
 pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
-pub use archive::{BatchEnd, GraphNotes, ListBatches, ListResults, ListedBatches, NoteArchived};
+pub use archive::{
+    BatchEnd, ForgetArchive, GraphNotes, ListAddresses, ListBatches, ListResults, ListedBatches, NoteArchived,
+};
 pub use bookmarks::{Bookmark, HasLost, KeptBookmark, RenewBookmark};
 pub use catalogue::{
     CreateError, CreateGraph, Created, DropError, DropGraph, FIRST_GRAPHS, GetGraph, GraphEntry, GraphInfo, Life,

@@ -90,6 +90,9 @@ pub struct ClusterState {
     pub(crate) refused_groups: RefusedGroups,
     #[serde(with = "Since::<17>")]
     pub(crate) course: Course,
+    /// When the log gave up waiting for an archive, unless one has followed since, or an operator has said that none will.
+    #[serde(with = "Since::<18>")]
+    pub(crate) archive_lost_ms: Option<u64>,
     #[serde(skip)]
     pub(crate) memo: Memo,
 }
@@ -141,6 +144,7 @@ impl ClusterState {
             when_full: WhenFull::default(),
             purged_through: Batch(0),
             is_followed: false,
+            archive_lost_ms: None,
             refused_groups: RefusedGroups::default(),
             memo: Memo::default(),
             clock: Clock::default(),
@@ -274,7 +278,8 @@ impl ClusterState {
             Command::Drop(call) => answer = Answer::Dropped(self.admit_drop(call).map(|it| self.discard(it))),
             Command::DropFollowed(call, farewell) => answer = Answer::Dropped(self.drop_followed(call, *farewell)),
             Command::PurgeOnceArchived(measure) => self.purge_once_archived(*measure),
-            Command::NoteFollowed(is_followed) => self.is_followed = *is_followed,
+            Command::NoteFollowed(is_followed) => self.note_followed(*is_followed),
+            Command::ForgetArchive => (self.is_followed, self.archive_lost_ms) = (false, None),
             Command::EndFarewell(measure) => self.end_farewell(*measure),
             Command::DropAndKeep(call) => answer = Answer::Dropped(self.drop_and_keep(call)),
             Command::WindDown(measure) => self.wind_down(*measure),

@@ -138,6 +138,8 @@ pub enum Command {
     Rebuild(FormatVersion),
     /// Notes whether an archive follows the log, for the nodes that restart and have yet to hear of it. From format 17.
     NoteFollowed(bool),
+    /// Ends the wait for an archive, and the warning of its absence. From format 18.
+    ForgetArchive,
 }
 
 /// What goes with the end of a batch.

@@ -83,8 +83,8 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
     let log_problems = lagging.chain(log.disk_error.map(|error| format!("the disk of the log's leader: {error}")));
     let log_problems = log_problems.chain(standby::problems(&log_node, &log.voters)).chain(log_node.long_waits());
     let (clock_offset_ms, of_clocks) = crate::clock_report::report(&log_node);
-    let (archive_lag_ms, of_archive) = log_node.archives.report();
     log_node.lead(|cluster_state, tenure| {
+        let (archive_lag_ms, of_archive) = log_node.archives.report(cluster_state, tenure);
         let survey = Survey::new(cluster_state, &tenure.roll, tenure.now_ms());
         let mut measures = survey.measures();
         log_node.correct_waits(cluster_state, &mut measures);

@@ -1,15 +1,15 @@
 //! Serves the backups that follow the log, and keeps it for them.
 //!
-//! Every log node hears how far each archive has come, so that a new leader knows that before it cuts anything.
-//! The log itself notes only that there is one, so that a node which has restarted waits to hear of it.
+//! The leader and every log node hear how far each archive has come, so that a new leader knows that before it cuts anything.
+//! The log itself notes only that there is one, so that a new leader waits to hear of it, and warns if it does not.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use roundhouse_cluster_state::ClusterState;
+use roundhouse_cluster_state::{ClusterState, Command};
 use roundhouse_model::Batch;
-use roundhouse_protocol::{ListBatches, ListResults, NoteArchived};
+use roundhouse_protocol::{ForgetArchive, FromLeader, ListAddresses, ListBatches, ListResults, NoteArchived};
 use tokio::time::Instant;
 
 use crate::log_node::{LogNode, Tenure, ask_again};
@@ -36,7 +36,7 @@ impl Heard {
     }
 
     fn lag_ms(self) -> u64 {
-        self.0.lag_ms.saturating_add(self.silence_ms())
+        self.0.lag_ms.max(self.0.unbased_ms).saturating_add(self.silence_ms())
     }
 }
 
@@ -56,15 +56,19 @@ impl Archives {
         let is_pressed = is_recent(tenure.wanted_room_ms);
         // A load that was waiting for room before a drop may have been the dropped graph's own.
         let is_end_pressed = is_pressed && tenure.wanted_room_ms > tenure.dropped_ms;
-        let [lag_ms_max, end_lag_ms_max, silence_ms_max] =
-            [is_pressed, is_end_pressed, is_recent(tenure.held_write_ms)]
-                .map(|is_pressed| if is_pressed { PRESSED_LAG_MS_MAX } else { LAG_MS_MAX });
-        let mut all = Vec::from_iter(self.0.lock().values().map(|heard| (heard.0, heard.lag_ms(), heard.silence_ms())));
+        let [lag_ms_max, end_lag_ms_max, silence_ms_max] = [is_pressed, is_end_pressed, is_recent(tenure.log_wait_ms)]
+            .map(|is_pressed| if is_pressed { PRESSED_LAG_MS_MAX } else { LAG_MS_MAX });
+        // A standby hears nothing while it does not lead, so that is no silence of an archive which the log has noted.
+        let heard_for_ms = if cluster_state.is_followed() { tenure.age_ms() } else { u64::MAX };
+        let figures = |heard: &Heard| {
+            let silence_ms = heard.silence_ms().min(heard_for_ms);
+            (heard.0, heard.0.lag_ms.saturating_add(silence_ms), silence_ms)
+        };
+        let mut all = Vec::from_iter(self.0.lock().values().map(figures));
         let is_unheard = all.is_empty();
         if is_unheard && cluster_state.is_followed() {
             // This node has restarted, so the archive may lack anything.
-            let nothing = NoteArchived { archive: 0, through: Batch(0), ended_through: Batch(0), lag_ms: 0 };
-            all.push((nothing, tenure.age_ms(), tenure.age_ms()));
+            all.push((NoteArchived::default(), tenure.age_ms(), tenure.age_ms()));
         }
         let within = |ms_max| all.iter().filter(move |&&(_, lag_ms, _)| lag_ms < ms_max);
         tenure.roll.archived = within(lag_ms_max).filter(|it| it.2 < silence_ms_max).map(|it| it.0.through).min();
@@ -75,12 +79,30 @@ impl Archives {
         tenure.roll.is_followed = within(LAG_MS_MAX).next().is_some();
     }
 
-    /// How far the freshest archive is behind, and a warning if that is too far.
-    pub fn report(&self) -> (Option<u64>, Option<String>) {
-        let lag_ms = self.0.lock().values().map(|heard| heard.lag_ms()).min();
-        let words = |lag_ms| format!("the archive is {} s behind: see to `roundhouse backup --follow`", lag_ms / 1000);
+    /// How far a restore from the freshest archive would be behind, and a warning if that is too far.
+    pub fn report(&self, cluster_state: &ClusterState, tenure: &Tenure) -> (Option<u64>, Option<String>) {
+        let all = self.0.lock();
+        // Beyond that only the log knows, as an operator may have told another leader to forget the archive.
+        let is_current = |heard: &&Heard| heard.silence_ms() < LAG_MS_MAX || !cluster_state.remembers_archives();
+        let heard_ms = all.values().filter(is_current).map(|heard| heard.lag_ms()).min();
+        let lost_ms = cluster_state.archive_lost_ms().map(|at_ms| LAG_MS_MAX + tenure.now_ms().saturating_sub(at_ms));
+        let unheard_ms = cluster_state.is_followed().then(|| tenure.age_ms().min(LAG_MS_MAX));
+        let lag_ms = heard_ms.or(lost_ms).or(unheard_ms);
+        let words = |lag_ms| {
+            let remedy =
+                "see to `roundhouse backup --follow`, or if it is to stay stopped, run `roundhouse backup --unfollow`";
+            format!("the archive is {} s behind: {remedy}", lag_ms / 1000)
+        };
         (lag_ms, lag_ms.filter(|&lag_ms| lag_ms > PROMISED_LAG_MS).map(words))
     }
+}
+
+async fn forget(log_node: Arc<LogNode>) -> FromLeader<()> {
+    log_node.archives.0.lock().clear();
+    if log_node.lead(|cluster_state, _| cluster_state.remembers_archives())? {
+        log_node.propose(Command::ForgetArchive).await?;
+    }
+    Ok(())
 }
 
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
@@ -96,6 +118,17 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
             false => Vec::new(),
         })
     });
+    let server = log_node.clone();
+    log_node.serve_rare(ask_again, move |ForgetArchive| forget(server.clone()));
+    let server = log_node.clone();
+    log_node.serve_rare(
+        || None,
+        move |ListAddresses| {
+            let placement = server.read(|cluster_state| cluster_state.placement().clone());
+            let addresses = placement.nodes.iter().map(|node| (node.id, node.address.clone()));
+            std::future::ready(server.status.borrow().is_caught_up.then(|| addresses.collect()))
+        },
+    );
     let server = log_node.clone();
     log_node.serve_rare(
         || (),
@@ -117,7 +150,13 @@ mod tests {
         let state =
             ClusterState::new(&Plan::new(&Cluster::of_size(1)).unwrap(), &[Default::default(), Default::default()]);
         let (archives, mut tenure) = (Archives::default(), Tenure::new(1, None, 10_000));
-        archives.hear(NoteArchived { archive: 1, through: Batch(5), ended_through: Batch(5), lag_ms: 8_000 });
+        archives.hear(NoteArchived {
+            archive: 1,
+            through: Batch(5),
+            ended_through: Batch(5),
+            lag_ms: 8_000,
+            unbased_ms: 0,
+        });
         for (wanted_room_ms, awaited) in [(9_000, Some(Batch(5))), (9_900, None)] {
             (tenure.wanted_room_ms, tenure.dropped_ms) = (Some(wanted_room_ms), Some(9_500));
             archives.report_to(&state, &mut tenure);

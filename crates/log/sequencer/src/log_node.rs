@@ -133,7 +133,9 @@ pub(crate) struct Tenure {
     pub wanted_room_ms: Option<u64>,
     /// When a graph was last to be dropped.
     pub dropped_ms: Option<u64>,
-    /// When a write last met an obstacle.
+    /// When a write last met an obstacle that a checkpoint may remove.
+    pub log_wait_ms: Option<u64>,
+    /// When a write last met any obstacle.
     pub held_write_ms: Option<u64>,
     /// Whether inserts are refused to keep the disks from filling up.
     pub lacks_disk_space: bool,
@@ -168,6 +170,7 @@ impl Tenure {
             freeing_waits: FreeingWaits::default(),
             watchers: BTreeMap::new(),
             rough_edges: BTreeMap::new(),
+            log_wait_ms: None,
             wanted_room_ms: None,
             dropped_ms: None,
             held_write_ms: None,

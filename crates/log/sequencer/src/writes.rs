@@ -300,6 +300,9 @@ fn judge(log_node: &LogNode, cluster_state: &ClusterState, tenure: &mut Tenure, 
         if tenure.held_write_ms.replace(now_ms).is_none_or(|at_ms| at_ms + HOLD.as_millis() as u64 <= now_ms) {
             log_node.close_asked.notify_one();
         }
+        if may_need_checkpoint(obstacle) {
+            tenure.log_wait_ms = Some(now_ms);
+        }
         if obstacle == Obstacle::Past {
             tenure.wanted_room_ms = Some(tenure.now_ms());
             tenure.roll.log_holds.clear();
@@ -309,6 +312,12 @@ fn judge(log_node: &LogNode, cluster_state: &ClusterState, tenure: &mut Tenure, 
         }
     }
     verdict
+}
+
+/// Whether an archive that holds checkpoints back may be what keeps the obstacle there.
+fn may_need_checkpoint(obstacle: Obstacle) -> bool {
+    use Obstacle::{DiskFull, Log, LogShare, Moving, OwnLog, Past};
+    matches!(obstacle, Past | Log | OwnLog | LogShare | Moving | DiskFull)
 }
 
 /// Has others leave room for a request, if it has waited longest. If that fails, its next try does it.

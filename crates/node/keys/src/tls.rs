@@ -32,6 +32,11 @@ pub struct NodeTls {
 }
 
 impl Keys {
+    /// What the nodes' key is now, for whoever must notice that it has been renewed.
+    pub fn node_key(&self) -> Option<Vec<u8>> {
+        self.with_file(NODE_FILE, |path| Ok(std::fs::read(path)?)).ok()
+    }
+
     /// How nodes secure their connections.
     pub fn node_tls(&self) -> Result<NodeTls, KeyError> {
         self.with_file(NODE_FILE, |path| {

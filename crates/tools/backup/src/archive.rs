@@ -19,8 +19,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{Certificate, ClientOptions, ObjectStore, ObjectStoreExt, PutMode};
 use roundhouse_client::{Body, Definition, Graph, Ids, NamedUpdate, Objective};
-use roundhouse_model::Batch;
-use roundhouse_model::{Op, Rules, Shape, Update};
+use roundhouse_model::{Batch, Op, Rules, Shape, Update};
 use roundhouse_protocol::GraphEntry;
 use serde::{Deserialize, Serialize};
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -39,8 +38,9 @@ pub(crate) const MANIFEST: &str = "backup.json";
 const PART_BYTES_MAX: u64 = 1 << 20;
 /// So many parts are packed or unpacked at once, each by a thread. That is most of a backup's work.
 pub(crate) const PARTS_AT_ONCE: usize = 16;
-/// Over twice what the most graphs take, with the longest names. Parsing may take a dozen times as much memory.
-const MANIFEST_BYTES_MAX: u64 = 256 << 10;
+/// For the manifest and the layouts, which grow with the graphs. It is 16 KiB for each of the most that a cluster has.
+/// Parsing may take a dozen times as much memory.
+const LIST_BYTES_MAX: u64 = 16 << 20;
 /// The pause before a manifest is written again doubles from the first of these until it passes the second.
 const CONFLICT_PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(10)];
 
@@ -97,6 +97,9 @@ fn ensure_understood(written: &serde_json::Value, manifest: &Manifest) -> Result
 pub struct Contents {
     /// Its name.
     pub graph: Graph,
+    /// Which graph of its cluster it is. Only the command that takes the backup knows that.
+    #[serde(skip)]
+    pub(crate) id: Option<u64>,
     /// What it is. The backups of versions that had only the first two graphs do not say.
     #[serde(flatten)]
     pub definition: Option<Definition>,
@@ -160,6 +163,7 @@ impl Contents {
         };
         Ok(Self {
             graph: graph.name.parse()?,
+            id: Some(graph.id),
             definition: Some(definition),
             parts: 0,
             claim_parts: 0,
@@ -192,6 +196,8 @@ pub(crate) enum Series {
 #[derive(Clone)]
 pub struct Archive {
     pub(crate) store: Arc<dyn ObjectStore>,
+    /// The same without a limit on the time of a request, for files of any size.
+    pub(crate) patient_store: Arc<dyn ObjectStore>,
     prefix: Path,
     run: Option<u32>,
     /// The graph whose parts are read, whichever is asked for.
@@ -209,7 +215,8 @@ impl Archive {
             return Ok(Self::in_store(LocalFileSystem::new_with_prefix(place)?.with_fsync(true), Path::default()));
         };
         let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-        Ok(Self::in_store(s3(bucket)?, Path::parse(prefix)?))
+        let patient_store = Arc::new(s3(bucket, ClientOptions::new().with_timeout_disabled())?);
+        Ok(Self { patient_store, ..Self::in_store(s3(bucket, ClientOptions::new())?, Path::parse(prefix)?) })
     }
 
     /// One in a `folder` that goes with this process, and so is not worth packing or syncing.
@@ -219,7 +226,8 @@ impl Archive {
     }
 
     fn in_store(store: impl ObjectStore, prefix: Path) -> Self {
-        Self { store: Arc::new(store), prefix, run: None, original: None, is_packed: true }
+        let store = Arc::new(store);
+        Self { patient_store: store.clone(), store, prefix, run: None, original: None, is_packed: true }
     }
 
     /// The same, in a folder that is made if it is missing.
@@ -239,16 +247,20 @@ impl Archive {
             }
             found => found?,
         };
+        ensure!(found.meta.size <= LIST_BYTES_MAX, "{} is damaged: it is too long", self.path(MANIFEST));
+        self.parse_manifest(&found.bytes().await?).map(Some)
+    }
+
+    fn parse_manifest(&self, bytes: &[u8]) -> Result<Manifest> {
         let damaged = || format!("{} is damaged", self.path(MANIFEST));
-        ensure!(found.meta.size <= MANIFEST_BYTES_MAX, "{}: it is too long", damaged());
-        let bytes = found.bytes().await?;
+        ensure!(bytes.len() as u64 <= LIST_BYTES_MAX, "{}: it is too long", damaged());
         // First the format alone, since another may have other fields.
-        let Versioned { format } = serde_json::from_slice(&bytes).with_context(damaged)?;
+        let Versioned { format } = serde_json::from_slice(bytes).with_context(damaged)?;
         ensure!(FORMATS.contains(&format), "the backup has format {format}, and this program reads {FORMATS:?}");
-        let manifest: Manifest = serde_json::from_slice(&bytes).with_context(damaged)?;
+        let manifest: Manifest = serde_json::from_slice(bytes).with_context(damaged)?;
         ensure!(!manifest.graphs.is_empty(), "{}: it lists no graphs", damaged());
-        ensure_understood(&serde_json::from_slice(&bytes)?, &manifest)?;
-        Ok(Some(manifest))
+        ensure_understood(&serde_json::from_slice(bytes)?, &manifest)?;
+        Ok(manifest)
     }
 
     /// Whether a backup is seen here. To keys that may not list the bucket, S3 answers 403 for a file that is missing.
@@ -351,8 +363,10 @@ impl Archive {
             let sound = packed.split_last_chunk().filter(|(csv, sum)| crc32fast::hash(csv).to_le_bytes() == **sum);
             return Ok(Body::of_csv(packed.slice_ref(sound.with_context(|| format!("{path} is damaged"))?.0)));
         }
-        let unpack = move || GzDecoder::new(&packed[..]).take(PART_BYTES_MAX + 1).read_to_end(&mut csv).map(|_| csv);
+        let bytes_max = if series == Series::Layouts { LIST_BYTES_MAX } else { PART_BYTES_MAX };
+        let unpack = move || GzDecoder::new(&packed[..]).take(bytes_max + 1).read_to_end(&mut csv).map(|_| csv);
         let csv = spawn_blocking(unpack).await?.with_context(|| format!("{path} is damaged"))?;
+        ensure!(csv.len() as u64 <= bytes_max, "{path} is damaged: it is too long");
         Ok(Body::of_csv(csv.into()))
     }
 
@@ -379,11 +393,11 @@ impl Archive {
 }
 
 /// A bucket, as the `AWS_` variables say to reach it.
-fn s3(bucket: &str) -> Result<AmazonS3> {
+fn s3(bucket: &str, options: ClientOptions) -> Result<AmazonS3> {
     // It fails only if the process has chosen its ciphers already.
     let _ = roundhouse_keys::cryptography().as_ref().clone().install_default();
     let issuers = roundhouse_keys::public_issuers().into_iter().filter_map(|der| Certificate::from_der(&der).ok());
-    let options = issuers.fold(ClientOptions::new(), ClientOptions::with_root_certificate);
+    let options = issuers.fold(options, ClientOptions::with_root_certificate);
     let mut builder = AmazonS3Builder::new().with_client_options(options.with_no_system_certificates(true));
     for (name, value) in std::env::vars_os() {
         let name = name.to_string_lossy();
@@ -432,6 +446,9 @@ impl Draft {
         let format = FORMATS[if needs_third { 2 } else { usize::from(run.is_some()) }];
         let manifest = Manifest { format, run, batch, is_unordered: true, has_layouts, graphs, is_copy: false };
         let bytes = serde_json::to_vec_pretty(&manifest)?;
+        if let Err(error) = archive.parse_manifest(&bytes) {
+            return Err(self.abandon(error.context("the backup could not be read back")).await);
+        }
         let writing = archive.put_manifest(bytes, self.refuses_conditions);
         let written = match self.unguarded_run {
             Some(run) => in_turn(&*archive.store, &archive.prefix, run, writing).await,
@@ -584,6 +601,29 @@ mod tests {
         bytes[7] ^= 2;
         std::fs::write(file, bytes).unwrap();
         assert!(archive.read(series, 0).await.is_err_and(|error| error.to_string().ends_with("is damaged")));
+    }
+
+    #[tokio::test]
+    async fn a_backup_of_the_most_graphs_with_the_longest_names_and_all_settings_is_read_back() {
+        let settings = r#""measure":"matching","weighted":true,"decimals":6,"objective":"min_cost","ids":"text",
+            "unmatched_cost":4294.967295,"switch_cost":4294.967295,"max_bytes":18446744073709551615,
+            "parts":100000,"edges":2000000000,"graph_digest":"ffffffffffffffff""#;
+        let contents = |number| serde_json::from_str(&format!(r#"{{"graph":"{number:064}",{settings}}}"#)).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let (archive, layouts) = (Archive::at(folder.path().to_str().unwrap()).unwrap(), vec![b' '; 3 << 20]);
+        let draft = archive.begin(0).await.unwrap();
+        draft.write(Series::Layouts, 0, &layouts).await.unwrap();
+        draft.seal(Batch(1), (0..1024).map(contents).collect()).await.unwrap();
+        assert_eq!(archive.manifest().await.unwrap().unwrap().graphs.len(), 1024);
+        assert_eq!(archive.read(Series::Layouts, 0).await.unwrap().as_ref().len(), layouts.len());
+    }
+
+    #[tokio::test]
+    async fn a_backup_that_could_not_be_read_back_is_not_sealed() {
+        let folder = tempfile::tempdir().unwrap();
+        let archive = Archive::temporary(folder.path()).unwrap();
+        assert!(archive.begin(0).await.unwrap().seal(Batch(1), Vec::new()).await.is_err());
+        assert!(archive.manifest().await.unwrap().is_none());
     }
 
     #[test]

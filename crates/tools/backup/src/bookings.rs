@@ -103,6 +103,7 @@ pub(crate) fn replay(
     let (mut cells, first_end) = (Lockstep::new(judge), old_ends.last());
     for (batch, &(end, format)) in (1..).map(Batch).zip(first_end.into_iter().chain(new_ends)) {
         let mut updates = job_through(end, std::mem::take(&mut job))?;
+        updates.splice(..0, overbooked(&updates));
         // Cells with text ids hear of a job's claims last.
         if Named::of(makings.measure).is_some() {
             updates.sort_by_key(|update| update.op.is_judged());
@@ -112,6 +113,14 @@ pub(crate) fn replay(
         }
     }
     Ok(Bookings { named, contents: cells.contents(), names })
+}
+
+/// What must come before a `job` that imports several claimed pairs of a right vertex. A base has no line for a capacity of 1.
+fn overbooked(job: &[Update]) -> Vec<Update> {
+    let mut seen = BTreeSet::new();
+    let shared = job.iter().filter(|it| it.op == Op::ClaimedPair && !seen.insert(it.dst));
+    let shared = BTreeSet::from_iter(shared.map(|it| it.dst));
+    shared.into_iter().map(|right| Update::capacity(right, Update::COUNTED_CAPACITY)).collect()
 }
 
 /// Visits the updates that would make a saved cell again.

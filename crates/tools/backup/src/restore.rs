@@ -55,10 +55,12 @@ impl Restore {
         }
         let all_graphs = Vec::from_iter(manifest.graphs.iter().map(|contents| contents.graph));
         manifest.graphs.retain(|contents| self.only.is_empty() || self.only.contains(&contents.graph));
+        let mut quota = None;
         if let Some(copy) = self.copy {
             ensure!(self.only.len() == 1, "--as takes just one --graph");
             let contents = &mut manifest.graphs[0];
-            contents.definition = Some(definition(contents)?);
+            // The graph may have been over its quota, which would refuse the copy's inserts.
+            quota = contents.definition.insert(definition(contents)?).max_bytes.take().map(|bytes| (copy, bytes));
             archive = archive.copying(std::mem::replace(&mut contents.graph, copy));
             (manifest.is_copy, manifest.has_layouts) = (true, false);
         }
@@ -96,6 +98,9 @@ impl Restore {
             let mut producer = Stage::Deadlines.producer(contents, &manifest, client)?;
             self.set_deadlines(archive, contents, client, &mut producer).await?;
             sources::restore(archive, contents, client).await?;
+        }
+        if let Some((copy, max_bytes)) = quota {
+            client.set_quota(copy, Some(max_bytes)).await?;
         }
         // A backup has no source that is still in an open manual batch.
         if self.closes_batches && manifest.graphs.iter().any(|contents| contents.sources > 0) {

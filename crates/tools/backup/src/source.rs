@@ -6,12 +6,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use roundhouse_client::Graph;
 use roundhouse_environment::Host;
-use roundhouse_model::{Batch, LayoutId};
-use roundhouse_protocol::{GraphEntry, LayoutPlacement, LogClient, Placement};
+use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId};
+use roundhouse_protocol::{GraphEntry, LayoutPlacement, ListAddresses, LogClient, Placement};
 use roundhouse_rounds::{Kind, Kinds, Measure};
 
 /// The pause before the cluster is asked again.
 pub(crate) const ATTEMPT_PAUSE: Duration = Duration::from_millis(100);
+const LISTS_ADDRESSES: FormatVersion = FormatVersion(18);
 
 /// A graph that the backup has to hold.
 pub(crate) type Chosen<'a> = (LayoutId, &'a LayoutPlacement);
@@ -33,6 +34,22 @@ pub struct Source {
 }
 
 impl Source {
+    /// Finds the members that have joined lately, of which one may lead.
+    pub(crate) async fn learn_addresses(&self) {
+        if self.host.format() >= LISTS_ADDRESSES {
+            let addresses = self.log.ask_any(&ListAddresses, Duration::from_secs(1)).await;
+            addresses.iter().flatten().for_each(|(node, address)| self.host.net().assume(*node, address));
+        }
+    }
+
+    /// These log nodes, and last the leader, which may be a standby.
+    pub(crate) fn with_leader(&self, mut log_nodes: Vec<NodeId>) -> Vec<NodeId> {
+        let leader = self.log.leader();
+        log_nodes.retain(|&node| Some(node) != leader);
+        log_nodes.extend(leader);
+        log_nodes
+    }
+
     pub(crate) fn kind(&self, graph: &GraphEntry) -> Result<&Arc<dyn Kind>> {
         let kind = self.kinds.get(&graph.definition.measure);
         kind.with_context(|| format!("this program lacks the measure of {}", graph.name))
@@ -49,6 +66,10 @@ impl Source {
         let then = batch.map(|batch| format!(" at batch {batch}")).unwrap_or_default();
         for graph in &self.only {
             ensure!(chosen.iter().any(|(_, part)| part.graph.name == graph.name()), "there is no graph {graph}{then}");
+        }
+        for GraphEntry { name, life, .. } in chosen.iter().map(|(_, part)| &*part.graph) {
+            let remedy = "name a later batch, or the other graphs with --graph";
+            ensure!(batch.is_none_or(|it| life.0 <= it), "{name} was not yet undropped{then}: {remedy}");
         }
         ensure!(!chosen.is_empty(), "there is no graph to back up");
         Ok(chosen)

@@ -35,7 +35,7 @@ impl<'a> Tail<'a> {
         let lanes = rules.setup().grid.cells().flat_map(|cell| rules.lanes_of(cell)).collect();
         Ok(Self {
             source,
-            log_nodes: placement.nodes.iter().filter(|node| node.roles.log).map(|node| node.id).collect(),
+            log_nodes: source.with_leader(placement.nodes.iter().filter(|it| it.roles.log).map(|it| it.id).collect()),
             call: Follow { measure, lanes, after: stable.closed_at, pipe: None },
             timeout: CALL_TIMEOUT,
             runs: Runs::new(&**source.host.disk())?,

@@ -8,11 +8,12 @@ use anyhow::{Result, ensure};
 use roundhouse_backup::{Archive, Follower, Manifest, Moment, Past, Rebuilt, Source, parse_time};
 use roundhouse_client::{Access, Graph, Options};
 use roundhouse_environment::Disk;
+use roundhouse_keys::Keys;
 use roundhouse_linux::{Folder, Identity};
 use roundhouse_model::{Batch, NodeId};
 use roundhouse_node::kinds;
 use roundhouse_plan::{Cluster, Plan};
-use roundhouse_protocol::{GetStatus, LogClient};
+use roundhouse_protocol::{ForgetArchive, GetStatus, LogClient};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
@@ -25,7 +26,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(3);
 #[derive(clap::Args)]
 pub struct Backup {
     /// A folder, or s3://BUCKET/PREFIX.
-    to: String,
+    #[arg(required_unless_present = "unfollow")]
+    to: Option<String>,
     #[command(flatten)]
     target: Target,
     /// The batch, which may be still to come. Without it, one that has all saved updates, an open manual batch aside.
@@ -40,6 +42,9 @@ pub struct Backup {
     /// Deletes what no moment of so long needs, such as 7d. Without it, the archive keeps everything.
     #[arg(long, requires = "follow", value_name = "DURATION", value_parser = humantime::parse_duration)]
     keep: Option<Duration>,
+    /// Tells the cluster that its follower has been stopped for good, so that the status no longer warns of the archive.
+    #[arg(long, conflicts_with_all = ["to", "batch", "graphs", "follow"])]
+    unfollow: bool,
 }
 
 /// The flags of `roundhouse restore`.
@@ -102,16 +107,28 @@ impl Backup {
         let path = self.target.config_path()?;
         let stop = if self.follow { watch_signals()? } else { watch::channel(false).1 };
         while self.run_by(&path, stop.clone())? && !*stop.borrow() {
-            remark!("going on with the configuration of the forced recovery");
+            remark!("going on with the new configuration or keys");
         }
         Ok(())
     }
 
-    /// Says whether it has ended because the nodes no longer answer to the configuration that was at `path`.
+    /// Says whether it has ended because the nodes no longer answer to the configuration that was at `path`, or to its keys.
     fn run_by(&self, path: &Path, mut is_stopped: watch::Receiver<bool>) -> Result<bool> {
         let plan = Plan::new(&config::read(path)?)?;
+        let keys = config::keys(plan.cluster(), path);
+        let node_key = || keys.as_ref().and_then(Keys::node_key);
+        let known_key = node_key();
         connect::as_guest(&plan, path, async |host, log| {
             tokio::spawn(explain_silent_log(log.clone()));
+            let Some(to) = &self.to else {
+                log.ask(&ForgetArchive, self.target.patience).await?;
+                return Ok(false);
+            };
+            let has_changed = || {
+                node_key().is_some_and(|key| Some(key) != known_key)
+                    || config::read(path).is_ok_and(|cluster| cluster.nodes != plan.cluster().nodes)
+            };
+            let renewal = await_renewal(log.clone(), has_changed);
             let source = Source {
                 host,
                 log,
@@ -120,7 +137,7 @@ impl Backup {
                 patience: self.target.patience,
                 run: roundhouse_linux::random(),
             };
-            let archive = Archive::create(&self.to)?;
+            let archive = Archive::create(to)?;
             if !self.follow {
                 report("backed up", &source.back_up(self.batch.map(Batch), &archive).await?);
                 return Ok(false);
@@ -130,6 +147,7 @@ impl Backup {
                 tokio::select! {
                     _ = is_stopped.wait_for(|&is_stopped| is_stopped) => {}
                     () = await_recovery(path, plan.cluster()) => is_outdated = true,
+                    () = renewal => is_outdated = true,
                 }
             };
             Follower { source, archive, keep: self.keep, tell: |words| remark!("{words}") }.run(stop).await?;
@@ -159,6 +177,13 @@ fn watch_signals() -> Result<watch::Receiver<bool>> {
 /// Returns once the configuration at `path` has a later generation than `known`.
 async fn await_recovery(path: &Path, known: &Cluster) {
     while !config::read(path).is_ok_and(|cluster| cluster.generation.number > known.generation.number) {
+        tokio::time::sleep(SILENCE_MAX).await;
+    }
+}
+
+/// Returns once the key or the list of nodes `has_changed`, and no leader answers by the old ones.
+async fn await_renewal(log: LogClient, has_changed: impl Fn() -> bool) {
+    while !has_changed() || log.ask(&GetStatus, SILENCE_MAX).await.is_ok() {
         tokio::time::sleep(SILENCE_MAX).await;
     }
 }
@@ -193,6 +218,8 @@ impl Restore {
         let batch = self.batch.map(Batch);
         let moment = batch.map(Moment::Batch).or(self.at.map(Moment::Time)).unwrap_or(Moment::Newest);
         if archive.is_followed().await {
+            let two = "there is both an archive and a backup of one batch there: move backup.json and the .gz files beside it to a place of their own";
+            ensure!(!archive.manifest().await.is_ok_and(|it| it.is_some()), two);
             let (past, place) = (Past::open(archive).await?, tempfile::tempdir()?);
             let scratch: Arc<dyn Disk> =
                 Arc::new(Folder::open(place.path(), Identity { cluster: 0, node: NodeId(0) })?);

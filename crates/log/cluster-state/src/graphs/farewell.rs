@@ -3,7 +3,7 @@
 //! No client waits for that. A graph that is purged meanwhile is hidden at once, and goes when the wait ends. If one goes before an
 //! archive has its end, that archive's follower can tell so from the list of batches.
 
-use roundhouse_model::{Batch, LayoutId};
+use roundhouse_model::{Batch, FormatVersion, LayoutId};
 use roundhouse_protocol::{DropError, DropGraph};
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +11,7 @@ use crate::{Closing, ClusterState, Command};
 
 /// A job may hang, and a manual batch may stay open for good.
 const FAREWELL_MS_MAX: u64 = 30_000;
+const REMEMBERS_ARCHIVES: FormatVersion = FormatVersion(18);
 
 /// What becomes of a dropped graph once the archives have its end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,7 +37,22 @@ impl ClusterState {
         self.is_followed
     }
 
-    /// The entry that keeps that true.
+    /// Whether the log remembers an archive that has stopped following it.
+    pub fn remembers_archives(&self) -> bool {
+        self.format() >= REMEMBERS_ARCHIVES
+    }
+
+    /// When the log gave up waiting for one that is still meant to follow it.
+    pub fn archive_lost_ms(&self) -> Option<u64> {
+        self.archive_lost_ms
+    }
+
+    pub(crate) fn note_followed(&mut self, is_followed: bool) {
+        let is_lost = self.is_followed && !is_followed && self.remembers_archives();
+        (self.is_followed, self.archive_lost_ms) = (is_followed, is_lost.then_some(self.now_ms));
+    }
+
+    /// The entry that keeps [`Self::is_followed`] true.
     pub(crate) fn following_chore(&self, is_followed: bool) -> Option<Command> {
         (self.has_format_17() && is_followed != self.is_followed).then_some(Command::NoteFollowed(is_followed))
     }

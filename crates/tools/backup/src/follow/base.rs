@@ -18,8 +18,7 @@ use crate::{Archive, Contents, Manifest, Source, sources};
 pub(super) struct Taken {
     pub batch: Batch,
     pub checksum: u32,
-    /// The name of each graph, and how many edges it has.
-    pub graphs: Vec<(String, u64)>,
+    pub graphs: Vec<Contents>,
 }
 
 /// What the cluster has published of a graph at its base.
@@ -41,7 +40,6 @@ pub(super) fn take(source: Source, place: Archive, busy: mpsc::Sender<()>) -> on
     std::thread::spawn(move || {
         let taking = async {
             let Manifest { batch, graphs, .. } = source.back_up_now(&place).await?;
-            let graphs = graphs.iter().map(|it| (it.graph.to_string(), it.edges)).collect();
             Ok(Taken { batch, checksum: checksum(&place).await?, graphs })
         };
         let taken = runtime.block_on(async {

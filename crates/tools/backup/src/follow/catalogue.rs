@@ -174,10 +174,24 @@ impl Catalogue {
 impl Span {
     /// The newest start from which `track` can be brought to `batch`.
     pub fn start_of(&self, track: &Track, batch: Batch) -> Option<Start<'_>> {
-        let base = self.bases.iter().rfind(|base| base.at.batch <= batch && base.tracks.contains(&track.id));
+        let base = self.bases.iter().rfind(|base| base.at.batch <= batch && self.has(base, track));
         let based = base.map(|it| Start { batch: it.at.batch, segment: it.name.number, base });
         let empty = track.whole_from.map(|segment| Start { batch: track.after, segment, base: None });
         based.or(empty).filter(|_| track.end.is_none_or(|end| batch <= end))
+    }
+
+    /// Whether `base` surely has the graph of `track`. Release 0.4.0 gave a base to each graph that had the name at its batch.
+    fn has(&self, base: &Base, track: &Track) -> bool {
+        let batch = base.at.batch;
+        let at_its_edge = track.life_at(batch).filter(|it| it.first == batch || it.dropped == Some(batch.next()));
+        let has_namesake = |life: &Life| {
+            let is_namesake = |it: &&Track| it.life_at(batch).is_some_and(|other| other.name == life.name);
+            self.tracks
+                .iter()
+                .filter(is_namesake)
+                .any(|it| it.graph.id != track.graph.id && base.tracks.contains(&it.id))
+        };
+        base.tracks.contains(&track.id) && !at_its_edge.is_some_and(has_namesake)
     }
 
     /// Notes that the cluster no longer has some graph's updates up to a batch.
@@ -193,14 +207,15 @@ impl Span {
 
     /// Whether some graph cannot be restored as it is now.
     pub fn lacks_base(&self) -> bool {
-        let mut tracks = self.tracks.iter().filter(|it| it.end.is_none() && it.life_at(self.last.batch).is_some());
+        let is_live = |it: &&Track| it.life_at(self.last.batch).is_some_and(|life| life.dropped.is_none());
+        let mut tracks = self.tracks.iter().filter(|it| it.end.is_none()).filter(is_live);
         tracks.any(|track| self.start_of(track, self.last.batch).is_none())
     }
 
     fn prune(&mut self, oldest_ms: u64) {
         // A graph that was dropped at a base and brought back later needs an earlier one.
         let suffices = |base: &Base| {
-            let is_served = |track: &Track| base.tracks.contains(&track.id) || track.after >= base.at.batch;
+            let is_served = |track: &Track| self.has(base, track) || track.after >= base.at.batch;
             self.tracks.iter().all(|track| is_served(track) || track.is_gone_by(base.at.batch))
         };
         let Some(place) = self.bases.iter().rposition(|base| base.at.time_ms <= oldest_ms && suffices(base)) else {

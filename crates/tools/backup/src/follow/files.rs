@@ -3,12 +3,15 @@
 //! A name has its follower's run in it, so two followers make two branches of the chain, each of which is sound. That needs nothing of
 //! the store but a list. The one that began later stops when it sees the other.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail, ensure};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{Error, ObjectStoreExt};
+use object_store::{Error, ObjectStoreExt, PutPayload};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use super::catalogue::{Catalogue, Name};
 use super::segment::Segment;
@@ -21,6 +24,9 @@ const LOG: &str = "log";
 const BASES: &str = "bases";
 const SEGMENTS_PER_FOLDER: u64 = 100;
 const SEGMENTS_AT_ONCE: usize = 8;
+/// How long the first try to move a segment may take, and a second more for so many bytes.
+const TRANSFER_TIME: Duration = Duration::from_secs(30);
+const TRANSFER_BYTES_PER_SECOND: u64 = 100_000;
 /// A follower that has fallen further behind another has lost its place to that.
 pub(super) const LEAD_MAX: u64 = 2;
 
@@ -46,6 +52,17 @@ fn text_of(Name { number, run }: Name) -> String {
 fn name_of(path: &Path) -> Option<Name> {
     let (number, run) = path.filename()?.trim_end_matches(".segment").split_once('-')?;
     Some(Name { number: number.parse().ok()?, run: u64::from_str_radix(run, 16).ok()? })
+}
+
+/// A segment may be of any size, and the link of any speed. So a request that takes too long is made again with four times as long.
+async fn transfer<T>(known_bytes: usize, request: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+    let mut time_max = TRANSFER_TIME + Duration::from_secs(known_bytes as u64 / TRANSFER_BYTES_PER_SECOND);
+    loop {
+        match timeout(time_max, request()).await {
+            Ok(outcome) => return outcome,
+            Err(_) => time_max = time_max.saturating_mul(4),
+        }
+    }
 }
 
 impl Archive {
@@ -117,9 +134,9 @@ impl Archive {
         take: impl FnOnce(Segment) -> T + Send + 'static,
     ) -> Result<T> {
         let path = self.segment_path(name);
-        let bytes = match self.store.get(&path).await {
+        let bytes = match transfer(0, async || self.patient_store.get(&path).await?.bytes().await).await {
             Err(Error::NotFound { .. }) => bail!("{path} is missing"),
-            found => found?.bytes().await?,
+            found => found?,
         };
         let unpack = move || {
             let segment = Segment::unpack(&bytes)?;
@@ -140,7 +157,8 @@ impl Archive {
 
     /// Stores a segment, and says whether its follower, whose `first` had that number, may go on. It is safe to repeat.
     pub(super) async fn append(&self, name: Name, packed: &[u8], first: u64) -> Result<bool> {
-        self.store.put(&self.segment_path(name), packed.to_vec().into()).await?;
+        let (path, payload) = (self.segment_path(name), PutPayload::from(packed.to_vec()));
+        transfer(packed.len(), async || self.patient_store.put(&path, payload.clone()).await).await?;
         let mut folders =
             [name.number.saturating_sub(LEAD_MAX), name.number + LEAD_MAX + 1].map(|it| self.folder_of(it)).to_vec();
         folders.dedup();
@@ -186,4 +204,16 @@ impl Archive {
         };
         Ok(stream::iter(files).map(delete).buffer_unordered(SEGMENTS_AT_ONCE).try_collect().await?)
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transfer_outlasts_a_request_that_hangs_and_a_link_that_is_slow() {
+    let (began, count) = (tokio::time::Instant::now(), std::cell::Cell::new(0));
+    let request = async || {
+        let seconds = if count.replace(count.get() + 1) == 0 { 1_000_000 } else { 400 };
+        tokio::time::sleep(Duration::from_secs(seconds)).await;
+        Ok(())
+    };
+    transfer(0, request).await.unwrap();
+    assert!(began.elapsed() < Duration::from_secs(800));
 }

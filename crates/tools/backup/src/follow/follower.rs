@@ -11,16 +11,17 @@ use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, stream};
 use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{
-    BatchEnd, Bookmark, CloseForAll, GetPlacement, ListBatches, ListedBatches, NoteArchived, Placement,
+    BatchEnd, Bookmark, CloseForAll, GetPlacement, GraphEntry, ListBatches, ListedBatches, NotServed, NoteArchived,
+    Placement,
 };
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::base::{self, Taken};
 use super::catalogue::{Base, Catalogue, Name, Point, Span, Track, TrackId};
 use super::files::LEAD_MAX;
-use super::round::{Cut, Round};
+use super::round::{CALLS_AT_ONCE, Cut, Round};
 use super::segment::{Item, Outcome, Piece, Segment};
 use crate::{Archive, Missed, Source};
 
@@ -103,6 +104,8 @@ struct Rounds<'a> {
     /// Each thread that takes a base has a clone.
     busy: mpsc::Sender<()>,
     may_base_at: Instant,
+    /// Since when the newest batch cannot be restored, for want of a base.
+    unbased_since: Option<Instant>,
 }
 
 impl Follower {
@@ -154,6 +157,9 @@ impl Follower {
                 catalogue
             }
         };
+        if let Some(name) = self.left_out(&catalogue, &placement) {
+            bail!("the archive follows {name}, which --graph leaves out: name it too, or another place");
+        }
         Ok(Rounds {
             follower: self,
             shared,
@@ -168,7 +174,19 @@ impl Follower {
             basing: None,
             busy,
             may_base_at: Instant::now(),
+            unbased_since: None,
         })
+    }
+
+    /// A graph of the cluster that the archive has so far, and that would be taken for dropped from now on.
+    fn left_out<'a>(&self, catalogue: &Catalogue, placement: &'a Placement) -> Option<&'a str> {
+        let tracks = &catalogue.spans.last().filter(|_| catalogue.history == placement.history)?.tracks;
+        let is_followed = |graph: &GraphEntry| {
+            let has_name = |it: &Track| it.lives.last().is_some_and(|life| life.name == graph.name);
+            !graph.is_dropped() && tracks.iter().any(|it| it.is_of(graph) && has_name(it))
+        };
+        let mut graphs = placement.measures.values().map(|part| &*part.graph);
+        graphs.find(|graph| is_followed(graph) && !self.source.is_wanted(graph, None)).map(|graph| &*graph.name)
     }
 
     async fn copy_results(&self, shared: &Shared) -> Infallible {
@@ -225,6 +243,9 @@ impl Rounds<'_> {
                     if !error.is::<Cut>() && std::mem::replace(&mut last_words, words.clone()) != words {
                         (self.follower.tell)(&words);
                     }
+                    if error.is::<NotServed>() {
+                        self.follower.source.learn_addresses().await;
+                    }
                     sleep(RETRY_PAUSE).await;
                 }
             }
@@ -265,6 +286,7 @@ impl Rounds<'_> {
 
         let (last, is_due) = (span.last, self.stored_at.is_none_or(|at| at.elapsed() >= IDLE_PAUSE));
         let has_news = !ends.is_empty() || is_new_span || has_base || has_results;
+        self.unbased_since = span.lacks_base().then(|| self.unbased_since.unwrap_or(listed_at));
         let ended_through = ended_through(span, &listed, &layouts);
         if has_news || is_due || is_last {
             catalogue.seen = listed.bookmark;
@@ -360,9 +382,16 @@ impl Rounds<'_> {
         layouts: &BTreeMap<TrackId, LayoutId>,
     ) -> Result<BTreeMap<TrackId, Piece>> {
         let (source, placement, mut pieces) = (&self.follower.source, &*listed.placement, BTreeMap::new());
-        let round = Round { source, placement, after: span.index, ends, turn: &self.turn };
+        let round = Round {
+            source,
+            placement,
+            after: span.index,
+            ends,
+            turn: &self.turn,
+            calls: Semaphore::new(CALLS_AT_ONCE),
+        };
         let copy = async |(&id, &layout)| (id, layout, round.copy(layout).await);
-        let mut copies = stream::iter(layouts).map(copy).buffer_unordered(GRAPHS_AT_ONCE);
+        let mut copies = stream::iter(layouts).map(copy).buffer_unordered(CALLS_AT_ONCE);
         while let Some((id, layout, items)) = copies.next().await {
             let items = match items {
                 // That is no reason to give up the other graphs.
@@ -445,11 +474,13 @@ impl Rounds<'_> {
             return false;
         };
         let is_in = |track: &&Track| {
-            let is_named = |name: &String| graphs.iter().any(|graph| graph.0 == *name);
+            // Under manual batches, a dropped graph and a new one of its name are alive at the same batch.
+            let is_named =
+                |name: &String| graphs.iter().any(|it| it.id == Some(track.graph.id) && it.graph.name() == name);
             track.after <= at.batch && track.life_at(at.batch).is_some_and(|life| is_named(&life.name))
         };
         let tracks = span.tracks.iter().filter(is_in).map(|track| track.id).collect();
-        span.bases.push(Base { name, at, checksum, tracks, edges: graphs.iter().map(|graph| graph.1).sum() });
+        span.bases.push(Base { name, at, checksum, tracks, edges: graphs.iter().map(|graph| graph.edges).sum() });
         (span.first, span.unbased_bytes) = (span.first.or(Some(at)), 0);
         (self.follower.tell)(&format!("the archive has a base at batch {}", at.batch));
         true
@@ -506,9 +537,10 @@ impl Rounds<'_> {
 
     /// Lets the cluster cut its log through that batch.
     fn note(&self, through: Batch, ended_through: Batch, lag_ms: u64) {
-        let (Source { host, log, .. }, archive) = (&self.follower.source, self.catalogue.id);
-        for node in log.log_nodes() {
-            let (host, note) = (host.clone(), NoteArchived { archive, through, ended_through, lag_ms });
+        let (source @ Source { host, log, .. }, archive) = (&self.follower.source, self.catalogue.id);
+        let unbased_ms = self.unbased_since.map_or(0, |since| since.elapsed().as_millis() as u64);
+        for node in source.with_leader(log.log_nodes()) {
+            let (host, note) = (host.clone(), NoteArchived { archive, through, ended_through, lag_ms, unbased_ms });
             tokio::spawn(async move { host.call(node, &note, ASK_TIMEOUT).await });
         }
     }

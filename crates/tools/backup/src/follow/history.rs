@@ -59,6 +59,7 @@ impl History {
     pub async fn read(self, past: &Past, kinds: &Kinds) -> Result<(Vec<String>, Vec<String>)> {
         let (from_ms, to_ms) = (self.from_ms.unwrap_or(0), self.to_ms.unwrap_or(u64::MAX));
         ensure!(from_ms <= to_ms, "--from is after --to");
+        let gaps = self.gaps(&past.catalogue.spans).into_iter();
         let (spans, sieve) = (&past.catalogue.spans, Arc::new(self.sieve(past, kinds)?));
         let overlaps = |span: &&Span| span.last.time_ms >= from_ms && span.first.is_none_or(|it| it.time_ms <= to_ms);
         let spans = Vec::from_iter(spans.iter().filter(overlaps));
@@ -83,9 +84,6 @@ impl History {
         }
         events.sort_by_key(|&(at, is_result, _)| (at.batch, is_result));
         let lines = events.into_iter().map(|(at, _, event)| format!("{},{},{event}", at.batch, time_text(at.time_ms)));
-        let gaps = spans[..spans.len() - 1]
-            .iter()
-            .map(|span| format!("the archive has a gap after batch {}", span.last.batch));
         let unknown = unknown.first().zip(unknown.last()).map(|(first, last)| {
             format!("the archive lacks the changed pairs of {} results, from batch {first} to {last}", unknown.len())
         });
@@ -97,6 +95,19 @@ impl History {
         let losses = spans.iter().flat_map(|span| &span.losses);
         let losses = losses.filter(|loss| loss.through.time_ms >= from_ms && loss.after.time_ms <= to_ms);
         Ok((lines.collect(), gaps.chain(losses.map(Loss::describe)).chain(unknown).chain(outrun).collect()))
+    }
+
+    /// The parts of its time that no span has. A side that is left open asks only for what the archive has there.
+    fn gaps(&self, spans: &[Span]) -> Vec<String> {
+        let (from_ms, to_ms) = (self.from_ms.unwrap_or(0), self.to_ms.unwrap_or(u64::MAX));
+        let start = |span: &Span| span.first.unwrap_or(span.last);
+        let first = spans.first().map(start).filter(|first| self.from_ms.is_some_and(|ms| ms < first.time_ms));
+        let last = spans.last().map(|span| span.last).filter(|last| self.to_ms.is_some_and(|ms| last.time_ms < ms));
+        let between = spans.windows(2).filter(|two| two[0].last.time_ms < to_ms && from_ms < start(&two[1]).time_ms);
+        let words = |what, at: Point| format!("the archive {what} batch {} ({})", at.batch, time_text(at.time_ms));
+        let between = between.map(|two| words("has a gap after", two[0].last));
+        let [first, last] = [first.map(|at| words("begins with", at)), last.map(|at| words("ends with", at))];
+        first.into_iter().chain(between).chain(last).collect()
     }
 
     fn sieve(self, past: &Past, kinds: &Kinds) -> Result<Sieve> {

@@ -100,7 +100,7 @@ pub(super) fn graphs_at<'a>(
         let is_wanted = only.is_empty() || only.iter().any(|graph| graph.name() == life.name);
         let is_served = |track| span.start_of(track, batch).is_some();
         // A graph that was brought back may have two tracks.
-        graphs.retain(|&(other, name)| name != life.name || is_served(other));
+        graphs.retain(|&(other, name)| name != life.name || other.graph.id != track.graph.id || is_served(other));
         if is_wanted && graphs.iter().all(|&(_, name)| name != life.name) {
             graphs.push((track, &life.name));
         }

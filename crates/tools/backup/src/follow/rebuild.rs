@@ -261,12 +261,14 @@ impl Gathered<'_> {
         let (earlier, later) = self.positions.split_at(self.positions.partition_point(|it| it.0 < batch));
         let is_same = |it: &&(Batch, _)| self.run_count(it.0) == self.run_count(batch);
         let mut same = later.iter().take_while(is_same).chain(earlier.iter().rev().take_while(is_same));
-        if let Some(known) = same.find_map(|it| it.1.clone().ok()) {
+        let moved = self.moved_positions(batch);
+        // A source may have been forgotten since, which takes no update.
+        let has_all = |known: &Positions| moved.iter().flat_map(Positions::keys).all(|name| known.contains_key(name));
+        if let Some(known) = same.find_map(|(at, known)| known.clone().ok().filter(|it| *at == batch || has_all(it))) {
             return Ok(known);
         }
         let names =
             |it: &(Batch, Result<Positions, _>)| it.1.clone().map_or_else(|names| names, |it| it.into_keys().collect());
-        let moved = self.moved_positions(batch);
         // A request without updates may have created or deleted a source on either side of `batch`.
         let leads_to = |moved: &Positions, next: &(Batch, _)| {
             let moves = self.moves.iter().filter(|it| batch < it.0 && it.0 <= next.0);
@@ -274,10 +276,11 @@ impl Gathered<'_> {
             expected.sort();
             expected == names(next)
         };
-        if let Some(moved) = moved.filter(|moved| later.first().is_some_and(|next| leads_to(moved, next))) {
-            return Ok(moved);
+        if let Some(moved) = moved.as_ref().filter(|moved| later.first().is_some_and(|next| leads_to(moved, next))) {
+            return Ok(moved.clone());
         }
-        let names = Vec::from_iter(earlier.last().into_iter().chain(later.first()).flat_map(names));
+        let around = earlier.last().into_iter().chain(later.first()).flat_map(names);
+        let names = Vec::from_iter(around.chain(moved.into_iter().flat_map(Positions::into_keys)));
         if names.is_empty() { Ok(Positions::new()) } else { Err(names) }
     }
 

@@ -4,10 +4,12 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use futures::future::try_join_all;
 use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{
     BatchEnd, Feed, FeedError, FeedItem, Follow, FollowThrough, LogIndex, Placement, SourceMoves,
 };
+use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use super::segment::Item;
@@ -16,6 +18,10 @@ use crate::{Missed, Source};
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_TRIES: u32 = 6;
 const RETRY_PAUSE: Duration = Duration::from_millis(30);
+/// A log node serves 64 at once.
+pub(super) const CALLS_AT_ONCE: usize = 48;
+/// A feed ends at each job. So a busy graph's batches are copied in so many stretches side by side, or each would cost a round trip.
+const STRETCHES: usize = 16;
 
 /// The log no longer has all that was asked for.
 #[derive(Debug, thiserror::Error)]
@@ -30,6 +36,7 @@ pub(super) struct Round<'a> {
     pub ends: &'a [BatchEnd],
     /// Which log node is asked.
     pub turn: &'a Cell<usize>,
+    pub calls: Semaphore,
 }
 
 impl Round<'_> {
@@ -46,8 +53,6 @@ impl Round<'_> {
         Ok(items)
     }
 
-    /// A feed does not say where a batch has ended that gave its graph no job. One that has updates on both sides of such an end, as far
-    /// as can be told, is asked for again batch by batch.
     async fn copy_from(
         &self,
         measure: LayoutId,
@@ -55,11 +60,34 @@ impl Round<'_> {
         ends: &[BatchEnd],
         items: &mut Vec<(Batch, Item)>,
     ) -> Result<()> {
-        let Some(last) = ends.last() else { return Ok(()) };
+        // One feed has all of an idle graph.
+        let (first, after) = self.copy_stretch(measure, after, ends, 1).await?;
+        let ends = &ends[ends.partition_point(|end| end.index <= after)..];
+        let stretches = ends.chunks(ends.len().div_ceil(STRETCHES).max(1));
+        let starts = [after].into_iter().chain(stretches.clone().map(|ends| ends[ends.len() - 1].index));
+        let copies = starts.zip(stretches).map(|(after, ends)| self.copy_stretch(measure, after, ends, usize::MAX));
+        items.extend(first.into_iter().chain(try_join_all(copies).await?.into_iter().flat_map(|it| it.0)));
+        Ok(())
+    }
+
+    /// Copies up to so many feeds, and says how far they go.
+    ///
+    /// A feed does not say where a batch has ended that gave its graph no job. One that has updates on both sides of such an end, as far
+    /// as can be told, is asked for again batch by batch.
+    async fn copy_stretch(
+        &self,
+        measure: LayoutId,
+        after: LogIndex,
+        ends: &[BatchEnd],
+        feeds_max: usize,
+    ) -> Result<(Vec<(Batch, Item)>, LogIndex)> {
+        let Some(last) = ends.last() else { return Ok((Vec::new(), after)) };
         let rules = self.source.measure(&self.placement.measures[&measure].graph)?;
         let lanes = rules.setup().grid.cells().flat_map(|cell| rules.lanes_of(cell)).collect();
         let (mut call, mut mixed_through) = (Follow { measure, lanes, after, pipe: None }, after);
-        while let Some(next) = ends.get(ends.partition_point(|end| end.index <= call.after)) {
+        let mut items = Vec::new();
+        for _ in 0..feeds_max {
+            let Some(next) = ends.get(ends.partition_point(|end| end.index <= call.after)) else { break };
             let bound = if call.after < mixed_through { next } else { last };
             let feed = self.feed(FollowThrough(call.clone(), bound.index)).await?;
             let moves = feed.moves.filter(|moves| *moves != SourceMoves::default());
@@ -76,13 +104,13 @@ impl Round<'_> {
             items.extend(moves.map(|moves| (next.batch, Item::Moves(moves))));
             call.after = feed.through;
         }
-        Ok(())
+        Ok((items, call.after))
     }
 
     async fn feed(&self, call: FollowThrough) -> Result<Feed> {
-        let mut nodes = self.source.log.log_nodes();
-        // The leader has every write to take.
-        nodes.sort_by_key(|&node| Some(node) == self.source.log.leader());
+        // The leader comes last, as it has every write to take.
+        let nodes = self.source.with_leader(self.source.log.log_nodes());
+        let _turn = self.calls.acquire().await?;
         for attempt in 0..CALL_TRIES {
             let turn = self.turn.get();
             // A slow link may need longer.

@@ -158,7 +158,7 @@ impl Salvage {
 
     /// Writes the backup. `scratch` needs room for one graph's part of the log, and `run` is a random number.
     pub async fn store(&self, archive: &Archive, kinds: &Kinds, scratch: &Arc<dyn Disk>, run: u64) -> Result<Manifest> {
-        ensure!(archive.manifest().await?.is_none(), TAKEN);
+        ensure!(archive.manifest().await?.is_none() && !archive.is_followed().await, TAKEN);
         let draft = archive.begin(run).await?;
         match self.store_parts(&draft, kinds, scratch).await {
             Ok(graphs) => draft.seal(self.last_batch(), graphs).await,

@@ -1,0 +1,13 @@
+# A copy of a graph was refused by the original's quota
+
+> Area: backups, the commands and Python. Status: fixed.
+
+**How it showed.** An outside test of backups found it. `restore --as` ended with 507, half filled, in a cluster that was 1% full.
+
+**Cause.** A copy was created with the quota, which may be below the graph's size, and only other restores may pass one.
+
+**Fix.** A copy gets its quota last.
+
+**Cost.** None.
+
+**Test.** `test_a_copy_is_filled_before_it_gets_the_quota`.
