@@ -175,6 +175,19 @@ def test_an_upgrade_may_not_give_the_nodes_other_pods(tmp_path: Path) -> None:
             render(ZONED | {"zones": zones}, tmp_path / "chart")
 
 
+def test_pods_of_other_zones_cannot_start_although_the_chart_is_only_rendered() -> None:
+    [installed] = [each for each in of_kind(render(ZONED), "ConfigMap") if each.get("immutable")]
+
+    def can_start(values: dict[str, Any]) -> set[bool]:
+        pods = [each["spec"]["template"]["spec"] for each in of_kind(render(ZONED | values), "StatefulSet")]
+        needs = [pod["containers"][0]["env"][0]["valueFrom"]["configMapKeyRef"] for pod in pods]
+        return {need["name"] == installed["metadata"]["name"] and need["key"] in installed["data"] for need in needs}
+
+    assert can_start({"memoryMiB": 128}) == {True}
+    for zones in ([], ["west", "east", "north"], ["east", "west", "south"]):
+        assert can_start({"zones": zones}) == {False}
+
+
 @pytest.mark.parametrize(("flags", "folder"), [(["--rejects", "/tmp/bad"], "/tmp"), (["--rejects=/a/b/c"], "/a/b")])
 def test_a_file_of_rejects_outlives_its_pod(flags: list[str], folder: str) -> None:
     manifests = render({"insecure": True, "connectors": {"offers": {"args": ["from-kafka", *flags]}}})

@@ -19,6 +19,7 @@
 mod departure;
 mod kinds;
 mod memory;
+mod place;
 mod stale_placement;
 
 use std::sync::Arc;
@@ -90,6 +91,10 @@ impl Node {
         let outgrown = tokio::spawn(until_outgrown(host.clone(), sequencer.borrow().clone()));
         roundhouse_worker::serve_as_go_between(&host);
         let entry = plan.entry(host.id()).expect("a node is in its configuration");
+        // The command that adds a node sees to its place, as it must tell a corrected address from another node's.
+        if cluster.node(host.id()).is_some_and(|node| node.pending.is_none()) {
+            tokio::spawn(place::report(log.clone(), entry.clone(), placement.clone()));
+        }
         let (fallback, in_force) = stale_placement::Fallback::new(placement.clone());
         let affordable_placement = memory::agree(log.clone(), entry, in_force.clone());
         let worker = roles.worker.then(|| {

@@ -44,9 +44,10 @@ pub(crate) fn agree(log: LogClient, own: NodeEntry, mut placements: Placements) 
     affordable
 }
 
-async fn insist(log: &LogClient, resize: &Admin) {
+/// Repeats `call` until it is done. Only a change of memory can be refused.
+pub(crate) async fn insist(log: &LogClient, call: &Admin) {
     loop {
-        match log.ask(resize, ASK_TIMEOUT).await {
+        match log.ask(call, ASK_TIMEOUT).await {
             Ok(Ok(Progress::Done)) => return,
             Ok(Err(refusal)) => tracing::error!("this node runs no cells until others have taken them: {refusal}"),
             Ok(Ok(Progress::Moving(_))) | Err(_) => {}

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::cases::side_by_side;
 use axum::http::Method;
 use roundhouse_model::{Grid, NodeId, Update, mix};
-use roundhouse_plan::{Cluster, MATCHING};
+use roundhouse_plan::{Cluster, MATCHING, Plan};
 use roundhouse_sim::{Answer, Ask, Change, Simulation, What, When};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -129,6 +129,34 @@ fn each_zone_in_turn_loses_its_disks_before_and_after_workers_are_added() {
         }
         sim.finish().unwrap();
     });
+}
+
+#[test]
+fn nodes_that_are_moved_onto_fewer_machines_spread_their_checkpoints_and_votes_again() {
+    let mut sim = start(Cluster::of_size(9), 1);
+    let placement = sim.machines.plan.first_placement(1);
+    let mut holders = placement.measures[&MATCHING].checkpoint_replicas.iter().cloned();
+    let together = holders.find(|nodes| nodes.iter().filter(|node| node.0 < 3).count() == 1).unwrap();
+    let home = together.iter().min().unwrap().0;
+    let (mut cluster, mut others) = (sim.machines.plan.cluster().clone(), (0..3).filter(|&it| it != home).cycle());
+    for node in &mut cluster.nodes {
+        let machine = match node.id {
+            NodeId(id @ 0..3) => id,
+            id if together.contains(&id) => home,
+            _ => others.next().unwrap(),
+        };
+        node.address = format!("machine{machine}:{}", 7300 + node.id.0);
+        sim.machines.world.kill(node.id);
+    }
+    sim.machines.plan = Plan::new(&cluster).unwrap().into();
+    sim.machines.start_all();
+    sim.await_health();
+    work(&mut sim, &[], 20 * SECOND);
+    assert_eq!(sim.await_health().warnings, [""; 0]);
+    together.iter().for_each(|&node| sim.machines.world.cut_power(node));
+    together.iter().for_each(|&node| sim.machines.world.disk(node).wipe());
+    work(&mut sim, &together, 5 * SECOND);
+    sim.finish().unwrap();
 }
 
 #[test]

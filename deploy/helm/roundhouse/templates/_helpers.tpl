@@ -61,3 +61,8 @@ gateway, so that all pods answer the same probes and can stand behind one Servic
 {{- define "roundhouse.addresses" -}}
 {{- range (fromJson .).nodes }}{{ .address }} {{ end }}
 {{- end }}
+
+{{/* Stands for the zones in their order, which decide each node's pod and volume. */}}
+{{- define "roundhouse.zonesKey" -}}
+zones-{{ .Values.zones | default list | toJson | sha256sum | trunc 16 }}
+{{- end }}

@@ -16,6 +16,17 @@ metadata:
 data:
   config.json: {{ include "roundhouse.config" . | quote }}
 ---
+# Kubernetes refuses to change this, and no node's container starts without its key. So other zones start no empty cluster on
+# new volumes, even where the chart is only rendered and can look nothing up.
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ .Release.Name }}-zones
+  labels: {{- include "roundhouse.labels" . | nindent 4 }}
+immutable: true
+data:
+  {{ include "roundhouse.zonesKey" . }}: {{ .Values.zones | default list | toJson | quote }}
+---
 # Gives each pod its name. A node is ready only once it has reached the others, so the names must not wait for that.
 apiVersion: v1
 kind: Service

@@ -58,6 +58,10 @@ spec:
           {{- include "roundhouse.container" $ | nindent 10 }}
           # It runs the node whose address is the pod's own.
           args: [node, --config, /etc/roundhouse/config.json, --dir, /var/lib/roundhouse]
+          env:
+            - name: FOUNDING_ZONES
+              valueFrom:
+                configMapKeyRef: {name: {{ $.Release.Name }}-zones, key: {{ include "roundhouse.zonesKey" $ }}}
           ports:
             - {name: nodes, containerPort: 7300}
             - {name: clients, containerPort: 7400}

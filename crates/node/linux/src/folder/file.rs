@@ -5,13 +5,14 @@ use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use roundhouse_environment::File;
 
+use super::Home;
 use super::janitor::Janitor;
 
 /// A smaller file is freed in less time than it takes to have another thread do it.
@@ -44,6 +45,8 @@ impl Appends {
 pub(super) struct OpenFile {
     file: Option<fs::File>,
     janitor: Arc<Janitor>,
+    /// Its folder and its latest name there, unless it is a scratch file or only read.
+    name: Mutex<Option<(Weak<Home>, Arc<str>)>>,
     /// Keeps appends out while the file is being moved.
     appending: Mutex<()>,
     appended_bytes: AtomicU64,
@@ -56,10 +59,15 @@ impl OpenFile {
         Self {
             file: Some(file),
             janitor,
+            name: Mutex::default(),
             appending: Mutex::default(),
             appended_bytes: AtomicU64::new(0),
             written_back_bytes: AtomicU64::new(0),
         }
+    }
+
+    pub(super) fn note_name(&self, home: &Arc<Home>, name: &str) {
+        *self.name.lock() = Some((Arc::downgrade(home), name.into()));
     }
 
     /// Whether it is large, and [`File::write_back`] has a piece to send.
@@ -140,7 +148,13 @@ impl File for OpenFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file().sync_data()
+        self.file().sync_data()?;
+        // What is synced is saved only if the next start will find it.
+        let name = self.name.lock().clone();
+        match name.and_then(|(home, name)| home.upgrade().zip(Some(name))) {
+            Some((home, name)) if !home.is_in_place(self.file(), &name) => home.restore(),
+            _ => Ok(()),
+        }
     }
 }
 

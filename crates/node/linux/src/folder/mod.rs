@@ -3,8 +3,12 @@
 //! It holds `identity`, which says whose it is and in which format, and the flat folder `files` that is the node's
 //! [`Disk`]. Any part of them may be missing, old or damaged at a start. Those that go missing later are put back.
 //! Beside them may be the folder `quarantine`, which is the operator's to remove at any time.
+//!
+//! The path counts only at the start. From then on all work goes through open handles, so it cannot reach another folder that is
+//! moved or mounted there.
 
 mod file;
+mod handle;
 mod janitor;
 mod read_only;
 mod restore;
@@ -15,15 +19,17 @@ use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use roundhouse_environment::{Disk, File, Space, quarantine};
 use roundhouse_model::{FormatVersion, NodeId};
 use rustix::fs::{FlockOperation, StatVfs, flock, fstatvfs};
+use tokio::sync::watch;
 
 use self::file::OpenFile;
+use self::handle::Handle;
 use self::janitor::Janitor;
 pub use self::read_only::ReadOnlyFolder;
 use self::share::Share;
@@ -36,20 +42,31 @@ const SERIES_MAX: usize = 256;
 
 /// A data folder that this process alone has open.
 pub struct Folder {
-    root: PathBuf,
-    files: PathBuf,
-    files_handle: fs::File,
+    home: Arc<Home>,
     birth: Option<Duration>,
     janitor: Arc<Janitor>,
+}
+
+/// What a folder shares with its open files.
+struct Home {
+    /// The folder that it is in.
+    above: Handle,
     /// The lock is on the folder itself, so that emptying the folder cannot shed it.
-    root_handle: fs::File,
+    root: Handle,
+    files: Handle,
     identity: Identity,
     /// What the identity file says, or is to say again if it is lost. The lock is held while that is written.
     format: Mutex<FormatVersion>,
-    /// The files that this process has made or opened. The lock is held while a name changes.
-    in_use: Mutex<BTreeMap<String, Arc<OpenFile>>>,
+    /// The lock is held while a name changes.
+    own: Mutex<Own>,
     restored_count: AtomicU64,
+    /// Whether another file has ever been put in the place of one of its own.
+    has_had_intruder: AtomicBool,
+    is_displaced: watch::Sender<bool>,
 }
+
+/// The files that were there at the start or have been made since. Those that this process has used are kept open.
+type Own = BTreeMap<String, Option<Arc<OpenFile>>>;
 
 /// Why a data folder cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -92,35 +109,20 @@ fn private_folder() -> fs::DirBuilder {
 impl Folder {
     /// Opens and locks the folder at `root`, and makes whatever it lacks.
     pub fn open(root: &Path, identity: Identity) -> Result<Self, FolderError> {
-        let root = std::path::absolute(root)?;
-        fs::create_dir_all(&root)?;
-        let lock = lock(&root, FlockOperation::NonBlockingLockExclusive)?;
+        let path = std::path::absolute(root)?;
+        fs::create_dir_all(&path)?;
+        let above = Handle::of_place(path.parent().unwrap_or(&path))?;
+        let root = Handle::new(lock(&path, FlockOperation::NonBlockingLockExclusive)?, path.clone());
         let format = take_ownership(&root.join("identity"), identity, FormatVersion::OLDEST)?.into();
-        let files = root.join("files");
-        private_folder().recursive(true).create(&files)?;
-        let janitor = Janitor::new(Share { node_count: 1 });
-        let (files_handle, (in_use, restored_count)) = (fs::File::open(&files)?, Default::default());
-        let birth = files_handle.metadata()?.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-        let folder = Self {
-            files_handle,
-            birth,
-            files,
-            root,
-            janitor,
-            root_handle: lock,
-            identity,
-            format,
-            in_use,
-            restored_count,
-        };
+        private_folder().recursive(true).create(root.join("files"))?;
+        let files = Handle::new(fs::File::open(root.join("files"))?, path.join("files"));
+        let birth = files.file.metadata()?.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        let own = Mutex::new(names_in(&files.join(""))?.into_iter().map(|name| (name, None)).collect());
         // A synced file is still lost with the power if the name of a folder above it is not.
-        folder
-            .root
-            .ancestors()
-            .take(3)
-            .filter_map(|path| fs::File::open(path).ok())
-            .try_for_each(|path| path.sync_all())?;
-        Ok(folder)
+        path.ancestors().take(3).filter_map(|path| fs::File::open(path).ok()).try_for_each(|path| path.sync_all())?;
+        let (restored_count, has_had_intruder, is_displaced) = Default::default();
+        let home = Home { above, root, files, identity, format, own, restored_count, has_had_intruder, is_displaced };
+        Ok(Self { home: Arc::new(home), birth, janitor: Janitor::new(Share { node_count: 1 }) })
     }
 
     /// Says that `node_count` nodes use the same disk, so that this one leaves the others their share of it.
@@ -128,40 +130,59 @@ impl Folder {
         Self { janitor: Janitor::new(Share { node_count }), ..self }
     }
 
-    fn open_file(&self, name: &str, is_new: bool) -> io::Result<Arc<dyn File>> {
-        let mut in_use = self.in_use.lock();
-        if let Some(file) = in_use.get(name).filter(|_| !is_new) {
-            return Ok(file.clone());
-        }
-        let file = Arc::new(OpenFile::new(open_shared(&path_of(&self.root, name), is_new)?, self.janitor.clone()));
-        if name.starts_with(quarantine::PREFIX) {
-            return Ok(file);
-        }
-        let stem = name.trim_end_matches(|it: char| it.is_ascii_digit());
-        let series_count = in_use.range(stem.to_owned()..).take_while(|(other, _)| other.starts_with(stem)).count();
-        if in_use.remove(name).is_some() || series_count < SERIES_MAX {
-            in_use.insert(name.to_owned(), file.clone());
-        }
-        Ok(file)
+    /// A path to the folder that this one was opened in, wherever that is by now. It holds only in this process.
+    pub fn above(&self) -> PathBuf {
+        self.home.above.join("")
     }
 
-    /// Moves a file into the quarantine, for good. It is no longer put back.
+    /// Ends once the folder's path is found to lead to another folder, or the folder above to be gone. Every sync then fails.
+    pub fn until_displaced(&self) -> impl Future<Output = ()> + use<> {
+        let mut is_displaced = self.home.is_displaced.subscribe();
+        async move {
+            if is_displaced.wait_for(|&it| it).await.is_err() {
+                std::future::pending().await
+            }
+        }
+    }
+
+    fn open_file(&self, name: &str, is_new: bool) -> io::Result<Arc<dyn File>> {
+        let mut own = self.home.own.lock();
+        if let Some(Some(file)) = own.get(name).filter(|_| !is_new) {
+            return Ok(file.clone());
+        }
+        let is_quarantined = name.starts_with(quarantine::PREFIX);
+        let folder = if is_quarantined { &self.home.root } else { &self.home.files };
+        let file = Arc::new(OpenFile::new(open_shared(&folder.join(name), is_new)?, self.janitor.clone()));
+        if is_quarantined {
+            return Ok(file);
+        }
+        file.note_name(&self.home, name);
+        let stem = name.trim_end_matches(|it: char| it.is_ascii_digit());
+        let series = own.range(stem.to_owned()..).take_while(|(other, _)| other.starts_with(stem));
+        let has_room = series.filter(|&(other, kept)| kept.is_some() && other != name).count() < SERIES_MAX;
+        own.insert(name.to_owned(), has_room.then(|| file.clone()));
+        Ok(file)
+    }
+}
+
+impl Home {
+    /// Moves a file into the quarantine, for good.
     fn move_to_quarantine(&self, from: &str, to: &str) -> io::Result<()> {
-        let path = path_of(&self.root, to);
+        let path = self.root.join(to);
         private_folder().recursive(true).create(path.parent().expect("it is in a lot"))?;
         let sync_folders =
             || path.ancestors().skip(1).take(3).try_for_each(|folder| fs::File::open(folder)?.sync_all());
         sync_folders()?;
-        let mut in_use = self.in_use.lock();
         fs::rename(self.files.join(from), &path)?;
-        in_use.remove(from);
-        drop(in_use);
         sync_folders()
     }
-}
 
-fn path_of(root: &Path, name: &str) -> PathBuf {
-    if name.starts_with(quarantine::PREFIX) { root.join(name) } else { root.join("files").join(name) }
+    fn require_format(&self, format: FormatVersion) -> io::Result<()> {
+        let mut named = self.format.lock();
+        *named =
+            take_ownership(&self.root.join("identity"), self.identity, format.max(*named)).map_err(io::Error::other)?;
+        Ok(())
+    }
 }
 
 fn lock(root: &Path, how: FlockOperation) -> Result<fs::File, FolderError> {
@@ -173,16 +194,16 @@ fn lock(root: &Path, how: FlockOperation) -> Result<fs::File, FolderError> {
     Ok(handle)
 }
 
-fn list(root: &Path) -> io::Result<Vec<String>> {
-    let names_in = |folder: &str| -> io::Result<Vec<String>> {
-        let entries = fs::read_dir(root.join(folder))?;
-        entries.filter_map(|entry| entry.map(|it| it.file_name().into_string().ok()).transpose()).collect()
-    };
-    let mut names = names_in("files")?;
+fn names_in(folder: &Path) -> io::Result<Vec<String>> {
+    fs::read_dir(folder)?.filter_map(|entry| entry.map(|it| it.file_name().into_string().ok()).transpose()).collect()
+}
+
+fn list(root: &Path, files: &Path) -> io::Result<Vec<String>> {
+    let mut names = names_in(files)?;
     // Whatever the operator does in the quarantine must not stop the node.
-    for lot in names_in(quarantine::PREFIX).unwrap_or_default() {
+    for lot in names_in(&root.join(quarantine::PREFIX)).unwrap_or_default() {
         let lot = format!("{}{lot}/", quarantine::PREFIX);
-        names.extend(names_in(&lot).unwrap_or_default().iter().map(|name| format!("{lot}{name}")));
+        names.extend(names_in(&root.join(&lot)).unwrap_or_default().iter().map(|name| format!("{lot}{name}")));
     }
     names.sort();
     Ok(names)
@@ -247,14 +268,11 @@ fn parse_identity(bytes: &[u8]) -> Option<(FormatVersion, Identity)> {
 
 impl Disk for Folder {
     fn require_format(&self, format: FormatVersion) -> io::Result<()> {
-        let mut named = self.format.lock();
-        *named =
-            take_ownership(&self.root.join("identity"), self.identity, format.max(*named)).map_err(io::Error::other)?;
-        Ok(())
+        self.home.require_format(format)
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        match self.restoring(|| self.open_file(name, true)) {
+        match self.home.restoring(|| self.open_file(name, true)) {
             // Truncating would pull the old contents from under those who are reading them.
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
                 self.remove(name).and_then(|()| self.open_file(name, true))
@@ -268,36 +286,43 @@ impl Disk for Folder {
     }
 
     fn scratch(&self) -> io::Result<Arc<dyn File>> {
-        let file = Arc::new(OpenFile::new(self.restoring(|| tempfile::tempfile_in(&self.root))?, self.janitor.clone()));
+        let file = self.home.restoring(|| tempfile::tempfile_in(self.home.root.join("")))?;
+        let file = Arc::new(OpenFile::new(file, self.janitor.clone()));
         self.janitor.watch(&file);
         Ok(file)
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        self.restore()?;
-        list(&self.root)
+        self.home.restore()?;
+        list(&self.home.root.join(""), &self.home.files.join(""))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        if to.starts_with(quarantine::PREFIX) {
-            return self.restoring(|| self.move_to_quarantine(from, to));
-        }
-        self.restoring(|| {
-            let mut in_use = self.in_use.lock();
-            fs::rename(self.files.join(from), self.files.join(to))?;
-            let (_replaced, moved) = (in_use.remove(to), in_use.remove(from));
-            in_use.extend(moved.map(|file| (to.to_owned(), file)));
+        let home = &self.home;
+        home.restoring(|| {
+            let mut own = home.own.lock();
+            home.clear_intruder(&own, from)?;
+            if to.starts_with(quarantine::PREFIX) {
+                return home.move_to_quarantine(from, to).map(|()| drop(own.remove(from)));
+            }
+            home.clear_intruder(&own, to)?;
+            fs::rename(home.files.join(from), home.files.join(to))?;
+            let moved = own.remove(from).flatten().inspect(|file| file.note_name(home, to));
+            own.insert(to.to_owned(), moved);
             Ok(())
         })
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
+        let (mut own, path) = (self.home.own.lock(), self.home.files.join(name));
+        let was_intruder = self.home.clear_intruder(&own, name)?;
         // While it is open it is not freed, which leaves a large one to the janitor.
-        let open = self.open(name);
-        let mut in_use = self.in_use.lock();
-        in_use.remove(name);
-        match fs::remove_file(self.files.join(name)) {
-            Err(error) if error.kind() == ErrorKind::NotFound && open.is_ok() => Ok(()),
+        let reopen = || Some(Arc::new(OpenFile::new(open_shared(&path, false).ok()?, self.janitor.clone())));
+        let open = own.remove(name).flatten().or_else(reopen);
+        let outcome = fs::remove_file(&path);
+        drop(own);
+        match outcome {
+            Err(error) if error.kind() == ErrorKind::NotFound && (open.is_some() || was_intruder) => Ok(()),
             outcome => outcome,
         }
     }
@@ -307,15 +332,16 @@ impl Disk for Folder {
     }
 
     fn sync_names(&self) -> io::Result<()> {
-        self.files_handle.sync_all()
+        self.home.files.file.sync_all()?;
+        if self.home.is_in_place(&self.home.files.file, "") { Ok(()) } else { self.home.restore() }
     }
 
     fn restore_lost(&self) -> io::Result<()> {
-        self.restore()
+        self.home.restore()
     }
 
     fn restored_count(&self) -> u64 {
-        self.restored_count.load(Ordering::Relaxed)
+        self.home.restored_count.load(Ordering::Relaxed)
     }
 
     fn append_under_way(&self) -> Option<u64> {
@@ -324,7 +350,7 @@ impl Disk for Folder {
 
     fn space(&self) -> Option<Space> {
         // Some file systems have no size.
-        fstatvfs(&self.root_handle).ok().filter(|it| it.f_blocks > 0).map(|figures| usable_space(&figures))
+        fstatvfs(&self.home.root.file).ok().filter(|it| it.f_blocks > 0).map(|figures| usable_space(&figures))
     }
 }
 
@@ -367,7 +393,7 @@ mod tests {
     fn no_other_user_can_reach_the_files() {
         let root = tempfile::tempdir().unwrap();
         let folder = Folder::open(root.path(), OURS).unwrap();
-        assert_eq!(std::os::unix::fs::MetadataExt::mode(&folder.files.metadata().unwrap()) & 0o777, 0o700);
+        assert_eq!(std::os::unix::fs::MetadataExt::mode(&folder.home.files.file.metadata().unwrap()) & 0o777, 0o700);
     }
 
     #[test]
@@ -449,7 +475,7 @@ mod tests {
         let folder = Folder::open(root.path(), OURS).unwrap();
         let len_bytes = 2 * file::LARGE_BYTES + 1;
         folder.create("a").unwrap().append(&vec![7; len_bytes as usize]).unwrap();
-        let (reader, spy) = (folder.open("a").unwrap(), fs::File::open(folder.files.join("a")).unwrap());
+        let (reader, spy) = (folder.open("a").unwrap(), fs::File::open(folder.home.files.join("a")).unwrap());
         folder.remove("a").unwrap();
         folder.janitor.wait_until_done();
         assert_eq!(reader.len_bytes().unwrap(), len_bytes);

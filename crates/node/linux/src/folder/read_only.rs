@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use roundhouse_environment::{File, ReadOnly};
+use roundhouse_environment::{File, ReadOnly, quarantine};
 use rustix::fs::FlockOperation;
 
 use super::file::OpenFile;
@@ -39,10 +39,11 @@ impl ReadOnlyFolder {
 
 impl ReadOnly for ReadOnlyFolder {
     fn open_to_read(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(OpenFile::new(fs::File::open(super::path_of(&self.root, name))?, self.janitor.clone())))
+        let folder = if name.starts_with(quarantine::PREFIX) { "" } else { "files" };
+        Ok(Arc::new(OpenFile::new(fs::File::open(self.root.join(folder).join(name))?, self.janitor.clone())))
     }
 
     fn names(&self) -> io::Result<Vec<String>> {
-        super::list(&self.root)
+        super::list(&self.root, &self.root.join("files"))
     }
 }

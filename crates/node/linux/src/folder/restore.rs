@@ -4,86 +4,164 @@
 //! All of that would be gone at the next start. But for the same reason nothing is lost yet: the folder keeps every file
 //! that the node has used open, and copies it back under its name. That needs no other node, so it also saves a cluster
 //! of one, and one whose folders are all emptied at once.
+//!
+//! It never does so over anything. A file that has taken the place of one of its own goes to the quarantine. And if another
+//! folder has taken the place of its own, or the folder above is gone, it is *displaced*: it saves nothing any more.
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::path::Path;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use roundhouse_environment::Disk;
+use roundhouse_environment::quarantine;
 use roundhouse_model::FormatVersion;
 use rustix::fs::{FlockOperation, flock};
 
-use super::Folder;
 use super::file::{OpenFile, is_at, redirect};
+use super::handle::Handle;
+use super::{Home, Own, names_in};
 
 /// What a file is called, beside `files`, until all of it is back.
 const DRAFT: &str = "restoring";
+/// How long whoever is removing, moving or swapping things is given to finish. What is left then shows which it was.
+const SETTLE_PAUSE: Duration = Duration::from_millis(500);
 
-impl Folder {
+impl Home {
+    /// Whether a node that started now would find `file` as `name` in `files`.
+    pub(super) fn is_in_place(&self, file: &fs::File, name: &str) -> bool {
+        !*self.is_displaced.borrow() && is_at(file, &self.files.place.join(name)).unwrap_or(false)
+    }
+
     /// Puts back all that is lost.
     pub(super) fn restore(&self) -> io::Result<()> {
-        let names: Vec<String> = {
-            let in_use = self.in_use.lock();
-            self.restore_folders()?;
-            in_use.keys().cloned().collect()
-        };
-        for name in names {
-            // For one file at a time, so that the log can go on in between.
-            if let Some(file) = self.in_use.lock().get(&name)
-                && !file.is_at(&self.files.join(&name))?
-            {
-                tracing::error!(name, "a file was removed or replaced while this node ran, and is being put back");
-                self.restore_file(&name, file)?;
+        if *self.is_displaced.borrow() {
+            return Err(self.displace());
+        }
+        let names = Vec::from_iter(self.own.lock().keys().cloned());
+        let mut is_whole = self.files.is_in_place()?;
+        for name in &names {
+            is_whole = is_whole && self.lost(&self.own.lock(), name)?.is_none();
+        }
+        if !is_whole {
+            std::thread::sleep(SETTLE_PAUSE);
+            let names = {
+                let own = self.own.lock();
+                self.restore_folders()?;
+                Vec::from_iter(own.keys().cloned())
+            };
+            // One file at a time, so that the log can go on in between.
+            names.iter().try_for_each(|name| self.restore_file(&self.own.lock(), name))?;
+        }
+        // Whole folders are copied in file by file, and two logs in one folder spoil each other.
+        if self.has_had_intruder.load(Ordering::Relaxed) {
+            for name in names_in(&self.files.join(""))? {
+                self.clear_intruder(&self.own.lock(), &name)?;
             }
         }
-        Ok(())
+        self.require_format(FormatVersion::OLDEST)
     }
 
     /// Does `work`, and again after putting things back if it missed any.
     pub(super) fn restoring<T>(&self, work: impl Fn() -> io::Result<T>) -> io::Result<T> {
         match work() {
-            Err(error) if error.kind() == ErrorKind::NotFound => self.restore().and_then(|()| work()),
+            // A folder that has been removed may refuse a new file in either way.
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) => {
+                self.restore().and_then(|()| work())
+            }
             outcome => outcome,
         }
     }
 
-    /// The folder above the node's own is not made again: whoever removes that is done with the cluster.
+    /// Moves what is called `name` to the quarantine, unless it is the node's own. Says whether it has.
+    pub(super) fn clear_intruder(&self, own: &Own, name: &str) -> io::Result<bool> {
+        let is_own = own.contains_key(name) && self.lost(own, name)?.is_none();
+        if is_own || !exists(&self.files.join(name))? {
+            return Ok(false);
+        }
+        let (mut kept, mut count) = (format!("{}intruders/{name}", quarantine::PREFIX), 1);
+        while exists(&self.root.join(&kept))? {
+            count += 1;
+            kept = format!("{}intruders.{count}/{name}", quarantine::PREFIX);
+        }
+        tracing::error!(name, kept, "a file was put into the folder while this node ran");
+        self.has_had_intruder.store(true, Ordering::Relaxed);
+        self.move_to_quarantine(name, &kept).map(|()| true)
+    }
+
+    /// The open file that was called `name`, if that name no longer leads to it.
+    fn lost<'a>(&self, own: &'a Own, name: &str) -> io::Result<Option<&'a OpenFile>> {
+        let Some(Some(file)) = own.get(name) else { return Ok(None) };
+        Ok((!file.is_at(&self.files.join(name))?).then_some(file))
+    }
+
+    /// The folder above the node's own is not made again: whoever removes or moves that is done with the cluster, or with its place.
     fn restore_folders(&self) -> io::Result<()> {
-        for (path, handle) in [(&self.root, &self.root_handle), (&self.files, &self.files_handle)] {
-            if is_at(handle, path)? {
-                continue;
+        for (folder, above) in [(&self.root, &self.above), (&self.files, &self.root)] {
+            if !folder.is_in_place()? {
+                self.restore_folder(folder, above)?;
             }
-            if !path.is_dir() {
-                super::private_folder().create(path)?;
-            }
-            let new = fs::File::open(path)?;
-            flock(&new, FlockOperation::NonBlockingLockExclusive)?;
-            fs::File::open(path.join(".."))?.sync_all()?;
-            redirect(handle, &new)?;
         }
         self.require_format(FormatVersion::OLDEST)
     }
 
-    fn restore_file(&self, name: &str, file: &OpenFile) -> io::Result<()> {
+    fn restore_folder(&self, folder: &Handle, above: &Handle) -> io::Result<()> {
+        let Some(name) = folder.place.file_name().and_then(|name| name.to_str()) else { return Err(self.displace()) };
+        if *self.is_displaced.borrow() || !above.is_in_place()? {
+            return Err(self.displace());
+        }
+        let path = above.join(name);
+        if !exists(&path)? {
+            super::private_folder().create(&path)?;
+        }
+        // A link may have lost its target.
+        let new =
+            fs::File::open(&path).map_err(|it| if it.kind() == ErrorKind::NotFound { self.displace() } else { it });
+        let new = Handle::new(new?, path);
+        let is_vacant = new.file.metadata()?.is_dir() && fs::read_dir(new.join(""))?.next().is_none();
+        if !is_vacant || flock(&new.file, FlockOperation::NonBlockingLockExclusive).is_err() {
+            return Err(self.displace());
+        }
+        fs::File::open(new.join(".."))?.sync_all()?;
+        redirect(&folder.file, &new.file)
+    }
+
+    fn restore_file(&self, own: &Own, name: &str) -> io::Result<()> {
+        let Some(file) = self.lost(own, name)? else { return Ok(()) };
+        tracing::error!(name, "a file was removed or replaced while this node ran, and is being put back");
         let draft = self.root.join(DRAFT);
         let _none_is_left_as_a_rule = fs::remove_file(&draft);
         file.move_to(super::open_shared(&draft, true)?, || {
+            self.clear_intruder(own, name)?;
             fs::rename(&draft, self.files.join(name))?;
-            self.files_handle.sync_all()
+            self.files.file.sync_all()
         })?;
         self.restored_count.fetch_add(1, Ordering::Relaxed);
         Ok(())
+    }
+
+    fn displace(&self) -> io::Error {
+        self.is_displaced.send_replace(true);
+        io::Error::other(format!("{} is no longer the folder that this node opened", self.root.place.display()))
+    }
+}
+
+fn exists(path: &Path) -> io::Result<bool> {
+    match fs::symlink_metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        found => found.map(|_| true),
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::path::Path;
+    use std::collections::BTreeMap;
 
+    use roundhouse_environment::Disk;
     use roundhouse_model::NodeId;
 
     use super::*;
-    use crate::{FolderError, Identity};
+    use crate::{Folder, FolderError, Identity};
 
     const OURS: Identity = Identity { cluster: 7, node: NodeId(1) };
 
@@ -110,7 +188,7 @@ mod tests {
             |root| fs::remove_dir_all(root.join("files")),
             |root| fs::remove_dir_all(root),
         ];
-        for blow in blows {
+        for (blow, kept) in blows.into_iter().zip([None, Some("quarantine/intruders/a"), None, None]) {
             let parent = tempfile::tempdir().unwrap();
             let root = parent.path().join("node");
             let folder = Folder::open(&root, OURS).unwrap();
@@ -123,7 +201,7 @@ mod tests {
             folder.rename("closed", "b").unwrap();
             folder.restore_lost().unwrap();
             file.append(b"3").unwrap();
-            assert_eq!(folder.list().unwrap(), ["a", "b"]);
+            assert_eq!(folder.list().unwrap(), Vec::from_iter(["a", "b"].into_iter().chain(kept)));
             assert_eq!(
                 ["a", "b"].map(|name| fs::read_to_string(root.join("files").join(name)).unwrap()),
                 ["123", "kept"]
@@ -141,6 +219,81 @@ mod tests {
         folder.create("segment").unwrap().append(b"kept").unwrap();
         fs::remove_file(root.path().join("files/segment")).and_then(|()| folder.restore_lost()).unwrap();
         assert_eq!(fs::read(root.path().join("files/segment")).unwrap(), b"kept");
+    }
+
+    #[test]
+    fn what_is_synced_is_found_at_the_next_start() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::open(root.path(), OURS).unwrap();
+        let file = folder.create("draft").unwrap();
+        folder.rename("draft", "log").and_then(|()| fs::remove_file(root.path().join("files/log"))).unwrap();
+        file.append(b"saved").and_then(|()| file.sync()).unwrap();
+        assert_eq!(fs::read(root.path().join("files/log")).unwrap(), b"saved");
+    }
+
+    /// Every file below `folder`, with what it holds.
+    fn contents(folder: &Path) -> BTreeMap<std::path::PathBuf, Vec<u8>> {
+        let paths = fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
+        let of = |path: std::path::PathBuf| match fs::read(&path) {
+            Ok(bytes) => BTreeMap::from([(path, bytes)]),
+            Err(_) => contents(&path),
+        };
+        paths.flat_map(of).collect()
+    }
+
+    #[tokio::test]
+    async fn another_folder_in_its_place_is_not_touched_and_nothing_more_is_saved() {
+        for swapped in ["", "node", "node/files"] {
+            let top = tempfile::tempdir().unwrap();
+            let [used, real] = ["used", "real"].map(|name| top.path().join(name));
+            let [folder, _] = [&used, &real].map(|above| {
+                let folder = Folder::open(&above.join("node"), OURS).unwrap();
+                for name in ["log", "term", "old"] {
+                    folder.create(name).unwrap().append(above.as_os_str().as_encoded_bytes()).unwrap();
+                }
+                folder
+            });
+            fs::rename(used.join(swapped), top.path().join("aside")).unwrap();
+            fs::rename(real.join(swapped), used.join(swapped)).unwrap();
+            let before = contents(&used);
+            let _may_fail = (folder.create("new").and_then(|_| folder.rename("new", "term")), folder.remove("old"));
+            assert!(folder.open("log").unwrap().sync().is_err() && folder.sync_names().is_err(), "{swapped}");
+            assert!(folder.restore_lost().is_err() && folder.list().is_err());
+            assert_eq!(contents(&used), before);
+            folder.until_displaced().await;
+        }
+    }
+
+    #[test]
+    fn a_new_folder_above_gets_nothing() {
+        let top = tempfile::tempdir().unwrap();
+        let above = top.path().join("cluster");
+        let folder = Folder::open(&above.join("node"), OURS).unwrap();
+        let file = folder.create("log").unwrap();
+        fs::remove_dir_all(&above).and_then(|()| fs::create_dir(&above)).unwrap();
+        assert!(file.sync().is_err() && fs::read_dir(above).unwrap().next().is_none());
+    }
+
+    #[test]
+    fn files_that_are_moved_in_over_its_own_are_all_kept_apart() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::open(root.path(), OURS).unwrap();
+        let names = ["cut", "gone", "segment", "term"];
+        for name in ["cut", "draft", "gone", "term"] {
+            folder.create(name).unwrap().append(b"own").unwrap();
+        }
+        for name in names {
+            fs::write(root.path().join(name), "other").unwrap();
+            fs::rename(root.path().join(name), root.path().join("files").join(name)).unwrap();
+        }
+        folder.rename("draft", "term").and_then(|()| folder.remove("gone")).unwrap();
+        folder.restore_lost().unwrap();
+        let holding = |folder: &str, names: &[&str], text: &str| {
+            let place = root.path().join(folder);
+            assert_eq!(contents(&place), names.iter().map(|name| (place.join(name), text.into())).collect());
+        };
+        holding("files", &["cut", "term"], "own");
+        holding("quarantine/intruders", &names, "other");
     }
 
     #[test]

@@ -4,6 +4,7 @@
 
 use std::fs;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -91,6 +92,21 @@ impl Process {
     pub fn runs_another_program(&self) -> bool {
         let programs = [self.pid, std::process::id()].map(|pid| fs::read_link(format!("/proc/{pid}/exe")));
         matches!(programs, [Ok(its), Ok(own)] if its != own)
+    }
+
+    /// Whether it may have been started in the folder that is at `dir` now. A node keeps that open beside its own.
+    pub fn may_work_in(&self, dir: &Path) -> bool {
+        let (Ok(entries), Ok(present)) = (fs::read_dir(format!("/proc/{}/fd", self.pid)), fs::metadata(dir)) else {
+            return true;
+        };
+        let is_only_a_place = |number: &std::ffi::OsStr| {
+            let facts = fs::read_to_string(Path::new(&format!("/proc/{}/fdinfo", self.pid)).join(number)).ok()?;
+            let flags = facts.lines().find_map(|line| line.strip_prefix("flags:"))?;
+            Some(i32::from_str_radix(flags.trim(), 8).ok()? & libc::O_PATH != 0)
+        };
+        let folders = entries.flatten().filter_map(|entry| Some((fs::metadata(entry.path()).ok()?, entry.file_name())));
+        let mut above = folders.filter(|(facts, number)| facts.is_dir() && is_only_a_place(number) == Some(true));
+        above.next().is_none_or(|(facts, _)| (facts.dev(), facts.ino()) == (present.dev(), present.ino()))
     }
 
     fn status(&self) -> String {

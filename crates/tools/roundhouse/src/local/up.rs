@@ -88,7 +88,14 @@ impl Up {
             "the cluster in {} is running already: connect to it, as Client.from_dir does",
             dir.display()
         );
-        let plan = if super::config_path(dir).exists() { self.stored_plan(dir)? } else { self.new_plan(dir)? };
+        let is_new = !super::config_path(dir).exists();
+        let is_stranger = |process: &processes::Process| !process.is_doomed() && (is_new || !process.may_work_in(dir));
+        ensure!(
+            !processes::find(&super::config_path(dir))?.iter().any(is_stranger),
+            "the nodes of a cluster that was in {} before are still running: stop them with `roundhouse down` first",
+            dir.display()
+        );
+        let plan = if is_new { self.new_plan(dir)? } else { self.stored_plan(dir)? };
         let security = crate::security::Security::of(plan.cluster(), &super::config_path(dir));
         let asker = readiness::Asker::with(security.keys.as_ref())?;
 

@@ -1,7 +1,6 @@
 //! Running all the nodes that a configuration places on this machine, so that every host takes the same command.
 
 use std::collections::BTreeMap;
-use std::net::UdpSocket;
 use std::process::{Child, Command};
 use std::time::Duration;
 
@@ -12,7 +11,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::signal::unix;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Run;
+use super::first_start::is_this_machine;
+use super::{DISPLACED_STATUS, Run};
 
 /// Also the pause before a restart.
 const WATCH_EVERY: Duration = Duration::from_secs(1);
@@ -38,14 +38,15 @@ pub(super) async fn run(flags: &Run, cluster: &Cluster, mut terminate: unix::Sig
     for id in nodes_here(cluster)? {
         running.insert(id, start(id)?);
     }
-    while !running.is_empty() {
+    // With `--restart` it never ends by itself, or its service would start the nodes that must wait for an operator.
+    while flags.restart || !running.is_empty() {
         if timeout(WATCH_EVERY, terminate.recv()).await.is_ok() {
             return stop(running.into_values().collect()).await;
         }
         for (id, mut node) in std::mem::take(&mut running) {
             if let Some(status) = node.0.try_wait()? {
                 tracing::warn!("node {id} ended ({status})");
-                if !flags.restart {
+                if !flags.restart || status.code() == Some(DISPLACED_STATUS) {
                     continue;
                 }
                 node = start(id)?;
@@ -67,12 +68,11 @@ async fn stop(mut nodes: Vec<NodeProcess>) -> Result<()> {
     Ok(())
 }
 
-/// A host is this machine if a socket can be bound to it.
 fn nodes_here(cluster: &Cluster) -> Result<Vec<NodeId>> {
     let (mut is_here, mut nodes) = (BTreeMap::new(), Vec::new());
     for node in cluster.present() {
         let host = node.host();
-        if *is_here.entry(host).or_insert_with(|| UdpSocket::bind(format!("{host}:0")).is_ok()) {
+        if *is_here.entry(host).or_insert_with(|| is_this_machine(host)) {
             nodes.push(node.id);
         }
     }

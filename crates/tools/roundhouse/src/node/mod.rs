@@ -4,6 +4,7 @@
 //! first, only so that results go on. SIGINT ends it at once.
 
 mod children;
+mod first_start;
 pub mod handover;
 mod heap;
 mod http_port;
@@ -28,6 +29,9 @@ use self::handover::insist;
 use self::http_port::HttpPort;
 use crate::security::Security;
 use crate::{config, local, system};
+
+/// The status of a node whose folder was swapped or moved under it. A new start might find half of a folder, or none.
+const DISPLACED_STATUS: i32 = 78;
 
 /// The flags of `roundhouse node`.
 #[derive(clap::Args)]
@@ -143,11 +147,14 @@ impl Run {
         let http = if roles.gateway { Some(bind(&config.http_address()).await?) } else { None };
         let http = http.map(|http| HttpPort::new(http, &security, &plan, id)).transpose()?;
         let (identity, path) = (Identity { cluster: plan.fingerprint(), node: id }, data_dir(&self.dir, id));
+        first_start::check(&self.dir, plan.cluster(), config, identity)?;
         let open = async || Folder::open(&path, identity);
         let folder = insist(open, |error| matches!(error, FolderError::Locked)).await;
         let cannot_use = || format!("cannot use {}", path.display());
         let folder = folder.with_context(cannot_use)?;
         owners::claim(&path, &folder, plan.cluster().copy).with_context(cannot_use)?;
+        let (displaced, above) = (folder.until_displaced(), folder.above());
+        first_start::note(&above, config);
         let folder = folder.shared_by(plan.cluster().neighbour_count(config) as u32);
         tracing::info!(address = port.address(), ?roles, "starting {identity}");
 
@@ -162,7 +169,7 @@ impl Run {
         started.get_or_init(|| departure);
         tokio::spawn(local::manifest::follow_votes(host.clone(), sequencer, self.dir.clone()));
         if roles.log {
-            old_copy::keep_note(&host, &path, sighting);
+            old_copy::keep_note(&host, &data_dir(&above, id), sighting);
         }
         // A task, so that it also goes on during a long step. Readers keep the other roles busy even at rest.
         match heap::count(memory_bytes, cores) {
@@ -181,6 +188,14 @@ impl Run {
         tokio::select! {
             outcome = serving => outcome,
             _ = outgrown => start_again(),
+            () = displaced => {
+                tracing::error!(
+                    "{} was moved, removed or replaced while this node ran. It has left what is there now as it is, and stops. \
+                     Start it again once its data is where it should be",
+                    path.display()
+                );
+                std::process::exit(DISPLACED_STATUS)
+            }
         }
     }
 }

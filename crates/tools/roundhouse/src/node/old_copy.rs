@@ -4,11 +4,11 @@
 //! that is moved, with the note or without, is never behind it, and no crash leaves a log so while it is the only one.
 //! A log that is behind it waits, unchanged, until the operator puts the newer folder back or forces a recovery.
 
-use std::fs::OpenOptions;
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use roundhouse_environment::Host;
 use roundhouse_node::Sighting;
@@ -21,14 +21,15 @@ const NOTE_BYTES: usize = 256;
 /// Tells a node that has just started what the note beside its folder at `path` says, and keeps that up to date.
 pub fn keep_note(host: &Host, path: &Path, mut sighting: watch::Receiver<Option<Sighting>>) {
     read_note(path).inspect(|noted| host.tell([host.id()], noted));
-    let (host, path, mut has_warned) = (host.clone(), Arc::new(path.with_extension(EXTENSION)), false);
+    let note = Arc::new(Note { path: path.with_extension(EXTENSION), file: Mutex::default() });
+    let (host, mut has_warned) = (host.clone(), false);
     tokio::spawn(async move {
         while sighting.changed().await.is_ok() {
-            let (latest, target) = (*sighting.borrow_and_update(), path.clone());
-            if let Err(error) = host.blocking(move || write_note(&target, latest)).await
+            let (latest, note) = (*sighting.borrow_and_update(), note.clone());
+            if let Err(error) = host.blocking(move || note.write(latest)).await
                 && !std::mem::replace(&mut has_warned, true)
             {
-                tracing::warn!(%error, "{} cannot be written, so an old copy may go unnoticed", path.display());
+                tracing::warn!(%error, "the note beside the data folder cannot be written, so an old copy may go unnoticed");
             }
         }
     });
@@ -40,8 +41,21 @@ fn read_note(folder_path: &Path) -> Option<Sighting> {
     (checksum == sighting.checksum()).then_some(sighting)
 }
 
-/// It is not synced, as that would slow the log's own syncs. After a loss of power it is older, and still true.
-fn write_note(path: &Path, sighting: Option<Sighting>) -> io::Result<()> {
-    let text = format!("{:NOTE_BYTES$}", serde_json::to_string(&sighting.map(|it| (it, it.checksum())))?);
-    OpenOptions::new().write(true).create(true).truncate(false).open(path)?.write_all_at(text.as_bytes(), 0)
+struct Note {
+    path: PathBuf,
+    /// It stays open, so that a note which is put back together with another folder is not overwritten.
+    file: Mutex<Option<File>>,
+}
+
+impl Note {
+    /// It is not synced, as that would slow the log's own syncs. After a loss of power it is older, and still true.
+    fn write(&self, sighting: Option<Sighting>) -> io::Result<()> {
+        let text = format!("{:NOTE_BYTES$}", serde_json::to_string(&sighting.map(|it| (it, it.checksum())))?);
+        let mut file = self.file.lock().unwrap_or_else(PoisonError::into_inner);
+        let open = match file.take().filter(|_| self.path.exists()) {
+            Some(open) => open,
+            None => File::options().write(true).create(true).truncate(false).open(&self.path)?,
+        };
+        file.insert(open).write_all_at(text.as_bytes(), 0)
+    }
 }

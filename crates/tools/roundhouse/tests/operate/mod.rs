@@ -2,6 +2,7 @@
 
 mod backup;
 mod members;
+mod slips;
 
 use std::collections::BTreeSet;
 use std::fs;
