@@ -92,7 +92,7 @@ A line of `limited.tokens` ends with `tenant=NAME`. The tokens of lines without 
 A producer that moves to another tenant may repeat its last request and go on counting. Revoke its old token first, or a delayed copy of an earlier request could be applied again.
 
 - **Tokens** need no restart: a gateway follows its token files within two seconds. A file may have several lines, so add the new token, move the clients over, and delete
-  the old one. A word that begins with `#` begins a comment. Streams of a revoked token are cut off. While a token file is malformed, or a `.token` file is missing, the gateway reports an error and keeps the tokens that it had.
+  the old one. A word that begins with `#` begins a comment. Streams of a revoked token are cut off. At first a gateway kept the tokens that it had while any file was unusable, which [stopped all revocation](bugs/bad-token-file-stops-revocation.md).
 
 - **A proxy** on the gateway's host may end TLS in its place. With no `gateway.pem` and an `http` address on loopback, a gateway demands tokens over plain HTTP.
   Any proxy must pass the bodies of errors on unchanged, because clients tell a gateway's refusal from a proxy's by its body. In nginx, leave `proxy_intercept_errors` off.

@@ -73,6 +73,24 @@ def test_python_needs_the_right_token_and_a_known_issuer(gateway: str) -> None:
         Client(f"https://{gateway}", patience_s=3).matching()
 
 
+def test_python_shows_a_token_beyond_loopback_only_over_tls() -> None:
+    for address in "ash:7400", "10.0.0.1:7400", "127.0.0.1.example:7400", "localhost@ash:7400":
+        assert Client(address, token="0123456789abcdef")._gateways._urls == [f"https://{address}"]
+    for address in "localhost:7400", "127.3.0.1:7400", "[::1]:7400":
+        assert Client(address, token="0123456789abcdef")._gateways._urls == [f"http://{address}"]
+    with pytest.raises(ValueError, match="plain text"):
+        Client("http://ash:7400", token="0123456789abcdef")
+
+
+def test_a_whole_token_file_in_the_environment_gives_its_newest_token(
+    gateway: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    newest = Path("keys/read.token").read_text().strip()
+    monkeypatch.setenv("ROUNDHOUSE_TOKEN", f"the-token-that-is-retired\n{newest} # since May\n")
+    assert Client(gateway, ca_file="keys/ca.pem").matching().edges == 0
+    assert b"compat" in subprocess.check_output([PROGRAM, "graphs", "--config=config.json"], timeout=PATIENCE_S)
+
+
 def test_the_commands_take_a_token_file(gateway: str) -> None:
     def load(right: str) -> subprocess.CompletedProcess[bytes]:
         access = ["--gateways", gateway, "--ca-file", "keys/ca.pem", "--token-file", f"keys/{right}.token"]
@@ -83,7 +101,6 @@ def test_the_commands_take_a_token_file(gateway: str) -> None:
     assert (refused.returncode, refused.stdout) == (1, b"No row is saved.\n") and b"403" in refused.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=ssl.SSLCertVerificationError, reason="see docs/known-issues.md")
 def test_clients_accept_a_gateway_that_was_added_on_a_new_host(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
     old_host, config = HOST.replace("127.14.", "127.15."), "--config=config.json"
@@ -108,7 +125,10 @@ def test_a_token_for_just_its_graphs_restores_a_backup_that_has_layouts(gateway:
         receipt = client.insert("compat", [(load, load) for load in range(count, count + 2_000)])
         count = client.matching(after=receipt).edges
     source.run("backup", Path("full").absolute())
-    token = Path("first-graphs.token").read_text().split()[0]
+    words = [str(PROGRAM), "keys", "--config", "config.json", "--token", "admin", "--graphs", "compat,routes"]
+    token, pool = subprocess.check_output(words, text=True).strip(), urllib3.PoolManager(ca_certs="keys/ca.pem")
+    shown = {"Authorization": f"Bearer {token}"}
+    eventually("the token", lambda: pool.request("GET", f"https://{gateway}/v1/graphs", headers=shown).status == 200)
     access = {"ROUNDHOUSE_TOKEN": token, "ROUNDHOUSE_CA_FILE": "keys/ca.pem"}
     subprocess.run([PROGRAM, "restore", "full", "--config", "config.json"], env=os.environ | access, check=True)
     assert Client(gateway, token=token, ca_file="keys/ca.pem").matching().edges == count

@@ -110,7 +110,7 @@ class Client:
 
     Args:
         gateways: Each is a `host:port` or a URL. With several, the client carries on when one fails.
-        token: What the cluster's operator gave you. By default, `ROUNDHOUSE_TOKEN`.
+        token: From the cluster's operator. It implies https beyond loopback. By default, `ROUNDHOUSE_TOKEN`.
         ca_file: The certificate that signed the gateways', which implies https. By default, `ROUNDHOUSE_CA_FILE`.
         patience_s: How long a request is repeated before it raises `Unavailable`. By default a minute, or two seconds
             as long as no gateway has ever taken a connection from this client.

@@ -24,6 +24,7 @@ import urllib3
 from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import ConnectTimeoutError, HTTPError, ReadTimeoutError
 
+from ._access import base_url, last_token
 from ._clock import Clock
 from ._errors import Forgotten, Refused, RoundhouseError, Unavailable, Unreachable
 from ._pools import pools
@@ -82,12 +83,11 @@ class Gateways:
         ca_file: str | os.PathLike[str] | None,
         patience_s: float | None,
     ) -> None:
-        scheme = "https://" if ca_file else "http://"
-        self._urls = [(each if "://" in each else scheme + each).rstrip("/") for each in addresses]
+        self._urls = [base_url(each, has_token=bool(token), has_issuer=bool(ca_file)) for each in addresses]
         if not self._urls:
             raise ValueError("a client needs the address of at least one gateway")
         self._turn = random.SystemRandom().randrange(len(self._urls))
-        self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
+        self._headers = {"Authorization": f"Bearer {last_token(token)}"} if token else {}
         self._ca_file = os.fspath(ca_file) if ca_file else None
         self._pools: dict[int, urllib3.PoolManager] = {}
         self.patience_s = _PATIENCE_S if patience_s is None else patience_s

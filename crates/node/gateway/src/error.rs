@@ -32,6 +32,10 @@ pub(crate) struct Error {
     ticket: Option<u64>,
 }
 
+/// An answer's error without the name of a graph that has nothing to do with the request, for a token that may not know of that.
+#[derive(Clone)]
+pub(crate) struct Discreet(pub Error);
+
 /// The body of every error.
 #[derive(Serialize, ToSchema)]
 pub(crate) struct ErrorBody {
@@ -128,7 +132,14 @@ impl From<NotServed> for Error {
 impl IntoResponse for Error {
     fn into_response(self) -> Response {
         let (status, ticket) = (self.status, self.ticket);
+        // The log's refusals first say what is behind, and then which graph is to blame.
+        let blameless =
+            self.message.split_once(", and ").filter(|(_, rest)| self.code == "behind" && rest.contains("graph "));
+        let discreet = blameless.map(|(start, _)| Discreet(self.clone().reworded(start)));
         let mut response = (status, Json(ErrorBody { error: self })).into_response();
+        if let Some(discreet) = discreet {
+            response.extensions_mut().insert(discreet);
+        }
         if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
             response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
         }

@@ -260,6 +260,13 @@ impl Graphs {
         }
     }
 
+    /// Fails if a request that acts on all graphs has `shown` a ticket that is void for any. Every ticket but the newest is.
+    pub async fn check_for_all(&self, shown: Option<roundhouse_protocol::Ticket>) -> Result<(), Error> {
+        let Some(shown) = shown else { return Ok(()) };
+        self.confirm().await?;
+        self.lender.check_newest(shown)
+    }
+
     /// Learns what any log node knows to be committed, for stale reads after a start. It proves nothing about what is newest.
     async fn follow_without_leader(&self) {
         loop {

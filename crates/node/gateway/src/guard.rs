@@ -14,7 +14,7 @@ use base64::prelude::BASE64_STANDARD;
 use futures::StreamExt;
 use roundhouse_keys::{Grant, Right, Tokens};
 
-use crate::error::Error;
+use crate::error::{Discreet, Error};
 use crate::places::Trust;
 
 /// The same routes, for those who show a token that allows them.
@@ -36,72 +36,125 @@ pub(crate) fn shows_right(tokens: &Tokens, right: Right, bytes: &[u8]) -> bool {
 }
 
 async fn check(State(tokens): State<Arc<Tokens>>, mut request: Request, next: Next) -> Response {
-    let Some(needed) = needed(request.method(), request.uri().path()) else { return next.run(request).await };
+    let (needed, reach) = rule(request.method(), request.uri().path());
+    let Some(needed) = needed else { return next.run(request).await };
     let header = request.headers().get(AUTHORIZATION).and_then(|header| header.to_str().ok());
-    let message =
-        || format!("this needs a token with the right to {}, as `Authorization: Bearer TOKEN`", needed.name());
+    let version = tokens.version();
     match header.and_then(|header| granted(&tokens, header)) {
-        Some(grant) if !reaches(&grant, request.uri().path()) => {
+        Some(grant) if !reach.is_open_to(&grant) => {
             // Its graphs are not named: a slip in the file of tokens may have put a token in their place.
             Error::new(StatusCode::FORBIDDEN, "forbidden", "this token is only for some graphs: see /v1/graphs")
                 .into_response()
         }
         Some(grant) if grant.right >= needed => {
-            let shown = header.and_then(token_in).unwrap_or_default().into();
+            let shown = header.and_then(token_in).unwrap_or_default();
+            if request.uri().path() == "/v1/status" {
+                request.extensions_mut().insert(TokenFaults(tokens.faults()));
+            }
             request.extensions_mut().insert(grant.clone());
-            next.run(request).await.map(|body| until_revoked(body, tokens, shown, grant))
+            let mut response = next.run(request).await;
+            if let Some(Discreet(error)) = response.extensions_mut().remove().filter(|_| grant.graphs.is_some()) {
+                *response.body_mut() = error.into_response().into_body();
+            }
+            let mut admission = Admission { tokens, shown, grant, version };
+            // A read may have waited for a batch. A write has been applied by now, and must be told so.
+            if needed == Right::Read && !admission.holds() {
+                return unauthorized(needed);
+            }
+            response.map(|body| until_revoked(body, admission))
         }
-        Some(_) => Error::new(StatusCode::FORBIDDEN, "forbidden", message()).into_response(),
-        None => {
-            let error = Error::new(StatusCode::UNAUTHORIZED, "unauthorized", message());
-            ([(WWW_AUTHENTICATE, "Basic realm=\"Roundhouse\"")], error).into_response()
-        }
+        Some(_) => Error::new(StatusCode::FORBIDDEN, "forbidden", demand(needed)).into_response(),
+        None => unauthorized(needed),
     }
 }
 
-/// Cuts a stream off once the token that was `shown` is gone, or is for other graphs than its `grant`. A subscription would never end otherwise.
-fn until_revoked(body: Body, tokens: Arc<Tokens>, shown: Box<[u8]>, grant: Grant) -> Body {
+/// What is wrong with this gateway's token files, for the status.
+#[derive(Clone)]
+pub(crate) struct TokenFaults(pub Vec<String>);
+
+fn demand(needed: Right) -> String {
+    format!("this needs a token with the right to {}, as `Authorization: Bearer TOKEN`", needed.name())
+}
+
+fn unauthorized(needed: Right) -> Response {
+    let error = Error::new(StatusCode::UNAUTHORIZED, "unauthorized", demand(needed));
+    ([(WWW_AUTHENTICATE, "Basic realm=\"Roundhouse\"")], error).into_response()
+}
+
+/// What a request was let in by.
+struct Admission {
+    tokens: Arc<Tokens>,
+    shown: Vec<u8>,
+    grant: Grant,
+    /// That of the `tokens` when they were last asked.
+    version: u64,
+}
+
+impl Admission {
+    /// Whether the token is still there, and for the same graphs.
+    fn holds(&mut self) -> bool {
+        let version = self.tokens.version();
+        let is_honoured = || self.tokens.grant_of(&self.shown).is_some_and(|now| now.graphs == self.grant.graphs);
+        let holds = version == self.version || is_honoured();
+        if holds {
+            self.version = version;
+        }
+        holds
+    }
+}
+
+/// Cuts a stream off once its token is revoked. A subscription would never end otherwise.
+fn until_revoked(body: Body, mut admission: Admission) -> Body {
     if body.size_hint().exact().is_some() {
         return body;
     }
-    let mut checked = None;
-    Body::from_stream(body.into_data_stream().map(move |data| {
-        let version = tokens.version();
-        let is_honoured = || tokens.grant_of(&shown).is_some_and(|now| now.graphs == grant.graphs);
-        match checked.replace(version) == Some(version) || is_honoured() {
-            true => data,
-            false => Err(axum::Error::new("the token has been revoked")),
-        }
-    }))
+    let checked =
+        move |data| if admission.holds() { data } else { Err(axum::Error::new("the token has been revoked")) };
+    Body::from_stream(body.into_data_stream().map(checked))
 }
 
-/// Whether `path` is open to `grant`. The status, the metrics and the console tell of all graphs, and batches are everyone's.
-fn reaches(grant: &Grant, path: &str) -> bool {
-    match path.strip_prefix("/v1/graphs/") {
-        // A name that is percent-encoded is covered only if its plain beginning is, which decoding leaves as it is.
-        Some(rest) => grant.covers(rest.split('/').next().unwrap_or_default()),
-        None if path.starts_with("/v1/batches/") => true,
-        None => grant.graphs.is_none() || ["/v1/graphs", "/v1/dropped", "/openapi.json"].contains(&path),
+/// Which limited tokens a route is open to.
+#[derive(Clone, Copy)]
+enum Reach<'a> {
+    /// Those for this graph. A name that is percent-encoded is covered only if its plain beginning is, which decoding leaves as it is.
+    Graph(&'a str),
+    /// All. The route tells nothing of other graphs, or looks at the token itself.
+    Everyone,
+    /// None. The status, the metrics and the console tell of all graphs.
+    Nobody,
+}
+
+impl Reach<'_> {
+    fn is_open_to(self, grant: &Grant) -> bool {
+        match self {
+            Self::Graph(name) => grant.covers(name),
+            Self::Everyone => true,
+            Self::Nobody => grant.graphs.is_none(),
+        }
     }
 }
 
-/// The routes of a graph that a token for writing may post to.
-const WRITES: [&str; 3] = ["updates", "matching/claims", "matching/claims/import"];
-
-/// Every restore begins with this, and a token for writing all graphs is enough for one.
-const SKIP: &str = "/v1/batches/skip";
-
-/// A new route that changes anything is for administrators until it is listed here.
-fn needed(method: &Method, path: &str) -> Option<Right> {
-    let of_graph = path.strip_prefix("/v1/graphs/").and_then(|rest| rest.split_once('/'));
-    match *method {
-        // Load balancers ask for it, and it tells nothing of the data.
-        Method::GET | Method::HEAD if matches!(path, "/healthz" | "/readyz") => None,
-        Method::GET | Method::HEAD => Some(Right::Read),
-        Method::POST if of_graph.is_some_and(|(_, route)| WRITES.contains(&route)) => Some(Right::Write),
-        Method::POST if crate::routes::is_what_if(path) => Some(Right::Read),
-        Method::POST if path == SKIP => Some(Right::Write),
-        _ => Some(Right::Admin),
+/// The right that a request needs, if any, and its reach. A new route that changes anything is for the admin until it is listed here.
+///
+/// Whatever needs more than [`Right::Read`] must also heed a ticket. A test walks all routes for both.
+fn rule<'a>(method: &Method, path: &'a str) -> (Option<Right>, Reach<'a>) {
+    let (is_safe, is_post) = (matches!(*method, Method::GET | Method::HEAD), method == Method::POST);
+    let usual = Some(if is_safe { Right::Read } else { Right::Admin });
+    if let Some(rest) = path.strip_prefix("/v1/graphs/") {
+        let (graph, route) = rest.split_once('/').unwrap_or((rest, ""));
+        let right = match route {
+            "updates" | "matching/claims" | "matching/claims/import" if is_post => Some(Right::Write),
+            _ if is_post && crate::routes::is_what_if(path) => Some(Right::Read),
+            _ => usual,
+        };
+        return (right, Reach::Graph(graph));
+    }
+    match path {
+        // Load balancers ask for these, and they tell nothing of the data.
+        "/healthz" | "/readyz" if is_safe => (None, Reach::Everyone),
+        "/v1/graphs" | "/v1/dropped" | "/openapi.json" => (usual, Reach::Everyone),
+        _ if path.starts_with("/v1/batches/") => (usual, Reach::Everyone),
+        _ => (usual, Reach::Nobody),
     }
 }
 
@@ -138,20 +191,37 @@ mod tests {
         for start in ["#", "# ", "\u{feff}#", "  ##"] {
             write("write.token", format!("{start}{TOKEN}\nthe#successor-of-it # since May\n"));
             write("limited.tokens", format!("{start}{TOKEN} admin berlin\n"));
-            let tokens = keys.tokens().unwrap();
+            let tokens = keys.tokens();
             for shown in [TOKEN.into(), format!("{}{TOKEN}", start.trim_start())] {
                 assert_eq!(granted(&tokens, &format!("Bearer {shown}")), None, "{shown}");
             }
             assert!(granted(&tokens, "Bearer the#successor-of-it").is_some());
         }
         write("limited.tokens", format!("\nberlin,paris admin {TOKEN}"));
-        let error = format!("{:?}", keys.tokens().err().unwrap());
+        let error = format!("{:?}", keys.tokens().faults());
         assert!(error.contains("line 2") && !error.contains(TOKEN), "{error}");
+    }
+
+    #[tokio::test]
+    async fn a_limited_token_is_not_told_which_graph_holds_the_log_up() {
+        let folder = tempfile::tempdir().unwrap();
+        let keys = Keys::at(folder.path());
+        keys.make_missing(&[]).unwrap();
+        let tokens = [keys.token(Right::Read).unwrap(), keys.add_token(Right::Read, "city", None).unwrap()];
+        let refusal = roundhouse_protocol::Refusal::Behind("the log is full, and graph rival waits for room".into());
+        let mut router = guarded(Router::new().fallback(async || Error::from(refusal)), keys.tokens().into());
+        for (token, is_told) in tokens.into_iter().zip([true, false]) {
+            let request = Request::get("/v1/graphs/city").header(AUTHORIZATION, format!("Bearer {token}"));
+            let response = tower::Service::call(&mut router, request.body(Body::empty()).unwrap()).await.unwrap();
+            let body = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap();
+            let text = str::from_utf8(&body).unwrap();
+            assert!(text.contains("the log is full") && text.contains("rival") == is_told, "{text}");
+        }
     }
 
     #[test]
     fn a_reader_may_post_a_what_if_and_nothing_else() {
-        let needs = |route| needed(&Method::POST, &format!("/v1/graphs/city/{route}"));
+        let needs = |route| rule(&Method::POST, &format!("/v1/graphs/city/{route}")).0;
         assert_eq!(needs("betweenness/what-if"), Some(Right::Read));
         assert_eq!([needs("updates"), needs("updates/betweenness/what-if")], [Some(Right::Write), Some(Right::Admin)]);
     }
@@ -160,7 +230,7 @@ mod tests {
     fn no_header_without_a_token_grants_anything() {
         let folder = tempfile::tempdir().unwrap();
         Keys::at(folder.path()).make_missing(&[]).unwrap();
-        let tokens = Keys::at(folder.path()).tokens().unwrap();
+        let tokens = Keys::at(folder.path()).tokens();
         proptest!(|(scheme in "Bearer|Basic|.{0,6}", rest in "[0-9a-f:= ]{0,40}")| {
             for credentials in [BASE64_STANDARD.encode(&rest), rest] {
                 prop_assert_eq!(granted(&tokens, &format!("{scheme} {credentials}")), None);

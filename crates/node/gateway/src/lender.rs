@@ -109,6 +109,12 @@ impl Lender {
         }
     }
 
+    /// Fails unless `shown` is the newest ticket that has been heard of.
+    pub fn check_newest(&self, shown: Ticket) -> Result<(), Error> {
+        let ticket = self.0.lock().at(Instant::now());
+        if shown == Ticket::Held(ticket) { Ok(()) } else { Err(Refusal::Void { ticket }.into()) }
+    }
+
     /// A ticket for the request that is being routed.
     fn lend(&self) -> Loan {
         let arrival = arrival();

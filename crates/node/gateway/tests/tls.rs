@@ -48,7 +48,7 @@ impl Server {
         let tokens = token.map(|token| {
             std::fs::write(folder.path().join("admin.token"), token).unwrap();
             std::fs::write(folder.path().join("read.token"), READ_TOKEN).unwrap();
-            Arc::new(keys.tokens().unwrap())
+            Arc::new(keys.tokens())
         });
         let certificate = keys.gateway_tls().unwrap().unwrap();
         let broken = || async { Body::from_stream(stream::iter([Ok("one"), Err(io::Error::other("lost"))])) };

@@ -15,8 +15,8 @@
 //! let keys = Keys::at(folder.path());
 //! keys.make_missing(&["ash".into(), "10.0.0.2".into()])?;
 //! let token = std::fs::read_to_string(folder.path().join("write.token"))?;
-//! assert_eq!(keys.tokens()?.grant_of(token.trim().as_bytes()).map(|grant| grant.right), Some(Right::Write));
-//! assert!(keys.tokens()?.grant_of(b"").is_none());
+//! assert_eq!(keys.tokens().grant_of(token.trim().as_bytes()).map(|grant| grant.right), Some(Right::Write));
+//! assert!(keys.tokens().grant_of(b"").is_none());
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
@@ -27,7 +27,7 @@ mod tokens;
 use std::path::{Path, PathBuf};
 
 pub use tls::{NodeTls, client_tls, cryptography, public_issuers};
-pub use tokens::{Grant, Right, Tokens, first_token};
+pub use tokens::{Grant, Right, Tokens, first_token, last_token};
 
 const NODE_FILE: &str = "node.pem";
 const GATEWAY_FILE: &str = "gateway.pem";

@@ -67,6 +67,11 @@ impl Keys {
         self.0.join(GATEWAY_FILE).exists().then(|| client_tls(Some(&self.ca_file()))).transpose()
     }
 
+    /// Whether these are a node's keys, by which gateways have no TLS.
+    pub fn leaves_tls_to_a_proxy(&self) -> bool {
+        self.0.join(NODE_FILE).exists() && !self.0.join(GATEWAY_FILE).exists()
+    }
+
     /// Where the issuer of the gateways' certificate is, if this folder has it.
     pub fn ca_file(&self) -> PathBuf {
         self.0.join(crate::ISSUER_FILE)

@@ -67,28 +67,40 @@ impl Grant {
 
 /// Every token that a gateway honours.
 pub struct Tokens {
-    honoured: RwLock<Vec<(Grant, String)>>,
+    found: RwLock<Found>,
     version: AtomicU64,
+}
+
+/// What the files had at one reading.
+#[derive(Default, PartialEq)]
+struct Found {
+    honoured: Vec<(Grant, String)>,
+    faults: Vec<String>,
 }
 
 impl PartialEq for Tokens {
     fn eq(&self, other: &Self) -> bool {
-        *self.honoured.read() == *other.honoured.read()
+        *self.found.read() == *other.found.read()
     }
 }
 
 impl Tokens {
     /// What `offered` allows. The time that it takes does not tell how near a guess was.
     pub fn grant_of(&self, offered: &[u8]) -> Option<Grant> {
-        let honoured = self.honoured.read();
-        let found = honoured.iter().filter(|(_, token)| token.as_bytes().ct_eq(offered).into());
+        let files = self.found.read();
+        let found = files.honoured.iter().filter(|(_, token)| token.as_bytes().ct_eq(offered).into());
         found.map(|(grant, _)| grant).max_by_key(|grant| grant.right).cloned()
     }
 
     /// Honours the `newer` tokens from now on, and no others.
     pub fn replace(&self, newer: Self) {
-        *self.honoured.write() = newer.honoured.into_inner();
+        *self.found.write() = newer.found.into_inner();
         self.version.fetch_add(1, Ordering::Release);
+    }
+
+    /// What is wrong with each file that cannot be read, or has a line that makes no sense. It quotes nothing of the files.
+    pub fn faults(&self) -> Vec<String> {
+        self.found.read().faults.clone()
     }
 
     /// How often they have been replaced.
@@ -115,17 +127,31 @@ fn uncommented(line: &str) -> &str {
 }
 
 /// The lines of a token file that say anything, with their numbers.
-fn lines(text: &str) -> impl Iterator<Item = (&str, usize)> {
+fn lines(text: &str) -> impl Iterator<Item = (&str, usize)> + Clone {
     text.trim_start_matches('\u{feff}').lines().map(uncommented).zip(1..).filter(|(line, _)| !line.is_empty())
 }
 
-fn words(text: &str) -> impl Iterator<Item = &str> {
-    lines(text).flat_map(|(line, _)| line.split_whitespace())
+/// The token that a client shows, from the `text` of a token file. A line that a gateway would refuse is its last resort.
+pub fn first_token(text: &str) -> Option<&str> {
+    let mut lines = lines(text).map(|(line, _)| line);
+    lines.clone().find(|line| is_one_word(line)).or_else(|| lines.next()?.split_whitespace().next())
 }
 
-/// The token that a client shows, from the `text` of a token file.
-pub fn first_token(text: &str) -> Option<&str> {
-    words(text).next()
+/// The same from the end, where a token's successor is added.
+pub fn last_token(text: &str) -> Option<&str> {
+    lines(text).map(|(line, _)| line).filter(|line| is_one_word(line)).last()
+}
+
+fn is_one_word(line: &str) -> bool {
+    !line.contains(char::is_whitespace)
+}
+
+/// One line of the file of a `right`. Of two words, nobody can tell which is the token, and which its owner's name.
+fn parse_plain(line: &str, right: Right) -> Result<(Grant, String), Cause> {
+    match is_one_word(line) {
+        true => Ok((Grant { right, graphs: None, tenant: None }, checked(line)?)),
+        false => Err("a line is one token, and a comment begins with #".into()),
+    }
 }
 
 /// One line of the file of limited tokens, like `TOKEN write berlin,acme-* tenant=acme`. An error quotes nothing, as any field may be the token.
@@ -160,30 +186,47 @@ impl Keys {
     }
 
     /// The tokens. A file may have several, so that one can be retired after its successor is in use.
-    pub fn tokens(&self) -> Result<Tokens, KeyError> {
-        let mut tokens = Vec::new();
-        for right in Right::ALL {
-            self.with_file(&right.file_name(), |path| {
-                for token in words(&std::fs::read_to_string(path)?) {
-                    tokens.push((Grant { right, graphs: None, tenant: None }, checked(token)?));
+    ///
+    /// A file that cannot be read grants nothing, and nor does a line that makes no sense. All the others count.
+    pub fn tokens(&self) -> Tokens {
+        let mut found = Found::default();
+        for right in Right::ALL.map(Some).into_iter().chain([None]) {
+            let outcome = self.with_file(&right.map_or(LIMITED_FILE.into(), Right::file_name), |path| {
+                let bytes = if right.is_some() || path.try_exists()? { std::fs::read(path)? } else { Vec::new() };
+                let mut fault = None;
+                for (line, number) in lines(&String::from_utf8_lossy(&bytes)) {
+                    match right.map_or_else(|| parse_limited(line), |right| parse_plain(line, right)) {
+                        Ok(token) => found.honoured.push(token),
+                        Err(cause) => fault = fault.or(Some(format!("line {number}: {cause}"))),
+                    }
                 }
-                Ok(())
-            })?;
+                fault.map_or(Ok(()), |fault| Err(fault.into()))
+            });
+            found.faults.extend(outcome.err().map(|error| error.to_string()));
         }
-        self.with_file(LIMITED_FILE, |path| {
-            let text = if path.try_exists()? { std::fs::read_to_string(path)? } else { String::new() };
-            for (line, number) in lines(&text) {
-                tokens.push(parse_limited(line).map_err(|cause| format!("line {number}: {cause}"))?);
-            }
-            Ok(())
-        })?;
-        Ok(Tokens { honoured: tokens.into(), version: AtomicU64::new(0) })
+        Tokens { found: found.into(), version: AtomicU64::new(0) }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_bad_file_or_line_grants_nothing_and_leaves_the_others_in_force() {
+        let folder = tempfile::tempdir().unwrap();
+        let write = |name, text: &[u8]| std::fs::write(folder.path().join(name), text).unwrap();
+        write("admin.token", b"a-labelled-token ann@example.com.\nshort\nthe-admins-token # f\xfcr Ann\n");
+        write("read.token", b"the-readers-token");
+        std::fs::create_dir(folder.path().join(LIMITED_FILE)).unwrap();
+        let tokens = Keys::at(folder.path()).tokens();
+        let shown = ["a-labelled-token", "ann@example.com.", "short", "the-admins-token", "the-readers-token"];
+        let rights = shown.map(|token| tokens.grant_of(token.as_bytes()).map(|grant| grant.right));
+        assert_eq!(rights, [None, None, None, Some(Right::Admin), Some(Right::Read)]);
+        let faults = tokens.faults();
+        let blames = |(fault, words): (&String, &str)| fault.contains(words) && !fault.contains("labelled");
+        assert!(faults.len() == 3 && faults.iter().zip(["write.token", "line 1", LIMITED_FILE]).all(blames));
+    }
 
     #[test]
     fn a_limited_token_covers_its_graphs_and_a_slip_is_refused() {

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use roundhouse_client::{Access, Client, ClusterFile};
+use roundhouse_client::{Access, Client, ClusterFile, is_loopback};
 use roundhouse_keys::{Keys, Right};
 use roundhouse_plan::{Cluster, NodeConfig, Plan};
 
@@ -21,20 +21,27 @@ pub fn keys(cluster: &Cluster, path: &Path) -> Option<Keys> {
 
 /// A client of the cluster that the file at `path` describes.
 ///
-/// Unless a token is `given`, it takes the strongest that it can read among the cluster's keys, and their issuer.
+/// Unless they are `given`, it takes the strongest token that it can read among the cluster's keys, and their issuer.
 pub fn client(path: &Path, given: Access) -> Result<Client> {
     let folder = std::path::absolute(path)?.with_file_name("");
     if let Some(original) = ClusterFile::original_of(&folder).filter(|_| path.ends_with("config.json")) {
         bail!("this is a copy of {}, and still has that cluster's addresses: start it with `up`", original.display());
     }
     let plan = Plan::new(&read(path)?)?;
-    let access = match keys(plan.cluster(), path).filter(|_| given.token.is_none()) {
-        Some(keys) => Access {
-            token: Right::ALL.into_iter().rev().find_map(|right| keys.token(right).ok()),
-            ca_file: given.ca_file.or_else(|| Some(keys.ca_file()).filter(|file| file.exists())),
-        },
-        None => given,
-    };
     let gateways = plan.cluster().present().filter(|node| plan.roles(node.id).gateway);
-    Ok(Client::with_access(gateways.map(NodeConfig::http_address), &access)?)
+    let gateways = Vec::from_iter(gateways.map(NodeConfig::http_address));
+    let Some(keys) = keys(plan.cluster(), path) else {
+        // Its gateways would not look at a token, which may be another cluster's.
+        return Ok(Client::with_access(gateways, &Access { token: None, ..given })?);
+    };
+    // A gateway without TLS is on loopback, behind a proxy. Its folder may still have the issuer that `keys` once made.
+    let may_be_plain = keys.leaves_tls_to_a_proxy() && gateways.iter().all(|address| is_loopback(address));
+    let is_plain = may_be_plain && (given.token.is_some() || !keys.ca_file().exists());
+    let ca_file = given.ca_file.or_else(|| (!is_plain).then(|| keys.ca_file()));
+    if let Some(missing) = ca_file.as_ref().filter(|file| !file.exists()) {
+        bail!("{} is missing: name the issuer of the gateways' certificate in ROUNDHOUSE_CA_FILE", missing.display());
+    }
+    let token = given.token.or_else(|| Right::ALL.into_iter().rev().find_map(|right| keys.token(right).ok()));
+    let access = Access { token, ca_file };
+    Ok(Client::with_access(gateways, &access)?)
 }

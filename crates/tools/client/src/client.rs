@@ -91,7 +91,7 @@ impl Client {
     /// The same, with a token and issuers of the caller's choice.
     pub fn with_access(gateways: impl IntoIterator<Item = impl AsRef<str>>, access: &Access) -> Result<Self, Error> {
         let base_urls =
-            gateways.into_iter().map(|address| base_url(address.as_ref(), access)).collect::<Result<Vec<_>, _>>()?;
+            gateways.into_iter().map(|address| access.base_url(address.as_ref())).collect::<Result<Vec<_>, _>>()?;
         if base_urls.is_empty() {
             return Err(Error::BadInput("a client needs the address of at least one gateway".into()));
         }
@@ -176,14 +176,5 @@ impl<I: VertexId> Client<I> {
             time_ms: u64,
         }
         Ok(self.json::<Dated>(Call::get(format!("/v1/batches/{batch}"))).await?.time_ms)
-    }
-}
-
-fn base_url(address: &str, access: &Access) -> Result<String, Error> {
-    let scheme = if address.contains("://") { "" } else { access.scheme() };
-    let url = format!("{scheme}{}", address.trim_end_matches('/'));
-    match reqwest::Url::parse(&url) {
-        Ok(_) => Ok(url),
-        Err(error) => Err(Error::BadInput(format!("`{address}` is not a gateway's address: {error}"))),
     }
 }

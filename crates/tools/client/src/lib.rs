@@ -48,7 +48,7 @@ mod seen;
 mod sources;
 mod ticks;
 
-pub use access::Access;
+pub use access::{Access, is_loopback};
 pub use answers::{
     Betweenness, Change, EdgeScore, Headline, Lookup, Matching, Member, Pair, Receipt, Score, Status, VertexScore,
     Vitals, digest_after,

@@ -6,7 +6,7 @@ use std::env;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use roundhouse_client::ClusterFile;
 use roundhouse_environment::Host;
 use roundhouse_linux::{Folder, Port};
@@ -38,6 +38,12 @@ pub struct Target {
 impl Target {
     /// Where its configuration is. If that is in a copy of a folder, it no longer leads to the original.
     pub fn config_path(&self) -> Result<PathBuf> {
+        // Choosing either could act on the wrong cluster.
+        let has_gateways = env::var_os("ROUNDHOUSE_GATEWAYS").is_some_and(|gateways| !gateways.is_empty());
+        ensure!(
+            !(has_gateways && self.dir.is_none() && self.dir().is_some()),
+            "both ROUNDHOUSE_DIR and ROUNDHOUSE_GATEWAYS are set: choose with --dir or --config"
+        );
         let path = self.config.clone().or_else(|| Some(local::config_path(&self.dir()?)));
         let path = path.context("give --dir (ROUNDHOUSE_DIR) or --config")?;
         let folder = std::path::absolute(&path)?.with_file_name("");

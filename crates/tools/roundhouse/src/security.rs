@@ -64,6 +64,11 @@ pub fn host_names(cluster: &Cluster) -> BTreeSet<String> {
     hosts.chain(cluster.gateway_names.iter().cloned()).collect()
 }
 
+/// Where the key of the gateways' issuer is kept: beside the configuration, and not among the keys that every machine gets.
+pub fn issuer_path(config_path: &Path) -> PathBuf {
+    config_path.with_extension("issuer")
+}
+
 /// The flags of `roundhouse keys`.
 #[derive(clap::Args)]
 pub struct MakeKeys {
@@ -100,10 +105,14 @@ impl MakeKeys {
         }
         let mut hosts = host_names(&cluster);
         hosts.extend(self.host);
-        let made = keys.make_missing(&Vec::from_iter(hosts))?;
+        let (hosts, kept) = (Vec::from_iter(hosts), issuer_path(&self.config));
+        let made = keys.make_missing_and_keep(&hosts, Some(&kept))?;
         made.iter().for_each(|name| say!("made {name}"));
         if made.iter().any(|name| name == "gateway.pem") {
             remark!("ca.pem is new too: give it to every client, since no earlier one recognises these gateways");
+            remark!("keep {} secret, and only here: with it, hosts can be added later", kept.display());
+        } else if keys.add_hosts(&hosts, &kept).unwrap_or(false) {
+            say!("added hosts to gateway.pem");
         } else if let Err(error) = keys.client_tls() {
             remark!("{error}. It cannot be made again: take a client's copy, or delete gateway.pem to renew both");
         }

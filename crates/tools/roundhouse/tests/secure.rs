@@ -134,7 +134,7 @@ fn keys_leaves_no_file_that_would_keep_a_node_from_starting() {
 
     fs::write(folder.join("limited.tokens"), "0123456789abcdef read berlin").unwrap();
     let added = site.run("keys --token write --graphs compat").stdout;
-    let tokens = keys.tokens().unwrap();
+    let tokens = keys.tokens();
     assert!([b"0123456789abcdef", added.trim_ascii()].iter().all(|token| tokens.grant_of(token).is_some()));
 }
 
@@ -144,10 +144,25 @@ fn a_new_gateway_that_the_certificate_cannot_name_is_pointed_out() {
     let [old, new] = [78, 79].map(|number| format!("127.{number}.{high}.{low}"));
     let site = Site::new(old.clone(), &json!({"hosts": [old], "nodes_per_host": 3, "keys": "keys"}));
     site.run("keys");
+    // As on another machine than the one where the keys were made.
+    fs::remove_file(site.dir.path().join("config.issuer")).unwrap();
     // No node runs, so the command lists the new one and gives up.
     let words = |host| complaint(site.run(&format!("replace --id 0 --address {host}:7310 --patience 1ms")));
     assert!(!words(&old).contains("gateway.pem"));
     assert!(words(&new).contains(&format!("until gateway.pem names {new}")));
+}
+
+#[test]
+fn a_host_is_added_to_the_certificate_under_the_same_issuer_unless_that_is_the_operators_own() {
+    let site = Site::open_to_all(json!({"keys": "keys"}));
+    let read = |name: &str| fs::read_to_string(site.dir.path().join("keys").join(name)).unwrap();
+    site.run("keys --host first");
+    let (issuer, earlier) = (read("ca.pem"), read("gateway.pem"));
+    assert_eq!(site.run("keys --host second").stdout, b"added hosts to gateway.pem\n");
+    assert_eq!(site.run("keys --host first --host second").stdout, b"");
+    assert!(read("ca.pem") == issuer && read("gateway.pem") != earlier);
+    fs::write(site.dir.path().join("keys/gateway.pem"), &earlier).unwrap();
+    assert!(site.run("keys --host third").stdout.is_empty() && read("gateway.pem") == earlier);
 }
 
 #[test]
@@ -333,7 +348,7 @@ async fn every_route_takes_just_the_tokens_that_it_should() {
         let needed = match (method, of_graph.unwrap_or(path)) {
             ("get", "/healthz" | "/readyz") => None,
             ("get", _) | ("post", "/betweenness/what-if") => Some(0),
-            ("post", "/updates" | "/matching/claims" | "/matching/claims/import" | "/v1/batches/skip") => Some(1),
+            ("post", "/updates" | "/matching/claims" | "/matching/claims/import") => Some(1),
             _ => Some(2),
         };
         let is_everyones =
@@ -390,4 +405,99 @@ async fn a_token_for_some_graphs_does_not_skip_the_batches_of_others() {
         assert!(refusal.to_string().contains("403"), "{refusal}");
     }
     site.client(Some(site.token("admin"))).skip_batches_past(roundhouse_model::Batch(1 << 40)).await.unwrap();
+}
+
+#[tokio::test]
+async fn every_route_that_changes_anything_refuses_a_void_ticket() {
+    let site = Site::with_keys(51);
+    let (http, url) = (site.plain_client().await, |path: &str| format!("https://{}{path}", site.gateway()));
+    let send = async |method: &str, path: &str, ticket: Option<&str>, body: &str| loop {
+        let media_type = if body.starts_with('{') { "application/json" } else { "text/csv" };
+        let request = http.request(method.to_uppercase().parse().unwrap(), url(path)).bearer_auth(site.token("admin"));
+        let request = ticket.into_iter().fold(request, |request, ticket| request.header("roundhouse-ticket", ticket));
+        let answer = request.header("content-type", media_type).body(body.to_owned()).send().await.unwrap();
+        if answer.status() != 503 {
+            break answer;
+        }
+    };
+    let definition = r#"{"measure": "matching"}"#;
+    let old = send("post", "/v1/batches", Some("0"), "").await.headers()["roundhouse-ticket"].clone();
+    assert_eq!(send("post", "/v1/batches", old.to_str().ok(), "").await.status(), 200);
+    for (method, path, body) in [
+        ("put", "/v1/graphs/gone", definition),
+        ("post", "/v1/graphs/gone/updates", "insert,1,1"),
+        ("post", "/v1/batches", ""),
+        ("delete", "/v1/graphs/gone", ""),
+        ("put", "/v1/graphs/city", definition),
+        ("post", "/v1/graphs/city/updates?source=feed&source_version=0&source_position=1", "insert,1,1"),
+    ] {
+        assert!(send(method, path, None, body).await.status().is_success(), "{path}");
+    }
+    let api: Value =
+        serde_json::from_slice(&send("get", "/openapi.json", None, "").await.bytes().await.unwrap()).unwrap();
+    for (path, methods) in api["paths"].as_object().unwrap() {
+        let changing = methods.as_object().unwrap().iter().filter(|(method, _)| *method != "get");
+        for (method, described) in changing.filter(|_| !path.ends_with("what-if")) {
+            let (graph, query, body) = match (&**method, path.rsplit('/').next().unwrap()) {
+                ("put", "{graph}") => ("gone", "", definition),
+                (_, "undrop" | "purge") => ("gone", "", ""),
+                (_, "updates") => ("city", "", "insert,2,2"),
+                (_, "claims") => ("city", "", r#"{"left": 1, "right": 1, "owner": 7}"#),
+                (_, "import") => ("city", "", "1,1,7"),
+                ("put", "quota") => ("city", "?max_bytes=100000000", ""),
+                (_, "skip") => ("city", "?past=1000", ""),
+                _ => ("city", "", ""),
+            };
+            let target = path.replace("{graph}", graph).replace("{source}", "feed") + query;
+            for ticket in ["0", old.to_str().unwrap()] {
+                let answer = send(method, &target, Some(ticket), body).await;
+                assert_eq!(answer.status(), 412, "{method} {target}: {:?}", answer.text().await);
+            }
+            assert!(described["responses"]["412"].is_object(), "{method} {path}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_token_is_revoked_beside_an_unusable_file_and_its_waiting_read_is_not_answered() {
+    let site = Site::with_keys(52);
+    let (http, old, keys) = (site.plain_client().await, site.token("read"), site.dir.path().join("keys"));
+    let get = |path: &str| http.get(format!("https://{}{path}", site.gateway())).bearer_auth(&old).send();
+    let (admin, writer) = (site.client(Some(site.token("admin"))), site.client(Some(site.token("write"))));
+    let waiting = tokio::spawn(get("/v1/graphs/compat/matching?min_batch=1&wait_ms=30000"));
+    assert_eq!(get("/v1/graphs").await.unwrap().status(), 200);
+    fs::create_dir(keys.join("limited.tokens")).unwrap();
+    fs::remove_file(keys.join("write.token")).unwrap();
+    fs::write(keys.join("read.token"), "the-readers-new-token\n").unwrap();
+    let revoked = async {
+        while get("/v1/graphs").await.unwrap().status() != 401 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), revoked).await.unwrap();
+    assert_eq!(status(writer.matching(At::Latest).await), 401);
+    admin.close_batch().await.unwrap();
+    assert_eq!(waiting.await.unwrap().unwrap().status(), 401);
+    let said = String::from_utf8(site.run("status").stdout).unwrap();
+    assert!(said.contains("limited.tokens") && said.contains("write.token"), "{said}");
+}
+
+#[test]
+fn a_command_that_is_given_a_token_shows_it_to_a_cluster_with_keys_only_over_tls() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let node = json!({"id": 0, "address": "127.0.0.1:1", "http": listener.local_addr().unwrap().to_string()});
+    let site = Site::new("127.0.0.1".into(), &json!({"keys": "keys", "nodes": [node]}));
+    site.run("keys");
+    let graphs = || {
+        let mut command = site.command("graphs");
+        command.env("ROUNDHOUSE_TOKEN", site.token("admin")).env_remove("ROUNDHOUSE_CA_FILE");
+        command
+    };
+    let mut command = graphs().stderr(Stdio::null()).spawn().unwrap();
+    let mut first = [0];
+    std::io::Read::read_exact(&mut listener.accept().unwrap().0, &mut first).unwrap();
+    command.kill().and_then(|()| command.wait()).unwrap();
+    assert_eq!(first, [22], "it is no handshake");
+    fs::remove_file(site.dir.path().join("keys/ca.pem")).unwrap();
+    assert!(complaint(graphs().output().unwrap()).contains("ca.pem is missing"));
 }

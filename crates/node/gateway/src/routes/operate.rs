@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use roundhouse_environment::Version;
 use roundhouse_protocol::{MeasureStatus, Status};
 use serde::Serialize;
@@ -12,6 +12,7 @@ use utoipa::ToSchema;
 
 use super::Shared;
 use crate::error::{Error, ErrorBody};
+use crate::guard::TokenFaults;
 
 /// Whether this node has caught up.
 #[utoipa::path(
@@ -87,7 +88,7 @@ pub(super) struct ClusterStatus {
     get, path = "/v1/status", tag = "operate",
     responses((status = 200, description = "As of less than 2 s ago.", body = ClusterStatus)),
 )]
-pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
+pub(super) async fn status(State(gateway): Shared, faults: Option<Extension<TokenFaults>>) -> Json<ClusterStatus> {
     let (version, format) = (Version::current().to_string(), gateway.host.format().0);
     let Some(Status {
         mut problems,
@@ -114,6 +115,8 @@ pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
         problems.push("this node is catching up".to_owned());
     }
     warnings.extend(gateway.graphs.at_hand().iter().filter_map(|graph| gateway.graphs.warning(graph)));
+    let faults = faults.into_iter().flat_map(|Extension(TokenFaults(faults))| faults);
+    warnings.extend(faults.map(|fault| format!("node {} refuses some tokens, as it {fault}", gateway.host.id())));
     let by_graph = |figure: fn(&MeasureStatus) -> u64| {
         measures.values().map(|measure| (measure.name.clone(), figure(measure))).collect()
     };

@@ -5,21 +5,21 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use roundhouse_keys::{Grant, Right};
+use roundhouse_keys::Grant;
 use roundhouse_model::Batch;
 use roundhouse_protocol::SkipPast;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::Params;
+use super::extract::{Params, Shown};
 use crate::error::{Error, ErrorBody};
 
 const LOG_TIMEOUT: Duration = Duration::from_secs(8);
 /// Numbers stay below 2^53, so that they are exact in a browser.
 const PAST_MAX: u64 = 8_000_000_000_000_000;
-/// A writer must not be able to use them up.
-const WRITERS_PAST_MAX: u64 = PAST_MAX / 8;
+/// A token for some graphs must not be able to use them up.
+const LIMITED_PAST_MAX: u64 = PAST_MAX / 8;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -42,6 +42,7 @@ pub(super) struct Skipped {
     responses(
         (status = 200, description = "They are skipped. A repeat skips no more.", body = Skipped),
         (status = 400, description = "No cluster has such a batch.", body = ErrorBody),
+        (status = 412, description = "Its `Roundhouse-Ticket` is void, and the answer's is not. Not applied.", body = ErrorBody),
         (status = 429, description = "The open manual batch has updates, so close it first.", body = ErrorBody),
         (status = 503, description = "The outcome is unknown: send it again.", body = ErrorBody),
     ),
@@ -49,23 +50,20 @@ pub(super) struct Skipped {
 pub(super) async fn skip_batches(
     State(gateway): Shared,
     Params(Backup { past }): Params<Backup>,
+    Shown(ticket): Shown,
     grant: Option<Extension<Grant>>,
 ) -> Result<Json<Skipped>, Error> {
     if past > PAST_MAX {
         return Err(Error::bad_request(format!("past is at most {PAST_MAX}")));
     }
-    let needs_admin = past > WRITERS_PAST_MAX || gateway.plan.cluster().manual_batches;
-    if needs_admin && grant.as_ref().is_some_and(|grant| grant.right < Right::Admin) {
-        let message = "skipping manual batches, or so many, takes the admin's token";
-        return Err(Error::new(StatusCode::FORBIDDEN, "forbidden", message));
-    }
     if let Some(grant) = grant.filter(|grant| grant.graphs.is_some()) {
         gateway.graphs.confirm().await?;
-        if past > WRITERS_PAST_MAX || !gateway.graphs.at_hand().iter().all(|graph| grant.covers(&graph.entry.name)) {
+        if past > LIMITED_PAST_MAX || !gateway.graphs.at_hand().iter().all(|graph| grant.covers(&graph.entry.name)) {
             let message = "a skip changes the batch numbers of every graph, so it takes a token for them all";
             return Err(Error::new(StatusCode::FORBIDDEN, "forbidden", message));
         }
     }
+    gateway.graphs.check_for_all(ticket).await?;
     let Batch(open_batch) = gateway.log.ask(&SkipPast(Batch(past)), LOG_TIMEOUT).await??;
     Ok(Json(Skipped { open_batch }))
 }

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use roundhouse_protocol::{GetSource, ListSources, SOURCE_POSITION_BYTES_MAX, SourceState, SourceStep};
+use roundhouse_protocol::{GetSource, ListSources, Request, SOURCE_POSITION_BYTES_MAX, SourceState, SourceStep};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{Segment, Segments};
+use super::extract::{Segment, Segments, Shown};
 use super::updates::is_name;
 use crate::Gateway;
 use crate::error::{Error, ErrorBody};
@@ -108,13 +108,19 @@ pub(super) async fn get_source(State(gateway): Shared, names: Segments) -> Resul
         (status = 200, description = "It is forgotten. This is where it had got to.", body = Source),
         (status = 404, description = "There is no such graph or source.", body = ErrorBody),
         (status = 409, description = "It moved on meanwhile: stop its client first.", body = ErrorBody),
+        (status = 412, description = "Its `Roundhouse-Ticket` is void, and the answer's is not. Not applied.", body = ErrorBody),
         (status = 503, description = "Whether it is forgotten is unknown.", body = ErrorBody),
     ),
 )]
-pub(super) async fn forget_source(State(gateway): Shared, names: Segments) -> Result<Json<Source>, Error> {
+pub(super) async fn forget_source(
+    State(gateway): Shared,
+    Shown(ticket): Shown,
+    names: Segments,
+) -> Result<Json<Source>, Error> {
     let (graph, name, state) = find(&gateway, names).await?;
     let step = SourceStep { name, version: state.version(), position: None, fingerprint: 0 };
-    gateway.writer.submit(graph.newest().packer.pack_step(step), &Charge::WITHIN_TURN).await?;
+    let request = Request { ticket, ..graph.newest().packer.pack_step(step) };
+    gateway.writer.submit(request, &Charge::WITHIN_TURN).await?;
     Ok(Json(state.into()))
 }
 

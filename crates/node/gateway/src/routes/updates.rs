@@ -234,11 +234,13 @@ pub(super) struct Closed {
     post, path = "/v1/batches", tag = "write",
     responses(
         (status = 200, description = "It is closed, and will be published.", body = Closed),
+        (status = 412, description = "Its `Roundhouse-Ticket` is void, and the answer's is not. Not applied.", body = ErrorBody),
         (status = 429, description = "Too many closed batches are still waiting.", body = ErrorBody),
         (status = 503, description = "Whether it was closed is unknown.", body = ErrorBody),
     ),
 )]
-pub(super) async fn close_batch(State(gateway): Shared) -> Result<Json<Closed>, Error> {
+pub(super) async fn close_batch(State(gateway): Shared, Shown(ticket): Shown) -> Result<Json<Closed>, Error> {
+    gateway.graphs.check_for_all(ticket).await?;
     let batch = if gateway.plan.cluster().manual_batches {
         // The server drops this route if its client hangs up.
         let close = gateway.closes.begin();

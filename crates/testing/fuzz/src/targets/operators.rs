@@ -55,7 +55,7 @@ pub(super) fn keys() -> Target {
     let make = |folder: &Path| drop(Keys::at(folder).make_missing(&["ash".into()]));
     in_place_of(["node.pem", "gateway.pem", "ca.pem", "read.token"], make, |folder| {
         let (keys, issuers) = (Keys::at(folder), client_tls(Some(&folder.join("ca.pem"))));
-        keys.node_tls().is_ok() & keys.gateway_tls().is_ok() & keys.tokens().is_ok() & issuers.is_ok()
+        keys.node_tls().is_ok() & keys.gateway_tls().is_ok() & keys.tokens().faults().is_empty() & issuers.is_ok()
     })
 }
 

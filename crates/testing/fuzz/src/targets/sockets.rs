@@ -85,7 +85,7 @@ pub(super) fn http() -> Target {
         let ((host, _), (listener, address)) = (start_host(&folder, 0).await, listen().await);
         let (limits, disk, kinds) = (Limits::of(&plan, host.id()), host.disk().clone(), kinds(plan.cluster()));
         let routes = Node { host, plan, kinds }.start().routes.expect("a cluster's only node serves clients");
-        let tokens = Keys::at(folder.path()).tokens().expect("they were just written");
+        let tokens = Keys::at(folder.path()).tokens();
         tokio::spawn(serve(listener, routes, Some(tokens.into()), limits, disk));
         while !exchange(&address, b"GET /healthz HTTP/1.0\r\n\r\n").await.starts_with(b"HTTP/1.1 200") {}
         address

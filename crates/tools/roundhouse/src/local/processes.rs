@@ -94,10 +94,11 @@ impl Process {
         matches!(programs, [Ok(its), Ok(own)] if its != own)
     }
 
-    /// Whether it may have been started in the folder that is at `dir` now. A node keeps that open beside its own.
-    pub fn may_work_in(&self, dir: &Path) -> bool {
+    /// Whether it was started in a folder that was at `dir`, and is no longer. A node keeps that open beside its own.
+    pub fn has_lost(&self, dir: &Path) -> bool {
+        let line = fs::read_to_string(format!("/proc/{}/cmdline", self.pid)).unwrap_or_default();
         let (Ok(entries), Ok(present)) = (fs::read_dir(format!("/proc/{}/fd", self.pid)), fs::metadata(dir)) else {
-            return true;
+            return false;
         };
         let is_only_a_place = |number: &std::ffi::OsStr| {
             let facts = fs::read_to_string(Path::new(&format!("/proc/{}/fdinfo", self.pid)).join(number)).ok()?;
@@ -106,7 +107,8 @@ impl Process {
         };
         let folders = entries.flatten().filter_map(|entry| Some((fs::metadata(entry.path()).ok()?, entry.file_name())));
         let mut above = folders.filter(|(facts, number)| facts.is_dir() && is_only_a_place(number) == Some(true));
-        above.next().is_none_or(|(facts, _)| (facts.dev(), facts.ino()) == (present.dev(), present.ino()))
+        line.contains(&format!("\0--dir\0{}\0", dir.display()))
+            && above.next().is_some_and(|(facts, _)| (facts.dev(), facts.ino()) != (present.dev(), present.ino()))
     }
 
     fn status(&self) -> String {

@@ -103,7 +103,8 @@ impl Asker {
         let address = gateway.to_socket_addrs()?.next().context("the name has no address")?;
         let stream = TcpStream::connect_timeout(&address, ANSWER_TIMEOUT)?;
         stream.set_read_timeout(Some(ANSWER_TIMEOUT))?;
-        let request = format!("GET {path} HTTP/1.0\r\n{}\r\n", self.authorization);
+        let authorization = if self.tls.is_some() || address.ip().is_loopback() { &self.authorization } else { "" };
+        let request = format!("GET {path} HTTP/1.0\r\n{authorization}\r\n");
         let answer = match self.tls.clone() {
             Some(tls) => {
                 exchange(StreamOwned::new(ClientConnection::new(tls, address.ip().into())?, stream), &request)?

@@ -53,7 +53,10 @@ impl Up {
         self.start_all(&dir, Some(turn))?;
         members::finish_interrupted(&dir)?;
         let manifest = ClusterFile::read(&dir.join("cluster.json"))?;
-        let urls: Vec<String> = manifest.gateways().map(|address| format!("http://{address}")).collect();
+        let path = super::config_path(&dir);
+        let has_tls = config::keys(&config::read(&path)?, &path).is_some_and(|keys| !keys.leaves_tls_to_a_proxy());
+        let scheme = if has_tls { "https" } else { "http" };
+        let urls: Vec<String> = manifest.gateways().map(|address| format!("{scheme}://{address}")).collect();
         say!("The cluster is up. It serves clients, and its console, at {}", urls.join(" "));
         Ok(())
     }
@@ -89,7 +92,7 @@ impl Up {
             dir.display()
         );
         let is_new = !super::config_path(dir).exists();
-        let is_stranger = |process: &processes::Process| !process.is_doomed() && (is_new || !process.may_work_in(dir));
+        let is_stranger = |process: &processes::Process| !process.is_doomed() && (is_new || process.has_lost(dir));
         ensure!(
             !processes::find(&super::config_path(dir))?.iter().any(is_stranger),
             "the nodes of a cluster that was in {} before are still running: stop them with `roundhouse down` first",

@@ -10,7 +10,7 @@ use roundhouse_protocol::{Admin, AdminError, GetPlacement, GetStatus, GiveUp, No
 
 use super::Place;
 use crate::connect::{self, Target};
-use crate::security::host_names;
+use crate::security::{host_names, issuer_path};
 use crate::{config, local};
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -83,14 +83,17 @@ impl Membership {
             }
         })?;
         remark!("the new node is node {}, at {}", node.id, node.address);
-        // The issuer's key is not kept, so no certificate that the clients trust can be made here.
-        if self.plan.cluster().keys.is_some() && self.plan.roles(node.id).gateway && !known_hosts.contains(node.host())
-        {
-            remark!(
-                "warning: clients cannot use it until gateway.pem names {}. Delete that file, run `roundhouse keys`, \
-                 give clients the new ca.pem, and restart the gateways",
-                node.host()
-            );
+        if let Some(keys) = config::keys(self.plan.cluster(), &self.path).filter(|_| self.plan.roles(node.id).gateway) {
+            let host = node.host().trim_matches(['[', ']']).to_owned();
+            match keys.add_hosts(std::slice::from_ref(&host), &issuer_path(&self.path)) {
+                Ok(true) => remark!("gateway.pem now names {host} too: its machine needs this version of that file"),
+                Err(error) if !known_hosts.contains(&host) => remark!(
+                    "warning: clients cannot use it until gateway.pem names {host} ({error}). Run `roundhouse keys` with this \
+                     configuration where the keys were made. Or else delete gateway.pem, run that, give clients the new \
+                     ca.pem, and restart the gateways"
+                ),
+                _ => {}
+            }
         }
         match &self.dir {
             Some(dir) => local::members::start(dir, &self.plan, &node)?,

@@ -30,9 +30,9 @@ pub(super) struct HttpPort {
 }
 
 impl HttpPort {
-    /// Reads the keys, so that a node which cannot guard its port never starts.
+    /// Reads the keys, so that a node which cannot secure its port never starts.
     pub(super) fn new(port: Port, security: &Security, plan: &Plan, node: NodeId) -> Result<Self> {
-        let tokens = security.keys.as_ref().map(Keys::tokens).transpose()?.map(Arc::new);
+        let tokens = security.keys.as_ref().map(Keys::tokens).map(Arc::new);
         let names = Names(host_names(plan.cluster()));
         let tls = security.keys.as_ref().map_or(Ok(None), Keys::gateway_tls)?;
         if tls.is_none() {
@@ -56,27 +56,21 @@ impl HttpPort {
     }
 }
 
-/// Keeps `tokens` as their files have them. While a file is missing or wrong, they stay as they are.
+/// Keeps `tokens` as their files have them.
 fn follow_files(keys: &Keys, tokens: &Tokens) {
-    let mut complaint = None;
+    let complain = || tokens.faults().iter().for_each(|fault| tracing::error!("some tokens do not count: {fault}"));
+    complain();
     loop {
         std::thread::sleep(REREAD_PAUSE);
-        let error = reread(keys, tokens).err().map(|error| error.to_string());
-        if let Some(error) = error.as_ref().filter(|_| error != complaint) {
-            tracing::error!("the tokens stay as they were: {error}");
+        if keys.tokens() == *tokens {
+            continue;
         }
-        complaint = error;
-    }
-}
-
-fn reread(keys: &Keys, tokens: &Tokens) -> Result<()> {
-    let found = keys.tokens()?;
-    if found != *tokens {
         std::thread::sleep(SETTLE_PAUSE);
-        if found == keys.tokens()? {
+        let found = keys.tokens();
+        if found != *tokens {
             tokens.replace(found);
             tracing::info!("the tokens have changed");
+            complain();
         }
     }
-    Ok(())
 }
