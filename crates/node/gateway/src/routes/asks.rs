@@ -97,16 +97,24 @@ impl Asks {
         struct Form {
             claims: Option<IgnoredAny>,
         }
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct Count {
+            claims: Vec<IgnoredAny>,
+        }
         let (json, wrong) = (shortened(body).map_err(Error::bad_request)?, |it: serde_json::Error| it.to_string());
         let is_list = is_object(&json) && serde_json::from_slice(&json).is_ok_and(|it: Form| it.claims.is_some());
         let mut texts = vec![&json[..]];
         if is_list {
+            // It is counted first, which takes no memory. A place for each `0,` of a body would take eight times its size.
+            match serde_json::from_slice(&json).map(|it: Count| it.claims.len()) {
+                Ok(0) => return Err(Error::bad_request("the list of claims is empty")),
+                Ok(1..=LISTED_MAX) => {}
+                Ok(_) => return Err(too_many(format!("no batch takes more than {LISTED_MAX} claims"))),
+                Err(error) => return Err(Error::bad_request(wrong(error))),
+            }
             let ClaimList { claims } = serde_json::from_slice(&json).map_err(wrong).map_err(Error::bad_request)?;
-            texts = match claims.len() {
-                0 => return Err(Error::bad_request("the list of claims is empty")),
-                1..=LISTED_MAX => claims.into_iter().map(|claim| claim.get().as_bytes()).collect(),
-                _ => return Err(too_many(format!("no batch takes more than {LISTED_MAX} claims"))),
-            };
+            texts = claims.into_iter().map(|claim| claim.get().as_bytes()).collect();
         } else if body.len() > CLAIM_BYTES_MAX && !body.windows(8).any(|it| it == b"\"claims\"") {
             return Err(Error::larger_than(CLAIM_BYTES_MAX));
         }

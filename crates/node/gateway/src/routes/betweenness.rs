@@ -23,6 +23,7 @@ use crate::error::Error;
 use crate::graphs::Graph;
 use crate::id::Id;
 use crate::read::{Holder, Pager, Patience, Wanted};
+use crate::server::LongAnswer;
 
 const RANKS_USUAL: usize = 1_000;
 /// How an answer ends after its last vertex.
@@ -387,13 +388,15 @@ impl Ranking {
             });
             best.truncate(ranks);
         }
-        let mut text = self.head;
+        let mut answer = LongAnswer::new(gateway.host.disk(), self.head);
         for (place, ((ranked, margin), ids)) in best.into_iter().enumerate() {
-            text.extend((place > 0).then_some(b','));
-            serde_json::to_writer(&mut text, &ranked.shown(ids, margin)).expect("it is plain data");
+            answer.add(|text| {
+                text.extend((place > 0).then_some(b','));
+                serde_json::to_writer(text, &ranked.shown(ids, margin)).expect("it is plain data");
+            })?;
         }
-        text.extend(END);
-        Ok(labelled(label, ([(CONTENT_TYPE, "application/json")], text)))
+        answer.add(|text| text.extend(END))?;
+        Ok(labelled(label, ([(CONTENT_TYPE, "application/json")], answer.into_body()?)))
     }
 
     /// Gets the next page, unless the last has yet to be listed.

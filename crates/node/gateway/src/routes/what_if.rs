@@ -7,10 +7,10 @@ use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
 use futures::future::try_join_all;
 use roundhouse_betweenness::{Betweenness, Comparison, Freight, Shift, Version, WhatIf};
@@ -31,9 +31,14 @@ use crate::error::{Error, ErrorBody};
 use crate::graphs::Graph;
 use crate::id::Id;
 use crate::read::{Holder, NamesAt, Pages, Patience, Span, Wanted};
+use crate::server::LongAnswer;
 use crate::{BODY_BYTES_MAX, Format, Gateway};
 
 const SHIFTS_USUAL: usize = 100;
+/// How many get their names at a time.
+const SHIFTS_AT_ONCE: usize = 256;
+/// What follows the gains and the losses, which are the last fields of a [`WhatIfAnswer`].
+const LIST_ENDS: [&str; 2] = [r#"],"losses":["#, "]}"];
 
 /// A gateway's one turn at a what-if, and the memory of that.
 pub(crate) struct WhatIfs {
@@ -150,10 +155,24 @@ pub(super) async fn what_if(
             demand: freight.map(|it| it.demand),
             service: Service::of(freight, &graph),
         });
-        let _turn = gateway.names.turn(Holder::List, if graph.has_text_ids() { 4 * count } else { 0 }).await?;
-        let gains = shown(gains, &graph, names, &newcomers).await?;
-        let losses = shown(losses, &graph, names, &newcomers).await?;
-        Ok(labelled(batch, Json(WhatIfAnswer { batch: batch.0, method: method.name(), before, after, gains, losses })))
+        let head = WhatIfAnswer { batch: batch.0, method: method.name(), before, after, gains: vec![], losses: vec![] };
+        let mut head = serde_json::to_vec(&head).expect("it is plain data");
+        head.truncate(head.len() - LIST_ENDS.concat().len());
+        let mut answer = LongAnswer::new(gateway.host.disk(), head);
+        for (shifts, end) in [gains, losses].into_iter().zip(LIST_ENDS) {
+            for (number, some) in shifts.chunks(SHIFTS_AT_ONCE).enumerate() {
+                let name_count = if graph.has_text_ids() { 2 * some.len() } else { 0 };
+                let _turn = gateway.names.turn(Holder::List, name_count).await?;
+                for (place, edge) in shown(some, &graph, names, &newcomers).await?.iter().enumerate() {
+                    answer.add(|text| {
+                        text.extend((number + place > 0).then_some(b','));
+                        serde_json::to_writer(text, edge).expect("it is plain data");
+                    })?;
+                }
+            }
+            answer.add(|text| text.extend(end.as_bytes()))?;
+        }
+        Ok(labelled(batch, ([(CONTENT_TYPE, "application/json")], answer.into_body()?)))
     };
     Box::pin(answer).await.map_err(|error| graph.results.explain(batch, error))
 }
@@ -207,7 +226,7 @@ async fn number(updates: &mut [Update], texts: Vec<Id>, names: NamesAt<'_>) -> R
 
 /// `shifts` with the ids that clients know.
 async fn shown(
-    shifts: Vec<Shift>,
+    shifts: &[Shift],
     graph: &Graph,
     names: NamesAt<'_>,
     newcomers: &BTreeMap<u64, Id>,
@@ -215,7 +234,7 @@ async fn shown(
     let known = BTreeSet::from_iter(shifts.iter().flat_map(|it| it.ends).filter(|end| !newcomers.contains_key(end)));
     let known = Vec::from_iter(known);
     let ids = names.ids(Side::Left, &known).await?;
-    let edge = |Shift { ends, scores: [before, after] }| {
+    let edge = |&Shift { ends, scores: [before, after] }: &Shift| {
         let mut ends =
             ends.map(|end| known.binary_search(&end).map_or_else(|_| &newcomers[&end], |at| &ids[at]).clone());
         if !graph.entry.definition.is_directed {
@@ -224,7 +243,7 @@ async fn shown(
         let [src, dst] = ends;
         ShiftedEdge { src, dst, before, after }
     };
-    Ok(shifts.into_iter().map(edge).collect())
+    Ok(shifts.iter().map(edge).collect())
 }
 
 /// The computation of one what-if. If its client hangs up, the thread ends soon, and only then gives the turn back.

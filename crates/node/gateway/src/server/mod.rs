@@ -45,6 +45,7 @@ use self::lobby::{Arrival, Lobby};
 use self::presence::{Door, Newcomers};
 use self::receive::{Failure, Received, Start};
 use self::socket::Client;
+pub(crate) use self::spool::LongAnswer;
 use self::spool::Spooler;
 use self::streams::Streams;
 pub use self::tls::serve_tls;

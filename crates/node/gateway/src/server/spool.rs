@@ -7,12 +7,17 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use axum::body::Body;
 use bytes::Bytes;
 use http_body::{Frame, SizeHint};
 use roundhouse_environment::{Disk, File};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::error::Error;
+
 const PIECE_BYTES: usize = 64 << 10;
+/// Enough for the usual thousand ranks, so that those need no disk.
+const IN_MEMORY_BYTES_MAX: usize = 384 << 10;
 
 /// Makes spools.
 pub(super) struct Spooler {
@@ -112,6 +117,40 @@ impl Spool {
     /// The same, and uses them up.
     pub fn take(&mut self, count_max: usize) -> io::Result<Vec<u8>> {
         self.peek(count_max).inspect(|piece| self.advance(piece.len()))
+    }
+}
+
+/// An answer that a route makes piece by piece. A long one goes to a file, so it needs no share of the memory.
+pub(crate) struct LongAnswer {
+    disk: Arc<dyn Disk>,
+    start: Option<Spool>,
+    rest: Vec<u8>,
+}
+
+impl LongAnswer {
+    pub fn new(disk: &Arc<dyn Disk>, start: Vec<u8>) -> Self {
+        Self { disk: disk.clone(), start: None, rest: start }
+    }
+
+    /// Adds what `write` appends, which should be short.
+    pub fn add(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Result<(), Error> {
+        write(&mut self.rest);
+        if self.rest.len() > IN_MEMORY_BYTES_MAX { self.spill() } else { Ok(()) }
+    }
+
+    /// All of it, with its length.
+    pub fn into_body(mut self) -> Result<Body, Error> {
+        if self.start.is_some() {
+            self.spill()?;
+        }
+        Ok(self.start.map_or_else(|| self.rest.into(), Body::new))
+    }
+
+    fn spill(&mut self) -> Result<(), Error> {
+        let spool = self.start.take().map_or_else(|| Spooler::new(self.disk.clone(), 0).spool(1), Ok);
+        let spilt = spool.and_then(|spool| self.start.insert(spool).append(&self.rest));
+        self.rest.clear();
+        spilt.map_err(|error| Error::unavailable(format!("this node's disk cannot hold the answer: {error}")))
     }
 }
 

@@ -49,6 +49,50 @@ fn three_nodes_with_twins_hold_500_000_lone_edges_even_under_siege() {
 }
 
 #[test]
+fn a_list_of_claims_that_is_far_too_long_takes_little_more_memory_than_its_body() {
+    let cluster = Cluster::new(1, "");
+    let post = |count| {
+        let list = format!(r#"{{"claims":[{}0]}}"#, "0,".repeat(count));
+        cluster.gateway(0).post(&format!("{MATCHING}/claims"), "application/json", list).status
+    };
+    assert_eq!(post(20_000), 413);
+    let before_kib = cluster.peak_kib(0);
+    assert_eq!(post(500_000), 413);
+    assert!(cluster.peak_kib(0) < before_kib + (4 << 10), "{before_kib} KiB, and then {}", cluster.peak_kib(0));
+}
+
+#[test]
+fn the_longest_what_if_with_the_longest_names_takes_less_memory_than_its_answer_has() {
+    let cluster = Cluster::new(1, "");
+    let (gateway, city) = (cluster.gateway(0), "/v1/graphs/city");
+    gateway.put(city, r#"{"measure": "betweenness", "ids": "text", "directed": true}"#);
+    // Each backslash takes two bytes in the answer.
+    let line = |op: &str, draw: u64| {
+        let [src, dst] = [draw % 400, (draw + 1 + roundhouse_model::mix(draw) % 399) % 400];
+        format!("{op},{src:\\<128},{dst:\\<128}\n")
+    };
+    let mut batch = 0;
+    for start in (0..32_000).step_by(500) {
+        let lines = String::from_iter((start..start + 500).map(|draw| line("insert", draw)));
+        let save = || Some(gateway.post(&format!("{city}/updates"), "text/csv", &lines)).filter(|it| it.status == 200);
+        batch = eventually("room", save).number("batch");
+    }
+    let changes = String::from_iter((0..500).flat_map(|draw| [line("delete", draw), line("insert", 40_000 + draw)]));
+    let ask = |count: usize| {
+        let path = format!("{city}/betweenness/what-if?k={count}&min_batch={batch}&wait_ms=30000");
+        // From here the peak counts anew.
+        std::fs::write(format!("/proc/{}/clear_refs", cluster.nodes[0].pid), "5").unwrap();
+        let answer =
+            eventually("an answer", || Some(gateway.post(&path, "text/csv", &changes)).filter(|it| it.status == 200));
+        assert_eq!(["gains", "losses"].map(|list| answer.json()[list].as_array().unwrap().len()), [count; 2]);
+        (cluster.peak_kib(0), answer.body.len() as u64 >> 10)
+    };
+    let [(usual_kib, _), (peak_kib, answer_kib)] = [100, 10_000].map(ask);
+    println!("{usual_kib} KiB, and {peak_kib} for an answer of {answer_kib}");
+    assert!(peak_kib < usual_kib + answer_kib / 2);
+}
+
+#[test]
 fn a_full_cluster_refuses_inserts_whole_and_takes_deletes() {
     let (mut cluster, mut model) = (Cluster::new(3, ""), Model::default());
     let refused = fill(&cluster, &mut model);

@@ -1,0 +1,14 @@
+# A long what-if, or a malformed list of claims, took a small node over its cap
+
+> Area: memory. Status: fixed in part.
+
+**How it showed.** In an outside test of the gateway, a what-if with `k=10000` and long text ids took a node of 24 MiB to 28 MiB, and a list of half a million zeros took 9 MiB before its 413.
+
+**Cause.** The what-if held all its names and all its text at once. The list got a place for each item before it was counted.
+
+**Fix.** The what-if names 256 edges at a time, and an answer of over 384 KiB goes to a temporary file, as does a long ranking by name. The list is counted first.
+A ranking by name still holds all its names to sort them, and `pairs?claimed=false` still holds a page while it waits for its turn.
+
+**Cost.** Such an answer gets 503 if the disk is full.
+
+**Tests.** `the_longest_what_if_with_the_longest_names_takes_less_memory_than_its_answer_has` and `a_list_of_claims_that_is_far_too_long_takes_little_more_memory_than_its_body` in `tools/roundhouse/tests/contract/bounds.rs`.
