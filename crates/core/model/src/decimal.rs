@@ -73,6 +73,11 @@ impl Decimal {
             }
         }
         digits |= i128::from(has_more);
+        // Places beyond the last are like further digits.
+        while places > PLACES_MAX.into() {
+            (digits, places) = ((digits / 10) | i128::from(digits % 10 != 0), places - 1);
+            places = if digits <= 1 { places.min(PLACES_MAX.into()) } else { places };
+        }
         match u8::try_from(places) {
             _ if mantissa.len() == usize::from(has_point) => None,
             Ok(places @ ..=PLACES_MAX) => Some(Self { digits, places }),
@@ -210,6 +215,16 @@ mod tests {
             assert_eq!(scaled(text, 2), Some(cents), "{text}");
         }
         assert_eq!(Decimal::from_real(2.675).unwrap().scaled(2), Some(268));
+    }
+
+    #[test]
+    fn a_number_with_any_number_of_places_is_rounded() {
+        let long = format!("0.{}7", "0".repeat(90));
+        for text in ["4.930380657631324e-32", "1e-39", "5e-324", "0e-400", "1e-30000", &long] {
+            assert_eq!(scaled(text, 6), Some(0), "{text}");
+        }
+        assert_eq!(Decimal::from_real(f64::EPSILON.powi(2)).unwrap().scaled(0), Some(0));
+        assert_ne!(Decimal::parse(b"1e-60"), Decimal::parse(b"0"));
     }
 
     #[test]
