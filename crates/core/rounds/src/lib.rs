@@ -37,6 +37,7 @@ mod need;
 mod prices;
 mod saved;
 mod scratch;
+mod stopping;
 mod view;
 
 pub use definition::{Costs, Definition};
@@ -54,4 +55,5 @@ pub use need::{Need, Ramp, Slope};
 pub use prices::{Proof, Tariff, Witness, Witnesses};
 pub use saved::{Format, Loader, Saver, ensure};
 pub use scratch::{MemoryScratch, Scratch, ScratchFailed, ScratchFile};
+pub use stopping::{end_if_unwanted, while_wanted};
 pub use view::{Change, Key, View};

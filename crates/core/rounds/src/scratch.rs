@@ -9,8 +9,8 @@ pub trait Scratch: Send + Sync {
     /// An empty file, which is gone when it is dropped. None of its pages will be longer than `page_bytes`.
     fn create(&self, page_bytes: usize) -> Result<Box<dyn ScratchFile>, ScratchFailed>;
 
-    /// Fails once the job's cell has been stopped. A step that can take seconds must ask often, and then end: its node
-    /// starts no other cell until it has the memory back.
+    /// Fails once the job's cell has been stopped. A step that can take seconds must ask often, and then end, or call
+    /// [`end_if_unwanted`](crate::end_if_unwanted): its memory may have been given to another cell.
     fn ensure_wanted(&self) -> Result<(), ScratchFailed> {
         Ok(())
     }

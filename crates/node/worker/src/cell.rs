@@ -21,7 +21,7 @@ use roundhouse_model::{Batch, CellId, FormatVersion, Position, Round, Update, pa
 use roundhouse_protocol::{
     CheckpointOrder, Conversion, Finished, Holding, Job, Message, Page, Provenance, Rebuild, Sender, Stage, Stamp,
 };
-use roundhouse_rounds::{Cell, EdgeSource, Moment, NameTables, Outcome, Step};
+use roundhouse_rounds::{Cell, EdgeSource, Moment, NameTables, Outcome, Step, while_wanted};
 use roundhouse_store::checkpoint::{Lineage, SavedCell};
 use roundhouse_store::{DiskScratch, History, UndoLog, checkpoint, export, record_edge};
 use tokio::time::Instant;
@@ -354,9 +354,13 @@ impl RunningCell<'_> {
                 }
                 // What an old job makes of claims and deadlines goes by its own format.
                 let at = Moment { batch: job.batch, round };
-                let step = format.applying_to(|| state.cell.step(at, inbox, &mut state.history));
+                let step = || while_wanted(scratch.clone(), || state.cell.step(at, inbox, &mut state.history));
+                let step = format.applying_to(step);
                 stopwatch.lap("step");
+                // A step that has ended early may have left its cell half changed.
+                state.undo.take_if(|_| step.is_none());
                 scratch.check()?;
+                let step = step.expect("only a step that was abandoned ends early");
                 state.prover.note(&*state.cell, round, matches!(step, Step::Done(_)), &handle.prices)?;
                 match step {
                     Step::Send(mut bodies) => {

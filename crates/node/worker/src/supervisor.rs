@@ -11,6 +11,7 @@ use roundhouse_model::{Batch, CellId, LayoutId, NodeId};
 use roundhouse_protocol::{Conversion, LayoutPlacement, Placement, Sender};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout_at};
 
 use crate::handle::CopyHandle;
 use crate::shared::Shared;
@@ -18,6 +19,8 @@ use crate::{cell, relay};
 
 /// How soon a copy that failed is started again.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// How long the others wait for the memory of a stopped copy. Its step ends at once, but a checkpoint may be half read or written.
+const ENDING_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Held by whatever holds a copy's memory. A step on another thread outlives the task that began it.
 pub(crate) type Lease = mpsc::Sender<()>;
@@ -28,16 +31,36 @@ struct Running {
     leases: mpsc::Receiver<()>,
 }
 
+/// The leases of copies that have been stopped, and whose work has not ended yet.
+#[derive(Default)]
+struct Ending(BTreeMap<(LayoutId, Sender), mpsc::Receiver<()>>);
+
+impl Ending {
+    /// Waits for copies that have just been `stopped`, and keeps those that outlast the patience.
+    async fn wait_for(&mut self, stopped: impl Iterator<Item = ((LayoutId, Sender), mpsc::Receiver<()>)>) {
+        let deadline = Instant::now() + ENDING_PATIENCE;
+        for (key, mut leases) in stopped {
+            if timeout_at(deadline, leases.recv()).await.is_err() {
+                tracing::warn!(measure = %key.0, copy = ?key.1, "a stopped copy's work has not ended");
+                self.0.insert(key, leases);
+            }
+        }
+        self.0.retain(|_, leases| !leases.is_closed());
+    }
+}
+
 pub(crate) async fn run(shared: &Arc<Shared>) {
     let mut placements = shared.placement.clone();
-    let mut running = BTreeMap::new();
+    let (mut running, mut ending) = (BTreeMap::new(), Ending::default());
     loop {
         let placement = placements.borrow_and_update().clone();
         if let Some(placement) = placement {
-            reconcile(shared, &placement, &mut running).await;
+            reconcile(shared, &placement, &mut running, &mut ending).await;
         }
         let retry = async {
-            shared.restart_wanted.notified().await;
+            if ending.0.is_empty() {
+                shared.restart_wanted.notified().await;
+            }
             tokio::time::sleep(RETRY_PAUSE).await;
         };
         tokio::select! {
@@ -48,7 +71,12 @@ pub(crate) async fn run(shared: &Arc<Shared>) {
     }
 }
 
-async fn reconcile(shared: &Arc<Shared>, placement: &Placement, running: &mut BTreeMap<(LayoutId, Sender), Running>) {
+async fn reconcile(
+    shared: &Arc<Shared>,
+    placement: &Placement,
+    running: &mut BTreeMap<(LayoutId, Sender), Running>,
+    ending: &mut Ending,
+) {
     let wanted = assigned(placement, shared.host.id());
     let why_useless = |key: &_, handle: &CopyHandle| reason_to_stop(handle, wanted.get(key).copied());
     let useless: Vec<_> = running.extract_if(.., |key, copy| why_useless(key, &copy.handle).is_some()).collect();
@@ -81,11 +109,9 @@ async fn reconcile(shared: &Arc<Shared>, placement: &Placement, running: &mut BT
         task.abort();
     }
     // A step that is under way has been told to end.
-    for (_, Running { mut leases, .. }) in useless {
-        leases.recv().await;
-    }
+    ending.wait_for(useless.into_iter().map(|(key, copy)| (key, copy.leases))).await;
     for (key @ (measure, sender), part) in wanted {
-        if running.contains_key(&key) {
+        if running.contains_key(&key) || ending.0.contains_key(&key) {
             continue;
         }
         match start(shared, measure, sender, part, placement.due_conversion(measure).cloned()) {
@@ -93,7 +119,10 @@ async fn reconcile(shared: &Arc<Shared>, placement: &Placement, running: &mut BT
             None => tracing::error!(graph = part.graph.name, "this program lacks the graph's kind of measure"),
         }
     }
-    shared.placement_version.store(placement.version, Ordering::Relaxed);
+    // Updates that were given the room of a stopped copy wait for this.
+    if ending.0.is_empty() {
+        shared.placement_version.store(placement.version, Ordering::Relaxed);
+    }
 }
 
 /// Why a copy cannot go on, if it cannot. `part` is its graph's part of the placement, unless the copy is no longer to run here.
@@ -148,4 +177,23 @@ fn start(
         }
     });
     Some(Running { handle, task, leases })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_copy_that_does_not_end_is_waited_for_only_so_long() {
+        let (mut ending, began) = (Ending::default(), Instant::now());
+        let [(stuck, first), (quick, second)] = [(); 2].map(|()| mpsc::channel(1));
+        drop(quick);
+        ending.wait_for([0, 1].map(|at| (LayoutId(1), Sender::Relay(at))).into_iter().zip([first, second])).await;
+        ending.wait_for(std::iter::empty()).await;
+        assert_eq!(began.elapsed(), ENDING_PATIENCE);
+        assert_eq!(Vec::from_iter(ending.0.keys()), [&(LayoutId(1), Sender::Relay(0))]);
+        drop(stuck);
+        ending.wait_for(std::iter::empty()).await;
+        assert!(ending.0.is_empty());
+    }
 }
