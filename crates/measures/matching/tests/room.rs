@@ -1,11 +1,11 @@
 //! The Room promise, which P7 rests on, checked with a counting allocator on the nastiest shapes we know.
 
-use super::common::matching;
+use super::common::{Checked, ROOMY, matching, setup};
 use super::common::weighed::{SHAPES, Weighed, each, fill_and_drain};
 use crate::cases::side_by_side;
 use allocation_counter::measure;
 use roundhouse_matching::Side;
-use roundhouse_model::{CellId, Grid, Op, Update, mix};
+use roundhouse_model::{CellId, Coin, Grid, Op, Update, mix};
 use roundhouse_rounds::{Measure, Setup};
 use roundhouse_workload::Workload;
 
@@ -288,4 +288,24 @@ fn deadlines_take_no_more_than_is_reserved_and_give_it_back() {
     grid.rest();
     assert!(grid.outcome.cell_bytes <= before_bytes, "{} of {before_bytes}", grid.outcome.cell_bytes);
     grid.reload();
+}
+
+/// Its last job with updates may reach its bound, so that only the room is a reason for another.
+#[test]
+fn a_graph_that_has_shrunk_gives_its_room_back_before_it_rests() {
+    side_by_side([85_000, 60_000, 20_000], |batch_len| {
+        let (mut grid, coin) = (Checked::with_weights(setup(1, (1, 3), ROOMY), true), Coin::new(1));
+        let edge = |at: u64| Update::weighted(coin.below(at, 100), at / 3, 1 + at as u32 % 2);
+        let bytes_at_rest = |updates: Vec<Update>| {
+            let mut last = updates.chunks(batch_len).map(|some| grid.run(some)).last().unwrap();
+            while last.outcome.unfinished {
+                last = grid.run(&[]);
+            }
+            last.outcome.cell_bytes
+        };
+        let capacities = |capacity| Vec::from_iter((1_000_000..1_085_000).map(|it| Update::capacity(it, capacity)));
+        let [before, grown, after] =
+            [Vec::from_iter((0..9000).map(edge)), capacities(2), capacities(1)].map(bytes_at_rest);
+        assert!(grown > 2 * before && after <= before + before / 8, "{batch_len}: {before}, {grown}, {after}");
+    });
 }

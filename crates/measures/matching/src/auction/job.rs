@@ -679,7 +679,7 @@ impl Job {
             Basis::Loads | Basis::Solution(_) => true,
             Basis::Duals(..) | Basis::Places(_) => self.keeps_prices,
         };
-        let is_busy = is_busy || !has_prices;
+        let is_busy = is_busy || !has_prices || totals.has_shrunk_from(carried.items);
         let may_refine = W::IS_STORED && measure.batching == Batching::Stream && totals.scale == Scale::default();
         let changes = [counts.updates, totals.items().saturating_sub(carried.items)];
         let refinement =

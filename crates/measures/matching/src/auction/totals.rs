@@ -1,12 +1,16 @@
 //! Totals over the whole grid, which ride on every exchange: a cell's go along its row, and the row's along the columns.
 
 use bytemuck::{Pod, Zeroable};
+use roundhouse_model::FormatVersion;
 
 use super::messages::{GROWTH, LINE_GROWTH, TOTALS};
 use super::scale::Scale;
 use crate::layout::{Layout, Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::store::{Duals, Sum, Sums};
+
+/// Before this format, a grid could rest on the room of what its last batch had removed.
+const NO_REST_AFTER_SHRINKING: FormatVersion = FormatVersion(18);
 
 /// The figures of one cell at the end of one step, or of several cells together.
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
@@ -96,6 +100,12 @@ impl Totals {
     /// How many edges and capacities the graph has.
     pub fn items(&self) -> u64 {
         Sum::plus(self.sums.edges, self.sums.capacities).count
+    }
+
+    /// Whether the batch has removed many of so many `items`. Their room comes back only in a later job, so one must follow.
+    pub fn has_shrunk_from(&self, items: u64) -> bool {
+        let has_shrunk = self.counts.updates > 0 && self.items() + items / 64 + 256 < items;
+        has_shrunk && FormatVersion::in_use() >= NO_REST_AFTER_SHRINKING
     }
 
     /// Whether a gather leaves out the capacities of carriers without edges. Each cell then sends those of its own edges.
