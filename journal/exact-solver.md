@@ -90,7 +90,7 @@ The wrong guess was that reading the fleet's edges was the cost, so the lists we
 A load joins a fleet at the highest price that it can have. A search now lowers that price when it first meets the load, which puts it back in its true place.
 Before that, closing one of two fleets beside 30,000 loads took 10.7 s under manual batches, and beside 120,000 over 100 s. Beside 60,000 it now takes 0.2 s.
 
-From the carriers' side it is not mended. When 2,000 trucks arrive beside a fleet of 50,000 edges, each takes a load from it and then searches through it.
+From the carriers' side the search is not mended, and [scaling](scaling.md) takes over. When 2,000 trucks arrive beside a fleet of 50,000 edges, each takes a load from it and then searches through it.
 
 | tried | millions of looks |
 |---|--:|
@@ -166,7 +166,7 @@ The aim was half of SciPy's CPU. The solver is about a fifth of the profile, and
 ## What is left
 
 - Without weights, paths are long and ties are everywhere. At 2M edges `sparse` takes 106 µs an update, `nested` 226 and `layers` 272, and 63 to 93% of their results are exact. `tenders` has 87%.
-- Searches from the carriers' side still read all edges of each fleet that they pass.
+- Searches from the carriers' side still read all edges of each fleet that they pass, until [scaling](scaling.md) takes over.
 - A vertex is charged 272 bytes beyond its record, so a sparse graph takes several times the auction's room.
 - A move brings pairs and no prices, so the solver starts cold.
 - If a claim ends on a carrier with more claims than places, its pair must go for no gain. P10 exempts that.

@@ -35,11 +35,9 @@ These bugs are open. They can delay a result, refuse a request, end a connector 
 
 | what can happen | what to do | test |
 |---|---|---|
-| Under [the exact method](../../docs/growing.md#the-exact-method), a fleet that gains thousands of places at once can take dozens of jobs to be `exact` again, unless batches are manual. The results meanwhile are valid, and have a true bound. | Raise its capacity in steps, or wait for a result that is `exact`. | `a_fleet_that_gains_or_loses_thousands_of_places_is_exact_in_the_same_batch`. [Why](../exact-solver.md) |
 | Under the auction, a matching of up to a few hundred thousand edges is solved whole when one batch nearly doubles it or, with costs, changes a quarter of it. That can hold results up for a second, or 4 s where nodes share cores. | Give each node a core. | None. [What is left](whole-solves-stall-a-stream.md) |
 | `edges?open=true` and a load's `reason` go through all of a vertex's edges. With hundreds of thousands that takes seconds, and may get 503 under a stream. | Read such a vertex's edges without `open`. | None. [Why](../ticks.md) |
 | Betweenness has no new result while its workers fail more often than one job takes. The last result stays readable, and nothing is lost. | In a rolling restart, wait for a result between two nodes. | `betweenness_has_a_result_although_no_worker_lives_…`. [Why](failing-workers-outrun-a-job.md) |
-| Under the exact method, each new carrier that takes a load from a great fleet reads all of that fleet's edges. Ten thousand at once, beside a fleet of 100,000 edges, have held a manual batch up for 40 s. A stream's results go on, but are not `exact` meanwhile. | Set `spread_from_bytes`, to have the auction. | None. [What was tried](../exact-solver.md#great-fleets) |
 | Under the auction, on a grid of under nine [cells](../../docs/growing.md), one very large change can hold the next matching up for over 10 rounds of messages, and up to 50 on three full nodes. It takes several hundred thousand pairs deleted or edges added at once, or tens of thousands of new edges that outweigh present pairs. On any grid, a batch that more than doubles its graph may take as long. So may one that deletes all pairs of a dense block whose loads all like the same carriers, and loading such a block in one batch has taken 120. A large change of a fleet's capacity takes many too: lowering that of one which fills three nodes has taken 200, and 600 on nodes of 28 MiB. The result is still right. | Use more nodes, or spread such changes over time. | `deleting_pairs_again_and_again_never_…`, `deleting_the_pairs_of_a_block_…`, `a_full_small_grid_takes_few_exchanges_when_one_batch_takes_all_its_pairs_or_brings_them_back` |
 
 ## Memory

@@ -1,10 +1,13 @@
 //! What the updates of the coming job have done to one cell, as far as its room depends on that.
 
-use roundhouse_model::{Op, Update};
+use roundhouse_model::{FormatVersion, Op, Update};
 use roundhouse_rounds::EdgeChange;
 
 use crate::budget::Budget;
 use crate::store::Contents;
+
+/// Before this format, a new capacity passed for a new weight.
+const TALLIES_REVISE_NOTHING: FormatVersion = FormatVersion(18);
 
 #[derive(Default)]
 pub struct Applied {
@@ -14,7 +17,9 @@ pub struct Applied {
     /// Edges and capacities.
     pub inserted: u64,
     pub deleted: u64,
-    pub reweighted: u64,
+    reweighted: u64,
+    /// Changes of capacities, blocks and retirements.
+    tallied: u64,
     /// The deadlines that the updates may have set.
     timed: u64,
     before: Contents,
@@ -33,7 +38,9 @@ impl Applied {
         move |change| {
             self.inserted += u64::from(change.old == 0);
             self.deleted += u64::from(change.new == 0);
-            self.reweighted += u64::from(change.old != 0 && change.new != 0);
+            if change.old != 0 && change.new != 0 {
+                *if change.tally().is_some() { &mut self.tallied } else { &mut self.reweighted } += 1;
+            }
             report(change);
         }
     }
@@ -48,6 +55,12 @@ impl Applied {
             // Time that passes is no update, or the cells would never rest.
             self.updates -= u64::from(update.op == Op::Time);
         }
+    }
+
+    /// How many of the changes are more than new edges and capacities. It goes by the job's format, so only a step may ask.
+    pub fn revisions(&self) -> u64 {
+        let tallied = if FormatVersion::in_use() < TALLIES_REVISE_NOTHING { self.tallied } else { 0 };
+        self.deleted + self.reweighted + self.imported + tallied
     }
 
     /// The most that a store can have taken on its way to `contents`. Records go only within a job, but links go at once.

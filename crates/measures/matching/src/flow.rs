@@ -9,11 +9,16 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use roundhouse_model::FormatVersion;
+use roundhouse_rounds::end_if_unwanted;
+
 pub const NONE: u32 = u32::MAX;
 /// All searches together may always look at so many offers, which takes about a millisecond.
 const WORK_MIN: usize = 1 << 18;
 /// A search also stops when so many carriers are waiting, which bounds its memory.
 const QUEUE_LEN_MAX: usize = 4096;
+/// From this format on, a thorough search of up to twice so many offers is never stopped so. Each of them queues one carrier at most.
+const SMALL_PROBLEMS_QUEUE_ALL: FormatVersion = FormatVersion(18);
 
 /// What the search needs of an offer.
 pub trait Edge: Copy {
@@ -68,6 +73,7 @@ struct Flow<'a, E> {
     queue: BinaryHeap<Reverse<(i64, u32)>>,
     /// Whether a full queue drops its outdated entries, rather than ending the search at once.
     is_thorough: bool,
+    queue_len_max: usize,
 }
 
 impl<E: Edge> Problem<E> {
@@ -114,8 +120,12 @@ impl<E: Edge> Problem<E> {
         let carrier = |spare| Carrier { potential: 0, distance: i64::MAX, via: [NONE; 2], first_load: NONE, spare };
         let loads = vec![Load { offer: NONE, previous: NONE, next: NONE }; self.starts.len() - 1];
         let (carriers, (seen, queue)) = (capacities.map(carrier).collect(), Default::default());
-        let mut flow = Flow { problem: self, carriers, loads, seen, queue, is_thorough: search_max == usize::MAX };
+        let is_thorough = search_max == usize::MAX;
+        let is_small = self.offers.len() <= 2 * QUEUE_LEN_MAX && FormatVersion::in_use() >= SMALL_PROBLEMS_QUEUE_ALL;
+        let queue_len_max = if is_thorough && is_small { usize::MAX } else { QUEUE_LEN_MAX };
+        let mut flow = Flow { problem: self, carriers, loads, seen, queue, is_thorough, queue_len_max };
         for load in order {
+            end_if_unwanted();
             // Most searches are short, so one may take a good part of what all the rest have.
             let work = flow.add(load, (work_left / 64).clamp(64, search_max));
             work_left = work_left.saturating_sub(work);
@@ -132,12 +142,12 @@ impl<E: Edge> Flow<'_, E> {
         while let Some(Reverse((distance, carrier))) = self.queue.pop()
             && distance < best.0
         {
-            if work >= work_max || self.queue.len() >= QUEUE_LEN_MAX {
+            if work >= work_max || self.queue.len() >= self.queue_len_max {
                 reach = Some(distance);
                 break;
             }
             let Carrier { potential, distance: least, first_load: mut load, .. } = self.carriers[carrier as usize];
-            while load != NONE && distance == least && work < work_max && self.queue.len() < QUEUE_LEN_MAX {
+            while load != NONE && distance == least && work < work_max && self.queue.len() < self.queue_len_max {
                 let Load { offer, next, .. } = self.loads[load as usize];
                 work += self.relax(
                     load,
@@ -183,7 +193,7 @@ impl<E: Edge> Flow<'_, E> {
                 }
             }
         }
-        if self.is_thorough && self.queue.len() >= QUEUE_LEN_MAX {
+        if self.is_thorough && self.queue.len() >= self.queue_len_max {
             self.queue.retain(|&Reverse((distance, carrier))| distance == self.carriers[carrier as usize].distance);
         }
         offers.len()

@@ -27,7 +27,7 @@ impl ChosenSwitchCost {
         self.quiet_jobs = if applied.updates > 0 { 0 } else { self.quiet_jobs.saturating_add(1) };
         let quiet_jobs_max = if measure.batching == Batching::Manual { 1 } else { QUIET_JOBS };
         let is_small = measure.exact.is_some_and(|exact| facts.edges.count <= exact.small_edges_max);
-        let is_revised = facts.claims.count + applied.deleted + applied.reweighted + applied.imported > 0;
+        let is_revised = facts.claims.count + applied.revisions() > 0;
         self.follow_stream(measure, is_revised, is_small || self.quiet_jobs >= quiet_jobs_max, pairs);
     }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use super::common::{Checked, ROOMY, TINY, inserts, matching, setup};
 use roundhouse_matching::Table;
-use roundhouse_model::{Batch, Coin, Op, Update, mix};
-use roundhouse_rounds::Lockstep;
+use roundhouse_model::{Batch, Coin, FormatVersion, Op, Update, mix};
+use roundhouse_rounds::{Lockstep, Moment};
 
 /// Each new cell reads the old ones in an order of its own, so no two hear of the same carriers first.
 #[test]
@@ -100,4 +100,36 @@ fn a_job_ends_although_most_loads_have_only_carriers_without_capacity() {
 #[test]
 fn a_job_of_several_cycles_among_claims_keeps_p10() {
     crate::cases::side_by_side([8, 21, 108], run_with_moves);
+}
+
+/// The exchanges of the first job after a move to blocks, of a graph that has these `edges`.
+fn exchanges_after_a_move(shape: (u16, u16), edges: &[Update]) -> u32 {
+    let [exact, blocks] = [(1, 1), shape].map(|shape| matching(setup(1, shape, 12 << 20)).weighted(true));
+    let mut grid = Lockstep::new(Arc::new(exact.solved_exactly(Default::default())));
+    grid.run(Batch(1), edges);
+    let ends = |_, at: Moment, _: &[_]| assert!(at.round.0 < 3000, "the job does not end");
+    grid.migration_plan(Arc::new(blocks), Batch(1)).run_watched(Batch(2), &[Update::weighted(2, 2, 5)], ends).exchanges
+}
+
+/// Loads with one edge each. Beside a heavy edge only prices can prove a result, and all must go to the few carriers.
+fn shortage(loads: u64) -> Vec<Update> {
+    let edges = (1000..1000 + loads).map(|load| Update::weighted(load, 1000 + load % 3000, 5));
+    edges.chain([Update::weighted(1, 1, 97)]).collect()
+}
+
+#[test]
+fn a_job_ends_in_a_market_that_is_short_of_carriers() {
+    let weight = |coin: Coin| (1..=3).map(|at| 1 + coin.below(at, 30) as u32).product();
+    let edge = |at: u64| Update::weighted(at / 3, Coin::new(at).below(0, 20_000), weight(Coin::new(at)));
+    let uneven = Vec::from_iter((0..240_000).map(edge));
+    let fleets = Vec::from_iter((1000..4000).map(|carrier| Update::capacity(carrier, 1 + carrier as u32 % 3)));
+    let markets = [shortage(120_000), [shortage(120_000), fleets].concat(), uneven];
+    crate::cases::side_by_side([(0, (1, 1)), (0, (1, 3)), (1, (2, 2)), (2, (2, 2))], |(market, shape)| {
+        assert!(exchanges_after_a_move(shape, &markets[market]) < 1000, "market {market} on {shape:?}");
+    });
+}
+
+#[test]
+fn a_job_of_format_17_ends_too_once_it_is_plain_that_the_release_would_not_end_it() {
+    assert!(FormatVersion(17).applying_to(|| exchanges_after_a_move((1, 1), &shortage(80_000))) > 2000);
 }

@@ -6,7 +6,7 @@ use roundhouse_model::{Coin, Op, Update};
 use roundhouse_workload::Edge;
 use roundhouse_workload::reference::Graph;
 
-use super::common::{Checked, ROOMY, setup};
+use super::common::{Checked, ROOMY, inserts, setup};
 
 /// Checks that no matching is better, if the pairs from `before` each count for just under `switch_cost` more.
 fn assert_best(grid: &Checked, before: &BTreeSet<Edge>, switch_cost: u32, at: (u64, u64)) {
@@ -98,4 +98,12 @@ fn the_batch_that_makes_a_graph_small_is_solved_exactly_although_its_deleted_ver
         lone().map(|it| Update::delete(it.src, it.dst)).chain((0..8000).map(|at| edge(coin.with(at)))),
     ));
     assert_best(&grid, &BTreeSet::new(), 0, (1, 0));
+}
+
+#[test]
+fn a_small_graph_is_solved_exactly_although_a_load_has_thousands_of_closed_carriers() {
+    let (mut grid, closed) = (Checked::new(setup(1, (1, 3), ROOMY)), || 100..4300);
+    grid.run(&Vec::from_iter(closed().map(|truck| Update::capacity(truck, 0)).chain([Update::insert(1, 1)])));
+    grid.run(&inserts(closed().map(|truck| (2, truck)).chain([(2, 1), (1, 2)])));
+    assert_eq!(grid.summary.size, 2);
 }

@@ -308,13 +308,6 @@ fn a_nested_market_searches_for_as_long_as_its_gap_is_wide() {
     rest_nested(1162, (1, 1), 800, |_, truck| 1 + truck, &[&first[..], &then].concat());
 }
 
-/// Expected to fail: see docs/known-issues.md.
-#[test]
-#[should_panic = "it takes later jobs"]
-fn a_fleet_that_gains_or_loses_thousands_of_places_is_exact_in_the_same_batch() {
-    assert_eq!(super::solver::jobs_until_a_fleet_is_exact(), [1; 6], "it takes later jobs");
-}
-
 /// To keep prices takes a copy of them all in every step.
 #[test]
 fn a_short_gap_in_a_stream_keeps_no_prices_and_a_rest_does() {

@@ -30,6 +30,7 @@ suite! { manual_auction, Manual, false:
     mod ticks;
     mod weight_limit;
     mod own_job;
+    mod stopping;
     #[cfg(feature = "planted-bugs")] mod planted;
     #[cfg(feature = "planted-bugs")] mod bids_planted;
 }

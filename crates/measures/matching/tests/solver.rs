@@ -141,6 +141,34 @@ fn a_result_reports_the_lower_switch_cost_that_p4_has_needed() {
 }
 
 #[test]
+fn the_switch_cost_stays_while_the_pairs_are_near_enough_to_the_best() {
+    let kept = |switch_cost: u32, first: &[Update], then: &[Update]| {
+        let mut grid = with_switch_cost(switch_cost);
+        grid.run(first);
+        let before = grid.pairs.clone();
+        for updates in [then, &[]] {
+            let job = exactness(&grid.run(updates));
+            assert_eq!((job.switch_cost_hundredths, job.is_exact), (100 * u64::from(switch_cost), true));
+        }
+        grid.pairs.intersection(&before).count()
+    };
+    let lone = Vec::from_iter((0..1200).map(|id| Update::weighted(id, id, 100)));
+    assert_eq!(kept(1000, &lone[..1], &[Update::weighted(2, 0, 190)]), 1);
+    assert_eq!(kept(1000, &lone, &Vec::from_iter((0..200).map(|id| Update::weighted(2000 + id, id, 300)))), 1200);
+    let fleet = [Update::capacity(9, 2), Update::weighted(7, 9, 200), Update::weighted(8, 9, 200), lone[0]];
+    assert_eq!(kept(100_000, &fleet, &[Update::weighted(2, 0, 250), Update::capacity(9, 1)]), 2);
+}
+
+#[test]
+fn a_capacity_gives_a_graph_that_is_being_loaded_no_switch_cost() {
+    let (mut grid, coin) = (cell(1, true, Exact::default()), Coin::new(2));
+    let edge = |at: u64| Update::weighted(at / 4, 4 * coin.below(at, 800) + at % 4, 1 + coin.toss(at) as u32 % 999);
+    grid.run(&Vec::from_iter((0..10_000).map(edge).chain([Update::capacity(0, 3)])));
+    assert_eq!(exactness(&grid.run(&Vec::from_iter((10_000..20_000).map(edge)))).switch_cost_hundredths, 0);
+    assert_eq!(grid.summary.weight, grid.optimum);
+}
+
+#[test]
 fn a_trucks_price_lies_between_what_a_second_would_gain_and_what_its_loss_would_cost() {
     let (mut grid, coin) = (with_switch_cost(0), Coin::new(4));
     let edge = |at: u64| {
@@ -172,24 +200,40 @@ fn a_search_that_is_longer_than_a_jobs_work_ends_in_a_later_job_and_shows_nothin
     assert_eq!(results.find(|it| it.matching_digest != before).expect("the search never ends").size, 5001);
 }
 
-/// How many jobs each of several great changes of one fleet's capacity takes until a result is exact.
-pub fn jobs_until_a_fleet_is_exact() -> [usize; 6] {
+#[test]
+fn a_fleet_that_gains_or_loses_thousands_of_places_is_exact_in_the_same_batch() {
     let (mut grid, coin) = (with_switch_cost(10), Coin::new(9));
     let edges = |left| {
         [0, 1 + left % 9000].map(|right| Update::weighted(left, right, 1 + coin.with(right).below(left, 999) as u32))
     };
     grid.run(&Vec::from_iter((0..12_000).flat_map(edges)));
-    [4000, 10, 8000, 0, Update::CAPACITY_MAX, 1].map(|capacity| {
-        let batches = std::iter::once(vec![Update::capacity(0, capacity)]).chain(vec![Vec::new(); 50]);
-        1 + batches.map(|it| exactness(&grid.run(&it))).position(|it| it.is_exact).expect("it is never exact")
-    })
+    for capacity in [4000, 10, 8000, 0, Update::CAPACITY_MAX, 1] {
+        assert!(exactness(&grid.run(&[Update::capacity(0, capacity)])).is_exact, "{capacity}");
+    }
 }
 
-/// A stream's first two changes take many jobs: see docs/known-issues.md.
+/// Orders that pay the same at each of three depots. All are judged against the reference, with claims and a switch cost.
 #[test]
-fn a_fleet_that_gains_or_loses_thousands_of_places_is_exact_again() {
-    let counts = jobs_until_a_fleet_is_exact();
-    assert_eq!(counts[if super::BATCHING == Batching::Manual { 0 } else { 2 }..].iter().max(), Some(&1), "{counts:?}");
+fn tied_fleets_are_exact_in_every_batch_also_after_reloads() {
+    side_by_side([0, 7, 40_000], |switch_cost| {
+        let [mut calm, mut crashing] = [(); 2].map(|()| with_switch_cost(switch_cost));
+        let orders = |ids: std::ops::Range<u64>| {
+            let price = |id| 1 + Coin::new(1).below(id, 100_000) as u32;
+            ids.flat_map(move |id| (0..3).map(move |depot| Update::weighted(id, depot, price(id))))
+        };
+        let batches = [
+            Vec::from_iter(orders(0..3000).chain((0..3).map(|depot| Update::capacity(depot, 500)))),
+            Vec::from_iter(orders(3000..4000).chain((0..20).map(|id| Update::claim(id, 0, 7)))),
+            vec![Update::capacity(2, 0)],
+            vec![Update::capacity(2, 900)],
+        ];
+        for (batch, updates) in (1..).zip(batches) {
+            let job = calm.run(&updates);
+            assert!(exactness(&job).is_exact, "batch {batch} at {switch_cost}");
+            assert_eq!(job, crashing.grid.run(Batch(batch), &updates));
+            crashing.grid.reload(CELL);
+        }
+    });
 }
 
 /// It counts the jobs of a stream, whose work is capped, as a clock would make the test depend on its machine.

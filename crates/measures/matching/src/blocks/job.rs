@@ -236,15 +236,16 @@ impl Job {
                 self.patience = self.patience.after(weight, self.bound, enough);
             }
             let lasting = if resort >= Resort::Thawed { resort } else { Resort::None };
-            (urgency, next) = (self.terms.urgency + 1, Resort::after(self.patience.idle_cycles).max(lasting));
+            let due = Resort::after(self.patience.idle_cycles, course.patience.idle_cycles);
+            (urgency, next) = (self.terms.urgency + 1, due.max(lasting));
             course.switch_cost = match next {
                 Resort::None => old_switch_cost,
                 Resort::Stalled => (old_switch_cost / 2).min(mean_weight as i64 * UNIT),
-                Resort::Thawed | Resort::Safe => 0,
+                Resort::Thawed | Resort::Safe | Resort::Orderly => 0,
             };
         }
         self.terms = Terms::new(measure, course, self.working_bytes, urgency, next);
-        if self.terms.switch_cost < old_switch_cost || self.terms.is_safe() != (resort == Resort::Safe) {
+        if self.terms.switch_cost < old_switch_cost || self.terms.is_safe() != (resort >= Resort::Safe) {
             state.reconsider();
         }
         self.phase = Phase::Telling;

@@ -33,7 +33,8 @@
 //! - **Steady.** Only a whole chain that pays is published, and a later cycle of the job undoes no pair without which it could fall apart.
 //!   A job that has stalled for ten cycles gives that up, as the bound comes first.
 //! - **Sure to end.** After sixteen, every price becomes the weight of its vertex's lightest pair. Those add up to twice the matching's
-//!   weight at most, and any edge that beats them is gathered and gains weight. Which wishes are granted is drawn anew in every cycle.
+//!   weight at most, and any edge that beats them is gathered and gains weight. If that stalls too, carriers are gathered before their
+//!   loads, and in every other pair of cycles it is drawn by lot which wishes are granted.
 //! - **Bounded.** A block takes no more than it has said, every inbox has a cap, and every queue is one bit a vertex.
 //! - **Repeatable.** Every choice is a hash of the seed, the cycle and the item.
 

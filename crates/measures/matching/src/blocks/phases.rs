@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use roundhouse_model::CellId;
+use roundhouse_model::{CellId, mix};
 use roundhouse_rounds::View;
 
 use super::cell::State;
@@ -12,6 +12,7 @@ use super::moves::Mover;
 use super::post::Post;
 use super::records::{JOINERS, NEWS, TOTALS};
 use super::scout::Scout;
+use super::terms::Resort;
 use crate::layout::Side;
 use crate::weight::Weight;
 
@@ -56,7 +57,7 @@ impl Job {
         }
 
         let [updates, revisions] = match self.cycle_count {
-            0 => [applied.updates, shard.claims.count + applied.deleted + applied.reweighted + applied.imported],
+            0 => [applied.updates, shard.claims.count + applied.revisions()],
             _ => [0; 2],
         };
         let swept = SWEPT_PER_UPDATE * updates
@@ -132,6 +133,10 @@ impl Job {
             wishes.sort_unstable_by_key(|&(side, from, it)| {
                 (Reverse(it.urge), turn(from), side, it.id, it.block, it.reach, it.is_own, it.is_seed)
             });
+            if terms.resort == Resort::Orderly && terms.cycle % 4 >= 2 {
+                // Else the most urgent wishes could fail in every cycle, and keep all others out.
+                wishes.sort_by_key(|&(_, _, it)| mix(it.id ^ u64::from(terms.salt)));
+            }
             // Neither defects nor wishes may take all room in the blocks from the others.
             let are_defects_first = terms.cycle % 2 == 0;
             are_defects_first.then(|| homes.act(&mut mover));

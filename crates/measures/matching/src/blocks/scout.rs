@@ -10,7 +10,7 @@ use super::records::{
     Address, BIDDERS, BIDS, Bid, EDGES, Edge, OFFERS, OUTLOOKS, Order, Owner, Price, Priced, WISHES, Wish,
 };
 use super::shard::Shard;
-use super::terms::Terms;
+use super::terms::{Resort, Terms};
 use crate::layout::Side;
 use crate::money::Money;
 use crate::solver::UNIT;
@@ -390,8 +390,11 @@ impl<'a, W: Weight> Scout<'a, W> {
         let fresh = || self.terms.block_for(self.shard.facts.id(Side::Right, edge[Side::Right]));
         let block = blocks[host].or(blocks[host.other()]).unwrap_or_else(fresh);
         self.found.seeds += 1;
+        let load_waits = self.terms.resort == Resort::Orderly && blocks[Side::Right] != Some(block);
         for side in Side::BOTH.into_iter().filter(|&side| blocks[side] != Some(block)) {
-            self.wish(side, edge[side], block, Ask::Meet, excess);
+            if side == Side::Right || !load_waits {
+                self.wish(side, edge[side], block, Ask::Meet, excess);
+            }
         }
     }
 

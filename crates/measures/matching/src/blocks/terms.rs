@@ -1,6 +1,6 @@
 //! The rules of one cycle, which every cell works out alike. journal/blocks.md says what each figure was tried against.
 
-use roundhouse_model::{CellId, Coin};
+use roundhouse_model::{CellId, Coin, FormatVersion};
 
 use super::course::Course;
 use crate::Matching;
@@ -23,6 +23,10 @@ const OUTER_EDGES: u64 = 6;
 const WISHED_TENTHS: u64 = 25;
 /// A graph rests after so many cycles without updates or progress.
 const RESTING_CYCLES: u32 = 24;
+/// Before this format, a job must come to what release 0.4.0 does. So it turns orderly only after so many idle cycles that
+/// the release would never end it.
+const ORDERLY_SOON: FormatVersion = FormatVersion(18);
+const STUCK_CYCLES: u32 = 1024;
 
 /// How far a job has gone in order to prove its result.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,15 +39,19 @@ pub enum Resort {
     Thawed,
     /// Each price is the weight of its vertex's lightest pair.
     Safe,
+    /// The same, and carriers go to a block before their loads. Otherwise loads can take all room, and no carrier gets its price.
+    Orderly,
 }
 
 impl Resort {
-    /// That after so many cycles without progress.
-    pub fn after(idle_cycles: u32) -> Self {
+    /// That after so many cycles without progress. In the last `unpriced_cycles` the bound of the prices has made none either.
+    pub fn after(idle_cycles: u32, unpriced_cycles: u32) -> Self {
+        let is_stuck = idle_cycles.min(unpriced_cycles) >= STUCK_CYCLES;
         match idle_cycles {
             0..2 => Self::None,
             2..10 => Self::Stalled,
             10..16 => Self::Thawed,
+            24.. if is_stuck || FormatVersion::in_use() >= ORDERLY_SOON => Self::Orderly,
             _ => Self::Safe,
         }
     }
@@ -108,7 +116,7 @@ impl Terms {
             base: [(top - RANGE * scale).max(0), 0],
             grain: hundredths(GRAIN),
             near: hundredths(SLACK),
-            tolerance: if is_small || resort == Resort::Safe { 0 } else { hundredths(TOLERANCE) },
+            tolerance: if is_small || resort >= Resort::Safe { 0 } else { hundredths(TOLERANCE) },
             slack_max: 2 * scale.max(if is_stalled { i64::from(course.heaviest) * UNIT / 4 } else { 0 }),
             inner_edges: (2 * u64::from(block_vertices) / course.block_slots.max(1)).clamp(INNER_EDGES, 256),
             open_count: course.open_count.max(1),
@@ -117,7 +125,7 @@ impl Terms {
     }
 
     pub fn is_safe(&self) -> bool {
-        self.resort == Resort::Safe
+        self.resort >= Resort::Safe
     }
 
     /// Whether far more vertices want a block than all have room for.

@@ -6,7 +6,7 @@
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
-use roundhouse_model::{Round, Update};
+use roundhouse_model::{FormatVersion, Round, Update};
 use roundhouse_rounds::{
     Cell, Change, EdgeChange, Format, Incremental, Key, Loader, Measure, Moment, Neighbour, Outcome, Saver, Step,
     Stripes, Tally, Tariff, Unsaved, View, Witness,
@@ -24,6 +24,12 @@ use crate::{Batching, Exactness, Matching, Side, Summary, Table, digest_term};
 
 /// The method's version. It changes whenever the solver would give another result.
 const FORMAT: Format = *b"exact/01";
+/// From this format on, scaling takes over from searches that are slow at fleets.
+const FLEETS_ARE_SCALED: FormatVersion = FormatVersion(18);
+/// From this one on, a bound that has the switch cost in it is no reason to lower that.
+const SWITCH_COST_YIELDS_ONLY_TO_THE_BEST: FormatVersion = FormatVersion(18);
+/// Scaling is tried in each of so many jobs after an exact result.
+const SCALING_JOBS: u32 = 4;
 /// See journal/exact-solver.md for these.
 const DOUBLINGS_MAX: u32 = 2;
 const QUIET_DOUBLINGS_MAX: u32 = 3;
@@ -164,17 +170,30 @@ impl<W: Weight> ExactCell<W> {
         if exact.switch_cost.is_none() {
             self.chosen_switch_cost.follow(&self.measure, &self.applied, self.pairs, self.facts.sums());
         }
-        Terms {
-            switch_cost: exact.switch_cost.map_or(self.chosen_switch_cost.cost(), |cost| i64::from(cost) * UNIT),
-            looks_max: match self.measure.batching {
-                Batching::Stream if self.facts.sums().edges.count <= exact.small_edges_max => u64::MAX,
-                Batching::Stream => {
-                    (exact.looks_per_job << self.doublings()) + exact.looks_per_update * self.applied.updates
-                }
-                Batching::Manual => u64::MAX,
-            },
-            epsilon_thousandths: self.measure.setup.epsilon_thousandths,
-        }
+        let edges = self.facts.sums().edges.count;
+        let looks_max = match self.measure.batching {
+            Batching::Stream if edges <= exact.small_edges_max => u64::MAX,
+            Batching::Stream => {
+                (exact.looks_per_job << self.doublings()) + exact.looks_per_update * self.applied.updates
+            }
+            Batching::Manual => u64::MAX,
+        };
+        let switch_cost = exact.switch_cost.map_or(self.chosen_switch_cost.cost(), |cost| i64::from(cost) * UNIT);
+        let terms = Terms::new(switch_cost, looks_max, self.measure.setup.epsilon_thousandths);
+        let terms = Terms { seeks_true_bound: FormatVersion::in_use() >= SWITCH_COST_YIELDS_ONLY_TO_THE_BEST, ..terms };
+        if FormatVersion::in_use() < FLEETS_ARE_SCALED { terms } else { self.rationed(terms.with_scaling(edges)) }
+    }
+
+    /// While results stay inexact, scaling has failed or the graph is too large for it in one of a stream's jobs. It is then tried in
+    /// ever fewer jobs, and at rest whatever the size.
+    fn rationed(&self, terms: Terms) -> Terms {
+        let fleet_looks_max = match (self.inexact_count, self.applied.updates) {
+            (..SCALING_JOBS, _) => terms.fleet_looks_max,
+            (count, _) if !count.is_power_of_two() => terms.fleet_looks_max.max(terms.looks_max.saturating_mul(2)),
+            (_, 0) => terms.fleet_looks_max.min(terms.looks_max.div_ceil(2)),
+            _ => terms.fleet_looks_max,
+        };
+        Terms { fleet_looks_max, ..terms }
     }
 }
 

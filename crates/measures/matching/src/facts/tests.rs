@@ -52,7 +52,7 @@ fn facts_that_are_replayed_alone_from_an_old_base_are_the_same_bytes_as_under_a_
     let (mut claims_max, mut compactions) = (0, 0);
     for batch in 0..200 {
         assert_eq!(apply(&mut served, batch, &mut solver), apply(&mut alone, batch, &mut ()));
-        solver.solve(&served, Terms { switch_cost: 900, looks_max: 2000, epsilon_thousandths: 100 }, &mut |_, _| {});
+        solver.solve(&served, Terms::new(900, 2000, 100), &mut |_, _| {});
         served.tidy(true).inspect(|gaps| solver.compact(&served, gaps));
         compactions += u32::from(alone.tidy(true).is_some());
         claims_max = claims_max.max(alone.sums().claims.count);

@@ -20,9 +20,10 @@
 //! repeat:
 //!     while work is left, give each new defect a short search of its own              search
 //!     while work is left, search from all other defects at once
+//!     if the searches have been slow at fleets, move all prices in shrinking steps    scaling
 //!     find the differences between the two matchings that pay their switch costs      publish
 //!     if the prices prove that result good enough: publish it, and end
-//!     if no defect is left: lower the switch cost
+//!     if no defect is left: the same with the prices of no switch cost, or else lower the switch cost
 //!     allow more work
 //! ```
 //!
@@ -45,8 +46,11 @@ mod part;
 mod publish;
 mod repair;
 mod saved;
+mod scaling;
 mod search;
 mod state;
+#[cfg(test)]
+mod tests;
 
 use agenda::Agenda;
 pub use part::Tenure;
@@ -65,6 +69,10 @@ const SHORT_SEARCH_LOOKS: u64 = 8192;
 /// When those that fail have taken this much, and the second for each that did not, they get only the second.
 const SHORT_SEARCHES_CREDIT: i64 = 16 * 8192;
 const SHORTEST_SEARCH_LOOKS: u64 = 512;
+/// Scaling has its try when the searches have spent half of a job's work at fleets, within these limits. See journal/scaling.md.
+const FLEET_LOOKS_PER_EDGE: [u64; 2] = [8, 64];
+/// It seldom needs half of this.
+const SCALING_LOOKS_PER_EDGE: u64 = 400;
 /// Work that has been doubled so often has no limit.
 const STALLS_MAX: u32 = 63;
 
@@ -104,6 +112,31 @@ pub struct Terms {
     pub looks_max: u64,
     /// A result is good enough if it is proved within 2 + ε.
     pub epsilon_thousandths: u32,
+    /// Once the searches have made so many looks at fleets, [scaling] has a try.
+    pub fleet_looks_max: u64,
+    /// How many looks that try may make. Both numbers double when it fails.
+    pub scaling_looks_max: u64,
+    /// Whether the switch cost is lowered only if the result is too far from the best matching, and not just from its own bound.
+    pub seeks_true_bound: bool,
+}
+
+impl Terms {
+    /// Those of a job that only searches, and goes by its own bound.
+    pub fn new(switch_cost: i64, looks_max: u64, epsilon_thousandths: u32) -> Self {
+        let (fleet_looks_max, scaling_looks_max, seeks_true_bound) = (u64::MAX, 0, false);
+        Self { switch_cost, looks_max, epsilon_thousandths, fleet_looks_max, scaling_looks_max, seeks_true_bound }
+    }
+
+    /// The same with scaling, for a graph of so many `edges`. A job that has too little work for that tries it only if it must go on.
+    pub fn with_scaling(self, edges: u64) -> Self {
+        let [least, most] = FLEET_LOOKS_PER_EDGE.map(|looks| looks * edges.max(1));
+        let scaling_looks_max = SCALING_LOOKS_PER_EDGE * edges.max(1);
+        Self { fleet_looks_max: (self.looks_max / 2).clamp(least, most), scaling_looks_max, ..self }
+    }
+
+    fn is_near_enough(&self, weight: u64, bound: u64) -> bool {
+        u128::from(bound) * 1000 <= u128::from(weight) * u128::from(2000 + self.epsilon_thousandths)
+    }
 }
 
 /// What is known of a published result.
@@ -125,6 +158,8 @@ pub struct Solver {
     switch_cost: i64,
     /// How many long searches from each side in a row have been cut off before they removed a defect. Each doubles the next one's work.
     stalls: [u32; 2],
+    /// How many looks the searches of this job have made at large fleets and their loads.
+    fleet_looks: u64,
     /// The published pairs' weight.
     weight: u64,
     /// The sum of every [`Vertex::bound`].
@@ -153,21 +188,58 @@ impl Solver {
         terms: Terms,
         report: &mut impl FnMut(Slot, [Option<Pair>; 2]),
     ) -> Proof {
-        let (mut switch_cost, mut looks_max) = (terms.switch_cost, terms.looks_max);
+        let (mut switch_cost, mut allowed) = (terms.switch_cost, terms);
+        // The best matching weighs at least this.
+        let mut best_weight = if terms.seeks_true_bound { 0 } else { u64::MAX };
+        self.fleet_looks = 0;
         loop {
-            let first = self.repair(graph, switch_cost, report);
-            let is_exact = self.remove_defects(graph, [first, first.other()], looks_max);
+            let is_exact = self.work(graph, switch_cost, &mut allowed, report);
             let (plan, upper_bound) = (self.plan(|chain| self.pays(chain, is_exact)), self.upper_bound());
-            if u128::from(upper_bound) * 1000 <= u128::from(plan.weight) * u128::from(2000 + terms.epsilon_thousandths)
-            {
+            if terms.is_near_enough(plan.weight, upper_bound) {
                 self.publish(plan, is_exact, report);
                 return Proof { upper_bound: self.upper_bound(), switch_cost, is_exact };
+            }
+            // Planning visits every unpublished load, so the work between two plans must outweigh that.
+            allowed.looks_max = (terms.looks_max / 4).max(SHORT_SEARCH_LOOKS + 64 * self.unpublished.len() as u64);
+            if is_exact && terms.is_near_enough(plan.weight, best_weight) {
+                // The switch cost is in the prices, and so in their bound. Prices without it may prove the same pairs.
+                let (weight, pairs) = (plan.weight, self.planned_pairs(plan));
+                while !self.work(graph, 0, &mut allowed, report) && !terms.is_near_enough(weight, self.upper_bound()) {}
+                best_weight = self.upper_bound();
+                if terms.is_near_enough(weight, best_weight) {
+                    pairs.into_iter().for_each(|(load, pair)| self.set_published(load, pair, report));
+                    self.forget_published();
+                    return Proof { upper_bound: self.upper_bound(), switch_cost, is_exact };
+                }
             }
             if is_exact {
                 switch_cost /= 2;
             }
-            // Planning visits every unpublished load, so the work between two plans must outweigh that.
-            looks_max = (terms.looks_max / 4).max(SHORT_SEARCH_LOOKS + 64 * self.unpublished.len() as u64);
+        }
+    }
+
+    /// Makes the rules hold at a `switch_cost`, removes defects as far as is `allowed`, and says whether none is left.
+    ///
+    /// Searches and scaling take turns, each with twice the work of its last. So a job takes a few times what the quicker needs.
+    fn work(
+        &mut self,
+        graph: &impl Graph,
+        switch_cost: i64,
+        allowed: &mut Terms,
+        report: &mut impl FnMut(Slot, [Option<Pair>; 2]),
+    ) -> bool {
+        let (first, mut looks_left) = (self.repair(graph, switch_cost, report), allowed.looks_max);
+        loop {
+            let (is_done, looks) = self.remove_defects(graph, first, looks_left, allowed.fleet_looks_max);
+            if is_done || self.fleet_looks < allowed.fleet_looks_max {
+                return is_done;
+            }
+            if self.scale(graph, allowed.scaling_looks_max) {
+                return true;
+            }
+            looks_left = looks_left.saturating_sub(looks.saturating_add(allowed.scaling_looks_max));
+            allowed.fleet_looks_max = self.fleet_looks.saturating_mul(2);
+            allowed.scaling_looks_max = allowed.scaling_looks_max.saturating_mul(2);
         }
     }
 
@@ -178,15 +250,17 @@ impl Solver {
         Proof { upper_bound: self.upper_bound(), switch_cost: self.switch_cost, is_exact: false }
     }
 
-    /// Searches until no defect is left, and says so, or until it has made about `looks_max` looks.
-    fn remove_defects(&mut self, graph: &impl Graph, sides: [Side; 2], looks_max: u64) -> bool {
-        let (mut agenda, mut looks) = (Agenda::default(), 0);
+    /// Searches until no defect is left, and says so, or until it has made about `looks_max` looks, or the job `fleet_looks_max` at
+    /// fleets. Also returns how many it has made.
+    fn remove_defects(&mut self, graph: &impl Graph, first: Side, looks_max: u64, fleet_looks_max: u64) -> (bool, u64) {
+        let (mut agenda, mut looks, sides) = (Agenda::default(), 0, [first, first.other()]);
+        let may_go_on = |solver: &Self, looks| looks < looks_max && solver.fleet_looks < fleet_looks_max;
         for side in sides {
             let mut credit = SHORT_SEARCHES_CREDIT;
             for defect in self.shuffled_defects(side) {
-                if looks < looks_max && self.is_defect(side, defect) && !self.vertex(side, defect).is_hard {
+                if may_go_on(self, looks) && self.is_defect(side, defect) && !self.vertex(side, defect).is_hard {
                     let allowed = if credit > 0 { SHORT_SEARCH_LOOKS } else { SHORTEST_SEARCH_LOOKS };
-                    let spent = self.search(graph, &mut agenda, side, &[defect], allowed);
+                    let spent = self.search(graph, &mut agenda, side, &[defect], [allowed, u64::MAX]);
                     looks += spent;
                     credit += if self.is_defect(side, defect) { -(spent as i64) } else { SHORTEST_SEARCH_LOOKS as i64 };
                     self.vertex_mut(side, defect).is_hard = true;
@@ -195,15 +269,15 @@ impl Solver {
         }
         for side in sides {
             let hard = self.shuffled_defects(side);
-            if looks < looks_max && !hard.is_empty() {
+            if may_go_on(self, looks) && !hard.is_empty() {
                 let allowed = (looks_max - looks).saturating_mul(1 << self.stalls[side]);
-                looks += self.search(graph, &mut agenda, side, &hard, allowed);
+                looks += self.search(graph, &mut agenda, side, &hard, [allowed, fleet_looks_max]);
                 let has_stalled = hard.iter().all(|&it| self.is_defect(side, it));
                 self.stalls[side] = if has_stalled { (self.stalls[side] + 1).min(STALLS_MAX) } else { 0 };
             }
         }
         self.count_touched();
-        self.defects.iter().all(|defects| defects.len() == 0)
+        (self.defects.iter().all(|defects| defects.len() == 0), looks)
     }
 
     /// Neighbours often have neighbouring slots. In that order, the searches would push all shortage into one corner.

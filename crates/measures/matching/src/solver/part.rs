@@ -122,7 +122,7 @@ impl Solver {
         report: &mut impl FnMut(Slot, [Option<Pair>; 2]),
     ) -> (bool, Vec<Slot>) {
         let first = self.repair(graph, switch_cost, report);
-        let (is_done, mut binding) = (self.remove_defects(graph, [first, first.other()], looks_max), Vec::new());
+        let ((is_done, _), mut binding) = (self.remove_defects(graph, first, looks_max, u64::MAX), Vec::new());
         let plan = self.plan(|chain| {
             let undoes_old = self.pays_in_pieces(chain.clone(), &tenure);
             chain.filter(|_| undoes_old == Some(true)).for_each(|step| push(&mut binding, step.load));

@@ -135,6 +135,15 @@ impl Solver {
         self.forget_published();
     }
 
+    /// The new pair of each load that a plan changes.
+    pub(super) fn planned_pairs(&self, plan: Plan) -> Vec<(Slot, Pair)> {
+        let change = |step: &Move| match step.pays {
+            Some(true) => Some((step.load, self.vertex(Side::Left, step.load).working())),
+            _ => step.is_evicted.then_some((step.load, Pair::NONE)),
+        };
+        collect(|| plan.moves.iter().filter_map(change))
+    }
+
     /// Keeps only those loads among the unpublished whose pairs do differ.
     pub(super) fn forget_published(&mut self) {
         for load in self.unpublished.take() {

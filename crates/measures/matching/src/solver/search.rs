@@ -15,6 +15,8 @@
 //! Many trees can grow at once, and share the graph among them. When one is felled, its neighbours take its vertices over. So if
 //! a thousand new trucks lower every price of a city, no search has to cross that city alone.
 
+use roundhouse_rounds::end_if_unwanted;
+
 use super::agenda::{Agenda, Event};
 use super::state::{NONE, UNREACHED};
 use super::{Graph, Pair, Solver, UNIT};
@@ -38,14 +40,16 @@ struct Search<'a, G, const IS_FROM_LOADS: bool> {
 }
 
 impl Solver {
-    /// Searches until none of the `roots` is a defect, or for about `looks_max` looks. Returns how many it has made.
+    /// Searches until none of the `roots` is a defect, or for about so many looks: its own, or the job's at fleets.
+    ///
+    /// Returns how many it has made.
     pub(super) fn search(
         &mut self,
         graph: &impl Graph,
         agenda: &mut Agenda,
         side: Side,
         roots: &[Slot],
-        looks_max: u64,
+        looks_max: [u64; 2],
     ) -> u64 {
         let (solver, root_count, horizon, looks) = (self, roots.len(), UNREACHED, 0);
         match side {
@@ -65,11 +69,12 @@ impl<G: Graph, const IS_FROM_LOADS: bool> Search<'_, G, IS_FROM_LOADS> {
         if event == Event::Far { Self::FAR } else { Self::NEAR }
     }
 
-    fn run(mut self, roots: &[Slot], looks_max: u64) -> u64 {
+    fn run(mut self, roots: &[Slot], [looks_max, fleet_looks_max]: [u64; 2]) -> u64 {
         roots.iter().for_each(|&root| self.propose(Event::Near, root, NONE, 0));
-        while self.root_count > 0 && self.looks < looks_max {
+        while self.root_count > 0 && self.looks < looks_max && self.solver.fleet_looks < fleet_looks_max {
+            end_if_unwanted();
             let (event, slot) = self.agenda.next().expect("a root's price falls to 0 in the end");
-            self.looks += LOOKS_PER_EVENT;
+            self.count(Self::side_of(event), slot, LOOKS_PER_EVENT);
             match event {
                 _ if !Self::is_due(self.solver, self.agenda.radius, event, slot) => {}
                 Event::Exhausted | Event::RootExhausted => self.finish_tree(Self::NEAR, slot),
@@ -85,6 +90,18 @@ impl<G: Graph, const IS_FROM_LOADS: bool> Search<'_, G, IS_FROM_LOADS> {
             self.solver.tag_mut(Self::side_of(event), slot).distance = UNREACHED;
         }
         self.looks
+    }
+
+    /// Counts `looks` that are made at a vertex.
+    #[inline(always)]
+    fn count(&mut self, side: Side, slot: Slot, looks: u64) {
+        self.looks += looks;
+        if !self.solver.fleets.is_empty() {
+            let vertex = self.solver.vertex(side, slot);
+            let is_paired_load = side == Side::Left && vertex.pairs > 0;
+            let places = if is_paired_load { self.solver.vertex(Side::Right, vertex.partner) } else { vertex }.places;
+            self.solver.fleet_looks += if places >= LARGE_FLEET_PAIRS { looks } else { 0 };
+        }
     }
 
     #[inline(always)]
@@ -148,17 +165,17 @@ impl<G: Graph, const IS_FROM_LOADS: bool> Search<'_, G, IS_FROM_LOADS> {
 
     /// Proposes the shortest way from any tree to a vertex that is in none.
     fn find_way(&mut self, event: Event, slot: Slot) {
-        let mut best = (UNREACHED, NONE, 0);
+        let (mut best, mut looks) = ((UNREACHED, NONE, 0), 0);
         if event == Event::Near {
             for far in self.solver.partners(Self::NEAR, slot).filter(|&far| self.is_in_tree(Self::FAR, far)) {
                 best = best.min((self.by_pair(far, slot), far, 0));
             }
-            self.looks += u64::from(self.solver.vertex(Self::NEAR, slot).pairs);
+            looks += u64::from(self.solver.vertex(Self::NEAR, slot).pairs);
         } else {
             let (radius, least) = (self.agenda.radius, self.solver.price(Self::FAR, slot) - self.solver.switch_cost);
             for (near, weight) in self.graph.edges(Self::FAR, slot) {
                 let tag = self.solver.tag(Self::NEAR, near);
-                self.looks += 1;
+                looks += 1;
                 if tag.distance <= radius
                     && tag.distance + tag.price + least - i64::from(weight) * UNIT < best.0
                     && self.is_in_tree(Self::NEAR, near)
@@ -170,6 +187,7 @@ impl<G: Graph, const IS_FROM_LOADS: bool> Search<'_, G, IS_FROM_LOADS> {
                 }
             }
         }
+        self.count(Self::side_of(event), slot, looks);
         let (distance, parent, weight) = best;
         self.solver.tag_mut(Self::side_of(event), slot).distance = UNREACHED;
         if distance < self.horizon {
@@ -218,11 +236,8 @@ impl<G: Graph, const IS_FROM_LOADS: bool> Search<'_, G, IS_FROM_LOADS> {
         let is_large =
             |&(fleet, ..): &(Slot, i64, Slot)| self.solver.vertex(Side::Right, fleet).pairs >= LARGE_FLEET_PAIRS;
         let Some(entry @ (fleet, ..)) = self.solver.fleet_entry(load).filter(is_large) else { return false };
-        let others = self.graph.edges(Side::Left, load).filter(|&(carrier, _)| carrier != fleet);
-        let worth =
-            |(carrier, weight)| self.solver.value([load, carrier], weight) - self.solver.price(Side::Right, carrier);
-        let price = others.map(worth).fold(self.solver.floor(Side::Left, load), i64::max);
-        self.looks += self.graph.degree(Side::Left, load) as u64;
+        let price = self.solver.least_price(self.graph, load, fleet);
+        self.count(Side::Left, load, self.graph.degree(Side::Left, load) as u64);
         if price >= self.solver.price(Side::Left, load) {
             return false;
         }
@@ -251,9 +266,9 @@ impl<G: Graph, const IS_FROM_LOADS: bool> Search<'_, G, IS_FROM_LOADS> {
             self.follow_pair(self.solver.vertex(Side::Left, near).partner, self.solver.next_weakest(near));
         }
         let mut horizon = self.horizon.min(self.solver.vertex(Self::NEAR, root).horizon);
-        let least = level - self.solver.switch_cost;
+        let (least, mut looks) = (level - self.solver.switch_cost, 0);
         for (far, weight) in self.graph.edges(Self::NEAR, near) {
-            self.looks += 1;
+            looks += 1;
             let tag = self.solver.tag(Self::FAR, far);
             let known = horizon.min(tag.distance);
             if least + tag.price - i64::from(weight) * UNIT >= known || known <= radius {
@@ -267,13 +282,15 @@ impl<G: Graph, const IS_FROM_LOADS: bool> Search<'_, G, IS_FROM_LOADS> {
             let vertex = self.solver.vertex_mut(Self::FAR, far);
             vertex.parent_weight = weight;
             if vertex.pairs < vertex.places && distance == radius {
-                return self.agenda.hurry();
+                self.agenda.hurry();
+                break;
             }
             // Among several trees, another might take that place first.
             if vertex.pairs < vertex.places && self.root_count == 1 {
                 (self.horizon, horizon) = (distance, distance);
             }
         }
+        self.count(Self::NEAR, near, looks);
     }
 
     /// Has the path from `end` to its root change sides, and hands the tree's vertices to the others.

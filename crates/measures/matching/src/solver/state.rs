@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Bound;
 
-use super::{Pair, Solver, UNIT};
+use super::{Graph, Pair, Solver, UNIT};
 use crate::layout::Side;
 use crate::lists::push;
 use crate::store::Slot;
@@ -189,6 +189,14 @@ impl Solver {
     pub(super) fn limit(&self, load: Slot) -> i64 {
         let vertex = self.vertex(Side::Left, load);
         self.value([load, vertex.partner], vertex.weight) - self.price(Side::Left, load)
+    }
+
+    /// The lowest price at which a load's edges keep rule 1, but for that to its `carrier`.
+    #[inline]
+    pub(super) fn least_price(&self, graph: &impl Graph, load: Slot, carrier: Slot) -> i64 {
+        let worth = |(other, weight)| self.value([load, other], weight) - self.price(Side::Right, other);
+        let others = graph.edges(Side::Left, load).filter(|edge| edge.0 != carrier);
+        others.map(worth).fold(self.floor(Side::Left, load), i64::max)
     }
 
     /// The partners of a vertex, in the order in which it would lose them if its price rose.
