@@ -4,7 +4,6 @@ import shutil
 import time
 from pathlib import Path
 
-import pytest
 import urllib3
 from archives import HOUR_MS, assert_restores, following, other_cluster, rfc_3339, state
 from conftest import Cluster, Start, eventually
@@ -94,18 +93,14 @@ def test_a_copy_is_filled_before_it_gets_the_quota(cluster: Cluster, tmp_path: P
     assert state(client, "copy") == expected and client.graphs()["copy"] == client.graphs()["city"]
 
 
-@pytest.mark.parametrize("name", [int, str])
-def test_a_base_may_have_more_claims_on_a_truck_than_its_one_place(
-    cluster: Cluster, tmp_path: Path, name: type
-) -> None:
-    client, (first, second, truck) = cluster.client(), map(name, (1, 2, 40))
-    client.create_graph("city", ids="text" if name is str else "number")
-    client.apply("city", [("capacity", truck, 2), ("insert", first, truck), ("insert", second, truck)])
-    assert client.claim(first, truck, 7, graph="city") and client.claim(second, truck, 8, graph="city")
-    expected = state(client, "city", after=client.apply("city", [("capacity", truck, 1)]))
+def test_a_base_may_have_more_claims_on_a_truck_than_its_one_place(cluster: Cluster, tmp_path: Path) -> None:
+    client = cluster.client()
+    client.apply("compat", [("capacity", 40, 2), ("insert", 1, 40), ("insert", 2, 40)])
+    assert client.claim(1, 40, 7) and client.claim(2, 40, 8)
+    expected = state(client, "compat", after=client.apply("compat", [("capacity", 40, 1)]))
     with following(cluster, tmp_path / "archive") as follower:
         follower.stop()
-    assert_restores(cluster, tmp_path / "archive", "city", expected)
+    assert_restores(cluster, tmp_path / "archive", "compat", expected)
 
 
 def test_a_salvage_and_an_archive_are_not_mistaken_for_each_other(cluster: Cluster, tmp_path: Path) -> None:

@@ -71,14 +71,14 @@ def test_an_archive_without_a_base_is_behind(cluster: Cluster, tmp_path: Path) -
 
 
 def test_a_write_that_is_refused_for_good_does_not_end_the_wait_for_the_archive(start: Start, tmp_path: Path) -> None:
-    cluster = start(1, "--checkpoint-every", "64KiB")
+    cluster = start(3, "--checkpoint-every", "64KiB")
     client, other = cluster.client(), cluster.client()
     client.create_graph("tight")
     client.matching(graph="tight", after=client.insert("tight", [(it, it) for it in range(20_000)]))
     client.set_quota("tight", 1 << 20)
     with following(cluster, tmp_path / "archive") as follower:
         follower.stop()
-        end = time.monotonic() + 7
+        end = time.monotonic() + 12
         while time.monotonic() < end:
             batch = client.insert("compat", [(it, it % 7) for it in range(1_000)]).batch
             with pytest.raises(Refused, match="507"):
