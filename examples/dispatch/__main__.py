@@ -14,6 +14,8 @@ GRAPH = "dispatch"
 LOADS = {load: load * 37 % 100 for load in range(40)}
 """Where on one long road each load waits. Nobody tells the trucks which of them are gone."""
 OFFER_MS, DECLINED_MS, SILENT_MS, DELIVERED_MS = 1_000, 3_000, 10_000, 3_600_000
+NUMBERS = 1_000
+"""A dispatcher's number is below this, and is the last digits of its owners."""
 TICK_S = 0.3
 """A real city takes about two seconds, and its offers last longer."""
 
@@ -34,26 +36,29 @@ def ring(pairs: Claims) -> dict[tuple[int, int], float]:
     return {(load, truck): time.time() + random.choice([0, 0.1, 0.3, OFFER_MS / 700]) for load, truck, _ in pairs}
 
 
-def dispatch(client: Client, owner: int) -> None:
+def dispatch(client: Client, number: int) -> None:
     """Each tick takes a few requests, however many loads there are. Doing any of it again after a crash is harmless."""
-    # Any write ends what an earlier run of this dispatcher still has on its way.
-    start = client.release(0, 0, owner, graph=GRAPH)
-    ringing = ring(client.claims(owner=owner, graph=GRAPH, after=start))
+    # Each run is an owner of its own, so one that was only paused cannot decline what its successor has booked.
+    owner, ringing = random.randrange(2**32) * NUMBERS + number, dict[tuple[int, int], float]()
     while True:
         answered = [pair for pair, answer_at in ringing.items() if answer_at <= time.time()]
         ringing = {pair: answer_at for pair, answer_at in ringing.items() if pair not in answered}
         accepted = [(load, truck) for load, truck in answered if (load + truck) % 5 > 0]
         client.decline([pair for pair in answered if pair not in accepted], owner, graph=GRAPH, ttl_ms=DECLINED_MS)
-        confirmations = client.claim_many(accepted, owner, graph=GRAPH, renew=True)
-        for load, truck, _, is_booked, *_ in confirmations:
-            say("booked" if is_booked else "lapsed", load, truck, owner)
-        offers = client.claim_many(client.pairs(graph=GRAPH, claimed=False), owner, graph=GRAPH, ttl_ms=OFFER_MS)
-        ringing |= ring(offers.granted)
+        for load, truck, _, is_booked, *_ in client.claim_many(accepted, owner, graph=GRAPH, renew=True):
+            if not is_booked:
+                say("lapsed", load, truck, number)
+        # What does not run out is booked, perhaps by an earlier run. That one's offers end by themselves.
+        trips = [(load, truck) for load, truck, by in client.claims(timed=False, graph=GRAPH) if by % NUMBERS == number]
+        for load, truck in trips:
+            say("booked", load, truck, number)
+        proposals = client.pairs(graph=GRAPH, claimed=False)
+        ringing |= ring(client.claim_many(proposals, owner, graph=GRAPH, ttl_ms=OFFER_MS, if_unclaimed=True).granted)
         time.sleep(TICK_S)
-        for load, truck, _ in confirmations.granted:
-            say("delivered", load, truck, owner)
+        for load, truck in trips:
+            say("delivered", load, truck, number)
         # This frees the trucks, and no late position brings a load back.
-        client.apply(GRAPH, [("retire_left", load, DELIVERED_MS) for load, *_ in confirmations.granted])
+        client.apply(GRAPH, [("retire_left", load, DELIVERED_MS) for load, _ in trips])
 
 
 def say(*words: object) -> None:

@@ -11,6 +11,6 @@ deadline fire in the middle of a manual batch.
 
 **Fix.** From format 16, a drop fixes the time, a dropped graph with claims gets a job when their batch ends, and a time that was told early is not told again.
 
-**Cost.** One more job for such a dropped graph.
+**Cost.** One more job for such a dropped graph. Fixing the time [harmed other graphs](drop-dates-a-manual-batch.md), and has ended with format 18.
 
-**Test.** `a_drop_fixes_the_time_of_an_open_manual_batch`, `a_batchs_time_is_told_once_despite_a_usage_probe` and `a_dropped_graphs_claims_are_judged_in_their_own_batch`.
+**Test.** `a_batchs_time_is_told_once_despite_a_usage_probe` and `a_dropped_graphs_claims_are_judged_in_their_own_batch`.

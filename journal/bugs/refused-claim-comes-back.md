@@ -14,6 +14,6 @@ If it is back under any name, its cells answer. Only one that is gone for good g
 Three other ways were weighed. Voiding unjudged claims misses one that was granted just before the drop. A 503 for as long as the graph is kept stops the producer for a day.
 Releasing the pair at the repeat lets a late copy end a booking that its owner was told of.
 
-**Cost.** The repeat waits for the last checkpoint, usually a second or two. If the cells were stopped without one, it gets 503 until the graph is brought back or purged. A graph remembers its last 8 drops. It takes format 16.
+**Cost.** The repeat waits for the last checkpoint, usually a second or two. If the cells were stopped without one, it gets 503 until the graph is brought back or purged. A graph remembers its last 8 drops. It takes format 16, and format 18 [goes by the graph's id](granted-claim-called-not-held.md) instead.
 
 **Test.** `a_repeated_claim_is_told_what_its_dropped_graph_holds` in `sim/tests/graphs/dropped.rs`.

@@ -7,7 +7,7 @@
 **Cause.** A producer numbers its requests across all graphs, so names belonged to the cluster.
 
 **Fix.** A limited token names a tenant, and its gateway adds that to the producer's name. The tenant is a word in the token's line, so it outlasts the token and its list of graphs.
-Producers of one name lie in one bucket. So a client that has changed tenants still gets the receipt of a repeat, and may go on counting, which leaves the other record as it was.
+Producers of one name lie in one bucket. Until format 18, a client that had changed tenants could therefore repeat and go on counting, which [lost writes](tenants-write-taken-for-a-repeat.md).
 
 | option, weighed on paper | why not |
 |---|---|
@@ -17,4 +17,4 @@ Producers of one name lie in one bucket. So a client that has changed tenants st
 
 **What is left.** Tokens from before this version have no tenant until the operator adds one. Sharing the 110,000 names is another matter: 4,096 more are kept for graphs that have had few new ones.
 
-**Tests.** `test_a_token_for_other_graphs_cannot_use_up_a_producers_number`, `test_a_producer_may_change_its_tenant_and_nobody_can_move_it_on` and `a_graph_that_uses_up_the_names_leaves_some_for_another`.
+**Tests.** `test_a_token_for_other_graphs_cannot_use_up_a_producers_number`, `test_a_tenants_tokens_share_its_producers_and_no_other_token_meets_them` and `a_graph_that_uses_up_the_names_leaves_some_for_another`.

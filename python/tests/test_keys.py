@@ -124,7 +124,7 @@ def test_a_token_for_other_graphs_cannot_use_up_a_producers_number(gateway: str)
     assert admin.matching(graph="berlin", after=admin.insert("berlin", [(3, 4)])).edges == 1
 
 
-def test_a_producer_may_change_its_tenant_and_nobody_can_move_it_on(gateway: str) -> None:
+def test_a_tenants_tokens_share_its_producers_and_no_other_token_meets_them(gateway: str) -> None:
     def token(graphs: str, *flags: str) -> str:
         words = [str(PROGRAM), "keys", "--config", "config.json", "--token", "write", "--graphs", graphs, *flags]
         return subprocess.check_output(words, text=True).strip()
@@ -139,12 +139,8 @@ def test_a_producer_may_change_its_tenant_and_nobody_can_move_it_on(gateway: str
     shared, stranger = Path("keys/write.token").read_text().strip(), token("routes")
     own, wider = token("compat", "--tenant", "acme"), token("compat,acme-*", "--tenant", "acme")
     eventually("the new tokens", lambda: send(wider, "compat", 9).status == 409)
-    receipt = send(shared, "compat", 1).json()
-    assert send(own, "compat", 1).json() == receipt
-    assert [send(stranger, "routes", seq).status for seq in (2, 3)] == [200, 200]
-    assert [send(it, "compat", seq).status for it, seq in [(own, 2), (wider, 3), (own, 2), (own, 4)]] == [
-        200,
-        200,
-        409,
-        200,
-    ]
+    receipts = [send(it, "compat", 1).json() for it in (shared, own, wider)]
+    assert receipts[0]["position"] < receipts[1]["position"] and receipts[1] == receipts[2]
+    assert [send(stranger, "routes", seq).status for seq in (2, 1, 2, 3)] == [409, 200, 200, 200]
+    attempts = [(own, 2), (wider, 3), (own, 2), (own, 4), (shared, 2)]
+    assert [send(it, "compat", seq).status for it, seq in attempts] == [200, 200, 409, 200, 200]

@@ -1,18 +1,20 @@
 """A dispatcher's tick on real nodes: lists of claims, groups, `decline`, and the reads that go with them."""
 
 import json
+import runpy
 import signal
 import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import pandas as pd
 import polars as pl
 import pytest
 import urllib3
-from conftest import Cluster, Start, eventually
+from conftest import ROOT, Cluster, Start, eventually
 from proxy import proxied
 
 from roundhouse import Client, Refused, Unavailable, Vertex
@@ -277,3 +279,46 @@ def test_groups_and_declines_that_only_the_log_has_come_back(
         assert sorted(restored.claims(graph="g")) == claims
     finally:
         second.run("down")
+
+
+def test_a_tick_leaves_a_booking_that_was_made_since_its_read_and_reads_tell_the_two_apart(start: Start) -> None:
+    client = start(1).client()
+    moved = client.insert("compat", [(21, 50), (22, 51)])
+    proposals = client.pairs(claimed=False, weights=True, after=moved)
+    assert client.claim(21, 50, owner=7)
+    offers = client.claim_many(proposals, owner=7, ttl_ms=600_000)
+    assert sorted(offers) == [(21, 50, 7, False, "left_taken", True), (22, 51, 7, True, None, False)]
+    assert [list(client.claims(owner=7, timed=timed)) for timed in (False, True)] == [[(21, 50, 7)], [(22, 51, 7)]]
+    assert [client.partner("left", left).until_ms is None for left in (21, 22)] == [True, False]
+    assert client.claim(21, 50, owner=7, ttl_ms=1, if_unclaimed=True).reason == "left_taken"
+
+
+def test_the_example_sends_no_second_truck_when_a_paused_run_hears_a_no_after_its_successor_has_booked(
+    start: Start, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    class Stopped(Exception):
+        pass
+
+    cluster = start(1)
+    client, example = cluster.client(), runpy.run_path(str(ROOT / "examples/dispatch/__main__.py"))
+    client.create_graph("dispatch", weighted=True)
+    # The example's drivers refuse the first pair, and accept the second.
+    client.matching(graph="dispatch", after=client.insert("dispatch", [(0, 100, 9), (0, 101, 1)]))
+    told: list[tuple[object, ...]] = []
+
+    def pause(_: float) -> None:
+        if told:
+            raise Stopped
+        # Meanwhile the offer runs out, and a later run of the same dispatcher books that very pair.
+        eventually("the offer's end", lambda: len(client.claims(graph="dispatch")) == 0)
+        assert client.claim(0, 100, owner=1, graph="dispatch")
+
+    names = example["dispatch"].__globals__
+    monkeypatch.setitem(names, "time", SimpleNamespace(time=time.time, sleep=pause))
+    monkeypatch.setitem(names, "ring", lambda pairs: {(load, truck): 0.0 for load, truck, _ in pairs})
+    monkeypatch.setitem(names, "say", lambda *words: told.append(words))
+    monkeypatch.setitem(names, "DECLINED_MS", 600_000)
+    with pytest.raises(Stopped):
+        example["dispatch"](cluster.client(), 1)
+    assert told == [("booked", 0, 100, 1)]
+    assert list(client.claims(graph="dispatch")) == [(0, 100, 1)]

@@ -42,6 +42,7 @@ from ._results import (
     Pairs,
     Partner,
     Prices,
+    Proposals,
     Receipt,
     Score,
     Scores,
@@ -359,6 +360,7 @@ class Client:
         graph: Graph = "compat",
         ttl_ms: int | None = None,
         renew: bool = False,
+        if_unclaimed: bool = False,
     ) -> ClaimOutcome:
         """Books an edge for `owner`, and returns once the outcome is published: `if client.claim(12, 40, 7): ...`.
 
@@ -368,8 +370,10 @@ class Client:
 
         With `ttl_ms` it is an offer, which ends by itself after that long. With `renew` it is granted only if `owner`
         still holds the pair. So `renew` without `ttl_ms` confirms an offer, unless that has run out.
+        With `if_unclaimed` it is refused if the left vertex has any claim, even that of `owner` on this pair.
         """
         terms = ({} if ttl_ms is None else {"ttl_ms": operator.index(ttl_ms)}) | ({"renew": True} if renew else {})
+        terms |= {"if_unclaimed": True} if if_unclaimed else {}
         claim = replace(self._claim(graph, left, right, owner), terms=terms)
         with self._producer.turn:
             earlier = self._producer.place.unanswered
@@ -390,6 +394,7 @@ class Client:
         graph: Graph = "compat",
         ttl_ms: int | None = None,
         renew: bool = False,
+        if_unclaimed: bool | None = None,
     ) -> ClaimOutcomes:
         """Books many edges in one request, which is judged in one batch, as single claims in this order would be.
 
@@ -397,8 +402,24 @@ class Client:
         `group`, at most eight, are granted all or none. A contended claim is not made again: the next tick can do that.
         A batch takes 1,000 claims on nodes of 256 MiB, and more than it takes raise `Refused` with the status 413.
         If this raises `Unavailable`, the pairs may be held: make the same call again to find out.
+
+        `if_unclaimed` is as for `claim` too. It is the default for offers of what `pairs(claimed=False)` has returned,
+        so that a pair which `owner` has booked since that read gets no duration.
         """
-        listed = read_claims(claims, {"owner": owner, "ttl_ms": ttl_ms, "renew": renew})
+        if (
+            if_unclaimed is None
+            and ttl_ms is not None
+            and not renew
+            and isinstance(claims, Proposals)
+            and claims.unclaimed
+        ):
+            try:
+                return self.claim_many(claims, owner, graph=graph, ttl_ms=ttl_ms, if_unclaimed=True)
+            except Refused as refusal:
+                # A cluster knows that condition only once all its nodes have been upgraded.
+                if refusal.status != 400 or "if_unclaimed" not in refusal.message:
+                    raise
+        listed = read_claims(claims, {"owner": owner, "ttl_ms": ttl_ms, "renew": renew, "if_unclaimed": if_unclaimed})
         if not listed:
             batch, _, ids = self._read(graph, "matching", {"min_batch": 0})
             return outcomes_of([], {"batch": batch, "outcomes": []}, ids)
@@ -578,17 +599,24 @@ class Client:
         """
         query = {} if claimed else {"claimed": "false"}
         if weights:
-            return weighted_pairs_of(*self._read(graph, "matching/pairs", at, query | {"weights": "true"}))
+            pairs = weighted_pairs_of(*self._read(graph, "matching/pairs", at, query | {"weights": "true"}))
+            return replace(pairs, unclaimed=not claimed)
         batch, body, _ = self._read(graph, "matching/pairs", at, query, accept=ARROW)
-        return Pairs(batch, pa.ipc.open_stream(body).read_all())
+        return Pairs(batch, pa.ipc.open_stream(body).read_all(), unclaimed=not claimed)
 
     def changes(self, since: int, *, graph: Graph = "compat", **at: Unpack[At]) -> Changes:
         """The net change from the published batch `since`, which stays readable for a minute after a newer one."""
         return changes_of(*self._read(graph, "matching/changes", at, {"from": since}))
 
-    def claims(self, *, owner: int | None = None, graph: Graph = "compat", **at: Unpack[At]) -> Claims:
-        """All claims, or those of one `owner`. A program that starts again finds its own here."""
-        query = {} if owner is None else {"owner": _owner(owner)}
+    def claims(
+        self, *, owner: int | None = None, timed: bool | None = None, graph: Graph = "compat", **at: Unpack[At]
+    ) -> Claims:
+        """All claims, or those of one `owner`. A program that starts again finds its own here.
+
+        With `timed=True` they are only those that will run out, such as offers, and with `False` only the others.
+        """
+        query: dict[str, Any] = {} if owner is None else {"owner": _owner(owner)}
+        query |= {} if timed is None else {"timed": "true" if timed else "false"}
         return claims_of(*self._read(graph, "matching/claims", at, query))
 
     def betweenness(self, k: int = 1000, *, graph: Graph = "routes", **at: Unpack[At]) -> Betweenness:

@@ -100,6 +100,8 @@ class Partner(_Answer):
     """For a left vertex, who has claimed its pair."""
     lefts: list[Vertex] = field(default_factory=list)
     """For a right vertex, all its partners by ascending id, up to 10,000. `left` is the first."""
+    until_ms: int | None = None
+    """For a left vertex, the batch time at which its claim runs out, if it has one."""
 
 
 Reason: TypeAlias = Literal["no_edge", "left_taken", "right_full", "contended", "not_held", "group", "unknown"]
@@ -157,7 +159,15 @@ class _Tabular(_Answer):
 
 
 @dataclass(frozen=True)
-class Pairs(_Tabular):
+class Proposals(_Tabular):
+    """Pairs of a matching."""
+
+    unclaimed: bool = field(default=False, kw_only=True, compare=False, repr=False)
+    """Whether the claimed pairs were left out."""
+
+
+@dataclass(frozen=True)
+class Pairs(Proposals):
     """Matched pairs, in no order, with the columns `left` and `right`."""
 
     def __iter__(self) -> Iterator[tuple[Vertex, Vertex]]:

@@ -14,18 +14,18 @@ import pyarrow.compute as pc
 from ._columns import is_a
 from ._events import _columns, _table
 from ._ids import Vertex, text_of
-from ._results import Claims, _Tabular
+from ._results import Claims, Proposals, _Tabular
 
 ClaimTable: TypeAlias = Any
-"""A table, a dict of columns, or rows as dicts, with `left` and `right`, and perhaps `owner`, `ttl_ms`, `renew` and
-`group`. Or tuples of (left, right), or of (left, right, owner)."""
+"""A table, a dict of columns, or rows as dicts, with `left` and `right`, and perhaps `owner`, `ttl_ms`, `renew`,
+`if_unclaimed` and `group`. Or tuples of (left, right), or of (left, right, owner)."""
 
 _PASSED_OVER = ("weight", "granted", "reason", "held")
 """The other columns of this module's own tables, which can so be claimed as they are."""
 
 
 @dataclass(frozen=True)
-class WeightedPairs(_Tabular):
+class WeightedPairs(Proposals):
     """Matched pairs, in no order, with the columns `left`, `right` and `weight`, which may be a cost."""
 
     def __iter__(self) -> Iterator[tuple[Vertex, Vertex, float]]:
@@ -36,7 +36,7 @@ class WeightedPairs(_Tabular):
 class ClaimOutcomes(_Tabular):
     """What became of some claims, in their order: `left`, `right`, `owner`, `granted`, `reason` and `held`.
 
-    A claim is `held` if its group is refused, but its owner has the pair from another claim. So are those with the
+    A claim is `held` if it is refused, but its owner has the pair from another claim. So are those with the
     reason `unknown`, which a late repeat may give if the owner has all pairs of a group, perhaps by other requests.
     """
 
@@ -138,7 +138,7 @@ def _whole(value: Any) -> int:
 
 def _true_or_none(value: Any) -> bool | None:
     if value not in (True, False):
-        raise TypeError(f"renew is True or False, not {value!r}")
+        raise TypeError(f"renew or if_unclaimed is True or False, not {value!r}")
     return bool(value) or None
 
 
@@ -147,5 +147,6 @@ _TAKEN: dict[str, Callable[[Any], Any]] = {
     **dict.fromkeys(["owner", "ttl_ms"], _whole),
     "renew": _true_or_none,
     "group": _whole,
+    "if_unclaimed": _true_or_none,
 }
 """How each column is read."""

@@ -257,10 +257,17 @@ pub struct Update {
 const LIFTS_PAST_BARS: u64 = 1 << 62;
 /// Set in the weight of a claim that is in a group. No duration needs this bit.
 const IS_MEMBER: u32 = 1 << 31;
+/// The same for a claim that is [only for an unclaimed load](Update::if_unclaimed).
+const IF_UNCLAIMED: u32 = 1 << 30;
+/// In an [`Op::Group`], in the place of the number of members since its group began: its claim is [alone](Update::alone).
+const ALONE: u32 = u32::MAX;
 
 impl Update {
     /// The most claims in a group.
     pub const GROUP_MAX: usize = 8;
+
+    /// The format from which a claim [with a condition](Update::has_condition) is judged at its place among the others.
+    pub const CONDITIONS_FORMAT: crate::FormatVersion = crate::FormatVersion(18);
 
     /// The most pairs that a right vertex can be allowed.
     pub const CAPACITY_MAX: u32 = 1_000_000;
@@ -345,7 +352,39 @@ impl Update {
         [Self { weight: back, ..Self::on_vertex(Op::Group, tag) }, Self { weight: self.weight | IS_MEMBER, ..self }]
     }
 
-    /// Whether it is a claim that is [in a group](Update::in_group).
+    /// The same for a claim that is in no group, and needs a `tag` because it [has a condition](Update::has_condition).
+    pub const fn alone(self, tag: u64) -> [Self; 2] {
+        self.in_group(ALONE, tag)
+    }
+
+    /// Such a claim as it was before.
+    #[must_use]
+    pub const fn untagged(self) -> Self {
+        Self { weight: self.weight & !IS_MEMBER, ..self }
+    }
+
+    /// Whether it is the [`Op::Group`] of such a claim.
+    pub fn is_lone_tag(&self) -> bool {
+        self.op == Op::Group && self.weight == ALONE
+    }
+
+    /// The same claim, with its duration, but refused if its left vertex has any claim by then, even its owner's on that pair.
+    #[must_use]
+    pub const fn if_unclaimed(self) -> Self {
+        Self { weight: self.weight | IF_UNCLAIMED, ..self }
+    }
+
+    /// Whether it was made by [`Update::if_unclaimed`].
+    pub fn is_if_unclaimed(&self) -> bool {
+        self.op == Op::Claim && self.weight & IF_UNCLAIMED != 0
+    }
+
+    /// Whether it is a claim that may be refused although its owner has the pair in the result.
+    pub fn has_condition(&self) -> bool {
+        self.op == Op::Renew || self.is_if_unclaimed()
+    }
+
+    /// Whether it is a claim that is [in a group](Update::in_group), or [alone](Update::alone).
     #[inline]
     pub fn is_member(&self) -> bool {
         self.op.is_claim() && self.weight & IS_MEMBER != 0
@@ -386,7 +425,7 @@ impl Update {
     /// How long it holds, if it has an end.
     #[inline]
     pub fn term(&self) -> Option<Term> {
-        match if self.op.is_claim() { self.weight & !IS_MEMBER } else { self.weight } {
+        match if self.op.is_claim() { self.weight & !(IS_MEMBER | IF_UNCLAIMED) } else { self.weight } {
             _ if !self.op.needs_term() && !self.op.is_claim() => None,
             ..=1 => self.op.needs_term().then_some(Term::Until(self.owner)),
             more => Some(Term::For(more - 1)),

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, LayoutId, Since};
+use roundhouse_model::{Batch, FormatVersion, LayoutId, Since};
 use roundhouse_rounds::Definition;
 use serde::{Deserialize, Serialize};
 
-use crate::{CreateError, DropError, DropGraph, FromLeader, GraphEntry, Receipt, VoidTicket};
+use crate::{CreateError, DropError, DropGraph, FromLeader, GraphEntry, Producer, Receipt, VoidTicket};
 
 /// Asks the leader to drop a graph, and to keep it on the disks for a day.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -83,12 +83,35 @@ call!(232, PurgeWithTicket => FromLeader<Result<u32, VoidTicket>>);
 pub struct FindFormer(pub String, pub Receipt);
 call!(233, FindFormer => FromLeader<Option<FormerGraph>>);
 
-/// What has become of a graph since it was dropped.
+/// Asks the leader which graph has taken the claims that got this receipt. Only the producer's name counts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindTaker(pub Producer, pub Receipt);
+call!(115, FindTaker => FromLeader<Taker>);
+
+impl FindTaker {
+    /// The format from which the log keeps that, and answers this call.
+    pub const FORMAT: FormatVersion = FormatVersion(18);
+}
+
+/// What the log knows of the graph that has taken some claims.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Taker {
+    /// It exists, under any name, or has been dropped and is kept.
+    Found(FormerGraph),
+    /// It is gone for good.
+    Gone,
+    /// They were saved before [`FindTaker::FORMAT`], so only [`FindFormer`] can tell.
+    Unrecorded,
+    /// They are no longer their producer's latest request.
+    Forgotten,
+}
+
+/// A graph that has taken a request, as it is now.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FormerGraph {
     /// Its newest layout.
     pub measure: LayoutId,
-    /// It is kept, or has been brought back.
+    /// It may have been dropped, or have another name.
     pub entry: Arc<GraphEntry>,
     /// The batch of that layout's stable checkpoint, if it has one.
     pub checkpoint: Option<Batch>,

@@ -73,7 +73,8 @@ pub use catalogue::{
 pub use changes::PackedChanges;
 pub use descent::{Birth, Descent, Served, ShowPosition, Shown};
 pub use dropped::{
-    DropAndKeep, DroppedGraph, FindFormer, FormerGraph, ListDropped, Purge, PurgeWithTicket, Undrop, UndropError,
+    DropAndKeep, DroppedGraph, FindFormer, FindTaker, FormerGraph, ListDropped, Purge, PurgeWithTicket, Taker, Undrop,
+    UndropError,
 };
 pub use edges::{CellEdges, ReadEdges, Terms};
 pub use eras::Era;

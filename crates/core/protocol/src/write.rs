@@ -240,12 +240,15 @@ pub struct CloseBatch;
 call!(21, CloseBatch => FromLeader<Result<Batch, Refusal>>);
 
 /// The same for a manual batch. If the leader has had to hold it, that first asks the gateway whether a client still waits.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CloseIfAwaited {
     /// The caller.
     pub gateway: NodeId,
     /// Its number for this close.
     pub number: u64,
+    /// If it names any graphs, the batch stays open while others have updates in it.
+    #[serde(with = "Since::<18>")]
+    pub only_for: Vec<String>,
 }
 call!(123, CloseIfAwaited => FromLeader<Result<Batch, Refusal>>);
 

@@ -156,6 +156,9 @@ pub struct Closing {
     /// The measures whose jobs end in a checkpoint although none is due, as it is cheap. One that is pending goes first.
     #[serde(with = "roundhouse_model::Since::<15>")]
     pub early: Vec<LayoutId>,
+    /// The graphs that the client of a manual close speaks for, if not for all. It publishes no update of any other.
+    #[serde(with = "roundhouse_model::Since::<18>")]
+    pub only_for: Vec<String>,
 }
 
 /// What a command came to.

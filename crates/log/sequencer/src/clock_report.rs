@@ -33,7 +33,9 @@ pub(crate) fn report(log_node: &LogNode) -> (Option<i64>, Vec<String>) {
         let (gap_ms, is_ahead) = (reading.calendar_ms().abs_diff(calendar_ms), reading.calendar_ms() > calendar_ms);
         let side = if is_ahead { "ahead of" } else { "behind" };
         (gap_ms > NOTABLE_MS).then(|| {
-            format!("the clock of log node {node} is {} {side} the others': check their time service", in_words(gap_ms))
+            let is_log_node = log_node.read(|it| it.member(*node).is_none_or(|member| member.roles.log));
+            let kind = if is_log_node { "log node" } else { "standby" };
+            format!("the clock of {kind} {node} is {} {side} the others': check their time service", in_words(gap_ms))
         })
     });
     (offset_ms, of_batches.into_iter().chain(of_nodes).collect())

@@ -1,7 +1,7 @@
 //! The calendar time by a majority of the log's nodes, and the answer to when a batch ended.
 //!
 //! The leader's own clock may be wrong, so it keeps asking the other voters for theirs. It takes the latest time that a majority
-//! have reached. That is right if a majority's clocks are, and is never ahead unless a majority's clocks are.
+//! of the log nodes have reached, or else of all voters. That is right if a majority's clocks are, and is never ahead unless a majority's clocks are.
 //! Each of them [leaves out](crate::calendar) a recent step forward.
 //! In the same way, the leader counts time no faster than a majority's clocks run.
 
@@ -85,18 +85,25 @@ impl LogNode {
     }
 
     /// The latest `time_ms` that a majority's clocks have reached, and whether a majority agree.
+    ///
+    /// Operators are asked to keep the log nodes' clocks right. So the standbys count only while no majority of those agree.
     pub fn by_majority(&self, time_ms: fn(ClockReading) -> u64) -> Option<(u64, bool)> {
-        let mut times_ms = Vec::from_iter(self.clocks().into_iter().map(|(_, reading)| time_ms(reading)));
-        let voter_count = self.status.borrow().voters.len();
-        let majority = voter_count / 2 + 1;
-        times_ms.sort_unstable();
-        let is_agreed = times_ms.windows(majority).any(|near| near[majority - 1] - near[0] <= AGREEMENT_MS);
+        let (clocks, voter_count) = (self.clocks(), self.status.borrow().voters.len());
+        let log_nodes =
+            self.read(|it| Vec::from_iter(it.placement().nodes.iter().filter(|it| it.roles.log).map(|it| it.id)));
+        let times_ms = |counts: &dyn Fn(&NodeId) -> bool| {
+            Vec::from_iter(clocks.iter().filter(|(node, _)| counts(node)).map(|&(_, reading)| time_ms(reading)))
+        };
+        let of_log_nodes = reached_by_most(times_ms(&|node| log_nodes.contains(node)), log_nodes.len());
+        let (reached_ms, is_agreed) = of_log_nodes
+            .filter(|&(_, is_agreed)| is_agreed)
+            .or_else(|| reached_by_most(times_ms(&|_| true), voter_count))?;
         // After downtime, a slow clock among the first to answer would give a batch a time from before it.
         // Nodes that have just started may agree on a step which only a later answer shows to be held.
-        let is_settled = times_ms.len() == voter_count
+        let is_settled = clocks.len() == voter_count
             || (is_agreed && self.calendar.lock().is_in_line)
             || self.readings.borrow().since.is_some_and(|since| since.elapsed() >= READINGS_WAIT);
-        Some((times_ms[times_ms.len().checked_sub(majority)?], is_agreed)).filter(|_| is_settled)
+        is_settled.then_some((reached_ms, is_agreed))
     }
 
     /// What the clocks show by now, of the voters that have answered lately.
@@ -158,6 +165,14 @@ impl LogNode {
         self.compare_own_clock();
         self.credible_wall_ms().or_else(|| self.read(|it| !it.knows_time()).then(|| self.own_clock().time_ms))
     }
+}
+
+/// The latest of `times_ms` that most of `clock_count` clocks have reached, and whether most agree.
+fn reached_by_most(mut times_ms: Vec<u64>, clock_count: usize) -> Option<(u64, bool)> {
+    let majority = clock_count / 2 + 1;
+    times_ms.sort_unstable();
+    let is_agreed = times_ms.windows(majority).any(|near| near[majority - 1] - near[0] <= AGREEMENT_MS);
+    Some((times_ms[times_ms.len().checked_sub(majority)?], is_agreed))
 }
 
 async fn batch_time(log_node: Arc<LogNode>, batch: Batch) -> FromLeader<BatchTime> {

@@ -158,6 +158,13 @@ pub(crate) async fn await_close(log_node: &LogNode, deadline: Instant) -> Closed
 
 /// Closes a manual batch.
 async fn close(log_node: &LogNode, queue: &Mutex<()>, deadline: Instant, asker: Option<CloseIfAwaited>) -> Closed {
+    let only_for = asker.as_ref().map(|asker| asker.only_for.clone()).unwrap_or_default();
+    // It must not keep the close that it waits for from its turn.
+    let is_refused = |it: &ClusterState| it.answer_without_close(&only_for).is_some_and(|answer| answer.is_err());
+    log_node.lead_until(deadline - HOLD / 2, |cluster_state, _| !is_refused(cluster_state)).await?;
+    if log_node.read(is_refused) {
+        return Ok(Err(Obstacle::Shared.into()));
+    }
     // Closes take turns, so that each counts the jobs of the last.
     let Ok(_turn) = timeout_at(deadline, queue.lock()).await else {
         return log_node
@@ -176,7 +183,7 @@ async fn close(log_node: &LogNode, queue: &Mutex<()>, deadline: Instant, asker: 
     {
         sleep(SPARING_PAUSE * scarcity).await;
     }
-    if let Some(CloseIfAwaited { gateway, number }) = asker.filter(|_| Instant::now() + HOLD > deadline + PROMPT)
+    if let Some(CloseIfAwaited { gateway, number, .. }) = asker.filter(|_| Instant::now() + HOLD > deadline + PROMPT)
         && !Box::pin(log_node.host.call(gateway, &IsCloseAwaited(number), AWAITED_TIMEOUT)).await.unwrap_or(false)
     {
         return Ok(Err(Obstacle::Jobs.into()));
@@ -184,7 +191,8 @@ async fn close(log_node: &LogNode, queue: &Mutex<()>, deadline: Instant, asker: 
     if let Some(obstacle) = log_node.lead(|cluster_state, _| cluster_state.closing_obstacle())? {
         return Ok(Err(obstacle.into()));
     }
-    propose(log_node, log_node.lead(|_, tenure| Command::Close(heed_order(tenure, Closing::default())))?).await
+    let closing = Closing { only_for, ..Closing::default() };
+    propose(log_node, log_node.lead(|_, tenure| Command::Close(heed_order(tenure, closing)))?).await
 }
 
 async fn propose(log_node: &LogNode, command: Command) -> Closed {

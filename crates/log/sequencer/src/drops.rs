@@ -33,6 +33,8 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let server = log_node.clone();
     log_node.serve_rare(ask_again, move |call| read_confirmed(server.clone(), move |it| it.find_former(&call)));
     let server = log_node.clone();
+    log_node.serve_rare(ask_again, move |call| read_confirmed(server.clone(), move |it| it.find_taker(&call)));
+    let server = log_node.clone();
     log_node.serve_rare(ask_again, move |ListDropped| {
         let server = server.clone();
         async move {

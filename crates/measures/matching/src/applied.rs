@@ -47,6 +47,8 @@ impl Applied {
             self.timed += u64::from(update.term().is_some()) + 2 * u64::from(update.op.blocks());
             // Time that passes is no update, or the cells would never rest.
             self.updates -= u64::from(update.op == Op::Time);
+            // Nor is a tag that only helps to read an outcome, or the pairs would depend on it.
+            self.updates -= u64::from(update.is_lone_tag());
         }
     }
 

@@ -63,6 +63,9 @@ impl Measure for Matching {
     }
 
     fn home_of(&self, key: Key) -> CellId {
+        if key.table == Table::Deadlines as u8 {
+            return self.layout.cell_of(key.id, key.second);
+        }
         self.home(if key.table == Table::PairsByRight as u8 { Side::Right } else { Side::Left }, key.id)
     }
 

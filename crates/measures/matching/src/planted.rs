@@ -21,6 +21,10 @@ pub enum Bug {
     EvictionIgnored,
     /// A cell keeps a pair whose load has moved to another cell.
     MoveKeepsOldPair,
+    /// A renewal is granted if a later claim of its batch wins the pair for its owner.
+    RenewalJudgedLast,
+    /// Readers are not shown the deadlines of claims, and so take offers for bookings.
+    DeadlinesHidden,
 }
 
 thread_local! {

@@ -11,6 +11,13 @@ pub enum Table {
     /// From (left, right) to the owner of the claim.
     Claims,
     /// From (left, right) to the [`Reason`](crate::Reason) for which this very batch refused the first claim on that edge.
-    /// If a later one is in a group, there is also an entry from (left, that member's tag).
+    /// If a later one has a tag, or the condition of any has failed, there is also an entry from (left, its tag).
     Refusals,
+    /// From (left, right) to the deadline of the claim, if it has one. Unlike the others, it is in the view of that edge's cell.
+    Deadlines,
+}
+
+impl Table {
+    /// The format from which jobs fill [`Table::Deadlines`].
+    pub const DEADLINES_FORMAT: roundhouse_model::FormatVersion = roundhouse_model::FormatVersion(18);
 }

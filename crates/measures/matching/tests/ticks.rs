@@ -1,10 +1,10 @@
-//! Groups of claims and `decline`, under the auction and the exact solver alike, against the contract's text.
+//! Groups of claims, their conditions and `decline`, under the auction and the exact solver alike, against the contract's text.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use roundhouse_matching::{Exact, Matching, Reason, Summary, Table};
-use roundhouse_model::{Batch, CellId, Coin, Op, Update};
+use roundhouse_model::{Batch, CellId, Coin, FormatVersion, Op, Update};
 use roundhouse_rounds::{Lockstep, Measure, Tally};
 use roundhouse_workload::Edge;
 use roundhouse_workload::reference::Timetable;
@@ -24,17 +24,23 @@ fn tag(group: u64) -> u64 {
     u64::MAX - group
 }
 
+/// That of a claim at this `place` that has a condition, and is in no group.
+fn lone_tag(place: usize) -> u64 {
+    u64::MAX / 2 - place as u64
+}
+
 /// The updates that a gateway makes of some claims.
 fn packed(claims: &[Listed]) -> Vec<Update> {
     let (mut firsts, mut count) = (BTreeMap::new(), 0);
-    let pack = |&(claim, group): &Listed| match group {
+    let pack = |(place, &(claim, group)): (usize, &Listed)| match group {
+        None if claim.has_condition() => claim.alone(lone_tag(place)).into(),
         None => vec![claim],
         Some(group) => {
             count += 1;
             claim.in_group(count - *firsts.entry(group).or_insert(count), tag(group)).into()
         }
     };
-    claims.iter().flat_map(pack).collect()
+    claims.iter().enumerate().flat_map(pack).collect()
 }
 
 /// The same graph under both methods and on several grids, and a model that is told what they grant.
@@ -61,32 +67,50 @@ impl Markets {
             let outcome = grid.run(self.batch, &sent).outcome;
             grid.reload(CellId(0));
             let table = |table: Table| BTreeMap::from_iter(grid.entries(table as u8).map(|(a, b, it)| ((a, b), it)));
-            let [held, refusals, pairs] = [Table::Claims, Table::Refusals, Table::PairsByLeft].map(table);
+            let [held, refusals, pairs, deadlines] =
+                [Table::Claims, Table::Refusals, Table::PairsByLeft, Table::Deadlines].map(table);
             let summary = Summary::decode(&outcome.summary).unwrap();
             assert!(held.keys().all(|pair| pairs.contains_key(pair)));
             assert_eq!([summary.claimed, summary.size], [held.len(), pairs.len()].map(|it| it as u64));
             assert_eq!(summary.graph_digest, self.model.graph().digest(), "{}", self.batch);
-            (held, refusals)
+            (held, refusals, deadlines)
         }));
         assert!(shown.iter().all(|it| *it == shown[0]), "{}: {shown:?}", self.batch);
-        let (held, refusals) = &shown[0];
+        let (held, refusals, deadlines) = &shown[0];
         self.refusals = refusals.iter().map(|(&key, &code)| (key, Reason::ALL[code as usize])).collect();
         self.check(claims, held);
+        assert_eq!(deadlines, self.model.offers(), "{}", self.batch);
         held.keys().copied().collect()
     }
 
     fn check(&mut self, claims: &[Listed], held: &BTreeMap<Edge, u64>) {
         let (before, graph, at) = (self.model.owners().clone(), self.model.graph().clone(), (self.batch, claims));
         let holds = |claim: &Update| held.get(&(claim.src, claim.dst)) == Some(&claim.owner);
-        let members = |group| claims.iter().filter(move |it| it.1 == group).map(|it| &it.0);
-        let is_granted = |&(claim, group): &Listed| holds(&claim) && (group.is_none() || members(group).all(holds));
+        // If its owner has the pair in the result, this says whether its condition was false when its turn came.
+        let is_barred = |place: usize| {
+            let (claim, is_on) =
+                (claims[place].0, |it: &Update, claim: Update| (it.src, it.dst) == (claim.src, claim.dst));
+            let was_held = before.contains_key(&(claim.src, claim.dst))
+                || claims[..place].iter().any(|(it, _)| it.op == Op::Claim && is_on(it, claim));
+            claim.has_condition() && was_held == claim.is_if_unclaimed()
+        };
+        let has_passed = |place: usize| holds(&claims[place].0) && !is_barred(place);
+        let places = |group| (0..claims.len()).filter(move |&place| claims[place].1 == group);
+        let is_granted =
+            |place: usize| has_passed(place) && claims[place].1.is_none_or(|it| places(Some(it)).all(has_passed));
         let count_on = |claims: &BTreeMap<Edge, u64>, right| claims.keys().filter(|it| it.1 == right).count() as u32;
         let is_taken = |left| held.keys().any(|it| it.0 == left);
         assert_eq!(BTreeSet::from_iter(held.keys().map(|it| it.0)).len(), held.len());
-        for (place, listed @ &(claim, group)) in claims.iter().enumerate() {
+        for (place, &(claim, group)) in claims.iter().enumerate() {
             let (edge @ (left, right), earlier) = ((claim.src, claim.dst), &claims[..place]);
             let is_known = self.model.owners().contains_key(&edge);
-            if is_granted(listed) && (is_known || claim.op == Op::Claim) {
+            if holds(&claim) && claim.has_condition() {
+                let has_refusal = self.refusals.contains_key(&(left, group.map_or(lone_tag(place), tag)));
+                // The members of a group share a tag here.
+                assert!(has_refusal == is_barred(place) || (has_refusal && group.is_some()), "{claim}: {at:?}");
+            }
+            if is_granted(place) {
+                assert!(is_known || claim.op == Op::Claim, "{claim} renews nothing: {at:?}");
                 let has_room = graph.contains(left, right) && count_on(held, right) <= graph.capacity(right);
                 assert!(before.contains_key(&edge) || has_room, "{at:?}");
                 self.model.grant(claim);
@@ -102,7 +126,9 @@ impl Markets {
                 Reason::LeftTaken => false,
                 Reason::RightFull => count_on(held, right) >= graph.capacity(right),
                 Reason::Contended => rivals().any(|it| it.src == left) || wanted_count >= graph.capacity(right),
-                Reason::Group => is_second || (group.is_some() && members(group).filter(|it| !holds(it)).count() > 1),
+                Reason::Group => {
+                    is_second || (group.is_some() && places(group).filter(|&it| !has_passed(it)).count() > 1)
+                }
             };
             assert!(is_true, "{claim} is refused for {:?}: {at:?}", self.refusals[&edge]);
             assert!(!is_second || group.is_none_or(|group| self.refusals.contains_key(&(left, tag(group)))), "{at:?}");
@@ -110,12 +136,13 @@ impl Markets {
         // So a member of a refused group has won nothing.
         assert_eq!(self.model.owners(), held, "{at:?}");
         for group in BTreeSet::from_iter(claims.iter().filter_map(|it| it.1)) {
-            let is_blameless = |claim: &Update| {
+            let is_blameless = |place: usize| {
+                let claim = &claims[place].0;
                 let is_second = self.refusals.contains_key(&(claim.src, tag(group)));
                 let reason = self.refusals.get(&(claim.src, claim.dst)).filter(|_| claim.op == Op::Claim && !is_second);
-                holds(claim) || reason == Some(&Reason::Group)
+                has_passed(place) || reason == Some(&Reason::Group)
             };
-            assert!(members(Some(group)).all(holds) || !members(Some(group)).all(is_blameless), "{group}: {at:?}");
+            assert!(places(Some(group)).all(has_passed) || !places(Some(group)).all(is_blameless), "{group}: {at:?}");
         }
     }
 }
@@ -153,6 +180,37 @@ fn a_refused_group_leaves_the_deadline_of_a_pair_that_its_owner_holds() {
 }
 
 #[test]
+fn a_group_with_a_renewal_that_comes_before_its_offer_is_refused() {
+    let mut markets = Markets::new(6);
+    let late = [(Update::renew(1, 41, 7), Some(0)), (Update::claim(2, 42, 7), Some(0))];
+    let claims = [&late[..], &[(Update::claim(1, 41, 7).lasting(500), None)]].concat();
+    assert_eq!(markets.run(0, &inserts([(1, 41), (2, 42)]), &claims), [(1, 41)]);
+    assert_eq!(markets.run(600, &[], &[]), []);
+}
+
+#[test]
+fn an_offer_for_an_unclaimed_load_gives_no_booking_a_duration() {
+    let mut markets = Markets::new(7);
+    let offer = |left| (Update::claim(left, 40 + left, 7).lasting(500).if_unclaimed(), None);
+    markets.run(0, &inserts([(1, 41), (2, 42), (3, 43)]), &[(Update::claim(1, 41, 7), None)]);
+    assert_eq!(markets.run(1, &[], &[(Update::claim(2, 42, 7), None), offer(1), offer(2), offer(3)]).len(), 3);
+    assert_eq!(markets.run(600, &[], &[]), [(1, 41), (2, 42)]);
+}
+
+#[test]
+fn the_first_job_of_the_new_format_shows_the_deadlines_of_older_claims() {
+    for measure in measures(8) {
+        let mut grid = Lockstep::new(Arc::new(measure));
+        let offer = [Update::time(1_000), Update::insert(1, 41), Update::claim(1, 41, 7).lasting(500)];
+        FormatVersion(17).applying_to(|| grid.run(Batch(1), &offer));
+        assert_eq!(grid.entries(Table::Deadlines as u8).count(), 0);
+        grid.reload(CellId(0));
+        grid.run(Batch(2), &[Update::time(1_001)]);
+        assert_eq!(Vec::from_iter(grid.entries(Table::Deadlines as u8)), [(1, 41, 1_500)]);
+    }
+}
+
+#[test]
 fn a_decline_blocks_unless_another_owner_holds_the_pair() {
     let mut markets = Markets::new(4);
     let edges = inserts([(1, 41), (2, 42), (3, 43)]);
@@ -180,6 +238,15 @@ fn any_update(coin: Coin, vertices: u64) -> Update {
 
 #[test]
 fn any_mix_of_groups_declines_and_durations_is_judged_alike_and_by_the_rules_through_checkpoints_and_moves() {
+    judge_any_mix(false);
+}
+
+#[test]
+fn so_is_one_with_claims_for_unclaimed_loads() {
+    judge_any_mix(true);
+}
+
+fn judge_any_mix(has_if_unclaimed: bool) {
     side_by_side(0..18, |seed: u64| {
         let (mut markets, vertices) = (Markets::new(seed), [4, 10, 40][seed as usize % 3]);
         let mut reasons = BTreeSet::new();
@@ -196,6 +263,8 @@ fn any_mix_of_groups_declines_and_durations_is_judged_alike_and_by_the_rules_thr
                 let ask = if coin.below(2, 8) == 0 { Update::renew } else { Update::claim };
                 let claim = ask(left, right, coin.below(3, 2));
                 let claim = if coin.below(4, 6) > 0 { claim.lasting(1 + coin.below(5, 150) as u32) } else { claim };
+                let is_if_unclaimed = has_if_unclaimed && claim.op == Op::Claim && coin.below(8, 3) == 0;
+                let claim = if is_if_unclaimed { claim.if_unclaimed() } else { claim };
                 (claim, (coin.below(6, 4) > 0).then(|| coin.below(7, count.div_ceil(3))))
             };
             markets.run(coin.below(1, 60), &updates, &Vec::from_iter((0..count).map(|at| claim(coin.with(999 + at)))));

@@ -242,7 +242,7 @@ impl Graphs {
         self.known(name).ok_or_else(|| Error::no_graph(name))
     }
 
-    /// A graph that has been dropped, whatever its name is now. If it is still kept, only its checkpoint can be read.
+    /// A graph, whatever its name is now. If it has been dropped, only its checkpoint can be read.
     pub async fn former(&self, FormerGraph { measure, entry, .. }: &FormerGraph) -> Result<Arc<Graph>, Error> {
         let graph = match entry.is_dropped() {
             true => self.graph(*measure, entry.clone(), None),

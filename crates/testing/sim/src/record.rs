@@ -189,6 +189,8 @@ pub struct Mate {
     pub weight: Option<u64>,
     /// Who has claimed it.
     pub owner: Option<u64>,
+    /// When that claim runs out.
+    pub until_ms: Option<u64>,
 }
 
 /// The body of a result.

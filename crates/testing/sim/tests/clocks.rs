@@ -182,6 +182,24 @@ fn a_step_of_all_calendars_that_lasts_is_followed() {
 }
 
 #[test]
+fn downtime_counts_although_the_standbys_calendars_are_slow() {
+    for (count, lost) in [(4, Some(2)), (6, None)] {
+        let mut sim = Simulation::start(&Cluster::of_size(count), 1);
+        sim.await_health();
+        ahead_ms_after(&mut sim, 20);
+        (0..count).for_each(|node| sim.machines.world.cut_power(NodeId(node)));
+        sim.run_for(Duration::from_secs(20));
+        for node in (0..count).filter(|&node| Some(node) != lost) {
+            sim.machines.world.starting_clock_error_ms = if node < 3 { 0 } else { -600_000 };
+            sim.machines.start(NodeId(node));
+        }
+        let ahead_ms = ahead_ms_after(&mut sim, 5);
+        assert!(ahead_ms.abs() < 500, "{ahead_ms} ms on {count} nodes");
+        assert!(!status(&mut sim).warnings.concat().contains("clock of log node"));
+    }
+}
+
+#[test]
 fn the_status_names_a_log_node_whose_calendar_is_out() {
     let (mut sim, leader) = healthy();
     sim.machines.world.set_clock_error(leader, -600_000);

@@ -76,6 +76,25 @@ fn a_claim_lost_on_replay_is_caught() {
     assert_caught_among_dispatchers(|| matching::plant(Some(matching::Bug::ClaimLostOnReplay)), is_noticed);
 }
 
+/// Runs seeds with ticks and this `bug`, until one fails for a reason that has this `sign`.
+fn assert_caught_among_ticks(bug: matching::Bug, sign: &str) {
+    let run = |seed| {
+        matching::plant(Some(bug));
+        Scenario::with_dispatchers(seed).with_deadlines().with_ticks().run()
+    };
+    assert_noticed(0..500, run, |why| why.starts_with("Exclusive") && why.contains(sign));
+}
+
+#[test]
+fn a_renewal_that_a_later_claim_grants_is_caught() {
+    assert_caught_among_ticks(matching::Bug::RenewalJudgedLast, "is granted to one who does not hold the pair");
+}
+
+#[test]
+fn an_offer_that_looks_like_a_booking_is_caught() {
+    assert_caught_among_ticks(matching::Bug::DeadlinesHidden, "until_ms: None");
+}
+
 #[test]
 fn a_retry_judged_twice_is_caught() {
     let is_noticed = |why: &str| why.contains("got another") && why.contains("Judged");

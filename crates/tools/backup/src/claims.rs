@@ -160,7 +160,7 @@ impl Reclaim {
         let (graph, mut counts, mut at) = (self.graph, BTreeMap::<&Id, u32>::new(), At::Latest);
         self.claims.iter().for_each(|claim| *counts.entry(&claim.right).or_default() += 1);
         counts.retain(|right, count| *count > self.capacities[*right]);
-        let close = async || if closes_batches { close_batch(client).await.map(drop) } else { Ok(()) };
+        let close = async || if closes_batches { close_batch(client, &[graph]).await.map(drop) } else { Ok(()) };
         let set_capacities = async |producer: &mut Producer, capacity: &dyn Fn(&Id) -> u32, mut at| {
             let updates =
                 Vec::from_iter(counts.keys().map(|right| NamedUpdate::capacity(&right.to_string(), capacity(right))));

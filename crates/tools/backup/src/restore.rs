@@ -65,7 +65,7 @@ impl Restore {
         let archive = &archive;
         self.make_way(archive, &manifest, client).await?;
         if !manifest.is_copy {
-            self.skip_past(manifest.batch, client).await?;
+            self.skip_past(&manifest, client).await?;
         }
         let is_laid_out = manifest.has_layouts && self.lay_out(archive, &all_graphs, &manifest, client).await?;
         // Otherwise one by one, so that each is placed knowing how large the earlier ones are.
@@ -99,18 +99,18 @@ impl Restore {
         }
         // A backup has no source that is still in an open manual batch.
         if self.closes_batches && manifest.graphs.iter().any(|contents| contents.sources > 0) {
-            close_batch(client).await?;
+            close_batch(client, &graphs_of(&manifest)).await?;
         }
         Ok(manifest)
     }
 
-    async fn skip_past(&self, batch: Batch, client: &Client) -> Result<()> {
+    async fn skip_past(&self, manifest: &Manifest, client: &Client) -> Result<()> {
         if self.closes_batches {
-            close_batch(client).await?;
+            close_batch(client, &graphs_of(manifest)).await?;
         }
-        client.skip_batches_past(batch).await.context("cannot go on above the backup's batch")?;
+        client.skip_batches_past(manifest.batch).await.context("cannot go on above the backup's batch")?;
         if self.closes_batches {
-            close_batch(client).await?;
+            close_batch(client, &graphs_of(manifest)).await?;
         }
         Ok(())
     }
@@ -135,7 +135,7 @@ impl Restore {
             }
             let at = send_in_pieces(producer, contents.graph, &csv, async || Ok(false)).await?;
             if self.closes_batches {
-                close_batch(client).await?;
+                close_batch(client, &[contents.graph]).await?;
             }
             shown(contents, client, at).await?;
         }
@@ -196,7 +196,7 @@ impl Restore {
         let id = contents.graph_digest.bytes().fold(0, |id, digit| mix(id ^ u64::from(digit)));
         let receipt = producer.send(contents.graph, &[Update::delete(id, mix(id))]).await?;
         if self.closes_batches {
-            close_batch(client).await?;
+            close_batch(client, &[contents.graph]).await?;
         }
         Ok(At::showing(receipt))
     }
@@ -265,13 +265,13 @@ impl Restore {
             }
             let settle = async || {
                 if self.closes_batches {
-                    shown(At::AtLeast(close_batch(client).await?)).await?;
+                    shown(At::AtLeast(close_batch(client, &[contents.graph]).await?)).await?;
                 }
                 Ok(self.closes_batches)
             };
             at = send_in_pieces(producer, graph, body.as_ref(), settle).await?;
             if self.closes_batches && (count % PARTS_PER_BATCH == 0 || count == contents.parts) {
-                close_batch(client).await?;
+                close_batch(client, &[contents.graph]).await?;
             }
         }
         if contents.claims > 0 {
@@ -343,17 +343,25 @@ fn a_refusal_blames_no_client_while_the_cluster_keeps_no_marks() {
     assert_eq!([15, 16].map(blames), [false, true]);
 }
 
-/// Closes a manual batch. The client does not repeat a close whose outcome is unknown, but a second one does a restore no harm.
-pub(crate) async fn close_batch(client: &Client) -> Result<Batch, Error> {
+fn graphs_of(manifest: &Manifest) -> Vec<Graph> {
+    manifest.graphs.iter().map(|contents| contents.graph).collect()
+}
+
+/// Has the updates of `graphs` be in a closed manual batch. One that another client has begun is left to that client.
+///
+/// The client does not repeat a close whose outcome is unknown, but a second one does a restore no harm.
+pub(crate) async fn close_batch(client: &Client, graphs: &[Graph]) -> Result<Batch, Error> {
     for _ in 1..CLOSE_TRIES {
-        match client.close_batch().await {
+        match client.close_batch_for(graphs).await {
             ended @ (Ok(_) | Err(Error::Refused { status: 400..500, .. })) => return ended,
+            // The client has used up its patience on that already.
+            Err(error) if error.to_string().contains("their client's close") => return Err(error),
             Err(_) => sleep(CLOSE_PAUSE).await,
         }
         // This waits for a leader, as patiently as any read.
         client.graph_state(Graph::Compat).await?;
     }
-    client.close_batch().await
+    client.close_batch_for(graphs).await
 }
 
 async fn does_worker_stay_silent(client: &Client) -> Result<bool> {

@@ -44,6 +44,9 @@ pub struct MakeClaim {
     /// Fails unless the owner still holds the pair. Without --ttl-ms, this confirms an offer.
     #[arg(long)]
     renew: bool,
+    /// Fails if the left vertex has any claim, even this owner's on this pair.
+    #[arg(long, conflicts_with = "renew")]
+    if_unclaimed: bool,
     #[command(flatten)]
     booking: Booking,
 }
@@ -112,7 +115,7 @@ impl MakeClaim {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
         let Booking { left, right, owner, graph, json, connect } = self.booking;
         let mut producer = self.settle.producer(&connect.client()?)?;
-        let terms = ClaimTerms { ttl_ms: self.ttl_ms, renew: self.renew };
+        let terms = ClaimTerms { ttl_ms: self.ttl_ms, renew: self.renew, if_unclaimed: self.if_unclaimed };
         let outcome = producer.book_with(graph, Claim { left: left.clone(), right: right.clone(), owner }, terms).await;
         let outcome = Settle::answer(&producer, "the pair", outcome)?;
         let ClaimOutcome { batch, granted, reason } = outcome;

@@ -72,6 +72,9 @@ pub struct ShowMatching {
     /// Prints only this owner's claims.
     #[arg(long, requires = "claims", conflicts_with_all = ["vertex", "pairs"])]
     owner: Option<u64>,
+    /// Prints only the claims that will run out, such as offers, or with false only those that will not.
+    #[arg(long, requires = "claims", conflicts_with_all = ["vertex", "pairs", "prices"], value_name = "BOOL")]
+    timed: Option<bool>,
     #[command(flatten)]
     which: Which,
     /// Prints JSON.
@@ -126,9 +129,10 @@ impl ShowMatching {
             _ if self.pairs => return list_pairs(out, client.pairs(at).await?).await,
             _ if self.prices => return list_prices(out, client.prices(at).await?, self.json).await,
             _ if self.claims => {
-                let claims = match self.owner {
-                    Some(owner) => client.claims_of(owner, at).await?,
-                    None => client.claims(at).await?,
+                let claims = match (self.timed, self.owner) {
+                    (Some(timed), owner) => client.claims_by_term(timed, owner, at).await?,
+                    (None, Some(owner)) => client.claims_of(owner, at).await?,
+                    (None, None) => client.claims(at).await?,
                 };
                 return self.list_claims(out, claims).await;
             }
@@ -138,11 +142,12 @@ impl ShowMatching {
             return Ok(describe_lookup(out, lookup, self.has_costs(&client).await?)?);
         }
         // The API has other fields for each side, and has them even if they are empty.
-        let Lookup { batch, left, right, weight, owner, lefts } = lookup;
-        let answer = match self.left {
+        let Lookup { batch, left, right, weight, owner, until_ms, lefts } = lookup;
+        let mut answer = match self.left {
             Some(_) => json!({ "batch": batch, "left": left, "right": right, "weight": weight, "owner": owner }),
             None => json!({ "batch": batch, "left": left, "right": right, "lefts": lefts }),
         };
+        until_ms.into_iter().for_each(|until_ms| answer["until_ms"] = until_ms.into());
         Ok(write_json(out, &answer)?)
     }
 
@@ -207,12 +212,13 @@ pub fn write_summary(out: &mut impl Write, matching: &Matching, json: bool) -> i
 
 fn describe_lookup(
     out: &mut impl Write,
-    Lookup { batch, left, right, weight, owner, lefts }: Lookup<Id>,
+    Lookup { batch, left, right, weight, owner, until_ms, lefts }: Lookup<Id>,
     has_costs: bool,
 ) -> io::Result<()> {
     let noun = if has_costs { "cost" } else { "weight" };
     let weight = weight.filter(|&it| has_costs || it != 1).map(|it| format!(", at {noun} {it}")).unwrap_or_default();
-    let owner = owner.map(|owner| format!(" Owner {owner} has claimed the pair.")).unwrap_or_default();
+    let until = until_ms.map(|ms| format!(", until the batch time {ms}")).unwrap_or_default();
+    let owner = owner.map(|owner| format!(" Owner {owner} has claimed the pair{until}.")).unwrap_or_default();
     write!(out, "Batch {batch}: ")?;
     match (left, right) {
         (_, Some(right)) if lefts.len() > 1 => {

@@ -30,6 +30,9 @@ pub struct ClaimMany {
     /// Grants only pairs that their owners still hold, for rows that do not say. Without a duration, this confirms offers.
     #[arg(long)]
     renew: bool,
+    /// Grants only pairs whose left vertices have no claim, so that a tick's offer changes no booking. Renewals are left as they are.
+    #[arg(long, conflicts_with = "renew")]
+    if_unclaimed: bool,
     /// The graph.
     #[arg(long, default_value = "compat")]
     graph: Graph,
@@ -101,7 +104,11 @@ impl ClaimMany {
             let ttl_ms =
                 number("ttl_ms")?.map(u32::try_from).transpose().context("ttl_ms is over a week")?.or(self.ttl_ms);
             let claim = Claim { left: end("left")?, right: end("right")?, owner };
-            Ok(ListedClaim { claim, terms: ClaimTerms { ttl_ms, renew }, group: number("group")? })
+            Ok(ListedClaim {
+                claim,
+                terms: ClaimTerms { ttl_ms, renew, if_unclaimed: self.if_unclaimed && !renew },
+                group: number("group")?,
+            })
         };
         lines.map(|(number, line)| claim(line).with_context(|| format!("line {number}"))).collect()
     }

@@ -92,6 +92,9 @@ pub struct Lookup<I = u64> {
     /// Who holds the pair, if a left vertex was asked about and is claimed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub owner: Option<u64>,
+    /// The batch time at which that claim runs out, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub until_ms: Option<u64>,
     /// If a right vertex was asked about: its partners by ascending id, up to 10,000. `left` is the first.
     #[serde(default = "Vec::new", skip_serializing_if = "Vec::is_empty")]
     pub lefts: Vec<I>,

@@ -66,15 +66,23 @@ pub struct ClaimTerms {
     /// It is granted only if the owner still holds the pair.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub renew: bool,
+    /// It is granted only if the left vertex has no claim, not even this owner's on this pair.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub if_unclaimed: bool,
 }
 
 impl ClaimTerms {
     /// Those that make an offer last for good, unless it has run out.
-    pub const CONFIRMATION: Self = Self { ttl_ms: None, renew: true };
+    pub const CONFIRMATION: Self = Self { ttl_ms: None, renew: true, if_unclaimed: false };
 
     /// Those of an offer that runs out.
     pub fn offer(ttl_ms: u32) -> Self {
-        Self { ttl_ms: Some(ttl_ms), renew: false }
+        Self { ttl_ms: Some(ttl_ms), ..Self::default() }
+    }
+
+    /// Those of a tick's offer, which gives no duration to a pair that its owner has booked since the tick's read.
+    pub fn new_offer(ttl_ms: u32) -> Self {
+        Self { if_unclaimed: true, ..Self::offer(ttl_ms) }
     }
 }
 

@@ -161,11 +161,23 @@ impl<I: VertexId> Client<I> {
 
     /// Closes the open batch of a cluster with manual batches. If the outcome is unknown, it does not try again.
     pub async fn close_batch(&self) -> Result<Batch, Error> {
+        self.close_by("/v1/batches".into()).await
+    }
+
+    /// Has all updates of `graphs` be in a closed batch, which it returns, and publishes no others.
+    ///
+    /// While another graph has updates in the same manual batch, it waits for the close of that one's client.
+    pub async fn close_batch_for(&self, graphs: &[Graph]) -> Result<Batch, Error> {
+        let names = Vec::from_iter(graphs.iter().map(Graph::to_string));
+        self.close_by(format!("/v1/batches?only_for={}", names.join(","))).await
+    }
+
+    async fn close_by(&self, path: String) -> Result<Batch, Error> {
         #[derive(Deserialize)]
         struct Closed {
             batch: Batch,
         }
-        let call = Call::post("/v1/batches".into(), Default::default(), Repeat::Unsafe);
+        let call = Call::post(path, Default::default(), Repeat::Unsafe);
         Ok(self.json::<Closed>(call).await?.batch)
     }
 

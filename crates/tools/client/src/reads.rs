@@ -103,6 +103,12 @@ impl<I: VertexId> Client<I> {
         self.rows(&format!("matching/claims?owner={owner}&"), None, at).await
     }
 
+    /// The claims that will run out, such as offers, or if they are not to be `timed` those that will not. They may be one owner's.
+    pub async fn claims_by_term(&self, timed: bool, owner: Option<u64>, at: At) -> Result<Rows<Claim<I>>, Error> {
+        let owner = owner.map(|owner| format!("owner={owner}&")).unwrap_or_default();
+        self.rows(&format!("matching/claims?timed={timed}&{owner}"), None, at).await
+    }
+
     /// As [`Self::all_pairs`], for the claims of one owner.
     pub async fn all_claims_of(&self, owner: u64, at: At) -> Result<(Batch, Vec<Claim<I>>), Error> {
         whole(|| self.claims_of(owner, at)).await

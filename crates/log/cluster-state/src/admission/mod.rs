@@ -10,6 +10,7 @@ pub(crate) mod newcomers;
 pub(crate) mod precedence;
 pub(crate) mod producers;
 pub(crate) mod sources;
+mod takers;
 pub(crate) mod tickets;
 pub(crate) mod writers;
 
@@ -65,6 +66,8 @@ pub enum Obstacle {
     Results,
     #[error("the open manual batch has updates: close it first, with POST /v1/batches")]
     Unclosed,
+    #[error("the open manual batch has updates of other graphs, and waits for their client's close")]
+    Shared,
     #[error("too many producers were seen in the last hour: use an existing name")]
     Producers,
     #[error("a forced recovery has found no checkpoint of the graph, so it could publish no update: see the status")]
@@ -267,7 +270,7 @@ impl ClusterState {
         }
         if let Some(producer) = &request.producer {
             let (count, now_ms) = (self.producers.count(), self.now_ms);
-            self.producers.remember(producer, receipt, now_ms);
+            self.producers.remember(producer, receipt, self.taker_to_keep(request), now_ms);
             if self.producers.count() > count && self.has_format_17() {
                 self.graph_mut(request.measure).newcomers.note(now_ms);
             }

@@ -3,11 +3,12 @@
 //! Every one must be remembered for an hour, in memory. So they are kept encoded, at about 25 bytes each, in buckets
 //! that are small enough to read through.
 //!
-//! Each tenant has names of its own. Producers of one name are *namesakes*, as when a client has got another tenant's token. A request
-//! may repeat or follow a namesake's, but never changes that one's record.
+//! Each tenant has names of its own. Producers of one name under different tenants are *namesakes*.
+//!
+//! The record of a claim also says which graph took it, as that may have another name, or none, when the claim is repeated.
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, mix};
+use roundhouse_model::{Batch, FormatVersion, Since, mix};
 use roundhouse_protocol::{PRODUCER_BUCKET_BITS, Producer, Receipt, producer_hash as hash, tag_of_record};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,8 @@ pub(super) const REMEMBER_MINUTES: u16 = 60 + REFRESH_AFTER_MINUTES + 5;
 const BUCKET_COUNT: u64 = 1 << PRODUCER_BUCKET_BITS;
 /// The keys of namesakes differ only in so many first bytes.
 const TENANT_BYTES: usize = 3;
+/// Before this format a request could repeat or follow a namesake's.
+const NAMESAKES_ARE_STRANGERS: FormatVersion = FormatVersion(18);
 
 /// The remembered producers, by 75 bits of a hash of the name, so that a record's size does not depend on the client.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,6 +33,9 @@ pub(crate) struct Producers {
     buckets: Vec<Bytes>,
     count: usize,
     swept_ms: u64,
+    /// Whether each record is followed by its [`Latest::taker`], as all are once any has had one.
+    #[serde(with = "Since::<18>")]
+    has_takers: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -43,14 +49,19 @@ pub(super) struct Latest {
     /// It wraps after 45 days.
     #[serde(with = "postcard::fixint::le")]
     seen_minute: u16,
+    /// The id of the graph that has taken it, if it has claims and was saved in [`FindTaker::FORMAT`](roundhouse_protocol::FindTaker::FORMAT) or later.
+    #[serde(skip)]
+    pub taker: Option<u64>,
 }
 
 impl Producers {
     /// What the producer's history alone says of a request.
-    pub fn judge(&self, producer: &Producer) -> Verdict {
+    pub fn judge(&self, producer: &Producer, format: FormatVersion) -> Verdict {
         let conflict = |latest| Verdict::Refuse(Obstacle::Conflict { latest });
         let (bucket, key) = place(producer);
-        let namesakes = || self.records(bucket).filter(|it| it.key[TENANT_BYTES..] == key[TENANT_BYTES..]);
+        let old_bucket = (format < NAMESAKES_ARE_STRANGERS).then_some(bucket);
+        let is_namesake = |it: &Latest| it.key[TENANT_BYTES..] == key[TENANT_BYTES..];
+        let namesakes = || old_bucket.into_iter().flat_map(|bucket| self.records(bucket)).filter(is_namesake);
         let own = self.find(producer);
         if let Some(latest) = own.into_iter().chain(namesakes()).find(|it| it.is_repeated_by(producer)) {
             return Verdict::Repeat(latest.receipt);
@@ -75,9 +86,15 @@ impl Producers {
         self.records(bucket as usize).filter(is_namesake).map(|it| it.receipt.batch)
     }
 
-    /// Notes an applied request.
-    pub fn remember(&mut self, producer: &Producer, receipt: Receipt, now_ms: u64) {
-        self.put(place(producer).0, Latest::new(producer, receipt, now_ms));
+    /// Notes an applied request, and the graph that was its `taker` if that is to be kept.
+    pub fn remember(&mut self, producer: &Producer, receipt: Receipt, taker: Option<u64>, now_ms: u64) {
+        if taker.is_some() && !self.has_takers {
+            for bucket in &mut self.buckets {
+                *bucket = encode_bucket(&Vec::from_iter(decode_bucket(bucket, false)), true);
+            }
+            self.has_takers = true;
+        }
+        self.put(place(producer).0, Latest { taker, ..Latest::new(producer, receipt, now_ms) });
     }
 
     /// Notes a request that was not applied, which also starts the producer's hour again.
@@ -109,7 +126,7 @@ impl Producers {
         self.count < count
     }
 
-    fn find(&self, producer: &Producer) -> Option<Latest> {
+    pub(super) fn find(&self, producer: &Producer) -> Option<Latest> {
         Latest::find(self.records(place(producer).0), producer)
     }
 
@@ -121,7 +138,7 @@ impl Producers {
     }
 
     fn records(&self, bucket: usize) -> impl Iterator<Item = Latest> {
-        Latest::decode(self.buckets.get(bucket).map_or(&[][..], |bytes| bytes))
+        decode_bucket(self.buckets.get(bucket).map_or(&[][..], |bytes| bytes), self.has_takers)
     }
 
     fn edit(&mut self, bucket: usize, change: impl FnOnce(&mut Vec<Latest>)) {
@@ -130,14 +147,14 @@ impl Producers {
         change(&mut records);
         self.count += records.len();
         self.buckets.resize(self.buckets.len().max(bucket + 1), Bytes::new());
-        self.buckets[bucket] = Bytes::copy_from_slice(&Latest::encode(records.iter()));
+        self.buckets[bucket] = encode_bucket(&records, self.has_takers);
     }
 }
 
 impl Latest {
     pub fn new(producer: &Producer, receipt: Receipt, now_ms: u64) -> Self {
         let (key, fingerprint) = (place(producer).1, fingerprint(producer));
-        Self { key, seq: producer.seq, fingerprint, receipt, seen_minute: minute(now_ms) }
+        Self { key, seq: producer.seq, fingerprint, receipt, seen_minute: minute(now_ms), taker: None }
     }
 
     /// A record that says only when some request was made. It is before every checkpoint.
@@ -147,18 +164,6 @@ impl Latest {
 
     pub fn is_of_nobody(&self) -> bool {
         self.seq == 0
-    }
-
-    pub fn encode<'a>(records: impl Iterator<Item = &'a Self>) -> Vec<u8> {
-        records.fold(Vec::new(), |bytes, latest| postcard::to_extend(latest, bytes).expect("it is plain data"))
-    }
-
-    pub fn decode(mut rest: &[u8]) -> impl Iterator<Item = Self> {
-        std::iter::from_fn(move || {
-            let latest;
-            (latest, rest) = postcard::take_from_bytes(rest).ok()?;
-            Some(latest)
-        })
     }
 
     pub fn find(mut records: impl Iterator<Item = Self>, producer: &Producer) -> Option<Self> {
@@ -181,6 +186,25 @@ impl Latest {
     fn age_minutes(&self, now_ms: u64) -> u16 {
         minute(now_ms).wrapping_sub(self.seen_minute)
     }
+}
+
+fn encode_bucket(records: &[Latest], has_takers: bool) -> Bytes {
+    let add = |bytes, latest: &Latest| match has_takers {
+        true => postcard::to_extend(&(latest, latest.taker), bytes),
+        false => postcard::to_extend(latest, bytes),
+    };
+    Bytes::copy_from_slice(&records.iter().try_fold(Vec::new(), add).expect("it is plain data"))
+}
+
+fn decode_bucket(mut rest: &[u8], has_takers: bool) -> impl Iterator<Item = Latest> {
+    std::iter::from_fn(move || {
+        let mut latest: Latest;
+        (latest, rest) = postcard::take_from_bytes(rest).ok()?;
+        if has_takers {
+            (latest.taker, rest) = postcard::take_from_bytes(rest).ok()?;
+        }
+        Some(latest)
+    })
 }
 
 fn minute(now_ms: u64) -> u16 {

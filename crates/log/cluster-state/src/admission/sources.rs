@@ -75,6 +75,11 @@ impl Sources {
         }
     }
 
+    /// Whether the latest request of any has a receipt for a later batch.
+    pub fn has_moved_after(&self, batch: Batch) -> bool {
+        self.latest.values().any(|latest| latest.state.receipt.batch > batch)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.latest.is_empty()
     }

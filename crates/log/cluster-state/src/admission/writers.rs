@@ -76,7 +76,7 @@ impl Writers {
         list.splice(..0, adopted);
     }
 
-    fn find(&self, producer: &Producer, now_ms: u64) -> Option<Latest> {
+    pub(super) fn find(&self, producer: &Producer, now_ms: u64) -> Option<Latest> {
         Latest::find(self.all().copied(), producer).filter(|it| it.is_remembered(now_ms))
     }
 }
@@ -107,7 +107,7 @@ impl ClusterState {
 
     /// What the history of `producer` says of its request to the graph under `measure`.
     pub(super) fn judge_producer(&self, measure: LayoutId, producer: &Producer, now_ms: u64) -> Verdict {
-        let verdict = match self.producers.judge(producer) {
+        let verdict = match self.producers.judge(producer, self.format()) {
             Verdict::Refuse(Obstacle::Producers) if self.has_reserved_name(measure, now_ms) => Verdict::Accept,
             verdict => verdict,
         };

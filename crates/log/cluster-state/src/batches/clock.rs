@@ -197,7 +197,9 @@ impl ClusterState {
     /// The time of `batch`, if it is of the last minute or has a readable result.
     pub fn batch_time(&self, batch: Batch) -> BatchTime {
         let closed = self.clock.closed.iter().rfind(|closed| closed.batch == batch).map(|closed| closed.time_ms);
-        match closed.or_else(|| self.states.graphs.values().find_map(|it| Some(it.results.get(batch)?.time_ms))) {
+        // The last job of a dropped graph may have run before its batch ended.
+        let mut graphs = self.states.graphs.iter().filter(|&(&measure, _)| !self.is_dropped(measure));
+        match closed.or_else(|| graphs.find_map(|(_, graph)| Some(graph.results.get(batch)?.time_ms))) {
             _ if batch >= self.open_batch => BatchTime::Unclosed,
             Some(time_ms) => BatchTime::Known(time_ms),
             None => BatchTime::Forgotten,

@@ -113,10 +113,26 @@ impl ClusterState {
 
     /// Closes the open batch in the entry that is being applied.
     pub(crate) fn close(&mut self, closing: &Closing) -> Result<Batch, Obstacle> {
+        if let Some(answer) = self.answer_without_close(&closing.only_for) {
+            return answer;
+        }
         if let Some(obstacle) = self.closing_obstacle() {
             return Err(obstacle);
         }
         Ok(self.end_batch(&self.bound(), closing))
+    }
+
+    /// What a close that is [only for](Closing::only_for) the graphs with these `names` gets while others have updates in the open batch.
+    ///
+    /// It is the last closed batch if that has all the updates of these.
+    pub fn answer_without_close(&self, names: &[String]) -> Option<Result<Batch, Obstacle>> {
+        if names.is_empty() || !self.is_manual {
+            return None;
+        }
+        let open = self.bound().into_iter().filter(|&measure| self.graph(measure).has_updates);
+        let (own, others): (Vec<_>, Vec<_>) = open.partition(|&it| names.iter().any(|name| name == self.name(it)));
+        (!others.is_empty())
+            .then(|| if own.is_empty() { Ok(Batch(self.open_batch.0 - 1)) } else { Err(Obstacle::Shared) })
     }
 
     /// Opens the next batch, and returns the one that has ended. Those measures get a job for it that are `bound` to or

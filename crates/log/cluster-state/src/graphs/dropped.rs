@@ -10,7 +10,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, LayoutId, NodeId};
+use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId};
 use roundhouse_protocol::{
     CreateError, DropError, DropGraph, DroppedGraph, FindFormer, FormerGraph, GraphEntry, LayoutPlacement, Life,
     Receipt, Undrop, UndropError,
@@ -26,9 +26,13 @@ use crate::{Assignment, Closing, ClusterState, Command, Farewell, FirstPlacement
 const KEPT_MS: u64 = 24 * 3_600_000;
 /// How long the cells have for their last checkpoint. The contract gives a drop's room back within two minutes.
 const SAVING_MS_MAX: u64 = 90_000;
+/// So much of that they wait for a client's close, if they cannot apply their last updates without the batch's time.
+const CLOSE_WAIT_MS: u64 = SAVING_MS_MAX / 2;
+/// From this format on, a drop leaves the time of an open manual batch to its close.
+const DROP_DATES_NO_BATCH: FormatVersion = FormatVersion(18);
 /// The graphs that are kept may together have filled the workers' memory this many times. The oldest then go early.
 const CLUSTERFULS_MAX: u64 = 2;
-/// Bounds the cluster state. A claim that is in doubt is repeated long before its graph has been dropped so often.
+/// Bounds the cluster state.
 const PAST_LIVES_MAX: usize = 8;
 
 /// A name that a graph has had, and the receipts of that time.
@@ -72,13 +76,14 @@ impl ClusterState {
     pub fn find_former(&self, FindFormer(name, receipt): &FindFormer) -> Option<FormerGraph> {
         let took_it = |life: &PastLife| life.name == *name && life.receipts.contains(receipt);
         let measure = self.graphs().chain(self.dropped()).find(|&id| self.graph(id).past_lives.iter().any(took_it))?;
+        Some(self.former(measure))
+    }
+
+    /// What a gateway needs to read the graph whose newest layout is `measure`, whether or not that has been dropped.
+    pub(crate) fn former(&self, measure: LayoutId) -> FormerGraph {
         let part = &self.placement().measures[&measure];
         let has_checkpoint = part.has_checkpoint() && self.placement().migration_to(measure).is_none();
-        Some(FormerGraph {
-            measure,
-            entry: part.graph.clone(),
-            checkpoint: has_checkpoint.then_some(part.stable.batch),
-        })
+        FormerGraph { measure, entry: part.graph.clone(), checkpoint: has_checkpoint.then_some(part.stable.batch) }
     }
 
     /// The list of dropped graphs that a client gets at `now_ms`.
@@ -248,7 +253,12 @@ impl ClusterState {
         if is_saved || layout_state.is_halted || self.dropped_for_ms(measure, now_ms) >= SAVING_MS_MAX {
             return (!self.awaits_archive(measure)).then_some(Step::Stop);
         }
-        (self.pending(measure).is_none() && self.newest_job(measure) < self.open_batch).then_some(Step::Save)
+        let awaits_close = self.is_manual
+            && self.format() >= DROP_DATES_NO_BATCH
+            && layout_state.batch_times.is_holding()
+            && self.dropped_for_ms(measure, now_ms) < CLOSE_WAIT_MS;
+        let has_job = self.newest_job(measure) >= self.open_batch;
+        (self.pending(measure).is_none() && !has_job && !awaits_close).then_some(Step::Save)
     }
 
     /// Has the cells of a dropped graph take their next step, in the entry that is being applied.
@@ -260,7 +270,10 @@ impl ClusterState {
                 // The job comes first, or the batch's end would give the graph another for its claims.
                 let is_job_first = self.format() >= ONE_TIME_PER_BATCH;
                 if is_job_first {
-                    self.clock.fix_open();
+                    // The time is this graph's own, whose result for that batch no reader is ever shown.
+                    if self.format() < DROP_DATES_NO_BATCH {
+                        self.clock.fix_open();
+                    }
                     self.add_job(measure, batch, time_ms, true);
                 }
                 if !self.is_manual {

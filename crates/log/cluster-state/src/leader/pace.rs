@@ -170,7 +170,7 @@ impl Pace<'_> {
                 let unworn =
                     bound.iter().chain(&joining).filter(|&&id| self.puts_checkpoint_off(cluster_state, id, pause_ms));
                 let saving = unworn.copied().filter(|measure| !early.contains(measure)).collect();
-                let closing = Closing { joining, frees_room: self.wants_room, is_for_backup: false, saving, early };
+                let closing = Closing { joining, frees_room: self.wants_room, saving, early, ..Closing::default() };
                 Turn::Close(cluster_state.ration_checkpoints(closing))
             }
         }
@@ -349,6 +349,8 @@ impl Pace<'_> {
         // A client of the first two graphs may wait, in either, for a batch that any receipt named.
         let is_behind = cluster_state.newest_job(measure) < awaited
             && cluster_state.placement().measures[&measure].graph.created == Batch(0);
+        // A request that only moves a source has a receipt too, and a reader may wait for its batch.
+        let is_behind = is_behind || graph.sources.has_moved_after(cluster_state.newest_job(measure));
         // Jobs that polish also give back the room of what was deleted.
         let is_needed = self.has_held_writes || (is_behind && self.is_awaited(cluster_state, measure));
         // A checkpoint that is due but put off stays due for hundreds of jobs.

@@ -169,6 +169,11 @@ impl Needs {
         self.jobs_bytes.is_empty() && self.usage_probe.is_none() && (self.open_bytes_max(&[]) > 0 || self.is_guess)
     }
 
+    /// The most that is reserved in a cell for the open batch, and has not been weighed yet.
+    pub fn unweighed_bytes(&self) -> u64 {
+        self.open_bytes_max(&[]) + self.usage_probe.map_or(0, |probe| probe.reserved_bytes)
+    }
+
     /// The entry that asked for the usage probe that is under way.
     pub fn usage_probe(&self) -> Option<u64> {
         self.usage_probe.map(|usage_probe| usage_probe.index)

@@ -20,6 +20,7 @@ impl ClusterState {
     pub fn remedies(&self, obstacle: Obstacle) -> Vec<Command> {
         let remedy = |measure| match obstacle {
             _ if !self.is_manual => None,
+            Obstacle::Reservations if self.can_spare_the_time(measure) => None,
             Obstacle::Reservations => self.layout_state(measure).needs.can_weigh().then_some(Command::Weigh(measure)),
             Obstacle::Unweighed => {
                 let needs = &self.layout_state(measure).needs;
@@ -29,6 +30,14 @@ impl ClusterState {
             _ => None,
         };
         self.graphs().filter_map(remedy).collect()
+    }
+
+    /// Whether a probe of `measure` would fix the open batch's time, while one of another graph would not and may free more.
+    fn can_spare_the_time(&self, measure: LayoutId) -> bool {
+        let needs_time = |measure| self.layout_state(measure).batch_times.is_holding();
+        let bytes = |measure| self.layout_state(measure).needs.unweighed_bytes();
+        let frees_more = |other| !needs_time(other) && !self.has_halted(other) && bytes(other) > bytes(measure);
+        needs_time(measure) && self.graphs().any(frees_more)
     }
 
     /// The entry that asked the cells of `measure` for weights which the cluster state is still waiting for.

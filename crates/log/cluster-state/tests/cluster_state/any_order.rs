@@ -262,6 +262,7 @@ impl Story {
         match self.below(100) {
             0..22 => Some(Command::Save((0..count).map(|_| self.request(measure)).collect())),
             22..32 => Some(Command::Close(Closing {
+                only_for: Vec::new(),
                 joining,
                 frees_room: count == 1,
                 is_for_backup: count == 2,

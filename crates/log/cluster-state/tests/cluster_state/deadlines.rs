@@ -1,7 +1,7 @@
 //! Batches' times, and what the log does for a graph that has deadlines.
 
 use roundhouse_cluster_state::leader::{Pace, Turn};
-use roundhouse_cluster_state::{Command, Entry, Timestamp};
+use roundhouse_cluster_state::{Command, Entry, Obstacle, Timestamp};
 use roundhouse_model::{Batch, LayoutId};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{BatchTime, DropGraph, Durations, LogIndex, Request};
@@ -160,13 +160,32 @@ fn with_open_duration() -> Bench {
 }
 
 #[test]
-fn a_drop_fixes_the_time_of_an_open_manual_batch() {
+fn a_dropped_graphs_last_durations_wait_for_the_close_of_their_manual_batch_and_never_date_it() {
+    for (close_ms, told_ms) in [(5_000, 5_000), (60_000, 50_000)] {
+        let mut bench = with_open_duration();
+        bench.commit(Command::DropAndKeep(DropGraph { name: "compat".into(), ..DropGraph::default() }));
+        tick(&mut bench, close_ms.min(50_000));
+        bench.commit(Command::WindDown(MATCHING));
+        tick(&mut bench, close_ms);
+        let batch = bench.try_close(false).unwrap();
+        assert_eq!(fed(&bench, MATCHING)[0], Some(told_ms));
+        assert_eq!(bench.cluster_state.batch_time(batch), BatchTime::Known(START_MS + close_ms));
+    }
+}
+
+#[test]
+fn what_happens_to_another_graph_leaves_the_time_of_a_manual_batch_to_its_close() {
     let mut bench = with_open_duration();
-    bench.commit(Command::DropAndKeep(DropGraph { name: "compat".into(), ..DropGraph::default() }));
+    bench.save(insert(BETWEENNESS, 50_000)).unwrap();
+    assert!(matches!(bench.cluster_state.remedies(Obstacle::Reservations)[..], [Command::Weigh(BETWEENNESS)]));
+    bench.commit(Command::Weigh(BETWEENNESS));
+    assert!(bench.cluster_state.remedies(Obstacle::Reservations).is_empty());
+    bench.commit(Command::DropAndKeep(DropGraph { name: "routes".into(), ..DropGraph::default() }));
+    assert!(matches!(bench.cluster_state.remedies(Obstacle::Reservations)[..], [Command::Weigh(MATCHING)]));
     tick(&mut bench, 5_000);
     let batch = bench.try_close(false).unwrap();
-    assert_eq!(fed(&bench, MATCHING)[0], Some(10));
-    assert_eq!(bench.cluster_state.batch_time(batch), BatchTime::Known(START_MS + 10));
+    assert_eq!(fed(&bench, MATCHING)[0], Some(5_000));
+    assert_eq!(bench.cluster_state.batch_time(batch), BatchTime::Known(START_MS + 5_000));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use roundhouse_cluster_state::{DIAGONAL_UPDATES_MAX, Verdict};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
-use roundhouse_protocol::{Refusal, Request};
+use roundhouse_protocol::{FindTaker, Producer, Refusal, Request, Taker};
 
 use crate::bench::{Bench, delete, from, insert};
 
@@ -94,4 +94,33 @@ fn a_graph_that_uses_up_the_names_leaves_some_for_another() {
     assert_eq!(fill(MATCHING, "a"), 110_000);
     assert_eq!(fill(roundhouse_plan::BETWEENNESS, "b"), 1_365);
     assert_eq!(fill(MATCHING, "c"), 0);
+}
+
+#[test]
+fn a_tenants_request_neither_repeats_nor_follows_that_of_a_namesake() {
+    let mut bench = Bench::upgraded(Cluster::of_size(1));
+    let [acme, globex] = ["acme", "globex"].map(|tenant| Producer::tenants_name("feed", tenant));
+    let mut positions = Vec::new();
+    for name in [&*acme, &*globex, "feed"] {
+        assert_eq!(bench.save(from(name, 2, 7, delete(MATCHING))), Err(Refusal::Conflict { latest: 0 }), "{name}");
+        let receipt = bench.save(from(name, 1, 7, delete(MATCHING))).unwrap();
+        assert_eq!(bench.save(from(name, 1, 7, delete(MATCHING))), Ok(receipt));
+        positions.push(receipt.position);
+    }
+    assert_eq!(positions, [1, 2, 3]);
+}
+
+#[test]
+fn records_from_before_an_upgrade_outlast_the_first_that_names_its_graph() {
+    let mut bench = Bench::new(Cluster::of_size(1));
+    let claim = |number: u32| from(&format!("p{number}"), 1, 7, Request { job_share: 1, ..delete(MATCHING) });
+    let mut receipts = Vec::from_iter((0..5_000).map(|number| bench.save(claim(number))));
+    bench.commit(roundhouse_cluster_state::Command::Upgrade(FindTaker::FORMAT));
+    receipts.extend((5_000..5_200).map(|number| bench.save(claim(number))));
+    assert!((0..5_200).map(|number| bench.save(claim(number))).eq(receipts.iter().cloned()));
+    let taker = |number: u32| {
+        let call = FindTaker(claim(number).producer.unwrap(), receipts[number as usize].clone().unwrap());
+        bench.cluster_state.find_taker(&call)
+    };
+    assert!(matches!([0, 5_000].map(taker), [Taker::Unrecorded, Taker::Found(_)]));
 }

@@ -131,6 +131,7 @@ impl<W: Weight> Cell for AuctionCell<W> {
         if let Step::Done(outcome) = &mut step {
             outcome.refused_groups = self.state.claims.groups.finish(&mut self.state.market.expiry.claims);
             self.state.market.settle_claim_terms();
+            self.state.market.expiry.deadlines.show(view);
             self.tight.clear();
             (self.job, self.state.applied) = (None, Applied::from(self.state.market.contents()));
         }

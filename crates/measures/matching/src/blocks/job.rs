@@ -260,6 +260,7 @@ impl Job {
     ) -> Outcome {
         let State { measure, shard, homes, block, applied, course, .. } = state;
         shard.facts.claims.show_refusals(view);
+        shard.facts.show_deadlines(view);
         shard.copies.end_job();
         block.end_job();
         homes.tidy();

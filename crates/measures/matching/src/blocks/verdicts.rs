@@ -68,10 +68,12 @@ impl<W: Weight> Shard<W> {
     pub fn give_evidence(&mut self, mut carriers: Vec<u64>, post: &mut Post) {
         let ([mut loads, named], own) = self.facts.claims.take();
         let refuse = |refusal: Refusal, post: &mut Post| post.send_home(Side::Left, refusal.left, REFUSALS, refusal);
-        for (voucher, refusal) in self.facts.claims.groups.evidence(&own, |ids| self.facts.holder(ids)) {
+        let mut groups = std::mem::take(&mut self.facts.claims.groups);
+        for (voucher, refusal) in groups.evidence(&own, |ids| self.facts.holder(ids)) {
             voucher.into_iter().for_each(|voucher| post.send_all(VOUCHERS, voucher));
             refusal.into_iter().for_each(|refusal| refuse(refusal, post));
         }
+        self.facts.claims.groups = groups;
         for claim in own {
             let Some([load, carrier]) = self.facts.claimed_edge(claim.pair) else {
                 refuse(Reason::NoEdge.to(claim.pair), post);

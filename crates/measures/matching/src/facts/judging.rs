@@ -72,6 +72,7 @@ impl<W: Weight> Facts<W> {
     pub fn end_batch(&mut self, method: &mut impl Method, view: &mut dyn View) -> Vec<u64> {
         let granted = self.judge_claims(view);
         let refused_groups = self.grant(granted.iter().map(|claim| claim.pair), method);
+        self.show_deadlines(view);
         while let Some((load, old)) = self.pop_shown() {
             for (booking, has_begun) in [(old, false), (self.bookings[load], true)] {
                 let Some(carrier) = booking.carrier() else { continue };
@@ -93,6 +94,11 @@ impl<W: Weight> Facts<W> {
         }
         changing.settle_claim_terms();
         refused_groups
+    }
+
+    /// Shows readers the deadlines of the claims on this cell's edges, once those have been [granted](Self::grant).
+    pub fn show_deadlines(&mut self, view: &mut dyn View) {
+        self.expiry.deadlines.show(view);
     }
 
     /// A load whose claim has changed, with the claim that readers were last shown. The caller shows them the new one.

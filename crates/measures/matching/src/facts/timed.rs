@@ -180,7 +180,7 @@ pub trait Timed<W: Weight> {
 
     /// Ends a job whose claims have been judged: each pair gets the duration, or none, of the last claim that its holder made on it.
     ///
-    /// That is all there is to a renewal, which is granted if its owner turns out to hold the pair.
+    /// That is all there is to a renewal that is not [barred](crate::groups).
     fn settle_claim_terms(&mut self) {
         (self.expiry().offer_count, self.expiry().first_offer_ms) = (0, None);
         let mut plain_claims = std::mem::take(&mut self.expiry().plain_claims);

@@ -1,16 +1,19 @@
 //! What runs out in one cell, and when: a heap by time, with an index by subject.
 //!
 //! So setting, finding and ending a deadline each take a few steps, and a batch in which nothing runs out takes one.
+//! Readers are shown those of claims, by which they tell an offer from a booking.
 
 use std::hash::BuildHasher;
 use std::io;
 
-use roundhouse_model::{Coin, Op, Update};
-use roundhouse_rounds::ensure;
+use roundhouse_model::{Coin, FormatVersion, Op, Update};
+use roundhouse_rounds::{Change, Key, View, ensure};
 
 use super::Slot;
 use super::changes::{Striped, Tracked};
 use super::index::Index;
+use super::paged::Paged;
+use crate::Table;
 use crate::word::packed;
 
 /// The children of an entry in the heap. Every move of one changes the index, so the heap is shallow.
@@ -20,6 +23,9 @@ const KINDS: [Op; 8] =
     [Op::ExpireClaim, Op::ExpireLeft, Op::ExpireRight, Op::RetireLeft, Op::RetireRight, Op::Block, PINS[0], PINS[1]];
 /// These stand for no operation. A *pin* says until when a left or a right vertex may be an end of a blocked edge.
 pub const PINS: [Op; 2] = [Op::ClearLeft, Op::ClearRight];
+
+/// Set beside the kind of a claim's deadline that is in the view.
+const IS_SHOWN: u64 = 0x80;
 
 /// What a deadline is about: the operation that sets it, and that one's `src` and `dst`. Each has one deadline at most.
 pub type Subject = (Op, [u64; 2]);
@@ -34,7 +40,25 @@ packed! {
 
 impl Entry {
     fn kind(self) -> usize {
-        usize::from(self.due as u8)
+        usize::from(self.order() as u8)
+    }
+
+    /// What the heap goes by.
+    fn order(self) -> u64 {
+        self.due & !IS_SHOWN
+    }
+
+    fn is_shown(self) -> bool {
+        self.due & IS_SHOWN != 0
+    }
+
+    fn is_to_be_shown(self) -> bool {
+        self.subject().0 == Op::ExpireClaim && !self.is_shown()
+    }
+
+    fn key(self) -> Key {
+        let [id, second] = self.ids;
+        Key { table: Table::Deadlines as u8, id, second }
     }
 
     fn subject(self) -> Subject {
@@ -58,13 +82,18 @@ pub struct Deadlines {
     secret: Coin,
     /// How many there are of each kind.
     counts: [u32; KINDS.len()],
+    /// How many are [to be shown](Entry::is_to_be_shown).
+    unshown_count: u32,
+    /// Those in the view that have ended or been replaced since the last job. They take the room that they had, or that was reserved.
+    outdated: Paged<Entry>,
 }
 
 impl Default for Deadlines {
     #[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "see `secret`")]
     fn default() -> Self {
         let secret = Coin::new(std::hash::RandomState::new().hash_one(0));
-        Self { heap: Tracked::default(), index: Index::default(), secret, counts: Default::default() }
+        let (heap, index, counts, unshown_count, outdated) = Default::default();
+        Self { heap, index, secret, counts, unshown_count, outdated }
     }
 }
 
@@ -87,7 +116,9 @@ impl Deadlines {
     /// Gives `subject` a deadline, in place of any that it has.
     pub fn set(&mut self, subject @ (op, ids): Subject, due_ms: u64) {
         let entry = Entry { ids, due: (due_ms << 8) | kind_of(op) as u64 };
-        let hole = self.find(subject).inspect(|&at| self.unlist(at)).unwrap_or_else(|| {
+        self.unshown_count += u32::from(entry.is_to_be_shown());
+        let replaced = self.find(subject).inspect(|&at| self.retire(at));
+        let hole = replaced.unwrap_or_else(|| {
             if self.index.is_crowded_by(self.heap.len() as usize + 1) {
                 self.rebuild_index();
             }
@@ -127,6 +158,42 @@ impl Deadlines {
         })
     }
 
+    /// Brings [`Table::Deadlines`] up to date, at the end of a job.
+    pub fn show(&mut self, view: &mut dyn View) {
+        #[cfg(feature = "planted-bugs")]
+        if crate::planted::is_planted(crate::planted::Bug::DeadlinesHidden) {
+            return;
+        }
+        if FormatVersion::in_use() < Table::DEADLINES_FORMAT {
+            return;
+        }
+        let outdated = std::mem::take(&mut self.outdated);
+        for entry in (0..outdated.len()).map(|at| outdated[at]) {
+            view.record(Change { key: entry.key(), old: Some(entry.due_ms()), new: None });
+        }
+        // New deadlines are mostly the latest, and so near the heap's end.
+        let mut at = self.heap.len();
+        while self.unshown_count > 0 {
+            at -= 1;
+            let entry = self.heap[at];
+            if entry.is_to_be_shown() {
+                view.record(Change { key: entry.key(), old: None, new: Some(entry.due_ms()) });
+                *self.heap.edit(at) = Entry { due: entry.due | IS_SHOWN, ..entry };
+                self.unshown_count -= 1;
+            }
+        }
+    }
+
+    /// Unlists an entry that is about to be removed or replaced.
+    fn retire(&mut self, at: Slot) {
+        let entry = self.heap[at];
+        self.unshown_count -= u32::from(entry.is_to_be_shown());
+        if entry.is_shown() {
+            self.outdated.push(entry);
+        }
+        self.unlist(at);
+    }
+
     #[inline]
     fn find(&self, subject: Subject) -> Option<Slot> {
         if self.counts[kind_of(subject.0)] == 0 {
@@ -139,7 +206,7 @@ impl Deadlines {
         let last = self.heap.len() - 1;
         let moved = self.heap[last];
         self.counts[self.heap[hole].kind()] -= 1;
-        self.unlist(hole);
+        self.retire(hole);
         if hole != last {
             self.unlist(last);
         }
@@ -155,10 +222,10 @@ impl Deadlines {
     /// Puts `entry` where the heap wants it, starting from a `hole` that the index does not list.
     fn fill(&mut self, mut hole: Slot, entry: Entry) {
         loop {
-            let parent = hole.checked_sub(1).map(|at| at / ARITY).filter(|&at| { self.heap[at].due } > { entry.due });
+            let parent = hole.checked_sub(1).map(|at| at / ARITY).filter(|&at| self.heap[at].order() > entry.order());
             let children = hole * ARITY + 1..self.heap.len().min((hole + 1) * ARITY + 1);
             let child =
-                || children.min_by_key(|&at| self.heap[at].due).filter(|&at| { self.heap[at].due } < { entry.due });
+                || children.min_by_key(|&at| self.heap[at].order()).filter(|&at| self.heap[at].order() < entry.order());
             let Some(from) = parent.or_else(child) else { return self.put(hole, entry) };
             self.unlist(from);
             self.put(hole, self.heap[from]);
@@ -201,6 +268,7 @@ impl Deadlines {
             let kind = self.heap[at].kind();
             ensure(kind < KINDS.len(), "a deadline is of no known kind")?;
             self.counts[kind] += 1;
+            self.unshown_count += u32::from(self.heap[at].is_to_be_shown());
         }
         self.rebuild_index();
         Ok(())

@@ -40,6 +40,8 @@ pub(super) struct Claim<'a> {
     ttl_ms: Option<Number>,
     /// Grant it only if that owner still holds that pair.
     renew: Option<bool>,
+    /// Grant it only if the left vertex has no claim, not even that owner's on that pair. An offer then changes no booking.
+    if_unclaimed: Option<bool>,
     /// Only in a list. Its claims with the same number here, at most eight, are granted all or none.
     #[schema(value_type = Option<u64>)]
     group: Option<Number>,
@@ -69,8 +71,11 @@ pub(super) struct Ask {
     pub ends: [Id; 2],
     pub owner: u64,
     pub is_renewal: bool,
-    /// The place of its group's first claim in the request, and its own tag.
-    pub group: Option<(u32, u64)>,
+    pub is_if_unclaimed: bool,
+    /// The place of its group's first claim in the request.
+    pub group: Option<u32>,
+    /// What a refusal is filed under that its edge would not show. It has none unless it is in a group or has a condition.
+    pub tag: u64,
 }
 
 /// The claims of one request.
@@ -88,11 +93,7 @@ struct Group {
 
 impl Asks {
     /// The claims of a `body`, and the updates that make them. No other request of its `sender` has the same tags.
-    pub fn parse(
-        body: &[u8],
-        has_text_ids: bool,
-        sender: Option<&(String, u64)>,
-    ) -> Result<(Vec<Update>, Self), Error> {
+    pub fn parse(body: &[u8], has_text_ids: bool, (sender, seq): (&str, u64)) -> Result<(Vec<Update>, Self), Error> {
         #[derive(Deserialize)]
         struct Form {
             claims: Option<IgnoredAny>,
@@ -110,8 +111,7 @@ impl Asks {
         } else if body.len() > CLAIM_BYTES_MAX && !body.windows(8).any(|it| it == b"\"claims\"") {
             return Err(Error::larger_than(CLAIM_BYTES_MAX));
         }
-        let (producer, seq) = sender.map_or(("", 0), |(name, seq)| (name.as_str(), *seq));
-        let producer = producer_tag(producer);
+        let producer = producer_tag(sender);
         let salt = mix(producer ^ mix(seq));
         let (mut updates, mut each) = (Vec::with_capacity(texts.len()), Vec::with_capacity(texts.len()));
         let (mut groups, mut member_count) = (BTreeMap::new(), 0);
@@ -125,12 +125,18 @@ impl Asks {
                 let (owner, is_renewal) = (claim.owner.0, claim.renew == Some(true));
                 let update = if is_renewal { Update::renew(0, 0, owner) } else { Update::claim(0, 0, owner) };
                 let ttl_ms = claim.ttl_ms.map(|ttl_ms| Term::checked_ms(ttl_ms.0)).transpose()?;
-                let (mut update, mut of_group) = (ttl_ms.map_or(update, |ttl_ms| update.lasting(ttl_ms)), None);
+                let (mut update, mut of_group, mut tag) = (ttl_ms.map_or(update, |ms| update.lasting(ms)), None, 0);
+                let is_if_unclaimed = claim.if_unclaimed == Some(true);
+                if is_if_unclaimed && is_renewal {
+                    return Err("give renew or if_unclaimed, not both".into());
+                } else if is_if_unclaimed {
+                    update = update.if_unclaimed();
+                }
                 let written = [claim.left, claim.right];
                 if let Some(Number(number)) = claim.group {
                     let ends = written.iter().map(|id| if has_text_ids { id.text().map(fnv) } else { id.number() });
-                    let tag = ends.flatten().chain([owner, place.into()]).fold(salt, |tag, word| mix(tag ^ word));
-                    let tag = producer << MEMBER_TAG_BITS | tag >> (64 - MEMBER_TAG_BITS);
+                    tag = ends.flatten().chain([owner, place.into()]).fold(salt, |tag, word| mix(tag ^ word));
+                    tag = producer << MEMBER_TAG_BITS | tag >> (64 - MEMBER_TAG_BITS);
                     let group = groups.entry(number).or_insert(Group { first: [place, member_count], count: 0 });
                     group.count += 1;
                     if !is_list || group.count > Update::GROUP_MAX {
@@ -138,10 +144,15 @@ impl Asks {
                     }
                     let [announcement, member] = update.in_group(member_count - group.first[1], tag);
                     updates.push(announcement);
-                    (update, of_group, member_count) = (member, Some((group.first[0], tag)), member_count + 1);
+                    (update, of_group, member_count) = (member, Some(group.first[0]), member_count + 1);
+                } else if update.has_condition() {
+                    tag = mix(mix(salt ^ fnv(sender.as_bytes())) ^ u64::from(place));
+                    let [announcement, member] = update.alone(tag);
+                    updates.push(announcement);
+                    update = member;
                 }
                 let ends = push_claim(&mut updates, update, &written, has_text_ids)?;
-                Ok::<_, String>(Ask { ends, owner, is_renewal, group: of_group })
+                Ok::<_, String>(Ask { ends, owner, is_renewal, is_if_unclaimed, group: of_group, tag })
             };
             let placed = |why| Error::bad_request(if is_list { format!("claim {}: {why}", place + 1) } else { why });
             each.push(take().map_err(placed)?);

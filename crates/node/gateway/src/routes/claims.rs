@@ -5,6 +5,7 @@
 //! the log, and so the first answer from the same result.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -12,10 +13,10 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use roundhouse_model::{Batch, NAME_BYTES_MAX, Update, leading_csv_field};
-use roundhouse_protocol::{FindFormer, GetGraph, Published, Request, Ticket};
+use roundhouse_model::{Batch, NAME_BYTES_MAX, Update, leading_csv_field, mix};
+use roundhouse_protocol::{GetGraph, Request, Ticket};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::Shared;
 use super::asks::{Asks, ClaimBody, push_claim, too_many};
@@ -23,6 +24,7 @@ use super::extract::{GraphName, Meant, OfMeasure, Ordinary, Params, Segment, Sho
 use super::fingerprints::stamp;
 use super::graphs::LOG_TIMEOUT;
 use super::outcomes::{Outcome, Outcomes, Reading};
+use super::takers::{Whereabouts, bring_namesake_to, whereabouts};
 use super::updates::{Declared, Receipt, Sender, Sent, explain};
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graph;
@@ -34,8 +36,6 @@ use crate::{BODY_BYTES_MAX, Format, Gateway, Limits};
 
 /// The contract's time for an outcome.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(30);
-/// The time between two looks for a dropped graph's last checkpoint.
-const CHECKPOINT_PAUSE: Duration = Duration::from_millis(250);
 /// A body up to this is charged as one claim. A longer one may become many times its size.
 const SHORT_BODY_BYTES: usize = 512;
 const MADE_BYTES_PER_LISTED_BYTE: usize = 12;
@@ -56,6 +56,8 @@ pub(crate) struct WaitingClaims {
     /// The same for readers of open edges and unclaimed pairs, who must not hold up the claims.
     pub(super) place_lookups: Lookups,
     place_count: usize,
+    /// How many requests have had no producer.
+    unnamed_count: AtomicU64,
 }
 
 /// The turns to look vertices up.
@@ -74,14 +76,14 @@ impl WaitingClaims {
     pub fn within(Limits { claims_max, .. }: Limits) -> Self {
         let (places, turn_count) = (Arc::new(Semaphore::new(claims_max)), claims_max.div_ceil(8));
         let [lookups, place_lookups] = [turn_count; 2].map(|count| Lookups(Semaphore::new(count), count));
-        Self { places, lookups, place_lookups, place_count: claims_max }
+        Self { places, lookups, place_lookups, place_count: claims_max, unnamed_count: AtomicU64::new(0) }
     }
 }
 
 /// Claim a pair, or many.
 ///
 /// It answers once the outcome is published. A granted pair is in every result until it is released, its edge is deleted, or its
-/// `ttl_ms` runs out. Claiming what one holds sets a new duration, or none.
+/// `ttl_ms` runs out. Claiming what one holds sets a new duration, or none, except with `if_unclaimed`.
 /// A list uses one `seq`, and is judged in one batch, as single claims in that order would be.
 /// The header `Roundhouse-Receipt` has the claim's place among all writes, as `batch,position`.
 #[utoipa::path(
@@ -117,48 +119,61 @@ pub(super) async fn claim(
         _ => MADE_BYTES_PER_LISTED_BYTE * body_bytes,
     };
     let (body, memory) = gateway.writer.read(None, body, BODY_BYTES_MAX, made_bytes, sender.is_some()).await?;
-    let parse = |has_text_ids| Asks::parse(&body, has_text_ids, sender.as_ref());
+    let tagged_as = sender.as_ref().map_or_else(|| ("", unique_number(&gateway)), |(name, seq)| (&**name, *seq));
+    let parse = |has_text_ids| Asks::parse(&body, has_text_ids, tagged_as);
     let saved = async {
-        let (graph, (updates, asks)) = parsed_for(&gateway, graph, &name, meant, parse).await?;
+        let (graph, (mut updates, asks)) = parsed_for(&gateway, graph, &name, meant, parse).await?;
+        if updates.iter().any(Update::has_condition) && gateway.host.format() < Update::CONDITIONS_FORMAT {
+            Box::pin(fit_old_format(&gateway, &mut updates)).await?;
+        }
         let receipt = save(&gateway, &graph, sender.clone(), ticket, true, &updates, &memory).await?;
         Ok((graph, asks, receipt))
     };
-    let (graph, asks, receipt) = match saved.await {
-        Ok(saved) => saved,
-        Err(refusal) => {
-            let receipt = recall(&gateway, &name, sender.clone(), |it| Ok(parse(it)?.0), refusal).await?;
-            let former = Box::pin(outcome_before_drop(&gateway, &name, receipt, parse, deadline)).await?;
-            let gone = || parse(false).or_else(|_| parse(true)).map(|(_, asks)| Outcomes::gone(receipt.batch, &asks));
-            return Ok(former.map_or_else(gone, Ok)?.respond(receipt));
+    let (named, receipt) = match saved.await {
+        Ok((graph, asks, receipt)) => (Some((graph, asks)), receipt),
+        Err(refusal) => (None, recall(&gateway, &name, sender.clone(), |it| Ok(parse(it)?.0), refusal).await?),
+    };
+    let ((graph, asks), checkpoint) = match (named, sender.clone()) {
+        (Some(named), None) => (named, None),
+        (Some(named), _) if !named.0.entry.may_be_named_after(receipt.batch) => (named, None),
+        (_, sender) => {
+            let sender = sender.expect("only a producer's request is recalled");
+            let found = Box::pin(whereabouts(&gateway, &name, sender, receipt, deadline)).await.map_err(unknown)?;
+            let (graph, checkpoint) = match found {
+                Whereabouts::Running(graph) => (graph, None),
+                Whereabouts::Kept(graph, batch) => (graph, Some(batch)),
+                Whereabouts::Gone => {
+                    let (_, asks) = parse(false).or_else(|_| parse(true))?;
+                    return Ok(Outcomes::gone(receipt.batch, &asks).respond(receipt));
+                }
+            };
+            let (_, asks) = parse(graph.has_text_ids()).map_err(unknown)?;
+            ((graph, asks), checkpoint)
         }
     };
-    if graph.entry.may_be_named_after(receipt.batch)
-        && let Some(outcome) = Box::pin(outcome_before_drop(&gateway, &name, receipt, parse, deadline)).await?
-    {
-        return Ok(outcome.respond(receipt));
-    }
     drop((body, memory));
 
-    let is_published = graph.results.at_hand().is_some_and(|newest| newest.batch >= receipt.batch);
+    let is_published =
+        checkpoint.is_some() || graph.results.at_hand().is_some_and(|newest| newest.batch >= receipt.batch);
     let crowded = |_| Error::unavailable("the claim is saved, but too many are waiting: repeat it to hear how it went");
     let place_count = (usize::from(!is_published) + asks.memory_bytes() / PLACE_BYTES).min(gateway.claims.place_count);
     let place = gateway.claims.places.clone().try_acquire_many_owned(place_count as u32).map_err(crowded)?;
     let answer = async move {
         let outcome = async {
-            let mut judging = graph.results.first_from(receipt.batch).await;
-            if graph.results.is_lost(receipt.batch) {
-                // A checkpoint has it, or it is judged in a batch with a new number, which may be yet to come.
-                Box::pin(all_judged(&gateway, &graph)).await?;
-                judging = None;
-            }
+            let (batch, is_first_answer) = match checkpoint {
+                Some(batch) => (batch, false),
+                None => batch_to_read(&gateway, &graph, receipt.batch).await?,
+            };
+            let reading = Reading { gateway: &gateway, graph: &graph, batch, saved_in: receipt.batch, is_first_answer };
             // Boxed, so that it takes no memory while the claim waits.
-            Box::pin(outcome(&gateway, &graph, &asks, receipt.batch, judging)).await
+            let outcome = Box::pin(reading.outcomes(&asks)).await?;
+            if graph.entry.name != name && batch > receipt.batch {
+                Box::pin(bring_namesake_to(&gateway, &name, batch)).await?;
+            }
+            Ok(outcome)
         };
         let late = |_| Err(Error::unavailable("the claim is saved, and its outcome is not published yet: repeat it"));
-        let outcome = timeout_at(deadline, outcome).await.unwrap_or_else(late);
-        // A 404 would say that `seq` is unused.
-        let dropped = || Error::unavailable("the claim is saved, but its graph has been dropped: repeat it");
-        let outcome = outcome.map_err(|error| if error.status() == StatusCode::NOT_FOUND { dropped() } else { error });
+        let outcome = timeout_at(deadline, outcome).await.unwrap_or_else(late).map_err(unknown);
         drop(place);
         let mut answer = outcome.map(|outcome| outcome.respond(receipt));
         answer.iter_mut().for_each(|response| stamp(&gateway, &graph, None, response));
@@ -166,6 +181,53 @@ pub(super) async fn claim(
     };
     // A claim without a place keeps its turn, which is what caps those.
     Ok(if may_answer_later.is_some() && !is_published { Later(Box::pin(answer)).into_response() } else { answer.await })
+}
+
+/// Stands for the `seq` of a request without a producer, so that no other has its tags.
+fn unique_number(gateway: &Gateway) -> u64 {
+    let origin = mix(mix(gateway.host.id().0.into()) ^ gateway.host.incarnation());
+    origin.wrapping_add(gateway.claims.unnamed_count.fetch_add(1, Ordering::Relaxed))
+}
+
+/// Takes the tags off lone renewals while some cells may not know them, which then judge those by the result alone.
+async fn fit_old_format(gateway: &Gateway, claims: &mut Vec<Update>) -> Result<(), Error> {
+    gateway.graphs.confirm().await?;
+    if gateway.host.format() >= Update::CONDITIONS_FORMAT {
+        return Ok(());
+    }
+    if claims.iter().any(Update::is_if_unclaimed) {
+        return Err(Error::bad_request("if_unclaimed works once all of the cluster's nodes have been upgraded"));
+    }
+    let mut is_lone = false;
+    claims.retain_mut(|update| {
+        if update.op.is_claim() && std::mem::take(&mut is_lone) {
+            *update = update.untagged();
+        }
+        is_lone |= update.is_lone_tag();
+        !update.is_lone_tag()
+    });
+    Ok(())
+}
+
+/// What a client is told of an `error` after its claim was saved. Any refusal would say that `seq` is unused.
+fn unknown(error: Error) -> Error {
+    match error.status() {
+        StatusCode::SERVICE_UNAVAILABLE => error,
+        StatusCode::NOT_FOUND => Error::unavailable("the claim is saved, but its graph has been dropped: repeat it"),
+        _ => Error::unavailable(format!("the claim is saved, but its outcome is unknown, so repeat it: {error}")),
+    }
+}
+
+/// Waits for the result that judges the claims of the batch `saved_in`. Returns its batch and true, or once it has expired, the newest.
+async fn batch_to_read(gateway: &Gateway, graph: &Graph, saved_in: Batch) -> Result<(Batch, bool), Error> {
+    let judging = graph.results.first_from(saved_in).await;
+    if graph.results.is_lost(saved_in) {
+        // A checkpoint has them, or they are judged in a batch with a new number, which may be yet to come.
+        Box::pin(all_judged(gateway, graph)).await?;
+    } else if let Some(result) = judging {
+        return Ok((result.batch, true));
+    }
+    Ok((Box::pin(graph.results.choose_for_waiter(Wanted::Newest)).await?.batch, false))
 }
 
 /// Waits until every claim that has been saved for `graph` is in its newest result.
@@ -242,61 +304,6 @@ async fn recall(
         }
     }
     Err(refusal)
-}
-
-/// The outcome of the claim that got `receipt`, if its graph has been dropped since and is not gone for good.
-///
-/// An undrop brings the claim back with the graph. So the owner must not be told that it lacks a pair which it holds there.
-async fn outcome_before_drop(
-    gateway: &Gateway,
-    name: &str,
-    receipt: roundhouse_protocol::Receipt,
-    parse: impl Fn(bool) -> Result<(Vec<Update>, Asks), Error>,
-    deadline: Instant,
-) -> Result<Option<Outcomes>, Error> {
-    let unknown = || Error::unavailable("the claim is saved, and its dropped graph has yet to judge it: repeat it");
-    let former = loop {
-        match gateway.log.ask(&FindFormer(name.into(), receipt), LOG_TIMEOUT).await? {
-            None => return Ok(None),
-            Some(former) if !former.entry.is_dropped() || former.checkpoint >= Some(receipt.batch) => break former,
-            Some(_) if Instant::now() + CHECKPOINT_PAUSE < deadline => sleep(CHECKPOINT_PAUSE).await,
-            Some(_) => return Err(unknown()),
-        }
-    };
-    let read = async {
-        let graph = gateway.graphs.former(&former).await?;
-        let (_, asks) = parse(graph.has_text_ids())?;
-        match former.checkpoint.filter(|_| former.entry.is_dropped()) {
-            Some(batch) => {
-                let saved_in = receipt.batch;
-                Reading { gateway, graph: &graph, batch, saved_in, is_first_answer: false }.outcomes(&asks).await
-            }
-            None => outcome(gateway, &graph, &asks, receipt.batch, None).await,
-        }
-    };
-    // A refusal would say that `seq` is unused.
-    let mut outcome = read.await.map_err(|_| unknown())?;
-    // A later batch may be beyond those of the graph that has the name now, whose readers would seem to go backward.
-    if former.entry.name != name {
-        outcome.batch = receipt.batch;
-    }
-    Ok(Some(outcome))
-}
-
-/// What the result that judged `asks` says of them, or else, if that has expired, what the newest says.
-async fn outcome(
-    gateway: &Gateway,
-    graph: &Graph,
-    asks: &Asks,
-    saved_in: Batch,
-    judging: Option<Published>,
-) -> Result<Outcomes, Error> {
-    let is_first_answer = judging.is_some();
-    let result = match judging {
-        Some(result) => result,
-        None => graph.results.choose_for_waiter(Wanted::Newest).await?,
-    };
-    Reading { gateway, graph, batch: result.batch, saved_in, is_first_answer }.outcomes(asks).await
 }
 
 /// Make many claims, and do not wait for their outcomes.

@@ -101,9 +101,12 @@ impl Diff {
         Self { owner, ..self }
     }
 
-    /// Makes a selection from a whole matching.
+    /// Makes a selection from a whole matching, or from all claims.
     pub fn selecting(self, offers: Offers) -> Self {
-        Self { offers: (offers.has_weights || offers.hides_claims).then(|| Box::new(offers)), ..self }
+        Self {
+            offers: (offers.has_weights || offers.hides_claims || offers.are_timed.is_some()).then(|| Box::new(offers)),
+            ..self
+        }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -208,7 +211,7 @@ impl Diff {
         }
         if self.offers.is_some() {
             for row in Box::pin(self.fetch_rows(patience)).await?.iter().filter(|row| !row.is_hidden) {
-                push_line(&mut text, marks[row.only as usize], &row.fields[..2]);
+                push_line(&mut text, marks[row.only as usize], &row.fields[..2 + usize::from(row.is_claim)]);
                 weigher.add(&mut text, row.fields[2]);
             }
             return Ok(text);

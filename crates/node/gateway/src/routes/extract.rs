@@ -35,14 +35,15 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Params<T> {
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Error> {
         let given = parts.uri.query().unwrap_or_default().split('&').filter_map(|it| it.split_once('='));
         for (name, value) in given.map(|(name, value)| (percent_decode_str(name), percent_decode_str(value))) {
-            if matches!(&*name.decode_utf8_lossy(), "left" | "right" | "vertex") {
-                // `Query` would make U+FFFD of other bytes, and so name another vertex.
-                let id = value
-                    .decode_utf8()
-                    .map_err(|_| Error::bad_request("an id in an address is percent-encoded UTF-8"))?;
-                if id.len() > SEGMENT_BYTES_MAX {
-                    return Err(Error::bad_request("an id in the query is too long"));
-                }
+            let name = name.decode_utf8_lossy();
+            if name.starts_with('_') {
+                continue;
+            }
+            // `Query` would make U+FFFD of other bytes, and so name another vertex or save another position.
+            let not_text = |_| Error::bad_request("an id or any other value in an address is percent-encoded UTF-8");
+            let value = value.decode_utf8().map_err(not_text)?;
+            if matches!(&*name, "left" | "right" | "vertex") && value.len() > SEGMENT_BYTES_MAX {
+                return Err(Error::bad_request("an id in the query is too long"));
             }
         }
         let query = Query::try_from_uri(&parts.uri).map_err(|error| Error::bad_request(error.body_text()))?;

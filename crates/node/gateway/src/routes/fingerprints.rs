@@ -29,6 +29,7 @@ const BOOKMARK: &str = "roundhouse-bookmark";
 /// Says of every read and write which cluster has answered, and what that has published as the answer's batch and as its `from`.
 pub(super) async fn identify(gateway: &Gateway, request: Request, next: Next) -> Result<Response, Error> {
     let name = request.uri().path().strip_prefix("/v1/graphs/").and_then(|rest| rest.split('/').next());
+    let is_of_graph = name.is_some();
     let name = name
         .filter(|name| matches!(*request.method(), Method::GET | Method::POST) && name.len() <= NAME_BYTES_MAX)
         .map(str::to_owned);
@@ -58,6 +59,8 @@ pub(super) async fn identify(gateway: &Gateway, request: Request, next: Next) ->
     let graph = route.take_value().and_then(Cell::into_inner).or_else(|| gateway.graphs.known(&name?));
     if let Some(graph) = graph.filter(|_| response.status().is_success()) {
         stamp(gateway, &graph, from, &mut response);
+    } else if is_of_graph && response.status().is_success() {
+        stamp_history(gateway, &mut response);
     }
     // A leader may have come while the read waited. If not, the client must keep its bookmark until one has judged it.
     if let Some(seen) = unverified.filter(|_| response.status().is_success())
@@ -86,12 +89,21 @@ pub(super) fn stamp(gateway: &Gateway, graph: &Graph, from: Option<u64>, respons
     }
     let of = |batch: Option<u64>| fingerprint(gateway, graph, Batch(batch?));
     let headers = [
-        ("roundhouse-history", gateway.cells.placement().map(|placement| hex(placement.history))),
-        (BOOKMARK, Some(gateway.graphs.bookmarks.newest().to_string())),
         ("roundhouse-ids", graph.has_text_ids().then(|| "text".into())),
         ("roundhouse-result", of(batch)),
         ("roundhouse-from-result", of(from)),
     ];
+    stamp_history(gateway, response);
+    add(headers, response);
+}
+
+/// Adds those that need no graph, as one that has just been dropped or renamed is not at hand.
+fn stamp_history(gateway: &Gateway, response: &mut Response) {
+    let history = gateway.cells.placement().map(|placement| hex(placement.history));
+    add([("roundhouse-history", history), (BOOKMARK, Some(gateway.graphs.bookmarks.newest().to_string()))], response);
+}
+
+fn add<const N: usize>(headers: [(&'static str, Option<String>); N], response: &mut Response) {
     for (name, value) in headers {
         if let Some(value) = value.and_then(|value| HeaderValue::try_from(value).ok()) {
             response.headers_mut().insert(name, value);

@@ -33,6 +33,7 @@ mod sources;
 mod steadiness;
 mod streams;
 mod subscribe;
+mod takers;
 mod updates;
 mod weight;
 mod what_if;

@@ -1,6 +1,7 @@
 //! Reading from a result what has become of a request's claims.
 //!
 //! A claim is granted if its owner holds its pair there, and a group if that is so for all its members. If not, the view says why.
+//! It also has a refusal for each claim whose condition failed at its place in the log, although another has won the pair for its owner.
 //! A later result cannot show that a group was granted, as its owner may have won the pairs by other requests. So the log is asked then.
 
 use std::collections::BTreeMap;
@@ -53,6 +54,10 @@ pub(super) enum Outcome {
         /// Why not.
         #[serde(skip_serializing_if = "Option::is_none")]
         reason: Option<Reason>,
+        /// It is not granted, but the owner holds the pair from another claim.
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        #[schema(required = false)]
+        held: bool,
     },
     Many {
         /// The published batch that this is true of.
@@ -68,7 +73,7 @@ pub(super) enum Outcome {
 pub(super) enum Reason {
     /// The edge does not exist.
     NoEdge,
-    /// The left vertex has another claim.
+    /// The left vertex has another claim, or with `if_unclaimed` had any.
     LeftTaken,
     /// The right vertex has at least as many claims as its capacity.
     RightFull,
@@ -114,11 +119,11 @@ impl Outcomes {
     }
 
     pub fn respond(self, receipt: Receipt) -> Response {
-        let (batch, Verdict { granted, reason, .. }) = (self.batch.0, self.verdicts[0]);
+        let (batch, Verdict { granted, reason, held }) = (self.batch.0, self.verdicts[0]);
         let outcome = if self.is_list {
             Outcome::Many { batch, outcomes: self.verdicts }
         } else {
-            Outcome::One { batch, granted, reason }
+            Outcome::One { batch, granted, reason, held }
         };
         let place_in_log = [("roundhouse-receipt", format!("{},{}", receipt.batch, receipt.position))];
         labelled(self.batch, (place_in_log, Json(outcome)))
@@ -138,13 +143,13 @@ impl Reading<'_> {
         }
         let mut groups = BTreeMap::<_, Vec<usize>>::new();
         for (place, ask) in asks.each.iter().enumerate() {
-            ask.group.into_iter().for_each(|(first, _)| groups.entry(first).or_default().push(place));
+            ask.group.into_iter().for_each(|first| groups.entry(first).or_default().push(place));
         }
         // If no member has a reason of its own, one of them has come after another claim on its edge.
         let (mut suspects, mut doubtful) = (vec![None; verdicts.len()], Vec::new());
         for members in groups.into_values() {
             if members.iter().all(|&place| verdicts[place].granted) {
-                doubtful.extend((!self.is_first_answer && self.batch != self.saved_in).then_some(members));
+                doubtful.extend((!self.has_judged()).then_some(members));
                 continue;
             }
             let is_explained =
@@ -153,12 +158,12 @@ impl Reading<'_> {
                 if verdicts[place].granted {
                     verdicts[place] = Verdict { held: true, ..Verdict::of(Some(Reason::Group)) };
                 } else if !is_explained {
-                    suspects[place] = lefts[place].zip(asks.each[place].group).map(|(left, (_, tag))| [left, tag]);
+                    suspects[place] = lefts[place].map(|left| [left, asks.each[place].tag]);
                 }
             }
         }
         if !doubtful.is_empty() {
-            let tags = doubtful.iter().filter_map(|members| Some(asks.each[members[0]].group?.1));
+            let tags = doubtful.iter().map(|members| asks.each[members[0]].tag);
             let call = WereGranted(self.saved_in, tags.collect());
             let mut were_granted = Box::pin(self.gateway.log.ask(&call, LOG_TIMEOUT)).await?.into_iter();
             for place in doubtful.into_iter().filter(|_| were_granted.next() != Some(true)).flatten() {
@@ -171,6 +176,11 @@ impl Reading<'_> {
         Ok(Outcomes { batch: self.batch, verdicts, is_list: asks.is_list })
     }
 
+    /// Whether that result has judged them. A dropped graph's checkpoint may be of their very batch.
+    fn has_judged(self) -> bool {
+        self.is_first_answer || self.batch == self.saved_in
+    }
+
     /// What has become of each claim, whatever has of the others, and the number of its left vertex.
     async fn verdicts(self, asks: &[Ask]) -> Result<(Vec<Verdict>, Vec<Option<u64>>), Error> {
         let names = self.gateway.names.at(self.graph, self.batch, Patience::LONG);
@@ -180,10 +190,14 @@ impl Reading<'_> {
         let starts = edges.iter().map(|edge| edge.map(|[left, _]| Key::first(Table::Claims as u8, left))).collect();
         let claims = first_entries(self.gateway, self.graph, self.batch, starts, Patience::LONG).await?;
         let has_reason = |ask: &Ask| self.is_first_answer && !ask.is_renewal;
-        let refused = (0..asks.len()).map(|at| edges[at].filter(|_| claims[at].is_none() && has_reason(&asks[at])));
-        let refusals = self.refusals(refused.collect()).await?;
+        let holds = |at: usize| edges[at].is_some_and(|[_, right]| claims[at] == Some((right, asks[at].owner)));
+        let refusal_key = |(at, ask): (usize, &Ask)| match holds(at) {
+            true if self.has_judged() && (ask.is_renewal || ask.is_if_unclaimed) => Some([lefts[at]?, ask.tag]),
+            _ => edges[at].filter(|_| claims[at].is_none() && has_reason(ask)),
+        };
+        let refusals = self.refusals(asks.iter().enumerate().map(refusal_key).collect()).await?;
         let reason = |(at, ask): (usize, &Ask)| match (edges[at], claims[at], refusals[at]) {
-            (Some([_, right]), Some(held), _) if held == (right, ask.owner) => None,
+            (.., None) if holds(at) => None,
             _ if !has_reason(ask) => Some(Reason::NotHeld),
             (None, ..) | (.., Some(Judged::NoEdge)) => Some(Reason::NoEdge),
             (_, Some(_), _) | (.., Some(Judged::LeftTaken)) => Some(Reason::LeftTaken),
@@ -193,7 +207,10 @@ impl Reading<'_> {
             (.., Some(Judged::Contended | Judged::Group)) => Some(Reason::Contended),
             (.., None) => Some(Reason::NotHeld),
         };
-        Ok((asks.iter().enumerate().map(reason).map(Verdict::of).collect(), lefts))
+        let verdict =
+            |(at, reason): (usize, Option<_>)| Verdict { held: reason.is_some() && holds(at), ..Verdict::of(reason) };
+        let verdicts = asks.iter().enumerate().map(reason).enumerate().map(verdict).collect();
+        Ok((verdicts, lefts))
     }
 
     /// What the view has under each of these.

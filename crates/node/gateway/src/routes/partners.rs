@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 use roundhouse_matching::{Side, Summary, Table};
 use roundhouse_model::Batch;
 use roundhouse_protocol::{Holding, Lookup, Published, ScanPage};
-use roundhouse_rounds::Key;
+use roundhouse_rounds::{Key, Measure};
 use serde::Serialize;
 use tokio::sync::SemaphorePermit;
 use utoipa::ToSchema;
@@ -44,6 +44,9 @@ pub(super) struct LeftVertex {
     weight: Option<Weight>,
     /// Who has claimed the pair; `null` if nobody has.
     owner: Option<u64>,
+    /// The batch time at which that claim runs out. It is left out unless the claim has one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    until_ms: Option<u64>,
 }
 
 /// A right vertex and its partners.
@@ -81,9 +84,13 @@ pub(super) async fn pair_in(
         None => [None; 2],
     };
     let ((right, weight), owner) = (pair.unzip(), claim.map(|(_, owner)| owner));
+    let until_ms = match number.zip(claim) {
+        Some((left, (right, _))) => Box::pin(deadlines(gateway, graph, batch, &[[left, right]], patience)).await?[0],
+        None => None,
+    };
     let right = names.ids(Side::Right, right.as_slice()).await?.pop();
     let weight = weight.map(|stored| Weight::of_edge(graph, stored as u32));
-    Ok(labelled(batch, Json(LeftVertex { batch: batch.0, left: id.clone(), right, weight, owner })))
+    Ok(labelled(batch, Json(LeftVertex { batch: batch.0, left: id.clone(), right, weight, owner, until_ms })))
 }
 
 /// The pair of the vertex `left` as (right, weight), and its claim as (right, owner).
@@ -96,6 +103,20 @@ pub(super) async fn pair_and_claim(
 ) -> Result<[Option<(u64, u64)>; 2], Error> {
     let first = |table: Table| first_entry(gateway, graph, batch, Key::first(table as u8, left), patience);
     Ok(try_join(first(Table::PairsByLeft), first(Table::Claims)).await?.into())
+}
+
+/// When the claim on each of these `pairs` runs out, if it does.
+pub(super) async fn deadlines(
+    gateway: &Gateway,
+    graph: &Graph,
+    batch: Batch,
+    pairs: &[[u64; 2]],
+    patience: Patience,
+) -> Result<Vec<Option<u64>>, Error> {
+    let starts = pairs.iter().map(|&[id, second]| Some(Key { table: Table::Deadlines as u8, id, second })).collect();
+    let entries = first_entries(gateway, graph, batch, starts, patience).await?;
+    let of_pair = |(&[_, right], entry): (&[u64; 2], Option<(u64, u64)>)| Some(entry.filter(|it| it.0 == right)?.1);
+    Ok(pairs.iter().zip(entries).map(of_pair).collect())
 }
 
 /// The first entry of a vertex from `start` on, as (second id, value).
@@ -126,8 +147,7 @@ pub(super) async fn first_entries(
 }
 
 fn home_of(layout: &Graph, batch: Batch, key: Key) -> Result<Holding, Error> {
-    let side = if key.table == Table::PairsByRight as u8 { Side::Right } else { Side::Left };
-    Ok(Holding { measure: layout.id, cell: layout.matching()?.home(side, key.id), batch })
+    Ok(Holding { measure: layout.id, cell: layout.matching()?.home_of(key), batch })
 }
 
 /// `number` is that of the vertex, if it may have a pair.

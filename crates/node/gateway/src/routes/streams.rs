@@ -8,6 +8,7 @@ use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::request::Parts;
 use axum::response::Response;
 use futures::{StreamExt, stream};
+use roundhouse_matching::Table;
 use roundhouse_model::Batch;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -69,21 +70,30 @@ pub(super) async fn pairs(
     let result = graph.results.choose(wanted).await?;
     let (batch, hides_claims) = (result.batch, claimed.is_some() && figures(&result)?.claimed > 0);
     let diff = Diff::between(&gateway, &graph, Subject::Pairs, None, &result)?;
-    let diff = diff.selecting(Offers { gateway, graph: graph.clone(), batch, has_weights: weights, hides_claims });
+    let diff = diff.selecting(Offers {
+        gateway,
+        graph: graph.clone(),
+        batch,
+        has_weights: weights,
+        hides_claims,
+        are_timed: None,
+    });
     let style = if weights { Style::Lines(["", ""]) } else { style };
     style.respond(batch, diff).await.map_err(|error| graph.results.explain(batch, error))
 }
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct Owner {
+pub(super) struct WhichClaims {
     /// List only this owner's claims.
     owner: Option<u64>,
+    /// With `true`, list only claims that will run out, such as offers. With `false`, only those that will not.
+    timed: Option<bool>,
 }
 
 /// All claims, or one owner's.
 #[utoipa::path(
-    get, path = "/v1/graphs/{graph}/matching/claims", tag = "matching", params(GraphName, Owner, Which),
+    get, path = "/v1/graphs/{graph}/matching/claims", tag = "matching", params(GraphName, WhichClaims, Which),
     responses(
         (status = 200, description = "Lines `left,right,owner`, in any order.", content_type = "text/csv", body = String),
         ReadErrors,
@@ -92,13 +102,23 @@ pub(super) struct Owner {
 pub(super) async fn claims(
     State(gateway): Shared,
     sought: Sought,
-    Params(Owner { owner }): Params<Owner>,
+    Params(WhichClaims { owner, timed }): Params<WhichClaims>,
     wanted: Wanted,
 ) -> Result<Response, Error> {
     let graph = sought.graph(wanted).await?;
     let results = &graph.results;
     let result = results.choose(wanted).await?;
+    let has_deadlines =
+        || gateway.cells.placement().is_some_and(|it| it.format_at(result.batch) >= Table::DEADLINES_FORMAT);
+    if timed.is_some() && figures(&result)?.claimed > 0 && !has_deadlines() {
+        return Err(Error::unavailable(
+            "this result does not show which claims run out: write to the graph once all nodes have been upgraded",
+        ));
+    }
     let diff = Diff::between(&gateway, &graph, Subject::Claims, None, &result)?.owned_by(owner);
+    let (graph, batch) = (graph.clone(), result.batch);
+    let diff =
+        diff.selecting(Offers { gateway, graph, batch, has_weights: false, hides_claims: false, are_timed: timed });
     Style::Lines(["", ""]).respond(result.batch, diff).await.map_err(|error| results.explain(result.batch, error))
 }
 

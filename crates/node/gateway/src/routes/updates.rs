@@ -227,22 +227,34 @@ pub(super) struct Closed {
     batch: u64,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct OnlyFor {
+    /// Names of graphs, with commas between. While any other graph has updates in a manual batch, that stays open. The answer is
+    /// then 429, or the last closed batch if that has all the updates of these.
+    only_for: Option<String>,
+}
+
 /// Close the open batch.
 ///
 /// Under `--manual-batches` nothing else closes one.
 #[utoipa::path(
-    post, path = "/v1/batches", tag = "write",
+    post, path = "/v1/batches", tag = "write", params(OnlyFor),
     responses(
         (status = 200, description = "It is closed, and will be published.", body = Closed),
         (status = 429, description = "Too many closed batches are still waiting.", body = ErrorBody),
         (status = 503, description = "Whether it was closed is unknown.", body = ErrorBody),
     ),
 )]
-pub(super) async fn close_batch(State(gateway): Shared) -> Result<Json<Closed>, Error> {
+pub(super) async fn close_batch(
+    State(gateway): Shared,
+    Params(OnlyFor { only_for }): Params<OnlyFor>,
+) -> Result<Json<Closed>, Error> {
     let batch = if gateway.plan.cluster().manual_batches {
         // The server drops this route if its client hangs up.
         let close = gateway.closes.begin();
-        let call = CloseIfAwaited { gateway: gateway.host.id(), number: close.number };
+        let only_for = only_for.iter().flat_map(|names| names.split(',')).map(String::from).collect();
+        let call = CloseIfAwaited { gateway: gateway.host.id(), number: close.number, only_for };
         gateway.log.ask_once(&call, CLOSE_TIMEOUT).await??
     } else {
         gateway.log.ask_once(&CloseBatch, CLOSE_TIMEOUT).await??

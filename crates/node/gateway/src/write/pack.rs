@@ -32,7 +32,9 @@ pub(crate) fn claim_lines(claims: &[Update]) -> String {
     let mut names = NameReader::default();
     let line = |update: &Update| match names.take(update) {
         Some(naming) => format!("name,{}\n", String::from_utf8_lossy(naming.text)),
-        None if update.op == Op::Name => String::new(),
+        // A renewal that was saved before it needed a tag may be repeated.
+        None if update.op == Op::Name || update.is_lone_tag() => String::new(),
+        None if update.is_if_unclaimed() => format!("{update},if_unclaimed\n"),
         None => format!("{update}\n"),
     };
     claims.iter().map(line).collect()

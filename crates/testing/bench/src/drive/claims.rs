@@ -187,7 +187,7 @@ impl Dispatchers {
         let claims: Vec<_> = (0..count).map_while(|_| self.desk.lock().next_claim()).collect();
         let Some(&(first, _)) = claims.first() else { return Ok(()) };
         let mut producer = self.desk.lock().idle.pop().unwrap_or_else(|| self.client.producer());
-        let terms = ClaimTerms { ttl_ms: self.session.record.lock().offer_ms, renew: false };
+        let terms = ClaimTerms { ttl_ms: self.session.record.lock().offer_ms, ..ClaimTerms::default() };
         let outcomes = if is_listed {
             let list = Vec::from_iter(claims.iter().map(|(claim, _)| claim.listed(terms)));
             let answer = producer.claim_many(self.session.graph, &list).await.context("a list of claims failed")?;

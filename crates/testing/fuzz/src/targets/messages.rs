@@ -54,7 +54,7 @@ pub(super) fn all() -> Target {
         calls![roundhouse_protocol::ReadNames, roundhouse_protocol::FindNames],
         calls![roundhouse_protocol::GetPlacement, roundhouse_protocol::Lease, roundhouse_protocol::HoldLog],
         calls![roundhouse_protocol::ListBatches, roundhouse_protocol::ListResults, roundhouse_protocol::NoteArchived],
-        calls![roundhouse_protocol::WereGranted],
+        calls![roundhouse_protocol::WereGranted, roundhouse_protocol::FindTaker],
         vec![decodes::<Post>, decodes::<Posted>, decodes::<PlacementNews>, decodes::<Page>, decodes::<Entry>],
         roundhouse_consensus::decoders(),
     ];

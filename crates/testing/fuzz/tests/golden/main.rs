@@ -126,7 +126,7 @@ fn messages() -> String {
     calls![ReadEdges, ReadNames, FindNames, Probe, CountFor, GetPlacement, Lease, HoldLog];
     calls![SkipPast, DropAndKeep, ListDropped, Undrop, PurgeWithTicket, SetQuotaWithTicket];
     calls![FindPrices, ReadPrices];
-    calls![FindFormer, GetPublished];
+    calls![FindFormer, GetPublished, FindTaker];
     calls![GetStalePlacement, WatchStale];
     calls![GetSource, ListSources, PositionsAt, CheckpointPositions, GetLogObstacle, WeighCheckpoint];
     calls![FollowThrough, EndOfBatch, ListBatches, ListResults, NoteArchived, WereGranted];

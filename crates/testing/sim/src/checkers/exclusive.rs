@@ -124,13 +124,11 @@ struct Judged<'a> {
 /// The claims after a batch whose claims, in the order of the log, were given these answers.
 fn judge(before: &Claims, judged: &[Judged], graph: &Graph) -> Result<Claims, String> {
     let mut after = before.clone();
-    // A list may renew a pair before it claims it, and both go by the result.
-    let is_listed_renewal =
-        |it: &&Judged| it.claim.op == Op::Renew && it.exchange.answer.outcomes().is_some_and(|it| it.1.len() > 1);
-    let (renewals, others): (Vec<&Judged>, Vec<_>) =
-        judged.iter().filter(|it| it.outcome.granted).partition(is_listed_renewal);
-    for Judged { claim, exchange, .. } in others.into_iter().chain(renewals) {
-        if after.holds(claim) {
+    // For each claim, whether its owner holds the pair when its turn comes.
+    let mut are_held = Vec::new();
+    for Judged { claim, exchange, outcome, .. } in judged {
+        are_held.push(after.holds(claim));
+        if !outcome.granted || after.holds(claim) {
             continue;
         }
         require!(claim.op != Op::Renew, "{claim} is granted to one who does not hold the pair: {exchange:?}");
@@ -151,8 +149,9 @@ fn judge(before: &Claims, judged: &[Judged], graph: &Graph) -> Result<Claims, St
                 let is_blameless = outcome.held || (claim.op == Op::Claim && has_own_reason == [false; 3]);
                 !outcome.granted && is_blameless && mates().any(|it| it.reason.is_some_and(|it| it != Reason::Group))
             }
-            Some(_) if outcome.granted || after.holds(claim) => false,
-            Some(reason) if claim.op == Op::Renew => reason == Reason::NotHeld,
+            Some(_) if outcome.granted => false,
+            Some(reason) if claim.op == Op::Renew => reason == Reason::NotHeld && !are_held[place],
+            Some(_) if after.holds(claim) => false,
             Some(Reason::Contended) => before.is_contended(claim, &order[..place], graph),
             Some(reason) => after.bears_out(reason, claim, graph),
         };
@@ -170,7 +169,10 @@ fn check_shown(batch: &BatchTruth, claims: &Claims) -> Verdict {
                 shown.iter().map(|&[left, right, owner]| (left, (right, owner))).eq(claims.0.clone())
             }
             (Ask::Read(What::Left(left), _), Content::Left(shown)) => match claims.0.get(&left) {
-                Some(&(right, owner)) => (shown.right, shown.owner) == (Some(right), Some(owner)),
+                Some(&(right, owner)) => {
+                    (shown.right, shown.owner, shown.until_ms)
+                        == (Some(right), Some(owner), batch.offers.get(&(left, right)).copied())
+                }
                 None => shown.owner.is_none(),
             },
             _ => true,

@@ -75,9 +75,14 @@ fn part(what: What, results: &[CalmResult], calm: &Lockstep) -> Content {
             Content::Changes(before.difference(pairs).copied().collect(), pairs.difference(before).copied().collect())
         }
         What::Left(id) => {
-            let [pair, claim] =
-                [Table::PairsByLeft, Table::Claims].map(|table| calm.entries(table as u8).find(|it| it.0 == id));
-            Content::Left(Mate { right: pair.map(|it| it.1), weight: pair.map(|it| it.2), owner: claim.map(|it| it.2) })
+            let [pair, claim, deadline] = [Table::PairsByLeft, Table::Claims, Table::Deadlines]
+                .map(|table| calm.entries(table as u8).find(|it| it.0 == id));
+            Content::Left(Mate {
+                right: pair.map(|it| it.1),
+                weight: pair.map(|it| it.2),
+                owner: claim.map(|it| it.2),
+                until_ms: deadline.map(|it| it.2),
+            })
         }
         What::Right(id) => Content::Right(pairs.iter().filter(|pair| pair.1 == id).map(|pair| pair.0).collect()),
         What::Claims => {

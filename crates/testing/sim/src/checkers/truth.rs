@@ -28,6 +28,8 @@ pub(super) struct BatchTruth<'a> {
     pub(super) route_updates: Vec<Update>,
     /// Which of the record's requests are its claims, in order.
     pub(super) claim_requests: Vec<usize>,
+    /// When those of its result's claims run out that do.
+    pub(super) offers: BTreeMap<(u64, u64), u64>,
     /// The results that carried its label.
     pub(super) shown: Vec<(&'a Exchange, &'a Content)>,
 }
@@ -89,6 +91,7 @@ fn work_out_durations(record: &Record, batches: &mut Vec<BatchTruth>) {
         batch.updates = timetable.batch(batch.time_ms.unwrap_or(0), &batch.sent);
         let judged = batch.claim_requests.iter().flat_map(|it| record.requests[*it].claims().zip(grants[it]));
         judged.filter(|(_, outcome)| outcome.granted).for_each(|((claim, _), _)| timetable.grant(claim));
+        batch.offers = timetable.offers().clone();
     }
 }
 

@@ -409,3 +409,113 @@ fn a_late_repeat_never_says_that_a_refused_group_was_granted() {
         assert_eq!(ask(&mut story), expected, "after {path}");
     }
 }
+
+impl Story {
+    fn of_three(is_manual: bool) -> Self {
+        let cluster = Cluster { manual_batches: is_manual, ..Cluster::of_size(3) };
+        let mut story = Self { sim: Simulation::start(&cluster, 1), is_manual };
+        story.sim.hold_batch_open();
+        story.sim.await_health();
+        story.create_with("insert,1,40");
+        story
+    }
+
+    /// The answer to the first request of the producer `p{left}`, which claims that load for the owner 7.
+    fn claim(&mut self, left: u64) -> Value {
+        let body = json!({"left": left, "right": 39 + left, "owner": 7}).to_string();
+        self.write(&format!("graphs/berlin/matching/claims?producer=p{left}&seq=1"), &body)
+    }
+}
+
+#[test]
+fn a_repeated_claim_is_told_the_truth_however_often_its_graph_has_been_dropped() {
+    let mut story = Story::of_three(false);
+    assert_eq!(story.claim(1)["granted"], true);
+    for _ in 0..10 {
+        story.insist(Method::DELETE, "graphs/berlin", "");
+        assert_eq!(story.claim(1)["granted"], true);
+        story.write("graphs/berlin/undrop", "");
+    }
+}
+
+#[test]
+fn no_namesake_answers_for_a_claim_that_was_in_its_first_manual_batch() {
+    let mut story = Story::of_three(true);
+    let (path, body) = ("/v1/graphs/berlin/matching/claims?producer=p1&seq=1", r#"{"left":1,"right":40,"owner":7}"#);
+    drop(story.sim.machines.send_plain(NodeId(0), Method::POST, path, body.into()));
+    while story.read("graphs/berlin/state")["saved_updates"] != 2 {}
+    story.insist(Method::DELETE, "graphs/berlin", "");
+    story.create_with("insert,2,41");
+    story.insist(Method::DELETE, "graphs/berlin", "");
+    assert_eq!(story.claim(1)["granted"], true);
+}
+
+#[test]
+fn a_repeat_for_a_graph_that_is_gone_is_not_granted_by_a_namesake() {
+    let mut story = Story::of_three(false);
+    assert_eq!(story.claim(1)["granted"], true);
+    story.insist(Method::DELETE, "graphs/berlin?purge=true", "");
+    story.create_with("insert,1,40");
+    assert_eq!(story.write("graphs/berlin/matching/claims", r#"{"left":1,"right":40,"owner":7}"#)["granted"], true);
+    assert_eq!(story.claim(1)["reason"], "not_held");
+}
+
+#[test]
+fn an_answer_from_a_former_graph_names_the_batch_that_it_is_true_of_and_no_reader_goes_back() {
+    let mut story = Story::of_three(false);
+    let first = story.claim(1);
+    let released = story.publish("berlin", "release,1,40,7")["batch"].as_u64();
+    let id = story.read("graphs/berlin/state")["id"].clone();
+    story.insist(Method::DELETE, "graphs/berlin", "");
+    let repeat = story.claim(1);
+    assert_eq!(json!([first["granted"], repeat["granted"]]), json!([true, false]));
+    assert!(repeat["batch"].as_u64() >= released, "{repeat}");
+
+    story.create_with("insert,5,5");
+    story.write(&format!("graphs/berlin/undrop?graph_id={id}&as=old"), "");
+    let claimed_again = story.write("graphs/old/matching/claims", r#"{"left":1,"right":40,"owner":7}"#);
+    let repeat = story.claim(1);
+    assert!(repeat["granted"] == true && repeat["batch"].as_u64() >= claimed_again["batch"].as_u64(), "{repeat}");
+    assert!(story.read("graphs/berlin/matching")["batch"].as_u64() >= repeat["batch"].as_u64());
+}
+
+#[test]
+fn a_close_for_one_graph_publishes_no_update_of_another() {
+    let mut story = Story::of_three(true);
+    let batch = story.write("graphs/compat/updates", "insert,1,1")["batch"].clone();
+    story.write("graphs/berlin/updates", "insert,2,41");
+    assert_eq!(story.status(Method::POST, "batches?only_for=berlin"), 429);
+    assert_eq!(story.write("batches", "")["batch"], batch);
+    story.write("graphs/compat/updates", "insert,2,2");
+    assert_eq!(story.write("batches?only_for=berlin", "")["batch"], batch);
+    story.sim.run_for(SECOND);
+    assert_eq!(story.read("graphs/compat/matching")["edges"], 1);
+    assert!(story.write("batches?only_for=berlin,compat", "")["batch"].as_u64() > batch.as_u64());
+}
+
+#[test]
+fn the_batch_of_a_request_that_only_moves_a_source_is_published() {
+    let mut story = Story::of_three(false);
+    story.sim.run_for(60 * SECOND);
+    for (graph, measure) in [("berlin", "matching"), ("routes", "betweenness")] {
+        let path = format!("graphs/{graph}/updates?source=feed&source_version=0&source_position=");
+        assert_eq!(story.status(Method::POST, &format!("{path}m%FCller")), 400);
+        let batch = story.write(&format!("{path}m%C3%BCller"), "")["batch"].clone();
+        assert_eq!(story.status(Method::GET, &format!("graphs/{graph}/{measure}?min_batch={batch}&wait_ms=3000")), 200);
+    }
+}
+
+#[test]
+fn every_change_of_a_graph_is_answered_with_a_bookmark() {
+    let mut story = Story::of_three(false);
+    for (method, path, body) in [
+        (Method::PUT, "/v1/graphs/paris", r#"{"measure": "matching"}"#),
+        (Method::PUT, "/v1/graphs/berlin/quota?max_bytes=9999999", ""),
+        (Method::DELETE, "/v1/graphs/berlin", ""),
+        (Method::POST, "/v1/graphs/berlin/undrop?as=old", ""),
+    ] {
+        let mut task = story.sim.machines.send_whole(None, NodeId(0), method, path, body.into()).unwrap();
+        let reply = story.sim.machines.world.run_until(30 * SECOND, |_| task.poll()).flatten().flatten().unwrap();
+        assert!(reply.1.contains_key("roundhouse-bookmark"), "{path}");
+    }
+}

@@ -63,6 +63,11 @@ impl Timetable {
         &self.owners
     }
 
+    /// When each claim runs out that has a deadline.
+    pub fn offers(&self) -> &BTreeMap<Edge, u64> {
+        &self.offers
+    }
+
     /// How many retirements or blocks of a left vertex are running.
     pub fn running_count(&self, op: Op, left: u64) -> usize {
         self.deadlines.iter().filter(|(it, _)| (it.op, it.src) == (op, left)).count()

@@ -136,6 +136,24 @@ async fn a_named_batch_is_restored_and_another_format_is_refused() {
     assert_eq!(digests(&restored, At::Latest).await, expected);
 }
 
+#[tokio::test]
+async fn a_copy_waits_for_the_close_of_a_manual_batch_that_another_client_has_begun() {
+    let (dir, folder) = (Dir::new(), tempfile::tempdir().unwrap());
+    let (writer, place) = (client(&dir.up("--nodes 1 --manual-batches")), folder.path().display());
+    let mut producer = writer.producer();
+    producer.send(Graph::Compat, &[Update::insert(1, 1)]).await.unwrap();
+    let whole = writer.close_batch().await.unwrap();
+    writer.matching(At::AtLeast(whole)).await.unwrap();
+    succeeded(dir.run(&format!("backup {place}")));
+
+    producer.send(Graph::Compat, &[Update::delete(1, 1)]).await.unwrap();
+    let restore = format!("restore {place} --graph compat --as before");
+    assert!(failed(dir.run(&format!("{restore} --patience 5s"))).contains("waits for their client's close"));
+    assert_eq!(writer.matching(At::Latest).await.unwrap().batch, whole);
+    writer.close_batch().await.unwrap();
+    succeeded(dir.run(&format!("{restore} --again")));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_full_cluster_restores_into_its_equal_and_an_emptied_one_keeps_nothing_deleted() {
     let (source, target, folder) = (Dir::new(), Dir::new(), tempfile::tempdir().unwrap());

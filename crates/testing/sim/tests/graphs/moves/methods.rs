@@ -56,6 +56,26 @@ fn a_graph_outgrows_the_exact_method_and_returns_to_it_with_its_claims() {
 }
 
 #[test]
+fn a_list_of_claims_is_repeated_truly_on_a_layout_that_takes_none_so_long() {
+    let mut story = story(3, 64 * MIB);
+    story.set_lone_edges(0..200_000, 5);
+    story.await_that("it has spread", |story| story.layout().1.graph.layout.setup.grid.cell_count() > 1);
+    story.await_method(Method::Distributed);
+    let claims = Vec::from_iter((0..1_100).map(|id| serde_json::json!({"left": id, "right": id, "owner": 7})));
+    let list = serde_json::json!({ "claims": claims }).to_string();
+    let send = |story: &mut Story, seq| {
+        story.insist(Verb::POST, &format!("graphs/g/matching/claims?producer=p&seq={seq}"), &list)
+    };
+    let (status, first) = send(&mut story, 1);
+    assert_eq!(status, 200, "{first}");
+    assert!(first["outcomes"].as_array().unwrap().iter().all(|it| it["granted"] == true));
+    story.set_lone_edges(1_100..200_000, 0);
+    story.await_method(Method::Exact);
+    assert_eq!(send(&mut story, 2).0, 413);
+    assert!(send(&mut story, 1).1["outcomes"] == first["outcomes"]);
+}
+
+#[test]
 fn a_city_stays_exact_although_there_are_nodes_and_cores_to_spread_to() {
     side_by_side([(64 * MIB, 100_000), (1024 * MIB, 600_000)], |(memory_bytes, count)| {
         let cluster = Cluster { memory_bytes, cores: 4.try_into().ok(), ..Cluster::of_size(3) };

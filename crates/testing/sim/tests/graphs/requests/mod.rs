@@ -1,5 +1,6 @@
 //! A request acts once, on the graph that it was meant for, however long a gateway is paused with it.
 
+mod offers;
 mod race;
 
 use std::time::Duration;
