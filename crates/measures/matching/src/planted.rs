@@ -25,6 +25,8 @@ pub enum Bug {
     RenewalJudgedLast,
     /// Readers are not shown the deadlines of claims, and so take offers for bookings.
     DeadlinesHidden,
+    /// The filter publishes every change that gains, and still reports the switch cost.
+    SwitchCostIgnored,
 }
 
 thread_local! {
