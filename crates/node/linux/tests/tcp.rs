@@ -100,6 +100,20 @@ async fn a_refusal_fails_calls_and_a_node_that_starts_later_is_found() {
 }
 
 #[tokio::test]
+async fn the_earlier_of_two_processes_of_a_node_does_not_take_the_connection_back() {
+    let (peer, address) = node(1, 0, "127.0.0.1:0").await;
+    let ((earlier, _), (later, _)) = (node(1, 1, "127.0.0.1:0").await, node(1, 1, "127.0.0.1:0").await);
+    [&earlier, &later].into_iter().for_each(|host| host.net().learn(peer.id(), &address));
+    echo(&earlier, 0, 10).await.unwrap();
+    earlier.stop_serving::<Echo>();
+    for _ in 0..3 {
+        echo(&later, 0, 10).await.unwrap();
+        assert_eq!(echo(&earlier, 0, 10).await, Err(NoAnswer(peer.id())));
+        echo(&peer, 1, 10).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_node_connects_from_its_own_address() {
     let (a, _) = node(1, 0, "127.0.0.4:0").await;
     let port = Port::bind("127.0.0.5:0").await.unwrap();

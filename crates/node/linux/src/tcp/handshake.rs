@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use roundhouse_keys::NodeTls;
 use roundhouse_model::{FormatVersion, NodeId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -36,11 +36,23 @@ pub(super) struct Hello {
     pub(super) address: String,
     /// The formats that its program can run a cluster in.
     pub(super) formats: RangeInclusive<FormatVersion>,
+    /// Release 0.4.0 sends none, and overlooks it.
+    #[serde(deserialize_with = "if_present")]
+    pub(super) start: Option<Start>,
+}
+
+/// Tells the processes of one node apart, and which is the later by their clocks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Start(Duration, u32);
+
+fn if_present<'de, D: Deserializer<'de>>(rest: D) -> Result<Option<Start>, D::Error> {
+    Ok(Option::deserialize(rest).unwrap_or_default())
 }
 
 impl Hello {
     pub(super) fn new(identity: Identity, address: String) -> Self {
-        Self { identity, address, formats: FormatVersion::OLDEST..=FormatVersion::NEWEST }
+        let start = Some(Start(std::time::UNIX_EPOCH.elapsed().unwrap_or_default(), crate::random() as u32));
+        Self { identity, address, formats: FormatVersion::OLDEST..=FormatVersion::NEWEST, start }
     }
 
     fn check_formats(&self, ours: &Self) -> io::Result<()> {

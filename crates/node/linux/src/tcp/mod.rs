@@ -38,11 +38,13 @@ use crate::threads::Doze;
 use handshake::{Greeted, Hello};
 use incoming::Intake;
 use lobby::{Full, Lobby};
-use peers::{LinkId, Peers};
+use peers::{LinkId, Peers, Welcome};
 use port::Dialler;
 pub use port::Port;
 
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
+/// A frame that is too short to mean anything.
+const PROBE: &[u8] = &[0];
 
 #[derive(Clone)]
 pub(crate) struct Tcp(Arc<Shared>);
@@ -144,6 +146,9 @@ impl Tcp {
     async fn admit(self, stream: TcpStream) {
         let Ok(greeted) = handshake::greet(stream, self.0.tls.as_ref(), &self.0.hello, None).await else { return };
         let node = greeted.hello.identity.node;
+        if !self.welcome(&greeted.hello) {
+            return;
+        }
         self.learn(node, &greeted.hello.address);
         let carry = |link| tokio::spawn(self.clone().carry(link, greeted)).abort_handle();
         let has_replaced = self.0.peers.lock().accept(node, carry);
@@ -160,9 +165,23 @@ impl Tcp {
         };
         // Boxed, so that a connection does not keep the memory that it needed to begin.
         match Box::pin(connecting).await {
-            Ok(greeted) => self.carry(link, greeted).await,
+            Ok(greeted) if self.welcome(&greeted.hello) => self.carry(link, greeted).await,
+            Ok(_) => self.hang_up(link, io::Error::other("a later process runs as that node")),
             Err(error) => self.hang_up(link, error),
         }
+    }
+
+    /// Whether the process that has said `hello` may have a connection.
+    fn welcome(&self, hello: &Hello) -> bool {
+        let node = hello.identity.node;
+        let welcome = self.0.peers.lock().welcome(node, hello.start);
+        match welcome {
+            Welcome::Alone => {}
+            Welcome::Successor => self.host().lost(node),
+            // The other may be long gone, and this one's clock set back. Its connection then fails at the next frame.
+            Welcome::TurnedAway => self.send(node, &Bytes::from_static(PROBE)),
+        }
+        welcome != Welcome::TurnedAway
     }
 
     fn note_format(&self, newest: FormatVersion) {

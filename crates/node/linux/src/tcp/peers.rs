@@ -2,6 +2,9 @@
 //!
 //! Two nodes that dial each other at once get two connections. Both then send on the one that the lower id dialled,
 //! and the other idles: closing it could lose frames.
+//!
+//! A node may run twice, if it was moved and its old machine is still up. The later process then keeps the connections for as long as it
+//! holds them open. That only spares the cluster a node that comes and goes: the log has its own guard.
 
 use std::io;
 use std::os::fd::RawFd;
@@ -16,7 +19,7 @@ use rustc_hash::FxHashMap;
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
-use super::handshake::Writer;
+use super::handshake::{Start, Writer};
 use super::losses::{Counts, are_mostly_lossy};
 use super::outgoing::{Full, Pools, Queue};
 use crate::threads::Watched;
@@ -47,6 +50,20 @@ struct Peer {
     dialled: Option<Box<Link>>,
     accepted: Option<Box<Link>>,
     failed_at: Option<Instant>,
+    /// The process at the other end of the open connections, and the last that was turned away for it.
+    start: Option<Start>,
+    turned_away: Option<Start>,
+}
+
+/// What becomes of a process that has been greeted.
+#[derive(PartialEq, Eq)]
+pub(super) enum Welcome {
+    /// No other process of its node has a connection.
+    Alone,
+    /// An earlier one had, and has lost that.
+    Successor,
+    /// A later one has.
+    TurnedAway,
 }
 
 struct Link {
@@ -155,6 +172,23 @@ impl Peers {
             link.waker.wake_by_ref();
         }
         Ok(())
+    }
+
+    /// Decides between the process of `node` that began at `start`, and any other that has an open connection.
+    pub(super) fn welcome(&mut self, node: NodeId, start: Option<Start>) -> Welcome {
+        let peer = self.peers.entry(node).or_default();
+        let is_open = peer.slots().into_iter().flatten().any(|link| link.writer.is_some());
+        if is_open && start.is_some() && start < peer.start {
+            if std::mem::replace(&mut peer.turned_away, start) != start {
+                tracing::warn!(%node, "two processes seem to run as that node, so the earlier is turned away");
+            }
+            return Welcome::TurnedAway;
+        }
+        if std::mem::replace(&mut peer.start, start) == start || !is_open {
+            return Welcome::Alone;
+        }
+        peer.slots().into_iter().for_each(|slot| drop(slot.take_if(|link| link.writer.is_some())));
+        Welcome::Successor
     }
 
     /// Takes a connection that `node` made, with the task that `carry` starts. Says whether it ended an older one.
