@@ -125,7 +125,7 @@ impl ClusterState {
             // The receipt may be for updates that a forced recovery has lost. Writers are told to send those again,
             // and answering with the old receipt would lose them for good. At worst they are applied twice.
             (Verdict::Repeat(receipt), None) if self.may_be_dropped(measure, receipt) => Verdict::Accept,
-            (Verdict::Repeat(_), _) => verdict,
+            (Verdict::Repeat(receipt), _) => Verdict::Repeat(self.renumbered(measure, receipt)),
             (_, Some(receipt)) if self.is_lost(receipt.batch) => Verdict::Repeat(receipt),
             // Nothing of this producer is missing.
             (Verdict::Refuse(Obstacle::Conflict { latest }), _)

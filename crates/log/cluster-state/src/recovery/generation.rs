@@ -1,5 +1,6 @@
 //! Carrying on after a forced recovery, without using a batch's number twice.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use roundhouse_model::{Batch, LayoutId};
@@ -32,6 +33,20 @@ impl ClusterState {
     /// Whether a forced recovery has given up the number `batch`.
     pub(crate) fn is_lost(&self, batch: Batch) -> bool {
         self.lost_batches.iter().any(|lost| lost.contains(&batch))
+    }
+
+    /// `receipt` with the number that forced recoveries have given its batch, unless the graph has gone on from a checkpoint after that.
+    ///
+    /// A result of an earlier batch would pass the old number. It is worked out for each answer, so the state is that of any release.
+    pub(crate) fn renumbered(&self, measure: LayoutId, receipt: Receipt) -> Receipt {
+        if self.has(measure) && receipt.batch <= self.graph(measure).dropped_through {
+            return receipt;
+        }
+        let renumber = |batch: Batch, lost: &Range<Batch>| match lost.contains(&batch) {
+            true => batch.in_generation(lost.end.generation()),
+            false => batch,
+        };
+        Receipt { batch: self.lost_batches.iter().fold(receipt.batch, renumber), ..receipt }
     }
 
     /// Notes that the batches' numbers go on from `first`.

@@ -518,3 +518,22 @@ fn a_claim_whose_batch_has_a_new_number_is_not_answered_from_an_earlier_one() {
     insist(&mut sim, Method::POST, "batches", "");
     assert_eq!(insist(&mut sim, Method::POST, CLAIMS, CLAIM)["granted"], true);
 }
+
+#[test]
+fn a_repeat_of_a_write_whose_batch_has_a_new_number_gets_that_number() {
+    for recovery_count in [1, 2] {
+        let mut sim = start(Cluster { manual_batches: true, round_delay_ms: 1000, ..Cluster::of_size(3) });
+        sim.hold_batch_open();
+        insist(&mut sim, Method::POST, "graphs/compat/updates", "insert,1,1");
+        insist(&mut sim, Method::POST, "batches", "");
+        let write = |sim: &mut Simulation| {
+            insist(sim, Method::POST, "graphs/compat/updates?producer=p&seq=1", "insert,2,2")["batch"].clone()
+        };
+        let mut batch = write(&mut sim);
+        for _ in 0..recovery_count {
+            sim.machines.force_recovery(&[]);
+            batch = write(&mut sim);
+        }
+        assert_eq!(batch, insist(&mut sim, Method::POST, "batches", "")["batch"]);
+    }
+}
