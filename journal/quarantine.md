@@ -44,7 +44,6 @@ Nothing is ever removed from the quarantine but by the operator, so it grows by 
 
 ## What is left
 
-- Raft still overwrites the end of a log that was not named as lost.
 - The end of a lost log can be salvaged only while its checkpoint exists. If the recovery went on from that one, the next checkpoint replaces it.
 
 ## The subfolders

@@ -98,7 +98,7 @@ impl Fences {
 pub(crate) async fn lower_fences(node: Arc<Node>) {
     let Fences { fences, should_ask } = &node.fences;
     let ask = async |(member, count): (NodeId, u64)| {
-        if let Ok(Some(report)) = node.host.call(member, &AskReport, CALL_TIMEOUT).await
+        if let Ok(Some(report)) = node.call(member, AskReport, CALL_TIMEOUT).await
             && let Some(fence) = fences.lock().get_mut(&member).filter(|fence| fence.count == count)
         {
             fence.term = Some(report.holds.term.term);

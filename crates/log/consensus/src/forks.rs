@@ -15,9 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::copy::{LocalCopy, Outline};
 use crate::node::Node;
-use crate::recovery::rule::{Report, generation_of};
+use crate::recovery::rule::{Report, generation_begun_by, generation_of};
 use crate::term::position;
-use crate::types::{EntryId, Payload};
+use crate::types::{EntryId, ORIGIN, Payload};
 
 /// How many of its last entries a log is searched for a proof.
 const PROOF_ENTRIES_MAX: usize = 16;
@@ -47,9 +47,17 @@ impl Line {
 
     /// Whether it has gone on without the committed entry `id`, and no forced recovery has let it.
     pub(crate) fn has_passed_over(&self, id: EntryId) -> bool {
-        // The entry that appoints a generation's voters is in the last term of the one before.
-        let generation = self.last.leader_id.term.saturating_add(1) >> 32;
-        self.last >= id && generation == generation_of(id) && self.ancestry.order(position(id)).is_lacking()
+        self.last >= id && generation_begun_by(self.last) == generation_of(id) && self.lacks(id)
+    }
+
+    /// Whether the entry `id` surely is not in this log.
+    pub(crate) fn lacks(&self, id: EntryId) -> bool {
+        self.ancestry.order(position(id)).is_lacking()
+    }
+
+    /// Whether the entry `id` surely is in this log.
+    pub(crate) fn has(&self, id: EntryId) -> bool {
+        self.leads_to(id) && !self.lacks(id)
     }
 
     /// Whether the entry `id` surely is in this log, or would follow its end.
@@ -62,8 +70,8 @@ impl Line {
 /// The timeline for a term that this node begins. It is the first for as long as some node may be unable to read another.
 pub(crate) fn draw(node: &Node, copy: &LocalCopy, term: u64) -> Timeline {
     let (has_timelines, is_new) = copy.outline(|outline| (outline.has_timelines(), !outline.has_beginning()));
-    let is_only_node = is_new && node.settings.listing.witnesses == [node.host.id()];
-    match has_timelines || is_only_node || node.state.format() >= Timeline::FORMAT {
+    // No such node can connect to a group that has yet to begin, and its terms must not pass for those of a log that was lost.
+    match has_timelines || is_new || node.state.format() >= Timeline::FORMAT {
         true => Timeline::drawn(node.host.incarnation(), term),
         false => Timeline::FIRST,
     }
@@ -91,7 +99,11 @@ pub(crate) async fn find_proof(node: &Node, copy: &Arc<LocalCopy>) {
 
 /// Whether Raft may hear a caller that has shown this `line`, or none.
 pub(crate) fn may_meet(node: &Node, copy: &LocalCopy, line: Option<Line>) -> bool {
-    let is_forked = line.is_some_and(|line| Line::of(node, copy).is_some_and(|own| own.is_forked_from(&line)));
+    let applied = node.applied.id();
+    // A log without commands has no proofs.
+    let is_stray = |line: &Line| applied != ORIGIN && !copy.outline(Outline::has_beginning) && line.lacks(applied);
+    let is_forked =
+        line.is_some_and(|line| is_stray(&line) || Line::of(node, copy).is_some_and(|own| own.is_forked_from(&line)));
     if is_forked {
         node.fork_met.notify_one();
     }

@@ -20,7 +20,7 @@ use crate::recovery::{Recovery, forced};
 use crate::replace::Replacer;
 use crate::store::Unread;
 use crate::types::{EntryId, ORIGIN};
-use crate::{Status, election, fitness, forks, observe, outgrown, transfer};
+use crate::{Status, election, fitness, forks, incarnations, observe, outgrown, transfer};
 
 /// A node whose disk keeps failing waits longer each time, up to the second of these, before it joins in again.
 const FIRST_REST: Duration = Duration::from_millis(200);
@@ -29,6 +29,9 @@ const REST_MAX: Duration = Duration::from_secs(3);
 const UNREAD_PATIENCE: Duration = Duration::from_secs(30);
 /// Even then, a node that has had no help for this long looks at its disk again.
 const HELP_WAIT: Duration = Duration::from_secs(5);
+
+/// A process that another has superseded waits longer each time, up to this, so that two do not keep ousting each other.
+const YIELD_MAX: Duration = Duration::from_secs(30);
 
 /// Runs one life after another, in a task of its own.
 ///
@@ -45,9 +48,11 @@ async fn run(node: Arc<Node>) {
     // Were that so of a majority, they would found a new log and call it healthy. So each life remembers what the last
     // one had.
     let mut saved = ORIGIN;
-    let mut unread_since = None;
+    let (mut unread_since, mut yielding) = (None, Duration::ZERO);
+    incarnations::recall(&node).await;
     loop {
         let began_at = Instant::now();
+        node.incarnations.take_over();
         let Err(ending) = live(&node, rest, saved, &mut unread_since).await;
         let life = std::mem::take(&mut *node.life.lock());
         if let Some(copy) = &life.copy {
@@ -57,7 +62,7 @@ async fn run(node: Arc<Node>) {
             saved = ORIGIN;
         }
         let is_outgrown = matches!(ending, Ending::Outgrown);
-        let mut disk_error = None;
+        let (mut disk_error, is_superseded) = (None, matches!(ending, Ending::Superseded));
         if let Ending::Failed(error) = ending {
             tracing::error!(%error, "the log's disk has failed; this node takes no part until it works again");
             disk_error = Some(format!("the log's disk has failed: {error}"));
@@ -76,6 +81,15 @@ async fn run(node: Arc<Node>) {
         if is_outgrown {
             node.is_outgrown.send_replace(true);
             return;
+        }
+        if is_superseded {
+            yielding = if began_at.elapsed() > 4 * YIELD_MAX { Duration::ZERO } else { yielding };
+            // The first time, this machine's clock may just have been set back.
+            if !yielding.is_zero() {
+                tracing::error!("another process runs as this node: stop the one that is not meant to");
+            }
+            sleep(yielding).await;
+            yielding = (2 * yielding).clamp(HELP_WAIT, YIELD_MAX);
         }
     }
 }
@@ -104,6 +118,7 @@ async fn live(
     tokio::select! {
         biased;
         error = copy.spoiled() => Err(error.into()),
+        () = node.incarnations.until_superseded() => Err(Ending::Superseded),
         ending = take_part(node, &copy) => ending,
         () = stays_unread(node, &copy) => Err(unreadable(&copy).into()),
     }
@@ -142,7 +157,7 @@ async fn take_part(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> Result<Infallible
     if *node.applied.index.borrow() > copy.cut_index() {
         go_back_to_cut(node, copy).await?;
     }
-    forced::give_up_if_outlived(copy, floor).await?;
+    recovery.give_up_if_outlived(floor).await?;
     copy.settle(floor.term).await?;
     let raft = crate::raft::start(node, copy).await?;
     *node.life.lock() = Life { copy: Some(copy.clone()), raft: Some(raft.clone()), floor: Some(floor) };

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::Frailty;
 use crate::copy::Record;
 use crate::fitness::Timings;
+use crate::incarnations::Stamped;
 use crate::pieces::Piece;
 use crate::recovery::rule::{History, Line, Report};
 use crate::types::{EntryId, Types, Vote};
@@ -39,8 +40,8 @@ macro_rules! calls {
         /// For fuzzing: whether some bytes begin with each kind of call, and of answer. Those hold all that is on disk too.
         pub fn decoders() -> Vec<fn(&[u8]) -> bool> {
             vec![$(
-                |wire| postcard::from_bytes::<$call>(wire).is_ok(),
-                |wire| postcard::from_bytes::<$reply>(wire).is_ok(),
+                |wire| postcard::from_bytes::<Stamped<$call>>(wire).is_ok(),
+                |wire| postcard::from_bytes::<Stamped<$reply>>(wire).is_ok(),
             )*]
         }
     };
@@ -58,13 +59,14 @@ calls! {
     8: AskSightings => Option<Vec<Sighting>>,
     14: AskSlowestWrite => Option<Duration>,
     15: TakeLead => Option<()>,
+    100: AskHasLog => Option<bool>,
     165: AskFenced => Option<FencedReport>,
     167: AskRoundTrips => Option<Timings>,
     169: NoteFork => (),
 }
 
 /// Entries from the leader, or none as a heartbeat. Its line comes with them unless the follower has just answered in this term.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Append(pub AppendEntriesRequest<Types>, #[serde(with = "Since::<17>")] pub Option<Line>);
 
 #[derive(Serialize, Deserialize)]
@@ -154,6 +156,10 @@ pub(crate) struct NoteFork;
 /// Asks any node how far it has seen the log committed.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskSightings;
+
+/// Asks any node whether its folder has a log, which does not start that. Release 0.4.0 gives no answer.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskHasLog;
 
 /// Asks any node, suspect or not, what it holds.
 #[derive(Serialize, Deserialize)]

@@ -14,9 +14,11 @@ use crate::applied::AppliedLog;
 use crate::contacts::Contacts;
 use crate::copy::{LocalCopy, Outline, Point, Saved};
 use crate::fence::Fences;
+use crate::incarnations::Incarnations;
 use crate::pieces::Assembly;
 use crate::raft::apply::Raft;
 use crate::recovery::rule::Floor;
+use crate::recovery::search::Search;
 use crate::state_machine::AnyStateMachine;
 use crate::types::{Members, ORIGIN, StoredMembers};
 use crate::{Obstacle, Settings, Status};
@@ -44,6 +46,9 @@ pub(crate) struct Node {
     /// The silent members that an operator has called lost since it last recovered.
     pub given_up: Mutex<BTreeSet<NodeId>>,
     pub fences: Fences,
+    pub incarnations: Incarnations,
+    /// What the nodes that no log names have said to a forced recovery.
+    pub search: Mutex<Search>,
     /// What has come of a leader's cut.
     pub incoming_cut: Mutex<Assembly>,
     pub applied: Arc<AppliedLog>,
@@ -88,6 +93,8 @@ pub(crate) enum Ending {
     GivenUp,
     /// The log was a [second one](crate::outgrown), and is gone. No life follows in this process, which has acted on it.
     Outgrown,
+    /// A [later process](crate::incarnations) of this node has been heard of.
+    Superseded,
     Failed(io::Error),
 }
 
@@ -116,6 +123,8 @@ impl Node {
             obstacle: Mutex::default(),
             given_up: Mutex::default(),
             fences: Fences::default(),
+            incarnations: Incarnations::new(&host),
+            search: Mutex::default(),
             incoming_cut: Mutex::default(),
             status: watch::Sender::new(Status { voters: settings.first_voters.clone(), ..Status::default() }),
             news,

@@ -22,7 +22,7 @@ use crate::copy::LocalCopy;
 use crate::messages::AskReport;
 use crate::node::{Ending, Node};
 use crate::recovery::is_alone;
-use crate::recovery::rule::{Report, generation_of};
+use crate::recovery::rule::{Report, generation_of, longest};
 use crate::timing::CALL_TIMEOUT;
 use crate::types::Types;
 
@@ -36,13 +36,12 @@ pub(crate) fn shows_growth(report: &Report) -> bool {
 /// The `reports` which show that the group has grown, if `node` is the only voter in its own log, or in the sound part of that.
 fn grown_beside(node: NodeId, reports: &BTreeMap<NodeId, Report>) -> impl Iterator<Item = (&NodeId, &Report)> {
     let own = &reports[&node];
-    let reached = own.held_before_damage.unwrap_or(own.holds.entry);
     reports.iter().filter(move |(_, other)| {
         own.is_alone(node)
             && shows_growth(other)
             && other.voters[0].last() > Some(&node)
             && other.history == own.history
-            && generation_of(other.holds.entry) >= generation_of(reached)
+            && generation_of(other.holds.entry) >= generation_of(own.reached())
     })
 }
 
@@ -62,7 +61,7 @@ pub(crate) fn is_in_doubt(node: NodeId, reports: &BTreeMap<NodeId, Report>) -> b
 /// Whether every majority of the grown group has a sound log, so that no committed entry depends on that of `node`.
 pub(crate) fn is_dispensable(node: NodeId, reports: &BTreeMap<NodeId, Report>) -> bool {
     let sound = BTreeMap::from_iter(grown_beside(node, reports));
-    let longest = sound.values().max_by_key(|report| report.holds.entry);
+    let longest = longest(sound.values().copied()).last();
     longest.is_some_and(|longest| !longest.has_majority(|voter| !sound.contains_key(voter)))
 }
 

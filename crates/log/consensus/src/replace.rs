@@ -10,9 +10,12 @@
 //! the members as they are then, and only while the change is still wanted.
 
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
 use roundhouse_model::NodeId;
@@ -20,7 +23,7 @@ use tokio::time::sleep;
 
 use crate::Failure;
 use crate::copy::LocalCopy;
-use crate::messages::AskReport;
+use crate::messages::{AskReport, Ping};
 use crate::node::Node;
 use crate::raft::apply::Raft;
 use crate::timing::CALL_TIMEOUT;
@@ -82,7 +85,7 @@ impl Replacer<'_> {
         try_join_all(newcomers().map(|new| self.teach(new, is_due))).await?;
         let _alone = self.node.changing_members.lock().await;
         newcomers().try_for_each(|new| self.check_taught(new, || true))?;
-        if !is_due() {
+        if !self.has_majority(wanted).await || !is_due() {
             return Err(Failure::Unsure);
         }
         // An earlier change was left halfway.
@@ -149,6 +152,13 @@ impl Replacer<'_> {
             self.pause().await?;
         }
         Ok(())
+    }
+
+    /// Whether most of `voters` take part just now. A change to others could be neither committed nor taken back, and nothing after it.
+    async fn has_majority(&self, voters: &BTreeSet<NodeId>) -> bool {
+        let answers =
+            FuturesUnordered::from_iter(voters.iter().map(|&it| self.node.host.call(it, &Ping, CALL_TIMEOUT)));
+        answers.filter(|answer| ready(*answer == Ok(true))).skip(voters.len() / 2).next().await.is_some()
     }
 
     /// Fails unless `learner` may have a vote. While it was taught, that may have been called off, or another may have dismissed it.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use futures::future::OptionFuture;
 use openraft::raft::{AppendError, VoteResponse};
 use roundhouse_environment::{Call, Host};
 use roundhouse_model::{NodeId, Timeline};
@@ -10,12 +11,14 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use crate::fence::{Fences, Refusal};
+use crate::incarnations::Stamped;
 use crate::messages::{
     Append, AppendOutcome, AppendReply, AskBarrier, AskFenced, AskRecovered, AskReport, AskSlowestWrite, AskVote,
     FencedReport, Fetch, Fetched, Install, Installed, NoteFork, Ping, TakeLead,
 };
 use crate::node::{Life, Node};
 use crate::pieces::{Added, Assembly};
+use crate::recovery::history::Standing;
 use crate::recovery::rule::{Line, Report};
 use crate::timing::PROPOSAL_TIMEOUT;
 use crate::types::{EntryId, ORIGIN, Types, Vote};
@@ -23,9 +26,9 @@ use crate::{fitness, forks, outgrown, recovery};
 
 /// Takes all calls of this crate. Each caller has only a few under way, and none is kept waiting for ever.
 pub(crate) fn serve(node: &Arc<Node>) {
-    handle(node, append);
-    handle(node, vote);
-    handle(node, install);
+    handle_if(node, Standing::may_follow, append);
+    handle_if(node, Standing::may_follow, vote);
+    handle_if(node, Standing::may_follow, install);
     handle(node, barrier);
     handle(node, fetch);
     handle(node, take_lead);
@@ -71,10 +74,30 @@ where
     C: Call<Reply = Option<T>>,
     F: Future<Output = Option<T>> + Send + 'static,
 {
+    handle_if(node, |_, _| true, handler);
+}
+
+/// The same, for the callers whose standing `suits` this node's.
+fn handle_if<C, T, F>(
+    node: &Arc<Node>,
+    suits: fn(Standing, Standing) -> bool,
+    handler: impl Fn(Arc<Node>, C) -> F + Send + Sync + 'static,
+) where
+    C: Call<Reply = Option<T>>,
+    F: Future<Output = Option<T>> + Send + 'static,
+{
     let shared = node.clone();
-    node.host.serve(move |from: NodeId, call| {
-        let reply = shared.meet(from).then(|| timeout(PROPOSAL_TIMEOUT, handler(shared.clone(), call)));
-        async move { reply?.await.ok().flatten() }
+    node.host.serve(move |from: NodeId, Stamped(call, stamp)| {
+        let node = shared.clone();
+        let is_heard = node.meet(from)
+            && node.may_hear(from, stamp.as_ref())
+            && stamp.as_ref().is_none_or(|stamp| suits(Standing::of(&node), stamp.standing));
+        let reply = OptionFuture::from(is_heard.then(|| timeout(PROPOSAL_TIMEOUT, handler(node.clone(), call))));
+        async move {
+            // A later process of either may have been heard of meanwhile.
+            let reply = reply.await.and_then(Result::ok).flatten().filter(|_| node.may_hear(from, stamp.as_ref()));
+            Stamped(reply, stamp.map(|_| node.stamp()))
+        }
     });
 }
 

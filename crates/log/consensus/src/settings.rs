@@ -34,8 +34,12 @@ pub struct Listing {
     pub joining: Vec<NodeId>,
     /// The replacements that are under way, each as the old node and the new. Both are present.
     pub replacements: Vec<[NodeId; 2]>,
-    /// The other nodes that may have been given a vote. A node that starts asks them too.
+    /// The other nodes that are likely to have been given a vote. A node that starts asks them too.
     pub standbys: Vec<NodeId>,
+    /// All remaining nodes. Only a log knows which of them vote, so a forced recovery asks each whether it has one.
+    pub others: Vec<NodeId>,
+    /// Whether leaders give votes to such nodes. If not, none is waited for.
+    pub has_standbys: bool,
     /// How many of the log's disks may be lost while all its nodes vote. As many are feared while fewer do.
     pub losses_max: usize,
     /// The nodes that are told how far the log has come: see [`keep_sightings`](crate::keep_sightings).

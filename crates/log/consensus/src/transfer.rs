@@ -77,7 +77,7 @@ pub(crate) async fn hand_over(node: &Node, copy: &LocalCopy, successor: NodeId, 
         let _alone = node.appending.write().await;
         let vote = Some(copy.vote()).filter(|vote| vote.leader_id.node_id == node.host.id().0)?;
         let request = TransferLeaderRequest::new(vote, successor.0, Some(copy.outline(|outline| outline.last())));
-        node.host.call(successor, &TakeLead(request, frailty), CALL_TIMEOUT).await.ok()??;
+        node.call(successor, TakeLead(request, frailty), CALL_TIMEOUT).await.ok()??;
         node.status.subscribe().wait_for(|status| !status.is_leading).await.ok().map(drop)
     };
     let _or_it_leads_on = timeout(CALL_TIMEOUT, attempt).await;

@@ -34,10 +34,11 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let (server, silence) = (log_node.clone(), silence::follow(log_node.clone()));
     log_node.host.serve(move |_, GetLogObstacle| {
         let (obstacle, disk_error) = (server.log.obstacle(), server.status.borrow().disk_error.clone());
-        let rollback = server.rollback_problem();
-        let needs_operator = rollback.is_some() || obstacle.as_ref().is_some_and(|it| it.needs_operator());
-        let obstacle = obstacle.map(|it| it.to_string()).or_else(|| silence.borrow().clone());
-        let reasons = Vec::from_iter(obstacle.into_iter().chain(disk_error).chain(rollback));
+        let lasting = server.rollback_problem().or_else(|| server.objection());
+        let obstacle = obstacle.map(|it| LogObstacle { needs_operator: it.needs_operator(), words: it.to_string() });
+        let obstacles = obstacle.map_or_else(|| silence.borrow().clone(), |own| vec![own]);
+        let needs_operator = lasting.is_some() || obstacles.iter().any(|it| it.needs_operator);
+        let reasons = Vec::from_iter(obstacles.into_iter().map(|it| it.words).chain(disk_error).chain(lasting));
         let words = format!("log node {}: {}", server.host.id(), reasons.join("; "));
         std::future::ready((!reasons.is_empty()).then_some(LogObstacle { needs_operator, words }))
     });
@@ -62,7 +63,7 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
     // An operator who hears "healthy" just after emptying one disk may empty the next, and that would stop the log.
     let fallen = async { Ok(log_node.log.fallen_voters().await) };
     let ((), fallen) = Box::pin(futures::future::try_join(log_node.confirm(), fallen)).await?;
-    if let Some(status) = log_node.unfounded_status() {
+    if let Some(status) = log_node.unfounded_status().filter(|_| log_node.objection().is_none()) {
         return Ok(status);
     }
     let log = log_node.status.borrow().clone();
@@ -256,7 +257,7 @@ async fn call_off_drain(log_node: &LogNode, node: NodeId) -> Changed<Progress> {
 async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Progress> {
     let holds_log = |id| is_log_node(log_node, id);
     let new_id = new.id;
-    let Ok(_alone) = timeout(TURN_PATIENCE, log_node.changing_votes.lock()).await else { return ask_again() };
+    let Ok(_alone) = timeout(TURN_PATIENCE, standby::take_turn(log_node)).await else { return ask_again() };
     // Meanwhile this node may have started over, and its cluster state gone back.
     log_node.confirm().await?;
     if !holds_log(old) {

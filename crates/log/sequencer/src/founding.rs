@@ -132,6 +132,13 @@ impl LogNode {
         self.read(|cluster_state| rollback::problem(cluster_state).filter(|_| self.has_begun(cluster_state)))
     }
 
+    /// Why only an operator can help, if this node leads and witnesses keep it from founding the cluster.
+    pub fn objection(&self) -> Option<String> {
+        let is_founding = self.status.borrow().is_leading && !self.read(ClusterState::is_founded);
+        let inquiry = self.inquiry.lock();
+        inquiry.obstacle.clone().filter(|_| is_founding && inquiry.is_opposed)
+    }
+
     /// The status of a cluster that cannot be founded or cannot begin its generation, if this is one.
     pub fn unfounded_status(&self) -> Option<Status> {
         let obstacle = self
@@ -169,7 +176,7 @@ impl LogNode {
         if let Some(words) = obstacle.as_ref().filter(|_| obstacle != inquiry.obstacle && objector.is_some()) {
             tracing::error!("{words}");
         }
-        inquiry.obstacle = obstacle;
+        (inquiry.obstacle, inquiry.is_opposed) = (obstacle, objector.is_some());
         inquiry.obstacle.is_none()
     }
 }

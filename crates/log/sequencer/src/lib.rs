@@ -66,7 +66,7 @@ use log_node::{LogNode, Replicated};
 pub use quarantine::report_quarantine;
 pub use reach::serve_probes;
 pub use rollback::keep_bookmark;
-pub use roundhouse_consensus::{Sighting, keep_sightings, until_called};
+pub use roundhouse_consensus::{Sighting, answer_searches, keep_sightings, until_called};
 
 /// All that a log node is made from.
 pub struct Parts {
@@ -171,6 +171,8 @@ fn listing(plan: &Plan, own: NodeId) -> Listing {
     let replacements = plan.cluster().present().filter_map(replacement).collect();
     let mut standbys = plan.log_standbys().to_vec();
     standbys.extend((!plan.roles(own).log && !standbys.contains(&own)).then_some(own));
+    let started = plan.cluster().present().filter(|node| !node.unstarted).map(|node| node.id);
+    let others = started.filter(|it| !plan.roles(*it).log && !standbys.contains(it)).collect();
     Listing {
         cluster: plan.fingerprint() as u32,
         present: plan.log_contacts(),
@@ -179,6 +181,8 @@ fn listing(plan: &Plan, own: NodeId) -> Listing {
         joining: plan.cluster().present().filter(|node| node.pending.is_some()).map(|node| node.id).collect(),
         replacements,
         standbys,
+        others,
+        has_standbys: plan.cluster().log_standby_patience_ms().is_some(),
         losses_max: plan.voters().len().saturating_sub(1) / 2,
         witnesses,
     }

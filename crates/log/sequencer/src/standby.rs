@@ -16,6 +16,7 @@ use roundhouse_consensus::Failure;
 use roundhouse_model::NodeId;
 use roundhouse_plan::{Electorate, REPLICAS};
 use roundhouse_protocol::NodeEntry;
+use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep};
 
 use crate::log_node::LogNode;
@@ -30,6 +31,9 @@ const STANDBY_PATIENCE: Duration = Duration::from_secs(10);
 const CATCH_UP: Duration = Duration::from_secs(45);
 const PASSED_OVER: Duration = Duration::from_secs(60);
 
+/// A change that still waits for a newcomer after this long makes way for an operator's.
+const TURN: Duration = Duration::from_secs(5);
+
 /// What a leader has seen of the nodes that vote or should.
 #[derive(Default)]
 pub(crate) struct Attendance {
@@ -39,6 +43,8 @@ pub(crate) struct Attendance {
     behind: BTreeMap<NodeId, Instant>,
     /// Where the logs of those that were last asked have ended.
     answers: BTreeMap<NodeId, Option<Option<u64>>>,
+    /// When an operator's change has last asked for its turn.
+    turn_asked_at: Option<Instant>,
 }
 
 impl Attendance {
@@ -108,10 +114,18 @@ async fn keep_voters(log_node: Arc<LogNode>) {
             && prepare(&log_node, &voters, &wanted).await
         {
             tracing::info!(from = ?voters, to = ?wanted, "the log's voters are changing");
-            let is_wanted = || wanted_voters(&log_node).as_ref() == Some(&wanted);
+            let turn_ends_at = Instant::now() + TURN;
+            let has_turn = || log_node.attendance.lock().turn_asked_at.is_none_or(|at| at < turn_ends_at);
+            let is_wanted = || has_turn() && wanted_voters(&log_node).as_ref() == Some(&wanted);
             let _tried_again_anyway = log_node.log.set_voters(&wanted, is_wanted).await;
         }
     }
+}
+
+/// Waits for [`LogNode::changing_votes`]. A newcomer that never catches up does not keep that for long.
+pub(crate) async fn take_turn(log_node: &LogNode) -> MutexGuard<'_, ()> {
+    log_node.attendance.lock().turn_asked_at = Some(Instant::now());
+    log_node.changing_votes.lock().await
 }
 
 /// How many log nodes the cluster is meant to have.
@@ -146,12 +160,20 @@ fn wanted_voters(log_node: &LogNode) -> Option<BTreeSet<NodeId>> {
         let electorate = Electorate { owners, standbys };
         let mut ids = electorate.owners.iter().map(|owner| owner.id);
         let is_dead = |&node: &NodeId| is_out(node, patience.unwrap_or(Duration::MAX));
-        match (lender, ids.find(|node| is_dead(node) && lender.is_none_or(|lender| lender == *node))) {
+        let has_majority = |wanted: &BTreeSet<NodeId>| {
+            let is_silent = |node: &&NodeId| attendance.away.get(node).is_some_and(|&(_, is_silent)| is_silent);
+            2 * wanted.iter().filter(is_silent).count() < wanted.len()
+        };
+        let is_new = |wanted: &BTreeSet<NodeId>| !wanted.iter().eq(&voters) && has_majority(wanted);
+        let wanted = match (lender, ids.find(|node| is_dead(node) && lender.is_none_or(|lender| lender == *node))) {
             _ if electorate.owners.len() != full_count(log_node) => None,
             (Some(_), Some(dead)) => electorate.without(dead),
             (None, Some(dead)) => electorate.without(dead).or(Some(electorate.whole())),
-            (_, None) => Some(electorate.whole()),
-        }
+            // One that answers again may never catch up, so no other change waits for it.
+            (Some(lender), None) => electorate.without(lender).filter(is_new).or(Some(electorate.whole())),
+            (None, None) => Some(electorate.whole()),
+        };
+        wanted.filter(has_majority)
     })
 }
 
@@ -247,6 +269,15 @@ pub(crate) fn warnings(log_node: &LogNode, voters: &[NodeId]) -> Vec<String> {
                 "log node {node} has no vote, as an `add` or `replace` has not ended: repeat that, or call it off with \
                  `drain --id` of its new node"
             )
+        }));
+        // The survey warns of an odd number. It takes an even one for a replacement.
+        let zones = Vec::from_iter(cluster_state.log_nodes().filter_map(|it| it.zone.as_ref()));
+        let count_in = |zone: &String| zones.iter().filter(|it| **it == zone).count();
+        let is_even = zones.len() == full_count(log_node) && zones.len() % 2 == 0;
+        let crowded = BTreeSet::from_iter(zones.iter().filter(|it| is_even && 2 * count_in(it) >= zones.len()));
+        warnings.extend(crowded.into_iter().map(|zone| {
+            let (here, all) = (count_in(zone), zones.len());
+            format!("zone {zone} has {here} of the log's {all} nodes, so its loss stops all writes")
         }));
         let machines = Vec::from_iter(voters.iter().filter_map(|&it| Some(&cluster_state.member(it)?.machine)));
         let has_most = |one: &&&String| 2 * machines.iter().filter(|it| it == one).count() > voters.len().max(2);

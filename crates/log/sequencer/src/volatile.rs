@@ -38,6 +38,8 @@ pub(crate) struct Inquiry {
     pub began_at: Option<Instant>,
     /// What it is waiting for, in words for an operator.
     pub obstacle: Option<String>,
+    /// Whether that is a witness of an earlier log, which no wait will end.
+    pub is_opposed: bool,
 }
 
 /// What a leader knows of graphs that should move.

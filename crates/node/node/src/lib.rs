@@ -83,6 +83,7 @@ impl Node {
 
         tokio::spawn(mark_disk(host.clone()));
         roundhouse_sequencer::serve_probes(&host);
+        roundhouse_sequencer::answer_searches(&host);
         roundhouse_sequencer::serve_as_witness(&host, cluster.generation.number, placement.clone());
         let sighting = roundhouse_sequencer::keep_sightings(&host);
         let is_in_step = roundhouse_sequencer::keep_bookmark(host.clone(), log.clone(), sighting.clone());

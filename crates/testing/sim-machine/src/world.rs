@@ -28,6 +28,10 @@ pub struct World {
     network: Network,
     processes: BTreeMap<NodeId, Process>,
     disks: BTreeMap<NodeId, SimDisk>,
+    /// The machines whose processes go by another's id.
+    aliases: BTreeMap<NodeId, NodeId>,
+    /// Where one machine's frames for an id go, if not to the machine of that id.
+    routes: BTreeMap<(NodeId, NodeId), NodeId>,
 }
 
 impl World {
@@ -45,6 +49,8 @@ impl World {
             now_ms: 0,
             processes: BTreeMap::new(),
             disks: BTreeMap::new(),
+            aliases: BTreeMap::new(),
+            routes: BTreeMap::new(),
         }
     }
 
@@ -52,9 +58,20 @@ impl World {
     pub fn start<T>(&mut self, node: NodeId, boot: impl FnOnce(Host) -> T) -> T {
         assert!(!self.is_up(node), "node {node} is already up");
         let shown_ms = (Self::EPOCH_MS + self.now_ms).saturating_add_signed(self.starting_clock_error_ms);
-        let process = Process::new(node, &self.disk(node), self.rng.u64(..), shown_ms, self.newest_format);
+        let id = self.aliases.get(&node).copied().unwrap_or(node);
+        let process = Process::new(id, &self.disk(node), self.rng.u64(..), shown_ms, self.newest_format);
         self.processes.insert(node, process);
         self.enter(node, boot)
+    }
+
+    /// Has the processes of `machine` go by the id of `node`, which can so run twice. All else here calls it `machine`.
+    pub fn set_alias(&mut self, machine: NodeId, node: NodeId) {
+        self.aliases.insert(machine, node);
+    }
+
+    /// Connects `peer` to the process on `machine`, in place of any other that goes by the same id.
+    pub fn connect(&mut self, peer: NodeId, machine: NodeId) {
+        self.routes.insert((peer, self.aliases.get(&machine).copied().unwrap_or(machine)), machine);
     }
 
     /// Whether a node has been started and has not ended since. A paused node is up.
@@ -221,7 +238,10 @@ impl World {
         let step_ms = until_arrival_ms.unwrap_or(IDLE_STEP_MS).clamp(1, IDLE_STEP_MS);
         while let Some(packet) = self.network.take_arrived(self.now_ms) {
             match self.processes.get_mut(&packet.to) {
-                Some(process) => process.inbox.push(packet),
+                Some(process) => {
+                    let from = self.aliases.get(&packet.from).copied().unwrap_or(packet.from);
+                    process.inbox.push(Packet { from, ..packet });
+                }
                 None if packet.frame.is_none() => {}
                 None => self.network.send(self.now_ms + 1, Packet { from: packet.to, to: packet.from, frame: None }),
             }
@@ -232,6 +252,7 @@ impl World {
             let _span = tracing::info_span!("node", id = from.0, ms = self.now_ms).entered();
             panics::insist_on_none(|| process.advance(Duration::from_millis(step_ms), self.now_ms));
             for (to, frame) in process.outbox.frames.lock().drain(..) {
+                let to = self.routes.get(&(from, to)).copied().unwrap_or(to);
                 self.network.send(self.now_ms, Packet { from, to, frame: Some(frame) });
             }
             dark.extend(self.disks[&from].is_dark().then_some(from));

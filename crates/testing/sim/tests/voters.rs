@@ -5,11 +5,11 @@ use std::time::Duration;
 use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::Cluster;
 use roundhouse_protocol::GiveUp;
-use roundhouse_sim::{Answer, Change, Simulation};
+use roundhouse_sim::{Answer, Ask, Change, Simulation, What, When};
 use roundhouse_sim_machine::{DiskCopy, Trouble};
 
 use crate::cases::side_by_side;
-use crate::dead_log_node::{publish, stop_all};
+use crate::dead_log_node::{publish, stop_all, with_a_lent_vote};
 use crate::members::{get, started, status};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -231,4 +231,129 @@ fn a_standby_keeps_everything_for_a_forced_recovery_when_all_log_nodes_are_empti
     let batch = publish(&mut sim, 1);
     assert_eq!(sim.summary_through(batch).edges, 2);
     sim.await_health();
+}
+
+/// Node 3 is the standby that the configuration foresees. Only the lost logs say that node 4 has taken its vote.
+#[test]
+fn a_forced_recovery_finds_the_standby_that_only_the_lost_logs_name() {
+    side_by_side([(false, 0), (false, 60), (true, 0), (true, 60)], |(has_stale_log, late_seconds)| {
+        let (mut sim, [foreseen, chosen]) = (started(&Cluster::of_size(8)), [3, 4].map(NodeId));
+        sim.machines.world.cut_power(foreseen);
+        sim.run_for(20 * SECOND);
+        publish(&mut sim, 1);
+        sim.run_for(SECOND);
+        assert!(!sim.machines.log_of(chosen).0.is_empty());
+        stop_all(&mut sim);
+        (0..if has_stale_log { 3 } else { 4 }).for_each(|node| sim.machines.world.disk(NodeId(node)).wipe());
+        sim.machines.force_recovery(&[0, 1].map(NodeId));
+        sim.machines.world.cut_power(chosen);
+        start(&mut sim, &[chosen.0]);
+        sim.run_for(late_seconds * SECOND);
+        start(&mut sim, &[]);
+        sim.change_producer();
+        let batch = publish(&mut sim, 2);
+        assert_eq!(sim.summary_through(batch).edges, 3);
+        sim.await_health();
+    });
+}
+
+/// Log node 0 has lost its vote, and is back with a disk that takes nothing.
+fn beside_a_full_lender() -> Simulation {
+    let (mut sim, _) = with_a_lent_vote(&Cluster::of_size(6));
+    sim.machines.world.disk(NodeId(0)).set_trouble(Some(Trouble::Full));
+    sim.machines.start(NodeId(0));
+    sim.run_for(5 * SECOND);
+    sim
+}
+
+#[test]
+fn a_dead_standby_is_replaced_while_a_log_node_cannot_catch_up() {
+    let mut sim = beside_a_full_lender();
+    sim.machines.world.cut_power(NodeId(3));
+    sim.run_for(15 * SECOND);
+    sim.machines.world.cut_power(NodeId(2));
+    assert!(gap_after_restart(&mut sim, &[]) < GAP_MAX);
+    sim.finish().unwrap();
+}
+
+#[test]
+fn a_log_node_that_cannot_catch_up_is_soon_replaced() {
+    let mut sim = beside_a_full_lender();
+    let began = sim.machines.world.now();
+    sim.make(Change::ReplaceLogNode(NodeId(0)));
+    assert!(sim.machines.world.now() < began + 30 * SECOND, "{:?}", sim.machines.world.now() - began);
+    sim.finish().unwrap();
+}
+
+#[test]
+fn a_drain_chooses_no_voters_of_whom_half_are_dead() {
+    side_by_side([0, 3], |seconds| {
+        let mut sim = started(&Cluster { memory_bytes: 1 << 30, ..Cluster::of_size(6) });
+        let leader = sim.await_health().leader.unwrap();
+        let dead = all_but([0, 1, 2].map(NodeId), &[leader]);
+        dead[..2].iter().for_each(|&node| sim.machines.world.cut_power(node));
+        sim.run_for(seconds * SECOND);
+        sim.begin(Change::Drain(NodeId(3)));
+        for id in 1..=10 {
+            let write = sim.draft(vec![Update::insert(id, id)]);
+            let answer = sim.ask(leader, write);
+            assert!(matches!(answer, Answer::Saved(_)), "{answer:?}");
+            sim.run_for(2 * SECOND);
+        }
+        sim.finish().unwrap();
+    });
+}
+
+#[test]
+fn stale_reads_go_on_although_the_standbys_have_the_longest_logs() {
+    let mut sim = started(&Cluster::of_size(5).in_zones(3));
+    sim.run_for(2 * SECOND);
+    let leader = sim.await_health().leader.unwrap();
+    let behind = all_but([0, 1, 2].map(NodeId), &[leader]);
+    behind.iter().for_each(|&node| sim.machines.world.cut_power(node));
+    let write = sim.draft(vec![Update::insert(1, 1)]);
+    assert!(matches!(sim.ask(leader, write), Answer::Saved(_)));
+    stop_all(&mut sim);
+    start(&mut sim, &[leader.0]);
+    sim.run_for(20 * SECOND);
+    let answer = sim.ask(behind[0], Ask::Read(What::Summary, When::AtLeast(0)));
+    assert!(matches!(answer, Answer::Result(..)), "{answer:?}");
+    sim.finish().unwrap();
+}
+
+#[test]
+fn the_status_names_no_replace_that_has_no_majority_to_make_it() {
+    let mut sim = started(&Cluster::of_size(5));
+    stop_all(&mut sim);
+    start(&mut sim, &[2, 3]);
+    sim.run_for(15 * SECOND);
+    let (_, body) = get(&mut sim, 1, "/v1/status");
+    assert!(body.contains("nodes [2, 3]") && !body.contains("roundhouse replace"), "{body}");
+}
+
+#[test]
+fn the_status_says_what_a_standby_waits_for() {
+    let mut sim = Simulation::start(&Cluster::of_size(4), 1);
+    stop_all(&mut sim);
+    sim.machines.world.disk(NodeId(3)).set_birth(SECOND);
+    start(&mut sim, &[]);
+    publish(&mut sim, 0);
+    sim.await_health();
+    sim.run_for(2 * SECOND);
+    stop_all(&mut sim);
+    sim.machines.world.disk(NodeId(3)).set_birth(2 * SECOND);
+    start(&mut sim, &[2]);
+    sim.run_for(15 * SECOND);
+    let (_, body) = get(&mut sim, 1, "/v1/status");
+    assert!(body.contains("node 3: its folder is a copy"), "{body}");
+}
+
+#[test]
+fn the_status_warns_of_a_zone_with_two_of_four_log_nodes() {
+    let mut cluster = Cluster::of_size(6).in_zones(3);
+    for node in &mut cluster.nodes {
+        node.roles = Some(roundhouse_protocol::Roles { log: node.id.0 < 4, gateway: node.id.0 < 3, worker: true });
+    }
+    let warnings = started(&cluster).await_health().warnings.concat();
+    assert!(warnings.contains("has 2 of the log's 4 nodes"), "{warnings}");
 }

@@ -177,18 +177,32 @@ fn is_own(name: &str) -> bool {
         || index_in(whole, CUT_POINT).or(index_in(whole, PATCH)).is_some()
 }
 
+/// Whether the disk has entries or a cut.
+pub(crate) fn has_log(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(disk.list()?.iter().any(|name| store::is_own(name) || name == CUT))
+}
+
 /// Removes the files named `prefix` and then an index before `end`.
 pub(super) fn remove_before(disk: &dyn Disk, prefix: &str, end: u64) -> io::Result<()> {
     let is_old = |name: &&String| index_in(name, prefix).is_some_and(|index| index < end);
     disk.list()?.iter().filter(is_old).try_for_each(|name| disk.remove(name))
 }
 
+/// The log's files from the term, through the entries, to the cut. Whatever a crash leaves of that order still says whose it is.
+fn own_names(disk: &dyn Disk) -> io::Result<Vec<String>> {
+    Ok(disk.list()?.into_iter().rev().filter(|name| is_own(name)).collect())
+}
+
+/// Removes a log that has never had a command.
+pub(super) fn discard(disk: &dyn Disk) -> io::Result<()> {
+    own_names(disk)?.iter().try_for_each(|name| disk.remove(name).and_then(|()| disk.sync_names()))
+}
+
 /// Moves the log into the quarantine. It may be the last copy of something.
 ///
 /// After a forced recovery a copy of the term stays, and shows that the disk was not emptied by accident.
 pub(super) fn set_aside(disk: &dyn Disk, reason: Reason) -> io::Result<()> {
-    // From the term, through the entries, to the cut: whatever a crash leaves still says whose it is.
-    let mut moved = Vec::from_iter(disk.list()?.into_iter().rev().filter(|name| is_own(name)));
+    let mut moved = own_names(disk)?;
     let staying = Vec::from_iter(moved.extract_if(.., |name| name == TERM && matches!(reason, Reason::Recovery(_))));
     // A term that cannot be read must not keep the rest here.
     let readable = staying.into_iter().filter(|name| read::<()>(disk, name).is_ok());

@@ -322,9 +322,17 @@ impl LocalCopy {
         drop(self.in_use.write().await);
     }
 
-    /// Moves this copy into the quarantine. It must be closed next.
+    /// Makes way for another log, which nothing else does. This one goes into the quarantine, and must be closed next.
+    ///
+    /// Only a sound log that no command has ever reached is not kept.
     pub async fn set_aside(self: &Arc<Self>, reason: Reason) -> io::Result<()> {
-        self.on_disk(move |disk, _| files::set_aside(disk, reason)).await
+        let is_blank = !self.outline(Outline::has_beginning) && self.damage().is_none();
+        match reason {
+            Reason::Foreign if is_blank && self.history() == History::Unnamed => {
+                self.on_disk(|disk, _| files::discard(disk)).await
+            }
+            _ => self.on_disk(move |disk, _| files::set_aside(disk, reason)).await,
+        }
     }
 
     /// Writes the term again, after the log has been set aside.

@@ -70,7 +70,10 @@ impl Link {
         Line::of(&self.peers.node, &self.peers.copy)
     }
 
-    fn append(&self, request: AppendEntriesRequest<Types>) -> Append {
+    /// No follower hears of a commit that this node has not applied. It could show that to a stale read, and this node then
+    /// [vouch](crate::Log::vouch) for an older state.
+    fn append(&self, mut request: AppendEntriesRequest<Types>) -> Append {
+        request.leader_commit = request.leader_commit.min(Some(self.peers.node.applied.id()));
         let is_known = self.answered.lock().is_some_and(|(vote, at)| vote == request.vote && at.elapsed() < SILENCE);
         Append(request, if is_known { None } else { self.line() })
     }
@@ -90,11 +93,12 @@ impl Link {
         timeout(CALL_TIMEOUT, waiting).await.map_err(|_| self.silent())
     }
 
-    async fn send(&self, append: &Append, timeout: Duration) -> Appended {
-        let reply = self.peers.node.host.call(self.to, append, timeout).await;
+    async fn send(&self, append: Append, timeout: Duration) -> Appended {
+        let vote = append.0.vote;
+        let reply = self.peers.node.call(self.to, append, timeout).await;
         let reply = reply.ok().flatten().ok_or_else(|| self.silent())?;
         self.peers.node.heard(self.to, Some(reply.is_recovered));
-        *self.answered.lock() = Some((append.0.vote, Instant::now()));
+        *self.answered.lock() = Some((vote, Instant::now()));
         Ok(match reply.outcome.into() {
             Err(AppendError::HigherVote(vote)) => Err(AppendError::HigherVote(self.deposing(vote))),
             result => result,
@@ -123,7 +127,7 @@ impl Link {
             if !self.is_in_touch() && self.peers.node.host.call(self.to, &Ping, SILENCE).await == Ok(true) {
                 self.peers.node.heard(self.to, None);
             }
-            if self.is_in_touch() { self.send(heartbeat, SILENCE).await.ok() } else { None }
+            if self.is_in_touch() { self.send(heartbeat.clone(), SILENCE).await.ok() } else { None }
         };
         let delays = (0..).map(|count| HEARTBEAT_RESEND * count).take_while(|&delay| delay < SILENCE);
         let mut replies = delays.map(attempt).collect::<FuturesUnordered<_>>().filter_map(std::future::ready);
@@ -177,12 +181,12 @@ impl Link {
         if !self.is_in_touch() || behind_since.is_some_and(|since| since.elapsed() > BEHIND_CUT) {
             return Err(self.silent().into());
         }
-        self.send(&self.append(request), transfer_timeout(bytes)).await
+        self.send(self.append(request), transfer_timeout(bytes)).await
     }
 
     async fn ask_vote(&self, ask: AskVote) -> Result<VoteResponse<Types>, RPCError<Types>> {
         // The answer waits for the voter's disk, which may be slow. A late one does no harm.
-        let reply = self.peers.node.host.call(self.to, &ask, 5 * CALL_TIMEOUT).await;
+        let reply = self.peers.node.call(self.to, ask, 5 * CALL_TIMEOUT).await;
         let reply = reply.ok().flatten().ok_or_else(|| self.silent())?;
         self.peers.node.heard(self.to, None);
         Ok(reply)
@@ -210,7 +214,14 @@ impl RaftNetworkV2<Types> for Link {
         let link = &*self;
         async move {
             link.get_in_touch().await?;
-            let requests = super::notices::thinned(requests, link.peers.node.applied.awaited.subscribe());
+            let applied = &link.peers.node.applied;
+            let requests = super::notices::thinned(requests, applied.awaited.subscribe()).then(async |request| {
+                // What has just been committed is usually applied by the next task in line.
+                if request.leader_commit > Some(applied.id()) {
+                    tokio::task::yield_now().await;
+                }
+                request
+            });
             Ok(link.pipeline(requests.boxed()).boxed())
         }
         .boxed()
@@ -248,7 +259,7 @@ impl RaftNetworkV2<Types> for Link {
         let timeout = transfer_timeout(cut.whole.len_bytes) + CALL_TIMEOUT;
         for offset in (0..cut.whole.len_bytes.max(1)).step_by(PIECE_BYTES) {
             let piece = self.peers.copy.read_piece(&cut, offset).await.map_err(|error| Unreachable::new(&error))?;
-            let reply = self.peers.node.host.call(self.to, &Install { vote, piece, line: self.line() }, timeout).await;
+            let reply = self.peers.node.call(self.to, Install { vote, piece, line: self.line() }, timeout).await;
             if let Installed::Wholly(response) = reply.ok().flatten().ok_or_else(|| self.silent())? {
                 return Ok(response);
             }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use roundhouse_model::NodeId;
 
-use super::rule::Report;
+use super::rule::{Report, longest};
 
 /// A smaller group is still growing from one node, and has rules of its own.
 const VOTERS_MIN: usize = 3;
@@ -32,7 +32,7 @@ pub struct Absence {
 impl Absence {
     /// The members of the longest log among `reports` that have not answered.
     pub fn missing(reports: &BTreeMap<NodeId, Report>) -> BTreeSet<NodeId> {
-        longest(reports).flat_map(|log| &log.members).copied().filter(|node| !reports.contains_key(node)).collect()
+        longest(reports.values()).flat_map(|log| &log.members).copied().filter(|it| !reports.contains_key(it)).collect()
     }
 
     /// Strikes the missing members from `reports`, if `asker` can do without them.
@@ -50,7 +50,7 @@ impl Absence {
             let is_running = log.has_beginning && log.members.contains(&asker) && !log.voters.is_empty();
             is_running && log.voters.iter().all(|voters| self.meets_every_majority(voters, reports))
         };
-        !missing.is_empty() && missing.is_subset(&self.fenced) && longest(reports).all(is_covered)
+        !missing.is_empty() && missing.is_subset(&self.fenced) && longest(reports.values()).all(is_covered)
     }
 
     /// Whether each majority of `voters` has a node that has answered, and has kept its disk.
@@ -63,9 +63,4 @@ impl Absence {
         let lost_count = suspects.count().min(losses_max).max(seen_count);
         voters.len() >= VOTERS_MIN && 2 * (absent.len() + lost_count) <= voters.len()
     }
-}
-
-fn longest(reports: &BTreeMap<NodeId, Report>) -> impl Iterator<Item = &Report> {
-    let last = reports.values().map(|report| report.holds.entry).max();
-    reports.values().filter(move |report| Some(report.holds.entry) == last)
 }

@@ -46,7 +46,8 @@ impl Appointment {
         };
         let (&keeper, log) = reports.iter().max_by_key(rank)?;
         let has_vote = |it: &NodeId| log.voters.last().is_some_and(|last| last.contains(it));
-        let is_gone = |it| listing.left.contains(it) || (listing.standbys.contains(it) && !reports.contains_key(it));
+        let is_standby = |it| listing.standbys.contains(it) || listing.others.contains(it);
+        let is_gone = |it| listing.left.contains(it) || (is_standby(it) && !reports.contains_key(it));
         let others = log.voters.last().into_iter().flatten().filter(|&it| !voters.contains(it) && !is_gone(it));
         for node in Vec::from_iter([keeper].into_iter().chain(others.copied())) {
             if voters.contains(&node) {

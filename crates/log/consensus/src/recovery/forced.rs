@@ -7,7 +7,8 @@ use std::sync::Arc;
 use roundhouse_environment::quarantine::Reason;
 use roundhouse_model::{Generation, NodeId};
 
-use super::rule::{Floor, History, Report, first_term, generation_of};
+use super::Recovery;
+use super::rule::{Floor, History, Report, first_term, generation_begun_by, generation_of, longest};
 use crate::copy::LocalCopy;
 use crate::node::{Ending, Node};
 use crate::store::Unread;
@@ -43,17 +44,33 @@ fn may_hide(copy: &LocalCopy, generation: &Generation) -> bool {
         && copy.found_term().map_or(copy.unread() != Unread::Nothing, |term| term >= first_term(generation))
 }
 
-/// Ends this life without its log, if that has missed the beginning of a generation and may be cut in what was lost.
-///
-/// The configuration names only the nodes that the latest recovery gave up, and any node may return with an old disk. Whoever
-/// began the generation had all that was kept.
-pub(crate) async fn give_up_if_outlived(copy: &Arc<LocalCopy>, floor: Floor) -> Result<(), Ending> {
-    if copy.cut_index() == 0 || generation_of(copy.reached()) >= generation_of(floor.entry) {
-        return Ok(());
+impl Recovery<'_> {
+    /// Ends this life without its log, if a generation has begun without some of that. Raft would overwrite what may be the last copy
+    /// of those entries, and keep a cut that includes them.
+    ///
+    /// The configuration names only the nodes that the latest recovery gave up, and any node may return with an old disk. Whoever
+    /// began the generation had all that was kept.
+    pub async fn give_up_if_outlived(&self, floor: Floor) -> Result<(), Ending> {
+        let (reached, generation) = (self.copy.reached(), generation_begun_by(floor.entry));
+        let is_blank = !self.copy.outline(|outline| outline.has_beginning()) && self.copy.damage().is_none();
+        if is_blank || generation_begun_by(reached) >= generation {
+            return Ok(());
+        }
+        let reports = self.ask_all().await;
+        let later = reports.values().filter(|it| generation_begun_by(it.holds.entry) >= generation);
+        let mut lines = later.filter_map(|report| report.line.as_ref());
+        // A log that takes part in the recovery was held against the kept one, so only its uncommitted end can differ.
+        let is_kept = match generation_of(floor.entry) < generation {
+            true => !lines.any(|line| line.lacks(reached)),
+            false => lines.any(|line| line.has(reached)),
+        };
+        if is_kept {
+            return Ok(());
+        }
+        tracing::warn!("this node's log is from before a forced recovery, so it is kept in quarantine/");
+        self.copy.set_aside(Reason::Recovery(generation as u16)).await?;
+        Err(Ending::GivenUp)
     }
-    tracing::warn!("this node's log is from before a forced recovery, so it is kept in quarantine/");
-    copy.set_aside(Reason::Recovery(generation_of(floor.entry) as u16)).await?;
-    Err(Ending::GivenUp)
 }
 
 /// Ends this life without its log, if that is among the [`remnants`] and nobody can mend it.
@@ -94,13 +111,16 @@ pub(crate) fn awaited(node: &Node, reports: &BTreeMap<NodeId, Report>) -> Vec<No
     if !is_due(generation, reports) {
         return Vec::new();
     }
-    let longest = reports.values().max_by_key(|report| report.holds.entry);
+    let (longest, search) = (longest(reports.values()).last(), node.search.lock());
     let logged = longest.into_iter().flat_map(|log| &log.members).filter(|it| !generation.lost.contains(it));
-    let known = listing.present.iter().chain(&listing.standbys).chain(logged);
+    let known = listing.present.iter().chain(&listing.standbys).chain(logged).chain(&search.holders);
     let needless = [excused(generation, reports), &listing.unstarted, &listing.left].concat();
     let silent = known.copied().filter(|it| !reports.contains_key(it) && !needless.contains(it));
     let awaited = Vec::from_iter(BTreeSet::from_iter(silent));
-    if awaited.is_empty() { [menders(generation, reports), remnants(generation, reports)].concat() } else { awaited }
+    if !awaited.is_empty() {
+        return awaited;
+    }
+    [menders(generation, reports), remnants(generation, reports), search.awaited(node, reports)].concat()
 }
 
 /// The nodes that were named as lost, if there is a log to go on from without them.
@@ -117,7 +137,7 @@ fn excused<'a>(generation: &'a Generation, reports: &BTreeMap<NodeId, Report>) -
 /// and the new generation would be written over acknowledged entries. Only the operator may give those up.
 /// Only a log that is surely behind another is not waited for, as that other has all its committed entries.
 fn menders(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> Vec<NodeId> {
-    let longest = reports.values().map(|report| report.holds.entry).max();
+    let longest = longest(reports.values()).next().map(|report| report.holds.entry);
     let menders = reports
         .iter()
         .filter(|(_, it)| it.unread_through > longest || (it.is_mending && it.held_before_damage > longest));

@@ -9,6 +9,7 @@ pub(crate) mod history;
 mod mend;
 mod round;
 pub mod rule;
+pub(crate) mod search;
 mod stale;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +28,7 @@ use tokio::time::{Instant, sleep};
 use self::appointment::Appointment;
 use self::round::Round;
 use self::rule::{EntryId, Floor, ORIGIN, Report, Sweep, Term, generation_of};
+use self::search::Search;
 use crate::copy::LocalCopy;
 use crate::forks::{self, Line};
 use crate::messages::{AskBarrier, AskReport, NoteFork};
@@ -204,7 +206,7 @@ impl<'a> Recovery<'a> {
             // The sweeps are usually quicker, and leave no entry behind.
             sleep(PAUSE).await;
             let call = AskBarrier(self.copy.history(), Line::of(self.node, self.copy));
-            (peer, self.node.host.call(peer, &call, PROPOSAL_TIMEOUT / 4).await)
+            (peer, self.node.call(peer, call, PROPOSAL_TIMEOUT / 4).await)
         };
         loop {
             replies.extend(self.peers().into_iter().filter(|&peer| asked.insert(peer)).map(ask));
@@ -272,6 +274,9 @@ impl<'a> Recovery<'a> {
                 if self.node.life().raft.is_none() {
                     forced::set_aside_if_useless(self.node, self.copy, vetted).await?;
                 }
+                if is_forced && forced::has_all_logs(self.node, vetted) {
+                    Search::go_on(self.node).await;
+                }
             }
             let is_forked = vetted.as_ref().is_ok_and(|vetted| forks::sides(vetted).is_some());
             let (mut vetted, settings) = (vetted.and_then(|it| self.counted(it, &round.absence)), &self.node.settings);
@@ -292,10 +297,17 @@ impl<'a> Recovery<'a> {
             self.explain(self.obstacle(&round, &missing, objection, began_at.elapsed()), &mut warned_at);
             let is_held_up = !missing.is_empty() && began_at.elapsed() >= STALE_AFTER;
             let is_forced = forced::is_due(&self.node.settings.generation, &reports);
-            if is_held_up && !is_forced && !is_forked && stale::may_show(self.node.host.id(), &reports) {
+            if is_held_up
+                && !is_forced
+                && !is_forked
+                && stale::may_show(self.node.host.id(), &settings.listing.present, &reports)
+            {
                 self.may_show_stale.notify_one();
             }
-            self.node.acquaintances.lock().extend(missing);
+            // To be asked for a report would start a log on a node that may have none.
+            let is_unnamed = |it: &NodeId| reports.values().all(|report| !report.members.contains(it));
+            let named = missing.into_iter().filter(|it| !(settings.listing.others.contains(it) && is_unnamed(it)));
+            self.node.acquaintances.lock().extend(named);
             sleep(PAUSE).await;
         }
     }
@@ -365,36 +377,44 @@ impl<'a> Recovery<'a> {
         Ok(())
     }
 
-    /// Ends this life without its log, if most voters have gone another way.
+    /// Ends this life without its log, if that [is overruled](history::is_overruled).
     async fn set_aside_if_outvoted(&self, reports: &BTreeMap<NodeId, Report>) -> Result<(), Ending> {
-        if self.node.life().raft.is_some() || !forks::is_outvoted(&reports[&self.node.host.id()], reports) {
+        let own = &reports[&self.node.host.id()];
+        if self.node.life().raft.is_some() || !history::is_overruled(own, reports) {
             return Ok(());
         }
-        if is_alone(self.node, self.copy) {
+        if !own.has_beginning && own.held_before_damage.is_none() {
+            tracing::warn!("this node's log has no beginning, and another's has, so its disk counts as emptied");
+        } else if is_alone(self.node, self.copy) {
             return Err(Ending::Outgrown);
+        } else {
+            tracing::error!("most log nodes have gone another way than this node's log, so it is kept in quarantine/");
         }
-        tracing::error!("most log nodes have gone another way than this node's log, so it is kept in quarantine/");
         self.copy.set_aside(Reason::Foreign).await?;
         Err(Ending::GivenUp)
     }
 
-    /// Returns once this running node has met a fork, and is outvoted. Its next life then puts its log aside.
+    /// Returns once this running node has met a fork, and is overruled. Its next life then puts its log aside.
     pub async fn until_outvoted(&self) {
         let (host, own_id) = (&self.node.host, self.node.host.id());
         loop {
             self.node.fork_met.notified().await;
-            let ask = async |peer| Some((peer, host.call(peer, &AskReport, CALL_TIMEOUT).await.ok()??));
-            let mut reports =
-                BTreeMap::from_iter(join_all(self.peers().into_iter().map(ask)).await.into_iter().flatten());
-            reports.insert(own_id, report(self.node, self.copy));
-            if forks::is_outvoted(&reports[&own_id], &reports) {
+            let reports = self.ask_all().await;
+            if history::is_overruled(&reports[&own_id], &reports) {
                 return;
             }
             // One that has lost its vote meanwhile hears from no leader.
-            let outvoted = reports.iter().filter(|(_, it)| forks::is_outvoted(it, &reports));
+            let outvoted = reports.iter().filter(|(_, it)| history::is_overruled(it, &reports));
             join_all(outvoted.map(|(&peer, _)| host.call(peer, &NoteFork, CALL_TIMEOUT))).await;
             sleep(FORK_PAUSE).await;
         }
+    }
+
+    /// The reports of all that answer, and this node's own.
+    async fn ask_all(&self) -> BTreeMap<NodeId, Report> {
+        let ask = async |peer| Some((peer, self.node.call(peer, AskReport, CALL_TIMEOUT).await.ok()??));
+        let answers = join_all(self.peers().into_iter().map(ask)).await;
+        answers.into_iter().flatten().chain([(self.node.host.id(), report(self.node, self.copy))]).collect()
     }
 
     /// Mends what can be had from those who have just answered. That ends this life. Otherwise it says whether all have shown that nothing can.
@@ -404,7 +424,7 @@ impl<'a> Recovery<'a> {
             return Ok(false);
         }
         // A log that has missed a forced recovery may be cut in what was lost.
-        let generation = |report: &Report| generation_of(report.held_before_damage.unwrap_or(report.holds.entry));
+        let generation = |report: &Report| generation_of(report.reached());
         let newest = reports.values().map(generation).max();
         let sources = reports.iter().filter(|(_, it)| !it.voters.is_empty() && Some(generation(it)) == newest);
         // A second log of an earlier format has other entries under the same ids.

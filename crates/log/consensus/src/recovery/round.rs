@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use roundhouse_model::{FormatVersion, NodeId};
 
-use super::rule::{Absence, Report, Sweep};
+use super::rule::{Absence, Report, Sweep, longest};
 use super::{Recovery, forced, history, report};
 use crate::Obstacle;
 use crate::fence::Fences;
@@ -37,12 +37,12 @@ impl Recovery<'_> {
         let has_fences = node.host.format().max(node.host.net().shared_format()) >= FormatVersion(17);
         let fenced =
             Some(self.absent.lock().clone()).filter(|it| has_fences && Fences::raise(node, it)).unwrap_or_default();
-        let question = &AskFenced(fenced.clone());
+        let question = &fenced.clone();
         let unfenced = |report| FencedReport { report, is_recovered: false, fences: BTreeMap::new() };
         let ask = |peer| async move {
             let reply = match has_fences {
-                true => node.host.call(peer, question, CALL_TIMEOUT).await,
-                false => node.host.call(peer, &AskReport, CALL_TIMEOUT).await.map(|it| it.map(unfenced)),
+                true => node.call(peer, AskFenced(question.clone()), CALL_TIMEOUT).await,
+                false => node.call(peer, AskReport, CALL_TIMEOUT).await.map(|it| it.map(unfenced)),
             };
             (peer, reply)
         };
@@ -121,9 +121,13 @@ impl Recovery<'_> {
         else {
             return Obstacle::Missing(nodes);
         };
+        // Only a leader can replace a node.
+        let is_most =
+            |voters: &BTreeSet<NodeId>| 2 * voters.iter().filter(|it| reports.contains_key(it)).count() > voters.len();
+        let can_elect = longest(reports.values()).all(|log| log.voters.iter().all(is_most));
         let would_do = |&lost: &NodeId| {
             let absence = Absence { fenced: Absence::missing(&reports), given_up: [lost].into(), ..self.absence() };
-            self.node.settings.listing.present.contains(&lost) && absence.allows(own_id, &reports)
+            can_elect && self.node.settings.listing.present.contains(&lost) && absence.allows(own_id, &reports)
         };
         Obstacle::Stranded { nodes, replaceable: missing.iter().copied().find(would_do).map(|node| node.0) }
     }

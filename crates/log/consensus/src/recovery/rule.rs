@@ -46,6 +46,22 @@ pub(crate) fn generation_of(entry: EntryId) -> u64 {
     entry.leader_id.term >> 32
 }
 
+/// The same, but the entry that appoints a generation's voters counts for that one. It is in the last term of the one before.
+pub(crate) fn generation_begun_by(entry: EntryId) -> u64 {
+    entry.leader_id.term.saturating_add(1) >> 32
+}
+
+/// The logs among `reports` that end in the latest entry, which are those that Raft would go on from.
+///
+/// That is their worth only within one history, so reports that may be of several must have been [vetted](super::history::vetted).
+pub(crate) fn longest<'a>(
+    reports: impl IntoIterator<Item = &'a Report, IntoIter: Clone>,
+) -> impl Iterator<Item = &'a Report> + Clone {
+    let reports = reports.into_iter();
+    let last = reports.clone().map(|report| report.holds.entry).max();
+    reports.filter(move |report| Some(report.holds.entry) == last)
+}
+
 /// A bound on all that a node may have promised before it started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Floor {
@@ -99,6 +115,11 @@ impl Report {
     /// Whether `node` is the only voter in its log, as far as that is sound.
     pub(crate) fn is_alone(&self, node: NodeId) -> bool {
         self.voters == [[node].into()]
+    }
+
+    /// How far its log goes, or went before it was damaged.
+    pub(crate) fn reached(&self) -> EntryId {
+        self.held_before_damage.unwrap_or(self.holds.entry)
     }
 
     /// Whether it has no sign of ever having taken part.
@@ -155,9 +176,9 @@ impl Sweep {
     /// many have lost their disks.
     pub fn of(reports: &BTreeMap<NodeId, Report>) -> Result<Self, Vec<NodeId>> {
         // An old disk may name members that have left, so the longest log says who they are.
-        let Some(longest) = reports.values().max_by_key(|report| report.holds.entry) else { return Err(Vec::new()) };
+        let as_long = longest(reports.values());
+        let Some(longest) = as_long.clone().last() else { return Err(Vec::new()) };
         // Logs of one length can differ in that, as a node that is alone in its log adds those that may have joined it.
-        let as_long = reports.values().filter(|report| report.holds.entry == longest.holds.entry);
         let members = BTreeSet::from_iter(as_long.flat_map(|report| &report.members));
         let missing: Vec<_> = members.into_iter().copied().filter(|node| !reports.contains_key(node)).collect();
         if !missing.is_empty() {
@@ -191,7 +212,7 @@ impl Sweep {
     /// any of them has applied. Once the generation has begun, the operator's word has no more effect.
     pub fn in_generation(reports: &BTreeMap<NodeId, Report>, generation: &Generation) -> Result<Self, Vec<NodeId>> {
         let (strict, term) = (Self::of(reports), first_term(generation));
-        let longest = reports.values().max_by_key(|report| report.holds.entry);
+        let longest = longest(reports.values()).last();
         let Some(longest) = longest.filter(|longest| longest.holds.entry.leader_id < term) else { return strict };
         let missing = strict.err().unwrap_or_default();
         // Without a majority nothing could be committed, and a node with an old disk could miss that it has begun.

@@ -10,21 +10,24 @@ use std::sync::Arc;
 
 use roundhouse_model::NodeId;
 
-use super::rule::Report;
+use super::history::vetted;
+use super::rule::{Report, longest};
 use crate::copy::LocalCopy;
 use crate::node::Node;
 use crate::types::{Payload, damaged};
 
-/// Whether the log of `own_id` is sound, the longest that has answered, and of the history that most members have.
+/// Whether the log of `own_id` is sound, as long as those of all `log_nodes` that have answered, and of the history that most members have.
 ///
+/// Readers know of no standby, so a longer log there must not keep these quiet.
 /// One disk alone may be from an earlier start of the cluster, whose batches had other results.
-pub(super) fn may_show(own_id: NodeId, reports: &BTreeMap<NodeId, Report>) -> bool {
-    let own = &reports[&own_id];
+pub(super) fn may_show(own_id: NodeId, log_nodes: &[NodeId], reports: &BTreeMap<NodeId, Report>) -> bool {
+    let Ok(reports) = vetted(reports) else { return false };
+    let (own, rivals) = (&reports[&own_id], reports.iter().filter(|(it, _)| **it == own_id || log_nodes.contains(it)));
     let agrees = |node: &&NodeId| reports.get(node).is_some_and(|report| report.history == own.history);
     own.history.number().is_some()
         && own.held_before_damage.is_none()
         && 2 * own.members.iter().filter(agrees).count() > own.members.len()
-        && reports.values().all(|report| report.holds.entry <= own.holds.entry)
+        && longest(rivals.map(|(_, report)| report)).any(|report| report == own)
 }
 
 /// Applies the entries that this log itself proves to be committed, and says so in the status.

@@ -6,3 +6,4 @@ mod reads;
 mod rig;
 mod stories;
 mod tally;
+mod twice;

@@ -130,6 +130,22 @@ fn a_leader_vouches_while_its_disk_holds_up_what_it_applies_but_not_once_it_is_c
     assert_eq!(group.world.run(leader, |_| async move { log.vouch().await }), Err(Failure::Unsure));
 }
 
+/// A follower that is cut off shows stale reads what it has applied, and no later read that is vouched for may be older.
+#[test]
+fn no_follower_applies_what_the_leader_could_vouch_without() {
+    let mut group = Group::start(6, 3);
+    group.write(1, 0);
+    let leader = group.wait_for_health();
+    group.world.set_slowness(leader, 2_000);
+    let command = group.command(0);
+    let _proposals = [Command::Checkpoint, command].map(|command| group.spawn_proposal(leader, command));
+    group.run_for(Duration::from_millis(200));
+    let shown = group.others(leader).into_iter().map(|node| group.log(node).read(|it| it.count)).max();
+    let log = group.log(leader);
+    let vouched = group.world.run(leader, |_| async move { log.vouch().await.map(|()| log.read(|it| it.count)) });
+    assert!(vouched.ok() >= shown, "{vouched:?} after {shown:?}");
+}
+
 #[test]
 fn a_wiped_follower_gets_every_entry_after_the_cut_and_the_disk_is_freed() {
     let mut group = Group::start(5, 3);

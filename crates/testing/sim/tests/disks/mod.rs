@@ -1,5 +1,6 @@
 //! Disks that are damaged, foreign, emptied, full, unreadable or hung.
 
+mod emptied;
 mod fetches;
 pub mod histories;
 pub(crate) mod increments;

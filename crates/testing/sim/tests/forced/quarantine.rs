@@ -82,6 +82,26 @@ fn a_log_that_a_recovery_gives_up_can_be_salvaged() {
     );
 }
 
+/// It was named only by an earlier recovery, and its log has never been cut.
+#[test]
+fn a_late_log_with_entries_that_a_recovery_has_gone_on_without_is_not_overwritten() {
+    let (mut sim, [a, b, c]) = start(Cluster::of_size(3));
+    sim.machines.world.cut_power(c);
+    let lost = publish(&mut sim, edges(10..20));
+    stop_all(&mut sim);
+    let last_copy = sim.machines.world.disk(a).copy();
+    [a, b].into_iter().for_each(|node| sim.machines.world.disk(node).wipe());
+    sim.machines.force_recovery(&[]);
+    sim.await_health();
+    sim.machines.world.cut_power(a);
+    sim.machines.world.disk(a).restore(&last_copy);
+    sim.machines.start(a);
+    sim.run_for(5 * SECOND);
+    sim.await_health();
+    assert_eq!(nodes_with_quarantine(&mut sim), [a.0]);
+    assert_eq!(Disks::of(&mut sim.machines).salvage_quarantines().graphs["compat"].edges, lost.edges);
+}
+
 #[test]
 fn drops_moves_restarts_and_a_recovery_that_loses_nothing_leave_no_quarantine() {
     side_by_side([false, true], |is_forced| {

@@ -276,6 +276,9 @@ fn a_lost_addition_is_made_again_if_another_is_finished_first() {
     sim.await_health();
 }
 
+/// A byte of the entry that founds the cluster.
+const HOLE_AT: usize = 600;
+
 /// Only node 0 has the later edges. They lie behind a hole, which node 1 can fill.
 fn recovery_with_a_hole() -> Simulation {
     let (mut sim, _) = start(Cluster::of_size(3));
@@ -284,7 +287,7 @@ fn recovery_with_a_hole() -> Simulation {
     sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
     let mut files = sim.machines.world.disk(NodeId(0)).copy();
     let logs = files.0.iter_mut().filter(|(name, _)| name.starts_with("log-")).map(|(_, bytes)| bytes);
-    logs.max_by_key(|bytes| bytes.len()).unwrap()[600] ^= 1;
+    logs.max_by_key(|bytes| bytes.len()).unwrap()[HOLE_AT] ^= 1;
     sim.machines.world.disk(NodeId(0)).restore(&files);
     sim.machines.force_recovery(&[NodeId(2)]);
     sim.machines.start_all();
@@ -337,7 +340,17 @@ fn a_damaged_log_is_mended_if_the_reads_of_the_node_that_can_do_it_fail_for_a_mo
 
 #[test]
 fn a_damaged_log_is_mended_by_a_node_that_has_a_bad_sector_in_another_entry() {
-    [1_050, 1_350, 1_950].into_iter().for_each(mend_while_reads_fail);
+    const HEADER_BYTES: usize = 24;
+    let log = recovery_with_a_hole().machines.log_of(NodeId(1));
+    let file = log.0.values().max_by_key(|bytes| bytes.len()).unwrap();
+    let next = |&at: &usize| {
+        let record_bytes = u32::from_le_bytes(file.get(at + 12..at + 16)?.try_into().unwrap());
+        Some(at + HEADER_BYTES + record_bytes as usize)
+    };
+    // Seals and records take turns after the record with the hole.
+    let frames = Vec::from_iter(std::iter::successors(Some(0), next).filter(|&at| at > HOLE_AT));
+    let (seals, header, body) = ([frames[0], frames[10]], frames[11], frames[5] + HEADER_BYTES);
+    seals.into_iter().chain([header, body]).for_each(|at| mend_while_reads_fail(at as u64 + 10));
 }
 
 /// The state at a cut still needs the entries before it. Only a later entry says that a checkpoint has taken their place.

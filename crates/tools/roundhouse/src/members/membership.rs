@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use roundhouse_model::{FormatVersion, NodeId, mix};
 use roundhouse_plan::{Cluster, NodeConfig, Pending, Plan};
 use roundhouse_protocol::{Admin, AdminError, GetPlacement, GetStatus, GiveUp, NodeEntry, Progress, Roles, WhoLeads};
+use tokio::task::JoinSet;
 
 use super::Place;
 use crate::connect::{self, Target};
@@ -108,15 +109,18 @@ impl Membership {
     pub fn give_up(&self, lost: NodeId) -> Result<()> {
         connect::as_guest(&self.plan, &self.path, async |host, log| {
             let (began, mut has_said) = (Instant::now(), false);
-            let others = [&self.plan.log_contacts()[..], self.plan.log_standbys()].concat();
+            // Any node may have been given a vote.
+            let others = Vec::from_iter(self.plan.cluster().present().map(|node| node.id).filter(|&node| node != lost));
             while log.ask(&GetPlacement, LEADER_TIMEOUT.min(self.patience)).await.is_err() {
                 if !std::mem::replace(&mut has_said, true) {
                     remark!("waiting for a leader of the log");
                 }
                 ensure!(began.elapsed() < self.patience, NO_LEADER);
-                for &node in others.iter().filter(|&&node| node != lost) {
-                    let _or_the_next_time = host.call(node, &GiveUp(lost), LEADER_TIMEOUT).await;
+                let mut calls = JoinSet::new();
+                for (node, host) in others.iter().map(|&node| (node, host.clone())) {
+                    calls.spawn(async move { host.call(node, &GiveUp(lost), LEADER_TIMEOUT).await });
                 }
+                let _or_the_next_time = calls.join_all().await;
             }
             Ok(())
         })
