@@ -71,6 +71,10 @@ impl Incarnations {
         Self { own_id: host.id(), own: own.into(), latest: watch::Sender::new([(host.id(), own)].into()) }
     }
 
+    pub fn own(&self) -> Incarnation {
+        *self.own.lock()
+    }
+
     /// Whether a later process of this node is known.
     pub fn is_superseded(&self) -> bool {
         self.latest.borrow()[&self.own_id] > *self.own.lock()

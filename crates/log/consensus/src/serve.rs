@@ -88,14 +88,15 @@ fn handle_if<C, T, F>(
 {
     let shared = node.clone();
     node.host.serve(move |from: NodeId, Stamped(call, stamp)| {
-        let node = shared.clone();
+        let (node, asked_as) = (shared.clone(), shared.incarnations.own());
         let is_heard = node.meet(from)
             && node.may_hear(from, stamp.as_ref())
             && stamp.as_ref().is_none_or(|stamp| suits(Standing::of(&node), stamp.standing));
         let reply = OptionFuture::from(is_heard.then(|| timeout(PROPOSAL_TIMEOUT, handler(node.clone(), call))));
         async move {
             // A later process of either may have been heard of meanwhile.
-            let reply = reply.await.and_then(Result::ok).flatten().filter(|_| node.may_hear(from, stamp.as_ref()));
+            let is_current = || node.may_hear(from, stamp.as_ref()) && node.incarnations.own() == asked_as;
+            let reply = reply.await.and_then(Result::ok).flatten().filter(|_| is_current());
             Stamped(reply, stamp.map(|_| node.stamp()))
         }
     });

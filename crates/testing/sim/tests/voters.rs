@@ -357,3 +357,14 @@ fn the_status_warns_of_a_zone_with_two_of_four_log_nodes() {
     let warnings = started(&cluster).await_health().warnings.concat();
     assert!(warnings.contains("has 2 of the log's 4 nodes"), "{warnings}");
 }
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "nothing is saved"]
+fn four_voters_that_were_six_restart_without_one() {
+    let mut sim = started(&Cluster { memory_bytes: 1 << 30, ..Cluster::of_size(6) });
+    sim.machines.world.cut_power(NodeId(3));
+    sim.run_for(20 * SECOND);
+    sim.machines.world.cut_power(NodeId(2));
+    assert!(gap_after_restart(&mut sim, &[0, 1, 4, 5].map(NodeId)) < GAP_MAX);
+}
