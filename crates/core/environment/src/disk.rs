@@ -63,6 +63,11 @@ pub trait Disk: Send + Sync {
     fn space(&self) -> Option<Space> {
         None
     }
+
+    /// Tells the device from the others of its computer, if the system does.
+    fn device(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// How full the device under a folder is.
@@ -72,6 +77,18 @@ pub struct Space {
     pub free_bytes: u64,
     /// Its size.
     pub total_bytes: u64,
+}
+
+impl Space {
+    /// The last of the device, which only the log may use.
+    pub fn log_reserve_bytes(self) -> u64 {
+        (self.total_bytes / 64).min(32 << 20)
+    }
+
+    /// What can still be written beside that.
+    pub fn usable_bytes(self) -> u64 {
+        self.free_bytes.saturating_sub(self.log_reserve_bytes())
+    }
 }
 
 /// A folder that can only be read. It is a [`Disk`] that refuses every change.

@@ -49,7 +49,7 @@ pub use net::{FRAME_BYTES_MAX, HUSH_MAX, Hushed, Net};
 pub use panics::{contain_panic, is_panic_contained};
 pub use rpc::{Call, NoAnswer, Notice, is_away_from_home, send_from};
 pub use version::Version;
-pub use vitals::{READ_KIND_MIN, Vitals};
+pub use vitals::{FileSizes, READ_KIND_MIN, Vitals};
 
 /// What differs between a real machine and a simulated one.
 pub struct Machine {

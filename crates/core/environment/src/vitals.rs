@@ -17,7 +17,7 @@ pub const READ_KIND_MIN: u8 = 128;
 /// How long another node counts as a peer after the last message to it or from it.
 const PEER_MEMORY: Duration = Duration::from_secs(10);
 
-/// One node's use of its machine. The counts are for operators to see, and no decision may rest on them.
+/// One node's use of its machine. The counts of its traffic are for operators to see, and no decision may rest on them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vitals {
     /// How much memory the process holds.
@@ -39,10 +39,25 @@ pub struct Vitals {
     /// How full its disk is, if that is known.
     #[serde(with = "Since::<17>")]
     pub space: Option<Space>,
+    /// See [`Disk::device`].
+    #[serde(with = "Since::<18>")]
+    pub device: Option<u64>,
+    /// What its worker has on that disk.
+    #[serde(with = "Since::<18>")]
+    pub files: Option<FileSizes>,
+}
+
+/// The sizes of a worker's files.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileSizes {
+    /// About what the running cells whose checkpoints it holds would take, if they were saved whole as of the newest.
+    pub saved_bytes: u64,
+    /// Those without a name: outboxes, views, undo logs, exports and the working data of jobs.
+    pub temporary_bytes: u64,
 }
 
 impl Vitals {
-    /// What the disk should keep free for the log and the next checkpoints. Those grow with what the node holds.
+    /// What inserts leave free on the disk, beyond all that the node's files are expected to take.
     pub fn disk_reserve_bytes(&self) -> Option<u64> {
         Some((self.space?.total_bytes / 10).min(self.resident_bytes.saturating_mul(2).saturating_add(1 << 30)))
     }
@@ -103,6 +118,8 @@ impl Meter {
             version: Version::current(),
             newest_format,
             space,
+            device: disk.device(),
+            files: None,
         }
     }
 }

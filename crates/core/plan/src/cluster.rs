@@ -398,7 +398,7 @@ impl NodeConfig {
 
     /// Whether it runs on the same computer as `other`. All loopback addresses do, although each counts as a machine.
     pub fn shares_computer_with(&self, other: &Self) -> bool {
-        self.host() == other.host() || [self, other].iter().all(|node| node.address.starts_with("127."))
+        computer_of(&self.address) == computer_of(&other.address)
     }
 
     /// The machine that it runs on.
@@ -408,7 +408,7 @@ impl NodeConfig {
 
     /// The host of its address.
     pub fn host(&self) -> &str {
-        self.address.rsplit_once(':').map_or(&self.address, |(host, _port)| host)
+        host_of(&self.address)
     }
 
     /// Where it serves clients, if it is a gateway.
@@ -420,4 +420,13 @@ impl NodeConfig {
     fn port(&self) -> Option<u16> {
         self.address.rsplit_once(':')?.1.parse().ok()
     }
+}
+
+fn host_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _port)| host)
+}
+
+/// What tells the computer of the node at `address` from others. All loopback addresses are of one.
+pub fn computer_of(address: &str) -> &str {
+    if address.starts_with("127.") { "127." } else { host_of(address) }
 }

@@ -27,7 +27,7 @@ mod target;
 mod voters;
 mod zones;
 
-pub use cluster::{Cluster, NodeConfig, Pending, PlanError};
+pub use cluster::{Cluster, NodeConfig, Pending, PlanError, computer_of};
 pub use plan::{BETWEENNESS, MATCHING, Plan, REPLICAS};
 pub use policy::Policy;
 pub use second_replica::{GAINING_PERCENT_MAX, SecondReplica};

@@ -88,7 +88,7 @@ pub use heartbeat::{
 };
 pub use leader::{Leadership, LogClient, Probe, WhoLeads};
 pub use messages::{Message, Page, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};
-pub use migration::{CountFor, Migration};
+pub use migration::{CountFor, MeasureExport, Migration};
 pub use names::{FindNames, ReadNames};
 pub use news::{Amendment, PlacementNews};
 pub use pieces::{ExportPart, FetchExport, FetchPiece, HoldLog, Lease, PartStart, Piece, Recheck};
@@ -99,7 +99,7 @@ pub use placement::{
 pub use prices::{FindPrices, PricePage, ReadPrices};
 pub use quarantine::NoteQuarantine;
 pub use read::{Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage, trim_results};
-pub use roundhouse_environment::{Space, Vitals};
+pub use roundhouse_environment::{FileSizes, Space, Vitals};
 pub use sources::{
     CheckpointPositions, GetSource, ListSources, Positions, PositionsAt, Provenance, SOURCE_POSITION_BYTES_MAX,
     SourceState, SourceStep,

@@ -1,6 +1,6 @@
 //! A graph on its way from one layout to the next.
 
-use roundhouse_model::{Batch, LayoutId};
+use roundhouse_model::{Batch, FormatVersion, LayoutId};
 use roundhouse_rounds::{Forecast, Layout};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,16 @@ pub struct CountFor {
     pub wait_ms: u32,
 }
 call!(57, CountFor => Option<(Forecast, Batch)>);
+
+/// Asks in the same way how many bytes the cell's export for that layout would have.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MeasureExport(pub CountFor);
+call!(62, MeasureExport => Option<u64>);
+
+impl MeasureExport {
+    /// The first format that has this call.
+    pub const FORMAT: FormatVersion = FormatVersion(18);
+}
 
 /// The two layouts of one graph, from the entry that chose the new one until that has a stable checkpoint.
 ///

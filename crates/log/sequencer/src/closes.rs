@@ -32,8 +32,9 @@ const AWAITED_TIMEOUT: Duration = Duration::from_secs(1);
 
 type Closed = FromLeader<Result<Batch, Refusal>>;
 
-/// `closing`, with what a backup has ordered.
+/// `closing`, with what the disks call for and a backup has ordered.
 pub(crate) fn heed_order(tenure: &Tenure, closing: Closing) -> Closing {
+    let closing = tenure.roll.disks.heed(closing);
     match tenure.order.as_ref().filter(|order| Instant::now() < order.until) {
         Some(order) => Closing { saving: order.graphs.clone(), is_for_backup: order.is_ripe, ..closing },
         None => closing,

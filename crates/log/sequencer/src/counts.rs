@@ -20,7 +20,7 @@ const HASHES_FOR_EVENNESS_MAX: u64 = 4;
 /// A restore would fail otherwise, and only two hashes in nine keep three hubs apart on three cells.
 const HASHES_FOR_A_RESTORE_MAX: u64 = 48;
 /// How many cells are asked at once.
-const CALLS_MAX: usize = 64;
+pub(crate) const CALLS_MAX: usize = 64;
 /// A cell of gigabytes takes minutes to count. The wait ends sooner if its node is lost.
 const COUNT_TIMEOUT: Duration = Duration::from_secs(1);
 const COUNTED_BYTES_PER_MS: u64 = 5_000;
@@ -128,8 +128,7 @@ async fn hand_out_open_batch(log_node: &LogNode, measure: LayoutId) -> FromLeade
 /// The forecast of all cells, and the jobs after which they counted. `None` if one of them did not.
 async fn ask(log_node: &LogNode, question: &Question) -> Option<(Forecast, RangeInclusive<Batch>)> {
     let first = question.call;
-    let timeout =
-        COUNT_TIMEOUT + Duration::from_millis(u64::from(first.wait_ms) + question.cell_bytes / COUNTED_BYTES_PER_MS);
+    let timeout = count_timeout(first, question.cell_bytes);
     let ask = |(cell, nodes)| {
         first_answer(
             log_node,
@@ -140,16 +139,31 @@ async fn ask(log_node: &LogNode, question: &Question) -> Option<(Forecast, Range
     };
     let mut answers = stream::iter((0..).zip(question.replica_nodes.clone())).map(ask).buffer_unordered(CALLS_MAX);
     let (mut sum, mut jobs) = (Forecast::default(), Vec::new());
+    while let Some(answer) = while_cells_live(log_node, first.after.measure, answers.next()).await? {
+        let (forecast, job) = answer?;
+        sum = sum.plus(forecast);
+        jobs.push(job);
+    }
+    Some((sum, *jobs.iter().min()?..=*jobs.iter().max()?))
+}
+
+/// How long a cell of `cell_bytes` may take to answer `call`.
+pub(crate) fn count_timeout(call: CountFor, cell_bytes: u64) -> Duration {
+    COUNT_TIMEOUT + Duration::from_millis(u64::from(call.wait_ms) + cell_bytes / COUNTED_BYTES_PER_MS)
+}
+
+/// The outcome of `work`, unless a cell of `measure` is lost before that.
+pub(crate) async fn while_cells_live<T>(
+    log_node: &LogNode,
+    measure: LayoutId,
+    work: impl Future<Output = T>,
+) -> Option<T> {
+    let mut work = std::pin::pin!(work);
     loop {
         tokio::select! {
             biased;
-            answer = answers.next() => {
-                let Some(answer) = answer else { return Some((sum, *jobs.iter().min()?..=*jobs.iter().max()?)) };
-                let (forecast, job) = answer?;
-                sum = sum.plus(forecast);
-                jobs.push(job);
-            }
-            () = sleep(WATCH_PAUSE) => has_live_cells(log_node, first.after.measure).then_some(())?,
+            outcome = &mut work => return Some(outcome),
+            () = sleep(WATCH_PAUSE) => has_live_cells(log_node, measure).then_some(())?,
         }
     }
 }

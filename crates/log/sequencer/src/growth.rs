@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::log_node::{LogNode, Tenure};
 use crate::volatile::Resizing;
-use crate::{counts, repacking};
+use crate::{counts, move_space, repacking};
 
 const LOOK_PAUSE: Duration = Duration::from_millis(500);
 /// How long a refused insert waits to learn whether its graph will move.
@@ -204,8 +204,10 @@ async fn try_each(log_node: &LogNode, prospects: impl Iterator<Item = Prospect>)
         };
         let hindrance = match counted {
             Ok(candidate) => match aside(log_node, move |survey| survey.place_candidate(candidate)).await? {
-                Some(migration_plan) if begin(log_node, migration_plan.clone()).await? => return Ok(true),
-                Some(_) => Hindrance::NotYet,
+                Some(migration_plan) => match begin(log_node, migration_plan).await? {
+                    Ok(()) => return Ok(true),
+                    Err(hindrance) => hindrance,
+                },
                 None => Hindrance::NoNodes,
             },
             Err(hindrance) => hindrance,
@@ -268,12 +270,11 @@ async fn fit(log_node: &LogNode, nodes: &[NodeEntry]) -> FromLeader<()> {
         }
     }
     // If one is declined, the rest is planned anew.
-    if let Some(migration_plan) = moves.pop_front()
-        && begin(log_node, migration_plan).await?
-    {
-        edit(&mut |resizing| resizing.moves = std::mem::take(&mut moves))?;
+    let Some(migration_plan) = moves.pop_front() else { return Ok(()) };
+    match begin(log_node, migration_plan).await? {
+        Ok(()) => edit(&mut |resizing| resizing.moves = std::mem::take(&mut moves)),
+        Err(hindrance) => edit(&mut |resizing| resizing.is_refused = hindrance != Hindrance::NotYet),
     }
-    Ok(())
 }
 
 async fn plan_to_fit(log_node: &LogNode, nodes: &[NodeEntry]) -> FromLeader<Result<Vec<MigrationPlan>, Hindrance>> {
@@ -307,8 +308,12 @@ pub(crate) async fn aside<T: Send + 'static>(
     Ok(log_node.host.blocking(move || plan(&Survey::new(&cluster_state, &roll, now_ms))).await)
 }
 
-/// Commits the entry that begins a move, and says whether that was still possible.
-async fn begin(log_node: &LogNode, migration_plan: MigrationPlan) -> FromLeader<bool> {
+/// Commits the entry that begins a move, unless that is no longer possible or the disks cannot take it.
+async fn begin(log_node: &LogNode, migration_plan: MigrationPlan) -> FromLeader<Result<(), Hindrance>> {
+    let export_bytes = match move_space::weigh(log_node, &migration_plan).await? {
+        Ok(export_bytes) => export_bytes,
+        Err(hindrance) => return Ok(Err(hindrance)),
+    };
     let (from, grid, need_bytes) =
         (migration_plan.from, migration_plan.policy.grid, migration_plan.need.reservation_bytes(0));
     // Nodes may have come or gone while the cells counted.
@@ -319,15 +324,19 @@ async fn begin(log_node: &LogNode, migration_plan: MigrationPlan) -> FromLeader<
         let may_begin = survey.is_settled() || (ignores_faults && survey.is_still());
         (may_begin && cluster_state.has(from)).then(|| cluster_state.name(from).to_owned())
     })?;
-    let Some(graph) = graph else { return Ok(false) };
-    let has_begun = log_node.propose(Command::MigrationPlan(Box::new(migration_plan))).await? == Answer::Noted;
+    let Some(graph) = graph else { return Ok(Err(Hindrance::NotYet)) };
+    let has_begun = log_node.propose(Command::MigrationPlan(Box::new(migration_plan.clone()))).await? == Answer::Noted;
     if has_begun {
         let waits_for_room =
             log_node.read(|cluster_state| cluster_state.placement().migrations.iter().any(|it| it.saved_as.is_some()));
         tracing::info!(graph, grid.rows, grid.columns, need_bytes, waits_for_room, "moving a graph to another grid");
         tell_all(log_node);
+        log_node.lead(|cluster_state, tenure| {
+            let now_ms = tenure.now_ms();
+            tenure.roll.note_move(cluster_state, &migration_plan, &export_bytes, now_ms);
+        })?;
     }
-    Ok(has_begun)
+    Ok(if has_begun { Ok(()) } else { Err(Hindrance::NotYet) })
 }
 
 /// Sends every node the placement. Results wait for the workers to act on it, and a heartbeat would fetch it up to 0.7 s later.

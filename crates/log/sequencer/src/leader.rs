@@ -158,7 +158,11 @@ async fn do_chores(log_node: Arc<LogNode>) {
         log_node.begin_generation().await;
         let chore = log_node.lead(|cluster_state, tenure| {
             log_node.archives.report_to(cluster_state, tenure);
-            next_chore(cluster_state, tenure, &log_node.plan, &mut upkept_ms)
+            let chore = next_chore(cluster_state, tenure, &log_node.plan, &mut upkept_ms);
+            if tenure.roll.disks.wants_checkpoints() {
+                log_node.close_asked.notify_one();
+            }
+            chore
         });
         if let Ok(Some(command)) = chore {
             // Many graphs make more checkpoints than there are looks, and the log is cut only once all are stable.
@@ -225,8 +229,9 @@ async fn carry_out(log_node: &LogNode, command: Command) -> bool {
 
 fn next_chore(cluster_state: &ClusterState, tenure: &mut Tenure, plan: &Plan, upkept_ms: &mut u64) -> Option<Command> {
     let (now_ms, cluster) = (tenure.now_ms(), plan.cluster());
+    tenure.roll.review_disks(cluster_state, now_ms);
+    tracing::trace!(target: "disks", watch = ?tenure.roll.disks);
     let survey = Survey::new(cluster_state, &tenure.roll, now_ms);
-    tenure.lacks_disk_space = survey.lacks_disk_space();
     let place = |moves: Vec<_>| (!moves.is_empty()).then_some(Command::Place(moves));
     let urgent = place(survey.rescues())
         .or_else(|| survey.chore(Limits::of(cluster)))

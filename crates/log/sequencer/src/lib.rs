@@ -35,6 +35,7 @@ mod founding;
 mod growth;
 mod leader;
 mod log_node;
+mod move_space;
 mod pipes;
 #[cfg(feature = "planted-bugs")]
 pub mod planted;

@@ -135,8 +135,6 @@ pub(crate) struct Tenure {
     pub dropped_ms: Option<u64>,
     /// When a write last met an obstacle.
     pub held_write_ms: Option<u64>,
-    /// Whether inserts are refused to keep the disks from filling up.
-    pub lacks_disk_space: bool,
     /// The last batch that a client has asked the leader to close.
     pub asked_batch: Option<Batch>,
     /// The checkpoints that a backup is about to order.
@@ -171,7 +169,6 @@ impl Tenure {
             wanted_room_ms: None,
             dropped_ms: None,
             held_write_ms: None,
-            lacks_disk_space: false,
             asked_batch: None,
             order: None,
             growth: Growth::default(),

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use roundhouse_cluster_state::leader::{Intake, Passage, Refused, needs_disk_space};
+use roundhouse_cluster_state::leader::{Intake, Passage, Refused};
 use roundhouse_cluster_state::{ClusterState, Command, Obstacle, Verdict, retry_key};
 use roundhouse_model::{LayoutId, Records};
 use roundhouse_protocol::{Fate, FromLeader, HasLost, Refusal, Request, Submit, SubmitEach, Ticket};
@@ -152,13 +152,14 @@ impl Writes {
                 return Ok(fate);
             }
         }
+        let weight_bytes = request.weight_bytes();
         request.records = Records::default();
         drop((memory, place));
         // Even a request that has found no memory starts its producer's hour again.
         if self.log_node.lead(|cluster_state, tenure| cluster_state.needs_refresh(request, tenure.now_ms()))? {
             let _judged_below = self.bundler.save(Request::of_producer(request.producer.clone())).await?;
         }
-        let fate = Box::pin(answer_without_the_log(&self.log_node, request)).await?;
+        let fate = Box::pin(answer_without_the_log(&self.log_node, (request, weight_bytes))).await?;
         Ok(if look == Look::Queued && fate == Err(Refusal::Busy) { Err(Obstacle::Queue.into()) } else { fate })
     }
 
@@ -167,7 +168,7 @@ impl Writes {
         let (mut news, mut held_until, mut has_contended) = (self.log_node.news(), place.came_at + HOLD, false);
         loop {
             let (look, verdict) = self.log_node.lead(|cluster_state, tenure| {
-                let verdict = judge(&self.log_node, cluster_state, tenure, request);
+                let verdict = judge(&self.log_node, cluster_state, tenure, (request, request.weight_bytes()));
                 (self.look(cluster_state, tenure, (request, verdict), place), verdict)
             })?;
             if let (Look::Held { .. }, Verdict::Refuse(obstacle)) = (look, verdict)
@@ -268,11 +269,11 @@ fn is_early(request: &Request, verdict: Verdict) -> bool {
         && request.producer.as_ref().is_some_and(|it| it.seq == latest + 2)
 }
 
-/// The receipt of a repeat, or a refusal.
-async fn answer_without_the_log(log_node: &LogNode, request: &Request) -> Saved {
+/// The receipt of a repeat, or a refusal. The request has given up its records, and comes with the size that it had.
+async fn answer_without_the_log(log_node: &LogNode, sized @ (request, _): (&Request, u64)) -> Saved {
     // A deposed leader does not know what its successor applied, and might refuse a repeat that is owed a receipt.
     log_node.confirm().await?;
-    Ok(match log_node.lead(|cluster_state, tenure| judge(log_node, cluster_state, tenure, request))? {
+    Ok(match log_node.lead(|cluster_state, tenure| judge(log_node, cluster_state, tenure, sized))? {
         Verdict::Repeat(receipt) => Ok(receipt),
         verdict if is_renewal(request, verdict) => Err(Refusal::Busy),
         Verdict::Refuse(obstacle) => {
@@ -284,10 +285,17 @@ async fn answer_without_the_log(log_node: &LogNode, request: &Request) -> Saved 
 }
 
 /// The cluster state's verdict. If the request wants room that can be got back, this also sets about that.
-fn judge(log_node: &LogNode, cluster_state: &ClusterState, tenure: &mut Tenure, request: &Request) -> Verdict {
+fn judge(
+    log_node: &LogNode,
+    cluster_state: &ClusterState,
+    tenure: &mut Tenure,
+    sized @ (request, _): (&Request, u64),
+) -> Verdict {
     let now_ms = tenure.now_ms();
     let verdict = match cluster_state.judge(request, now_ms) {
-        Verdict::Accept if tenure.lacks_disk_space && needs_disk_space(request) => Verdict::Refuse(Obstacle::DiskFull),
+        Verdict::Accept if let Some(obstacle) = tenure.roll.disks.obstacle(cluster_state, sized, now_ms) => {
+            Verdict::Refuse(obstacle)
+        }
         // Claims are few, and a truck is waiting for each.
         Verdict::Accept if tenure.growth.held == Some(request.measure) && request.job_share == 0 => {
             Verdict::Refuse(Obstacle::Moving)
@@ -330,7 +338,12 @@ fn is_passing(cluster_state: &ClusterState, request: &Request, verdict: Verdict)
     matches!(
         verdict,
         Verdict::Refuse(
-            Obstacle::OpenBatch | Obstacle::Jobs | Obstacle::Reservations | Obstacle::Freeing | Obstacle::Unweighed
+            Obstacle::OpenBatch
+                | Obstacle::Jobs
+                | Obstacle::Reservations
+                | Obstacle::Freeing
+                | Obstacle::Unweighed
+                | Obstacle::Disks
         )
     ) && cluster_state.is_urgent(request.measure)
 }

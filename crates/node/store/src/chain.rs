@@ -225,6 +225,12 @@ impl Chain {
         })
     }
 
+    /// About what its cell would take in one segment. A chain of many has that once, and up to as much again in outdated changes.
+    pub fn whole_bytes(&self) -> io::Result<u64> {
+        let lens = self.segments.iter().map(|segment| segment.file.len_bytes()).collect::<io::Result<Vec<_>>>()?;
+        Ok(lens.iter().copied().fold(lens.iter().sum::<u64>() / 2, u64::max))
+    }
+
     /// The checkpoints whose files it needs, some of them several times.
     pub fn files(&self) -> impl Iterator<Item = Holding> {
         self.segments.iter().map(|segment| Holding { batch: segment.lies_in, ..segment.which })

@@ -9,6 +9,8 @@
 
 use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use roundhouse_environment::{Disk, File, FileWriter};
@@ -102,6 +104,42 @@ pub fn write(
     splitter.end_stripe()?;
     splitter.write_head(&[])?;
     splitter.out.into_inner()?.seal()
+}
+
+/// About how large the file of [`write()`] would be. It writes nothing, and leaves the prices out.
+pub fn measure(which: Holding, cell: &dyn Cell, history: &History, successor: &dyn Measure) -> io::Result<u64> {
+    write(Arc::new(Gauge::default()), which, cell, history, None, successor)?.len_bytes()
+}
+
+/// A file that keeps only its length.
+#[derive(Default)]
+struct Gauge(AtomicU64);
+
+impl File for Gauge {
+    fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        self.0.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn len_bytes(&self) -> io::Result<u64> {
+        Ok(self.0.load(Ordering::Relaxed))
+    }
+
+    fn write_at(&self, _: u64, _: &[u8]) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn read_at(&self, _: u64, _: &mut [u8]) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn write_back(&self) -> io::Result<Option<Duration>> {
+        Ok(None)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Whether `file` ends in an empty head. A checkpoint has an offset there, which would have to be over 2^55.

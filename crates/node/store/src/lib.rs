@@ -10,7 +10,7 @@
 //! - [`Runs`] has updates that are on their way to a backup or a converted cell.
 //!
 //! The first five are never synced and do not outlive the process, because a replay makes them again. All of them check
-//! what they read back, and give an error in place of a wrong byte.
+//! what they read back, and give an error in place of a wrong byte. They are written through a [`Tenant`], which leaves the log its space.
 //!
 //! ```
 //! use roundhouse_model::Batch;
@@ -46,6 +46,7 @@ mod prices;
 pub mod quarantine;
 mod runs;
 mod scratch;
+mod tenant;
 
 use std::io;
 
@@ -55,6 +56,7 @@ pub use outbox::Outbox;
 pub use prices::{PriceList, SortedPrices};
 pub use runs::{Runs, RunsBuilder};
 pub use scratch::DiskScratch;
+pub use tenant::Tenant;
 
 fn damaged(what: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("{what} is damaged"))

@@ -108,6 +108,11 @@ impl Outbox {
         self.index.lock().is_sealed = true;
     }
 
+    /// The size of its files.
+    pub fn len_bytes(&self) -> u64 {
+        self.index.lock().segments.iter().map(|segment| segment.end).sum()
+    }
+
     /// The stamp of the last messages sent.
     pub fn newest(&self) -> Option<Stamp> {
         self.index.lock().newest

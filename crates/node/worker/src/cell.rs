@@ -110,7 +110,7 @@ pub(crate) async fn run(
     };
     let mut state = load(shared, handle, Holding { measure: handle.measure, cell: id, batch: loaded }, lease).await?;
     let has_undo = handle.definition.edge_source() == Some(EdgeSource::Cell);
-    state.undo = has_undo.then(|| UndoLog::new(shared.host.disk().clone(), first));
+    state.undo = has_undo.then(|| UndoLog::new(shared.disk(), first));
     *handle.edges.names.lock() = state.cell.names().as_ref().map(NameTables::downgrade).unwrap_or_default();
     state.prover.show(loaded, handle);
     handle.results.send_replace(Some(state.history.results()));
@@ -182,7 +182,7 @@ pub(crate) async fn run(
 }
 
 async fn load(shared: &Arc<Shared>, handle: &CopyHandle, from: Holding, lease: Lease) -> io::Result<State> {
-    let (measure, disk) = (handle.definition.clone(), shared.host.disk().clone());
+    let (measure, disk) = (handle.definition.clone(), shared.disk());
     if from.batch == handle.graph.created {
         return Ok(State {
             cell: measure.new_cell(from.cell),
@@ -322,7 +322,7 @@ impl RunningCell<'_> {
         let own_place = peers.binary_search(&self.id).expect("a cell is its own peer");
         let (mut page, mut inbox, mut round) = (Some(last_page), Vec::new(), Round(0));
         let (format, is_import) = (self.format, after < job.batch && job.batch == self.handle.graph.since);
-        let scratch = AbandonOnDrop(Arc::new(DiskScratch::new(self.shared.host.disk().clone())));
+        let scratch = AbandonOnDrop(Arc::new(DiskScratch::new(self.shared.disk())));
         loop {
             let (handle, page, scratch) = (self.handle.clone(), page.take(), scratch.0.clone());
             let stamp = Stamp { after, stage: stage(round) };
@@ -407,10 +407,12 @@ impl RunningCell<'_> {
         let (files, files_max) = (self.shared.checkpoint_files.clone(), self.shared.checkpoint_files_max);
         // Damage to a lone copy of a chain would spoil all checkpoints that build on it before it is found.
         let is_lone = self.shared.with_placement(which.measure, |it| it.checkpoint_replicas[self.id.index()].len() < 2);
+        let whole_for = self.shared.sizes_to_save_whole(which.measure);
         let save = move |State { cell, history, lineage, prover, .. }: &mut State| {
             lineage.number = lineage.number.wrapping_add(job.checkpoint.is_some().into());
             let unsaved = checkpoint::unsaved(&mut **cell, history);
-            lineage.previous.take_if(|_| is_lone);
+            let is_whole = is_lone || whole_for.contains(&unsaved.whole_bytes);
+            lineage.previous.take_if(|_| is_whole);
             lineage.period_max = lineage
                 .previous
                 .and_then(|(batch, _)| files.period_max_after(Holding { batch, ..which }, unsaved, files_max));
@@ -420,7 +422,7 @@ impl RunningCell<'_> {
             };
             let written = files.write_lock(which).map(begin).transpose();
             lineage.advance(&mut **cell, history);
-            lineage.previous.take_if(|_| is_lone);
+            lineage.previous.take_if(|_| is_whole);
             written
         };
         match self.compute_on(Crew::Step, "checkpoint", save).await {

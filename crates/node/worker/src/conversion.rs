@@ -34,7 +34,7 @@ impl RunningCell<'_> {
             return Ok(());
         }
         let kind = shared.kinds.get(&handle.graph.definition.measure).expect("its measure has been built");
-        let replay = Replay::new(shared.host.disk().clone(), kind.is_bipartite())?;
+        let replay = Replay::new(shared.disk(), kind.is_bipartite())?;
         self.compute(move |state| state.replay = Some(replay)).await;
         self.take_start(stable).await?;
         self.take_jobs(stable, conversion.through).await?;
@@ -73,7 +73,7 @@ impl RunningCell<'_> {
     ///
     /// A forced recovery may go on from a copy of the log that was taken before the upgrade, and adopt such a checkpoint.
     async fn load_if_converted(&self, stable: Batch) -> io::Result<bool> {
-        let (handle, disk) = (self.handle.clone(), self.shared.host.disk().clone());
+        let (handle, disk) = (self.handle.clone(), self.shared.disk());
         if stable <= handle.graph.created || stable < handle.graph.since {
             return Ok(false);
         }

@@ -94,7 +94,7 @@ impl RunningCell<'_> {
             })
         };
         if migration.saved_as.is_none() {
-            self.handle.export.send_replace(Some(write(shared.host.disk().scratch()?).await?));
+            self.handle.export.send_replace(Some(write(shared.disk().scratch()?).await?));
         } else if let Some(write_lock) = shared.checkpoint_files.write_lock(which) {
             let file = write(write_lock.create()?).await?;
             checkpoints::commit_gently(shared.clone(), write_lock, file).await;

@@ -11,15 +11,16 @@ use bytes::Bytes;
 use roundhouse_environment::LoopTurns;
 use roundhouse_model::{Batch, NodeId};
 use roundhouse_protocol::{
-    CellEdges, CountFor, ExportPart, FetchExport, FetchPiece, FindNames, FindPrices, Holding, Lease, Lookup, Piece,
-    Post, Posted, PricePage, ReadEdges, ReadError, ReadNames, ReadPrices, Recheck, Resend, Resent, Scan, ScanPage,
-    Sender, Weigh,
+    CellEdges, CountFor, ExportPart, FetchExport, FetchPiece, FindNames, FindPrices, Holding, Lease, Lookup,
+    MeasureExport, Piece, Post, Posted, PricePage, ReadEdges, ReadError, ReadNames, ReadPrices, Recheck, Resend,
+    Resent, Scan, ScanPage, Sender, Weigh,
 };
-use roundhouse_rounds::{EdgeSource, Forecast, Named};
-use roundhouse_store::Results;
+use roundhouse_rounds::{EdgeSource, Forecast, Measure, Named};
+use roundhouse_store::{Results, export};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use crate::cell::State;
 use crate::checkpoints::{self, KeptViews};
 use crate::edges::{Failure, HubTurn, Source};
 use crate::handle::CopyHandle;
@@ -80,6 +81,7 @@ pub(crate) fn register(shared: &Arc<Shared>) {
     shared.host.serve(with(&server, Server::export_part));
     shared.host.serve(with(&server, Server::weigh));
     shared.host.serve(with(&server, Server::count_for));
+    shared.host.serve(with(&server, Server::measure_export));
     // A view never changes, and is reached through locks. So a busy gateway's lanes read it themselves.
     shared.host.serve_on_any_thread(with(&server, Server::lookup));
     shared.host.serve(with(&server, Server::scan));
@@ -175,18 +177,37 @@ impl Server {
         tokio::time::timeout(READ_WAIT, reached).await.ok()?.ok()?.clone().map(|(_, weight)| weight)
     }
 
-    async fn count_for(self: Arc<Self>, CountFor { after, layout, wait_ms }: CountFor) -> Option<(Forecast, Batch)> {
+    async fn count_for(self: Arc<Self>, call: CountFor) -> Option<(Forecast, Batch)> {
+        let count = |state: &State, successor: &dyn Measure| {
+            (Forecast::of(&*state.cell, successor), state.history.results().through())
+        };
+        self.between_jobs(call, count).await
+    }
+
+    async fn measure_export(self: Arc<Self>, MeasureExport(call): MeasureExport) -> Option<u64> {
+        let measure = move |state: &State, successor: &dyn Measure| {
+            export::measure(call.after, &*state.cell, &state.history, successor)
+        };
+        self.between_jobs(call, measure).await?.ok()
+    }
+
+    /// Has `look` at a cell while it is outside a job, with the measure of another layout.
+    async fn between_jobs<T: Send + 'static>(
+        &self,
+        CountFor { after, layout, wait_ms }: CountFor,
+        look: impl FnOnce(&State, &dyn Measure) -> T + Send + 'static,
+    ) -> Option<T> {
         let _waiting = self.bulk_waiting.try_acquire().ok()?;
         let (handle, _) = self.reach(after).await.ok()?;
         let successor = self.shared.kinds.build(&handle.graph.definition, &layout)?;
         let _turn = tokio::time::timeout(Duration::from_millis(wait_ms.into()), handle.turn.lock()).await.ok()?;
         let state = handle.edges.state.lock().upgrade()?;
-        let count = move || {
+        let look = move || {
             // A copy that was stopped within a job has given up its turn too.
             let state = state.lock();
-            (!state.is_within_job).then(|| (Forecast::of(&*state.cell, &*successor), state.history.results().through()))
+            (!state.is_within_job).then(|| look(&state, &*successor))
         };
-        self.shared.host.blocking(count).await
+        self.shared.host.blocking(look).await
     }
 
     async fn lookup(self: Arc<Self>, Lookup { view, starts, entries_max }: Lookup) -> Result<Vec<ScanPage>, ReadError> {
@@ -265,7 +286,7 @@ impl Server {
     async fn prices(self: Arc<Self>, call: ReadPrices) -> Result<PricePage, ReadError> {
         let (handle, _) = self.reach(call.view).await?;
         let read = handle.prices.reader(call, Instant::now()).ok_or(ReadError::Forgotten)?;
-        let disk = self.shared.host.disk().clone();
+        let disk = self.shared.disk();
         self.on_prices(&handle, move || read(disk)).await
     }
 

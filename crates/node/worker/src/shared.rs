@@ -1,18 +1,19 @@
 //! What all of a worker's tasks share.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roundhouse_environment::Host;
+use roundhouse_environment::{Disk, FileSizes, Host, Vitals};
 use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId};
 use roundhouse_protocol::{
     CellFailure, GetPublished, GetStatus, Heartbeat, Holding, LayoutPlacement, LogClient, Placement, Sender,
 };
 use roundhouse_rounds::Kinds;
-use roundhouse_store::Results;
+use roundhouse_store::{Results, Tenant};
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
@@ -26,10 +27,13 @@ use crate::pins::LeftPins;
 use crate::starvation::StarvationMeter;
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(400);
+/// However many nodes share a disk, about so many keep one checkpoint.
+const SHARING_MAX: usize = 3;
 const FENCE_PAUSE: Duration = Duration::from_millis(20);
 
 pub(crate) struct Shared {
     pub(crate) host: Host,
+    tenant: Arc<Tenant>,
     pub(crate) log: LogClient,
     pub(crate) placement: watch::Receiver<Option<Arc<Placement>>>,
     is_at_rest: watch::Receiver<bool>,
@@ -67,8 +71,10 @@ pub(crate) struct Shared {
 
 impl Shared {
     pub(crate) fn new(parts: Parts) -> Self {
+        let tenant = Arc::new(Tenant::new(parts.host.disk().clone()));
         Self {
-            checkpoint_files: Arc::new(CheckpointFiles::new(parts.host.disk().clone())),
+            checkpoint_files: Arc::new(CheckpointFiles::new(tenant.clone())),
+            tenant,
             fetch_turns: FetchTurns::default(),
             handles: Mutex::default(),
             retired: Mutex::default(),
@@ -96,6 +102,11 @@ impl Shared {
             kinds: parts.kinds,
             round_delay: parts.round_delay,
         }
+    }
+
+    /// Where checkpoints and temporary files are written.
+    pub(crate) fn disk(&self) -> Arc<dyn Disk> {
+        self.tenant.clone()
     }
 
     pub(crate) fn handle(&self, measure: LayoutId, sender: Sender) -> Option<Arc<CopyHandle>> {
@@ -159,6 +170,7 @@ impl Shared {
             Sender::Relay(_) => None,
         };
         let failures = self.failures();
+        self.starvation.look_at_disk(&self.host);
         Heartbeat {
             node: self.host.id(),
             incarnation: self.host.incarnation(),
@@ -168,7 +180,34 @@ impl Shared {
             is_degraded: self.degradation.any(),
             starvation: self.starvation.level(),
             failures,
-            vitals: self.host.vitals(),
+            vitals: Vitals { files: Some(self.file_sizes()), ..self.host.vitals() },
+        }
+    }
+
+    /// The sizes at which a cell of `measure` is saved whole for the sake of the disk. There are none while that has space to spare.
+    ///
+    /// A chain grows to over twice its cell, and keeps what was deleted for a whole lap. Whole checkpoints take just two at their peak.
+    pub(crate) fn sizes_to_save_whole(&self, measure: LayoutId) -> Range<u64> {
+        let (vitals, FileSizes { saved_bytes, temporary_bytes }) = (self.host.vitals(), self.file_sizes());
+        let Some((space, reserve_bytes)) = vitals.space.zip(vitals.disk_reserve_bytes()) else { return 0..0 };
+        let sharing_count = self.neighbour_count.clamp(1, SHARING_MAX) as u64;
+        if space.free_bytes >= sharing_count * (2 * saved_bytes + temporary_bytes) + reserve_bytes {
+            return 0..0;
+        }
+        let is_kept = |nodes: &&Vec<_>| nodes.contains(&self.host.id());
+        let kept_count =
+            self.with_placement(measure, |it| it.checkpoint_replicas.iter().filter(is_kept).count() as u64);
+        // If something else has filled the disk, the leader has kept no space for the other nodes on it.
+        0..space.usable_bytes() / kept_count.max(1) / if vitals.is_disk_low() { sharing_count } else { 1 }
+    }
+
+    fn file_sizes(&self) -> FileSizes {
+        let placement = self.placement.borrow().clone();
+        let part = |measure| placement.as_ref()?.measures.get(&measure);
+        let runs = |measure| part(measure).is_some_and(|part| !part.replica_nodes.is_empty());
+        FileSizes {
+            saved_bytes: self.checkpoint_files.whole_bytes(runs),
+            temporary_bytes: self.tenant.temporary_bytes(),
         }
     }
 

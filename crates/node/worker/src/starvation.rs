@@ -44,6 +44,8 @@ pub(crate) struct StarvationMeter {
     step_count: AtomicUsize,
     step_begun: Notify,
     level: Mutex<Starvation>,
+    /// The append that was under way at the last heartbeat.
+    last_append: Mutex<Option<u64>>,
 }
 
 /// An urgent step that is under way until this is dropped.
@@ -64,6 +66,14 @@ impl StarvationMeter {
         self.step_count.fetch_add(1, Ordering::Relaxed);
         self.step_begun.notify_one();
         Stepping(self)
+    }
+
+    /// Has samples taken if an append may hang, whoever has begun it.
+    pub(crate) fn look_at_disk(&self, host: &Host) {
+        let under_way = host.disk().append_under_way();
+        if std::mem::replace(&mut *self.last_append.lock(), under_way) == under_way && under_way.is_some() {
+            self.step_begun.notify_one();
+        }
     }
 
     /// Takes samples while there are steps, and after that for as long as the node is starved.

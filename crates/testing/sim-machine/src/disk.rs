@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use roundhouse_environment::{Disk, File, Space};
 use tokio::sync::oneshot;
 
-use crate::folder::{Folder, Inode, Naming};
+use crate::folder::{Contents, Folder, Inode, Naming};
 
 /// The tester's side of a disk. The node's side comes from [`SimDisk::mount`]. Clones are the same disk.
 #[derive(Clone)]
@@ -26,9 +26,15 @@ struct State {
     /// When its folder was made. Not every file system records that.
     birth: Option<Duration>,
     space: Option<Space>,
+    /// Its size, if that is limited.
+    size_bytes: Option<u64>,
+    /// The temporary files, which take space for as long as they are open.
+    temporary: Vec<Weak<Mutex<Contents>>>,
     /// Counts changes down. The one that takes it to zero fails, and the power is then gone.
     changes_left: Option<u64>,
     read_fault: Option<ReadFault>,
+    /// Picks the files that get other bytes than were written.
+    garbles: fn(&str) -> bool,
     /// Whether the work that is being done has met a sync that hangs, and the work that is waiting for such a one.
     has_hung: bool,
     hanging: Vec<oneshot::Sender<()>>,
@@ -67,8 +73,11 @@ impl SimDisk {
             mount: 0,
             birth: None,
             space: None,
+            size_bytes: None,
+            temporary: Vec::new(),
             changes_left: None,
             read_fault: None,
+            garbles: |_| false,
             has_hung: false,
             hanging: Vec::new(),
         };
@@ -113,6 +122,7 @@ impl SimDisk {
     pub fn set_trouble(&self, trouble: Option<Trouble>) {
         let mut state = self.0.lock();
         (state.trouble, state.read_fault) = (trouble, None);
+        state.garbles = |_| false;
         state.hanging.clear();
     }
 
@@ -136,6 +146,11 @@ impl SimDisk {
     /// Has the reads fail that `fails` picks by their file's name and their bytes, until [`SimDisk::set_trouble`].
     pub fn fail_reads(&self, fails: impl FnMut(&str, Range<u64>) -> bool + Send + 'static) {
         self.0.lock().read_fault = Some(Box::new(fails));
+    }
+
+    /// Has the new files that `picks` names get wrong bytes without any error, until [`SimDisk::set_trouble`].
+    pub fn garble(&self, picks: fn(&str) -> bool) {
+        self.0.lock().garbles = picks;
     }
 
     /// The files as they read now, synced or not.
@@ -195,6 +210,16 @@ impl SimDisk {
         self.0.lock().space = Some(space);
     }
 
+    /// Has writes fail that would take its files past this size, and has it say how full it really is.
+    pub fn set_size(&self, size_bytes: u64) {
+        self.0.lock().size_bytes = Some(size_bytes);
+    }
+
+    /// How full it is, if it has been given a size or told what to say.
+    pub fn space(&self) -> Option<Space> {
+        self.0.lock().space()
+    }
+
     /// The size of all named files together.
     pub fn used_bytes(&self) -> u64 {
         self.0.lock().folder.names.values().map(|inode| inode.lock().bytes.len() as u64).sum()
@@ -229,6 +254,18 @@ impl Mount {
 }
 
 impl State {
+    fn space(&self) -> Option<Space> {
+        let Some(total_bytes) = self.size_bytes else { return self.space };
+        let files = self.folder.names.values().cloned().chain(self.temporary.iter().filter_map(Weak::upgrade));
+        let used_bytes = files.map(|inode| inode.lock().bytes.len() as u64).sum();
+        Some(Space { free_bytes: total_bytes.saturating_sub(used_bytes), total_bytes })
+    }
+
+    fn is_full_for(&self, bytes: &[u8]) -> bool {
+        let lacks_space = |space: Space| space.free_bytes < bytes.len() as u64;
+        self.trouble == Some(Trouble::Full) || self.size_bytes.and_then(|_| self.space()).is_some_and(lacks_space)
+    }
+
     fn find(&self, name: &str) -> io::Result<Inode> {
         self.folder.names.get(name).cloned().ok_or_else(|| io::Error::new(ErrorKind::NotFound, name))
     }
@@ -256,7 +293,7 @@ impl Disk for Mount {
     }
 
     fn space(&self) -> Option<Space> {
-        self.disk.0.lock().space
+        self.disk.space()
     }
 
     fn birth(&self) -> Option<Duration> {
@@ -266,6 +303,9 @@ impl Disk for Mount {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let mut state = self.changing()?;
         let inode = state.new_inode()?;
+        if (state.garbles)(name) {
+            inode.lock().bytes.push(0);
+        }
         state.folder.change(Naming { unlink: None, link: Some((name.into(), inode.clone())) });
         Ok(self.file(inode))
     }
@@ -275,7 +315,11 @@ impl Disk for Mount {
     }
 
     fn scratch(&self) -> io::Result<Arc<dyn File>> {
-        Ok(self.file(self.reading()?.new_inode()?))
+        let mut state = self.reading()?;
+        let inode = state.new_inode()?;
+        state.temporary.retain(|file| file.strong_count() > 0);
+        state.temporary.push(Arc::downgrade(&inode));
+        Ok(self.file(inode))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -311,7 +355,7 @@ impl File for OpenFile {
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.mount.changing()?;
         state.has_hung |= state.trouble == Some(Trouble::WritesHang);
-        let is_full = state.trouble == Some(Trouble::Full) && !bytes.is_empty();
+        let is_full = !bytes.is_empty() && state.is_full_for(bytes);
         let written = if is_full { state.rng.usize(..bytes.len()) } else { bytes.len() };
         self.inode.lock().bytes.extend_from_slice(&bytes[..written]);
         if is_full { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }

@@ -59,6 +59,8 @@ pub enum Obstacle {
     OwnLog,
     #[error("the log is waiting for a checkpoint")]
     Log,
+    #[error("the disks have space for more only after a checkpoint")]
+    Disks,
     #[error("a node is short of room while it stands in for another")]
     Crowded,
     #[error("too many batches were published in the last minute")]

@@ -1,13 +1,16 @@
 //! Keeping the last of the disks for deletes and claims, and checkpoints off disks that cannot take them.
 //!
-//! A full disk takes no entry and no checkpoint, so not even a delete could then free it. Inserts therefore stop while some
-//! space is left. One node that runs low stops nothing, as the others can do without it.
+//! A full disk takes no checkpoint, so not even a delete could then free it. [`peaks`] works out what each disk has to spare, and
+//! [`watch`] holds writes to that. One node that runs low stops nothing, as the others can do without it. See journal/disk-room.md.
 //!
 //! A node is given a cell's checkpoints only if they leave it well above that. If no third node has the space, a checkpoint becomes
 //! stable on two, as it does when there is no third node: only a new one lets the log and the outboxes go.
 
+mod peaks;
+pub(super) mod watch;
+
 use roundhouse_model::{LayoutId, NodeId};
-use roundhouse_protocol::{Durations, Holding, NodeEntry, Request, Vitals};
+use roundhouse_protocol::{Holding, Space, Vitals};
 
 use super::Survey;
 use super::spread::Spread;
@@ -19,40 +22,24 @@ const NAMED_MAX: usize = 12;
 /// A chain of this size takes a second or more to fetch, and counts on a disk.
 const LARGE_CHAIN_BYTES: u64 = 64 << 20;
 
-/// Whether `request` must wait until the disks have space. Claims and retirements are small, and keep a service going.
-pub fn needs_disk_space(request: &Request) -> bool {
-    !request.reserve_bytes.is_empty() && request.job_share == 0 && request.durations != Durations::Retirements
-}
-
 impl Survey<'_> {
-    /// Whether some disks are low, and no majority of the log nodes or of the live workers is left beside them.
-    ///
-    /// Workers need no majority, so those that are down do not count. A lost zone would otherwise stop inserts for two low disks.
-    pub fn lacks_disk_space(&self) -> bool {
-        let lacks = |counts: &dyn Fn(&NodeEntry) -> bool| {
-            let nodes = || self.cluster_state.placement().nodes.iter().filter(|it| counts(it)).map(|it| it.id);
-            let is_low = |node| self.live_vitals(node).is_some_and(Vitals::is_disk_low);
-            nodes().any(is_low) && 2 * nodes().filter(|&it| self.is_live(it) && !is_low(it)).count() <= nodes().count()
-        };
-        lacks(&|it| it.roles.log) || lacks(&|it| it.roles.worker && self.is_live(it.id))
-    }
-
-    /// Which disks are low or soon will be, in words for an operator.
+    /// Which disks are full or soon will be, in words for an operator.
     pub(super) fn disk_warning(&self) -> Option<String> {
-        let members = self.cluster_state.placement_state.members.keys();
-        let short = members.filter(|&&node| self.live_vitals(node).is_some_and(Vitals::is_disk_nearly_low));
-        let nodes = Vec::from_iter(short.map(|node| node.0).take(NAMED_MAX));
-        let remark = if self.lacks_disk_space() { ", so inserts are refused" } else { "" };
+        let nodes = Vec::from_iter(self.nearly_full_disks().into_iter().map(|node| node.0).take(NAMED_MAX));
         (!nodes.is_empty()).then(|| {
+            let remark = if self.lacks_disk_space() { ", so inserts are refused" } else { "" };
             format!(
-                "the disks of nodes {nodes:?} are nearly full{remark}: free some space, enlarge them, or delete edges"
+                "the disks of nodes {nodes:?} are nearly full{remark}: free some space, enlarge them, delete edges, or purge \
+                 dropped graphs"
             )
         })
     }
 
     /// About what the checkpoints of one cell of `measure` take on a disk. A layout that is being placed has none yet.
     fn chain_bytes(&self, measure: LayoutId) -> u64 {
-        self.cluster_state.states.layouts.get(&measure).map_or(0, |it| it.needs.settled_bytes() / 4 * 3)
+        let by_memory =
+            self.cluster_state.states.layouts.get(&measure).map_or(0, |it| it.needs.settled_bytes() / 4 * 3);
+        self.roll.disks.saved_bytes_max.get(&measure).map_or(by_memory, |&by_files| by_files.min(by_memory))
     }
 
     pub(super) fn has_large_chains(&self, measure: LayoutId) -> bool {
@@ -75,8 +62,11 @@ impl Survey<'_> {
         leaves_reserve: bool,
     ) -> bool {
         let Some(vitals @ Vitals { space: Some(space), .. }) = self.live_vitals(node) else { return true };
-        if assignment.task == Task::Relay || member.assignments.contains(&assignment.with(Task::Keep)) {
+        if assignment.task == Task::Relay {
             return true;
+        }
+        if member.assignments.contains(&assignment.with(Task::Keep)) {
+            return self.has_or_can_fetch(node, assignment);
         }
         let kept = || member.assignments.iter().filter(|it| it.task == Task::Keep);
         let (new_bytes, bytes_of) =
@@ -84,16 +74,20 @@ impl Survey<'_> {
         let all_bytes = new_bytes + kept().map(bytes_of).sum::<u64>();
         // Small graphs do not bring a disk nearer to the mark, and must be able to leave a node even if all disks are low.
         let reserve_bytes = vitals.disk_reserve_bytes().filter(|_| leaves_reserve).unwrap_or(0);
-        let spare_bytes = space.free_bytes.saturating_sub(all_bytes.min(reserve_bytes / 2 * 3));
+        let spare_bytes = space.usable_bytes().saturating_sub(all_bytes.min(reserve_bytes / 2 * 3));
         spare_bytes >= all_bytes
             || spare_bytes >= new_bytes + kept().filter(|&&it| self.lacks_chain(node, it)).map(bytes_of).sum::<u64>()
     }
 
     /// Whether `node`, which has been given the checkpoints of `assignment`, is expected to hold them.
     pub(super) fn can_keep(&self, node: NodeId, assignment: Assignment) -> bool {
-        let free_bytes = self.live_vitals(node).and_then(|it| it.space).map_or(u64::MAX, |it| it.free_bytes);
-        self.is_trusted(node, Task::Keep)
-            && (free_bytes >= self.chain_bytes(assignment.measure) || !self.lacks_chain(node, assignment))
+        self.is_trusted(node, Task::Keep) && self.has_or_can_fetch(node, assignment)
+    }
+
+    /// Whether `node` has the stable checkpoint of the cell of `assignment`, or the space for it.
+    fn has_or_can_fetch(&self, node: NodeId, assignment: Assignment) -> bool {
+        let usable_bytes = self.live_vitals(node).and_then(|it| it.space).map_or(u64::MAX, Space::usable_bytes);
+        usable_bytes >= self.chain_bytes(assignment.measure) || !self.lacks_chain(node, assignment)
     }
 
     /// Whether a checkpoint of `assignment` has as wide a `spread` as the nodes and their disks allow.

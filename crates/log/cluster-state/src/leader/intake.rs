@@ -22,8 +22,6 @@ const USUAL: usize = 1;
 const CLAIMS_MEMORY_MS: u64 = 30_000;
 /// A smaller job would not shorten the time that messages travel. So a job may also take this many times as long as they do.
 const JOB_PER_TRAVEL: u64 = 3;
-/// A write with more updates than this is bulk.
-const SMALL_UPDATES_MAX: u32 = 256;
 /// The least window for each cell. With fewer updates, a job is mostly messages.
 const CELL_WINDOW_MIN: u64 = 4_096;
 /// The same before any job has been timed. It is larger if a stream may be waiting for a move, or for this leader's election.
@@ -73,9 +71,12 @@ struct Bulk {
 }
 
 impl Intake {
+    /// A write with more updates than this is bulk.
+    pub(super) const SMALL_UPDATES_MAX: u32 = 256;
+
     /// Whether `request` goes before bulk writes.
     pub fn is_small(request: &Request) -> bool {
-        request.job_share > 0 || request.update_count <= SMALL_UPDATES_MAX
+        request.job_share > 0 || request.update_count <= Self::SMALL_UPDATES_MAX
     }
 
     /// What `request` is to do at `now_ms`. Later requests have higher numbers, and each must [leave](Self::leave) in the end.

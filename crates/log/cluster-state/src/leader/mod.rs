@@ -3,7 +3,8 @@
 //! The [`Roll`] remembers what each node last said, and who has been behind for long. A [`Survey`] lays that beside
 //! the cluster state at one moment. From it follow the cluster's health, the checkpoints that are stable, and the moves of work
 //! between nodes. Apart from those, [`Pace`] says when a batch closes, [`Intake`] how much it takes, and [`Waiters`] which refused
-//! request goes first. [`Waits`] knows how long updates have waited for their results.
+//! request goes first. [`Waits`] knows how long updates have waited for their results, and
+//! [`DiskWatch`] what the disks have room for.
 
 mod crowd;
 mod demand;
@@ -23,7 +24,7 @@ mod survey;
 mod waiters;
 mod waits;
 
-pub use disks::needs_disk_space;
+pub use disks::watch::DiskWatch;
 pub use freeing::FreeingWaits;
 pub use growth::{Candidate, Layouts, Reason, Refused};
 pub use intake::{Intake, Passage};

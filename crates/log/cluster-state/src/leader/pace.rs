@@ -338,7 +338,9 @@ impl Pace<'_> {
             || layout_state.wear.jobs >= CHECKPOINT_EVERY_JOBS
             || layout_state.has_much_to_forget(graph);
         let wants_checkpoint = (has_changed && cluster_state.is_checkpoint_due(measure, 0))
-            || (self.wants_room && cluster_state.can_free_room(measure));
+            || (self.wants_room && cluster_state.can_free_room(measure))
+            || (self.roll.is_some_and(|it| it.disks.wants_checkpoint(measure))
+                && cluster_state.pending(measure).is_none());
         // One job seldom finishes what the last left. So the next need not wait for its result, which on a slow network
         // would leave the cells idle for two hops in seven. That costs one empty job at the end.
         let is_asked = self.is_asked && layout_state.policy.every_batch;

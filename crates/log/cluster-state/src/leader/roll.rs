@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, VecDeque};
 use roundhouse_model::{Batch, LayoutId, NodeId};
 use roundhouse_protocol::{Beacon, Bulletin, DatedHeartbeat, Heartbeat, Heartbeats, Holding, MayStop, PlacementNews};
 
-use super::Survey;
 use super::demand::Demands;
 use super::placement::repacking::Repacking;
 use super::placement::replicas::Replicas;
 use super::rosters::Rosters;
 use super::stragglers::Stragglers;
+use super::{DiskWatch, Survey};
 use crate::ClusterState;
 
 /// A node that has not been heard for this long is not counted on. Health must tell of a fault within two seconds.
@@ -49,6 +49,8 @@ pub struct Roll {
     pub(super) demands: Demands,
     pub(super) repacking: Repacking,
     pub(super) replicas: Replicas,
+    /// What the disks have room for.
+    pub disks: DiskWatch,
     /// The nodes that are about to stop, each with its incarnation and until when that is believed.
     stopping: BTreeMap<NodeId, (u64, u64)>,
     /// When each measure was last seen to do a job again whose checkpoint is pending.
@@ -155,6 +157,7 @@ impl Roll {
             demands: Demands::default(),
             repacking: Repacking::default(),
             replicas: Replicas::default(),
+            disks: DiskWatch::default(),
             stopping: BTreeMap::new(),
             redone_ms: BTreeMap::new(),
             log_holds: BTreeMap::new(),

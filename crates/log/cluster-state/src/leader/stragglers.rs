@@ -5,7 +5,8 @@
 //! while it counts as lost, and its work is moved like a lost node's. Whether it has recovered shows only when it is
 //! tried again, so each time that it fails it is quarantined for longer.
 //!
-//! A slow cell without a peer replica is never behind, as its peers wait for it. Its node is quarantined if it says that its machine
+//! A cell without a peer replica is judged so too while it loads, whatever keeps it from ending that.
+//! Once loaded it is never behind, as its peers wait for it. Its node is quarantined if it says that its machine
 //! starves it or loses its packets, while most of its peers' nodes say that theirs do not.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,7 +55,7 @@ const BULK_GROWTH_SHARE: u64 = 128;
 /// To try a node with a cell of this size costs the others so much that it is quarantined for the longest time at once.
 const DEAR_CELL_BYTES: u64 = 256 << 20;
 
-/// A live node that is behind in an assignment, although another shows that it can be done.
+/// A live node that is behind in an assignment, although another shows that it can be done or it waits for nobody.
 pub(super) struct Lag {
     node: NodeId,
     assignment: Assignment,
@@ -359,7 +360,32 @@ impl Survey<'_> {
                 is_catching_up: is_loading || -2 * standing >= replayed_batches_max(cell_bytes).into(),
             }
         };
-        behind.into_iter().map(lag).filter(|lag| !doing.is_empty() && lag.standing < 0).collect()
+        let lags = behind.into_iter().map(lag);
+        if !doing.is_empty() {
+            return lags.filter(|lag| lag.standing < 0).collect();
+        }
+        // No copy shows what can be done. But one that is loading waits for nobody, as long as a live node has its checkpoint.
+        let is_at_hand = |node| self.is_live(node) && !self.lacks_chain(node, assignment);
+        let can_load = || {
+            self.cluster_state.placement().measures[&assignment.measure].has_checkpoint()
+                && !self.holders_where(assignment.with(Task::Keep), is_at_hand).is_empty()
+        };
+        let alone = |lag: Lag| Lag {
+            standing: 0,
+            cell_bytes: self.loading_bytes(lag.node),
+            is_far_behind: false,
+            wants_slack: false,
+            is_catching_up: false,
+            ..lag
+        };
+        lags.filter(|lag| lag.is_loading && can_load()).map(alone).collect()
+    }
+
+    /// The size of all cells that `node` has yet to load. They share its link, its disk and its cores.
+    fn loading_bytes(&self, node: NodeId) -> u64 {
+        let assignments = self.cluster_state.placement_state.members[&node].assignments.iter();
+        let loading = assignments.filter(|&&it| it.task == Task::Run && self.reached(node, it).is_none());
+        loading.map(|it| self.cluster_state.layout_state(it.measure).needs.settled_bytes()).sum()
     }
 
     fn checkpoint_replica_lags(&self, assignment: Assignment) -> Vec<Lag> {

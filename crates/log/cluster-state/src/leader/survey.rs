@@ -123,6 +123,7 @@ impl<'a> Survey<'a> {
             cluster_state.log_bytes() < cluster_state.limits.log_bytes_max(cluster_state.state_bytes()) / 2
                 && !cluster_state.is_short_of_entries()
                 && !cluster_state.is_short_of_jobs(measure)
+                && !self.roll.disks.is_pressed()
         };
         // No archive can come to a batch that is still open.
         let closed = cluster_state.pending(measure).filter(|&batch| batch < cluster_state.open_batch());

@@ -6,7 +6,7 @@ use roundhouse_cluster_state::leader::{Roll, Survey};
 use roundhouse_cluster_state::{Command, Limits, Move};
 use roundhouse_model::{CellId, FormatVersion, NodeId};
 use roundhouse_plan::Cluster;
-use roundhouse_protocol::{DatedHeartbeat, Heartbeat, Holding, Space, Vitals};
+use roundhouse_protocol::{DatedHeartbeat, FileSizes, Heartbeat, Holding, Space, Vitals};
 
 use crate::bench::Bench;
 
@@ -27,6 +27,11 @@ pub struct Crew {
     pub slow_cell: Option<CellId>,
     /// What is free of the 32 GiB of each disk that tells.
     pub free_bytes: BTreeMap<NodeId, u64>,
+    /// What every node says of its files and its device.
+    pub files: Option<FileSizes>,
+    pub device: Option<u64>,
+    /// Nodes that hold no checkpoint.
+    pub empty_handed: BTreeSet<NodeId>,
     /// How often each node has been restarted.
     pub restarts: BTreeMap<NodeId, u64>,
     /// The newest format of each node that has been given another program.
@@ -52,6 +57,9 @@ impl Crew {
             slow_keepers: BTreeSet::new(),
             slow_cell: None,
             free_bytes: BTreeMap::new(),
+            files: None,
+            device: None,
+            empty_handed: BTreeSet::new(),
             restarts: BTreeMap::new(),
             programs: BTreeMap::new(),
             begun_ms: BTreeMap::new(),
@@ -117,7 +125,7 @@ impl Crew {
             );
             let comes = |held: &Holding| {
                 let is_slow = self.slow_keepers.contains(&node) && self.slow_cell.is_none_or(|it| it == held.cell);
-                !is_slow || held.batch == placement.stable.batch
+                !self.empty_handed.contains(&node) && (!is_slow || held.batch == placement.stable.batch)
             };
             for batch in placement.pending.into_iter().chain([placement.stable.batch]) {
                 let kept = own(&placement.checkpoint_replicas, batch).into_iter().filter(comes);
@@ -147,6 +155,8 @@ impl Crew {
                 newest_format: self.programs.get(&node).copied().unwrap_or(FormatVersion::FIRST_TAGGED),
                 space: self.free_bytes.get(&node).map(|&free_bytes| Space { free_bytes, total_bytes: 32 << 30 }),
                 resident_bytes: if self.free_bytes.is_empty() { 0 } else { 8 << 30 },
+                files: self.files,
+                device: self.device,
                 ..Vitals::default()
             },
         };

@@ -8,7 +8,7 @@ use roundhouse_cluster_state::{Answer, Command, Membership, Move, Task};
 use roundhouse_model::{CellId, Grid, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, MATCHING, Plan};
-use roundhouse_protocol::{Finished, Request};
+use roundhouse_protocol::{FileSizes, Finished, Request};
 
 use crate::bench::{Bench, delete, report};
 use crate::crew::Crew;
@@ -165,4 +165,37 @@ fn a_lost_zone_and_two_low_disks_stop_no_inserts() {
     assert!(!lacks_space(&mut crew));
     crew.free_bytes.extend([10, 11].map(|node| (NodeId(node), GIB)));
     assert!(lacks_space(&mut crew));
+}
+
+#[test]
+fn a_lost_cell_does_not_go_to_a_keeper_that_lacks_its_checkpoint_and_the_space_for_it() {
+    for low in [1, 2].map(NodeId) {
+        let (memory_bytes, matching_grid) = (32 * GIB, Some(Grid::new(1, 1)));
+        let cluster = Cluster { memory_bytes, matching_grid, replicas: Some(1), ..Cluster::of_size(3) };
+        let mut crew = Crew::new(cluster, 40 * MIB);
+        crew.free_bytes = (0..3).map(|node| (NodeId(node), 20 * GIB)).collect();
+        crew.free_bytes.insert(low, 40 * MIB);
+        crew.empty_handed.insert(low);
+        crew.run_ms(5_000);
+        let nodes = |crew: &Crew| crew.bench.cluster_state.placement().measures[&MATCHING].replica_nodes.concat();
+        assert_eq!(nodes(&crew), [NodeId(0)]);
+        crew.kill(NodeId(0));
+        crew.run_ms(10_000);
+        assert_eq!(nodes(&crew), [NodeId(3 - low.0)]);
+    }
+}
+
+#[test]
+fn nodes_that_share_a_disk_share_its_room() {
+    let lacks_space = |is_shared: bool| {
+        let mut cluster = Cluster { memory_bytes: 32 * GIB, ..Cluster::of_size(12) };
+        cluster.nodes.iter_mut().for_each(|node| node.address = format!("127.0.0.1:{}", 7000 + node.id.0));
+        let mut crew = Crew::new(cluster, 40 * MIB);
+        crew.free_bytes = (0..12).map(|node| (NodeId(node), 20 * GIB)).collect();
+        (crew.files, crew.device) =
+            (Some(FileSizes { saved_bytes: 2 * GIB, temporary_bytes: 0 }), is_shared.then_some(7));
+        crew.run_ms(1_000);
+        Survey::new(&crew.bench.cluster_state, &crew.roll, crew.bench.now_ms).lacks_disk_space()
+    };
+    assert_eq!([false, true].map(lacks_space), [false, true]);
 }

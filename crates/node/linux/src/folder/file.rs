@@ -117,7 +117,7 @@ impl File for OpenFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file().write_all_at(bytes, offset)?;
+        self.janitor.appends.count(|| self.file().write_all_at(bytes, offset))?;
         let end = offset + bytes.len() as u64;
         self.janitor.note_written(end.saturating_sub(self.appended_bytes.fetch_max(end, Ordering::Relaxed)));
         Ok(())

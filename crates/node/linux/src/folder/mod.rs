@@ -326,6 +326,10 @@ impl Disk for Folder {
         // Some file systems have no size.
         fstatvfs(&self.root_handle).ok().filter(|it| it.f_blocks > 0).map(|figures| usable_space(&figures))
     }
+
+    fn device(&self) -> Option<u64> {
+        self.root_handle.metadata().ok().as_ref().map(std::os::unix::fs::MetadataExt::dev)
+    }
 }
 
 /// Blocks that are free, but kept for others, are no part of the disk's size. A quota or a thin volume can keep most of them.

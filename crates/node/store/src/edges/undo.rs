@@ -2,6 +2,8 @@
 //!
 //! A cell runs ahead of what is published, and applies the open batch as it arrives. The log is kept in an [`Outbox`],
 //! which already is a checksummed file that can be read from any job on, and dropped from its old end.
+//!
+//! One update can delete millions of edges, so no admission bounds the log. On a disk that is short of space it forgets all that it has.
 
 use std::io;
 use std::sync::Arc;
@@ -27,12 +29,15 @@ const BLOCK_BYTES: usize = 31 << 10;
 
 /// The writing end.
 pub struct UndoLog {
+    disk: Arc<dyn Disk>,
     blocks: Arc<Outbox>,
     /// The oldest batch that it leads back to, and what that will be next.
     horizons: [Batch; 2],
     job_count: u32,
     /// About how large the newest file is.
     file_bytes: usize,
+    /// Whether it has given up the job that is under way, for want of space.
+    has_yielded: bool,
     next: Stamp,
     unwritten: RecordsBuilder,
     /// A cell cannot be told of an error, so one waits here for the end of the piece.
@@ -49,9 +54,19 @@ pub struct UndoStretch {
 impl UndoLog {
     /// The log of a cell that has just finished the job of `batch`.
     pub fn new(disk: Arc<dyn Disk>, batch: Batch) -> Self {
-        let (blocks, next) = (Arc::new(Outbox::new(disk)), Stamp::first_after(batch));
+        let (blocks, next) = (Arc::new(Outbox::new(disk.clone())), Stamp::first_after(batch));
         let unwritten = RecordsBuilder::default();
-        Self { blocks, horizons: [batch; 2], job_count: 0, file_bytes: 0, next, unwritten, failure: None }
+        Self {
+            disk,
+            blocks,
+            horizons: [batch; 2],
+            job_count: 0,
+            file_bytes: 0,
+            has_yielded: false,
+            next,
+            unwritten,
+            failure: None,
+        }
     }
 
     /// Notes a change in the job that is under way.
@@ -66,6 +81,12 @@ impl UndoLog {
     /// Makes the changes so far readable.
     pub fn flush(&mut self) {
         let block = Bytes::from(std::mem::take(&mut self.unwritten).finish());
+        if block.len() >= BLOCK_BYTES && !self.has_yielded && self.is_in_the_way() {
+            (self.blocks, self.has_yielded) = (Arc::new(Outbox::new(self.disk.clone())), true);
+        }
+        if self.has_yielded {
+            return;
+        }
         // An outbox cannot be read from before its first stamp, so each job writes a block, even an empty one.
         if self.failure.is_none() && (!block.is_empty() || self.next == Stamp::first_after(self.next.after)) {
             self.file_bytes += block.len() + BLOCK_OVERHEAD_BYTES;
@@ -74,9 +95,17 @@ impl UndoLog {
         }
     }
 
+    /// Whether it takes over half as much as is left on the disk, which the next checkpoint may need.
+    fn is_in_the_way(&self) -> bool {
+        self.disk.space().is_some_and(|space| 2 * self.blocks.len_bytes() > space.usable_bytes())
+    }
+
     /// Ends the job of `batch`. After an error the log must be dropped.
     pub fn commit(&mut self, batch: Batch) -> io::Result<()> {
         self.flush();
+        if self.has_yielded {
+            *self = Self { failure: self.failure.take(), ..Self::new(self.disk.clone(), batch) };
+        }
         // The first job on a new grid runs the old grid's last batch again, and changes no edge.
         (self.next, self.job_count) = (self.next.max(Stamp::first_after(batch)), self.job_count + 1);
         if self.file_bytes >= if self.job_count == JOBS_KEPT { FILE_BYTES_MIN } else { FILE_BYTES_MAX } {
@@ -99,7 +128,8 @@ impl UndoLog {
     /// All that has changed since the job of `batch`, unless that is no longer known.
     pub fn since(&mut self, batch: Batch) -> Option<UndoStretch> {
         self.flush();
-        let is_known = self.failure.is_none() && (self.horizons[0]..=self.next.after).contains(&batch);
+        let is_known =
+            self.failure.is_none() && !self.has_yielded && (self.horizons[0]..=self.next.after).contains(&batch);
         is_known.then(|| UndoStretch {
             blocks: self.blocks.clone(),
             start: Stamp::first_after(batch),
@@ -164,6 +194,19 @@ mod tests {
         log.forget_before(Batch(2));
         assert!(all(expired).is_none() && log.since(Batch(1)).is_none());
         assert_eq!(all(readable).unwrap().len(), 300_000);
+    }
+
+    #[test]
+    fn a_job_that_would_fill_the_disk_is_forgotten_and_the_next_is_kept() {
+        let disk = SimDisk::new(0);
+        disk.set_size(1 << 20);
+        let mut log = UndoLog::new(disk.mount(), Batch(0));
+        (0..300_000).for_each(|number| log.record(change(1, number)));
+        assert!(log.since(Batch(0)).is_none());
+        log.commit(Batch(1)).unwrap();
+        log.record(change(2, 0));
+        assert!(log.since(Batch(0)).is_none());
+        assert_eq!(all(log.since(Batch(1)).unwrap()), Some(vec![change(2, 0)]));
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
-use roundhouse_environment::File;
+use roundhouse_environment::{File, is_damage};
 use roundhouse_model::{CellId, LayoutId, NodeId};
 use roundhouse_protocol::{FetchPiece, Holders, Holding, Piece, Recheck};
 use roundhouse_store::chain::Chain;
@@ -169,7 +169,7 @@ async fn from_any(shared: &Shared, which: Holding, sources: &[NodeId]) -> Option
 fn has_space_for(shared: &Shared, file_bytes: u64) -> bool {
     let needed_bytes = file_bytes.saturating_add(file_bytes / 4);
     let has_space =
-        file_bytes < LONG_FILE_BYTES || shared.host.disk().space().is_none_or(|it| it.free_bytes >= needed_bytes);
+        file_bytes < LONG_FILE_BYTES || shared.host.disk().space().is_none_or(|it| it.usable_bytes() >= needed_bytes);
     if !has_space {
         tracing::warn!(file_bytes, "the disk has no space for a checkpoint");
     }
@@ -212,7 +212,9 @@ async fn is_sound(shared: &Shared, which: Holding, file: Arc<dyn File>, source: 
         is_stray(placement.as_deref(), &*file, which)
     };
     let verified = shared.host.blocking(verify).await;
-    if let Err(error) = &verified {
+    if let Some(error) = verified.as_ref().err().filter(|error| !is_damage(error)) {
+        shared.degradation.note_disk_error("reading a checkpoint that was just copied", error);
+    } else if let Err(error) = &verified {
         tracing::warn!(%error, %source, "fetched a damaged checkpoint");
         // Until its own scrub, the source would count as a replica, and send the same bytes again and again.
         let (host, call) = (shared.host.clone(), Recheck(which));

@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use roundhouse_environment::{Disk, File};
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{FetchPiece, Holding, Piece};
 use roundhouse_rounds::Unsaved;
 use roundhouse_store::chain::{self, Chain};
@@ -50,6 +50,7 @@ struct Held {
     chain: Chain,
     /// What [`Chain::checksum`] was when it was taken up.
     checksum: u32,
+    whole_bytes: u64,
 }
 
 /// The sole right to make one checkpoint's file. Dropping it gives up.
@@ -84,6 +85,17 @@ impl CheckpointFiles {
             .filter(|(_, entry)| matches!(entry, Entry::Held(_)))
             .map(|(&which, _)| which)
             .collect()
+    }
+
+    /// The sum of [`Chain::whole_bytes`] over the newest checkpoint of each cell, in the layouts that count.
+    pub(crate) fn whole_bytes(&self, counts: impl Fn(LayoutId) -> bool) -> u64 {
+        let mut newest = BTreeMap::new();
+        for (which, entry) in self.entries.lock().iter().filter(|(which, _)| counts(which.measure)) {
+            if let Entry::Held(held) = entry {
+                newest.insert((which.measure, which.cell), held.whole_bytes);
+            }
+        }
+        newest.values().sum()
     }
 
     /// Whether a checkpoint is here or on its way.
@@ -321,7 +333,7 @@ impl WriteLock {
         let _earlier = files.earlier.lock();
         if is_sound() {
             let chain = files.open_chain(self.which)?;
-            let held = Held { checksum: chain.checksum()?, chain };
+            let held = Held { checksum: chain.checksum()?, whole_bytes: chain.whole_bytes()?, chain };
             files.entries.lock().insert(self.which, Entry::Held(Arc::new(held)));
             files.unproved.lock().remove(&self.which);
         }

@@ -33,7 +33,7 @@ impl KeptViews {
         if let Some((_, results)) = views.iter().find(|(which, _)| *which == view) {
             return Some(results.clone());
         }
-        let (files, disk) = (shared.checkpoint_files.clone(), shared.host.disk().clone());
+        let (files, disk) = (shared.checkpoint_files.clone(), shared.disk());
         let load = move || SavedCell::verified(&files.open(view)?, view)?.load_history(disk);
         let results = shared.host.blocking(load).await.ok()?.0.results();
         views.truncate(VIEWS_MAX - 1);

@@ -12,6 +12,7 @@ mod leases;
 mod strays;
 mod weigh;
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -33,8 +34,8 @@ pub(crate) use weigh::serve_weights;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// The time between two looks at every checkpoint's name and end.
 const LOOK_PAUSE: Duration = Duration::from_secs(5);
-/// After this many, each is read back whole, so that rot is found while the other copies are sound.
-const LOOKS_PER_SCRUB: usize = 12;
+/// A file is read back whole this long after it was first seen or last read, so that rot is found while the other copies are sound.
+const SCRUB_PAUSE: Duration = Duration::from_secs(28);
 /// The pause after each file is this many times as long as its reading, as jobs may need the same core.
 const SCRUB_PAUSE_FACTOR: u32 = 8;
 
@@ -137,22 +138,25 @@ pub(crate) async fn recheck(shared: &Shared, which: Holding) {
     shared.host.blocking(move || checkpoint_files.recheck(which)).await;
 }
 
-/// Looks for lost checkpoints, and reads back the files that outlast a minute.
+/// Looks for lost checkpoints, and reads back the files that outlast half a minute.
 pub(crate) async fn scrub(shared: &Shared) {
+    let mut trusted_since = BTreeMap::new();
     loop {
-        let old = shared.checkpoint_files.files_in_use();
-        for _ in 0..LOOKS_PER_SCRUB {
-            sleep(LOOK_PAUSE).await;
-            let checkpoint_files = shared.checkpoint_files.clone();
-            if let Err(error) = shared.host.blocking(move || checkpoint_files.check_ends()).await {
-                shared.degradation.note_disk_error("putting back lost files", &error);
-            }
-            prove(shared).await;
+        sleep(LOOK_PAUSE).await;
+        let checkpoint_files = shared.checkpoint_files.clone();
+        if let Err(error) = shared.host.blocking(move || checkpoint_files.check_ends()).await {
+            shared.degradation.note_disk_error("putting back lost files", &error);
         }
-        for &file in old.intersection(&shared.checkpoint_files.files_in_use()) {
+        prove(shared).await;
+        let in_use = shared.checkpoint_files.files_in_use();
+        trusted_since.retain(|file, _| in_use.contains(file));
+        for file in in_use {
             let (checkpoint_files, began) = (shared.checkpoint_files.clone(), Instant::now());
-            shared.host.blocking(move || checkpoint_files.scrub(file)).await;
-            sleep((SCRUB_PAUSE_FACTOR * began.elapsed()).min(RETRY_PAUSE)).await;
+            if *trusted_since.entry(file).or_insert(began) + SCRUB_PAUSE <= began {
+                trusted_since.insert(file, began);
+                shared.host.blocking(move || checkpoint_files.scrub(file)).await;
+                sleep((SCRUB_PAUSE_FACTOR * began.elapsed()).min(RETRY_PAUSE)).await;
+            }
         }
     }
 }

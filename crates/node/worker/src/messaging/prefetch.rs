@@ -45,8 +45,7 @@ impl Prefetches {
 
     /// Begins a prefetch with the messages that `ask` is for, in place of any earlier one from that sender.
     pub(super) fn begin(&mut self, shared: &Arc<Shared>, handle: &Arc<CopyHandle>, to: CellId, ask: Ask) {
-        let (shared, handle, messages) =
-            (shared.clone(), handle.clone(), Arc::new(Outbox::new(shared.host.disk().clone())));
+        let (shared, handle, messages) = (shared.clone(), handle.clone(), Arc::new(Outbox::new(shared.disk())));
         let prefetch = messages.clone();
         let filling = tokio::spawn(async move {
             let (shared, handle, lone_bytes_max) = (&shared, &handle, ask.bytes_max.min(LONE_FETCH_BYTES) as usize);

@@ -50,6 +50,7 @@ pub(super) fn all() -> Target {
         calls![AskWitness, GetLogObstacle, ListCheckpoints, GetStalePlacement, WatchStale, WeighCheckpoint, Recheck],
         calls![WhoLeads, Admin, Lookup, Scan, Resend, FetchPiece, Forward<Resend>, Forward<FetchPiece>],
         calls![CreateGraph, DropGraph, GetGraph, Watch, ReadEdges, Probe, FetchExport, CountFor],
+        calls![roundhouse_protocol::MeasureExport],
         calls![roundhouse_protocol::FindPrices, roundhouse_protocol::ReadPrices],
         calls![roundhouse_protocol::ReadNames, roundhouse_protocol::FindNames],
         calls![roundhouse_protocol::GetPlacement, roundhouse_protocol::Lease, roundhouse_protocol::HoldLog],

@@ -126,6 +126,7 @@ fn messages() -> String {
     calls![ReadEdges, ReadNames, FindNames, Probe, CountFor, GetPlacement, Lease, HoldLog];
     calls![SkipPast, DropAndKeep, ListDropped, Undrop, PurgeWithTicket, SetQuotaWithTicket];
     calls![FindPrices, ReadPrices];
+    calls![roundhouse_protocol::MeasureExport];
     calls![FindFormer, GetPublished];
     calls![GetStalePlacement, WatchStale];
     calls![GetSource, ListSources, PositionsAt, CheckpointPositions, GetLogObstacle, WeighCheckpoint];

@@ -5,7 +5,7 @@ use std::time::Duration;
 use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::Cluster;
 use roundhouse_sim::{Answer, Ask, Simulation};
-use roundhouse_sim_machine::SimDisk;
+use roundhouse_sim_machine::{DiskCopy, SimDisk};
 
 use crate::cases::side_by_side;
 
@@ -96,4 +96,18 @@ fn a_damaged_checkpoint_that_nobody_can_replace_is_removed_once_there_is_a_newer
     }
     sim.await_health();
     assert!(checkpoints(&mut sim, NodeId(0)).iter().all(|(name, _)| *name != damaged));
+}
+
+#[test]
+fn a_checkpoint_whose_middle_is_overwritten_is_sound_again_within_40_s_whenever_that_happens() {
+    side_by_side([0, 13, 29, 47], |pause_s| {
+        let (mut sim, node) = (start(3), NodeId(1));
+        sim.run_for(Duration::from_secs(pause_s));
+        let before = checkpoints(&mut sim, node);
+        let (name, mut bytes) = before.iter().max_by_key(|(_, bytes)| bytes.len()).unwrap().clone();
+        bytes[1_000..2_000].fill(0);
+        sim.machines.world.disk(node).overwrite(&DiskCopy([(name, bytes)].into()));
+        sim.run_for(Duration::from_secs(40));
+        assert!(checkpoints(&mut sim, node) == before, "after a pause of {pause_s} s");
+    });
 }

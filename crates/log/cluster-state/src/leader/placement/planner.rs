@@ -214,9 +214,12 @@ impl<'a> Planner<'a> {
         if survey.needs_successor(assignment) {
             self.add_copy(assignment, Need::Pressing);
         } else if survey.holders_where(assignment, is_trusted).len() < copies {
-            let is_pressing = holders
-                .iter()
-                .any(|&node| self.members[&node].is_draining || survey.keeps_restarting(node, assignment));
+            let never_loads = |node| survey.is_live(node) && survey.reached(node, assignment).is_none();
+            let is_pressing = holders.iter().any(|&node| {
+                self.members[&node].is_draining
+                    || survey.keeps_restarting(node, assignment)
+                    || (assignment.task == Task::Run && doing.is_empty() && never_loads(node))
+            });
             self.add_copy(assignment, if is_pressing { Need::Pressing } else { Need::PeerReplica });
         } else if let Some(Shift { from, to, .. }) = survey.roll.repacking.next().filter(is_due) {
             if !holders.contains(&to) && self.has_room(&self.members[&to], assignment, Need::Balance) {

@@ -2,6 +2,7 @@
 
 mod exports;
 mod flawed;
+mod full_disks;
 mod large_nodes;
 mod many;
 mod method_changes;

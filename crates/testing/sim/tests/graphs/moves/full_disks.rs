@@ -1,0 +1,129 @@
+//! A cluster never fills its own disks for good, and begins no move that they cannot take.
+
+use std::ops::Range;
+
+use axum::http::Method as Verb;
+use fastrand::Rng;
+use roundhouse_model::{NodeId, mix};
+use roundhouse_plan::Cluster;
+use roundhouse_plan::budget::MIB;
+use roundhouse_sim::Simulation;
+use roundhouse_sim_machine::DiskCopy;
+
+use super::Story;
+use crate::cases::side_by_side;
+use crate::graphs::SECOND;
+
+const REQUEST_EDGES: u64 = 2_000;
+
+fn story(cluster: &Cluster, seed: u64, disk_bytes: impl Fn(NodeId) -> u64) -> Story {
+    let mut sim = Simulation::start(cluster, seed);
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.disk(node).set_size(disk_bytes(node)));
+    Story::within(sim, "matching")
+}
+
+/// Edges with long ids, of which each left vertex has `degree`.
+fn edges(numbers: Range<u64>, degree: u64) -> Vec<((u64, u64), u32)> {
+    let edge = |number: u64| (mix(number / degree), mix(number / degree + number % degree * 7));
+    numbers.map(|number| (edge(number), 1 + mix(number) as u32 % 1000)).collect()
+}
+
+impl Story {
+    /// Inserts until it gets 507, and returns how many edges the graph then has.
+    fn fill_disks(&mut self, degree: u64) -> usize {
+        let mut next = self.edges.len() as u64;
+        while self.write(&edges(next..next + REQUEST_EDGES, degree)) {
+            next += REQUEST_EDGES;
+        }
+        self.publish();
+        self.edges.len()
+    }
+
+    fn delete_all(&mut self) {
+        for request in Vec::from_iter(self.edges.keys().map(|&ends| (ends, 0))).chunks(REQUEST_EDGES as usize) {
+            assert!(self.write(request), "a delete is refused");
+        }
+        self.publish();
+    }
+
+    fn claim_an_edge(&mut self) {
+        let &(left, right) = self.edges.keys().next().expect("it has an edge");
+        let claim = format!(r#"{{"left": {left}, "right": {right}, "owner": 1}}"#);
+        assert_eq!(self.insist(Verb::POST, "graphs/g/matching/claims", &claim).1["granted"], true);
+    }
+}
+
+#[test]
+fn a_cluster_fills_disks_of_any_size_loses_a_node_drains_itself_and_fills_them_again() {
+    side_by_side(0..16_u64, |seed| {
+        let rng = &mut Rng::with_seed(mix(seed));
+        let (node_count, degree) = ([3, 1, 3, 5][seed as usize % 4], [1, 3, 10][rng.usize(..3)]);
+        let (memory_bytes, least_bytes) = ([64, 512][seed as usize / 4 % 2] * MIB, rng.u64(4 * MIB..16 * MIB));
+        let disk_bytes = |node: NodeId| least_bytes + mix(seed ^ u64::from(node.0)) % (least_bytes / 4);
+        let mut story = story(&Cluster { memory_bytes, ..Cluster::of_size(node_count) }, seed, disk_bytes);
+        let first_count = story.fill_disks(degree);
+        assert!(first_count as u64 > least_bytes / 1_000, "seed {seed}: {first_count} edges in {least_bytes} bytes");
+        story.claim_an_edge();
+        // The first node takes the requests.
+        let victim = story.layout().1.replica_nodes.concat().into_iter().find(|&node| node != NodeId(0));
+        if node_count > 1 {
+            story.sim.machines.destroy(victim.unwrap_or(NodeId(1)));
+        }
+        story.delete_all();
+        story.sim.run_for(80 * SECOND);
+        let second_count = story.fill_disks(degree);
+        assert!(second_count > first_count / 2, "seed {seed}: {first_count} edges, and then {second_count}");
+    });
+}
+
+/// No insert is waiting here, so only the move could ask for the space.
+#[test]
+fn a_move_to_further_nodes_waits_for_the_space_of_its_export() {
+    let cluster = Cluster { spread_from_bytes: Some(0), ..Cluster::of_size(3) };
+    let mut story = story(&cluster, 1, |_| 1 << 30);
+    edges(0..60_000, 10).chunks(REQUEST_EDGES as usize).for_each(|request| assert!(story.write(request)));
+    story.publish();
+    let (first, disks) = (story.layout().0, [0, 1, 2].map(|node| story.sim.machines.world.disk(NodeId(node))));
+    // The cluster first frees all that it can.
+    for _ in 0..2 {
+        for disk in &disks {
+            let space = disk.space().expect("it has a size");
+            disk.set_size(space.total_bytes - space.free_bytes + MIB);
+        }
+        story.sim.run_for(90 * SECOND);
+    }
+    let added = Vec::from_iter((3..9).map(|node| story.sim.machines.world.disk(NodeId(node))));
+    added.iter().for_each(|disk| disk.set_size(MIB / 2));
+    story.add_workers(6);
+    story.sim.run_for(30 * SECOND);
+    assert!(story.layout().0 == first && story.migration().is_none());
+    assert!(story.write(&[(edges(0..1, 10)[0].0, 0)]));
+    story.publish();
+
+    disks.iter().chain(&added).for_each(|disk| disk.set_size(1 << 30));
+    story.await_move_from(first);
+    story.publish();
+}
+
+#[test]
+fn a_graph_whose_cells_have_no_space_at_all_can_be_dropped_and_purged() {
+    let mut story = story(&Cluster::of_size(3), 1, |_| 64 * MIB);
+    edges(0..40_000, 10).chunks(REQUEST_EDGES as usize).for_each(|request| assert!(story.write(request)));
+    let disks = [0, 1, 2].map(|node| story.sim.machines.world.disk(NodeId(node)));
+    for disk in &disks {
+        let space = disk.space().expect("it has a size");
+        disk.overwrite(&DiskCopy([("foreign".into(), vec![0; space.usable_bytes() as usize - 20_000])].into()));
+    }
+    story.sim.run_for(SECOND);
+    for request in
+        Vec::from_iter(story.edges.keys().map(|(left, right)| format!("delete,{left},{right}\n"))).chunks(500)
+    {
+        let status = crate::graphs::ask(&mut story.sim, 0, Verb::POST, "graphs/g/updates", &request.concat()).0;
+        assert!([200, 429].contains(&status), "{status}");
+    }
+    assert_eq!(story.insist(Verb::DELETE, "graphs/g", "").0, 200);
+    assert_eq!(story.insist(Verb::POST, "graphs/g/purge", "").0, 200);
+    story.sim.run_for(30 * SECOND);
+    story.sim.await_health();
+    assert!(disks.iter().all(|disk| disk.copy().0.keys().all(|name| !name.ends_with(".checkpoint"))));
+}
