@@ -324,8 +324,8 @@ fn judge(
 
 /// Whether an archive that holds checkpoints back may be what keeps the obstacle there.
 fn may_need_checkpoint(obstacle: Obstacle) -> bool {
-    use Obstacle::{DiskFull, Log, LogShare, Moving, OwnLog, Past};
-    matches!(obstacle, Past | Log | OwnLog | LogShare | Moving | DiskFull)
+    use Obstacle::{DiskFull, Disks, Log, LogShare, Moving, OwnLog, Past};
+    matches!(obstacle, Past | Log | OwnLog | LogShare | Moving | Disks | DiskFull)
 }
 
 /// Has others leave room for a request, if it has waited longest. If that fails, its next try does it.
