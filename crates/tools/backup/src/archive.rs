@@ -21,7 +21,9 @@ use object_store::{Certificate, ClientOptions, ObjectStore, ObjectStoreExt, PutM
 use roundhouse_client::{Body, Definition, Graph, Ids, NamedUpdate, Objective};
 use roundhouse_model::{Batch, Op, Rules, Shape, Update};
 use roundhouse_protocol::GraphEntry;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::sleep;
 
@@ -38,9 +40,12 @@ pub(crate) const MANIFEST: &str = "backup.json";
 const PART_BYTES_MAX: u64 = 1 << 20;
 /// So many parts are packed or unpacked at once, each by a thread. That is most of a backup's work.
 pub(crate) const PARTS_AT_ONCE: usize = 16;
-/// For the manifest and the layouts, which grow with the graphs. It is 16 KiB for each of the most that a cluster has.
-/// Parsing may take a dozen times as much memory.
-const LIST_BYTES_MAX: u64 = 16 << 20;
+/// Four times the most that a cluster has.
+const GRAPHS_MAX: usize = 4096;
+/// Several times what a manifest says of one graph. Parsing that may take a dozen times as much memory.
+const CONTENTS_BYTES_MAX: usize = 4096;
+/// For the manifest and the layouts.
+const LIST_BYTES_MAX: u64 = (GRAPHS_MAX * CONTENTS_BYTES_MAX) as u64;
 /// The pause before a manifest is written again doubles from the first of these until it passes the second.
 const CONFLICT_PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(10)];
 
@@ -72,15 +77,30 @@ struct Versioned {
     format: u32,
 }
 
+/// The graphs of a manifest, unparsed.
+#[derive(Deserialize)]
+struct Listed<T> {
+    graphs: Vec<T>,
+}
+
+/// The text of each graph of a manifest, unless parsing all that could take much memory.
+fn written_graphs(bytes: &[u8]) -> Result<Vec<&RawValue>> {
+    let count = serde_json::from_slice::<Listed<IgnoredAny>>(bytes)?.graphs.len();
+    ensure!(count <= GRAPHS_MAX && bytes.len() <= (count + 1) * CONTENTS_BYTES_MAX, "it is too long");
+    let written = serde_json::from_slice::<Listed<&RawValue>>(bytes)?.graphs;
+    ensure!(written.iter().all(|it| it.get().len() <= CONTENTS_BYTES_MAX), "it is too long");
+    Ok(written)
+}
+
 /// Fails if reading the graphs of a manifest has passed over anything that is `written` of them.
 ///
 /// Serde cannot deny unknown fields beside flattened ones, and takes a definition that it cannot read for none.
-fn ensure_understood(written: &serde_json::Value, manifest: &Manifest) -> Result<()> {
+fn ensure_understood(written: &[&RawValue], manifest: &Manifest) -> Result<()> {
     const FIELDS: &str = "graph parts claim_parts claims deadline_parts sources lacks_sources edges graph_digest";
     const SETTINGS: &str =
         "measure weighted decimals objective unmatched_cost switch_cost ids max_bytes directed refresh_ms demand";
-    for (number, Contents { graph, .. }) in manifest.graphs.iter().enumerate() {
-        let (fields, unknown) = (&written["graphs"][number], || {
+    for (written, Contents { graph, .. }) in written.iter().zip(&manifest.graphs) {
+        let (fields, unknown) = (&written.get().parse::<serde_json::Value>()?, || {
             format!("this program does not understand what {MANIFEST} says of {graph}")
         });
         let is_in = |list: &str, name: &str| list.split(' ').any(|it| it == name);
@@ -253,13 +273,13 @@ impl Archive {
 
     fn parse_manifest(&self, bytes: &[u8]) -> Result<Manifest> {
         let damaged = || format!("{} is damaged", self.path(MANIFEST));
-        ensure!(bytes.len() as u64 <= LIST_BYTES_MAX, "{}: it is too long", damaged());
         // First the format alone, since another may have other fields.
         let Versioned { format } = serde_json::from_slice(bytes).with_context(damaged)?;
         ensure!(FORMATS.contains(&format), "the backup has format {format}, and this program reads {FORMATS:?}");
+        let written = written_graphs(bytes).with_context(damaged)?;
         let manifest: Manifest = serde_json::from_slice(bytes).with_context(damaged)?;
         ensure!(!manifest.graphs.is_empty(), "{}: it lists no graphs", damaged());
-        ensure_understood(&serde_json::from_slice(bytes)?, &manifest)?;
+        ensure_understood(&written, &manifest)?;
         Ok(manifest)
     }
 
@@ -632,7 +652,8 @@ mod tests {
             let graph =
                 r#""graph":"compat","measure":"matching","weighted":true,"parts":0,"edges":0,"graph_digest":"0""#;
             let text = format!(r#"{{"format":3,"batch":1,"graphs":[{{{graph}{of_graph}}}]{of_backup}}}"#);
-            serde_json::from_str(&text).is_ok_and(|it| ensure_understood(&text.parse().unwrap(), &it).is_ok())
+            serde_json::from_str(&text)
+                .is_ok_and(|it| ensure_understood(&written_graphs(text.as_bytes()).unwrap(), &it).is_ok())
         };
         assert!(is_read(r#","ids":"number","decimals":2,"switch_cost":0.25,"lacks_sources":false"#, ""));
         assert!(
