@@ -18,3 +18,6 @@ Producers of one name lie in one bucket. So a client that has changed tenants st
 **What is left.** Tokens from before this version have no tenant until the operator adds one. Sharing the 110,000 names is another matter: 4,096 more are kept for graphs that have had few new ones.
 
 **Tests.** `test_a_token_for_other_graphs_cannot_use_up_a_producers_number`, `test_a_producer_may_change_its_tenant_and_nobody_can_move_it_on` and `a_graph_that_uses_up_the_names_leaves_some_for_another`.
+
+**Tokens without a tenant.** Giving each its list of graphs as a tenant was weighed again, on paper. Gateways are upgraded one by one, so a request that is in doubt at one would be new at the next, and be applied twice.
+That is worse than a refused write. `test_limited_tokens_without_a_tenant_do_not_share_their_producers` is expected to fail.

@@ -118,6 +118,16 @@ def test_clients_accept_a_gateway_that_was_added_on_a_new_host(tmp_path: Path, m
             node.kill()
 
 
+@pytest.mark.xfail(strict=True, raises=Refused, reason="see docs/known-issues.md")
+def test_limited_tokens_without_a_tenant_do_not_share_their_producers(gateway: str) -> None:
+    tokens = {"compat": "the-token-of-one-firm", "routes": "the-token-of-another"}
+    Path("keys/limited.tokens").write_text("".join(f"{token} write {graph}\n" for graph, token in tokens.items()))
+    pool, shown = urllib3.PoolManager(ca_certs="keys/ca.pem"), {"Authorization": f"Bearer {tokens['routes']}"}
+    eventually("the tokens", lambda: pool.request("GET", f"https://{gateway}/v1/graphs", headers=shown).status == 200)
+    for end, (graph, token) in enumerate(tokens.items(), 2):
+        Client(gateway, token=token, ca_file="keys/ca.pem", producer="feed").insert(graph, [(1, end)])
+
+
 def test_a_token_for_just_its_graphs_restores_a_backup_that_has_layouts(gateway: str, start: Start) -> None:
     source, count = start(1, "--memory", "32MiB"), 0
     client = source.client()
