@@ -354,7 +354,7 @@ impl Disk for Folder {
     }
 
     fn device(&self) -> Option<u64> {
-        self.root_handle.metadata().ok().as_ref().map(std::os::unix::fs::MetadataExt::dev)
+        self.home.root.file.metadata().ok().as_ref().map(std::os::unix::fs::MetadataExt::dev)
     }
 }
 
