@@ -7,8 +7,9 @@
 **Cause.** The what-if held all its names and all its text at once. The list got a place for each item before it was counted.
 
 **Fix.** The what-if names 256 edges at a time, and an answer of over 384 KiB goes to a temporary file, as does a long ranking by name. The list is counted first.
-A ranking by name still holds all its names to sort them, and `pairs?claimed=false` still holds a page while it waits for its turn.
+A download of `pairs?claimed=false` takes its page only once it has one of a few turns. 400 at once had added 20 to 24 MiB to one of three nodes, and now add 2. A lone node does not show it.
+A ranking by name still holds all its names to sort them.
 
 **Cost.** Such an answer gets 503 if the disk is full.
 
-**Tests.** `the_longest_what_if_with_the_longest_names_takes_less_memory_than_its_answer_has` and `a_list_of_claims_that_is_far_too_long_takes_little_more_memory_than_its_body` in `tools/roundhouse/tests/contract/bounds.rs`.
+**Tests.** `the_longest_what_if_with_the_longest_names_takes_less_memory_than_its_answer_has` and its two neighbours in `tools/roundhouse/tests/contract/bounds.rs`.

@@ -89,14 +89,20 @@ impl Pages {
         Self { turns, flow, fetcher: tokio::spawn(fetching) }
     }
 
-    /// Hands the next changes to `sink`, and says whether they were the last. It fails if nothing comes for a while.
-    pub async fn take(&mut self, Patience(silence_max): Patience, mut sink: impl FnMut(Change)) -> Result<bool, Error> {
+    /// Waits until the next changes have come. It fails if nothing comes for a while.
+    pub async fn arrival(&self, Patience(silence_max): Patience) -> Result<(), Error> {
         let mut news = self.flow.subscribe();
         while !news.borrow_and_update().has_handful() {
             let silent = |_| Error::unavailable("the cells that hold this result are out of reach, or too busy");
             let _ = timeout(silence_max, news.changed()).await.map_err(silent)?;
         }
-        if news.borrow().backlog.len_bytes() >= HANDFUL_BYTES {
+        Ok(())
+    }
+
+    /// Hands them to `sink` then, and says whether they were the last.
+    pub async fn take(&mut self, patience: Patience, mut sink: impl FnMut(Change)) -> Result<bool, Error> {
+        self.arrival(patience).await?;
+        if self.flow.borrow().backlog.len_bytes() >= HANDFUL_BYTES {
             self.turns.take().await;
         }
         let mut taken = Ok(false);

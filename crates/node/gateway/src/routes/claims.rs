@@ -55,6 +55,8 @@ pub(crate) struct WaitingClaims {
     pub(super) lookups: Lookups,
     /// The same for readers of open edges and unclaimed pairs, who must not hold up the claims.
     pub(super) place_lookups: Lookups,
+    /// The turns of downloads of unclaimed pairs at having a page in hand, while that waits for its lookups.
+    pub(super) pages: Arc<Semaphore>,
     place_count: usize,
     /// How many requests have had no producer.
     unnamed_count: AtomicU64,
@@ -76,7 +78,8 @@ impl WaitingClaims {
     pub fn within(Limits { claims_max, .. }: Limits) -> Self {
         let (places, turn_count) = (Arc::new(Semaphore::new(claims_max)), claims_max.div_ceil(8));
         let [lookups, place_lookups] = [turn_count; 2].map(|count| Lookups(Semaphore::new(count), count));
-        Self { places, lookups, place_lookups, place_count: claims_max, unnamed_count: AtomicU64::new(0) }
+        let pages = Arc::new(Semaphore::new(claims_max.div_ceil(128).max(2)));
+        Self { places, lookups, place_lookups, pages, place_count: claims_max, unnamed_count: AtomicU64::new(0) }
     }
 }
 

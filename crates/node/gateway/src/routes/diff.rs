@@ -132,6 +132,14 @@ impl Diff {
     /// The same with the weights of pairs, and with those that are hidden.
     async fn fetch_rows(&mut self, patience: Patience) -> Result<Vec<Row>, Error> {
         let (mut rows, is_claim) = (Vec::new(), self.subject == Subject::Claims);
+        // Until it has a turn, the page waits where it is counted. And a turn is not held while a cell is out of reach.
+        let _turn = match self.offers.as_ref().filter(|offers| offers.hides_claims) {
+            Some(offers) => {
+                self.pages.arrival(patience).await?;
+                offers.gateway.claims.pages.clone().acquire_owned().await.ok()
+            }
+            None => None,
+        };
         self.fetch_all(patience, |only, fields| rows.push(Row { only, is_claim, fields, is_hidden: false })).await?;
         if let Some(offers) = &self.offers {
             Box::pin(offers.hide(&mut rows)).await?;

@@ -93,6 +93,27 @@ fn the_longest_what_if_with_the_longest_names_takes_less_memory_than_its_answer_
 }
 
 #[test]
+fn a_crowd_that_downloads_the_unclaimed_pairs_takes_little_more_memory_than_one_that_downloads_all() {
+    let (cluster, mut model) = (Cluster::new(3, ""), Model::default());
+    let gateway = cluster.gateway(0);
+    model.save(gateway, &Vec::from_iter((0..8_000).map(|id| Update::insert(id, id))));
+    gateway.post(&format!("{MATCHING}/claims"), "application/json", r#"{"left": 1, "right": 1, "owner": 7}"#).text();
+    let [all_kib, unclaimed_kib] = ["", "?claimed=false"].map(|query| {
+        cluster.pause(0);
+        let crowd = [(); 400].map(|()| {
+            let mut socket = TcpStream::connect(&gateway.address).unwrap();
+            write!(socket, "GET {MATCHING}/pairs{query} HTTP/1.0\r\n\r\n").map(|()| socket).unwrap()
+        });
+        cluster.signal(0, rustix::process::Signal::CONT);
+        let answers = crowd.map(|socket| std::io::read_to_string(socket).unwrap_or_default());
+        assert!(answers.iter().any(|answer| answer.lines().count() >= 7_999));
+        cluster.peak_kib(0)
+    });
+    println!("{all_kib} KiB, and {unclaimed_kib} without the claimed pairs");
+    assert!(unclaimed_kib < all_kib + (8 << 10));
+}
+
+#[test]
 fn a_full_cluster_refuses_inserts_whole_and_takes_deletes() {
     let (mut cluster, mut model) = (Cluster::new(3, ""), Model::default());
     let refused = fill(&cluster, &mut model);
