@@ -59,7 +59,6 @@ calls! {
     8: AskSightings => Option<Vec<Sighting>>,
     14: AskSlowestWrite => Option<Duration>,
     15: TakeLead => Option<()>,
-    100: AskHasLog => Option<bool>,
     165: AskFenced => Option<FencedReport>,
     167: AskRoundTrips => Option<Timings>,
     169: NoteFork => (),
@@ -160,6 +159,11 @@ pub(crate) struct AskSightings;
 /// Asks any node whether its folder has a log, which does not start that. Release 0.4.0 gives no answer.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskHasLog;
+
+impl roundhouse_environment::Call for AskHasLog {
+    const KIND: u8 = 100;
+    type Reply = Option<bool>;
+}
 
 /// Asks any node, suspect or not, what it holds.
 #[derive(Serialize, Deserialize)]
