@@ -170,7 +170,7 @@ impl Pace<'_> {
                 let unworn =
                     bound.iter().chain(&joining).filter(|&&id| self.puts_checkpoint_off(cluster_state, id, pause_ms));
                 let saving = unworn.copied().filter(|measure| !early.contains(measure)).collect();
-                let closing = Closing { joining, frees_room: self.wants_room, is_for_backup: false, saving, early };
+                let closing = Closing { joining, frees_room: self.wants_room, saving, early, ..Closing::default() };
                 Turn::Close(cluster_state.ration_checkpoints(closing))
             }
         }
@@ -338,7 +338,9 @@ impl Pace<'_> {
             || layout_state.wear.jobs >= CHECKPOINT_EVERY_JOBS
             || layout_state.has_much_to_forget(graph);
         let wants_checkpoint = (has_changed && cluster_state.is_checkpoint_due(measure, 0))
-            || (self.wants_room && cluster_state.can_free_room(measure));
+            || (self.wants_room && cluster_state.can_free_room(measure))
+            || (self.roll.is_some_and(|it| it.disks.wants_checkpoint(measure))
+                && cluster_state.pending(measure).is_none());
         // One job seldom finishes what the last left. So the next need not wait for its result, which on a slow network
         // would leave the cells idle for two hops in seven. That costs one empty job at the end.
         let is_asked = self.is_asked && layout_state.policy.every_batch;
@@ -349,6 +351,8 @@ impl Pace<'_> {
         // A client of the first two graphs may wait, in either, for a batch that any receipt named.
         let is_behind = cluster_state.newest_job(measure) < awaited
             && cluster_state.placement().measures[&measure].graph.created == Batch(0);
+        // A request that only moves a source has a receipt too, and a reader may wait for its batch.
+        let is_behind = is_behind || graph.sources.has_moved_after(cluster_state.newest_job(measure));
         // Jobs that polish also give back the room of what was deleted.
         let is_needed = self.has_held_writes || (is_behind && self.is_awaited(cluster_state, measure));
         // A checkpoint that is due but put off stays due for hundreds of jobs.

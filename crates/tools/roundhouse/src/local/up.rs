@@ -53,7 +53,10 @@ impl Up {
         self.start_all(&dir, Some(turn))?;
         members::finish_interrupted(&dir)?;
         let manifest = ClusterFile::read(&dir.join("cluster.json"))?;
-        let urls: Vec<String> = manifest.gateways().map(|address| format!("http://{address}")).collect();
+        let path = super::config_path(&dir);
+        let has_tls = config::keys(&config::read(&path)?, &path).is_some_and(|keys| !keys.leaves_tls_to_a_proxy());
+        let scheme = if has_tls { "https" } else { "http" };
+        let urls: Vec<String> = manifest.gateways().map(|address| format!("{scheme}://{address}")).collect();
         say!("The cluster is up. It serves clients, and its console, at {}", urls.join(" "));
         Ok(())
     }
@@ -88,7 +91,14 @@ impl Up {
             "the cluster in {} is running already: connect to it, as Client.from_dir does",
             dir.display()
         );
-        let plan = if super::config_path(dir).exists() { self.stored_plan(dir)? } else { self.new_plan(dir)? };
+        let is_new = !super::config_path(dir).exists();
+        let is_stranger = |process: &processes::Process| !process.is_doomed() && (is_new || process.has_lost(dir));
+        ensure!(
+            !processes::find(&super::config_path(dir))?.iter().any(is_stranger),
+            "the nodes of a cluster that was in {} before are still running: stop them with `roundhouse down` first",
+            dir.display()
+        );
+        let plan = if is_new { self.new_plan(dir)? } else { self.stored_plan(dir)? };
         let security = crate::security::Security::of(plan.cluster(), &super::config_path(dir));
         let asker = readiness::Asker::with(security.keys.as_ref())?;
 
