@@ -70,8 +70,9 @@ impl Line {
 /// The timeline for a term that this node begins. It is the first for as long as some node may be unable to read another.
 pub(crate) fn draw(node: &Node, copy: &LocalCopy, term: u64) -> Timeline {
     let (has_timelines, is_new) = copy.outline(|outline| (outline.has_timelines(), !outline.has_beginning()));
-    // No such node can connect to a group that has yet to begin, and its terms must not pass for those of a log that was lost.
-    match has_timelines || is_new || node.state.format() >= Timeline::FORMAT {
+    // Witnesses may keep a new group from being founded, and its terms must then not pass for those of the log that was lost.
+    let may_be_stray = is_new && !node.settings.listing.witnesses.is_empty();
+    match has_timelines || may_be_stray || node.state.format() >= Timeline::FORMAT {
         true => Timeline::drawn(node.host.incarnation(), term),
         false => Timeline::FIRST,
     }
