@@ -10,7 +10,7 @@ A rescue could also choose such a node, if it was meant to keep the checkpoint a
 **Cause.** A copy counted as behind only if another replica showed what could be done. Otherwise the leader knew only the failures that a worker named, and a fetch that is tried again for ever names none.
 And any node with the task of keeping a checkpoint passed for one with the space for it.
 
-**Fix.** A copy that is loading waits for nobody while a live node has its checkpoint. So it is now judged like any replica that gains nothing, whatever the cause, and loses its work after 35 s.
+**Fix.** A copy that is loading waits for nobody while a live node has its checkpoint. So it is now judged like any replica that gains nothing, whatever the cause, and loses its work after 35 to 50 s.
 It is excused for as long as all that its node has to load takes at 4 MB a second. A keeper that lacks the checkpoint must have the space for it, and a failed read of a fetched file is blamed on the node's own disk.
 
 **Cost.** None while cells load in that time. A lone cell that has loaded and then hangs in its computing is still not found, as nothing tells it from a long job.

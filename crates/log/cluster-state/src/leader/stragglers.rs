@@ -25,6 +25,8 @@ const HELPED_MS: Range<u64> = 20_000..140_000;
 const LOADING_MS: u64 = 10_000;
 /// Nor is it judged while it loads, for as long as its cell takes at this speed. A node that fetches several shares its link among them.
 const LOADING_BYTES_PER_MS: u64 = 4 << 10;
+/// The standing of a copy that is loading while no other has caught up. Any other standing is a gain.
+const LOADING_ALONE: i128 = i128::MIN;
 /// To start again from a new checkpoint is worth it for a copy that is behind by this long, and by its cell at this speed.
 /// That is about twice what it takes to save, copy and load one.
 const LEAP_MS: u64 = 2_500;
@@ -285,6 +287,14 @@ impl Survey<'_> {
             let siblings = member.iter().flat_map(|it| &it.assignments).filter(|&&it| kind(lag.node, it) == own);
             lag.is_exception = siblings.count() > 2 * behind_counts[&own];
         }
+        // Results wait for such copies, so each has the time that all of its node's take.
+        let mut loading_bytes = BTreeMap::<_, u64>::new();
+        for lag in lags.iter().filter(|lag| lag.standing == LOADING_ALONE) {
+            *loading_bytes.entry(lag.node).or_default() += lag.cell_bytes;
+        }
+        for lag in lags.iter_mut().filter(|lag| lag.standing == LOADING_ALONE) {
+            lag.cell_bytes = loading_bytes[&lag.node];
+        }
         lags
     }
 
@@ -371,21 +381,14 @@ impl Survey<'_> {
                 && !self.holders_where(assignment.with(Task::Keep), is_at_hand).is_empty()
         };
         let alone = |lag: Lag| Lag {
-            standing: 0,
-            cell_bytes: self.loading_bytes(lag.node),
+            standing: LOADING_ALONE,
+            patience_ms: lag.patience_ms.min(CHECKPOINT_REPLICA_PATIENCE_MS),
             is_far_behind: false,
             wants_slack: false,
             is_catching_up: false,
             ..lag
         };
         lags.filter(|lag| lag.is_loading && can_load()).map(alone).collect()
-    }
-
-    /// The size of all cells that `node` has yet to load. They share its link, its disk and its cores.
-    fn loading_bytes(&self, node: NodeId) -> u64 {
-        let assignments = self.cluster_state.placement_state.members[&node].assignments.iter();
-        let loading = assignments.filter(|&&it| it.task == Task::Run && self.reached(node, it).is_none());
-        loading.map(|it| self.cluster_state.layout_state(it.measure).needs.settled_bytes()).sum()
     }
 
     fn checkpoint_replica_lags(&self, assignment: Assignment) -> Vec<Lag> {

@@ -234,7 +234,8 @@ impl Survey<'_> {
         let short = peaks.iter().filter(|peak| peak.usable_bytes < need_bytes(peak) + peak.reserve_bytes / 2);
         let short = BTreeSet::from_iter(short.flat_map(|peak| &peak.nodes));
         let mut new = vec![Vec::new(); plan.policy.grid.cell_count()];
-        for &(node, _, cell) in plan.placement.iter().filter(|it| it.1 == Task::Keep) {
+        // A node that runs a cell keeps its checkpoints too.
+        for &(node, _, cell) in plan.placement.iter().filter(|it| it.1 != Task::Relay) {
             new[usize::from(cell)].push(node);
         }
         // As at any time, a cell can do without one of its three keepers.
@@ -266,7 +267,7 @@ impl Survey<'_> {
         let saved_bytes = (all_bytes / cell_count / 2 * 3).min(plan.need.cell_bytes + view_bytes);
         for &(node, task, _) in &plan.placement {
             *added.entry(node).or_default() += match task {
-                Task::Run => view_bytes,
+                Task::Run => view_bytes + saved_bytes,
                 Task::Keep => saved_bytes,
                 Task::Relay => 0,
             };
