@@ -123,8 +123,8 @@ def test_a_scarce_truck_is_worth_a_pair_and_a_spare_one_only_a_cost(cluster: Clu
     summary = client.exact_matching(graph="g", after=receipt)
     assert (summary.cost, summary.cost_bound) == (15, 15)
     scarce, spare = (client.explain("right", truck, graph="g").worth for truck in (40, 41))
-    assert scarce and scarce.pairs == 1 and -30 <= scarce.cost <= -10
-    assert spare and spare.pairs == 0 and 0 <= spare.cost <= 15
+    assert scarce and (scarce.pairs, scarce.cost) == (1, -10)
+    assert spare and (spare.pairs, spare.cost) == (0, 15)
     assert b"a pair - " in cluster.run("matching", "--graph", "g", "--left", 2, "--explain").stdout
     assert b"No 2 pairs cost less than 15." in cluster.run("matching", "--graph", "g").stdout
 

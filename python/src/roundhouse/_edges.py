@@ -41,7 +41,7 @@ class Holder(_Answer):
 
 @dataclass(frozen=True)
 class Worth(_Answer):
-    """A price on the scale of the costs. Without the vertex, so many pairs are lost and the cost rises by so much."""
+    """Without the vertex, or one place of it, so many pairs are lost and the cost rises by so much."""
 
     pairs: int
     cost: float
@@ -59,13 +59,13 @@ class Option(_Answer):
     right: Vertex
     weight: float
     price: float | None
-    """What the other end is worth to the matching, in units of weight."""
+    """The other end's price, in units of weight. The matching may lose more than that without it."""
     capacity: int | None
     held_by: list[Holder]
     """The first few pairs that it is in."""
     held_by_more: bool
     worth: Worth | None = None
-    """The price, in a graph with costs."""
+    """In a graph with costs, if it is known. It may be an estimate unless the result is exact."""
 
     @classmethod
     def _of(cls, answer: Mapping[str, Any]) -> Self:
@@ -84,7 +84,7 @@ class Explanation(Partner):
     options: list[Option]
     """Its heaviest few edges."""
     worth: Worth | None = None
-    """The price, in a graph with costs."""
+    """In a graph with costs, if it is known. It may be an estimate unless the result is exact."""
     reason: Literal["retired", "blocked", "no_edges", "all_claimed", "pending", "outbid"] | None = None
     """Why it has no pair, if it is a left vertex without one."""
 

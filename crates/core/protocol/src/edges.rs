@@ -1,7 +1,7 @@
 //! From a gateway to a node that runs a cell: the cell's edges of one vertex.
 
 use roundhouse_model::Since;
-use roundhouse_rounds::{Neighbour, Side};
+use roundhouse_rounds::{Loss, Neighbour, Side};
 use serde::{Deserialize, Serialize};
 
 use crate::{Holding, ReadError};
@@ -51,4 +51,7 @@ pub struct Terms {
     pub price: Option<f64>,
     /// How many pairs it may be in.
     pub capacity: Option<u32>,
+    /// What the matching would lose without it, if that is known.
+    #[serde(with = "Since::<18>")]
+    pub loss: Option<Loss>,
 }

@@ -69,6 +69,15 @@ impl PartialOrd for Neighbour {
     }
 }
 
+/// How much worse the best matching would be without one place of a vertex.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// By how many pairs it would shrink: 0 or 1.
+    pub pairs: u32,
+    /// By how much weight.
+    pub weight: i64,
+}
+
 /// A number that a cell keeps for a vertex, and that readers need as of a published batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tally {

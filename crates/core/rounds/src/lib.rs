@@ -41,7 +41,7 @@ mod stopping;
 mod view;
 
 pub use definition::{Costs, Definition};
-pub use edges::{EDGES_TABLE, EdgeChange, EdgeSource, INCOMING_TABLE, Neighbour, Side, Tally};
+pub use edges::{EDGES_TABLE, EdgeChange, EdgeSource, INCOMING_TABLE, Loss, Neighbour, Side, Tally};
 pub use increments::{Coverage, Incremental, Stripes, Unsaved};
 pub use kind::{ClaimsTable, Figures, IMPORTED_CLAIMS_MAX, Kind, Kinds, Layout, Method, TICK_CLAIMS_MIN};
 pub use lockstep::{JobReport, Lockstep};

@@ -140,6 +140,11 @@ pub trait Cell: Send {
         None
     }
 
+    /// What a matching with costs would lose without one place of a vertex, if this cell can soon tell that for sure.
+    fn loss(&self, _side: Side, _vertex: u64) -> Option<crate::Loss> {
+        None
+    }
+
     /// Which prices prove the bound of the job that has just had a step.
     fn proof(&self) -> Proof {
         Proof::default()

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use roundhouse_matching::{Batching, Exact, Exactness};
 use roundhouse_model::{Batch, CellId, Coin, Op, Update};
-use roundhouse_rounds::{JobReport, Measure, Side};
+use roundhouse_rounds::{JobReport, Loss, Measure, Side};
 use roundhouse_workload::FAMILIES;
 
 use super::common::{Checked, ROOMY, inserts, matching, setup};
@@ -184,6 +184,29 @@ fn a_trucks_price_lies_between_what_a_second_would_gain_and_what_its_loss_would_
         let price = grid.grid.cell(CELL).price(Side::Right, truck).unwrap() as u64;
         assert!((doubled - grid.optimum..=grid.optimum - without).contains(&price), "truck {truck}");
     }
+}
+
+#[test]
+fn the_loss_of_a_vertex_is_what_the_best_matching_loses_without_one_of_its_places() {
+    side_by_side(0..20, |seed| {
+        let (exact, coin) = (Exact { switch_cost: Some(0), ..Exact::default() }, Coin::new(seed));
+        let mut grid = Checked::with_costs(setup(seed, (1, 1), ROOMY), Some(1 << 20), 0).solved_exactly(exact);
+        let cost = |at| coin.with(1).below(at, [3, 1000][seed as usize % 2]) as u32;
+        let edge = |at: u64| Update::weighted(coin.below(2 * at, 40), coin.below(2 * at + 1, 30), (1 << 20) - cost(at));
+        grid.run(&Vec::from_iter((0..40 + 5 * seed).map(edge).chain([Update::capacity(0, 3), Update::capacity(1, 0)])));
+        for (left, right) in grid.graph.edges() {
+            let fewer = grid.graph.capacity(right).checked_sub(1).map(|places| Update::capacity(right, places));
+            for (side, vertex, update) in [(Side::Left, left, Some(Update::on_vertex(Op::DeleteLeft, left))), (Side::Right, right, fewer)] {
+                let expected = update.map(|update| {
+                    let mut graph = grid.graph.clone();
+                    graph.apply_watching(update, |_| {});
+                    let weight = (grid.optimum - graph.problem().optimum().weight) as i64;
+                    Loss { pairs: u32::from(weight > 1 << 19), weight }
+                });
+                assert_eq!(grid.grid.cell(CELL).loss(side, vertex), expected, "seed {seed}: {side:?} {vertex}");
+            }
+        }
+    });
 }
 
 /// The only path that gains runs through every pair.

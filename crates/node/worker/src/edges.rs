@@ -208,7 +208,12 @@ impl Source {
         let vertices = neighbours.iter().map(|it| (call.side.other(), it.id)).chain([(call.side, call.vertex)]);
         with_state(state, |State { cell, .. }| {
             let capacity = |side, id| if side == Side::Right { cell.capacity(id) } else { Some(1) };
-            vertices.map(|(side, id)| Terms { price: cell.price(side, id), capacity: capacity(side, id) }).collect()
+            let terms = |(side, id)| Terms {
+                price: cell.price(side, id),
+                capacity: capacity(side, id),
+                loss: cell.loss(side, id),
+            };
+            vertices.map(terms).collect()
         })
     }
 }
@@ -231,7 +236,7 @@ fn add_tallies(state: &Weak<Mutex<State>>, call: ReadEdges, edges: &mut CellEdge
     })?;
     let tally = |(tally, id): (Tally, u64)| tallies.get(&(tally as u8, id)).map(|&it| it as u32);
     let capacity = |(side, id)| if side == Side::Right { tally((Tally::Capacity, id)) } else { Some(1) };
-    edges.terms = vertices.map(|vertex| Terms { price: None, capacity: capacity(vertex) }).collect();
+    edges.terms = vertices.map(|vertex| Terms { capacity: capacity(vertex), ..Terms::default() }).collect();
     edges.bars = bars.map(|it| tally(it) > Some(0));
     Ok(())
 }

@@ -95,7 +95,7 @@ pub struct Alternative<I = u64> {
     pub right: I,
     /// Its weight.
     pub weight: Decimal,
-    /// The other end's price: what it is worth to the matching, in units of weight.
+    /// The other end's price, in units of weight. The matching may lose more than that without it.
     pub price: Option<f64>,
     /// The same on the scale of the costs, in a graph that has those.
     #[serde(default, skip_serializing_if = "Option::is_none")]

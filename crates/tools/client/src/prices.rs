@@ -25,7 +25,7 @@ impl<I: VertexId> Row for Price<I> {
     }
 }
 
-/// A price on the scale of a graph's costs: `pairs` times its `unmatched_cost`, plus `cost`.
+/// What a vertex, or one place of it, is worth in a graph with costs. In a result that is not exact it may be an estimate.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Worth {
     /// How many pairs the matching would lose without the vertex: 0 or 1.

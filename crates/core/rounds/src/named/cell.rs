@@ -352,6 +352,10 @@ impl Cell for NamedCell {
         self.inner.price(side, vertex)
     }
 
+    fn loss(&self, side: Side, vertex: u64) -> Option<crate::Loss> {
+        self.inner.loss(side, vertex)
+    }
+
     fn proof(&self) -> Proof {
         self.inner.proof()
     }

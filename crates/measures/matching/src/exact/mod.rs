@@ -8,7 +8,7 @@ use std::io::{self, Read, Write};
 use bytes::Bytes;
 use roundhouse_model::{FormatVersion, Round, Update};
 use roundhouse_rounds::{
-    Cell, Change, EdgeChange, Format, Incremental, Key, Loader, Measure, Moment, Neighbour, Outcome, Saver, Step,
+    Cell, Change, EdgeChange, Format, Incremental, Key, Loader, Loss, Measure, Moment, Neighbour, Outcome, Saver, Step,
     Stripes, Tally, Tariff, Unsaved, View, Witness,
 };
 
@@ -217,6 +217,11 @@ impl<W: Weight> Cell for ExactCell<W> {
 
     fn price(&self, side: roundhouse_rounds::Side, vertex: u64) -> Option<f64> {
         Some(self.solver.price_of(side.into(), self.facts.slot(side.into(), vertex)?)? as f64 / UNIT as f64)
+    }
+
+    fn loss(&self, side: roundhouse_rounds::Side, vertex: u64) -> Option<Loss> {
+        self.measure.unmatched_cost?;
+        self.solver.loss(&self.facts, side.into(), self.facts.slot(side.into(), vertex)?)
     }
 
     fn proof(&self) -> roundhouse_rounds::Proof {

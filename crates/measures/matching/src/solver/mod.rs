@@ -42,6 +42,7 @@
 //! without those of all its loads. Growing many trees by the same radius is as in Mehlhorn and Schäfer (2002).
 
 mod agenda;
+mod loss;
 mod part;
 mod publish;
 mod repair;

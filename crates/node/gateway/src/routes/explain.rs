@@ -41,7 +41,7 @@ pub(super) struct Explanation {
     degree: u64,
     /// Its own price, in units of weight.
     price: Option<f64>,
-    /// The same on the scale of the costs, in a graph that has those.
+    /// What it is worth, in a graph with costs. An exact result leaves that out if it is not soon found for sure.
     #[serde(skip_serializing_if = "Option::is_none")]
     worth: Option<Worth>,
     /// How many pairs it may be in.
@@ -59,9 +59,9 @@ struct Alternative {
     left: Id,
     right: Id,
     weight: Weight,
-    /// The other end's price: what it is worth to the matching, in units of weight.
+    /// The other end's price, in units of weight. The matching may lose more than that without it.
     price: Option<f64>,
-    /// The same on the scale of the costs, in a graph that has those.
+    /// What it is worth, in a graph with costs. An exact result leaves that out if it is not soon found for sure.
     #[serde(skip_serializing_if = "Option::is_none")]
     worth: Option<Worth>,
     /// How many pairs the other end may be in.
@@ -92,22 +92,23 @@ pub(super) async fn explained(
     let of = EdgesOf { side: side.into(), vertex, limit: OPTIONS_MAX, wants_terms: true };
     let mut found = gateway.edges.read(graph, wanted, of).await?;
     let ids = found.take_ids();
-    let (batch, terms) = (found.result.batch, &found.terms);
+    let (batch, terms, result) = (found.result.batch, &found.terms, &found.result);
     let option = |(&Neighbour { id, weight }, far): (&Neighbour, Id)| async move {
-        let Terms { price, capacity } = terms.iter().find(|it| it.0 == id).map(|it| it.1).unwrap_or_default();
+        let terms @ Terms { price, capacity, .. } =
+            terms.iter().find(|it| it.0 == id).map(|it| it.1).unwrap_or_default();
         let (left, right, (held_by, held_by_more)) = match side {
             Side::Left => (vertex.clone(), far, pairs_of_right(gateway, graph, batch, id).await?),
             Side::Right => {
                 (far, vertex.clone(), (Vec::from_iter(pair_of_left(gateway, graph, batch, id).await?), false))
             }
         };
-        let worth = Worth::of(graph, price);
+        let worth = Worth::of(graph, result, terms);
         let (weight, price) = (Weight::of_edge(graph, weight), Weight::price(graph, price));
         Ok::<_, Error>(Alternative { left, right, weight, price, worth, capacity, held_by, held_by_more })
     };
     let options = try_join_all(found.neighbours.iter().zip(ids).map(option)).await?;
-    let (Terms { price, capacity }, degree) = (found.own_terms, found.degree);
-    let (price, worth) = (Weight::price(graph, price), Worth::of(graph, price));
+    let (Terms { price, capacity, .. }, degree) = (found.own_terms, found.degree);
+    let (price, worth) = (Weight::price(graph, price), Worth::of(graph, result, found.own_terms));
     let result = found.result.clone();
     drop(found);
     let reason = match side {

@@ -2,7 +2,7 @@
 
 use roundhouse_matching::{Exactness, Summary};
 use roundhouse_model::Decimal;
-use roundhouse_protocol::Published;
+use roundhouse_protocol::{Published, Terms};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -38,7 +38,7 @@ impl Steadiness {
     }
 }
 
-/// A price on the scale of a graph's costs: it is `pairs` times the `unmatched_cost`, plus `cost`.
+/// What a vertex, or one place of it, is worth in a graph with costs. In a result that is not `exact` it may be an estimate.
 #[derive(Serialize, ToSchema)]
 pub(super) struct Worth {
     /// How many pairs the matching would lose without the vertex: 0 or 1.
@@ -48,11 +48,17 @@ pub(super) struct Worth {
 }
 
 impl Worth {
-    /// That of a `stored` price, if `graph` has costs. Only a price that is near the `unmatched_cost` counts as a pair.
-    pub fn of(graph: &Graph, stored: Option<f64>) -> Option<Self> {
-        let (price, unmatched_cost) = (stored?, f64::from(graph.rules().unmatched_cost?));
-        let pairs = u32::from(price > unmatched_cost * 15.0 / 16.0);
-        let hundredths = ((price - f64::from(pairs) * unmatched_cost) * 100.0).round() as i64;
+    /// That of a vertex with these `terms`, if `graph` has costs.
+    ///
+    /// Where its loss is not known, a price stands in unless the `result` is exact. It counts as a pair if it is near the `unmatched_cost`.
+    pub fn of(graph: &Graph, result: &Published, terms: Terms) -> Option<Self> {
+        let unmatched_cost = f64::from(graph.rules().unmatched_cost?);
+        let (pairs, weight) = match terms.loss {
+            Some(loss) => (loss.pairs, loss.weight as f64),
+            None if Steadiness::of(graph, result, Summary::decode(&result.summary)?).exact => return None,
+            None => (u32::from(terms.price? > unmatched_cost * 15.0 / 16.0), terms.price?),
+        };
+        let hundredths = ((weight - f64::from(pairs) * unmatched_cost) * 100.0).round() as i64;
         Some(Self { pairs, cost: Weight::of_fraction(graph, Decimal::of(hundredths, 2)).0.to_f64() })
     }
 }
