@@ -64,7 +64,9 @@ mod zones;
 
 pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
-pub use archive::{BatchEnd, GraphNotes, ListBatches, ListResults, ListedBatches, NoteArchived};
+pub use archive::{
+    BatchEnd, ForgetArchive, GraphNotes, ListAddresses, ListBatches, ListResults, ListedBatches, NoteArchived,
+};
 pub use bookmarks::{Bookmark, HasLost, KeptBookmark, RenewBookmark};
 pub use catalogue::{
     CreateError, CreateGraph, Created, DropError, DropGraph, FIRST_GRAPHS, GetGraph, GraphEntry, GraphInfo, Life,
@@ -73,7 +75,8 @@ pub use catalogue::{
 pub use changes::PackedChanges;
 pub use descent::{Birth, Descent, Served, ShowPosition, Shown};
 pub use dropped::{
-    DropAndKeep, DroppedGraph, FindFormer, FormerGraph, ListDropped, Purge, PurgeWithTicket, Undrop, UndropError,
+    DropAndKeep, DroppedGraph, FindFormer, FindTaker, FormerGraph, ListDropped, Purge, PurgeWithTicket, Taker, Undrop,
+    UndropError,
 };
 pub use edges::{CellEdges, ReadEdges, Terms};
 pub use eras::Era;
@@ -88,7 +91,7 @@ pub use heartbeat::{
 };
 pub use leader::{Leadership, LogClient, Probe, WhoLeads};
 pub use messages::{Message, Page, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};
-pub use migration::{CountFor, Migration};
+pub use migration::{CountFor, MeasureExport, Migration};
 pub use names::{FindNames, ReadNames};
 pub use news::{Amendment, PlacementNews};
 pub use pieces::{ExportPart, FetchExport, FetchPiece, HoldLog, Lease, PartStart, Piece, Recheck};
@@ -99,7 +102,7 @@ pub use placement::{
 pub use prices::{FindPrices, PricePage, ReadPrices};
 pub use quarantine::NoteQuarantine;
 pub use read::{Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage, trim_results};
-pub use roundhouse_environment::{Space, Vitals};
+pub use roundhouse_environment::{FileSizes, Space, Vitals};
 pub use sources::{
     CheckpointPositions, GetSource, ListSources, Positions, PositionsAt, Provenance, SOURCE_POSITION_BYTES_MAX,
     SourceState, SourceStep,

@@ -242,7 +242,7 @@ impl Graphs {
         self.known(name).ok_or_else(|| Error::no_graph(name))
     }
 
-    /// A graph that has been dropped, whatever its name is now. If it is still kept, only its checkpoint can be read.
+    /// A graph, whatever its name is now. If it has been dropped, only its checkpoint can be read.
     pub async fn former(&self, FormerGraph { measure, entry, .. }: &FormerGraph) -> Result<Arc<Graph>, Error> {
         let graph = match entry.is_dropped() {
             true => self.graph(*measure, entry.clone(), None),
@@ -258,6 +258,13 @@ impl Graphs {
             None => self.confirm().await.ok().and_then(|()| known()),
             heir => heir,
         }
+    }
+
+    /// Fails if a request that acts on all graphs has `shown` a ticket that is void for any. Every ticket but the newest is.
+    pub async fn check_for_all(&self, shown: Option<roundhouse_protocol::Ticket>) -> Result<(), Error> {
+        let Some(shown) = shown else { return Ok(()) };
+        self.confirm().await?;
+        self.lender.check_newest(shown)
     }
 
     /// Learns what any log node knows to be committed, for stale reads after a start. It proves nothing about what is newest.

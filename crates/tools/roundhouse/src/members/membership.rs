@@ -7,10 +7,11 @@ use anyhow::{Context, Result, bail, ensure};
 use roundhouse_model::{FormatVersion, NodeId, mix};
 use roundhouse_plan::{Cluster, NodeConfig, Pending, Plan};
 use roundhouse_protocol::{Admin, AdminError, GetPlacement, GetStatus, GiveUp, NodeEntry, Progress, Roles, WhoLeads};
+use tokio::task::JoinSet;
 
 use super::Place;
 use crate::connect::{self, Target};
-use crate::security::host_names;
+use crate::security::{host_names, issuer_path};
 use crate::{config, local};
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -83,14 +84,17 @@ impl Membership {
             }
         })?;
         remark!("the new node is node {}, at {}", node.id, node.address);
-        // The issuer's key is not kept, so no certificate that the clients trust can be made here.
-        if self.plan.cluster().keys.is_some() && self.plan.roles(node.id).gateway && !known_hosts.contains(node.host())
-        {
-            remark!(
-                "warning: clients cannot use it until gateway.pem names {}. Delete that file, run `roundhouse keys`, \
-                 give clients the new ca.pem, and restart the gateways",
-                node.host()
-            );
+        if let Some(keys) = config::keys(self.plan.cluster(), &self.path).filter(|_| self.plan.roles(node.id).gateway) {
+            let host = node.host().trim_matches(['[', ']']).to_owned();
+            match keys.add_hosts(std::slice::from_ref(&host), &issuer_path(&self.path)) {
+                Ok(true) => remark!("gateway.pem now names {host} too: its machine needs this version of that file"),
+                Err(error) if !known_hosts.contains(&host) => remark!(
+                    "warning: clients cannot use it until gateway.pem names {host} ({error}). Run `roundhouse keys` with this \
+                     configuration where the keys were made. Or else delete gateway.pem, run that, give clients the new \
+                     ca.pem, and restart the gateways"
+                ),
+                _ => {}
+            }
         }
         match &self.dir {
             Some(dir) => local::members::start(dir, &self.plan, &node)?,
@@ -108,15 +112,18 @@ impl Membership {
     pub fn give_up(&self, lost: NodeId) -> Result<()> {
         connect::as_guest(&self.plan, &self.path, async |host, log| {
             let (began, mut has_said) = (Instant::now(), false);
-            let others = [&self.plan.log_contacts()[..], self.plan.log_standbys()].concat();
+            // Any node may have been given a vote.
+            let others = Vec::from_iter(self.plan.cluster().present().map(|node| node.id).filter(|&node| node != lost));
             while log.ask(&GetPlacement, LEADER_TIMEOUT.min(self.patience)).await.is_err() {
                 if !std::mem::replace(&mut has_said, true) {
                     remark!("waiting for a leader of the log");
                 }
                 ensure!(began.elapsed() < self.patience, NO_LEADER);
-                for &node in others.iter().filter(|&&node| node != lost) {
-                    let _or_the_next_time = host.call(node, &GiveUp(lost), LEADER_TIMEOUT).await;
+                let mut calls = JoinSet::new();
+                for (node, host) in others.iter().map(|&node| (node, host.clone())) {
+                    calls.spawn(async move { host.call(node, &GiveUp(lost), LEADER_TIMEOUT).await });
                 }
+                let _or_the_next_time = calls.join_all().await;
             }
             Ok(())
         })
