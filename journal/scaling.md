@@ -23,8 +23,12 @@ Its prices are made exact by rounding at a gap among their remainders. With few 
 
 ## When it has its turn
 
-Only looks at carriers of 16 places or more, and at their loads, count. Scaling begins when those reach half of the job's work, but 8 for each edge at least and 64 at most. It may then make 400 for each edge.
-So a graph without fleets never uses it, and a stream does up to about 2.5M edges, where its job would take too long. A larger graph gets it at rest, in a manual batch, or when 2+ε demands more work.
+Only looks at carriers of 16 places or more, and at their loads, count. Scaling begins when those reach half of the job's work, but 16 for each edge at least and 64 at most. It may then make 400 for each edge.
+So a graph without fleets never uses it, and a stream does up to 1.25M edges, beyond which its job would take too long. A larger graph gets it at rest, in a manual batch, or when 2+ε demands more work.
+
+That rule alone was wrong. In a market of 1.1M edges with many ties, three fleets and 80,000 trucks, the searches were stuck with only a third of their looks at the fleets. Its results stayed at 0.78 to 0.90 of their bounds.
+So after two inexact results an eighth is enough, if the graph is at rest or its result is over a sixteenth short of its bound. When a fleet leaves or returns there, the second or third result is now exact.
+That job took 2.2 to 2.7 s on crowded cores, where one of the searches took up to 0.7. Scaling that has failed waits for 32 jobs or more.
 
 ## Figures
 
@@ -37,7 +41,7 @@ Reads for each edge in the worst of six great batches, from `solver/tests.rs`, i
 | the same, beside trucks | 2 | 185 | 203 |
 | by distance in a plane | 10 | 60 | 61 |
 
-Single runs of `study FAMILY --exact --edges 1000000 --cell-mib 700 --checks 1`, in millions of looks of the searches and of scaling.
+Single runs of `study FAMILY --exact --edges 1000000 --cell-mib 700 --checks 1`, in millions of looks of the searches and of scaling, with the first rule alone and 8 looks for each edge.
 
 | | without | with |
 |---|--:|--:|

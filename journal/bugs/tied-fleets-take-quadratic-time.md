@@ -11,7 +11,7 @@ The two known stalls of great fleets, which gain thousands of places or lose loa
 
 **Fix.** From format 18, a job whose searches spend long at fleets goes over to [scaling](../scaling.md), which moves any number of loads for one reading of a fleet's edges. The 300,000 are exact 1.8 s after their last receipt.
 
-**Cost.** Scaling cannot be spread over jobs. At a million edges, a job of a stream that uses it takes up to about a second. A job that is stuck in format 17 stays slow, but its graph can be dropped.
+**Cost.** Scaling cannot be spread over jobs. At a million edges, a job of a stream that uses it has taken 1 to 2.7 s on crowded cores, so a stream uses it only up to 1.25M edges. A job that is stuck in format 17 stays slow, but its graph can be dropped.
 
 **Tests.** The three `work_grows_no_faster_than_n_log_n_…` in `solver/tests.rs`, `scaling_finds_the_best_matching_and_keeps_the_rules` and `tied_fleets_are_exact_in_every_batch_also_after_reloads`.
 `a_fleet_that_gains_or_loses_thousands_of_places_is_exact_in_the_same_batch` was expected to fail, beside an eased copy that allowed 50 jobs. It now passes, with and without manual batches, and the copy is gone.

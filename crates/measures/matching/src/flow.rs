@@ -74,6 +74,8 @@ struct Flow<'a, E> {
     /// Whether a full queue drops its outdated entries, rather than ending the search at once.
     is_thorough: bool,
     queue_len_max: usize,
+    /// Whether any search was cut short.
+    was_cut: bool,
 }
 
 impl<E: Edge> Problem<E> {
@@ -99,15 +101,19 @@ impl<E: Edge> Problem<E> {
         loads.iter().map(|load| load.offer).collect()
     }
 
-    /// The same in so much `work` in all, and each carrier's potential. Unless a search was cut short, those are the prices that prove the matching best.
+    /// The same in so much `work` in all, each carrier's potential, and whether a search was cut short. If not, those prices prove the matching best.
     pub fn solve_priced(
         &self,
         capacities: impl Iterator<Item = u32>,
         order: impl Iterator<Item = u32>,
         work: usize,
-    ) -> (Vec<u32>, Vec<i64>) {
-        let Flow { loads, carriers, .. } = self.run(capacities, order, work, usize::MAX);
-        (loads.iter().map(|load| load.offer).collect(), carriers.iter().map(|carrier| carrier.potential).collect())
+    ) -> (Vec<u32>, Vec<i64>, bool) {
+        let Flow { loads, carriers, was_cut, .. } = self.run(capacities, order, work, usize::MAX);
+        (
+            loads.iter().map(|load| load.offer).collect(),
+            carriers.iter().map(|carrier| carrier.potential).collect(),
+            was_cut,
+        )
     }
 
     fn run(
@@ -123,7 +129,7 @@ impl<E: Edge> Problem<E> {
         let is_thorough = search_max == usize::MAX;
         let is_small = self.offers.len() <= 2 * QUEUE_LEN_MAX && FormatVersion::in_use() >= SMALL_PROBLEMS_QUEUE_ALL;
         let queue_len_max = if is_thorough && is_small { usize::MAX } else { QUEUE_LEN_MAX };
-        let mut flow = Flow { problem: self, carriers, loads, seen, queue, is_thorough, queue_len_max };
+        let mut flow = Flow { problem: self, carriers, loads, seen, queue, is_thorough, queue_len_max, was_cut: false };
         for load in order {
             end_if_unwanted();
             // Most searches are short, so one may take a good part of what all the rest have.
@@ -157,8 +163,10 @@ impl<E: Edge> Flow<'_, E> {
                 );
                 load = next;
             }
+            self.was_cut |= load != NONE && distance == least;
         }
         self.augment(best.1);
+        self.was_cut |= reach.is_some();
         let reach = reach.unwrap_or(best.0);
         for carrier in self.seen.drain(..) {
             let carrier = &mut self.carriers[carrier as usize];

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use roundhouse_model::{Coin, Op, Update};
+use roundhouse_matching::Exactness;
+use roundhouse_model::{CellId, Coin, Op, Update};
 use roundhouse_workload::Edge;
 use roundhouse_workload::reference::Graph;
 
@@ -106,4 +107,15 @@ fn a_small_graph_is_solved_exactly_although_a_load_has_thousands_of_closed_carri
     grid.run(&Vec::from_iter(closed().map(|truck| Update::capacity(truck, 0)).chain([Update::insert(1, 1)])));
     grid.run(&inserts(closed().map(|truck| (2, truck)).chain([(2, 1), (1, 2)])));
     assert_eq!(grid.summary.size, 2);
+}
+
+#[test]
+fn a_small_graph_says_that_it_is_exact_by_its_switch_cost_also_at_rest() {
+    let mut grid = Checked::with_costs(setup(1, (1, 3), ROOMY), None, 50);
+    for updates in [&[Update::weighted(1, 1, 100)][..], &[Update::weighted(2, 1, 120)], &[], &[]] {
+        let exactness = Exactness::decode(&grid.run(updates).outcome.summary);
+        assert_eq!(exactness, Some(Exactness { switch_cost_hundredths: 5000, is_exact: true }));
+        assert_eq!(grid.pairs, BTreeSet::from([(1, 1)]));
+        grid.grid.reload(CellId(0));
+    }
 }

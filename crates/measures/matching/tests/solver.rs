@@ -259,6 +259,24 @@ fn tied_fleets_are_exact_in_every_batch_also_after_reloads() {
     });
 }
 
+/// The searches are stuck here although most of their looks are at single trucks.
+#[test]
+fn a_market_of_ties_is_soon_exact_again_when_a_fleet_leaves_or_returns() {
+    let exact = Exact { looks_per_job: 500_000, ..Exact::default() };
+    let (mut grid, mut batches) = (cell(1, true, exact).grid, (1..).map(Batch));
+    let order = |id: u64| {
+        let coin = Coin::new(id);
+        let pay = move |at: u64| 1 + (coin.below(0, 20) + coin.below(10 + at, 3) * at.min(1)) as u32;
+        (0..6).map(move |at| Update::weighted(id, if at == 0 { id % 3 } else { 3 + coin.below(at, 8000) }, pay(at)))
+    };
+    let load = (0..18_000).flat_map(order).chain((0..3).map(|fleet| Update::capacity(fleet, 2500)));
+    let mut stream = (18_000..).map(|id| Vec::from_iter(order(id)));
+    for change in [Vec::from_iter(load), vec![Update::capacity(0, 0)], vec![Update::capacity(0, 2500)]] {
+        let mut jobs = std::iter::once(change).chain(&mut stream).take(4);
+        assert!(jobs.any(|updates| exactness(&grid.run(batches.next().unwrap(), &updates)).is_exact));
+    }
+}
+
 /// It counts the jobs of a stream, whose work is capped, as a clock would make the test depend on its machine.
 #[test]
 fn a_great_fleet_that_closes_or_opens_beside_another_costs_work_in_proportion_to_its_loads() {

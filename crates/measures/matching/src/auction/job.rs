@@ -101,6 +101,8 @@ pub struct Carried {
     pub has_prices: bool,
     #[serde(with = "Since::<17>")]
     pub refinement: Refinement,
+    #[serde(with = "Since::<18>")]
+    is_steady: bool,
 }
 
 impl Carried {
@@ -224,6 +226,7 @@ pub struct Job {
     has_gathered: bool,
     /// Whether the pairs are a small graph's exact solution.
     has_solution: bool,
+    pub is_steady: bool,
     has_swapped: bool,
     has_retreated: bool,
     /// How many fills have ended, and whether the pairs are still those of the last.
@@ -260,6 +263,7 @@ impl Job {
             fullest: None,
             has_gathered: false,
             has_solution: false,
+            is_steady: false,
             has_swapped: false,
             has_retreated: false,
             fills: 0,
@@ -686,7 +690,9 @@ impl Job {
             if may_refine { carried.refinement.after(pairs, gap, changes, cells as u64) } else { Default::default() };
         let usual = effort(totals.items() / cells as u64, counts.updates / cells as u64, quiet_jobs);
         let effort = if counts.updates > 0 { refinement.of_effort(usual, pairs.weight, gap) } else { usual };
+        let is_same = counts.updates == 0 && pairs.digest == carried.pairs.digest;
         *carried = Carried {
+            is_steady: if self.has_solution { self.is_steady } else { carried.is_steady && is_same },
             has_prices,
             refinement,
             ration: Ration::after(totals, is_thrifty.then_some(self.bound), cells, effort)
@@ -714,7 +720,7 @@ impl Job {
             matching_digest: pairs.digest,
         };
         Outcome {
-            summary: summary.encode(),
+            summary: whole::describe(summary, carried.is_steady, measure),
             cell_bytes: stored_bytes + budget.working_bytes(items, 0),
             peak_bytes,
             ramp: budget.ramp(items),

@@ -274,6 +274,7 @@ impl<W: Weight> Turn<'_, W> {
                 {
                     *agenda = Agenda::default();
                     market.adopt(&solution);
+                    self.progress.job.is_steady = solution.is_steady;
                     let (basis, prices) = solution.into_proof(market);
                     proving.solution = prices;
                     self.progress.job.adopt(self.at.round.0, basis);

@@ -7,6 +7,8 @@
 
 use std::cmp::Reverse;
 
+use bytes::Bytes;
+use roundhouse_model::FormatVersion;
 use roundhouse_rounds::Tariff;
 
 use super::market::Market;
@@ -17,7 +19,6 @@ use super::rules::UNIT;
 use super::scale::Scale;
 use super::totals::Totals;
 use super::verdicts::Verdicts;
-use crate::Matching;
 use crate::flow::{self, Edge, NONE, Problem};
 use crate::layout::{Layout, Side};
 use crate::lists::{Shortlist, collect};
@@ -25,7 +26,9 @@ use crate::mail::{Inbox, Outbox};
 use crate::store::{Flag, Ids, Link, Slot, Sums};
 use crate::weight::Weight;
 use crate::word::{Word, packed};
+use crate::{Exactness, Matching, Summary};
 
+const SOLUTIONS_STATE_THEIR_SWITCH_COST: FormatVersion = FormatVersion(18);
 /// The states of an edge.
 const PUBLISHED: u8 = 1;
 const CLAIMED: u8 = 2;
@@ -89,6 +92,13 @@ pub enum Purpose {
     Trading(Scale),
 }
 
+/// Encodes a `summary`. If its pairs `are_steady`, that is the best by the switch cost, readers are told so from format 18 on.
+pub fn describe(summary: Summary, are_steady: bool, measure: &Matching) -> Bytes {
+    let exactness = Exactness { switch_cost_hundredths: 100 * u64::from(measure.switch_cost), is_exact: true };
+    let is_told = are_steady && FormatVersion::in_use() >= SOLUTIONS_STATE_THEIR_SWITCH_COST;
+    if is_told { exactness.encode_after(&summary) } else { summary.encode() }
+}
+
 /// How many of a graph's edges are gathered, beside its pairs.
 #[derive(Clone, Copy)]
 pub struct Selection {
@@ -127,6 +137,7 @@ struct Found {
     weight: u64,
     bound: u64,
     potentials: Vec<i64>,
+    is_steady: bool,
 }
 
 impl Found {
@@ -137,7 +148,7 @@ impl Found {
         let in_state = |state| loads.clone().filter(move |&load| offers(load).map(|it| it.state).max() == Some(state));
         // Loads with pairs go first, and mostly keep them at once.
         let unclaimed = || in_state(PUBLISHED).chain(in_state(0));
-        let (taken, potentials) = problem.solve_priced(rooms.iter().copied(), unclaimed(), looks);
+        let (taken, potentials, was_cut) = problem.solve_priced(rooms.iter().copied(), unclaimed(), looks);
         let weights = taken.iter().filter_map(|&at| problem.offers.get(at as usize)).map(|it| u64::from(it.weight));
         // Whatever the prices, all places and each load's best profit are worth as much as any matching.
         let profit = |load| offers(load).map(|it| it.value() - potentials[it.carrier as usize]).fold(0, i64::max);
@@ -149,6 +160,7 @@ impl Found {
             prices: potentials.iter().map(|it| u32::try_from((it + PARTS / 2) / PARTS).unwrap_or(u32::MAX)).collect(),
             taken,
             potentials: if is_proof { potentials } else { Vec::new() },
+            is_steady: !was_cut && problem.bonus > 1,
         }
     }
 }
@@ -167,6 +179,8 @@ pub struct Solution {
     /// The prices that prove that, in [`PARTS`].
     potentials: Vec<i64>,
     purpose: Purpose,
+    /// Whether there is a switch cost, and these are the best pairs by it.
+    pub is_steady: bool,
 }
 
 impl Solution {
@@ -229,8 +243,8 @@ impl Solution {
             };
             problem.bonus = bonus;
         }
-        let Found { taken, prices, weight, bound, potentials } = found;
-        Some(Self { ids, problem, taken, prices, weight, bound, potentials, purpose })
+        let Found { taken, prices, weight, bound, potentials, is_steady } = found;
+        Some(Self { ids, problem, taken, prices, weight, bound, potentials, purpose, is_steady })
     }
 
     /// Its bound, and the prices that prove that of the carriers which have edges in `market`.

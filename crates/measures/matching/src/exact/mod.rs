@@ -28,8 +28,12 @@ const FORMAT: Format = *b"exact/01";
 const FLEETS_ARE_SCALED: FormatVersion = FormatVersion(18);
 /// From this one on, a bound that has the switch cost in it is no reason to lower that.
 const SWITCH_COST_YIELDS_ONLY_TO_THE_BEST: FormatVersion = FormatVersion(18);
-/// Scaling is tried in each of so many jobs after an exact result.
-const SCALING_JOBS: u32 = 4;
+/// The searches have had their chance after so many inexact results.
+const SEARCHING_JOBS: u32 = 2;
+/// With more edges, scaling would hold a stream's results up for over two seconds.
+const STREAM_SCALING_EDGES_MAX: u64 = 1_250_000;
+/// Scaling that has failed waits at least so many jobs.
+const SCALING_PAUSE_MIN: u32 = 32;
 /// See journal/exact-solver.md for these.
 const DOUBLINGS_MAX: u32 = 2;
 const QUIET_DOUBLINGS_MAX: u32 = 3;
@@ -45,6 +49,8 @@ pub struct ExactCell<W> {
     chosen_switch_cost: ChosenSwitchCost,
     /// How many results in a row have not been exact.
     inexact_count: u32,
+    /// How many more jobs go without scaling, if they can.
+    scaling_pause: u32,
     applied: Applied,
     /// The edges and capacities after the last job.
     items: u64,
@@ -82,13 +88,26 @@ impl<W: Weight> ExactCell<W> {
     pub fn new(measure: Matching) -> Self {
         let (facts, (solver, pairs, chosen_switch_cost, applied)) =
             (Facts::new(measure.layout, [0; 2], measure.unmatched_cost), Default::default());
-        Self { measure, facts, solver, pairs, chosen_switch_cost, inexact_count: 0, applied, items: 0 }
+        Self {
+            measure,
+            facts,
+            solver,
+            pairs,
+            chosen_switch_cost,
+            inexact_count: 0,
+            scaling_pause: 0,
+            applied,
+            items: 0,
+        }
     }
 
     pub fn load(measure: Matching, saved: &mut dyn Read) -> io::Result<Self> {
         let (mut cell, mut loader) = (Self::new(measure), Loader::new(saved, FORMAT)?);
         (cell.pairs, cell.chosen_switch_cost, cell.inexact_count) =
             (loader.record()?, loader.record()?, loader.record()?);
+        if FormatVersion::in_use() >= FLEETS_ARE_SCALED {
+            cell.scaling_pause = loader.record()?;
+        }
         let solver = Solver::read(&mut loader)?;
         loader.finish()?;
         cell.facts.load(saved)?;
@@ -109,6 +128,10 @@ impl<W: Weight> ExactCell<W> {
         let refused_groups = self.facts.end_batch(&mut self.solver, view);
         let proof = self.solve(view);
         self.inexact_count = if proof.is_exact { 0 } else { self.inexact_count.saturating_add(1) };
+        self.scaling_pause = match self.solver.take_scaling_failure() {
+            true => self.inexact_count.max(SCALING_PAUSE_MIN),
+            false => self.scaling_pause.saturating_sub(1),
+        };
         if let Some(gaps) = self.facts.tidy(self.applied.inserted > 0) {
             self.solver.compact(&self.facts, &gaps);
         }
@@ -181,16 +204,23 @@ impl<W: Weight> ExactCell<W> {
         let switch_cost = exact.switch_cost.map_or(self.chosen_switch_cost.cost(), |cost| i64::from(cost) * UNIT);
         let terms = Terms::new(switch_cost, looks_max, self.measure.setup.epsilon_thousandths);
         let terms = Terms { seeks_true_bound: FormatVersion::in_use() >= SWITCH_COST_YIELDS_ONLY_TO_THE_BEST, ..terms };
-        if FormatVersion::in_use() < FLEETS_ARE_SCALED { terms } else { self.rationed(terms.with_scaling(edges)) }
+        if FormatVersion::in_use() < FLEETS_ARE_SCALED {
+            terms
+        } else {
+            self.rationed(terms.with_scaling(edges), edges)
+        }
     }
 
-    /// While results stay inexact, scaling has failed or the graph is too large for it in one of a stream's jobs. It is then tried in
-    /// ever fewer jobs, and at rest whatever the size.
-    fn rationed(&self, terms: Terms) -> Terms {
-        let fleet_looks_max = match (self.inexact_count, self.applied.updates) {
-            (..SCALING_JOBS, _) => terms.fleet_looks_max,
-            (count, _) if !count.is_power_of_two() => terms.fleet_looks_max.max(terms.looks_max.saturating_mul(2)),
-            (_, 0) => terms.fleet_looks_max.min(terms.looks_max.div_ceil(2)),
+    /// Scaling holds results up for longer than a job of a stream should. So it comes sooner only where the searches have had
+    /// their chance and the graph is at rest or its result is poor, and not at all for a while after it has failed.
+    fn rationed(&self, terms: Terms, edges: u64) -> Terms {
+        let is_worth_it = match self.applied.updates {
+            0 => true,
+            updates => updates <= self.items / BULK_SHARE && edges <= STREAM_SCALING_EDGES_MAX && self.solver.is_poor(),
+        };
+        let fleet_looks_max = match self.inexact_count {
+            _ if self.scaling_pause > 0 => terms.fleet_looks_max.max(terms.looks_max.saturating_mul(2)),
+            SEARCHING_JOBS.. if is_worth_it => terms.fleet_looks_max.min(terms.looks_max.div_ceil(8)),
             _ => terms.fleet_looks_max,
         };
         Terms { fleet_looks_max, ..terms }
@@ -304,6 +334,9 @@ impl<W: Weight> Incremental for ExactCell<W> {
         saver.record(self.pairs)?;
         saver.record(self.chosen_switch_cost)?;
         saver.record(self.inexact_count)?;
+        if FormatVersion::in_use() >= FLEETS_ARE_SCALED {
+            saver.record(self.scaling_pause)?;
+        }
         self.solver.save(&mut saver)?;
         saver.finish()?;
         self.facts.save_head(out)

@@ -71,7 +71,7 @@ const SHORT_SEARCH_LOOKS: u64 = 8192;
 const SHORT_SEARCHES_CREDIT: i64 = 16 * 8192;
 const SHORTEST_SEARCH_LOOKS: u64 = 512;
 /// Scaling has its try when the searches have spent half of a job's work at fleets, within these limits. See journal/scaling.md.
-const FLEET_LOOKS_PER_EDGE: [u64; 2] = [8, 64];
+const FLEET_LOOKS_PER_EDGE: [u64; 2] = [16, 64];
 /// It seldom needs half of this.
 const SCALING_LOOKS_PER_EDGE: u64 = 400;
 /// Work that has been doubled so often has no limit.
@@ -161,6 +161,8 @@ pub struct Solver {
     stalls: [u32; 2],
     /// How many looks the searches of this job have made at large fleets and their loads.
     fleet_looks: u64,
+    /// Whether its last try of scaling has failed.
+    has_scaling_failed: bool,
     /// The published pairs' weight.
     weight: u64,
     /// The sum of every [`Vertex::bound`].
@@ -235,13 +237,24 @@ impl Solver {
             if is_done || self.fleet_looks < allowed.fleet_looks_max {
                 return is_done;
             }
-            if self.scale(graph, allowed.scaling_looks_max) {
+            self.has_scaling_failed = !self.scale(graph, allowed.scaling_looks_max);
+            if !self.has_scaling_failed {
                 return true;
             }
             looks_left = looks_left.saturating_sub(looks.saturating_add(allowed.scaling_looks_max));
             allowed.fleet_looks_max = self.fleet_looks.saturating_mul(2);
             allowed.scaling_looks_max = allowed.scaling_looks_max.saturating_mul(2);
         }
+    }
+
+    /// Whether scaling has failed in the job that has just ended.
+    pub fn take_scaling_failure(&mut self) -> bool {
+        std::mem::take(&mut self.has_scaling_failed)
+    }
+
+    /// Whether the last result is over a sixteenth short of its bound.
+    pub fn is_poor(&self) -> bool {
+        self.bound > i128::from(self.weight) * i128::from(UNIT) * 17 / 16
     }
 
     /// Takes in the changes as [`Solver::solve`] does, but keeps every pair that it can, however poor the result.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use roundhouse_matching::Exactness;
 use roundhouse_model::CellId;
-use roundhouse_rounds::Side;
+use roundhouse_rounds::{Side, Witness};
 use roundhouse_workload::Edge;
 use roundhouse_workload::reference::{Problem, Switch};
 
@@ -25,7 +25,7 @@ impl Checked {
         let (at, summary) = ((self.setup, self.batch), self.summary);
         let price = |right| (self.grid.cell(CellId(0)).price(Side::Right, right).unwrap() * 100.0).round() as u64;
         // The prices of blocks and of the auction have moved on since their bound. `check_prices` has those that prove it.
-        if !super::super::HAS_BLOCKS && !self.is_filtered {
+        if matches!(self.grid.cell(CellId(0)).proof().witness, Witness::Standing(_)) {
             assert!(self.graph.bound_by_prices(self.claims.keys().copied(), price) <= summary.upper_bound, "{at:?}");
         }
         // The batch may have been one request, or each update one.

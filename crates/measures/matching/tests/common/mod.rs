@@ -64,7 +64,6 @@ pub struct Checked {
     pub mail: DefaultHasher,
     setup: Setup,
     is_weighted: bool,
-    is_filtered: bool,
     batch: Batch,
     past: exactness::Past,
 }
@@ -90,7 +89,6 @@ impl Checked {
             mail,
             setup,
             is_weighted,
-            is_filtered: false,
             batch,
             past,
         }
@@ -115,7 +113,7 @@ impl Checked {
     /// The same new grid with a filter.
     pub fn filtered(self, switch_cost: u32, filter: Filter) -> Self {
         let measure = self.measure.with_costs(None, switch_cost).filtered(filter);
-        Self { grid: Lockstep::new(Arc::new(measure.clone())), measure, is_filtered: true, ..self }
+        Self { grid: Lockstep::new(Arc::new(measure.clone())), measure, ..self }
     }
 
     /// Runs one job, and checks all that is promised of its result.
