@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use roundhouse_matching::{Batching, Exact, Exactness};
 use roundhouse_model::{Batch, CellId, Coin, Op, Update};
-use roundhouse_rounds::{JobReport, Measure, Side};
+use roundhouse_rounds::{JobReport, Loss, Measure, Side};
 use roundhouse_workload::FAMILIES;
 
 use super::common::{Checked, ROOMY, inserts, matching, setup};
@@ -186,6 +186,29 @@ fn a_trucks_price_lies_between_what_a_second_would_gain_and_what_its_loss_would_
     }
 }
 
+#[test]
+fn the_loss_of_a_vertex_is_what_the_best_matching_loses_without_one_of_its_places() {
+    side_by_side(0..20, |seed| {
+        let (exact, coin) = (Exact { switch_cost: Some(0), ..Exact::default() }, Coin::new(seed));
+        let mut grid = Checked::with_costs(setup(seed, (1, 1), ROOMY), Some(1 << 20), 0).solved_exactly(exact);
+        let cost = |at| coin.with(1).below(at, [3, 1000][seed as usize % 2]) as u32;
+        let edge = |at: u64| Update::weighted(coin.below(2 * at, 40), coin.below(2 * at + 1, 30), (1 << 20) - cost(at));
+        grid.run(&Vec::from_iter((0..40 + 5 * seed).map(edge).chain([Update::capacity(0, 3), Update::capacity(1, 0)])));
+        for (left, right) in grid.graph.edges() {
+            let fewer = grid.graph.capacity(right).checked_sub(1).map(|places| Update::capacity(right, places));
+            for (side, vertex, update) in [(Side::Left, left, Some(Update::on_vertex(Op::DeleteLeft, left))), (Side::Right, right, fewer)] {
+                let expected = update.map(|update| {
+                    let mut graph = grid.graph.clone();
+                    graph.apply_watching(update, |_| {});
+                    let weight = (grid.optimum - graph.problem().optimum().weight) as i64;
+                    Loss { pairs: u32::from(weight > 1 << 19), weight }
+                });
+                assert_eq!(grid.grid.cell(CELL).loss(side, vertex), expected, "seed {seed}: {side:?} {vertex}");
+            }
+        }
+    });
+}
+
 /// The only path that gains runs through every pair.
 #[test]
 fn a_search_that_is_longer_than_a_jobs_work_ends_in_a_later_job_and_shows_nothing_before() {
@@ -234,6 +257,24 @@ fn tied_fleets_are_exact_in_every_batch_also_after_reloads() {
             crashing.grid.reload(CELL);
         }
     });
+}
+
+/// The searches are stuck here although most of their looks are at single trucks.
+#[test]
+fn a_market_of_ties_is_soon_exact_again_when_a_fleet_leaves_or_returns() {
+    let exact = Exact { looks_per_job: 500_000, ..Exact::default() };
+    let (mut grid, mut batches) = (cell(1, true, exact).grid, (1..).map(Batch));
+    let order = |id: u64| {
+        let coin = Coin::new(id);
+        let pay = move |at: u64| 1 + (coin.below(0, 20) + coin.below(10 + at, 3) * at.min(1)) as u32;
+        (0..6).map(move |at| Update::weighted(id, if at == 0 { id % 3 } else { 3 + coin.below(at, 8000) }, pay(at)))
+    };
+    let load = (0..18_000).flat_map(order).chain((0..3).map(|fleet| Update::capacity(fleet, 2500)));
+    let mut stream = (18_000..).map(|id| Vec::from_iter(order(id)));
+    for change in [Vec::from_iter(load), vec![Update::capacity(0, 0)], vec![Update::capacity(0, 2500)]] {
+        let mut jobs = std::iter::once(change).chain(&mut stream).take(4);
+        assert!(jobs.any(|updates| exactness(&grid.run(batches.next().unwrap(), &updates)).is_exact));
+    }
 }
 
 /// It counts the jobs of a stream, whose work is capped, as a clock would make the test depend on its machine.
