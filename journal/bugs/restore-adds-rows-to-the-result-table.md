@@ -10,8 +10,7 @@ that. The restore copied the dump's rows on top. They stayed under every later b
 **Fix.** The check also counts the rows, within a write's transaction and between writes. If they are not as many as the connector has left there,
 a new session compares the table with the result. That covers `pg_restore --data-only` too.
 
-**What is left.** The rows are there from their commit until the next count. A change that keeps their number, such as an `UPDATE`, is noticed only at
-the next connection, or when a write meets it.
+**What is left.** The rows are there from their commit until the next count. The count has since become a checksum, which also shows an `UPDATE`, [of the batch too](edited-batches-stay.md).
 
 **Cost.** A count reads the whole table. So the next one waits ten times as long as it took, but 20 s at most: a tester showed that a wait for a lock otherwise put it off for long.
 The connector's role must now see every row that it writes, also of a ranking.

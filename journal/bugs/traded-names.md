@@ -13,7 +13,7 @@ once they were back. An update that keeps its ends leaves the checksum equal, so
 as a rewrite: wrong ends stop it for good, and weights are copied again. The names are also checked once the snapshot has its lock, and before anything is saved that follows a
 change of the table's definition.
 
-**Cost.** A table with weights is also copied again if its weight or an end is harmlessly altered along with another column, as by a grant on both.
+**Cost.** The table is also audited if its weight or an end is harmlessly altered along with another column. At first [it was copied too](grant-starts-a-copy.md).
 The position has a new, optional field.
 
 **Test.** `test_columns_that_trade_names_for_a_while` and `test_a_snapshot_takes_no_rows_of_a_table_that_has_only_borrowed_the_name` in `python/tests/packaged/test_postgres_ddl.py`.

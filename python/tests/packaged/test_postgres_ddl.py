@@ -124,10 +124,10 @@ def test_an_alteration_does_not_wait_for_a_connector_that_waits_for_it(
     """With `synchronous_standby_names = '*'`, the server may prefer the connector to its replica."""
     postgres.sql(f"{EDGES}; {rows(1, 1)}")
     postgres.administer("ALTER ROLE ALL SET synchronous_commit = local")
-    postgres.administer("ALTER SYSTEM SET synchronous_standby_names = roundhouse, '*'")
-    postgres.restart()
     connector = connect(cluster, *feeding(postgres))
     await_slot(postgres)
+    postgres.administer("ALTER SYSTEM SET synchronous_standby_names = roundhouse, '*'", "SELECT pg_reload_conf()")
+    eventually("the setting", lambda: postgres.sql("SHOW synchronous_standby_names") != [("",)])
     waiting = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
     with postgres.replica(tmp_path), ThreadPoolExecutor() as pool:
         migration = f"SET synchronous_commit = on; ALTER TABLE edges ADD note text; {rows(2, 1)}"
@@ -135,6 +135,8 @@ def test_an_alteration_does_not_wait_for_a_connector_that_waits_for_it(
             eventually("the commit", pool.submit(postgres.sql, migration).done)
         finally:
             postgres.sql(f"SELECT pg_cancel_backend(pid) {waiting}")
+    eventually("its advice", lambda: "synchronous_standby_names" in connector.output)
+    postgres.administer("ALTER SYSTEM RESET synchronous_standby_names", "SELECT pg_reload_conf()")
     await_table(client, postgres)
     assert connector.is_running
 
@@ -171,24 +173,22 @@ def test_a_partition_that_moves_again_during_an_audit(
     assert cluster.saved_updates() == saved_count
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="see docs/known-issues.md")
-def test_a_migration_does_not_wait_for_the_connector_as_the_only_standby(
-    cluster: Cluster, postgres: Postgres, connect: Connect
+def test_it_refuses_to_be_a_synchronous_standby(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:
+    def name_standbys(names: str) -> None:
+        postgres.administer(f"ALTER SYSTEM SET synchronous_standby_names = '{names}'", "SELECT pg_reload_conf()")
+        eventually("the setting", lambda: postgres.sql("SHOW synchronous_standby_names") == [(names,)])
+
     postgres.sql(f"{EDGES}; {rows(1, 1)}")
     postgres.administer("ALTER ROLE ALL SET synchronous_commit = local")
-    postgres.administer("ALTER SYSTEM SET synchronous_standby_names = roundhouse")
-    postgres.restart()
+    for names in ["roundhouse", "*", 'ANY 1 (east,"Roundhouse")', "FIRST 2(*)"]:
+        name_standbys(names)
+        assert "Name the replicas" in connect(cluster, *feeding(postgres)).failure()
+    assert not postgres.sql("SELECT 1 FROM pg_replication_slots")
+    name_standbys("roundhouse_east, old_roundhouse")
     connect(cluster, *feeding(postgres))
-    await_slot(postgres)
-    with ThreadPoolExecutor() as pool:
-        migration = f"SET synchronous_commit = on; ALTER TABLE edges ADD note text; {rows(2, 1)}"
-        commit = pool.submit(postgres.sql, migration)
-        try:
-            commit.result(timeout=8)
-        finally:
-            cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
-            eventually("the commit to be cancelled", lambda: postgres.sql(cancel) is not None and commit.done())
+    await_table(client, postgres)
 
 
 ROLLING = f"""{EDGES} PARTITION BY RANGE (src);

@@ -129,3 +129,17 @@ def test_a_user_may_log_in_by_a_certificate(cluster: Cluster, postgres: Postgres
     admit(postgres, "hostssl all all all cert", "hostnossl all all all scram-sha-256")
     query = f"?sslmode=require&sslcert={postgres.folder}/feed.crt&sslkey={postgres.folder}/feed.key"
     assert_it_streams(cluster, postgres, feed(cluster, connect, postgres.url + query), is_encrypted=True)
+
+
+def test_a_server_that_is_not_named_as_this_machine_is_checked_by_default(
+    cluster: Cluster, postgres: Postgres, connect: Connect
+) -> None:
+    """Linux takes that address for 127.0.0.1, which the connector does not know."""
+    url = postgres.url.replace("localhost", "0.0.0.0")
+    for words in [("from-postgres", "--table", "edges"), ("to-postgres", "--table", "pairs")]:
+        why = connect(cluster, *words, "--postgres", url).failure()
+        assert "UnknownIssuer" in why and "--postgres-ca-file" in why
+    postgres.administer("ALTER SYSTEM SET ssl = off")
+    postgres.restart()
+    assert "give sslmode=disable" in feed(cluster, connect, url).failure()
+    assert_it_streams(cluster, postgres, feed(cluster, connect, postgres.url), is_encrypted=False)

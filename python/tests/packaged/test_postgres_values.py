@@ -195,7 +195,15 @@ SEEM_18 = """CREATE FUNCTION public.current_setting(text) RETURNS text LANGUAGE 
         ALTER ROLE feed SET search_path = public, pg_catalog"""
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/publication-blocks-the-tables-writes.md")
+def test_on_version_18_it_never_asks_for_the_full_identity(
+    cluster: Cluster, postgres: Postgres, connect: Connect
+) -> None:
+    """A generated column may be added at any time."""
+    postgres.sql(f"{SEEM_18}; CREATE TABLE edges (id serial PRIMARY KEY, src bigint, dst bigint, UNIQUE (src, dst))")
+    advice = connect(cluster, *feeding(postgres)).failure()
+    assert "USING INDEX" in advice and "FULL" not in advice
+
+
 def test_on_version_18_a_later_generated_column_is_noticed(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:
@@ -205,8 +213,7 @@ def test_on_version_18_a_later_generated_column_is_noticed(
         connector = connect(cluster, *feeding(postgres))
         await_table(client, postgres)
         connector.kill()
-    if "USING INDEX" not in connector.output:
-        raise LookupError(connector.output)
+    assert "USING INDEX" in connector.output
 
 
 @pytest.mark.parametrize("identity", ["DEFAULT", "FULL"])

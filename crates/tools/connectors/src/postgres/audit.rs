@@ -7,11 +7,13 @@
 //!   or the server is a copy that lacks some. The first audit, which comes before the snapshot, gives that checksum.
 //! - Does an edge whose last change is a delete have a row? If so it had two, and the graph would lose it.
 //! - Does one whose last change is an insert lack a row? If so, that change was made while the table had other rows.
+//! - Has its row another weight than that insert? If so, the weight's column had traded names with another.
 //! - Is a row that was written lately older than that change? If so, the server is a copy that has lost it.
 //! - Is a row newer than the saved changes, and not in the stream? If so, its weight may have changed before the slot was made.
 //!
 //! Weights are in no checksum, as an old row is seldom logged with its weight. If they may have been rewritten, the table is
-//! copied again. That keeps every claim.
+//! copied again. That keeps every claim. But it splits transactions, and brings back edges that clients have deleted, so
+//! nothing that leaves the weights as they are may lead to it, if the rows can tell.
 
 use std::cmp::Ordering;
 use std::collections::{HashMap, HashSet};
@@ -44,6 +46,8 @@ const TYPES: &str = "
     FROM bases JOIN pg_type USING (oid) WHERE typbasetype = 0 ORDER BY array_position($2, attnum)";
 
 type Ends = [String; 2];
+/// As the stream writes it.
+type Weight = Option<String>;
 
 /// The edges whose rows may not be as their last change so far has left them. A later change clears an edge.
 #[derive(Default)]
@@ -53,10 +57,12 @@ pub struct Suspects {
     insert_end_lsn: u64,
     /// The table's [`filled_parts`] from before the census.
     parts: HashMap<u32, String>,
-    /// Each with whether it should have a row.
-    unchecked: HashMap<Ends, bool>,
+    /// Each with the weight of the row that it should have, if it should have one.
+    unchecked: HashMap<Ends, Option<Weight>>,
     /// Those for which the opposite was found.
     wrong: HashMap<Ends, bool>,
+    /// Those whose row has another weight.
+    misread: HashSet<Ends>,
     /// One that had a row to change after its delete. No later change brings back the claim which that would end.
     twin: Option<Ends>,
     /// Those whose row is from before a change that was saved.
@@ -68,36 +74,53 @@ pub struct Suspects {
 impl Suspects {
     pub fn note(&mut self, table: &Table, commit_lsn: u64, old: Option<Row>, new: Option<Row>) {
         for (row, has_row, end_lsn) in [(old, false, self.delete_end_lsn), (new, true, self.insert_end_lsn)] {
-            let Some(ends) = row.and_then(|row| ends_of(table, &row)) else { continue };
-            if [self.unchecked.remove(&ends), self.wrong.remove(&ends)].contains(&Some(false)) && !has_row {
+            let Some((ends, weight)) = row.and_then(|row| Some((ends_of(table, &row)?, row[2]))) else { continue };
+            if [self.unchecked.remove(&ends).map(|row| row.is_some()), self.wrong.remove(&ends)].contains(&Some(false))
+                && !has_row
+            {
                 self.twin = Some(ends.clone());
             }
             self.unexplained.remove(&ends);
+            self.misread.remove(&ends);
             if has_row {
                 self.older.remove(&ends);
             }
-            self.unchecked.extend((commit_lsn < end_lsn).then_some((ends, has_row)));
+            if commit_lsn < end_lsn {
+                self.unchecked.insert(ends, has_row.then(|| weight.map(|text| String::from_utf8_lossy(text).into())));
+            }
         }
     }
 
     async fn check(&mut self, sql: &Client, table: &Table) -> Result<()> {
         // The lookup's lock keeps the partitions that it has read until they have been listed.
         let reading = async {
-            let found = look_up(sql, table, self.unchecked.keys().cloned(), "NULL", true).await?;
+            let found = look_up(sql, table, self.unchecked.keys().cloned(), &table.weight_as_streamed(), true).await?;
             Ok((found, filled_parts(sql, table).await?))
         };
         let (found, parts) = in_one_transaction(sql, table, reading).await?;
         // One that has just come or gone would bear out the changes of its last such move. If it then moved back, no later
         // audit would notice.
         ensure!(parts == self.parts, "the partitions or files of {} have changed during its audit", table.name);
-        let wrong = self.unchecked.drain().filter(|(ends, has_row)| found.contains_key(ends) != *has_row);
-        self.wrong.extend(wrong);
+        for (ends, weight) in self.unchecked.drain() {
+            match (found.get(&ends), weight) {
+                (Some(found), Some(weight)) => self.misread.extend((*found != weight).then_some(ends)),
+                (None, None) => {}
+                (_, weight) => drop(self.wrong.insert(ends, weight.is_some())),
+            }
+        }
         Ok(())
     }
 
-    /// Compares the versions of the rows with those that were saved. It says whether too many are new to follow them up.
+    /// Compares the versions of the rows with those that were saved. It says whether that leaves too much unknown.
     async fn check_versions(&mut self, sql: &Client, table: &Table, position: &Position) -> Result<bool> {
-        let History { written, newest_xid: Some(newest_xid), .. } = &position.history else { return Ok(false) };
+        let History { written, newest_xid, last, .. } = &position.history;
+        if !table.has_weights() || last.micros.is_none() {
+            return Ok(false);
+        }
+        // With no row to tell by, it may have lost a change of a weight. A grant on single columns hides their versions.
+        let may_read: bool =
+            sql.query_one("SELECT has_table_privilege($1::oid, 'SELECT')", &[&table.oid]).await?.get(0);
+        let Some(newest_xid) = newest_xid.filter(|_| may_read && !written.is_empty()) else { return Ok(true) };
         let written: HashMap<Ends, u32> =
             written.iter().map(|(ids, xid)| (table.texts(ids, position.signs), *xid)).collect();
         // A migration that rewrites the rows gives them its own id, which may be older. A copy mends their weights in any case.
@@ -169,6 +192,8 @@ struct Findings {
     wrong: Option<Ends>,
     /// Whether a row is older than a change that was saved.
     has_older_row: bool,
+    /// Whether the stream has another weight for one than the table.
+    has_misread_weight: bool,
     /// Whether one may have a weight that is neither saved nor in the stream.
     has_unexplained_row: bool,
     /// All that the stamp shows had committed by this place.
@@ -189,14 +214,12 @@ impl Reader {
         let has_alterer = !self.table.alterers(sql, &[]).await?.is_empty();
         let (stamp, mut doubts) = position.stamp.renewed(sql, &self.table).await?;
         doubts.has_new_rows |= self.has_lost_part;
-        doubts.has_new_weights |= doubts.has_new_rows && self.table.has_weights();
+        doubts.has_new_weights |= self.has_lost_part && self.table.has_weights();
+        let slot_lsn = self.check_slot(sql, position).await?;
         // If the slot is not past the last commit, the stream itself shows whether the server has lost that.
-        doubts.is_restarted &= self.check_slot(sql, position).await? > position.history.last.lsn;
-        if doubts.is_restarted && self.table.has_weights() && position.history.last.micros.is_some() {
-            // With no row to tell by, it may have lost a change of a weight. A grant on single columns hides their versions.
-            let right = sql.query_one("SELECT has_table_privilege($1::oid, 'SELECT')", &[&self.table.oid]).await?;
-            doubts.has_new_weights |= position.history.written.is_empty() || !right.get::<_, bool>(0);
-        }
+        doubts.is_restarted &= slot_lsn > position.history.last.lsn;
+        // A slot that is where a connector has put it was there when the server had all that is saved.
+        let may_be_new_slot = slot_lsn != position.lsn && !position.history.has_rested_at(slot_lsn);
         if doubts != Doubts::default() {
             let name = &self.table.name;
             tracing::info!("comparing {name} with its changes");
@@ -206,7 +229,7 @@ impl Reader {
             };
             let mut found = self.read_ahead(position, doubts, false).await?;
             // A commit is streamed a moment before others see it. Waiting that out may take long, and is seldom needed.
-            if is_wrong(&found) || found.wrong.is_some() {
+            if is_wrong(&found) || found.wrong.is_some() || found.has_misread_weight {
                 found = self.read_ahead(position, doubts, true).await?;
             }
             if is_wrong(&found) {
@@ -221,7 +244,7 @@ impl Reader {
             if doubts.has_new_rows {
                 position.audited_lsn = found.lsn;
             }
-            if doubts.has_new_weights || found.has_unexplained_row {
+            if doubts.has_new_weights || found.has_misread_weight || (found.has_unexplained_row && may_be_new_slot) {
                 tracing::info!("the weights of {name} may have been rewritten, so it will be copied again");
                 position.snapshot = Snapshot::DueAt(found.lsn);
             }
@@ -229,7 +252,8 @@ impl Reader {
         // Ends that were rewritten meanwhile may have misled the lookups. So may any move of rows, if there was no census.
         let is_misled = (doubts.has_new_rows || doubts.has_new_key) && {
             let later = stamp.renewed(sql, &self.table).await?.1;
-            later.has_new_rows && (later.has_new_ends || !doubts.has_new_rows)
+            later.has_new_rows
+                && (later.has_new_ends || !later.has_new_weights && self.table.has_weights() || !doubts.has_new_rows)
         };
         if let (Snapshot::After(last), true) = (&mut position.snapshot, stamp.order != position.stamp.order) {
             *last = None;
@@ -269,7 +293,7 @@ impl Reader {
         }
         // A copy that is yet to come puts any weight right.
         let is_copy_due = doubts.has_new_weights || matches!(position.snapshot, Snapshot::DueAt(_));
-        let has_many_new = doubts.is_restarted
+        let is_unknown = doubts.is_restarted
             && !is_copy_due
             && with_all_rows(&sql, table, suspects.check_versions(&sql, table, position)).await?;
         let mut census = None;
@@ -306,7 +330,8 @@ impl Reader {
                     sum: census.map(|census| tally.sum_before(&census)),
                     wrong: suspects.twin.take().or(suspects.wrong.keys().next().cloned()),
                     has_older_row: !suspects.older.is_empty(),
-                    has_unexplained_row: has_many_new || !suspects.unexplained.is_empty(),
+                    has_misread_weight: !suspects.misread.is_empty(),
+                    has_unexplained_row: is_unknown || !suspects.unexplained.is_empty(),
                     lsn,
                 });
             }

@@ -207,6 +207,9 @@ impl<'a> Changes<'a> {
 
     /// Makes a request of the transactions that have ended, even if there are none.
     pub fn flush(&mut self) {
+        if self.table.has_weights() {
+            self.position.history.note_rest(self.position.lsn);
+        }
         self.ready.push_back((take(&mut self.committed), self.position.clone()));
     }
 

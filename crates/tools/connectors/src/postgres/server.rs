@@ -21,7 +21,7 @@ use tokio_rustls::TlsConnector;
 
 use super::history::{Mark, Sign};
 use super::login::{NotAdmitted, log_in};
-use super::settings::settings;
+use super::settings::{OF_A_FEED, Settings, settings};
 use super::tls::{Mode, Tls, end_point};
 use super::tunnel::relay;
 
@@ -40,7 +40,8 @@ const RELAY_BYTES: usize = 256 << 10;
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Postgres")]
 pub struct ServerFlags {
-    /// Such as postgres://USER@HOST:5432/DATABASE?sslmode=verify-full. It has no password, since other users can read flags.
+    /// Such as postgres://USER@HOST:5432/DATABASE. It has no password, since other users can read flags.
+    /// Unless the host is this machine, sslmode is verify-full by default.
     #[arg(long, value_name = "URL")]
     postgres: String,
     /// A file with the password. [default: the password in PGPASSWORD]
@@ -55,8 +56,8 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 impl ServerFlags {
-    /// A connection for queries. It ends when the client is dropped.
-    pub async fn connect(&self) -> Result<Client> {
+    /// A connection for queries, with no timeouts and with `more` settings. It ends when the client is dropped.
+    pub async fn connect(&self, more: &Settings) -> Result<Client> {
         let connecting = async {
             let (library, near_end) = duplex(RELAY_BYTES);
             tokio::spawn(relay(near_end, self.session(&[("client_encoding", "UTF8")]).await?, true));
@@ -64,15 +65,15 @@ impl ServerFlags {
         };
         let (client, connection) = in_time(connecting).await.context("cannot connect to Postgres")?;
         tokio::spawn(connection);
+        let statements =
+            settings(&client, more).await?.into_iter().map(|(name, value)| format!("SET {name} = '{value}'"));
+        client.batch_execute(&Vec::from_iter(statements).join("; ")).await?;
         Ok(client)
     }
 
-    /// The same with the [`settings`] of a feed.
+    /// The same with the settings of a feed.
     pub async fn connect_as_feed(&self) -> Result<Client> {
-        let sql = self.connect().await?;
-        let statements = settings(&sql).await?.into_iter().map(|(name, value)| format!("SET {name} = '{value}'"));
-        sql.batch_execute(&Vec::from_iter(statements).join("; ")).await?;
-        Ok(sql)
+        self.connect(OF_A_FEED).await
     }
 
     /// A stream of the changes after `start`. It holds the slot until it is dropped.
@@ -88,7 +89,7 @@ impl ServerFlags {
         is_raw: bool,
     ) -> Result<ReplicationClient> {
         let starting = async {
-            let (has_messages, settings) = (has_messages(sql).await?, settings(sql).await?);
+            let (has_messages, settings) = (has_messages(sql).await?, settings(sql, OF_A_FEED).await?);
             let mut client = self.replication(slot, publication, start, has_messages, is_raw, &settings).await?;
             client.start().await?;
             client.wait_started().await?;
@@ -148,6 +149,7 @@ impl ServerFlags {
         let (mut server, host) = dial(&config).await?;
         let mut refusal = None;
         if let Some(host) = host.filter(|_| tls.mode != Mode::Disable) {
+            let tls = tls.towards(host);
             server.write_all(TLS_REQUEST.map(u32::to_be_bytes).as_flattened()).await?;
             if server.read_u8().await? == b'S' {
                 match encrypted(server, host, &tls, &config, parameters).await {
@@ -157,7 +159,9 @@ impl ServerFlags {
                 }
                 (server, _) = dial(&config).await?;
             }
-            ensure!(tls.mode == Mode::Prefer, "the server does not offer TLS");
+            let advice =
+                if tls.is_default { ". If nobody else can reach the network, give sslmode=disable" } else { "" };
+            ensure!(tls.mode == Mode::Prefer, "the server does not offer TLS{advice}");
         }
         match (log_in(&mut server, &config, parameters, None).await, refusal) {
             (Err(error), Some(refusal)) => bail!("with TLS: {refusal:#}; without: {error:#}"),
@@ -201,11 +205,26 @@ async fn encrypted(
         Mode::Prefer | Mode::Require => {
             "cannot begin TLS, for which the server's key must be RSA, Ed25519, P-256 or P-384"
         }
+        _ if tls.is_default => {
+            "cannot begin TLS. Name the issuer of the server's certificate with --postgres-ca-file, or give sslmode=require to leave it unchecked"
+        }
         _ => "cannot begin TLS",
     })?;
     let end_point = server.get_ref().1.peer_certificates().and_then(|chain| end_point(chain.first()?));
     log_in(&mut server, config, parameters, end_point).await?;
     Ok(Box::new(server))
+}
+
+/// Fails if the server may make its commits wait for a connector's stream. They would then stand still with the cluster.
+pub async fn ensure_no_standby(sql: &Client) -> Result<()> {
+    let is_named =
+        r#"SELECT current_setting('synchronous_standby_names') ~* '(^|[\s,(])"?(\*|roundhouse)"?($|[\s,)])'"#;
+    ensure!(
+        !sql.query_one(is_named, &[]).await?.get::<_, bool>(0),
+        "the server would take this connector for a replica, and have its commits wait for it. \
+         Name the replicas in synchronous_standby_names, without * or roundhouse"
+    );
+    Ok(())
 }
 
 /// How much of the WAL is on the disk. Only that is ever streamed.

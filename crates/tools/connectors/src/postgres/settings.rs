@@ -1,15 +1,17 @@
-//! The settings that `from-postgres` gives its own sessions, whatever those of the role, the database or the server are.
+//! The settings that the connectors give their own sessions, whatever those of the role, the database or the server are.
 
 use anyhow::Result;
 use tokio_postgres::Client;
 
-/// Each with its value. Older servers lack some.
-const SETTINGS: [(&str, &str); 9] = [
-    // A copy, a large transaction in the stream and the making of a slot would each be ended again at every try.
-    ("statement_timeout", "0"),
-    ("lock_timeout", "0"),
-    ("transaction_timeout", "0"),
-    ("idle_session_timeout", "0"),
+/// Names and values. Older servers lack some.
+pub type Settings = [(&'static str, &'static str)];
+
+/// A copy, a large transaction or result, and the making of a slot would each be ended again at every try.
+const NO_TIMEOUTS: &Settings =
+    &[("statement_timeout", "0"), ("lock_timeout", "0"), ("transaction_timeout", "0"), ("idle_session_timeout", "0")];
+
+/// What `from-postgres` needs besides.
+pub const OF_A_FEED: &Settings = &[
     // A census that gives way to a lock does so by an error.
     ("exit_on_error", "off"),
     // A query must see what was committed while its transaction waited for a lock.
@@ -22,10 +24,11 @@ const SETTINGS: [(&str, &str); 9] = [
     ("extra_float_digits", "1"),
 ];
 
-/// The names and values of those that this server has.
-pub async fn settings(sql: &Client) -> Result<Vec<(&'static str, &'static str)>> {
-    let query = "SELECT ARRAY(SELECT name FROM pg_settings WHERE name = ANY ($1))";
-    let row = sql.query_one(query, &[&&SETTINGS.map(|(name, _)| name)[..]]).await?;
+/// Those that lift the timeouts, and `more`, as far as this server has them.
+pub async fn settings(sql: &Client, more: &Settings) -> Result<Vec<(&'static str, &'static str)>> {
+    let (query, all) =
+        ("SELECT ARRAY(SELECT name FROM pg_settings WHERE name = ANY ($1))", [NO_TIMEOUTS, more].concat());
+    let row = sql.query_one(query, &[&Vec::from_iter(all.iter().map(|(name, _)| name))]).await?;
     let known: Vec<&str> = row.get(0);
-    Ok(SETTINGS.into_iter().filter(|(name, _)| known.contains(name)).collect())
+    Ok(all.into_iter().filter(|(name, _)| known.contains(name)).collect())
 }

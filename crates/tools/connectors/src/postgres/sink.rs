@@ -5,6 +5,8 @@
 
 use std::collections::HashSet;
 use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
@@ -26,12 +28,20 @@ const TOP: &str =
     "rank integer PRIMARY KEY, vertex ID NOT NULL, score double precision NOT NULL, batch bigint NOT NULL";
 const LABELS: &str =
     "table_name text PRIMARY KEY, graph text NOT NULL, batch bigint NOT NULL, written_at timestamptz NOT NULL";
-/// Keeps the labels true that other connectors have given the table `$1` under its other names.
+/// The `roundhouse_results` that is to label the table `$1`. A name without a schema means another table in each, so each has its own.
+/// It is null if any that the user finds will do.
+const HOME_LABELS: &str = "SELECT format('%s.roundhouse_results', relnamespace::regnamespace)
+    FROM pg_class WHERE oid = to_regclass($1) AND cardinality(parse_ident($1)) = 1";
+/// The `roundhouse_results` that the user finds first, with its schema.
+const FIRST_LABELS: &str = "SELECT format('%s.roundhouse_results', relnamespace::regnamespace)
+    FROM pg_class WHERE oid = to_regclass('roundhouse_results')";
+/// Follows an `UPDATE` of the labels, which keeps those true that other connectors have given the table `$1` under its other names.
 const OTHER_LABELS: &str = "
-    UPDATE roundhouse_results SET graph = $2, batch = $3, written_at = now()
+    r SET graph = $2, batch = $3, written_at = now()
     FROM pg_class c, format('%s.%I', relnamespace::regnamespace, relname) qualified
     WHERE c.oid = to_regclass($1) AND table_name <> $1
-        AND table_name IN (c.oid::regclass::text, qualified, format('%I.%s', current_database(), qualified))";
+        AND (table_name IN (qualified, format('%I.%s', current_database(), qualified))
+            OR table_name = quote_ident(relname) AND relnamespace = (SELECT relnamespace FROM pg_class WHERE oid = r.tableoid))";
 /// The files of the table `$1` and of its partitions, and whether one of those lacks a unique index on no columns but `$2`.
 const FILES: &str = "
     SELECT string_agg(concat(oid, ' ', pg_relation_filenode(oid)), ',' ORDER BY oid),
@@ -41,8 +51,8 @@ const FILES: &str = "
                     ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attname::text = ANY ($2)))) IS TRUE
     FROM tree LEFT JOIN pg_class c USING (oid)";
 /// What a row of pairs, and one of the top, adds to its table's checksum.
-const PAIR_TERM: &str = "hashtext(concat(left_id, E'\\n', right_id))";
-const TOP_TERM: &str = "hashtext(concat_ws(' ', rank, score, vertex))";
+const PAIR_TERM: &str = "hashtext(concat_ws(E'\\n', left_id, right_id, batch))";
+const TOP_TERM: &str = "hashtext(concat_ws(' ', rank, score, batch, vertex))";
 /// The most rows in one statement.
 const ROWS_MAX: usize = 50_000;
 /// How often a connector that stands by asks for the lock.
@@ -69,6 +79,8 @@ struct TableSink {
     target: Target,
     /// The type of its columns of ids.
     id_type: &'static str,
+    /// The greatest batch that a row of pairs may keep, if some have another. The next write replaces those.
+    batch_max: Option<i64>,
 }
 
 struct Target {
@@ -77,6 +89,12 @@ struct Target {
     /// The columns that its key may have. The first is the usual one.
     key: [&'static str; 2],
     graph: String,
+    /// The `roundhouse_results` that has its label, ready for SQL.
+    labels: String,
+    /// The batch that this session has put there.
+    batch: Option<Batch>,
+    /// Whether this session or an earlier one has found it edited, and it has not been written since.
+    is_edited: Arc<AtomicBool>,
     /// What [`Target::file`] was when its turn came.
     file: String,
     term: &'static str,
@@ -87,11 +105,12 @@ struct Target {
 
 impl ToPostgres {
     pub(crate) async fn run(self, context: Context) -> Result<()> {
-        self.results.follow(&context, async |graph| self.open(graph).await).await
+        let is_edited = Arc::new(AtomicBool::new(false));
+        self.results.follow(&context, async |graph| self.open(graph, is_edited.clone()).await).await
     }
 
-    async fn open(&self, graph: &Graph) -> Result<TableSink> {
-        let mut sql = self.server.connect().await?;
+    async fn open(&self, graph: &Graph, is_edited: Arc<AtomicBool>) -> Result<TableSink> {
+        let mut sql = self.server.connect(&[]).await?;
         let quoting = "SELECT string_agg(quote_ident(part), '.') FROM unnest(parse_ident($1)) part";
         let table: String = sql.query_one(quoting, &[&self.table]).await?.get(0);
         let (columns, ids, key, term) = match graph.definition.is_matching() {
@@ -104,12 +123,8 @@ impl ToPostgres {
         // Two connectors that created a table at once would fail each other.
         let creating = sql.transaction().await?;
         creating.batch_execute("SELECT pg_advisory_xact_lock(hashtext('roundhouse'), 0)").await?;
-        for (name, columns) in [(table.as_str(), columns), ("roundhouse_results", LABELS)] {
-            if creating.query_one("SELECT to_regclass($1) IS NULL", &[&name]).await?.get(0) {
-                let create = format!("CREATE TABLE {name} ({columns})");
-                creating.batch_execute(&create).await.with_context(|| format!("cannot run: {create}"))?;
-            }
-        }
+        create(&creating, &table, columns).await?;
+        let labels = find_labels(&creating, &table, graph.name()).await?;
         creating.commit().await?;
         let needs = || format!("{table} must have the columns ({columns})");
         let reading = sql.prepare(&format!("SELECT {ids}, batch FROM {table}")).await.with_context(needs)?;
@@ -117,20 +132,50 @@ impl ToPostgres {
         let types = |column| if is_text(column) { &[Type::TEXT, Type::VARCHAR][..] } else { &[Type::INT8] };
         ensure!(reading.columns().iter().all(|column| types(column).contains(column.type_())), needs());
         let rights = "SELECT bool_and(has_table_privilege(name, action)) FROM (VALUES ($1, 'SELECT'), ($1, 'INSERT'), \
-            ($1, 'DELETE'), ('roundhouse_results', 'INSERT'), ('roundhouse_results', 'UPDATE')) AS needs (name, action)";
-        let may_write: bool = sql.query_one(rights, &[&table]).await?.get(0);
-        ensure!(may_write, "this user may not read and write {table} and roundhouse_results");
+            ($1, 'DELETE'), ($2, 'INSERT'), ($2, 'UPDATE')) AS needs (name, action)";
+        let may_write: bool = sql.query_one(rights, &[&table, &labels]).await?.get(0);
+        ensure!(may_write, "this user may not read and write {table} and {labels}");
 
         // The lock of a connector whose machine has vanished would otherwise be held for hours.
         sql.batch_execute(
             "SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4",
         )
         .await?;
-        let graph = graph.name().into();
-        let mut target = Target { table, key, graph, file: String::new(), term, sum: None, count_due: Instant::now() };
+        let (graph, file, count_due) = (graph.name().into(), String::new(), Instant::now());
+        let mut target = Target { table, key, graph, labels, batch: None, is_edited, file, term, sum: None, count_due };
         target.file = target.file(&sql).await?;
-        Ok(TableSink { sql, target, id_type })
+        Ok(TableSink { sql, target, id_type, batch_max: None })
     }
+}
+
+/// Unless there is one. `IF NOT EXISTS` would take the right to create it even then.
+async fn create(sql: &Transaction<'_>, name: &str, columns: &str) -> Result<()> {
+    if sql.query_one("SELECT to_regclass($1) IS NULL", &[&name]).await?.get(0) {
+        let create = format!("CREATE TABLE {name} ({columns})");
+        sql.batch_execute(&create).await.with_context(|| format!("cannot run: {create}"))?;
+    }
+    Ok(())
+}
+
+/// The name of the `roundhouse_results` for `table`, which is created if need be.
+async fn find_labels(sql: &Transaction<'_>, table: &str, graph: &str) -> Result<String> {
+    let Some(home) = sql.query_opt(HOME_LABELS, &[&table]).await? else {
+        create(sql, "roundhouse_results", LABELS).await?;
+        return Ok(sql.query_one(FIRST_LABELS, &[]).await?.get(0));
+    };
+    let (home, first): (String, _) = (home.get(0), sql.query_opt(FIRST_LABELS, &[]).await?);
+    let is_new: bool = sql.query_one("SELECT to_regclass($1) IS NULL", &[&home]).await?.get(0);
+    create(sql, &home, LABELS).await.context("give --table with its schema, or let this user create a table there")?;
+    // Releases up to 0.4.0 put the label there, where it would now stand still.
+    if let Some(first) = first.map(|row| row.get::<_, String>(0)).filter(|_| is_new) {
+        let forget = format!("DELETE FROM {first} WHERE table_name = $1 AND graph = $2");
+        if sql.query_opt(&forget.replacen("DELETE", "SELECT", 1), &[&table, &graph]).await?.is_some() {
+            sql.execute(&forget, &[&table, &graph])
+                .await
+                .with_context(|| format!("delete the row of {table} from {first}"))?;
+        }
+    }
+    Ok(home)
 }
 
 impl Target {
@@ -154,12 +199,24 @@ impl Target {
         Ok(sql.query_one(&format!("SELECT coalesce(sum({}), 0) FROM {}", self.term, self.table), &[]).await?.get(0))
     }
 
+    fn ensure_unedited(&self, is_so: bool) -> Result<()> {
+        self.is_edited.fetch_or(!is_so, SeqCst);
+        ensure!(is_so, "somebody else has changed {}", self.table);
+        Ok(())
+    }
+
+    /// The graph and the batch that it is labelled with.
+    async fn label(&self, sql: &Client) -> Result<Option<(String, i64)>> {
+        let query = format!("SELECT graph, batch FROM {} WHERE table_name = $1", self.labels);
+        Ok(sql.query_opt(&query, &[&self.table]).await?.map(|row| (row.get(0), row.get(1))))
+    }
+
     async fn check(&mut self, sql: &impl GenericClient) -> Result<()> {
         ensure!(self.file(sql).await? == self.file, "{} has been emptied, replaced or rewritten", self.table);
         // A restore also copies its rows into a table that is there already, as one is that the connector has just made again.
         let start = Instant::now();
         if let Some(expected) = self.sum.filter(|_| start >= self.count_due) {
-            ensure!(self.count(sql).await? == expected, "somebody else has changed {}", self.table);
+            self.ensure_unedited(self.count(sql).await? == expected)?;
             self.count_due = Instant::now() + (start.elapsed() * COUNT_REST).min(COUNT_REST_MAX);
         }
         Ok(())
@@ -171,17 +228,29 @@ impl Target {
         // A read's lock prevents that too, and unlike LOCK it works on a foreign table.
         writing.batch_execute(&format!("SELECT FROM {} LIMIT 0", self.table)).await?;
         self.check(&writing).await?;
-        let label = "INSERT INTO roundhouse_results (table_name, graph, batch, written_at) VALUES ($1, $2, $3, now()) \
-            ON CONFLICT (table_name) DO UPDATE SET graph = $2, batch = $3, written_at = now()";
-        writing.execute(label, &[&self.table, &self.graph, &(batch.0 as i64)]).await?;
-        writing.execute(OTHER_LABELS, &[&self.table, &self.graph, &(batch.0 as i64)]).await?;
-        Ok(writing.commit().await?)
+        let labels = &self.labels;
+        let label = format!(
+            "INSERT INTO {labels} (table_name, graph, batch, written_at) VALUES ($1, $2, $3, now()) \
+             ON CONFLICT (table_name) DO UPDATE SET graph = $2, batch = $3, written_at = now()"
+        );
+        for statement in [label, format!("UPDATE {labels} {OTHER_LABELS}")] {
+            writing.execute(&statement, &[&self.table, &self.graph, &(batch.0 as i64)]).await?;
+        }
+        writing.commit().await?;
+        self.batch = Some(batch);
+        self.is_edited.store(false, SeqCst);
+        Ok(())
     }
 }
 
 /// An id as its column takes it. From 2⁶³ up, a number is the negative one with its bits.
 fn text(id: &Id) -> String {
     if let Id::Number(number) = id { number.cast_signed().to_string() } else { id.to_string() }
+}
+
+/// SQL for whether a row's batch is none up to `batch_max`.
+fn is_mislabelled(batch_max: i64) -> String {
+    format!("(batch BETWEEN 0 AND {batch_max}) IS NOT TRUE")
 }
 
 impl Sink for TableSink {
@@ -204,24 +273,32 @@ impl Sink for TableSink {
 
     /// A server that was restored, or has failed over, has lost this connection. A table that is restored from a dump has not.
     async fn check(&mut self) -> Result<()> {
-        let Target { table, sum, .. } = &self.target;
-        let label = self.sql.query_opt("SELECT FROM roundhouse_results WHERE table_name = $1", &[table]).await?;
-        ensure!(label.is_some() || sum.is_none(), "roundhouse_results has lost the row of {table}");
+        let Target { table, graph, labels, batch, .. } = &self.target;
+        if let Some(batch) = batch {
+            let is_kept = self.target.label(&self.sql).await? == Some((graph.clone(), batch.0 as i64));
+            ensure!(is_kept, "{labels} has lost the row of {table}, or somebody else has changed it");
+        }
         self.target.check(&self.sql).await
     }
 
     async fn pairs(&mut self) -> Result<HashSet<Pair>> {
-        let rows = self
-            .sql
-            .query_raw(&format!("SELECT left_id, right_id, {PAIR_TERM} FROM {}", self.target.table), [0; 0])
-            .await?;
+        // No other place says which batch a row had. So after an edit, all get the next.
+        let batch_max = match self.target.is_edited.load(SeqCst) {
+            true => -1,
+            false => self.target.label(&self.sql).await?.map_or(i64::MAX, |(_, batch)| batch),
+        };
+        let query =
+            format!("SELECT left_id, right_id, {PAIR_TERM}, {} FROM {}", is_mislabelled(batch_max), self.target.table);
+        let rows = self.sql.query_raw(&query, [0; 0]).await?;
         let id = |row: &tokio_postgres::Row, at: usize| match *row.columns()[at].type_() {
             Type::INT8 => row.try_get::<_, i64>(at).map(|id| Id::Number(id as u64)),
             _ => row.try_get(at).map(Id::Text),
         };
         let (mut rows, mut pairs, mut sum) = (pin!(rows), HashSet::new(), 0);
         while let Some(row) = rows.try_next().await? {
-            if pairs.insert((id(&row, 0)?, id(&row, 1)?)) {
+            if row.get(3) {
+                self.batch_max = Some(batch_max);
+            } else if pairs.insert((id(&row, 0)?, id(&row, 1)?)) {
                 sum += i64::from(row.get::<_, i32>(2));
             }
         }
@@ -237,6 +314,9 @@ impl Sink for TableSink {
             format!("INSERT INTO {table} (left_id, right_id, batch) SELECT l, r, {} FROM {rows}", matching.batch);
         let (removed, added) = changes.split_at(changes.partition_point(|change| matches!(change, Change::Removed(_))));
         let writing = self.sql.transaction().await?;
+        if let Some(batch_max) = self.batch_max.take() {
+            writing.batch_execute(&format!("DELETE FROM {table} WHERE {}", is_mislabelled(batch_max))).await?;
+        }
         for (statement, changes, sign) in [(delete, removed, -1), (insert, added, 1)] {
             let statement =
                 format!("WITH terms AS ({statement} RETURNING {PAIR_TERM} term) SELECT count(*), sum(term) FROM terms");
@@ -246,7 +326,7 @@ impl Sink for TableSink {
                 };
                 let (lefts, rights): (Vec<String>, Vec<String>) = chunk.iter().map(ids).unzip();
                 let found = writing.query_one(&statement, &[&lefts, &rights]).await?;
-                ensure!(found.get::<_, i64>(0) == chunk.len() as i64, "somebody else has changed {table}");
+                self.target.ensure_unedited(found.get::<_, i64>(0) == chunk.len() as i64)?;
                 self.target.sum = self.target.sum.map(|sum| sum + sign * found.get::<_, i64>(1));
             }
         }

@@ -27,7 +27,7 @@ use super::origin::Origin;
 use super::policies::{check_policies, with_all_rows};
 use super::raw::Alphabet;
 use super::seams::Seams;
-use super::server::{ServerFlags, await_commits, await_transactions, leave_mark, wal_end};
+use super::server::{ServerFlags, await_commits, await_transactions, ensure_no_standby, leave_mark, wal_end};
 use super::stamp::Stamp;
 use super::survivors::spare_edges;
 use super::table::{Row, Signs, Table, TableFlags};
@@ -38,7 +38,7 @@ use crate::inward::{Feed, Groups, IDLE_TICK, RejectFlags, Rejects, STOP_EVERY};
 use crate::sessions::{Retries, fatal, lost};
 use crate::{Context, Metrics};
 
-/// A commit that stays unseen for longer may be waiting for this very stream, as its synchronous standby.
+/// A commit that stays unseen for longer may be waiting for a replica, and the stream would time out meanwhile.
 const COMMIT_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The flags of `roundhouse connect from-postgres`.
@@ -158,6 +158,7 @@ impl Reader {
         let row = sql.query_one(rights, &[&self.table.oid, &self.table.columns[0]]).await?;
         ensure!(row.get::<_, bool>(0), "the server needs wal_level = logical");
         ensure!(row.get::<_, bool>(1), "this user needs: GRANT SELECT ON {}", self.table.name);
+        ensure_no_standby(sql).await?;
         if let Some(position) = &saved {
             // A connector with wrong flags must not take over from one with the right ones.
             Origin::of(sql, &self.table, &self.publication).await?.must_be(&position.origin, &self.slot)?;
@@ -214,6 +215,7 @@ impl Reader {
         let (flags, graph, origin) = (self.flags.clone(), self.table.graph.clone(), position.origin.clone());
         let (slot, publication) = (self.slot.clone(), self.publication.clone());
         async move || {
+            ensure_no_standby(sql).await?;
             let table = flags.find(sql, &graph).await?;
             Origin::of(sql, &table, &publication).await?.must_be(&origin, &slot)?;
             if let Some(flaw) = table.flaw(sql).await? {
@@ -283,6 +285,7 @@ impl Reader {
         let (sql, mut position) = (self.server.connect_as_feed().await?, saved.borrow().clone());
         let check_table = self.table_check(&sql, &position);
         check_table().await?;
+        self.table.report_refusals(&sql).await?;
         self.check_wal(&sql, &mut position).await?;
         self.check_slot(&sql, &position).await?;
         if position.is_copy_due() {
@@ -484,6 +487,7 @@ impl Reader {
                     };
                     awaited?;
                     check_table().await?;
+                    self.table.report_refusals(sql).await?;
                 }
                 let mut is_harmless = is_stamped || changes.renew_stamp(sql).await?;
                 if let Some(seams) = seams.as_ref().filter(|_| !is_stamped) {
@@ -501,19 +505,22 @@ impl Reader {
             }
             while let Some(mut request) = changes.ready.pop_front() {
                 let writers = Vec::from_iter(std::mem::take(&mut changes.writers));
-                if let Some(rows) = rows.as_ref().filter(|_| is_behind_copy) {
-                    spare_edges(rows, &self.table, &mut request, false).await?;
-                }
-                is_behind_copy = request.1.history.is_behind_copy();
-                rows = rows.filter(|_| is_undirected || is_behind_copy);
-                if let Some(rows) = rows.as_ref().filter(|_| is_undirected) {
+                if let Some(rows) = &rows {
+                    // Until others see a delete, the table still shows the very row that it deletes.
                     let Ok(awaited) = timeout(COMMIT_PATIENCE, await_commits(sql, &writers)).await else {
                         drop(stream);
                         return await_commits(sql, &writers).await;
                     };
                     awaited?;
-                    spare_edges(rows, &self.table, &mut request, true).await?;
+                    if is_behind_copy {
+                        spare_edges(rows, &self.table, &mut request, false).await?;
+                    }
+                    if is_undirected {
+                        spare_edges(rows, &self.table, &mut request, true).await?;
+                    }
                 }
+                is_behind_copy = request.1.history.is_behind_copy();
+                rows = rows.filter(|_| is_undirected || is_behind_copy);
                 self.rejects.sync()?;
                 requests.send(request).await?;
                 if saved.borrow().is_copy_due() {

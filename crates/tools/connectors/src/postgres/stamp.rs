@@ -82,10 +82,10 @@ pub struct Doubts {
     pub is_restarted: bool,
     /// An end's column has been altered, or its values may be written otherwise.
     pub has_new_ends: bool,
-    /// The rows may have had other values: by `ALTER COLUMN … USING` of an end, since another column had its name, or since a
-    /// part came, went or was unlogged.
+    /// The rows may have had other values: by `ALTER COLUMN … USING` of an end, since another column had its name or the
+    /// weight's, or since a part came, went or was unlogged.
     pub has_new_rows: bool,
-    /// The same for the weights alone.
+    /// Rows that are in no change may have other weights. A trade of names misleads only the changes.
     pub has_new_weights: bool,
     /// No one unique index was there all the time, so an edge may have had two rows.
     pub has_new_key: bool,
@@ -101,18 +101,19 @@ impl Stamp {
         let (now, row) = self.look(sql, table).await?;
         // The stream knows a column only by its name. For another to take that, both must be altered.
         let altered_count = now.columns().zip(self.columns()).filter(|(new, old)| new != old).count();
-        let may_have_new_values = now.files != self.files || altered_count > 1;
+        let may_have_traded = altered_count > 1 && (&now.ends, &now.weight) != (&self.ends, &self.weight);
+        let is_rewritten = now.files != self.files;
         let has_lost_part = row.get::<_, &str>(7) != self.parts;
-        let mut has_new_rows = has_lost_part || (may_have_new_values && now.ends != self.ends);
-        if let (false, Some(newcomers)) = (has_new_rows, row.get::<_, Option<Vec<u32>>>(8)) {
+        let mut has_other_rows = has_lost_part || (is_rewritten && now.ends != self.ends);
+        if let (false, Some(newcomers)) = (has_other_rows, row.get::<_, Option<Vec<u32>>>(8)) {
             let has_rows = "SELECT EXISTS (SELECT FROM unnest($1::oid[]) part WHERE pg_relation_size(part) > 0)";
-            has_new_rows = sql.query_one(has_rows, &[&newcomers]).await?.get(0);
+            has_other_rows = sql.query_one(has_rows, &[&newcomers]).await?.get(0);
         }
         let doubts = Doubts {
             is_restarted: now.started != self.started,
             has_new_ends: now.ends != self.ends || now.spelling != self.spelling,
-            has_new_rows,
-            has_new_weights: may_have_new_values && now.weight != self.weight,
+            has_new_rows: has_other_rows || may_have_traded,
+            has_new_weights: table.has_weights() && (has_other_rows || (is_rewritten && now.weight != self.weight)),
             has_new_key: !now.keys.iter().any(|key| self.keys.contains(key)),
         };
         Ok((now, doubts))

@@ -16,6 +16,7 @@ use super::server::leave_mark;
 use super::table::Table;
 
 /// Puts the insert of the same row or the reverse one, if the table has it, in the place of each delete.
+/// Others must see the request's commits by now.
 pub async fn spare_edges(
     sql: &Client,
     table: &Table,
@@ -30,7 +31,7 @@ pub async fn spare_edges(
     if deletes.is_empty() {
         return Ok(());
     }
-    let weight = if table.has_weights() { table.as_streamed(2) } else { "NULL".into() };
+    let weight = table.weight_as_streamed();
     let finding =
         look_up(sql, table, deletes.iter().map(|delete| wanted(delete)), &weight, !is_reverse || table.has_like_ends());
     let found = with_all_rows(sql, table, finding).await?;

@@ -49,17 +49,17 @@ const ANCESTORS: &str = "
 ///
 /// Each partition logs by a replica identity of its own, and numbers its columns in its own way.
 ///
-/// From version 18, a published table with the full identity and a generated column refuses every `UPDATE` and `DELETE`. So it is
-/// given an index instead. With `$3`, that also goes for one that has the full identity already.
+/// From version 18, a published table with the full identity refuses every `UPDATE` and `DELETE` once it has a generated column. So
+/// there it is given an index instead. With `$3`, that also goes for one that has both the full identity and such a column.
 const TO_LOG_OLD_ENDS: &str = "
     SELECT string_agg(format(CASE WHEN needs_index
             THEN 'CREATE UNIQUE INDEX %2$I ON %1$s (%3$I, %4$I); ALTER TABLE %1$s ALTER %3$I SET NOT NULL, ALTER %4$I SET NOT NULL; '
                 'ALTER TABLE %1$s REPLICA IDENTITY USING INDEX %2$I'
             ELSE 'ALTER TABLE %s REPLICA IDENTITY FULL' END,
         oid::regclass, 'roundhouse_ends_' || oid, ($2::text[])[1], $2[2]), '; ' ORDER BY needs_index AND oid = $1, oid)
-    FROM pg_class c JOIN tree USING (oid), LATERAL (SELECT current_setting('server_version_num')::int >= 180000
-        AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped)) g (needs_index)
-    WHERE (relkind = 'r' OR oid = $1) AND (relreplident <> 'f' OR needs_index AND $3) AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid
+    FROM pg_class c JOIN tree USING (oid), LATERAL (SELECT current_setting('server_version_num')::int >= 180000,
+        EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped)) g (needs_index, generates)
+    WHERE (relkind = 'r' OR oid = $1) AND (relreplident <> 'f' OR needs_index AND generates AND $3) AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid
         AND (relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident)
         AND NOT (needs_index AND $3 AND indkey::int2[] && ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> ''))
         AND (indkey::int2[])[0:indnkeyatts - 1] @>
@@ -276,6 +276,17 @@ impl Table {
         }
     }
 
+    /// Says what to do if the table refuses its own updates and deletes because it is published.
+    pub async fn report_refusals(&self, sql: &Client) -> Result<()> {
+        if let Some(statements) = self.to_log_old_ends(sql, true).await? {
+            tracing::error!(
+                "{} refuses updates and deletes, as it has a generated column. Run: {statements}",
+                self.name
+            );
+        }
+        Ok(())
+    }
+
     async fn to_log_old_ends(&self, sql: &Client, is_unpublished: bool) -> Result<Option<String>> {
         let query = format!("{TREE} {TO_LOG_OLD_ENDS}");
         Ok(sql.query_one(&query, &[&self.oid, &&self.columns[..2], &is_unpublished]).await?.get(0))
@@ -302,6 +313,11 @@ impl Table {
     /// SQL for a column of the row `t` as the stream writes it. A cast to `text` would write an `inet` or a `boolean` otherwise.
     pub fn as_streamed(&self, index: usize) -> String {
         format!("CASE WHEN t.{0} IS NOT NULL THEN concat(t.{0}) END", quoted(&self.columns[index]))
+    }
+
+    /// The same for the weight, which is null if the table has none.
+    pub fn weight_as_streamed(&self) -> String {
+        if self.has_weights() { self.as_streamed(2) } else { "NULL".into() }
     }
 
     /// SQL for the [`Self::text`] of an end of the row `t`, which compares byte for byte.

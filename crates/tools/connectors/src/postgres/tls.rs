@@ -1,7 +1,8 @@
-//! TLS towards Postgres, with the settings of `psql` and their meanings.
+//! TLS towards Postgres, with the settings of `psql` and their meanings. Only the default is stricter.
 
 use std::collections::BTreeMap;
 use std::env;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -33,6 +34,8 @@ pub enum Mode {
 
 pub struct Tls {
     pub mode: Mode,
+    /// Whether nothing has asked for that.
+    pub is_default: bool,
     /// Without a file, the public issuers count.
     issuers: Option<PathBuf>,
     /// The files of the client's own certificate and key.
@@ -55,7 +58,9 @@ impl Tls {
         let root = take("sslrootcert");
         let is_public = root.as_deref() == Some("system");
         let issuers = ca_file.map(Into::into).or(root.filter(|_| !is_public).map(Into::into));
-        let mode = match take("sslmode").as_deref() {
+        let asked = take("sslmode");
+        let is_default = asked.is_none() && issuers.is_none() && !is_public;
+        let mode = match asked.as_deref() {
             Some("disable") => Mode::Disable,
             None | Some("allow" | "prefer") => Mode::Prefer,
             Some("require") => Mode::Require,
@@ -72,7 +77,13 @@ impl Tls {
         // Anyone can get a certificate from a public issuer, for a name of their own.
         ensure!(mode != Mode::VerifyCa || issuers.is_some(), "sslmode=verify-ca needs sslrootcert=FILE");
         let identity = take("sslcert").map(|chain| (chain.clone(), take("sslkey").unwrap_or(chain)));
-        Ok((Self { mode, issuers, identity }, rest))
+        Ok((Self { mode, is_default, issuers, identity }, rest))
+    }
+
+    /// Unless a mode was asked for, a `host` that is not this machine must prove who it is.
+    pub fn towards(self, host: &str) -> Self {
+        let is_local = host == "localhost" || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback());
+        Self { mode: if self.is_default && !is_local { Mode::VerifyFull } else { self.mode }, ..self }
     }
 
     pub fn config(&self) -> Result<ClientConfig> {

@@ -1,0 +1,95 @@
+"""from-postgres copies a table again only if it must, and no copy leaves the edge of a row that has gone."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import Cluster, eventually
+from services import Connect, Postgres, edit_position
+from services import connect as connect
+from test_postgres import EDGES, await_table, feeding
+from test_postgres import postgres as postgres
+from test_postgres_audits import WEIGHTED, await_weights
+from test_postgres_stops import await_slot, filler, rows, stop
+
+from roundhouse import Client
+
+
+def test_a_delete_that_waits_for_a_replica_during_the_copy_takes_its_edge(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.sql(f"{EDGES}; {rows(1, 2)}")
+    postgres.administer("ALTER ROLE ALL SET synchronous_commit = local")
+    postgres.administer("ALTER SYSTEM SET synchronous_standby_names = absent")
+    postgres.restart()
+    connector = connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+    stop(connector, postgres)
+    # As if it had been killed within its snapshot.
+    snapshot = {"after": ["0", "0"]}
+    eventually("that position", lambda: edit_position(cluster, "compat", "roundhouse_compat", snapshot=snapshot))
+    waiting = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+    asking = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'roundhouse' AND query ~ 'transactionid.* ANY'"
+    asking += " AND query !~ 'virtualtransaction'"
+    with ThreadPoolExecutor() as pool:
+        pool.submit(postgres.sql, "SET synchronous_commit = on; DELETE FROM edges WHERE src = 1")
+        try:
+            eventually("the commit", lambda: postgres.sql(f"SELECT 1 {waiting}"))
+            connect(cluster, *feeding(postgres))
+            eventually("the delete to be streamed", lambda: cluster.saved_updates() > 4 or postgres.sql(asking))
+        finally:
+            postgres.sql(f"SELECT pg_cancel_backend(pid) {waiting}")
+    postgres.sql(rows(9, 1))
+    await_table(client, postgres)
+
+
+@pytest.mark.parametrize(
+    "last_change",
+    ["DELETE FROM edges WHERE src = 2", "BEGIN; SAVEPOINT inner_; UPDATE edges SET weight = 7 WHERE src = 2; COMMIT"],
+    ids=["a delete", "in a savepoint"],
+)
+def test_a_restart_of_the_server_brings_no_edge_back_that_a_client_has_deleted(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, last_change: str
+) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{WEIGHTED}; INSERT INTO edges VALUES (1, 1, 5), (2, 2, 6)")
+    words = feeding(postgres, "--graph", "berlin")
+    connector = connect(cluster, *words)
+    for statement in [filler(1), last_change, filler(1)]:
+        await_slot(postgres)
+        postgres.sql(statement)
+    await_slot(postgres)
+    client.delete("berlin", [(1, 1)])
+    # The restart sets the slot back to where it was last written to the disk. This makes sure that it is here.
+    postgres.sql("SELECT pg_copy_logical_replication_slot('roundhouse_berlin', 'saved')")
+    postgres.sql(filler(1))
+    await_slot(postgres)
+    stop(connector, postgres)
+    postgres.restart()
+    postgres.sql("SELECT pg_drop_replication_slot('roundhouse_berlin')")
+    postgres.sql("SELECT pg_copy_logical_replication_slot('saved', 'roundhouse_berlin')")
+
+    connector = connect(cluster, *words)
+    postgres.sql("INSERT INTO edges VALUES (9, 9, 9)")
+    eventually("the next row", lambda: client.edges("left", 9, graph="berlin").degree)
+    assert "comparing" in connector.output and "copied again" not in connector.output
+    assert not client.claim(1, 1, owner=7, graph="berlin").granted
+
+
+@pytest.mark.parametrize(
+    "upkeep",
+    [
+        "GRANT SELECT (src, dst) ON edges TO PUBLIC",
+        "ALTER TABLE edges ALTER weight SET NOT NULL, ALTER src SET STATISTICS 50",
+    ],
+)
+def test_upkeep_of_several_columns_applies_no_row_again(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, upkeep: str
+) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{WEIGHTED}; INSERT INTO edges VALUES (1, 1, 5), (2, 2, 6)")
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    await_slot(postgres)
+    postgres.sql(f"UPDATE edges SET weight = 7 WHERE src = 1; {upkeep}; UPDATE edges SET weight = 8 WHERE src = 1")
+    await_weights(client, postgres)
+    assert "comparing" in connector.output and "copied again" not in connector.output
+    assert cluster.status()["saved_updates"]["berlin"] == 4
