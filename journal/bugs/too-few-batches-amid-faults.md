@@ -14,3 +14,9 @@ If the newest connector is dead after the last fault, one more is started, as a 
 **Cost.** None.
 
 **Test.** That one, in `python/tests/packaged/test_kafka.py`.
+
+## Repeating the round did not help
+
+An outside test had it fail in 4 of 57 runs, ten at once on three cores. A connector took 2 to 5 s to its first write, and every round has the same gaps of under a second. So the test asked for a speed that nothing promises.
+
+The first round is as it was. If it leaves fewer than five batches, the same faults come once more, and each waits for a new result first. So all twelve meet a connector at work, and the test fails if any of them stops the results.

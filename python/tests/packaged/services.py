@@ -313,8 +313,12 @@ def harass(
     upset_other_system: Callable[[], object],
     seed: int,
     stands_by: bool = False,
+    count_results: Callable[[], int] | None = None,
 ) -> list[Connector]:
-    """Keeps a connector running, as a supervisor would, through every kind of fault, twice in a seeded order."""
+    """Keeps a connector running, as a supervisor would, through every kind of fault, twice in a seeded order.
+
+    With `count_results`, each fault also waits for that count to rise, and so meets a connector at work.
+    """
     chance, connectors = random.Random(seed), [launch()]
 
     def pause() -> None:
@@ -338,8 +342,20 @@ def harass(
         cluster.restart(leader)
         eventually("health", lambda: cluster.status()["healthy"])
 
+    def await_result(count: Callable[[], int]) -> None:
+        def has_risen() -> bool:
+            # One that runs may have been fenced, and Tansu does not tell it so.
+            if not connectors[-1].is_running:
+                start_twice()
+            return count() > before
+
+        before = count()
+        eventually("a result between two faults", has_risen)
+
     faults = 2 * [start_twice, kill_connector, kill_connector, replace_while_paused, kill_leader, upset_other_system]
     for fault in chance.sample(faults, len(faults)):
+        if count_results:
+            await_result(count_results)
         pause()
         fault()
         if not any(connector.is_running for connector in connectors):

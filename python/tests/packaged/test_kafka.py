@@ -9,6 +9,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -352,7 +353,8 @@ def test_tls_and_sasl(
         assert reason in connector.failure().lower() and PASSWORD not in connector.output
     assert cluster.saved_updates() == 0
     right = connect(cluster, *words, ROUNDHOUSE_KAFKA_SASL_PASSWORD=PASSWORD)
-    eventually("the record", lambda: cluster.saved_updates() == 1)
+    eventually("the record", lambda: cluster.saved_updates() == 1 or not right.is_running)
+    assert right.is_running, right.process.returncode
     assert PASSWORD not in right.output
     guarded.close()
 
@@ -387,12 +389,15 @@ def test_the_topic_has_a_whole_matching_at_every_summary(
 
     words = ("to-kafka", *on(kafka, "pairs"))
 
-    def has_written_amid_faults() -> bool:
-        """They come by the clock. On a busy machine, one round of them may leave too little time between."""
-        while_running(lambda: harass(cluster, lambda: connect(cluster, *words), lambda: upset(kafka, front), 3), change)
-        return len({summary["batch"] for summary in summaries(kafka, "pairs")}) >= 5
+    def batch_count() -> int:
+        return len({summary["batch"] for summary in summaries(kafka, "pairs")})
 
-    eventually("five batches", has_written_amid_faults)
+    faults = partial(harass, cluster, lambda: connect(cluster, *words), lambda: upset(kafka, front), 3)
+    while_running(faults, change)
+    # Those came by the clock. On a busy machine a new connector has no time to write, however often they come.
+    if batch_count() < 5:
+        while_running(partial(faults, count_results=batch_count), change)
+    assert batch_count() >= 5
     last = client.insert("compat", [(1, 1_000)])
     eventually("the last batch", lambda: any(summary["batch"] >= last.batch for summary in summaries(kafka, "pairs")))
     batches = [summary["batch"] for summary in summaries(kafka, "pairs")]
