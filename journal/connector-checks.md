@@ -13,13 +13,20 @@ Meanwhile the graph may be in a state that the source never had. A request that 
 ## What makes `from-postgres` read the table again
 
 When it cannot tell whether it has missed a change, the connector *audits* the table: it reads all rows, and compares them with its checksum. Changes may wait meanwhile.
-A table with weights may also be copied again, which keeps the claims. That happens:
+That happens:
 
 - after a restart of the server, if the slot is past the table's last commit;
 - for a partitioned table or a partition, at each connection, and whenever the partitions change;
 - if an end is no number, text or UUID: when any enum is altered, or a setting that shapes a value's text;
 - when an end or the weight is altered in its type, or together with another column;
 - when a partition, or a table that no publication names, gets a new file, as by `VACUUM FULL` or `CLUSTER`.
+
+A table with weights may then be copied again. That keeps the claims, but results mix older and newer rows meanwhile, and the edge of each row comes back, even if a client has deleted it. It takes one of these, [and no plain restart or grant](second-copies.md):
+
+- the table gets a new file while an end or the weight is altered, as by `ALTER COLUMN … TYPE`;
+- a partition that has rows is exchanged, or was unlogged;
+- a change in the stream has another weight than its row, as after two columns have traded names;
+- after a restart the slot is at none of the last 64 places that the connector has told it, and the rows' versions leave a doubt.
 
 Such upkeep [holds the connector up](bugs/altered-table-starves-the-feed.md) if it comes more often than the table can be read.
 
@@ -98,19 +105,18 @@ If the table has row-level security, the user needs `BYPASSRLS`, or a policy `US
 Its own sessions are exempt from the role's timeouts for statements, locks, transactions and idle sessions.
 
 The password comes from `PGPASSWORD` or `--postgres-password-file`. The URL takes `psql`'s `sslmode`, `sslrootcert`, `sslcert`, `sslkey` and
-`channel_binding`, and the first four may be in `PGSSLMODE` and so on. By default the connection is encrypted if the server offers that, but the server is not
-checked. `sslmode=verify-full` checks it, against the public issuers unless `sslrootcert` names a file. `--postgres-ca-file` stands for both.
-If TLS is offered and fails, the connector ends. It goes on in plain text, with a warning, only if `pg_hba.conf` admits the user in no other way.
+`channel_binding`, and the first four may be in `PGSSLMODE` and so on. The default is `prefer` for `localhost` and loopback addresses, and `verify-full` for any other host.
+That checks the server against the public issuers, unless `sslrootcert` names a file. `--postgres-ca-file` stands for both.
+If TLS is offered and fails, the connector ends. With `prefer` it goes on in plain text, with a warning, only if `pg_hba.conf` admits the user in no other way.
 The server's key must be RSA, Ed25519, P-256 or P-384. A certificate that is checked must list its host as a subject alternative name, and not be an issuer's itself.
 
-Keep the connector, whose name is `roundhouse`, out of `synchronous_standby_names`:
-it sometimes waits for a commit, and that commit would then wait for it. If the commit has altered and written the table, the connector disconnects after a second, so that a replica can take its place.
+The connector's name is `roundhouse`. If `synchronous_standby_names` matches that, it does not start. If the setting comes later, it drops its stream within a second, and waits until the setting has gone.
 
 The table has one row for each edge. `PRIMARY KEY (load, carrier)` is all that it takes. With another key, it needs a unique index on the
 two ends, and a replica identity that has them; the connector checks, and names the statement to run. Each partition has a replica identity
 of its own, so give a new one the same as the others before it has rows. For an undirected graph, keep each edge in one direction only, as with `CHECK (a < b)`. While it has a row for each, it has the weight of either, and it goes with the last.
 Neither an end nor the weight may be a generated column, since Postgres does not replicate those. Nor may it be of a composite type, or of one such as `regclass`.
-From Postgres 18, a published table with `REPLICA IDENTITY FULL` refuses updates and deletes if it has any generated column. Unless the table is already published with `FULL`, the connector then asks for an index as the identity. Give it one before you add such a column.
+From Postgres 18, a published table with `REPLICA IDENTITY FULL` refuses updates and deletes if it has any generated column. So there the connector asks for an index as the identity, and never for `FULL`. If a table that had `FULL` gains such a column, it logs the statements that mend that.
 Other columns may hold bytes that are no text in the database's encoding. In an end, those stop a copy or an audit, also with `--rejects`.
 
 ## All that stops `from-postgres` for good
@@ -128,7 +134,7 @@ It looks for these every second, and saves its verdict with the position, so it 
 
 ## Kafka's fields and deadlines
 
-The cluster keeps the offsets under the topic's name, or under `--source`. If several graphs share a topic, those that had read past a gap can go on without the others. A JSON tombstone's key is an object with the ends, and that of CSV is `SRC,DST`.
+The cluster keeps the offsets under the topic's name, or under `--source`. If several graphs share a topic, those that had read past a gap can go on without the others. In either format, a tombstone's key is `SRC,DST`, or an object with the ends under the names of the flags or as `src` and `dst`.
 
 `--src`, `--dst`, `--weight` and `--op` name the fields, and in JSON `a.b` is a field within a field. Case does not matter. A field is also found beside the two ends, and in the `payload` beside a `schema`. Without an op, a record inserts. The
 ops are [the contract's](../docs/contract.md), with the fields `capacity`, `owner` and `ttl_ms` where they apply. Other fields are ignored, and so is the
@@ -166,7 +172,7 @@ Of an update that is set aside as bad, the good row still applies. `numeric` ids
 |---|---|
 | a key that is exactly the edge | An update has no old row. |
 | `delete.tombstone.handling.mode=rewrite-with-tombstone`, or `rewrite` | The other modes drop a delete, or leave a tombstone that has no place. |
-| `add.fields=op,lsn,source.ts_ms` for Postgres, or the fields of another database's place | Repeats are known by those. |
+| `add.fields=op,lsn,source.ts_ms` for Postgres, or the fields of another database's place and `source.snapshot` | Repeats and snapshots are known by those. Without the last, an incremental snapshot stops the feed as a second whole one does. |
 | `--never-truncated`, by which you vouch that nobody may truncate the table | Every mode drops a `TRUNCATE`. |
 
 Without `--trust-table`, a row that has neither `__deleted` nor `__op` passes for a plain record, and none of this is checked.
@@ -175,7 +181,7 @@ Without `--trust-table`, a row that has neither `__deleted` nor `__op` passes fo
 
 The table is created if need be, and belongs to the connector, which fills it again if it is truncated, dropped or replaced. It writes
 only while the table has its primary key, `left_id` or `rank`, so it waits for the restore of a dump, which adds that last. It also takes a checksum of the rows,
-at least every 20 s, and so undoes an edit, and removes rows that a restore has copied into a table with a key. So no policy or trigger may hide a row from it. 
+at least every 20 s, and so undoes an edit, after which every row has the next batch, and removes rows that a restore has copied into a table with a key. So no policy or trigger may hide a row from it. 
 
 Every record has the header `batch`. A summary or a `top` also has `run`, which tells one connector's from another's. Each result is one transaction. A new topic gets one partition, and is compacted, so that it always
 holds the whole matching. If you make the topic yourself, compact it too: the connector writes a pair again that has aged out, but a consumer may miss it meanwhile.
@@ -187,7 +193,7 @@ moves, and partitions that are added later get only summaries. `top` stays in it
 If it was stopped in the middle of a result, the next result also sets or withdraws that one's keys, for the sake of consumers without `isolation.level=read_committed`, who have seen its records.
 
 **A second topic.** Compaction may remove an aborted result's records before the connector is back. So it first notes each result's keys in `roundhouse-TOPIC-doubts`, which it creates.
-If it may not, create that topic yourself, compacted and with one partition. Without it the connector warns and goes on, with [a limit](../docs/known-issues.md#connectors) for those consumers.
+If it may not, create that topic yourself, compacted and with one partition. Without the rights to it the connector ends before it writes a pair, unless it has `--committed-only`.
 
 - **A destination may be down for any length of time.** After each new connection, the connector reads what the destination holds, compares that with
   the newest result, and writes the difference. Results that were published meanwhile are skipped, as are those within `--interval`.

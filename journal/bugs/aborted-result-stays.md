@@ -31,8 +31,16 @@ made the next withdraw pairs that the topic never had. `test_the_topic_has_a_who
 
 **Test.** `python/tests/packaged/test_kafka_doubts.py`.
 
-**What is left.** A connector that has no right to the second topic, or whose notes are refused, warns and goes on, as it was promised that one topic and the read token are enough. With only those, it can store nothing but records that every consumer gets.
-That case of `test_an_aborted_pair_is_withdrawn_although_it_has_been_compacted_away` is expected to fail.
+## Without the second topic
+
+An outside test found that one `CreateTopics` that timed out turned the safeguard off for a whole session. Any error had counted as a refusal. Now the session ends, and the next tries again.
+
+A connector that lacked the rights used to warn and go on. It now ends before it writes a pair, unless `--committed-only` says that no consumer needs the topic. The table has why that was first decided against.
+But the manual has asked for those rights since 0.4.0, and a false pair is worse than one step in an upgrade.
+
+The manual also said that only a summary or a ranking can come twice. It names the repeated pair again.
+
+**What is left.** If the brokers take the topic and find the notes themselves invalid, the connector still warns and goes on. `test_an_aborted_pair_is_withdrawn_although_its_note_was_not_valid` is expected to fail.
 
 | option | why not |
 |---|---|

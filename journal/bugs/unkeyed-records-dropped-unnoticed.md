@@ -8,10 +8,11 @@
 
 **Cause.** Such gaps were taken for the markers of transactions, to save a fetch for each.
 
-**Fix.** A gap before a record without a key is always read again, with one exception: it is of one offset, this session has had such a record from that partition, and the topic is not known to be compacted. The cleaner works from the oldest records on, so it would have dropped that one too.
+**Fix.** A gap before a record without a key is always read again, with one exception: it is of one offset, this session has had such a record from that partition, and the topic is known not to be compacted. The cleaner works from the oldest records on, so it would have dropped that one too.
 
 **Test.** `test_nothing_is_saved_of_a_topic_whose_records_without_keys_were_compacted_away`.
 
 **Cost.** Up to one more look at a gap for each partition and session.
 
-**What is left.** A cleaner that drops just one record between two fetches of a running connector, in a topic whose settings cannot be read.
+At first the exception also held if the settings could not be read, and so one record could still go unnoticed. Now they must be known to have no compaction. Without `DescribeConfigs`, each marker before a record without a key costs a fetch.
+`test_one_record_without_a_key_does_not_go_unnoticed_if_the_topics_settings_cannot_be_read` shows it.

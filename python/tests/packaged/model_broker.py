@@ -21,7 +21,7 @@ from typing import Any
 from services import Kafka
 
 _OUT_OF_RANGE, _UNKNOWN_TOPIC, _UNSUPPORTED_VERSION, _FENCED, _CONCURRENT_TRANSACTIONS = 1, 3, 35, 47, 51
-_NOT_LEADER, _TOPIC_DENIED, _GROUP_DENIED, _INVALID_RECORD = 6, 29, 30, 87
+_NOT_LEADER, _TIMED_OUT, _TOPIC_DENIED, _GROUP_DENIED, _INVALID_RECORD = 6, 7, 29, 30, 87
 _PRODUCE, _FETCH, _VERSIONS, _END_TRANSACTION, _PRODUCER_ID = 0, 1, 18, 26, 1
 _TRANSACTIONAL, _CONTROL = 16, 32
 
@@ -102,9 +102,16 @@ class ModelBroker(Kafka):
         """While it is set, requests to append wait, and are counted."""
         self.committed_look_count = 0
         """How often a consumer with `read_committed` has asked for records or offsets."""
+        self.listed_count_max: int | None = None
+        """It names no more of a topic's partitions, as a broker that has yet to learn of the others."""
+        self.starves_next = False
+        """The next connection to fetch sets it back, and never gets a record."""
+        self._starved: threading.Thread | None = None
         self.denies_groups = False
         """Whether clients lack the right to describe any consumer group."""
-        self.creates_topics = False
+        self.creates_topics = True
+        self.failing_creation_count = 0
+        """So many more requests to create a topic time out."""
         self.denied: set[tuple[str, str]] = set()
         """The rights that clients lack, each as a topic and `describe`, `read`, `write` or `pass validation`."""
         self._epoch, self._is_ending = -1, False
@@ -184,9 +191,11 @@ class ModelBroker(Kafka):
     def _create_topic(self, request: _Request) -> bytes:
         request.items()
         name = request.text()
-        if self.creates_topics:
+        error = _TIMED_OUT if self.failing_creation_count else 0 if self.creates_topics else _TOPIC_DENIED
+        self.failing_creation_count -= error == _TIMED_OUT
+        if not error:
             self.create(name)
-        return _pack("ii", 0, 1) + _text(name) + _pack("h", 0 if self.creates_topics else _TOPIC_DENIED) + _text(None)
+        return _pack("ii", 0, 1) + _text(name) + _pack("h", error) + _text(None)
 
     def _is_denied(self, partition: Partition, right: str) -> bool:
         return any(denied == right and partition is self.topics[name][0] for name, denied in self.denied)
@@ -204,7 +213,7 @@ class ModelBroker(Kafka):
         def topic(name: str) -> bytes:
             if (name, "describe") in self.denied:
                 return _pack("h", _TOPIC_DENIED) + _text(name) + b"\0" + _array([])
-            numbers = range(len(self.topics.get(name, [])))
+            numbers = range(len(self.topics.get(name, [])))[: self.listed_count_max]
             partitions = _array(_pack("hiiiiii", 0, number, 1, 1, 1, 1, 1) for number in numbers)
             return _pack("h", 0 if numbers else _UNKNOWN_TOPIC) + _text(name) + b"\0" + partitions
 
@@ -243,6 +252,10 @@ class ModelBroker(Kafka):
             if not partition.start <= start <= partition.end:
                 return _pack("hqqii", _OUT_OF_RANGE, -1, -1, 0, 0)
             batches = [batch for offsets, batch in partition.batches if start < offsets.stop <= end]
+            if self.starves_next:
+                self.starves_next, self._starved = False, threading.current_thread()
+            if self._starved is threading.current_thread():
+                batches = []
             # The first is sent whole whatever its size (KIP-74), and the last may be cut off.
             data = b"".join(batches)[: max([bytes_max, *map(len, batches[:1])])]
             aborted = [each for each in partition.aborted if is_committed and each.stop > start]

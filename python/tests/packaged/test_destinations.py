@@ -1,11 +1,13 @@
 """A table or a topic of results is put right, whatever has happened to it or to its graph."""
 
+import json
 import random
+from decimal import Decimal
 
 import pytest
 from conftest import Cluster, eventually
 from model_broker import ModelBroker
-from services import Connect, Postgres
+from services import Connect, Postgres, save_with_position
 from services import connect as connect
 from test_kafka import on
 from test_kafka_model import broker as broker
@@ -37,6 +39,53 @@ def test_a_label_that_has_gone_is_written_again_while_the_graph_is_quiet(
     eventually("a result", lambda: connector.metric("batch"))
     postgres.sql("TRUNCATE roundhouse_results")
     eventually("the label", lambda: postgres.sql(f"SELECT 1 FROM roundhouse_results WHERE batch >= {batch}"))
+
+
+@pytest.mark.parametrize("edit", ["pairs SET batch = 0", "pairs SET batch = 10^9", "roundhouse_results SET batch = 0"])
+def test_a_batch_that_somebody_has_edited_is_put_right(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, edit: str
+) -> None:
+    batch = client.matching(after=client.insert("compat", [(1, 2)])).batch
+    is_right = f"SELECT 1 FROM pairs p, roundhouse_results r WHERE p.batch BETWEEN {batch} AND r.batch"
+    connector = connect(cluster, *writing(postgres, "pairs"))
+    eventually("a result", lambda: connector.metric("batch"))
+    postgres.sql(f"UPDATE {edit}")
+    eventually("the true batches", lambda: postgres.sql(is_right))
+    connector.kill()
+    postgres.sql("UPDATE pairs SET batch = 10^9")
+    connect(cluster, *writing(postgres, "pairs"))
+    eventually("the same after a start", lambda: postgres.sql(is_right))
+
+
+def test_tables_of_one_name_in_two_schemas_have_a_label_each(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    for name in ("public", "east", "west"):
+        postgres.sql(f"CREATE SCHEMA IF NOT EXISTS {name}")
+        client.create_graph(name)
+        client.matching(graph=name, after=client.insert(name, [(1, 2)]))
+        url = f"{postgres.url}?options=-csearch_path%3D{name},public"
+        connector = connect(cluster, "to-postgres", "--postgres", url, "--table", f"{name}.pairs", "--graph", name)
+        eventually("the table", lambda: connector.metric("batch"))  # noqa: B023
+        connector.kill()
+        connector = connect(cluster, "to-postgres", "--postgres", url, "--table", "pairs", "--graph", name)
+        eventually("its label", lambda: connector.metric("batch"))  # noqa: B023
+    for name in ("public", "east", "west"):
+        with postgres.connect() as reader:
+            reader.execute(f"SET search_path = {name}, public")
+            label = reader.execute("SELECT graph FROM roundhouse_results WHERE table_name = 'pairs'").fetchall()
+            assert label == [(name,)]
+
+
+def test_a_write_outlasts_the_roles_timeouts(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.sql("""CREATE TABLE pairs (left_id bigint PRIMARY KEY, right_id bigint, batch bigint
+        CHECK (pg_sleep(1.5) IS NOT NULL)); ALTER ROLE feed SET statement_timeout = '1s'""")
+    client.matching(after=client.insert("compat", [(1, 2)]))
+    connector = connect(cluster, *writing(postgres, "pairs"))
+    eventually("a try", lambda: connector.metric("batch") or connector.metric("retries_total"))
+    assert connector.metric("retries_total") == 0
 
 
 def test_a_table_has_a_true_label_under_each_of_its_names(
@@ -81,6 +130,18 @@ def test_a_top_of_over_a_megabyte_is_written(
     eventually("a result", lambda: connector.metric("batch"))
     written = broker.read("top")[0].value() or b""
     assert len(written) > 1_000_000
+
+
+def test_a_rankings_cost_keeps_every_digit(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
+) -> None:
+    client.create_graph("g", "betweenness", demand=True, decimals=3)
+    assert save_with_position(cluster, "g", "test", 0, None, "insert,1,2,987654.321\ndemand,1,2,999999937\n")
+    eventually("the demand", lambda: client.betweenness(graph="g").edges)
+    connector = connect(cluster, "to-kafka", *on(broker, "top"), "--graph", "g")
+    eventually("a result", lambda: connector.metric("batch"))
+    written = json.loads(broker.read("top")[0].value() or "", parse_float=Decimal)
+    assert written["cost"] == Decimal("987654.321") * 999_999_937
 
 
 @pytest.mark.parametrize("loss", ["last records", "oldest records"])

@@ -13,7 +13,6 @@ from test_kafka_model import paired
 from roundhouse import Client
 
 DOUBTS = "roundhouse-pairs-doubts"
-STAYS = pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/aborted-result-stays.md")
 
 
 class Story:
@@ -23,11 +22,10 @@ class Story:
         self.cluster, self.broker, self.connect = cluster, broker, connect
         self.seen: list[Message] = []
         broker.create("pairs")
-        broker.creates_topics = True
 
-    def start(self) -> Connector:
+    def start(self, *flags: str) -> Connector:
         # Notes must stay out of transactions, also if the user names those.
-        words = ("to-kafka", *on(self.broker, "pairs"))
+        words = ("to-kafka", *on(self.broker, "pairs"), *flags)
         return self.connect(self.cluster, *words, ROUNDHOUSE_KAFKA_TRANSACTIONAL_ID="mine")
 
     def read_on(self) -> list[Message]:
@@ -68,18 +66,17 @@ def story(cluster: Cluster, broker: ModelBroker, connect: Connect) -> Story:
     return Story(cluster, broker, connect)
 
 
-@pytest.mark.parametrize("creates_topics", [True, pytest.param(False, marks=STAYS)])
+@pytest.mark.parametrize("failing_creation_count", [0, 1])
 def test_an_aborted_pair_is_withdrawn_although_it_has_been_compacted_away(
-    client: Client, story: Story, creates_topics: bool
+    client: Client, story: Story, failing_creation_count: int
 ) -> None:
-    story.broker.creates_topics = creates_topics
+    story.broker.failing_creation_count = failing_creation_count
     client.matching(after=client.insert("compat", [(2, 40)]))
     story.break_off()
     assert paired(story.seen) == {2: 40}
     client.matching(after=client.delete("compat", [(2, 40)]))
     story.write_result()
-    if stray := paired(story.seen + story.broker.read("pairs")):
-        raise LookupError(stray)
+    assert not paired(story.seen + story.broker.read("pairs"))
 
 
 def test_nothing_stays_of_several_large_results_that_were_broken_off_in_a_row(client: Client, story: Story) -> None:
@@ -129,12 +126,37 @@ def test_a_committed_result_is_not_repeated_and_its_notes_do_not_pile_up(client:
     eventually("the old run's note to go", lambda: live_note_count() == 0)
 
 
-@pytest.mark.parametrize("right", ["create", "describe", "read", "write", "pass validation"])
-def test_it_warns_and_goes_on_without_a_right_to_the_second_topic(client: Client, story: Story, right: str) -> None:
+@pytest.mark.parametrize("right", ["create", "describe", "read", "write"])
+def test_it_writes_nothing_without_a_right_to_the_second_topic_unless_no_consumer_needs_that(
+    client: Client, story: Story, right: str
+) -> None:
     story.broker.creates_topics = False
     if right != "create":
         story.broker.create(DOUBTS)
         story.broker.denied.add((DOUBTS, right))
+    client.matching(after=client.insert("compat", [(2, 40)]))
+    assert "--committed-only" in story.start().failure()
+    assert not story.read_on()
+    connector = story.start("--committed-only")
+    eventually("a result", lambda: connector.metric("batch"))
+    assert paired(story.broker.read("pairs")) == {2: 40} and connector.metric("retries_total") == 0
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/aborted-result-stays.md")
+def test_an_aborted_pair_is_withdrawn_although_its_note_was_not_valid(client: Client, story: Story) -> None:
+    story.broker.create(DOUBTS)
+    story.broker.denied.add((DOUBTS, "pass validation"))
+    client.matching(after=client.insert("compat", [(2, 40)]))
+    story.break_off()
+    client.matching(after=client.delete("compat", [(2, 40)]))
+    story.write_result()
+    if stray := paired(story.seen + story.broker.read("pairs")):
+        raise LookupError(stray)
+
+
+def test_it_warns_and_goes_on_if_the_brokers_find_its_notes_invalid(client: Client, story: Story) -> None:
+    story.broker.create(DOUBTS)
+    story.broker.denied.add((DOUBTS, "pass validation"))
     client.matching(after=client.insert("compat", [(2, 40)]))
     connector = story.write_result()
     assert paired(story.broker.read("pairs")) == {2: 40}

@@ -632,6 +632,23 @@ def test_nothing_is_saved_of_a_topic_whose_records_without_keys_were_compacted_a
     assert cluster.saved_updates() == 0
 
 
+def test_one_record_without_a_key_does_not_go_unnoticed_if_the_topics_settings_cannot_be_read(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.topic_settings.clear()
+    broker.create("offers")
+    broker.write("offers", inserts(0, 2))
+    partition = broker.topics["offers"][0]
+    connector = connect(cluster, "from-kafka", *on(broker, "offers"), "--format", "csv")
+    eventually("the records", lambda: cluster.saved_updates() == 2)
+    with broker.lock:
+        partition.batches.clear()
+        partition.end += 1
+    broker.write("offers", inserts(10, 1))
+    eventually("its verdict", lambda: cluster.saved_updates() > 2 or not connector.is_running)
+    assert cluster.saved_updates() == 2 and "has lost records" in connector.failure()
+
+
 def test_a_restart_does_not_let_through_a_key_of_another_kind(
     cluster: Cluster, broker: ModelBroker, connect: Connect
 ) -> None:

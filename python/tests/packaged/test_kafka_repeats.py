@@ -100,10 +100,10 @@ def test_a_new_delete_follows_discarded_records(
 def test_a_partition_that_lags_has_no_repeat_among_250_long_ones(
     cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
 ) -> None:
-    def feed(changes: dict[int, Change], edge_count: int) -> None:
+    def feed(changes: dict[int, Change], edge_count: int, *flags: str) -> None:
         for partition, change in changes.items():
             write(broker, change, partition=partition)
-        connector = connect(cluster, "from-kafka", *on(broker, "offers"), *DEBEZIUM, "--trust-keys")
+        connector = connect(cluster, "from-kafka", *on(broker, "offers"), *DEBEZIUM, "--trust-keys", *flags)
         eventually("the edges", lambda: client.matching().edges == edge_count or not connector.is_running)
         assert connector.is_running
         connector.kill()
@@ -111,7 +111,7 @@ def test_a_partition_that_lags_has_no_repeat_among_250_long_ones(
     broker.create("offers", 250)
     for partition in broker.topics["offers"]:
         partition.start = partition.end = 10**12
-    feed({0: ("c", 1, 1), 249: ("c", 2, 1_790_000_000_000)}, 2)
+    feed({0: ("c", 1, 1), 249: ("c", 2, 1_790_000_000_000)}, 2, "--replay")
     feed({0: ("d", 1, 2)}, 1)
 
 

@@ -1,5 +1,6 @@
 """The connectors from and to Kafka go on through troubles that do not keep them from their topic."""
 
+import json
 from collections.abc import Callable
 
 import pytest
@@ -7,6 +8,7 @@ from conftest import Cluster, eventually
 from model_broker import ModelBroker
 from services import Connect, Connector, free_port
 from services import connect as connect
+from test_kafka import on
 from test_kafka_model import broker as broker
 from test_kafka_model import pairs
 
@@ -51,3 +53,29 @@ def test_to_kafka_writes(cluster: Cluster, client: Client, broker: ModelBroker, 
         assert_it_gets_there_at_once(connector, lambda: bool(connector.metric("batch")))  # noqa: B023
     broker.denies_groups = False
     assert pairs(broker) == {load: load for load in range(STARTS)}
+
+
+def test_a_broker_that_names_too_few_partitions_holds_the_feed_up_only_meanwhile(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("offers", 2)
+    broker.write("offers", [(f"{load},1", json.dumps({"src": load, "dst": 1})) for load in range(20)])
+    connector = connect(cluster, "from-kafka", *on(broker, "offers"))
+    eventually("the records", lambda: cluster.saved_updates() == 20)
+    broker.listed_count_max = 1
+    eventually("its next session", lambda: "fewer partitions" in connector.output or not connector.is_running)
+    broker.listed_count_max = None
+    broker.write("offers", [("99,1", json.dumps({"src": 99, "dst": 1}))])
+    eventually("the next record", lambda: cluster.saved_updates() == 21 or not connector.is_running)
+    assert connector.is_running
+
+
+def test_a_consumer_that_is_handed_nothing_is_replaced(cluster: Cluster, broker: ModelBroker, connect: Connect) -> None:
+    broker.create("offers")
+    connector = connect(cluster, "from-kafka", *on(broker, "offers"))
+    eventually("an idle connector", lambda: connector.metric("progress_timestamp_seconds"))
+    broker.starves_next = True
+    eventually("a fetch", lambda: not broker.starves_next)
+    broker.write("offers", [(None, json.dumps({"src": 1, "dst": 2}))])
+    eventually("the record", cluster.saved_updates)
+    assert "do not come" in connector.output

@@ -4,6 +4,8 @@ pub mod changes;
 #[cfg(feature = "kafka")]
 pub mod old_sums;
 pub mod placeholder;
+#[cfg(feature = "kafka")]
+pub mod set_ups;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -31,7 +33,7 @@ const UNAVAILABLE: &str = "has Debezium's placeholder for an unchanged value, so
 enum Format {
     /// One object or more, each an update. A record without a value deletes the edge in its key.
     Json,
-    /// One line or more, each an update. A record without a value deletes the edge `SRC,DST` in its key.
+    /// One line or more, each an update. A record without a value deletes the edge in its key.
     Csv,
     /// Debezium's JSON for a table of edges, with or without the schema.
     Debezium,
@@ -83,6 +85,12 @@ pub struct Mapping {
     // journal/bugs/debezium-unwrapped-rows-lose-deletes.md.
     #[arg(long, requires = "trust_table")]
     never_truncated: bool,
+    /// For Debezium: vouches that it has always had replace.null.with.default=false.
+    // It lets a column be read that may be NULL and has a default. It is off because without that setting, a row with no cost
+    // would get the default. Turn it on if Debezium has the setting. There is no gain to measure. See
+    // journal/bugs/debezium-writes-defaults.md.
+    #[arg(long)]
+    keeps_nulls: bool,
     /// For Debezium: its unavailable.value.placeholder, which stands for a long value that an update has not changed.
     #[arg(long, default_value = "__debezium_unavailable_value", value_name = "TEXT")]
     unavailable_value: String,
@@ -236,8 +244,10 @@ impl Decoder {
             (Format::Debezium, None) => {}
             (Format::Json, Some(value)) => self.json(key, value, None, updates)?,
             (Format::Csv, Some(value)) => self.csv(value, None, updates)?,
-            (Format::Json, None) => self.json(key, key.unwrap_or_default(), Some(Op::Delete), updates)?,
-            (Format::Csv, None) => self.csv(key.unwrap_or_default(), Some(Op::Delete), updates)?,
+            (_, None) => match key.unwrap_or_default() {
+                bytes if Object::payload(bytes).is_ok() => self.json(key, bytes, Some(Op::Delete), updates)?,
+                bytes => self.csv(bytes, Some(Op::Delete), updates)?,
+            },
         }
         match NamedUpdate::size_of(updates.iter().map(|(_, update)| update)) {
             0 if self.mapping.format != Format::Debezium => Err("it is empty".into()),
@@ -284,7 +294,6 @@ impl Decoder {
     }
 
     /// The names of the fields that make an edge, as a list.
-    #[cfg(feature = "kafka")]
     fn edge_fields(&self) -> String {
         Vec::from_iter(self.mapping.edge_fields()).join(",")
     }
@@ -345,6 +354,14 @@ impl Decoder {
                 let unwrapped = || payload.as_ref().unwrap_or(&object).entry(without_payload(name));
                 object.entry(name).or_else(|| object.entry(&format!("{}.{name}", home?))).or_else(unwrapped)
             };
+            // A key may call the ends src and dst, whatever the values call them.
+            let Mapping { src, dst, .. } = &self.mapping;
+            let has_usual_names = op.is_some() && [src, dst].iter().any(|name| entry(name).is_none());
+            let entry = |name: &str| match name {
+                _ if has_usual_names && name == src => entry("src"),
+                _ if has_usual_names && name == dst => entry("dst"),
+                _ => entry(name),
+            };
             let op = match is_deleted(entry) {
                 None if op.is_some() && self.mapping.edge_fields().any(|name| entry(name).is_none()) => {
                     return Err(Flaw::Gap(NO_EDGE_IN_KEY));
@@ -353,7 +370,9 @@ impl Decoder {
                 Some(_) if !self.mapping.trust_table => return Err(Flaw::Undeclared),
                 Some(_) if !self.is_edge(key) => return Err(Flaw::Gap(NO_EDGE_IN_KEY)),
                 Some(_) if self.lacks_edge(entry) => return Err(Flaw::Gap(UNAVAILABLE)),
-                Some(is_deleted) => op.or(is_deleted.then_some(Op::Delete)),
+                Some(true) => Some(Op::Delete),
+                // The table may have a column named op.
+                Some(false) => op.or(self.mapping.op.is_none().then_some(Op::Insert)),
             };
             updates.push(self.update(op, entry)?);
         }
@@ -375,7 +394,9 @@ impl Decoder {
                 ReadFieldResult::OutputFull => unreachable!("no line is longer than its record"),
             };
             fields.push((std::mem::replace(&mut start, end)..end, first_byte.take() == Some(&b'"')));
-            if fields.len() > self.mapping.columns.len() {
+            if op.is_some() && fields.len() > self.mapping.edge_fields().count() {
+                return Err(format!("its key has more fields than {}", self.edge_fields()));
+            } else if op.is_none() && fields.len() > self.mapping.columns.len() {
                 return Err(format!("a line has more fields than {}", self.mapping.columns.join(",")));
             } else if !ends_line {
                 continue;
@@ -391,7 +412,7 @@ impl Decoder {
                 let (range, is_quoted) = fields.get(place).cloned()?;
                 Some(if is_quoted { &line[range] } else { line[range].trim_ascii() }).filter(|field| !field.is_empty())
             };
-            updates.push(self.update(op, |name| place(name).map(field))?);
+            updates.push(self.update_in(Format::Csv, op, |name| place(name).map(field))?);
             fields.clear();
         }
     }
@@ -472,11 +493,21 @@ impl Decoder {
         Ok(old?)
     }
 
-    /// The update with these fields. If `op` is given, theirs does not count.
+    /// The update with these fields of JSON. If `op` is given, theirs does not count.
     fn update<'a>(&self, op: Option<Op>, entry: impl Fn(&str) -> Entry<'a>) -> Result<Routed, String> {
+        self.update_in(Format::Json, op, entry)
+    }
+
+    /// The same for fields that are `written` in either way. A key need not be written as the values are.
+    fn update_in<'a>(
+        &self,
+        written: Format,
+        op: Option<Op>,
+        entry: impl Fn(&str) -> Entry<'a>,
+    ) -> Result<Routed, String> {
         let mapping = &self.mapping;
         let field = |name: &str| match entry(name)?? {
-            text if mapping.format == Format::Csv => Some(text.trim_ascii()).filter(|text| !text.is_empty()),
+            text if written == Format::Csv => Some(text.trim_ascii()).filter(|text| !text.is_empty()),
             text => Some(text),
         };
         let required = |name: &str| field(name).ok_or_else(|| format!("{name} is missing"));
@@ -502,7 +533,7 @@ impl Decoder {
         // In a record with both ends, the right vertex is dst, and the op would hit another that has the left one's id.
         let has_capacity_apart = mapping.dst != "capacity" && field("capacity").is_some();
         let has_duration_in_place =
-            op.needs_term() && mapping.format == Format::Csv && field("ttl_ms").or(field("until_ms")).is_none();
+            op.needs_term() && written == Format::Csv && field("ttl_ms").or(field("until_ms")).is_none();
         let is_on_right = op.is_on_right() && !has_duration_in_place && (op != Op::Capacity || has_capacity_apart);
         if is_on_right && field(&mapping.dst).is_some() {
             let Mapping { src, dst, .. } = mapping;
@@ -510,7 +541,7 @@ impl Decoder {
         }
         // In the lines of the HTTP API, a capacity has the place of dst, and an owner that of the weight. A duration comes last.
         let number = |name, place: &str| {
-            let in_place = field(place).filter(|_| mapping.format == Format::Csv && field(name).is_none());
+            let in_place = field(place).filter(|_| written == Format::Csv && field(name).is_none());
             if in_place.is_some() && place == mapping.dst {
                 // Then dst may as well be a vertex.
                 let is_spoken_for = |column: &str| {
@@ -550,8 +581,7 @@ impl Decoder {
         if !graph.has_text_ids() {
             return Ok((index, graph.update(op, src, fields)?.into()));
         }
-        let name =
-            |name| text_id(name).map(|text| if mapping.format == Format::Csv { text.into() } else { unescaped(text) });
+        let name = |name| text_id(name).map(|text| if written == Format::Csv { text.into() } else { unescaped(text) });
         let (src, dst) = (name(&mapping.src)?, fields.dst.map(|_| name(&mapping.dst)).transpose()?);
         let dst = dst.as_deref().map(|dst| (mapping.dst.as_str(), dst));
         Ok((index, graph.named_update(op, (&mapping.src, &src), dst, fields)?))

@@ -64,6 +64,15 @@ impl Shown {
         }
     }
 
+    /// Notes a change that is read again. Release 0.4.0 took the unwrapped rows of a snapshot for changes that follow it.
+    #[cfg(feature = "kafka")]
+    pub fn recall(&mut self, change: &Change, partition: usize) {
+        self.note(change, partition);
+        if change.kind == Kind::Listed {
+            self.past[partition / 64] &= !(1 << (partition % 64));
+        }
+    }
+
     pub fn note(&mut self, change: &Change, partition: usize) -> Option<Doubt> {
         let is_other = self.name.replace(change.table).is_some_and(|name| name != change.table);
         let (past, bit) = (&mut self.past[partition / 64], 1 << (partition % 64));

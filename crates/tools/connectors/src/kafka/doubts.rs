@@ -19,7 +19,10 @@ use serde::{Deserialize, Serialize};
 use super::brokers::{BrokerFlags, Consumer, Listener, UNCOMMITTED, any_watermarks, by_code, partition_count};
 use super::gaps::Gaps;
 use super::writing::{create_topic, enqueue, flush};
+use crate::sessions::Fatal;
 
+const RISK: &str =
+    "Without that topic, a consumer that lacks isolation.level=read_committed may keep a false pair after a crash";
 /// With the longest ids, so many are still far below the megabyte that a broker takes by default.
 const KEYS_A_NOTE: usize = 1000;
 /// Each start reads the whole topic, and its last segment is never compacted.
@@ -41,6 +44,8 @@ pub struct Doubts {
     /// Their topic is that one.
     brokers: BrokerFlags,
     run: String,
+    /// Whether no consumer of the results lacks `read_committed`.
+    is_needless: bool,
     /// There is none while the topic cannot be used.
     producer: Option<ThreadedProducer<Listener>>,
     last_commit: Option<Commit>,
@@ -52,31 +57,33 @@ pub struct Doubts {
 
 impl Doubts {
     /// For the results that `run` writes to the topic of `brokers`.
-    pub fn new(brokers: &BrokerFlags, run: &str) -> Self {
+    pub fn new(brokers: &BrokerFlags, run: &str, is_needless: bool) -> Self {
         let mut brokers = brokers.clone();
         brokers.topic = format!("roundhouse-{}-doubts", brokers.topic);
-        Self { brokers, run: run.into(), producer: None, last_commit: None, note_count: 0, leftovers: HashSet::new() }
+        Self {
+            brokers,
+            run: run.into(),
+            is_needless,
+            producer: None,
+            last_commit: None,
+            note_count: 0,
+            leftovers: HashSet::new(),
+        }
     }
 
     /// The keys that may have been sent since `last_commit`. All earlier writers must have been fenced.
     pub fn recall(&mut self, consumer: &Consumer, last_commit: Option<Commit>) -> Result<HashSet<Id>> {
         (self.last_commit, self.producer) = (last_commit, None);
-        let keys = match partition_count(consumer, &self.brokers.topic) {
-            Ok(Some(_)) => self.read(),
-            Ok(None) => match create_topic(&self.brokers, SEGMENT_BYTES) {
-                Ok(()) => Ok(HashSet::new()),
-                Err(error) => return Ok(self.do_without(&error)),
-            },
-            Err(error) => Err(error),
-        };
-        match keys {
-            Err(error) if is_refusal(&error) => Ok(self.do_without(&error)),
-            Err(error) => Err(error),
-            Ok(keys) => {
-                self.producer = Some(self.brokers.client(&[], FIXED)?);
-                Ok(keys)
-            }
+        if self.is_needless {
+            return Ok(HashSet::new());
         }
+        let keys = partition_count(consumer, &self.brokers.topic).and_then(|count| match count {
+            Some(_) => self.read(),
+            None => create_topic(&self.brokers, SEGMENT_BYTES).map(|()| HashSet::new()),
+        });
+        let keys = keys.map_err(stop_if_refused)?;
+        self.producer = Some(self.brokers.client(&[], FIXED)?);
+        Ok(keys)
     }
 
     fn read(&mut self) -> Result<HashSet<Id>> {
@@ -110,8 +117,13 @@ impl Doubts {
             enqueue(producer, BaseRecord::<str, str>::to(&self.brokers.topic).partition(0).key(&key).payload(&value))
         });
         let saved = sent.and_then(|()| flush(producer)).and_then(|()| producer.client().context().delivered());
-        match saved.map_err(by_code).with_context(|| format!("cannot write to {}", self.brokers.topic)) {
-            Err(error) if is_refusal_of_write(&error) => drop(self.do_without(&error)),
+        let saved = saved.map_err(by_code).with_context(|| format!("cannot write to {}", self.brokers.topic));
+        match saved.map_err(stop_if_refused) {
+            // The topic is a safeguard for some consumers, and no right that could be granted would bring it back.
+            Err(error) if is_refusal_of_write(&error) => {
+                self.producer = None;
+                tracing::warn!("{error:#}. {RISK}");
+            }
             saved => saved?,
         }
         Ok(())
@@ -125,15 +137,6 @@ impl Doubts {
             let _or_the_next_run_will =
                 producer.send(BaseRecord::<[u8], ()>::to(&self.brokers.topic).partition(0).key(&key));
         }
-    }
-
-    /// The topic is a safeguard for some consumers, and no reason to leave all without results.
-    fn do_without(&mut self, why: &anyhow::Error) -> HashSet<Id> {
-        self.producer = None;
-        tracing::warn!(
-            "{why:#}. Without that topic, a consumer that lacks isolation.level=read_committed may keep a false pair after a crash"
-        );
-        HashSet::new()
     }
 }
 
@@ -161,9 +164,18 @@ pub fn has_lost_records_from(brokers: &BrokerFlags, consumer: &Consumer, starts:
     Ok(long.any(|(at, gap)| walker.has_lost_records(brokers, at, gap).unwrap_or(true)))
 }
 
-/// Whether it would not help to read again.
-fn is_refusal(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(RDKafkaErrorCode::InvalidTopic | RDKafkaErrorCode::TopicAuthorizationFailed))
+/// Makes an error [`Fatal`] if it says that this user may not use the topic.
+fn stop_if_refused(error: anyhow::Error) -> anyhow::Error {
+    use RDKafkaErrorCode::{ClusterAuthorizationFailed, InvalidTopic, PolicyViolation, TopicAuthorizationFailed};
+    let Some(ClusterAuthorizationFailed | InvalidTopic | PolicyViolation | TopicAuthorizationFailed) =
+        error.downcast_ref()
+    else {
+        return error;
+    };
+    Fatal(format!(
+        "{error:#}. {RISK}. Grant Read, Write and Create on it or, if all consumers have that setting, give --committed-only"
+    ))
+    .into()
 }
 
 /// Whether it would not help to write again. A broker's codes are positive, and the library waits out those that pass.

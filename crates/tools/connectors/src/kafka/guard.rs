@@ -15,6 +15,7 @@ use super::tombstones::Retention;
 use super::witness::Probe;
 use crate::inward::keys::Keying;
 use crate::inward::records::old_sums::{OldRows, OldSums};
+use crate::inward::records::set_ups::SetUp;
 use crate::inward::records::{Decoder, Flaw, Routed};
 use crate::inward::table::{Doubt, Lack, RECENT_MAX, Shown, Spot, Table};
 use crate::sessions::{fatal, lost};
@@ -40,6 +41,7 @@ pub struct Guard {
     unkeyed: BTreeSet<i32>,
     /// For Debezium.
     pub table: Option<Table>,
+    set_up: SetUp,
 }
 
 impl Guard {
@@ -51,6 +53,7 @@ impl Guard {
             gaps: Gaps::default(),
             unkeyed: BTreeSet::new(),
             table,
+            set_up: SetUp::default(),
         }
     }
 
@@ -117,6 +120,10 @@ impl Guard {
                 place_of(record)
             );
         }
+        let value = record.payload().filter(|_| change.is_some());
+        if let Some(flaw) = value.and_then(|value| self.set_up.flaw(decoder, record.key(), value)) {
+            fatal!("{} {flaw}", place_of(record));
+        }
         let doubt = table.take(decoder, spot, change, is_due, updates)?;
         Ok(follows_hole.then_some(RECORDS_GONE).or(doubt).map(|doubt| {
             format!(
@@ -160,11 +167,11 @@ impl Guard {
             }
         }
         // Kafka's cleaner drops all records without a key, from the oldest on. So after one that it has left, a gap of one has
-        // had none. Most are markers, and not worth a fetch unless the cleaner is at work now.
+        // had none. Most are markers, and not worth a fetch unless the cleaner may be at work now.
         let is_first_unkeyed = record.key().is_none() && self.unkeyed.insert(partition);
         if record.key().is_none()
             && offset > expected
-            && (is_first_unkeyed || offset > expected + 1 || self.retention.is_compacted(brokers)? == Some(true))
+            && (is_first_unkeyed || offset > expected + 1 || self.retention.is_compacted(brokers)? != Some(false))
             && self.gaps.has_lost_records(brokers, partition as usize, expected..offset)?
             && (offset > expected + 1 || !Probe::new(brokers)?.follows_unkeyed(partition, expected)?)
         {
@@ -276,7 +283,7 @@ pub fn recall_table(
         let (spot, change) =
             (Spot { partition, is_only_partition: lows.len() == 1 }, decoder.change(record.key(), record.payload()));
         if let Some(change) = change.as_ref().filter(|_| offsets(partition).all(|end| offset < end)) {
-            shown.note(change, partition);
+            shown.recall(change, partition);
             recalled.note(change, partition);
         }
         if let Some(change) = &change {

@@ -21,6 +21,7 @@ use rdkafka::{Message, Offset};
 use roundhouse_client::{Batch, Id, Matching};
 use serde::Deserialize;
 use serde_json::json;
+use serde_json::value::RawValue;
 use tokio::task::spawn_blocking;
 
 use super::brokers::{
@@ -50,6 +51,11 @@ const RUN_HEADER: &str = "run";
 pub struct ToKafka {
     #[command(flatten)]
     results: ResultFlags,
+    /// Vouches that every consumer has isolation.level=read_committed. The topic roundhouse-TOPIC-doubts is then not needed.
+    // It saves that topic, its rights, and a round trip before each result. It is off because other consumers could keep a false
+    // pair after a crash. Turn it on if there are none. The gain was not measured. See journal/bugs/aborted-result-stays.md.
+    #[arg(long)]
+    committed_only: bool,
     #[command(flatten)]
     brokers: BrokerFlags,
 }
@@ -153,7 +159,7 @@ impl ToKafka {
     pub(crate) async fn run(self, context: Context) -> Result<()> {
         let id = format!("{:x}", fastrand::u64(..));
         let run = Arc::new(Run {
-            doubts: Mutex::new(Doubts::new(&self.brokers, &id)),
+            doubts: Mutex::new(Doubts::new(&self.brokers, &id, self.committed_only)),
             id,
             written: Mutex::default(),
             producer: Mutex::default(),
@@ -259,8 +265,8 @@ impl Sink for TopicSink {
         Ok(())
     }
 
-    async fn write_top(&mut self, top: &Betweenness) -> Result<()> {
-        let (batch, value) = (top.batch, json!(top).to_string());
+    async fn write_top(&mut self, top: &Betweenness, published: &RawValue) -> Result<()> {
+        let (batch, value) = (top.batch, published.to_string());
         if !self.has_written {
             let sink = self.clone();
             self.keyed_count = spawn_blocking(move || sink.keyed_count_of_top()).await??;

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use futures::future::try_join_all;
 use rdkafka::consumer::Consumer as _;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
@@ -30,7 +30,7 @@ use super::guard::{Guard, Reach, UNSOUND_KEYS, place_of, recall_table};
 use super::moves::Placing;
 use super::position::{Position, START_AFRESH, VERSION};
 use super::tails::{SavedTails, Tails};
-use super::tombstones::{SAVED_STEP_S, now_s};
+use super::tombstones::{SAVED_STEP_S, is_only_compacted, now_s};
 use super::witness::{Probe, Witness};
 use crate::graphs::Graph;
 use crate::inward::keys::Keying;
@@ -43,6 +43,9 @@ use crate::{Context, Metrics};
 /// How long it waits for a further record before it sends those that it has.
 const LINGER: Duration = Duration::from_millis(2);
 
+/// The first [`Reader::patience`].
+const STALL_MAX: Duration = Duration::from_secs(20);
+
 /// The flags of `roundhouse connect from-kafka`.
 #[derive(clap::Args)]
 pub struct FromKafka {
@@ -53,7 +56,7 @@ pub struct FromKafka {
     #[arg(long, value_name = "NAME")]
     source: Option<String>,
     /// Begins at the oldest records even if a graph has claims already. A delete or a release among them may end one.
-    /// It also applies records of Debezium's that cannot be told from repeats.
+    /// It also applies records of Debezium's that cannot be told from repeats, or whose snapshot the topic has discarded.
     // It lets a topic feed a graph that has claims but no position in it, as after some restores. It is off because that can
     // undo bookings. Turn it on if you will check the claims afterwards. There is no gain to measure. See
     // journal/bugs/replay-ends-restored-claims.md.
@@ -166,6 +169,8 @@ struct Reader {
     /// The table as the last session left it, and the offsets that it had come to.
     kept_table: Option<(Table, Vec<i64>)>,
     reach: Reach,
+    /// A consumer that is handed nothing for so long, although the topic has more, is replaced.
+    patience: Duration,
 }
 
 impl FromKafka {
@@ -180,6 +185,7 @@ impl FromKafka {
         let source = self.source.unwrap_or_else(|| topic.clone());
         let mut reader = Reader {
             kept_table: None,
+            patience: STALL_MAX,
             reach: Reach::new(self.replay),
             brokers: self.brokers,
             decoder,
@@ -190,6 +196,11 @@ impl FromKafka {
 
         let (first, ends) = block_in_place(|| reader.beginning())?;
         let (has_records, mut is_new) = (first.offsets != ends, true);
+        // With --row-key, `recall_table` judges that. Compaction leaves each row's last record.
+        let needs_start = reader.decoder.follows_table()? && !reader.decoder.has_row_key() && !self.replay;
+        let lacks_rows = needs_start
+            && first.offsets.iter().any(|&low| low > 0)
+            && !block_in_place(|| is_only_compacted(&reader.brokers))?;
         for (index, graph) in graphs.iter().enumerate() {
             // The claims are counted first, so that none is on an edge from a second connector that has begun meanwhile.
             let is_at_risk = has_records && !self.replay && graph.has_claims(&context.client).await?;
@@ -197,6 +208,11 @@ impl FromKafka {
             is_new &= saved.is_none();
             match saved {
                 Some(saved) => saved.must_suit(&topic, reader.decoder.reading(index).0, &source)?,
+                None if lacks_rows => bail!(
+                    "{topic} has discarded its first records, so {} would lack the rows that have not changed since. Have \
+                     Debezium fill a new topic. Or, if the graph has the table's rows already, give --replay",
+                    graph.name()
+                ),
                 None => ensure!(
                     !is_at_risk,
                     "{} has claims, and no offsets under the name {source}. If it has had the records of {topic} before, \
@@ -357,7 +373,7 @@ impl Reader {
     ) -> Result<()> {
         let topic = self.brokers.topic.clone();
         let (mut routed, mut sent, mut is_empty) = (Vec::new(), Instant::now(), true);
-        let (mut passed, mut was_cut_off) = (sent, false);
+        let (mut passed, mut was_cut_off, mut stalled) = (sent, false, None);
         while !lock(&chunk.watched).is_changed && !chunks.is_closed() {
             if lock(&chunk.watched).is_remade {
                 return made_anew(&topic);
@@ -387,6 +403,14 @@ impl Reader {
                 (sent, is_empty) = (Instant::now(), true);
             }
             outcome?;
+            let is_stalled =
+                !matches!(polled, Some(Ok(_))) && !has_reached(&chunk.offsets, &lock(&chunk.watched).latest_ends);
+            stalled = is_stalled.then(|| stalled.unwrap_or_else(Instant::now));
+            if stalled.is_some_and(|since| since.elapsed() >= self.patience) {
+                // The offsets that are left may all have been compacted away.
+                self.patience *= 2;
+                bail!("{topic} has records that do not come");
+            }
         }
         Ok(())
     }
@@ -398,11 +422,16 @@ impl Reader {
             made_anew(topic)?;
         }
         let mut witnesses = BTreeSet::from_iter(saved.iter().filter_map(|saved| saved.witness));
-        for &witness in &witnesses {
+        for &witness in witnesses.iter().filter(|witness| witness.partition() < watermarks.len()) {
             if probe.contradicts(witness)? {
                 made_anew(topic)?;
             }
         }
+        // A broker that lags behind the others says the same of a sound topic, so that proves nothing.
+        ensure!(
+            saved.iter().all(|saved| saved.offsets.len() <= watermarks.len()),
+            "a broker says that {topic} has fewer partitions than were read. If it was made anew: {START_AFRESH}"
+        );
         let least = |partition| saved.iter().map(|saved| saved.offset(partition)).min().unwrap_or(0);
         let offsets: Vec<i64> = (0..watermarks.len()).map(least).collect();
         // This stays true, and may be true of one graph only. So it is not saved.
@@ -464,15 +493,12 @@ impl Reader {
         Ok(())
     }
 
-    /// Whether the topic ends before one of the `saved` offsets.
+    /// Whether a partition ends before one of the `saved` offsets.
     ///
     /// A broker may understate a partition's end when it is asked for it, so only reading up to that end proves it.
     fn is_shorter_than(&self, saved: &[Position], watermarks: &[(i64, i64)]) -> Result<bool> {
-        let reaches = |ends: &[i64]| {
-            saved.iter().all(|saved| {
-                saved.offsets.len() <= ends.len() && ends.iter().zip(&saved.offsets).all(|(end, offset)| end >= offset)
-            })
-        };
+        let reaches =
+            |ends: &[i64]| saved.iter().all(|saved| ends.iter().zip(&saved.offsets).all(|(end, offset)| end >= offset));
         let mut ends = highs(watermarks);
         if !reaches(&ends) {
             let starts = ends.iter().copied().map(Offset::Offset).enumerate();
@@ -630,8 +656,7 @@ impl Reader {
     fn position(&self, chunk: &mut Chunk) -> Position {
         let witness = {
             let mut watched = lock(&chunk.watched);
-            let is_read =
-                |(_, ends): &mut (u64, Vec<i64>)| ends.iter().zip(&chunk.offsets).all(|(end, next)| next >= end);
+            let is_read = |(_, ends): &mut (u64, Vec<i64>)| has_reached(&chunk.offsets, ends);
             chunk.caught_up_s = watched.ends.take_if(is_read).map_or(chunk.caught_up_s, |(time_s, _)| time_s);
             chunk.latest.or(watched.trusted)
         };
@@ -681,6 +706,10 @@ fn outlast(error: &KafkaError, topic: &str) -> Result<()> {
     }
 }
 
+fn has_reached(offsets: &[i64], ends: &[i64]) -> bool {
+    offsets.iter().zip(ends).all(|(next, end)| next >= end)
+}
+
 fn lows(watermarks: &[(i64, i64)]) -> Vec<i64> {
     watermarks.iter().map(|&(low, _)| low).collect()
 }
@@ -706,7 +735,11 @@ fn watch_topic(
     std::thread::spawn(move || {
         while carried().is_some() {
             std::thread::sleep(IDLE_TICK);
-            let is_changed = partition_count(&consumer, &probe.topic).ok().flatten() != Some(count);
+            let found = partition_count(&consumer, &probe.topic);
+            if let Err(error) = &found {
+                tracing::warn!("{error:#}; connecting anew");
+            }
+            let is_changed = found.ok().flatten() != Some(count);
             lock(&watched).is_changed |= is_changed;
             let asked_s = now_s();
             let ends = watermarks(&consumer, &probe.topic, count).ok();

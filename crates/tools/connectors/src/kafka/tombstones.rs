@@ -53,8 +53,22 @@ impl Retention {
     }
 }
 
+/// Whether the topic is known to discard no record for its age.
+pub fn is_only_compacted(brokers: &BrokerFlags) -> Result<bool> {
+    Ok(settings(brokers, ["cleanup.policy"])? == [Some("compact".into())])
+}
+
 /// The topic's retention of deletes, if its settings can be read.
 fn ask(brokers: &BrokerFlags) -> Result<Option<Duration>> {
+    let [Some(policy), retention_ms] = settings(brokers, ["cleanup.policy", "delete.retention.ms"])? else {
+        return Ok(None);
+    };
+    let retention_ms = retention_ms.and_then(|text| text.parse().ok());
+    Ok(if policy.contains("compact") { retention_ms.map(Duration::from_millis) } else { Some(Duration::MAX) })
+}
+
+/// The values of some of the topic's settings, as far as they can be read.
+fn settings<const N: usize>(brokers: &BrokerFlags, names: [&str; N]) -> Result<[Option<String>; N]> {
     let admin: AdminClient<Listener> = brokers.client(&[], &[])?;
     let options = AdminOptions::new().request_timeout(Some(TIMEOUT));
     let topic = ResourceSpecifier::Topic(&brokers.topic);
@@ -63,8 +77,5 @@ fn ask(brokers: &BrokerFlags) -> Result<Option<Duration>> {
         Err(KafkaError::AdminOp(RDKafkaErrorCode::UnsupportedFeature)) => None,
         answer => answer?.pop().and_then(Result::ok),
     };
-    let setting = |name| settings.as_ref()?.get(name)?.value.as_deref();
-    let Some(policy) = setting("cleanup.policy") else { return Ok(None) };
-    let retention_ms = setting("delete.retention.ms").and_then(|text| text.parse().ok());
-    Ok(if policy.contains("compact") { retention_ms.map(Duration::from_millis) } else { Some(Duration::MAX) })
+    Ok(names.map(|name| settings.as_ref()?.get(name)?.value.clone()))
 }

@@ -37,6 +37,10 @@ impl Witness {
         Self { partition: record.partition(), offset: record.offset(), hash, newest_ms: newest_ms.max(time_ms) }
     }
 
+    pub fn partition(self) -> usize {
+        self.partition as usize
+    }
+
     /// For a topic of which nothing was read, and whose partitions begin at `lows`. A record before those contradicts it.
     pub fn before(lows: &[i64]) -> Option<Self> {
         let (low, partition) = lows.iter().zip(0..).max().filter(|&(&low, _)| low > 0)?;

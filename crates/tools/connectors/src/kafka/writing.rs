@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::producer::{BaseRecord, Producer as _, ThreadedProducer};
@@ -19,7 +19,7 @@ pub fn create_topic(brokers: &BrokerFlags, setting: (&str, &str)) -> Result<()> 
     let outcomes = futures::executor::block_on(admin.create_topics([&topic], &options));
     match outcomes.with_context(|| format!("cannot create {}", brokers.topic))?.pop() {
         Some(Err((name, code))) if code != RDKafkaErrorCode::TopicAlreadyExists => {
-            bail!("cannot create {name}: {code}")
+            Err(code).context(format!("cannot create {name}"))
         }
         _ => Ok(()),
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use roundhouse_client::{At, Batch, Client, Definition, Error, Id, Matching, Score, digest_after};
+use serde_json::value::RawValue;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use crate::Context;
@@ -47,8 +48,8 @@ pub trait Sink {
     async fn pairs(&mut self) -> Result<HashSet<Pair>>;
     /// Applies `changes`, whose removals come first, in one step. It then holds `matching`.
     async fn write_changes(&mut self, matching: &Matching, changes: &[Change]) -> Result<()>;
-    /// Replaces the top vertices in one step.
-    async fn write_top(&mut self, top: &Betweenness) -> Result<()>;
+    /// Replaces the top vertices in one step. Only the `published` text has every digit of a cost.
+    async fn write_top(&mut self, top: &Betweenness, published: &RawValue) -> Result<()>;
 }
 
 impl ResultFlags {
@@ -164,9 +165,10 @@ impl<S: Sink> Follower<'_, S> {
     async fn write_top(&mut self, count: usize) -> Result<()> {
         let newest = self.client.betweenness(1, At::Latest).await?;
         if self.is_news(newest.batch, newest.graph_digest) {
-            let top = self.client.betweenness(count, At::Exactly(newest.batch)).await?;
+            let published: Box<RawValue> = self.client.result("betweenness", count, At::Exactly(newest.batch)).await?;
+            let top: Betweenness = serde_json::from_str(published.get())?;
             self.check_graph().await?;
-            self.sink.write_top(&top).await?;
+            self.sink.write_top(&top, &published).await?;
             self.note(top.batch, top.graph_digest, top.top.len());
         }
         Ok(())

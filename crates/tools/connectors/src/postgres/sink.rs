@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, ensure};
 use futures::TryStreamExt;
 use roundhouse_client::{Batch, Id, Matching};
+use serde_json::value::RawValue;
 use tokio::time::{Instant, sleep};
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Column, GenericClient, Transaction};
@@ -333,7 +334,7 @@ impl Sink for TableSink {
         self.target.commit(writing, matching.batch).await
     }
 
-    async fn write_top(&mut self, top: &Betweenness) -> Result<()> {
+    async fn write_top(&mut self, top: &Betweenness, _: &RawValue) -> Result<()> {
         let (table, batch, id_type) = (&self.target.table, top.batch, self.id_type);
         let insert = format!(
             "INSERT INTO {table} (rank, vertex, score, batch) SELECT rank, vertex, score, {batch} \

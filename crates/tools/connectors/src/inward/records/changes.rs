@@ -9,11 +9,24 @@ use super::{Decoder, Format, Object, Routed, is_blank, unless_null};
 pub enum Kind {
     /// A row of a snapshot that lists the whole table.
     Listed,
-    /// A row as it is now, which may be new or not: one of an incremental snapshot, or one that is unwrapped.
+    /// A row as it is now, which may be new or not: one of an incremental snapshot. It has no [`Moment`].
     Stated,
     Inserted,
     Updated,
     Deleted,
+}
+
+impl Kind {
+    fn of(op: &[u8], is_incremental: bool) -> Option<Self> {
+        match op {
+            b"r" if is_incremental => Some(Self::Stated),
+            b"r" => Some(Self::Listed),
+            b"c" => Some(Self::Inserted),
+            b"u" => Some(Self::Updated),
+            b"d" => Some(Self::Deleted),
+            _ => None,
+        }
+    }
 }
 
 /// A change's place in the database's log, and the time of its commit. A repeat has the same. What a record does not say is 0.
@@ -63,8 +76,6 @@ fn number_in(field: Option<&[u8]>) -> Option<u64> {
 #[derive(Clone, Copy)]
 pub struct Change {
     pub kind: Kind,
-    /// Whether a [`Kind::Stated`] row says that it is of no snapshot.
-    pub is_streamed: bool,
     pub moment: Moment,
     /// Whether a repeat can be told by that. For a snapshot's row, which orders nothing: whether later changes will have one.
     pub is_placed: bool,
@@ -74,7 +85,7 @@ pub struct Change {
     pub content: Option<u32>,
     /// Whether its place is in MySQL's log. That is in the order of the commits, and its times are those at which statements began.
     pub is_binlogged: bool,
-    /// When Debezium made the record, by its own clock.
+    /// When Debezium made the record, by its own clock. An unwrapped row that does not say may be from any time to come.
     pub made_ms: Option<u64>,
     /// A hash of the names of its table, and of its key's columns.
     pub table: u32,
@@ -117,10 +128,16 @@ impl Decoder {
         if self.mapping.format != Format::Debezium {
             let added = |name: &str| change.field(&format!("__source_{name}")).or(change.field(&format!("__{name}")));
             let (op, moment) = (change.field("__op"), Moment::of(added, change.field("__source_ts_ms")));
+            // In Postgres, only the row of an incremental snapshot has no place. In other databases it passes for a whole one's.
+            let has_no_lsn = ["__lsn", "__source_lsn"].iter().any(|name| change.entry(name) == Some(None));
+            let kind = match super::is_deleted(|name| change.entry(name))? {
+                true => Some(Kind::Deleted),
+                false => op.and_then(|op| Kind::of(op, has_no_lsn || added("snapshot") == Some(b"incremental"))),
+            };
+            let kind = kind.unwrap_or(Kind::Stated);
             return Some(Change {
-                kind: if super::is_deleted(|name| change.entry(name))? { Kind::Deleted } else { Kind::Stated },
-                is_streamed: op.is_some_and(|op| op != b"r"),
-                moment,
+                kind,
+                moment: if kind == Kind::Stated { Moment::default() } else { moment },
                 is_placed: op.is_some_and(|op| moment.is_known() || op == b"r" && moment.time_ms != 0),
                 keeps_deletes: change.field("__deleted").is_some(),
                 content: content(
@@ -129,7 +146,7 @@ impl Decoder {
                     change.0.iter().filter(|(name, _)| !name.0.starts_with("__ts")).map(|(_, value)| *value),
                 ),
                 is_binlogged: added("pos").is_some(),
-                made_ms: None,
+                made_ms: Some(number_in(change.field("__ts_ms")).unwrap_or(u64::MAX)),
                 table: hash(key_names) as u32,
                 record_key,
                 old_key: None,
@@ -141,14 +158,7 @@ impl Decoder {
         let [source, before, after] = ["source", "before", "after"].map(|name| change.object(name));
         let source = |name: &str| source.as_ref()?.field(name);
         let is_incremental = source("snapshot") == Some(b"incremental");
-        let kind = match change.field("op")? {
-            b"r" if is_incremental => Kind::Stated,
-            b"r" => Kind::Listed,
-            b"c" => Kind::Inserted,
-            b"u" => Kind::Updated,
-            b"d" => Kind::Deleted,
-            _ => return None,
-        };
+        let kind = Kind::of(change.field("op")?, is_incremental)?;
         let row_key = |row: &Option<Object>| {
             let value = |name: &String| {
                 let entry = self.placeholder.entry(row.as_ref()?, before.as_ref(), name);
@@ -160,7 +170,6 @@ impl Decoder {
         let moment = if is_incremental { Moment::default() } else { Moment::of(source, source("ts_ms")) };
         Some(Change {
             kind,
-            is_streamed: false,
             moment,
             // A snapshot of SQL Server has only the place of a commit.
             is_placed: moment.is_known() || is_incremental || kind == Kind::Listed && source("commit_lsn").is_some(),

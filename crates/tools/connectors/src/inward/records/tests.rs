@@ -116,9 +116,28 @@ fn fields_are_read_as_other_programs_write_them() {
         (r#"{"src": 1, "dst": 2, "Weight": 900.0}"#, "insert,1,2,900"),
         (r#"{"src": 1, "dst": 2, "weight": "900.00", "__deleted": "false"}"#, "insert,1,2,900"),
         (r#"{"src": 1, "dst": 2, "__deleted": "true"}"#, "delete,1,2"),
+        (r#"{"src": 1, "dst": 2, "weight": 5, "op": "delete", "__deleted": "false"}"#, "insert,1,2,5"),
         ("null", "delete,1,2"),
     ] {
         assert_eq!(decode("--trust-table", key, value), expected, "{value}");
+    }
+}
+
+#[test]
+fn a_tombstone_deletes_its_edge_whichever_way_its_key_is_written() {
+    for flags in ["--format json", "--format csv", "--src load.id --dst carrier"] {
+        for (key, expected) in [
+            (r#"{"src": "a\\b", "dst": "c"}"#, Some(["a\\b", "c"])),
+            ("a\\b,c", Some(["a\\b", "c"])),
+            ("{a},{b}", Some(["{a}", "{b}"])),
+            ("berlin,a,b", None),
+            ("a", None),
+        ] {
+            let mut updates = Vec::new();
+            let outcome = text_decoder(flags).decode(Some(key.as_bytes()), None, &mut updates);
+            let found = outcome.ok().map(|()| (updates[0].1.update.op, updates[0].1.names().unwrap()));
+            assert_eq!(found, expected.map(|names| (Op::Delete, names)), "{flags} {key}");
+        }
     }
 }
 
@@ -343,6 +362,11 @@ fn text_ids_come_as_they_are_meant_in_each_format() {
             "--format debezium",
             r#"{"op":"d","before":{"src":{"scale":0,"value":"BQ=="},"dst":"b"}}"#,
             Some("delete,5,b"),
+        ),
+        (
+            "",
+            r#"{"src": 1.50, "dst": 123456789012345678901234, "weight": {"scale":0,"value":"BQ=="}}"#,
+            Some("insert,1.50,123456789012345678901234,5"),
         ),
         ("--format debezium", DEBEZIUM, Some("delete,1,2 insert,1,3,9")),
         ("", r#"{"src": "a\tb", "dst": "c"}"#, None),

@@ -88,11 +88,15 @@ impl Last {
         }
         let (moment, unmoved) = (next.moment, Self { moment: self.moment, key: self.key, ..next });
         if moment == Moment::default() {
-            // An incremental snapshot may list a row whose insert is yet to come, so that is in no run.
+            // An incremental snapshot's row is no change, so the last one stays. It may be listed before its insert has come,
+            // which is then in no run.
+            let stays = self.is_alive && next.is_alive;
             return Some(Self {
                 run: if self.is_alive && is_same_run { next.run } else { 0 },
-                written: self.written,
-                ..unmoved
+                is_alive: next.is_alive,
+                is_unsure: self.is_unsure && stays,
+                follows: self.follows.filter(|_| stays),
+                ..self
             });
         }
         let marks = || awaited.into_iter().chain([self.moment]);
@@ -161,10 +165,7 @@ impl Recent {
     /// Notes a change and says so, unless a later one has been noted. It is in that `run`, and may leave the row alive.
     pub fn admit(&mut self, row: u128, change: &Change, run: Run, is_alive: bool) -> bool {
         let last = self.get(row);
-        let is_unchanged = change.kind == Kind::Stated
-            && !change.is_streamed
-            && is_alive
-            && last.is_none_or(|last| last.may_be_listed);
+        let is_unchanged = change.kind == Kind::Stated && is_alive && last.is_none_or(|last| last.may_be_listed);
         let may_be_listed = change.kind == Kind::Listed || is_unchanged;
         let (moment, key) = (change.moment, change.record_key);
         let written = if is_alive && moment.is_known() && change.kind != Kind::Listed { token(moment) } else { 0 };

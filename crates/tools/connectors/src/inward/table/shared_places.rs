@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use serde_json::{Value, json};
 
 use super::Lack;
-use super::tests::{BY_ID, Edges, Fed, LACKS, Record, Row, TRUSTED, edges_of, record};
+use super::tests::{BY_ID, Edges, Fed, LACKS, Record, Row, TRUSTED, edges_of, incremental, record};
 
 /// A change that is the row `number` of the event at `pos`. MySQL's times are whole seconds.
 fn binlogged(before: Option<Row>, after: Option<Row>, pos: u64, number: usize) -> Record {
@@ -45,6 +45,19 @@ fn a_delete_that_comes_twice_at_one_place_is_a_repeat_once_a_later_place_has_com
         }
         assert_eq!(fed.take(&delete), (!is_passed).then_some(LACKS));
         assert_eq!((fed.table.lack, fed.ended_claims.len()), ((!is_passed).then_some(Lack::Order), 1));
+    }
+}
+
+#[test]
+fn an_incremental_snapshot_leaves_no_doubt_of_a_place_that_was_passed() {
+    let row = Some([1, 12, 40, 5]);
+    let changes = [binlogged(row, None, 7, 0), binlogged(None, row, 7, 0), binlogged(None, Some([2, 13, 41, 5]), 8, 0)];
+    for flags in [TRUSTED, BY_ID] {
+        let (mut fed, listed) = (Fed::new(flags), incremental(binlogged(None, row, 9, 0)));
+        for each in [&binlogged(None, row, 1, 0)].into_iter().chain(&changes).chain([&listed]).chain(&changes) {
+            assert_eq!(fed.take(each), None);
+        }
+        assert_eq!((fed.edges.len(), fed.ended_claims.len()), (2, 1));
     }
 }
 

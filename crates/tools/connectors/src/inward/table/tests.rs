@@ -51,6 +51,16 @@ fn keyed_by_ends(
     values.map(|value| (json!({"src": src, "dst": dst}).to_string(), value)).collect()
 }
 
+/// The record of an incremental snapshot for the row that this one leaves.
+pub fn incremental((key, value): Record) -> Record {
+    let mut value: Value = value.parse().unwrap();
+    match value.get("source") {
+        Some(_) => (value["source"]["snapshot"], value["op"]) = ("incremental".into(), "r".into()),
+        None => value["__lsn"] = Value::Null,
+    }
+    (key, value.to_string())
+}
+
 /// A connector and its graph, on each of whose edges a claim is made at once.
 pub struct Fed {
     decoder: Decoder,
@@ -121,6 +131,7 @@ proptest! {
         // The changes before it are of transactions that were open then.
         (snapshot_lsn, snapshot_ms) in prop_oneof![Just((1, 1)), (1..40_u64, 1..12_u64)],
         waits in any::<[bool; 42]>(),
+        lists in prop_oneof![Just([false; 42]), any::<[bool; 42]>()],
     ) {
         let (mut fed, mut rows, mut log, mut time_ms) = (Fed::new(flags), vec![[1, 1, 1, 1]], Vec::new(), 2);
         let records = |op, before, after, lsn, time_ms| match has_key_of_ends {
@@ -152,6 +163,9 @@ proptest! {
             let has = edges_of(&rows);
             let gone = BTreeSet::from_iter(had.keys().filter(|edge| !has.contains_key(edge)));
             prop_assert_eq!(BTreeSet::from_iter(&fed.ended_claims), gone);
+            for &row in rows.iter().filter(|_| lists[step as usize]) {
+                prop_assert_eq!(fed.take(&incremental(records("r", None, Some(row), 0, time_ms).remove(0))), None);
+            }
             for repeat in log[log.len().saturating_sub(repeat_count.unwrap_or(0))..].iter().flatten() {
                 prop_assert_eq!(fed.take(repeat), None);
             }
@@ -290,6 +304,17 @@ fn records_that_belie_the_operator_or_hide_deletes_stop_the_feed() {
             assert_eq!(fed.take(&record("r", None, row, 100, 1)), None);
             assert_eq!(fed.take(&next), doubt, "{flags} {next:?}");
         }
+    }
+}
+
+#[test]
+fn a_second_whole_snapshot_of_unwrapped_rows_stops_the_feed() {
+    let listed = |src, lsn| keyed_by_ends(UNWRAPPED, "r", None, Some([1, src, 40, 5]), lsn, lsn).remove(0);
+    for (next, doubt) in
+        [(listed(13, 100), None), (listed(13, 900), Some(SECOND_SNAPSHOT)), (incremental(listed(13, 900)), None)]
+    {
+        let mut fed = Fed::new(UNWRAPPED);
+        assert_eq!([fed.take(&listed(12, 100)), fed.take(&next)], [None, doubt]);
     }
 }
 
