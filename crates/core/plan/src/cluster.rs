@@ -104,6 +104,11 @@ pub struct Cluster {
     // small nodes lose quality after great changes. Turn them on where steady pairs matter most. See journal/blocks.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub blocks: bool,
+    /// Whether the auction's results pass a filter, which withholds the changes that do not pay their switch cost.
+    // It keeps P10 at any size and undoes fewer pairs. It is off because its memory is not charged, so a great change can take a node
+    // over its cap. Turn it on only to measure or test it. See journal/filter.md.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub filter: bool,
     /// The matching's grid, in place of the one that suits the number of nodes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub matching_grid: Option<Grid>,
@@ -265,6 +270,7 @@ impl Default for Cluster {
             quota_bytes_max: None,
             spread_from_bytes: None,
             blocks: false,
+            filter: false,
             matching_grid: None,
             betweenness_grid: None,
             is_compat_weighted: false,
@@ -398,7 +404,7 @@ impl NodeConfig {
 
     /// Whether it runs on the same computer as `other`. All loopback addresses do, although each counts as a machine.
     pub fn shares_computer_with(&self, other: &Self) -> bool {
-        self.host() == other.host() || [self, other].iter().all(|node| node.address.starts_with("127."))
+        computer_of(&self.address) == computer_of(&other.address)
     }
 
     /// The machine that it runs on.
@@ -408,7 +414,7 @@ impl NodeConfig {
 
     /// The host of its address.
     pub fn host(&self) -> &str {
-        self.address.rsplit_once(':').map_or(&self.address, |(host, _port)| host)
+        host_of(&self.address)
     }
 
     /// Where it serves clients, if it is a gateway.
@@ -420,4 +426,13 @@ impl NodeConfig {
     fn port(&self) -> Option<u16> {
         self.address.rsplit_once(':')?.1.parse().ok()
     }
+}
+
+fn host_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _port)| host)
+}
+
+/// What tells the computer of the node at `address` from others. All loopback addresses are of one.
+pub fn computer_of(address: &str) -> &str {
+    if address.starts_with("127.") { "127." } else { host_of(address) }
 }

@@ -138,6 +138,8 @@ pub enum Command {
     Rebuild(FormatVersion),
     /// Notes whether an archive follows the log, for the nodes that restart and have yet to hear of it. From format 17.
     NoteFollowed(bool),
+    /// Ends the wait for an archive, and the warning of its absence. From format 18.
+    ForgetArchive,
 }
 
 /// What goes with the end of a batch.
@@ -156,6 +158,9 @@ pub struct Closing {
     /// The measures whose jobs end in a checkpoint although none is due, as it is cheap. One that is pending goes first.
     #[serde(with = "roundhouse_model::Since::<15>")]
     pub early: Vec<LayoutId>,
+    /// The graphs that the client of a manual close speaks for, if not for all. It publishes no update of any other.
+    #[serde(with = "roundhouse_model::Since::<18>")]
+    pub only_for: Vec<String>,
 }
 
 /// What a command came to.

@@ -133,10 +133,10 @@ pub(crate) struct Tenure {
     pub wanted_room_ms: Option<u64>,
     /// When a graph was last to be dropped.
     pub dropped_ms: Option<u64>,
-    /// When a write last met an obstacle.
+    /// When a write last met an obstacle that a checkpoint may remove.
+    pub log_wait_ms: Option<u64>,
+    /// When a write last met any obstacle.
     pub held_write_ms: Option<u64>,
-    /// Whether inserts are refused to keep the disks from filling up.
-    pub lacks_disk_space: bool,
     /// The last batch that a client has asked the leader to close.
     pub asked_batch: Option<Batch>,
     /// The checkpoints that a backup is about to order.
@@ -168,10 +168,10 @@ impl Tenure {
             freeing_waits: FreeingWaits::default(),
             watchers: BTreeMap::new(),
             rough_edges: BTreeMap::new(),
+            log_wait_ms: None,
             wanted_room_ms: None,
             dropped_ms: None,
             held_write_ms: None,
-            lacks_disk_space: false,
             asked_batch: None,
             order: None,
             growth: Growth::default(),

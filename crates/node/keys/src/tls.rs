@@ -32,6 +32,11 @@ pub struct NodeTls {
 }
 
 impl Keys {
+    /// What the nodes' key is now, for whoever must notice that it has been renewed.
+    pub fn node_key(&self) -> Option<Vec<u8>> {
+        self.with_file(NODE_FILE, |path| Ok(std::fs::read(path)?)).ok()
+    }
+
     /// How nodes secure their connections.
     pub fn node_tls(&self) -> Result<NodeTls, KeyError> {
         self.with_file(NODE_FILE, |path| {
@@ -65,6 +70,11 @@ impl Keys {
     /// How a client that has this folder knows the gateways, if they have TLS.
     pub fn client_tls(&self) -> Result<Option<ClientConfig>, KeyError> {
         self.0.join(GATEWAY_FILE).exists().then(|| client_tls(Some(&self.ca_file()))).transpose()
+    }
+
+    /// Whether these are a node's keys, by which gateways have no TLS.
+    pub fn leaves_tls_to_a_proxy(&self) -> bool {
+        self.0.join(NODE_FILE).exists() && !self.0.join(GATEWAY_FILE).exists()
     }
 
     /// Where the issuer of the gateways' certificate is, if this folder has it.

@@ -126,10 +126,12 @@ fn messages() -> String {
     calls![ReadEdges, ReadNames, FindNames, Probe, CountFor, GetPlacement, Lease, HoldLog];
     calls![SkipPast, DropAndKeep, ListDropped, Undrop, PurgeWithTicket, SetQuotaWithTicket];
     calls![FindPrices, ReadPrices];
-    calls![FindFormer, GetPublished];
+    calls![roundhouse_protocol::MeasureExport];
+    calls![FindFormer, GetPublished, FindTaker];
     calls![GetStalePlacement, WatchStale];
     calls![GetSource, ListSources, PositionsAt, CheckpointPositions, GetLogObstacle, WeighCheckpoint];
     calls![FollowThrough, EndOfBatch, ListBatches, ListResults, NoteArchived, WereGranted];
+    calls![ForgetArchive, ListAddresses];
     text += &format!("notices: Post {}, Posted {}, BoardNews {}\n", Post::KIND, Posted::KIND, PlacementNews::KIND);
     let schema = schema.with::<Post>().with::<Posted>().with::<PlacementNews>().with::<Page>();
     text + &schema.describe_beyond(&stored_types())
