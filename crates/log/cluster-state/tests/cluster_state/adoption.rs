@@ -419,7 +419,7 @@ fn a_repeat_is_applied_if_an_adopted_checkpoint_may_lack_the_request_and_only_th
     bench.adopt(LOST_BATCH, None, 1);
     assert_eq!(
         [request("proved", MATCHING), request("kept", BETWEENNESS)].map(|it| bench.save(it)),
-        [Ok(proved), Ok(kept)]
+        [Ok(proved), Ok(Receipt { batch: kept.batch.in_generation(1), ..kept })]
     );
     let anew = bench.save(request("dropped", MATCHING)).unwrap();
     assert_ne!(anew, dropped, "it is acknowledged, and in no result");
