@@ -264,8 +264,14 @@ impl Survey<'_> {
             Task::Relay => ("relay", "is not running"),
             Task::Keep => ("the checkpoint of cell", "is not confirmed"),
         };
-        let missing: Vec<u32> = missing.iter().map(|node| node.0).collect();
-        let place = if missing.is_empty() { "enough machines".to_owned() } else { format!("nodes {missing:?}") };
+        let [live, silent] = [true, false]
+            .map(|is_live| Vec::from_iter(missing.iter().filter(|&&it| self.is_live(it) == is_live).map(|it| it.0)));
+        let place = match (&silent[..], &live[..]) {
+            ([], []) => "enough machines".to_owned(),
+            (nodes, []) | ([], nodes) => format!("nodes {nodes:?}"),
+            // A node that is taking a lost one's place must not look lost too.
+            _ => format!("nodes {silent:?}, and not yet on {live:?}"),
+        };
         Some(format!(
             "{what} {} of {} {state} on {place}",
             assignment.number,
