@@ -51,6 +51,10 @@ Three nodes, loaded until 507. These are single runs, and no cell failed in any.
 |---|--:|--:|--:|
 | lone weighted edges, nodes of 512 MiB; then a node lost, all deleted and loaded again | 400 MiB | 1.24M | 64 |
 | names of 105 bytes, nodes of 256 MiB, whose move did not fit; then all deleted | 600 MiB | 442,000 | 13 |
+| ten weighted edges to a load, nodes of 3 GiB; then a node lost, and deletes for three minutes | 2 GiB | none by 45M, and a 429 for one request in six | 389 in the load |
+
+A whole checkpoint took 0.4 to 0.5 of its cells' memory with numbers, and 0.8 with those names. `roundhouse plan` allows each keeper three of them, for a move, and four times as much with text ids.
+It adds half the memory for each replica's temporary files, and 1 GiB. That is about twice what the 45M edges needed, which moved while they were few.
 
 ## What is left
 

@@ -106,6 +106,18 @@ def test_plan_fails_for_a_cluster_of_half_the_size_that_it_advises() -> None:
     assert halved.returncode == 1 and b"does not fit" in halved.stderr
 
 
+def test_plan_allows_each_node_the_disk_that_such_graphs_were_measured_to_need() -> None:
+    def disk_mib(*flags: str) -> int:
+        words = [str(PROGRAM), "plan", "--nodes=3", "--memory=3GiB", "--weighted", "--json", *flags]
+        return int(json.loads(subprocess.check_output(words))["clusters"][0]["node_disk_bytes"]) >> 20
+
+    # The figures are in journal/disk-room.md.
+    dense = disk_mib("--edges=30M", "--vertices=4M")
+    assert 2048 < dense < 4096
+    assert disk_mib("--edges=10M", "--vertices=20M") > 10 / 1.24 * 400
+    assert disk_mib("--edges=30M", "--vertices=4M", "--ids=text") > 2 * dense
+
+
 def test_plan_shows_a_second_replica_on_a_few_large_nodes_while_it_has_room() -> None:
     def replicas(*flags: str) -> int:
         words = [str(PROGRAM), "plan", "--nodes=3", "--memory=1GiB", "--vertices=1M", "--json", *flags]

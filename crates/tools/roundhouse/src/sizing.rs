@@ -19,6 +19,13 @@ const FULLNESS_MAX: f64 = 0.8;
 const RESERVED_S: f64 = 0.5;
 /// The most nodes that the widest grid can use, with three replicas.
 const NODES_MAX: u32 = 3 * (Grid::SIDE_MAX as u32).pow(2) + 200;
+/// What a keeper of a cell needs of its disk, in hundredths of the cell's memory, with numbers and with text ids. That is in a
+/// move, which has the old checkpoint, the export and the new checkpoint at once. See journal/disk-room.md.
+const KEPT_PERCENT: [u64; 2] = [150, 600];
+/// The same for the temporary files of a node that runs it, twice over.
+const RUN_PERCENT: u64 = 50;
+/// For the log, and for a minute of results of a graph that is loaded in that time.
+const FURTHER_DISK_BYTES: u64 = 1024 * MIB;
 const SAMPLE_UPDATES: u64 = 4096;
 
 /// The flags of `roundhouse plan`.
@@ -75,6 +82,8 @@ struct Fit {
     log_bytes_per_second: u64,
     /// The most log that each of the log's nodes keeps on its disk.
     log_bytes_max: u64,
+    /// The disk that each node needs to take the graph and to move it, with its reserve.
+    node_disk_bytes: u64,
 }
 
 impl Sizing {
@@ -197,7 +206,16 @@ impl Sizing {
             survives_node_loss: fullness <= 1.0 && cluster_state.single_point_of_failure(|_| true).is_none(),
             log_bytes_per_second: (logged_bytes * rate) as u64,
             log_bytes_max: Limits::of(&cluster).log_bytes_max(state_bytes),
+            node_disk_bytes: self.node_disk_bytes(&plan, need.reservation_bytes(0), (grid, copies)),
         })
+    }
+
+    fn node_disk_bytes(&self, plan: &Plan, cell_bytes: u64, (grid, copies): (Grid, usize)) -> u64 {
+        let worker_count = plan.worker_count();
+        let share = |copies: usize| (grid.cell_count() * copies.min(worker_count)).div_ceil(worker_count) as u64;
+        let percent = share(REPLICAS) * KEPT_PERCENT[usize::from(self.ids == "text")] + share(copies) * RUN_PERCENT;
+        // The reserve is at most a tenth of the disk.
+        (cell_bytes / 100 * percent + FURTHER_DISK_BYTES) / 9 * 10
     }
 
     /// The bytes that an insert reserves in the average cell, and takes in the log.
@@ -213,16 +231,23 @@ impl Sizing {
     }
 
     fn describe(&self, fits: &[Fit]) {
-        say!("nodes  memory each     grid  replicas  graph's memory   full  survives a loss  log a second  log's disk");
+        say!(
+            "nodes  memory each     grid  replicas  graph's memory   full  survives a loss  log a second  log's disk   disk each"
+        );
         for fit in fits {
             let Fit { nodes, replicas, .. } = fit;
-            let [memory, graph, written, log] =
-                [fit.node_memory_bytes, fit.graph_memory_bytes, fit.log_bytes_per_second, fit.log_bytes_max]
-                    .map(|bytes| ByteSize(bytes).to_string());
+            let [memory, graph, written, log, disk] = [
+                fit.node_memory_bytes,
+                fit.graph_memory_bytes,
+                fit.log_bytes_per_second,
+                fit.log_bytes_max,
+                fit.node_disk_bytes,
+            ]
+            .map(|bytes| ByteSize(bytes).to_string());
             let (grid, percent) = (format!("{}×{}", fit.rows, fit.columns), 100.0 * fit.fullness);
             let survives = if fit.survives_node_loss { "yes" } else { "no" };
             say!(
-                "{nodes:5} {memory:>12} {grid:>8} {replicas:9} {graph:>15} {percent:5.0}% {survives:>16} {written:>13} {log:>11}"
+                "{nodes:5} {memory:>12} {grid:>8} {replicas:9} {graph:>15} {percent:5.0}% {survives:>16} {written:>13} {log:>11} {disk:>11}"
             );
         }
         say!("");
@@ -235,6 +260,7 @@ impl Sizing {
         if self.replicas.is_none() && fits.iter().any(|fit| fit.replicas == 1 && fit.nodes >= REPLICAS as u32) {
             say!("With one replica, results wait while a lost node's cells are rebuilt. Try --replicas 2.");
         }
+        say!("The log takes no more than the disks have room for, so `disk each` includes it.");
         say!("Allow a core for each node. `roundhouse bench` measures how fresh the results are on your machines.");
     }
 }
