@@ -37,10 +37,11 @@ mod need;
 mod prices;
 mod saved;
 mod scratch;
+mod stopping;
 mod view;
 
 pub use definition::{Costs, Definition};
-pub use edges::{EDGES_TABLE, EdgeChange, EdgeSource, INCOMING_TABLE, Neighbour, Side, Tally};
+pub use edges::{EDGES_TABLE, EdgeChange, EdgeSource, INCOMING_TABLE, Loss, Neighbour, Side, Tally};
 pub use increments::{Coverage, Incremental, Stripes, Unsaved};
 pub use kind::{ClaimsTable, Figures, IMPORTED_CLAIMS_MAX, Kind, Kinds, Layout, Method, TICK_CLAIMS_MIN};
 pub use lockstep::{JobReport, Lockstep};
@@ -54,4 +55,5 @@ pub use need::{Need, Ramp, Slope};
 pub use prices::{Proof, Tariff, Witness, Witnesses};
 pub use saved::{Format, Loader, Saver, ensure};
 pub use scratch::{MemoryScratch, Scratch, ScratchFailed, ScratchFile};
+pub use stopping::{end_if_unwanted, while_wanted};
 pub use view::{Change, Key, View};

@@ -31,6 +31,7 @@ suite! { manual_auction, Manual, false:
     mod weight_limit;
     mod own_job;
     mod filter_manual;
+    mod stopping;
     #[cfg(feature = "planted-bugs")] mod planted;
     #[cfg(feature = "planted-bugs")] mod bids_planted;
 }

@@ -91,7 +91,7 @@ impl Client {
     /// The same, with a token and issuers of the caller's choice.
     pub fn with_access(gateways: impl IntoIterator<Item = impl AsRef<str>>, access: &Access) -> Result<Self, Error> {
         let base_urls =
-            gateways.into_iter().map(|address| base_url(address.as_ref(), access)).collect::<Result<Vec<_>, _>>()?;
+            gateways.into_iter().map(|address| access.base_url(address.as_ref())).collect::<Result<Vec<_>, _>>()?;
         if base_urls.is_empty() {
             return Err(Error::BadInput("a client needs the address of at least one gateway".into()));
         }
@@ -161,11 +161,23 @@ impl<I: VertexId> Client<I> {
 
     /// Closes the open batch of a cluster with manual batches. If the outcome is unknown, it does not try again.
     pub async fn close_batch(&self) -> Result<Batch, Error> {
+        self.close_by("/v1/batches".into()).await
+    }
+
+    /// Has all updates of `graphs` be in a closed batch, which it returns, and publishes no others.
+    ///
+    /// While another graph has updates in the same manual batch, it waits for the close of that one's client.
+    pub async fn close_batch_for(&self, graphs: &[Graph]) -> Result<Batch, Error> {
+        let names = Vec::from_iter(graphs.iter().map(Graph::to_string));
+        self.close_by(format!("/v1/batches?only_for={}", names.join(","))).await
+    }
+
+    async fn close_by(&self, path: String) -> Result<Batch, Error> {
         #[derive(Deserialize)]
         struct Closed {
             batch: Batch,
         }
-        let call = Call::post("/v1/batches".into(), Default::default(), Repeat::Unsafe);
+        let call = Call::post(path, Default::default(), Repeat::Unsafe);
         Ok(self.json::<Closed>(call).await?.batch)
     }
 
@@ -176,14 +188,5 @@ impl<I: VertexId> Client<I> {
             time_ms: u64,
         }
         Ok(self.json::<Dated>(Call::get(format!("/v1/batches/{batch}"))).await?.time_ms)
-    }
-}
-
-fn base_url(address: &str, access: &Access) -> Result<String, Error> {
-    let scheme = if address.contains("://") { "" } else { access.scheme() };
-    let url = format!("{scheme}{}", address.trim_end_matches('/'));
-    match reqwest::Url::parse(&url) {
-        Ok(_) => Ok(url),
-        Err(error) => Err(Error::BadInput(format!("`{address}` is not a gateway's address: {error}"))),
     }
 }

@@ -101,9 +101,12 @@ impl Diff {
         Self { owner, ..self }
     }
 
-    /// Makes a selection from a whole matching.
+    /// Makes a selection from a whole matching, or from all claims.
     pub fn selecting(self, offers: Offers) -> Self {
-        Self { offers: (offers.has_weights || offers.hides_claims).then(|| Box::new(offers)), ..self }
+        Self {
+            offers: (offers.has_weights || offers.hides_claims || offers.are_timed.is_some()).then(|| Box::new(offers)),
+            ..self
+        }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -129,6 +132,14 @@ impl Diff {
     /// The same with the weights of pairs, and with those that are hidden.
     async fn fetch_rows(&mut self, patience: Patience) -> Result<Vec<Row>, Error> {
         let (mut rows, is_claim) = (Vec::new(), self.subject == Subject::Claims);
+        // Until it has a turn, the page waits where it is counted. And a turn is not held while a cell is out of reach.
+        let _turn = match self.offers.as_ref().filter(|offers| offers.hides_claims) {
+            Some(offers) => {
+                self.pages.arrival(patience).await?;
+                offers.gateway.claims.pages.clone().acquire_owned().await.ok()
+            }
+            None => None,
+        };
         self.fetch_all(patience, |only, fields| rows.push(Row { only, is_claim, fields, is_hidden: false })).await?;
         if let Some(offers) = &self.offers {
             Box::pin(offers.hide(&mut rows)).await?;
@@ -208,7 +219,7 @@ impl Diff {
         }
         if self.offers.is_some() {
             for row in Box::pin(self.fetch_rows(patience)).await?.iter().filter(|row| !row.is_hidden) {
-                push_line(&mut text, marks[row.only as usize], &row.fields[..2]);
+                push_line(&mut text, marks[row.only as usize], &row.fields[..2 + usize::from(row.is_claim)]);
                 weigher.add(&mut text, row.fields[2]);
             }
             return Ok(text);

@@ -127,7 +127,7 @@ fn messages() -> String {
     calls![SkipPast, DropAndKeep, ListDropped, Undrop, PurgeWithTicket, SetQuotaWithTicket];
     calls![FindPrices, ReadPrices];
     calls![roundhouse_protocol::MeasureExport];
-    calls![FindFormer, GetPublished];
+    calls![FindFormer, GetPublished, FindTaker];
     calls![GetStalePlacement, WatchStale];
     calls![GetSource, ListSources, PositionsAt, CheckpointPositions, GetLogObstacle, WeighCheckpoint];
     calls![FollowThrough, EndOfBatch, ListBatches, ListResults, NoteArchived, WereGranted];
