@@ -61,7 +61,7 @@ If a header could be misread, `load` stops before the first row, and says which 
 | `load,carrier,status`, or any spare column whose name is not known | rows of which some are cancelled | `--ignore status` if every row counts, or `--ignore-rest` for all such columns |
 | `load,carrier,eur`, in a graph with weights | the weights | `--weight eur`, or `--ignore eur` |
 
-Only notes, known numbers such as a price, and details such as a name, a date or a city are passed over unasked. A word such as `deleted` or `cancelled` in a note or a detail ends the load at that row.
+Only notes, known numbers such as a price, and details whose whole name is like `name`, `date` or `city` [are passed over unasked](spare-columns.md). A word such as `deleted` or `cancelled` in a note or a detail ends the load at that row.
 All these words are in [words.txt](../python/src/roundhouse/words.txt), which Python reads too.
 
 Under a header with a column of ops, an op on one vertex has it in `src`, and other numbers need their own columns: `capacity`, `owner`, `ttl_ms` or `until_ms`.

@@ -12,6 +12,6 @@
 
 **Cost.** Most wide tables need that flag once, and so do programs that load them.
 
-**What is left.** A state in another language, in a column that is called a note, a name or the like.
+**What is left.** A state in another language, in a column that is called just `note`, `name` or the like. [Refusing those too was tried](../spare-columns.md).
 
 **Test.** `a_history_in_any_language_is_refused_before_any_row`, `test_a_row_that_nothing_tells_from_an_edge_is_refused`, and the cases in `readings.txt`.

@@ -17,8 +17,8 @@ now counts as a gateway's only if its code is one that a gateway gives. A proxy 
 
 So a gateway's error now has `"from": "roundhouse"`, and no other ends the doubt about a write (`test_a_proxy_that_uses_a_gateways_codes_ends_no_doubt`). A hash of a random number from the request was not needed,
 as the word cannot appear by chance, and a proxy that means harm can forge a receipt too. Gateways up to 0.3.0 lack the word, so there a refused write that was in doubt may stay so.
-For their sake, an error with a gateway's code still ends a read, or a change that is not in doubt. That holds only until a client has seen the word once, as it does with its first ticket.
-From then on, a 404 or 410 without it is a proxy's (`test_a_proxy_with_a_gateways_codes_calls_no_graph_dropped_…`). Before that, such an answer has the very bytes of an old gateway's, so a graph may be called missing or dropped while the route is lost.
+For their sake, an error with a gateway's code at first still ended a read, until a client had seen the word once. So a new client could call a graph missing or dropped while the route was lost.
+Now a 404 or 410 without the word is always a proxy's (`test_a_proxy_with_a_gateways_codes_calls_no_graph_dropped`). With a gateway up to 0.3.0, the list of graphs then shows that one is missing, and a missing batch fails as unavailable.
 
 **Cost.** A client that is given the address of some other web server now reports its 404 only when its patience ends, after a minute.
 And a proxy must pass error bodies on, as a tester found. Behind one that puts its own page in place of a gateway's 404, a write to a missing

@@ -129,7 +129,7 @@ def test_a_booking_beyond_the_first_options_is_shown_and_can_be_released(
     assert ("8 heaviest of its 12 edges" in page.locator("output").inner_text()) == (load == 9)
     page.once("dialog", lambda dialog: dialog.accept())
     option(page, carrier).get_by_role("button", name="Release").click()
-    expect(page.locator("#outcome")).to_have_text(f"Released load {load} on carrier {carrier}.")
+    expect(page.locator("#outcome")).to_have_text(f"Owner 0 no longer holds load {load} on carrier {carrier}.")
     assert list(client.claims(graph="bids")) == []
 
 
@@ -209,7 +209,7 @@ def test_a_booking_by_keyboard_and_a_slow_click_on_release_outlast_refreshes(pag
     page.mouse.down()
     await_refresh(page)
     page.mouse.up()
-    expect(page.locator("#outcome")).to_have_text("Released load 1 on carrier 42.")
+    expect(page.locator("#outcome")).to_have_text("Owner 7 no longer holds load 1 on carrier 42.")
 
 
 def test_an_offer_runs_out_unless_it_is_confirmed(page: Page, client: Client) -> None:
@@ -255,7 +255,7 @@ def test_a_release_that_a_proxy_has_held_does_not_end_a_later_booking(
         page.reload()
         page.get_by_label("Who books").fill("7")
     page.get_by_role("button", name="Release").click()
-    expect(outcome).to_have_text("Released load 1 on carrier 41.")
+    expect(outcome).to_have_text("Owner 7 no longer holds load 1 on carrier 41.")
     option(page, 41).get_by_role("button", name="Book").click()
     expect(outcome).to_have_text("Booked load 1 on carrier 41.")
 
@@ -350,7 +350,7 @@ def test_a_load_whose_name_fits_in_no_path_can_be_released(page: Page, client: C
     page.goto(f"/?matching=named#right/{quote(carrier, safe='')}")
     page.once("dialog", lambda dialog: dialog.accept())
     page.get_by_role("button", name="Release").click()
-    expect(page.locator("#outcome")).to_have_text(f"Released load {load} on carrier {carrier}.")
+    expect(page.locator("#outcome")).to_have_text(f"Owner {TOP} no longer holds load {load} on carrier {carrier}.")
     assert list(client.claims(graph="named")) == []
 
 
@@ -450,7 +450,7 @@ def test_a_load_is_not_told_that_it_can_take_a_fully_claimed_fleet(page: Page, c
     client.insert("compat", [(load, 40) for load in range(1, 7)])
     assert all(client.claim(load, 40, 7) for load in range(1, 6))
     page.goto("/#left/6")
-    expect(page.locator("output")).to_contain_text("All the loads listed below have claimed")
+    expect(page.locator("output")).to_contain_text("Each of its carriers is fully claimed")
 
 
 def test_a_graph_that_is_made_anew_shows_nothing_of_the_old_one(page: Page, client: Client) -> None:
@@ -662,7 +662,7 @@ def test_back_returns_to_the_last_look_up(page: Page) -> None:
     for load in "12":
         find(page, load)
     page.go_back()
-    expect(page.locator("output")).to_contain_text(re.compile("Load 1 has no edges .* retired"))
+    expect(page.locator("output")).to_contain_text(re.compile("Load 1 has no edges .* unknown"))
 
 
 def test_the_keyboard_keeps_its_place_and_a_wrong_owner_is_explained(page: Page, client: Client) -> None:

@@ -12,7 +12,7 @@ from typing import Any
 import networkx
 import pytest
 import urllib3
-from conftest import Start, eventually
+from conftest import Cluster, Start, eventually
 
 from roundhouse import Client, Receipt, Refused
 
@@ -219,3 +219,13 @@ def test_each_sampled_score_has_a_margin_of_its_own(start: Start, ids: Any) -> N
     assert all(0 < margin < result.error_bound for margin in [*result.margins, *edges.margins])
     assert cluster.json("top", "--graph", "line")["top"][0]["margin"] == result.margins[0]
     assert f"± {edges.margins[0]:.6f}".encode() in cluster.run("top", "--edges", "--graph", "line").stdout
+
+
+def test_a_cost_keeps_more_digits_than_a_double_has(cluster: Cluster, client: Client) -> None:
+    client.create_graph("city", "betweenness", demand=True, decimals=6)
+    client.insert("city", [(1, 2, 1234.567891)])
+    result = client.betweenness(graph="city", after=client.set_demand("city", [(1, 2, 40_000_001)]))
+    cost = "49382716874.567891"
+    assert str(result.cost) == str(client.what_if([("close", 1, 2)], graph="city").before.cost) == cost
+    for words in ["top"], ["top", "--json"], ["what-if", "close,1,2", "--json"]:
+        assert cost in cluster.run(*words, "--graph", "city").stdout.decode()

@@ -10,6 +10,7 @@ import networkx
 import numpy
 import pandas
 import pytest
+import scipy.sparse
 from conftest import Cluster, Start, eventually
 from scipy.optimize import linear_sum_assignment
 
@@ -184,3 +185,58 @@ def test_lone_vertices_count_in_the_scores(client: Client, is_sparse: bool, ids:
     assert client.what_if([("insert_vertex", vertex(10))], graph="g").after.vertices == 11
     result = client.betweenness(graph="g", after=client.apply("g", [("delete_vertex", vertex(9))]))
     assert (result.vertices, result.edges) == (9, 4)
+
+
+def test_a_street_that_becomes_one_way_loses_its_way_back(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    for graph in "load", "python":
+        client.create_graph(graph, "betweenness", directed=True)
+    for back in 5, -1:
+        streets = pandas.DataFrame({"src": [1, 2], "dst": [2, 3], "km": 5, "rev": [5, back]})
+        streets.to_csv(file := tmp_path / "streets", index=False)
+        cluster.run("load", file, "--graph", "load", "--weight", "km", "--reverse-weight", "rev")
+        client.insert("python", streets, weight="km", reverse_weight="rev")
+    assert {edges_of(client, graph, set("123")) for graph in ("load", "python")} == {"1>2:5 2>1:5 2>3:5"}
+
+
+def test_a_zero_that_a_sparse_array_stores_removes_its_pair(client: Client) -> None:
+    client.insert("bids", [(0, 0, 5), (1, 1, 5)], create="matching")
+    after = client.insert("bids", scipy.sparse.coo_array(([0, 7], ([0, 1], [0, 1]))))
+    assert list(client.pairs(graph="bids", after=after)) == [(1, 1)]
+
+
+def test_a_matrixs_totals_and_ids_become_no_carrier(client: Client) -> None:
+    cases = [(f",Acme,{name}\nsteel,5,5\n", 0, "of totals") for name in ("Total", "All")]
+    unindexed = [(f"{corner},40,41\n11,950,910\n12,420,500\n", None, "set_index") for corner in ("", "load", "Fracht")]
+    for text, index, words in [*cases, *unindexed]:
+        with pytest.raises(ValueError, match=words):
+            table = pandas.read_csv(io.StringIO(text), index_col=index)
+            client.insert("g", table, create="matching", matrix=True, objective="min_cost")
+    assert "g" not in client.graphs()
+
+
+def test_demand_has_the_checks_of_edges(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    trips = pandas.DataFrame({"origin": [1, 3, 1, 2], "destination": [3, 1, 3, 2], "amount": [600, 200, 50, 9]})
+    for graph in "load", "python":
+        client.create_graph(graph, "betweenness", demand=True, decimals=2)
+        client.insert(graph, [(1, 2, 10), (2, 3, 10)])
+    refused: list[tuple[Any, str]] = [
+        (trips[:3], "repeats="),
+        (numpy.ones((3, 3), int), "may be a matrix"),
+        (trips[["origin", "destination"]].itertuples(), "table's index"),
+        (trips[:2].assign(status="void"), "ignore="),
+        (trips.rename(columns={"amount": "minutes"}), "amount="),
+    ]
+    for demand, words in refused:
+        with pytest.raises(ValueError, match=words):
+            client.set_demand("python", demand)
+    with pytest.warns(UserWarning, match="self-loops"):
+        result = client.betweenness(graph="python", after=client.set_demand("python", trips, repeats="sum"))
+    trips.to_csv(file := tmp_path / "trips", index=False)
+    cluster.run("load", file, "--graph", "load", "--amount", "amount", "--repeats", "sum", "--wait")
+    assert (result.demand, result.graph_digest) == (850, client.betweenness(graph="load").graph_digest)
+
+
+@pytest.mark.xfail(strict=True, reason="only English words in a column of notes are known to cancel a row")
+def test_a_row_that_a_note_cancels_in_another_language_is_refused(client: Client) -> None:
+    with pytest.raises(ValueError, match="note"):
+        client.insert("compat", {"load": [1, 2], "carrier": [40, 41], "note": ["neu", "storniert"]})

@@ -563,9 +563,10 @@ def test_a_proxys_own_refusal_does_not_say_that_a_graph_is_gone() -> None:
         client.drop_graph("berlin")
 
 
-def test_a_proxy_with_a_gateways_codes_calls_no_graph_dropped_once_a_gateway_has_signed_an_error() -> None:
+@pytest.mark.parametrize("earlier", [[answer(503)], []])
+def test_a_proxy_with_a_gateways_codes_calls_no_graph_dropped(earlier: list[bytes]) -> None:
     no_route = answer(404, b'{"error": {"code": "not_found", "message": "no route"}}')
-    script = [answer(503), no_route, answer(200, b'{"id": 5}'), no_route, answer(200, b"{}")]
+    script = [*earlier, no_route, answer(200, b'{"id": 5}'), no_route, answer(200, b"{}")]
     with scripted(*script) as (client, requests):
         client.drop_graph("berlin")
     assert len(requests) == len(script)

@@ -213,7 +213,7 @@ TRIP = pd.DataFrame({"src": [1], "dst": [2], "minutes": [30]})
         (TRIP[["dst", "src", "minutes"]].to_records(index=False), {}, 30),
         (selected("SELECT 30 weight, 1 src, 2 dst"), {}, 30),
         (selected("SELECT 1 id, 2 id, 30 price"), {}, 30),
-        (selected("SELECT 1 src, 2 dst, 30 owner"), {}, 1),
+        (selected("SELECT 1 src, 2 dst, 30 owner"), {"ignore": "owner"}, 1),
         (TRIP.set_index("src"), {}, 30),
     ],
 )

@@ -8,12 +8,12 @@ import os
 import sys
 import time
 import warnings
-from collections.abc import Generator, Iterable, Iterator, Mapping
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
 from dataclasses import replace
-from functools import partial
+from functools import partial, wraps
 from pathlib import Path
-from typing import Any, Literal, Self, TypedDict, Unpack, overload
+from typing import Any, Concatenate, Literal, ParamSpec, Self, TypedDict, Unpack, overload
 from urllib.parse import quote, urlencode
 
 import pyarrow as pa
@@ -48,6 +48,7 @@ from ._results import (
     Scores,
     Status,
     WhatIf,
+    with_exact_costs,
 )
 from ._tables import (
     Capacities,
@@ -60,6 +61,7 @@ from ._tables import (
     edge_updates,
     fitting_definition,
     is_network,
+    read_demand,
     read_edges,
     read_matrix,
     read_mixed,
@@ -104,6 +106,22 @@ class At(TypedDict, total=False):
     """The newest that a gateway has, stale or not, once that is this batch or a later one."""
     batch: int
     """This very batch. Only this can go back before one that the client has seen."""
+
+
+_Arguments = ParamSpec("_Arguments")
+
+
+def _write(
+    call: Callable[Concatenate[Client, _Arguments], Receipt],
+) -> Callable[Concatenate[Client, _Arguments], Receipt]:
+    """Has an interrupt of a call say whether `resume` can finish it."""
+
+    @wraps(call)
+    def accounted(client: Client, /, *values: _Arguments.args, **named: _Arguments.kwargs) -> Receipt:
+        with client._producer.writing():
+            return call(client, *values, **named)
+
+    return accounted
 
 
 class Client:
@@ -234,6 +252,7 @@ class Client:
             self._gateways.call(target, BaseHTTPResponse.json, body=b"", timeout_s=_CATALOGUE_TIMEOUT_S)["batch"]
         )
 
+    @_write
     def insert(
         self,
         graph: Graph,
@@ -305,6 +324,7 @@ class Client:
                 raise
         return self._send_rows(graph, rows)
 
+    @_write
     def delete(
         self,
         graph: Graph,
@@ -318,6 +338,7 @@ class Client:
         """Removes edges, which are given as for `insert`."""
         return self._send_rows(graph, read_edges("delete", edges, src, dst, ignore=ignore, one_way=one_way))
 
+    @_write
     def delete_vertices(
         self, kind: Literal["left", "right", "routes"], vertices: Iterable[Vertex], *, graph: Graph | None = None
     ) -> Receipt:
@@ -331,15 +352,17 @@ class Client:
         graph = usual if graph is None else graph
         return self._send_rows(graph, vertex_updates(op, vertices))
 
-    def apply(self, graph: Graph, updates: Updates) -> Receipt:
+    @_write
+    def apply(self, graph: Graph, updates: Updates, *, ignore: Ignored = False) -> Receipt:
         """Saves a mix of updates, in order. Up to 20,000 are one atomic request.
 
         They are tuples like the lines of the HTTP API, such as `("clear_right", 40)`, `("insert", 12, 40, 950)` and
         `("retire_left", 12, 60_000)`. Or they are a table of `op`, `src` and, where needed, `dst`, `weight`,
-        `capacity`, `owner` and `ttl_ms`.
+        `capacity`, `owner` and `ttl_ms`. `ignore` is as for `insert`.
         """
-        return self._send_rows(graph, read_mixed(updates))
+        return self._send_rows(graph, read_mixed(updates, ignore))
 
+    @_write
     def set_capacities(self, graph: Graph, capacities: Capacities) -> Receipt:
         """Sets how many pairs each of these right vertices may be in, from 0 to 1,000,000. It is 1 until it is set.
 
@@ -347,9 +370,23 @@ class Client:
         """
         return self._send_rows(graph, capacity_updates(capacities))
 
-    def set_demand(self, graph: Graph, demand: Iterable[tuple[Vertex, Vertex, int]]) -> Receipt:
-        """Sets what travels from origins to destinations, as `(origin, destination, amount)`. With 0, nothing does."""
-        return self.apply(graph, [("demand", *row) for row in demand])
+    @_write
+    def set_demand(
+        self,
+        graph: Graph,
+        demand: Edges,
+        *,
+        src: str | None = None,
+        dst: str | None = None,
+        amount: str | None = None,
+        repeats: Repeats | None = None,
+        ignore: Ignored = False,
+    ) -> Receipt:
+        """Sets what travels from origins to destinations, as `(origin, destination, amount)`. With 0, nothing does.
+
+        The rows are read as for `insert`. By default the `amount` is the column `amount`, `demand` or `weight`.
+        """
+        return self._send_rows(graph, read_demand(demand, src, dst, amount, repeats, ignore))
 
     def claim(
         self,
@@ -438,6 +475,7 @@ class Client:
         listed = read_claims(claims, {"owner": owner, "ttl_ms": ttl_ms})
         return self.apply(graph, [("decline", it["left"], it["right"], it["owner"], it["ttl_ms"]) for it in listed])
 
+    @_write
     def release(self, left: Vertex, right: Vertex, owner: int, *, graph: Graph = "compat") -> Receipt:
         """Ends a claim, if `owner` holds it. That includes one whose outcome this client never learned.
 
@@ -605,8 +643,14 @@ class Client:
         return Pairs(batch, pa.ipc.open_stream(body).read_all(), unclaimed=not claimed)
 
     def changes(self, since: int, *, graph: Graph = "compat", **at: Unpack[At]) -> Changes:
-        """The net change from the published batch `since`, which stays readable for a minute after a newer one."""
-        return changes_of(*self._read(graph, "matching/changes", at, {"from": since}))
+        """The net change from the published batch `since`, which stays readable for a minute after a newer one.
+
+        It is a snapshot if the graph was created at that batch, since another of its name may have had pairs there.
+        """
+        answer, headers = self._read_with_headers(graph, "matching/changes", at, {"from": since})
+        # A gateway gives no fingerprint for a batch that two graphs may share.
+        may_be_first = "Roundhouse-History" in headers and "Roundhouse-From-Result" not in headers
+        return changes_of(*answer, is_snapshot=may_be_first and not self.matching(graph=graph, batch=since).size)
 
     def claims(
         self, *, owner: int | None = None, timed: bool | None = None, graph: Graph = "compat", **at: Unpack[At]
@@ -641,11 +685,11 @@ class Client:
         table, _ = edge_updates(read_mixed(updates), lambda: Definition._of(self._state(graph)))
         bodies, _ = bodies_of(table)
         _, body, ids = self._read(graph, "betweenness/what-if", at, {"k": k}, body=bodies[0] if bodies else b"")
-        return WhatIf._of(json.loads(body), ids)
+        return WhatIf._of(with_exact_costs(body), ids)
 
     def _ranking(self, graph: Graph, route: str, k: int, at: At, ends: list[str]) -> dict[str, Any]:
         _, body, ids = self._read(graph, route, at, {"k": k})
-        answer, schema = json.loads(body), pa.schema(dict.fromkeys(ends, ids) | {"score": pa.float64()})
+        answer, schema = with_exact_costs(body), pa.schema(dict.fromkeys(ends, ids) | {"score": pa.float64()})
         if answer["rough"]:
             warnings.warn(
                 f"the betweenness of {graph} is rough: its error bound of {answer['error_bound']:.2g} is over half of "
@@ -801,6 +845,17 @@ class Client:
         body: bytes | None = None,
     ) -> tuple[int, bytes, pa.DataType]:
         """The answer's batch, its body, and the type of its ids."""
+        return self._read_with_headers(graph, route, at, query, accept, body)[0]
+
+    def _read_with_headers(
+        self,
+        graph: Graph,
+        route: str,
+        at: At,
+        query: Mapping[str, int | str] | None,
+        accept: str = "*/*",
+        body: bytes | None = None,
+    ) -> tuple[tuple[int, bytes, pa.DataType], Mapping[str, str]]:
         if len(at) > 1 or not at.keys() <= At.__annotations__.keys():
             raise TypeError(f"give at most one of after, min_batch and batch, not {list(at)}")
         if "after" in at and not isinstance(at["after"], Receipt):
@@ -820,10 +875,10 @@ class Client:
             headers=asked | after_header(at["after"].batch if "after" in at else None),
             body=body,
             shows_bookmark=True,
-            timeout_s=FIRST_TIMEOUT_S if body is None else self._gateways.patience_s,
+            is_lengthy=body is not None,
         )
         batch = self._seen.check(graph, headers, floor, int(query["from"]) if "from" in query else None)
-        return batch, body, id_type(headers)
+        return (batch, body, id_type(headers)), headers
 
     def _claim(self, graph: Graph, left: Vertex, right: Vertex, owner: int) -> Claim:
         return Claim(graph, text_of(left), text_of(right), _owner(owner))

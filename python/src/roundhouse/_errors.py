@@ -7,7 +7,8 @@ class RoundhouseError(Exception):
     saved_rows: int | None = 0
     """For a write, how many rows are saved. They are the table's first.
 
-    It is None if some are saved, but rows were merged, left out or doubled before they were sent.
+    It is None if some are saved, but the count is no place in the table: it is a matrix, its rows were merged, left
+    out or doubled before they were sent, or an earlier run has written under the same producer's name.
     """
 
 

@@ -16,8 +16,9 @@ import re
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 import urllib3
@@ -38,6 +39,8 @@ _FIRST_CONTACT_PATIENCE_S = 2.0
 _UNPROBED_MAX = 3
 """Of so few gateways a zone has one, and the next is as good a guess as a probe would give."""
 _PROBE_TIMEOUT_S = 1.0
+_SILENCE_S = 3.0
+"""A gateway that is at work on a long answer still answers a probe within this."""
 _TICKET = "Roundhouse-Ticket"
 _AFTER = "Roundhouse-After"
 _CODES = {
@@ -96,7 +99,6 @@ class Gateways:
         self.clock = Clock()
         self._ticket = "0"
         self._forgetting_at = -1.0
-        self._signs_errors = False
         self._taken_over: set[str | None] = {None}
 
     @property
@@ -155,6 +157,25 @@ class Gateways:
         threading.Thread(target=attempt, daemon=True).start()
         return outcome
 
+    def _unless_silent(self, url: str, request: Callable[[], BaseHTTPResponse]) -> BaseHTTPResponse:
+        """Waits for a `request` that may take long, for as long as its gateway answers probes."""
+        outcome = Future[BaseHTTPResponse]()
+
+        def attempt() -> None:
+            try:
+                outcome.set_result(request())
+            except Exception as error:
+                outcome.set_exception(error)
+
+        threading.Thread(target=attempt, daemon=True).start()
+        while not wait([outcome], _PROBE_TIMEOUT_S).done:
+            try:
+                self._pool.request("GET", url + "/healthz", timeout=_SILENCE_S)
+            except HTTPError as error:
+                if not outcome.done() and (type(error) is ConnectTimeoutError or _has_run_out(error)):
+                    raise
+        return outcome.result()
+
     def _lacks(self, graph: str) -> bool:
         """Whether the cluster's list shows that there is no such graph, for when a proxy hides a gateway's 404."""
         with suppress(RoundhouseError, ValueError, LookupError, TypeError):
@@ -188,6 +209,7 @@ class Gateways:
         is_repeatable: bool = True,
         shows_bookmark: bool = False,
         timeout_s: float = FIRST_TIMEOUT_S,
+        is_lengthy: bool = False,
     ) -> T:
         """Makes attempts until one succeeds, and `finish` has read what it needs of it. By default a `body` is posted.
 
@@ -195,6 +217,7 @@ class Gateways:
         A producer's request is `numbered`, with its `seq` and the time at which it was first sent.
         The first that `writes_to` a graph voids all that is on its way there, since that may be a killed run's.
         One that `shows_bookmark` fails if the cluster has lost what this client has seen.
+        One that `is_lengthy` may take all the patience, and is sent again only if its gateway fails or falls silent.
         """
         deadline, failures, last_word = time.monotonic() + self.patience_s, 0, "silence"
         early_deadline = time.monotonic() + _FIRST_CONTACT_PATIENCE_S
@@ -214,21 +237,23 @@ class Gateways:
             pause_s = min(_BACKOFF_STEP_S * failures, _BACKOFF_MAX_S)
             failures += 1
             try:
-                response = self._pool.request(
+                url = self._urls[self._turn % len(self._urls)]
+                request = partial(
+                    self._pool.request,
                     method or ("GET" if body is None else "POST"),
-                    self._urls[self._turn % len(self._urls)] + target,
+                    url + target,
                     body=body,
                     headers={**self._headers, **ticket, **bookmark, **(headers or {})},
-                    timeout=min(timeout_s, left_s) if is_repeatable else left_s,
+                    timeout=min(timeout_s, left_s) if is_repeatable and not is_lengthy else left_s,
                     preload_content=False,
                 )
+                response = self._unless_silent(url, request) if is_lengthy and len(self._urls) > 1 else request()
                 self._gives_up_early = False
                 if response.status in (200, 201):
                     return finish(response)
                 refusal, is_signed = _refusal(response.status, response.data)
-                self._signs_errors |= is_signed
-                if self._signs_errors and not is_signed and refusal.status in (404, 410):
-                    # If one of a cluster's errors says that it is a gateway's, all do.
+                if not is_signed and refusal.status in (404, 410):
+                    # A proxy may use a gateway's codes.
                     refusal = Refused(refusal.status, _FOREIGN, refusal.message)
             except HTTPError as error:
                 # An attempt that had only a remnant of the time says less than the one before it.

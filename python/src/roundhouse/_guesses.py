@@ -13,18 +13,7 @@ import pyarrow.compute as pc
 
 from ._arrays import own_copy, read_ids
 from ._columns import array_of, belie_their_order, is_a, sequence_of, weights_name
-from ._roles import (
-    DELETES,
-    INSERTS,
-    OP_LETTERS,
-    OPS,
-    SURE_ENDS,
-    Role,
-    are_vertices,
-    is_detail,
-    looks_like_a_state,
-    role_of,
-)
+from ._roles import DELETES, INSERTS, OP_LETTERS, OPS, SURE_ENDS, Role, are_vertices, is_detail, role_of
 from ._weights import Negative, Weights
 from ._words import listed
 
@@ -67,30 +56,23 @@ def _as_ends(src: str, dst: str) -> tuple[str, str]:
     return src, dst
 
 
-def ensure_harmless(unused: Mapping[str, Any]) -> tuple[str, ...]:
-    """Raises if a column looks like a state, such as `active`, and returns those of which nothing is known."""
+def unknown_among(unused: Mapping[str, Any]) -> tuple[str, ...]:
+    """The columns whose names do not say what they hold. Those may cancel rows."""
 
-    def is_harmless(name: str, values: Any) -> bool:
-        if (role := role_of(name)) in ("weight", "gain", "length", "capacity"):
-            first = first_of(values)
+    def is_known(name: str, values: Any) -> bool:
+        role, first = role_of(name), first_of(values)
+        if role in ("weight", "gain", "length", "capacity"):
             return not isinstance(first, bool | str) or _has_digits(str(first)) or str(first).lower() in _MISSING_TEXTS
-        if role == "other" and not looks_like_a_state(name, str(first_of(values))):
-            return True
+        is_gephis = str(first).lower() in listed("says directed") | listed("says undirected")
         # A named tuple's third field is there twice, as it is also the weight.
-        return role in ("src", "dst", "owner", "note", "index") or is_detail(name) or values is unused.get("weight")
+        return (
+            role in ("src", "dst", "op", "index", "note")
+            or is_detail(name)
+            or is_gephis
+            or values is unused.get("weight")
+        )
 
-    ensure_none_unknown(
-        [name for name, values in unused.items() if role_of(name) != "op" and not is_harmless(name, values)]
-    )
-    gephis = listed("says directed") | listed("says undirected")
-    return tuple(
-        name
-        for name, values in unused.items()
-        if role_of(name) == "other"
-        and not is_detail(name)
-        and values is not unused.get("weight")
-        and str(first_of(values)).lower() not in gephis
-    )
+    return tuple(name for name, values in unused.items() if not is_known(name, values))
 
 
 def ensure_none_unknown(names: Sequence[str]) -> None:
@@ -143,13 +125,14 @@ def _odd_number(columns: Mapping[str, Any], name: str) -> ValueError | None:
     return None
 
 
-def ensure_no_totals(ends: pa.Array) -> None:
+def ensure_no_totals(ends: pa.Array, is_matrix: bool) -> None:
     if ends.type == pa.string():
-        words = pa.array([word + end for word in listed("totals") for end in ("", ":")])
-        if (at := pc.index(pc.is_in(pc.ascii_lower(ends), words), True).as_py()) >= 0:
+        words = listed("totals") | listed("margins") if is_matrix else listed("totals")
+        is_total = pc.is_in(pc.utf8_rtrim(pc.ascii_lower(ends), ":"), pa.array(list(words)))
+        if (at := pc.index(is_total, True).as_py()) >= 0:
+            place = "the matrix seems to have a row or column" if is_matrix else f"position {at} looks like a row"
             raise ValueError(
-                f"position {at} looks like a row of totals: leave it out. "
-                f"If {ends[at].as_py()!r} is a name, add verbatim_ids=True"
+                f"{place} of totals: leave it out. If {ends[at].as_py()!r} is a name, add verbatim_ids=True"
             )
 
 
@@ -167,7 +150,7 @@ def _fractions(columns: Mapping[str, Any], name: str, may_be_null: bool) -> pa.A
 
 def _may_be_weights(name: str, values: Any) -> bool:
     if (role := role_of(name)) not in ("other", "capacity"):
-        return role in ("gain", "length")
+        return role in ("gain", "length") and not isinstance(first_of(values), bool)
     first = first_of(values)
     if isinstance(first, bool | date):
         return False

@@ -6,6 +6,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from ._columns import array_of, is_a
+from ._roles import role_of
 
 _SURE_SIZE = 4
 """An array with fewer rows may be an `edge_index`, and one with fewer columns a list of edges."""
@@ -17,6 +18,20 @@ def is_surely_matrix(edges: Any) -> bool:
     return is_array and bool(_SURE_SIZE <= edges.shape[0] <= edges.shape[1])
 
 
+def _ensure_no_column_of_ids(table: Any) -> None:
+    """`read_csv` leaves the rows' ids in the first column, and numbers the rows from 0."""
+    if not table.size:
+        return
+    first, label = table.iloc[:, 0], table.columns[0]
+    is_numbered = table.index.name is None and list(table.index) == list(range(len(table)))
+    may_be_ids = is_numbered and isinstance(label, str) and first.is_unique and first.dtype.kind in "iu"
+    if may_be_ids or role_of(str(label)) in ("index", "src"):
+        raise ValueError(
+            f"the matrix's first column may hold the ids of its rows. If so, give table.set_index({label!r}). "
+            "If the rows are to be numbered from 0, give table.rename_axis('row')"
+        )
+
+
 def cells_of(matrix: Any) -> tuple[dict[str, Any], pa.Array]:
     """The columns of all cells, and which of those have no edge."""
     import numpy
@@ -24,6 +39,7 @@ def cells_of(matrix: Any) -> tuple[dict[str, Any], pa.Array]:
     if is_a(matrix, "pandas", "DataFrame"):
         if not (matrix.index.is_unique and matrix.columns.is_unique):
             raise ValueError("the matrix has an id twice, in its index or its columns")
+        _ensure_no_column_of_ids(matrix)
         rows, columns = matrix.index.to_numpy(), matrix.columns.to_numpy()
         values = matrix.to_numpy() if all(kind.kind in "iuf" for kind in matrix.dtypes) else None
     elif is_a(matrix, "numpy", "ndarray") or isinstance(matrix, list | tuple):

@@ -5,6 +5,7 @@ import os
 import re
 import secrets
 import threading
+import weakref
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future
 from contextlib import AbstractContextManager, contextmanager, suppress
@@ -101,6 +102,22 @@ class _Overlap:
     attempt: Future[BaseHTTPResponse | None] | None = None
 
 
+class _Call(threading.local):
+    """What has become of this thread's latest write."""
+
+    is_taken = False
+    """Whether the producer has it, so that `resume` can finish it."""
+    is_lost = False
+    """Whether it was interrupted before that."""
+
+
+def _latest_seq(error: BaseException) -> int | None:
+    """The producer's last request that the cluster has, if it has refused another for its number."""
+    is_conflict = isinstance(error, Refused) and error.status == 409
+    found = re.search(r"latest seq is (\d+):", str(error)) if is_conflict else None
+    return int(found[1]) if found else None
+
+
 def _receipt_in(response: BaseHTTPResponse) -> tuple[Receipt, Mapping[str, str]]:
     return Receipt._of(response.json()), response.headers
 
@@ -125,6 +142,31 @@ class Producer:
         # A read after a write of no rows must show the earlier writes.
         self._last_receipts: dict[str, Receipt] = {}
         self.place = self._fresh() if name is None else _Place(name, next_seq, self._now())
+        self._call = _Call()
+        _PRODUCERS.add(self)
+
+    def after_fork(self) -> None:
+        """In the child, the parent's other threads are gone. Their locks are freed, and their write stays theirs."""
+        self._seen.after_fork()
+        if self.turn.acquire(blocking=False):
+            self.turn.release()
+            return
+        self.turn, self._sending = threading.RLock(), threading.Lock()
+        # A user's name cannot be changed, and its next number must not be given to a second request.
+        if self._is_anonymous:
+            self.place, self._owed = self._fresh(), []
+
+    @contextmanager
+    def writing(self) -> Iterator[None]:
+        """For all of a user's write. If Ctrl-C comes while its rows are still being read, `resume` says so."""
+        self._call.is_taken = False
+        try:
+            yield
+        except BaseException as error:
+            if not isinstance(error, Exception) and not self._call.is_taken:
+                self._call.is_lost = True
+                error.add_note("Nothing of this write was sent. Make the call again.")
+            raise
 
     def send(
         self,
@@ -149,16 +191,22 @@ class Producer:
                 return Receipt(0, 0) if last is None or last.batch in self._seen.lost_batches else last
             if takes_over:
                 self._gateways.take_over(graph)
-            self.place = replace(
-                self.place,
-                graph=graph,
-                graph_id=graph_id,
-                unsaved=bodies,
-                request_rows=rows,
-                saved_rows=0,
-                then=then,
-                are_callers_rows=are_callers_rows,
-            )
+            before = self.place
+            try:
+                self._call.is_taken, self._call.is_lost = True, False
+                self.place = replace(
+                    before,
+                    graph=graph,
+                    graph_id=graph_id,
+                    unsaved=bodies,
+                    request_rows=rows,
+                    saved_rows=0,
+                    then=then,
+                    are_callers_rows=are_callers_rows,
+                )
+            except BaseException:
+                self._call.is_taken = self.place is not before
+                raise
             return self._finish(in_doubt=False)
 
     def claim(self, claim: Claim) -> ClaimOutcome:
@@ -206,6 +254,7 @@ class Producer:
         """Has `resume` call `go_on`, after all that it has to do already."""
         with self.turn:
             self._owed.append(_Owed(go_on, releases))
+            self._call.is_taken, self._call.is_lost = True, False
 
     @contextmanager
     def owing(self, go_on: Callable[[], Receipt], releases: Claim | None = None) -> Iterator[None]:
@@ -246,7 +295,12 @@ class Producer:
                     except Exception as later:
                         error.add_note(f"The call after it failed too, so call resume() again: {later!r}")
                 raise
-            return self.resume() if self._owed else receipt
+            if self._owed:
+                return self.resume()
+            if self._call.is_lost:
+                self._call.is_lost = False
+                raise RoundhouseError("the last write was interrupted before any of it was sent: make the call again")
+            return receipt
 
     def _resume_first(self) -> Receipt | None:
         # What comes later must not stand in its way. No other thread sees the list until it is put back.
@@ -311,8 +365,8 @@ class Producer:
         """Whether a forced recovery has lost its last request, so that it needs a new name. A user's is kept."""
         if not (self._is_anonymous and isinstance(error, Refused) and error.status == 409):
             return False
-        latest = re.search(r"latest seq is (\d+):", error.message)
-        return int(latest[1]) + 1 < self.place.next_seq if latest else "forced recovery" in error.message
+        latest = _latest_seq(error)
+        return "forced recovery" in error.message if latest is None else latest + 1 < self.place.next_seq
 
     def _target(self, graph: str, route: str, ahead: int = 0) -> str:
         return f"{graph_path(graph)}/{route}?producer={quote(self.place.name)}&seq={self.place.next_seq + ahead}"
@@ -377,6 +431,13 @@ class Producer:
             elif isinstance(error, Forgotten):
                 self.place = replace(self.place, unsaved=None)
                 error.add_note(f"The first {saved_rows} rows are saved, and up to {rows_in_doubt} more may be.")
+            elif isinstance(error, Refused) and (latest := _latest_seq(error) or 0) >= self.place.next_seq:
+                rows = saved_rows + (latest + 1 - self.place.next_seq) * self.place.request_rows
+                self.place, error.saved_rows = replace(self.place, unsaved=None), None
+                error.add_note(
+                    f"Another run has written under this name. If it made this very call, the first {rows} rows are "
+                    f"saved, or all if there are fewer. Send the rest with next_seq={latest + 1}."
+                )
             elif isinstance(error, Refused):
                 self.place = replace(self.place, unsaved=None)
                 error.add_note(f"The first {saved_rows} rows are saved, and no others. The message counts from there.")
@@ -439,3 +500,15 @@ class Producer:
             raise
         self._last_receipts[place.graph] = receipt
         return receipt
+
+
+_PRODUCERS = weakref.WeakSet[Producer]()
+
+
+def _after_fork() -> None:
+    for producer in _PRODUCERS:
+        producer.after_fork()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_after_fork)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, fields
 from decimal import Decimal
@@ -15,6 +16,26 @@ if TYPE_CHECKING:
     import networkx
     import pandas
     import polars
+
+
+class _Cost(float):
+    """A float that is written with all the digits that the cluster gave."""
+
+    def __init__(self, digits: str) -> None:
+        self._digits = digits
+
+    def __repr__(self) -> str:
+        return self._digits
+
+
+def with_exact_costs(body: bytes) -> Any:
+    """An answer in JSON. The total cost of freight may have more digits than a float."""
+
+    def fields_of(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+        kinds = {"cost": _Cost}
+        return {name: kinds.get(name, float)(str(it)) if isinstance(it, Decimal) else it for name, it in pairs}
+
+    return json.loads(body, parse_float=Decimal, object_pairs_hook=fields_of)
 
 
 @dataclass(frozen=True)
@@ -236,7 +257,7 @@ class _Ranking(_Tabular):
     unserved: int | None = None
     """The amounts that have no path."""
     cost: float | None = None
-    """Each other amount, times the length of its path."""
+    """Each other amount, times the length of its path. `Decimal(str(cost))` has every digit."""
     margins: Sequence[float] = field(default=(), repr=False)
     """For each row: with probability `confidence`, that one score is within this of the truth."""
 

@@ -76,15 +76,8 @@ def are_vertices(*names: str) -> bool:
 
 
 def is_detail(name: str) -> bool:
-    """Whether a name that has no role is known to say nothing of whether its row counts."""
-    text = " ".join(_words(name))
-    return _ends_in(text, "details") or text in listed("whole details")
-
-
-def looks_like_a_state(name: str, first: str) -> bool:
-    """Whether a column's name or its first value suggests that it says which rows count."""
-    is_named_so = any(word != "station" and word.startswith(tuple(listed("states"))) for word in _words(name))
-    return is_named_so or first.lower() in listed("marks") | OP_LETTERS | OPS
+    """Whether all of a name says that its column describes an edge. `status_name` only ends so."""
+    return " ".join(_words(name)) in listed("details") | listed("whole details")
 
 
 def _ends_in(text: str, key: str) -> bool:

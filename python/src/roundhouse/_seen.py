@@ -25,6 +25,10 @@ class Seen:
         self._contradiction: str | None = None
         self._lock = threading.RLock()
 
+    def after_fork(self) -> None:
+        """Frees the lock, which a thread of the parent may have held."""
+        self._lock = threading.RLock()
+
     def newest(self, graph: str) -> int:
         """The newest batch that a graph has shown."""
         return self._newest[graph]

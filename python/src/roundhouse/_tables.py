@@ -25,7 +25,6 @@ from ._columns import (
 )
 from ._doubts import Doubt, ensure_no_doubt
 from ._guesses import (
-    ensure_harmless,
     ensure_no_matrix,
     ensure_no_totals,
     ensure_none_cancelled,
@@ -35,6 +34,7 @@ from ._guesses import (
     has_weight_and_cost,
     name_for,
     read_weights,
+    unknown_among,
 )
 from ._ids import Vertex
 from ._matrices import cells_of
@@ -96,13 +96,17 @@ class Rows:
     doubt: Doubt | None = None
     """What else the rows may be. Whether that matters depends on the graph."""
     with_zeros: Rows | None = None
-    """The rows for a graph with costs, in which the zeros that a sparse array stores are edges too."""
+    """The rows for a matching with weights or costs, in which the zeros that a sparse array stores count too."""
     objective: Objective | None = None
     """The caller's word on what the weights are."""
     may_have_twins: bool = False
     """Whether names that look the same are meant to be two vertices."""
     is_spread: bool = False
     """Whether the caller's rows have said which ways they go, and there is now one for each direction."""
+    closed: Callable[[Callable[[], Definition]], pa.Table] | None = None
+    """The directions that those rows rule out. An earlier write may have saved them."""
+    are_cells: bool = False
+    """Whether they are those of a matrix, so that their count is no place in it."""
     ignored_ways: tuple[IgnoredWays, ...] = ()
     unknown: tuple[str, ...] = ()
     """Spare columns of which nothing is known. They are refused last, as the graph may have better advice on them."""
@@ -146,12 +150,9 @@ def read_edges(
         has_directions = len(set(matrix.shape)) == 1 and not is_symmetric(matrix)
         is_triangle = has_directions and ((matrix.row <= matrix.col).all() or (matrix.row >= matrix.col).all())
         rows = replace(read(columns_of_matrix(nonzero)), with_zeros=with_zeros, has_directions=has_directions)
-        return replace(rows, doubt="triangle" if is_triangle else None, lone=lone_indices(nonzero))
+        return replace(rows, doubt="triangle" if is_triangle else None, lone=lone_indices(nonzero), are_cells=True)
     columns = columns_of(edges, ends=(src, dst))
-    for name in [] if isinstance(ignore, bool) else [ignore] if isinstance(ignore, str) else ignore:
-        if name not in columns or name in (src, dst, weight):
-            raise ValueError(f"there is no spare column {name!r} to ignore among {list(columns)}")
-        del columns[name]
+    _drop_ignored(columns, ignore, chosen=(src, dst, weight))
     ways = Ways.take_from(columns, weight, one_way, reverse_weight)
     if (src is None) != (dst is None):
         raise ValueError("give both src and dst, or neither")
@@ -171,39 +172,77 @@ def read_edges(
                 f"the column {name!r} says that not all rows are {op}s: give the table to `apply`, "
                 "with 'insert' or 'delete' in a column 'op', or else leave that column out"
             )
-    # What a graph has is an edge, whatever its attributes are.
-    may_have_states = op == "insert" and not is_a(edges, "networkx.classes.reportviews", "OutEdgeView")
-    unknown = ensure_harmless(unused) if may_have_states else ()
     starts = read_ends(columns, src)
     if not may_have_totals:
-        ensure_no_totals(starts)
+        ensure_no_totals(starts, is_matrix=False)
     ends = pa.table({"src": starts, "dst": read_ends(columns, dst)})
     weights = read_weights(columns if weight else spare, weight)
     if isinstance(columns, Triples) and weights.names:
         weights = replace(weights, label=columns.third_name)
-    if ways:
-        ends, weights = ways.ends(ends), ways.weights(weights) if one_way else weights
-    table = partial(with_graphs_ids, ends, {"src": src, "dst": dst})
     weights = replace(weights, is_beside_costs=not weight and has_weight_and_cost(spare))
     weights = replace(weights, is_third_field=isinstance(columns, Triples))
-    rows = Rows(op, table, weights, repeats, unknown=() if _is_view(edges) else unknown)
+    names = {"src": src, "dst": dst}
+    rows = Rows(op, partial(with_graphs_ids, ways.ends(ends) if ways else ends, names), weights, repeats)
     if ways:
-        return replace(rows, has_directions=True, is_spread=True)
-    if not _is_view(edges) and (
-        ignored := ignored_ways({name: spare[name] for name in spare if name != weight}, ignore is True)
-    ):
-        has_directions = any(it.says_directed and not it.says_undirected for it in ignored)
-        return replace(rows, has_directions=has_directions, ignored_ways=ignored)
+        closed = partial(with_graphs_ids, ways.closed(ends), names) if op == "insert" else None
+        weights = weights if reverse_weight else ways.weights(weights)
+        rows = replace(rows, weights=weights, has_directions=True, is_spread=True, closed=closed)
+    # What a graph has is an edge, whatever its attributes are.
+    if _is_view(edges):
+        return rows if ways else _as_in_their_network(rows, edges, may_turn)
+    others = {name: values for name, values in spare.items() if name != weight}
+    ignored = ignored_ways(others, (src, dst), ignore is True, has_ways=ways is not None)
     if weight is None and list(map(role_of, unused)) == ["owner"]:
         doubt = "claims"
-    return _as_in_their_network(replace(rows, doubt=doubt), edges, may_turn)
+    elif _may_be_demand(weights, (src, dst)):
+        doubt = doubt or "demand"
+    has_directions = rows.has_directions or any(it.says_directed and not it.says_undirected for it in ignored)
+    unknown = unknown_among(unused) if op == "insert" else ()
+    return replace(rows, doubt=doubt, has_directions=has_directions, ignored_ways=ignored, unknown=unknown)
+
+
+def _drop_ignored(columns: dict[str, Any], ignore: Ignored, chosen: Sequence[object] = ()) -> None:
+    for name in [] if isinstance(ignore, bool) else [ignore] if isinstance(ignore, str) else ignore:
+        if name not in columns or name in chosen:
+            raise ValueError(f"there is no spare column {name!r} to ignore among {list(columns)}")
+        del columns[name]
+
+
+def _may_be_demand(weights: Weights, ends: tuple[str, str]) -> bool:
+    """Whether neither the caller nor the names say that the rows are roads. A table of demand has the same form."""
+    names = [weights.label] if weights.label else weights.names
+    if weights.is_chosen:
+        return [name.lower() for name in names] == ["demand"]
+    lengths = ("length", "weight") if ends == ("src", "dst") else ("length",)
+    return bool(names) and not any(role_of(name) in lengths for name in names)
 
 
 def read_matrix(matrix: Any, may_have_totals: bool) -> Rows:
     """The inserts for a dense matrix."""
     cells, is_absent = cells_of(matrix)
-    rows = read_edges("insert", cells, "src", "dst", "weight", "last", may_have_totals=may_have_totals)
-    return replace(rows, is_absent=is_absent)
+    for end in [] if may_have_totals else ["src", "dst"]:
+        ensure_no_totals(read_ends(cells, end), is_matrix=True)
+    return replace(read_edges("insert", cells, "src", "dst", "weight", "last"), is_absent=is_absent, are_cells=True)
+
+
+def read_demand(
+    demand: Edges, src: str | None, dst: str | None, amount: str | None, repeats: Repeats | None, ignore: Ignored
+) -> Rows:
+    """What travels between the ends of each row."""
+    if src is None:
+        ensure_no_matrix(demand)
+    columns = columns_of(demand, ends=(src, dst))
+    named = [name for name in columns if name.lower() in ("amount", "demand", "weight")]
+    # A named tuple's third field is there twice.
+    if amount is None and len({id(columns[name]) for name in named}) != 1:
+        if not any(map(len, columns.values())):
+            return vertex_updates("demand", [])
+        raise ValueError(f"demand is (origin, destination, amount): choose with amount= among {list(columns)}")
+    amount = amount or named[0]
+    columns = {name: it for name, it in columns.items() if name == amount or it is not columns.get(amount)}
+    rows = read_edges("insert", columns, src, dst, amount, repeats, ignore, may_have_totals=False)
+    weights = replace(rows.weights, label=None, fractions=None)
+    return replace(rows, op="demand", weights=weights, doubt=None, ignored_ways=())
 
 
 def _is_view(edges: Any) -> bool:
@@ -223,16 +262,17 @@ def _as_in_their_network(rows: Rows, edges: Any, may_turn: bool) -> Rows:
     return replace(rows, is_two_way=not is_directed, has_directions=is_directed)
 
 
-def read_mixed(updates: Updates) -> Rows:
+def read_mixed(updates: Updates, ignore: Ignored = False) -> Rows:
     """A table that has the route's own columns, or tuples that are like its lines."""
     is_table = hasattr(updates, "__arrow_c_stream__") or is_a(updates, "pandas", "DataFrame")
     spare = columns_of(updates) if is_table or isinstance(updates, Mapping) else columns_of_lines(cast("Any", updates))
+    _drop_ignored(spare, ignore)
     roles: list[Role] = ["op", "src", "dst", "capacity", "owner", "ttl_ms"]
     taken: dict[str, Any] = {role: spare.pop(name) for role in roles if (name := name_for(spare, role))}
     taken |= {"until_ms": spare.pop("until_ms")} if "until_ms" in spare else {}
     ops = pc.utf8_lower(array_of(spare | taken, "op").cast(pa.string()))
     ops = pc.replace_substring_regex(pc.replace_substring_regex(ops, "^add$", "insert"), "^remove$", "delete")
-    ensure_none_cancelled(spare, ops)
+    ensure_none_cancelled({} if ignore is True else spare, ops)
     # The narrow types keep a request of the most rows within its size, and so does leaving out empty columns.
     kinds = {"capacity": pa.uint32(), "owner": pa.uint64(), "ttl_ms": pa.uint32(), "until_ms": pa.uint64()}
     ids = {name: read_ids(taken, name, may_be_null=True).cast(kind) for name, kind in kinds.items() if name in taken}
@@ -243,7 +283,8 @@ def read_mixed(updates: Updates) -> Rows:
     )
     has_inserts, weight = pc.any(pc.equal(ops, "insert")).as_py(), name_for(spare, "weight")
     weights = read_weights(spare, weight or (None if has_inserts else False), True)
-    return Rows(None, table, replace(weights, is_beside_costs=has_weight_and_cost(spare)), "last")
+    weights = replace(weights, is_beside_costs=has_weight_and_cost(spare))
+    return Rows(None, table, weights, "last", unknown=() if ignore is True else unknown_among(spare))
 
 
 def edge_updates(
@@ -256,8 +297,8 @@ def edge_updates(
     if rows.doubt and rows.op == "insert":
         ensure_no_doubt(rows.doubt, definition(), is_new=False)
     _ensure_suits(rows, definition)
-    lone, may_have_twins = rows.lone, rows.may_have_twins
-    if rows.with_zeros and definition().objective == "min_cost":
+    lone, may_have_twins, are_cells = rows.lone, rows.may_have_twins, rows.are_cells
+    if rows.with_zeros and definition().measure == "matching" and definition().weighted:
         rows = rows.with_zeros
     table = rows.table(definition)
     if rows.op == "insert" and not may_have_twins and table["src"].type == pa.string():
@@ -286,13 +327,17 @@ def edge_updates(
         table = pa.concat_tables([table, back])
         lengths.add(len(table))
     if weights is not None and len(table) > 1:
-        table = one_weight_each(table, rows.repeats, definition())
+        table = one_weight_each(table, rows.repeats, definition(), is_demand=rows.op == "demand")
     if weights is not None:
         masks = [it for it in (rows.is_absent, worthless(table["weight"], definition)) if it is not None]
         table = _without_edges(table, reduce(pc.or_, masks), has_claims) if masks else table
+    # Scores are shares of all pairs of vertices, so those without an edge must be in the graph too.
     if rows.op == "insert" and lone and definition().measure == "betweenness":
-        return _with_vertices(table, lone(definition)), False
-    return table if rows.op == "insert" else _with_op(rows.op, table), lengths == {len(table)} and not rows.is_spread
+        return _followed_by(table, "insert_vertex", lone(definition)), False
+    if rows.closed and len(closed := rows.closed(definition)):
+        return _followed_by(table, "delete", closed.filter(pc.not_equal(closed["src"], closed["dst"]))), False
+    are_callers_rows = lengths == {len(table)} and not rows.is_spread and not are_cells
+    return table if rows.op == "insert" else _with_op(rows.op, table), are_callers_rows
 
 
 def _without_edges(inserts: pa.Table, is_no_edge: Any, has_claims: Callable[[], bool]) -> pa.Table:
@@ -321,11 +366,10 @@ def _ensure_suits(rows: Rows, definition: Callable[[], Definition]) -> None:
         ensure_suits(label if definition().weighted else None, definition(), rows.objective)
 
 
-def _with_vertices(inserts: pa.Table, lone: pa.Table) -> pa.Table:
-    """Scores are shares of all pairs of vertices, so those without an edge must be in the graph too."""
+def _followed_by(inserts: pa.Table, op: str, others: pa.Table) -> pa.Table:
     edges = inserts if "op" in inserts.column_names else _with_op("insert", inserts)
-    vertices = _with_op("insert_vertex", lone)
-    return pa.concat_tables([edges, vertices], promote_options="default") if len(edges) else vertices
+    others = _with_op(op, others)
+    return pa.concat_tables([edges, others], promote_options="default") if len(edges) else others
 
 
 def is_network(edges: Edges) -> bool:

@@ -13,7 +13,7 @@ from ._arrays import own_copy
 from ._columns import array_of
 from ._guesses import first_of, texts_of
 from ._results import Definition
-from ._roles import has_phrase
+from ._roles import has_phrase, role_of
 from ._weights import Weights
 from ._words import listed
 
@@ -33,20 +33,19 @@ class Ways:
         one_way: str | None,
         reverse_weight: str | None,
     ) -> Ways | None:
-        """Takes the chosen column out of `columns`. With `reverse_weight`, `weight` gets a value for each direction."""
-        if one_way and reverse_weight:
-            raise ValueError("give one_way or reverse_weight, not both")
+        """Takes the chosen columns out of `columns`. With `reverse_weight`, `weight` gets a value for each way."""
+        ways = None
         if one_way:
             ways = cls._of_marks(columns, one_way)
             del columns[one_way]
-            return ways
         if not reverse_weight:
-            return None
+            return ways
         if not weight or weight == reverse_weight:
             raise ValueError("reverse_weight needs weight=, for the way from src to dst")
         weights = [array_of(columns, name) for name in (weight, reverse_weight)]
         # A negative weight stands for no edge. A missing one is left to be refused.
-        ways = cls(*(pc.invert(pc.less(it.cast(pa.float64()), 0)).fill_null(True) for it in weights))
+        forth, back = (pc.invert(pc.less(it.cast(pa.float64()), 0)).fill_null(True) for it in weights)
+        ways = cls(pc.and_(forth, ways.forth), pc.and_(back, ways.back)) if ways else cls(forth, back)
         columns[weight] = ways._spread(*weights)
         del columns[reverse_weight]
         return ways
@@ -71,15 +70,22 @@ class Ways:
             ends = ends.cast(pa.schema({"src": pa.string(), "dst": pa.string()}))
         return pa.table({"src": self._spread(ends["src"], ends["dst"]), "dst": self._spread(ends["dst"], ends["src"])})
 
+    def closed(self, ends: pa.Table) -> pa.Table:
+        """Those of each direction that some row rules out, and that none has."""
+        ruled_out = Ways(pc.invert(self.forth), pc.invert(self.back)).ends(ends)
+        return ruled_out.join(self.ends(ends), ["src", "dst"], join_type="left anti", use_threads=False)
+
     def weights(self, weights: Weights) -> Weights:
         """Those of each direction, if both have the same."""
         both = {"values": weights.values, "fractions": weights.fractions}
         return replace(weights, **{name: self._spread(it, it) for name, it in both.items() if isinstance(it, pa.Array)})
 
     def _spread(self, forth: Any, back: Any) -> pa.Array:
+        """Each row's way forth and then its way back, in the order of the rows."""
         kind = forth.type if forth.type == back.type else pa.float64()
         parts = [(forth, self.forth), (back, self.back)]
-        return pa.concat_arrays([own_copy(values.filter(goes).cast(kind)) for values, goes in parts])
+        spread = pa.concat_arrays([own_copy(values.filter(goes).cast(kind)) for values, goes in parts])
+        return spread.take(pc.sort_indices(pa.concat_arrays([pc.indices_nonzero(goes) for _, goes in parts])))
 
 
 @dataclass(frozen=True)
@@ -91,19 +97,29 @@ class IgnoredWays:
     says_undirected: bool
 
 
-def ignored_ways(spare: Mapping[str, Any], ignores_rest: bool) -> tuple[IgnoredWays, ...]:
-    """Even `ignore=True` covers such a column only in a table of OSMnx."""
-    if ignores_rest and any(has_phrase(name, "lists each direction") for name in spare):
-        return ()
+def ignored_ways(
+    spare: Mapping[str, Any], ends: tuple[str, str], ignores_rest: bool, has_ways: bool
+) -> tuple[IgnoredWays, ...]:
+    """`ignore=True` covers such a column only in OSMnx's table of a directed graph.
+
+    That of its undirected graphs has a second pair of ends. If the rows `has_ways`, any such column may contradict.
+    """
+    is_osmnxs = any(has_phrase(name, "lists each direction") for name in spare)
+    src, dst = (next((name for name in spare if role_of(name) == end), None) for end in ("src", "dst"))
+    if src and dst and (is_osmnxs or has_ways):
+        raise ValueError(
+            f"{src!r} and {dst!r} may be the ends in their true order: "
+            f"choose them with src={src!r}, dst={dst!r}, or add ignore={[src, dst]}"
+        )
+    lists_each_way = ignores_rest and is_osmnxs and ends == ("u", "v")
     found = []
     for name, values in spare.items():
         if str(first_of(values)).lower() in listed("says directed") | listed("says undirected"):
             words = texts_of(values)
-            found.append(
-                IgnoredWays(name, bool(words & listed("says directed")), bool(words & listed("says undirected")))
-            )
+            says_undirected = has_ways or bool(words & listed("says undirected"))
+            found.append(IgnoredWays(name, bool(words & listed("says directed")), says_undirected))
         elif has_phrase(name, "directions"):
-            found.append(IgnoredWays(name, says_directed=True, says_undirected=True))
+            found.append(IgnoredWays(name, says_directed=True, says_undirected=not lists_each_way))
     return tuple(found)
 
 

@@ -15,6 +15,13 @@ Repeats: TypeAlias = Literal["min", "max", "sum", "first", "last"]
 """Which weight counts if several rows have one edge."""
 
 
+_ROUNDING_MAX = 1e-3
+"""Rounding that changes a weight by more than this part of it is coarse. `load` has the same limits."""
+
+_COARSE_SHARE_MAX = 0.01
+"""Of the weights with fractions, so many may be rounded coarsely. In any large table, a few are near 0."""
+
+
 class Negative(ValueError):
     """A weight is below 0. What to do about that depends on the graph."""
 
@@ -51,7 +58,17 @@ class Weights:
         is_exact = (pc.all(pc.equal(pc.round(self.fractions, places), self.fractions)).as_py() for places in fitting)
         # If they must be rounded anyway, later ones may be ten times as large.
         rounded = max((places for places in fitting if 10 * largest * 10**places < 2**32), default=2)
-        return next(itertools.compress(fitting, is_exact), rounded)
+        chosen = next(itertools.compress(fitting, is_exact), rounded)
+        errors = pc.abs(pc.subtract(pc.round(self.fractions, chosen), self.fractions))
+        coarse_count = pc.sum(pc.greater(errors, pc.multiply(self.fractions, _ROUNDING_MAX))).as_py()
+        fraction_count = pc.sum(pc.not_equal(pc.floor(self.fractions), self.fractions)).as_py()
+        if chosen < 6 and coarse_count > _COARSE_SHARE_MAX * fraction_count:
+            raise ValueError(
+                f"the weight {largest} leaves room for only {chosen} decimals, which would blur the small ones. "
+                "If it forbids a pair, leave that row out, or write inf in a matrix. "
+                f"To round them all the same, first call create_graph with decimals={chosen}"
+            )
+        return chosen
 
     def for_graph(
         self, definition: Callable[[], Definition], may_be_worthless: bool, are_amounts: Any = False
@@ -122,8 +139,8 @@ def worthless(weights: Any, definition: Callable[[], Definition]) -> Any:
     return pc.equal(_in_smallest_units(weights, graph.decimals or 0) if weights.type == pa.float64() else weights, 0)
 
 
-def one_weight_each(edges: pa.Table, rule: Repeats | None, definition: Definition) -> pa.Table:
-    """`edges`, of which no two give one edge different weights."""
+def one_weight_each(edges: pa.Table, rule: Repeats | None, definition: Definition, is_demand: bool) -> pa.Table:
+    """`edges`, of which no two give one edge different weights. Demand has a direction in any graph."""
     if rule == "last" or len(edges) < 2:
         return edges
     ends, weights = [edges["src"], edges["dst"]], edges["weight"]
@@ -133,7 +150,7 @@ def one_weight_each(edges: pa.Table, rule: Repeats | None, definition: Definitio
     elif weights.type == pa.float64():
         decimals = definition.decimals or 0
         weights = pc.divide(_in_smallest_units(weights, decimals), 10.0**decimals)
-    if is_undirected := definition.measure != "matching" and not definition.directed:
+    if is_undirected := definition.measure != "matching" and not definition.directed and not is_demand:
         ends = [pc.min_element_wise(*ends), pc.max_element_wise(*ends)]
     groups = pa.table([*ends, weights], ["src", "dst", "weight"]).group_by(["src", "dst"], use_threads=False)
     if rule is not None:

@@ -1,6 +1,6 @@
 // Booking and releasing a pair, and saying what came of it.
 
-import { get, getLines, getWithIds, lastSegment } from "/api.js";
+import { get, getGraph, getLines, getWithIds, lastSegment } from "/api.js";
 import { $, element, setText, spelt } from "/page.js";
 
 const TIMEOUT_MS = 35000;
@@ -28,6 +28,7 @@ let turn = 0;
 const inWords = ({ left, right }) => `load ${spelt(left)} on carrier ${spelt(right)}`;
 const routeOf = (graph, rest) => `/v1/graphs/${graph.name}/${rest}`;
 const pause = () => new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+const tooLate = () => element("span", "of-dropped", "Nothing was done: the graph that was shown has been dropped.");
 const button = (label, onclick) => Object.assign(element("button", "", label), { onclick });
 
 /**
@@ -63,16 +64,20 @@ function showBooking(graph, pair, grant, tell) {
   follow(graph, pair, grant, notice);
 }
 
-/** Whether the owner holds the pair in `batch` or later, or nothing if that cannot be read. */
-async function holds(graph, pair, batch) {
+/** Whether the owner holds the pair in `batch` or later, by a claim that `fits`, or nothing if that cannot be read. */
+async function holds(graph, pair, batch, fits = () => true) {
   const now = await getWithIds(routeOf(graph, `matching/left/${lastSegment(pair.left)}min_batch=${batch}`));
-  return now.error ? undefined : now.right === pair.right && now.owner === `${BigInt(pair.owner)}`;
+  return now.error ? undefined : now.right === pair.right && now.owner === `${BigInt(pair.owner)}` && fits(now);
 }
 
-/** A claim does not say whether it is an offer. But it is none if it is still held when its graph has no deadline. */
+/** Whether the pair is held without a deadline. Until a cluster is upgraded, its results show none, and it lists no claims by term. */
 export async function isFirm(graph, pair, batch) {
-  const { error, has_deadlines: hasDeadlines, unpublished_updates: unpublished } = await get(routeOf(graph, "state"));
-  return !error && !hasDeadlines && unpublished === 0 && (await holds(graph, pair, batch)) === true;
+  graph.showsDeadlines ||= (await getLines(routeOf(graph, `matching/claims?owner=${BigInt(pair.owner)}&timed=true&min_batch=${batch}`), RETRY_MS)).lines !== undefined;
+  if (!graph.showsDeadlines) {
+    const { error, has_deadlines: hasDeadlines, unpublished_updates: unpublished } = await get(routeOf(graph, "state"));
+    if (error || hasDeadlines || unpublished > 0) return false;
+  }
+  return (await holds(graph, pair, batch, (claim) => claim.until_ms === undefined)) === true;
 }
 
 /** Keeps the `notice` of a booking, or of an offer for so many `seconds`, true while others change the claim. */
@@ -106,7 +111,7 @@ async function claim(graph, fields, tell, again) {
   return outcome?.granted && outcome;
 }
 
-/** A release is saved whether or not it ends a claim, so its receipt says nothing. The owner's claims are read before and after. */
+/** A release is saved whether or not it ends a claim, and another client may have been first. So the owner's claims are read before and after. */
 export async function release(graph, left, right, owner) {
   const pair = inWords({ left, right });
   if (!confirm(`Release owner ${owner}'s claim of ${pair}?`)) return;
@@ -116,6 +121,8 @@ export async function release(graph, left, right, owner) {
   const isHeld = ({ lines }) => lines.includes([left, right, owner].map(field).join(","));
   tell("Waiting…");
   const before = await read("");
+  const now = await getGraph(`/v1/graphs/${graph.name}`);
+  if (now.error ? now.error.code === "not_found" : now.identity !== graph.identity) return tell(tooLate());
   if (before.error) return tell(`The release was not sent: ${before.error.message}.`);
   if (!isHeld(before)) return tell(`Nothing was released: owner ${owner} no longer holds ${pair}.`);
   const body = JSON.stringify({ updates: [{ op: "release", src: left, dst: right, owner }] });
@@ -123,7 +130,7 @@ export async function release(graph, left, right, owner) {
   if (!receipt) return;
   const after = await read(`&min_batch=${receipt.batch}&wait_ms=30000`);
   if (after.error) return tell(`The release is saved, but its outcome is unknown: ${after.error.message}.`);
-  tell(isHeld(after) ? `Owner ${owner} has claimed ${pair} again.` : `Released ${pair}.`);
+  tell(isHeld(after) ? `Owner ${owner} has claimed ${pair} again.` : `Owner ${owner} no longer holds ${pair}.`);
 }
 
 /** The answer, or nothing once the reason has been shown with the button to try `again`. The browser's own password may only read. */
@@ -166,7 +173,7 @@ async function attemptPost(path, headers, body, tell, again) {
     if (response.ok) return { isKnown: true, answer };
     if (response.status < 500 || response.status === 507) {
       form.token.hidden &&= ![401, 403].includes(response.status);
-      if (answer.error.code === "not_found") tell(element("span", "of-dropped", "Nothing was done: the graph that was shown has been dropped."));
+      if (answer.error.code === "not_found") tell(tooLate());
       else tell(`${answer.error.message} `, again);
       return { isKnown: true };
     }

@@ -20,7 +20,8 @@ const LINKS_MAX = 8;
 const QUERY = new URLSearchParams(location.search);
 /** The graph of each measure that the cards show. It is kept in the address, so that it can be sent as a link. */
 const SHOWN = { matching: QUERY.get("matching") ?? "compat", betweenness: QUERY.get("betweenness") ?? "routes" };
-const route = (measure) => `/v1/graphs/${encodeURIComponent(SHOWN[measure])}/${measure}`;
+const pathOf = (measure) => `/v1/graphs/${encodeURIComponent(SHOWN[measure])}`;
+const route = (measure) => `${pathOf(measure)}/${measure}`;
 
 /** A look-up that is refused in these ways says nothing about the cluster. */
 const REFUSALS = ["not_found", "bad_request"];
@@ -122,10 +123,11 @@ function qualityOfCosts(gap, share) {
   return gap < graph?.unmatchedCost ? `at most ${amount(Number(gap.toFixed(graph.decimals)))} above the best` : `${share}, which is mostly about the number of pairs`;
 }
 
-/** Says that a result is exact, unless the note on its costs has. */
+/** Says that a result is exact, unless the note on its costs has, and under which switch cost. */
 function exactness({ exact, size, weight, cost, upper_bound: bound, switch_cost: switchCost }) {
-  if (!exact || size === 0 || (cost !== undefined && bound === weight)) return undefined;
-  return bound === weight ? "optimal" : `exact, with a switch cost of ${amount(switchCost)}`;
+  if (!exact || size === 0) return undefined;
+  const quality = bound !== weight ? "exact" : cost === undefined && "optimal";
+  return [quality, switchCost > 0 && `with a switch cost of ${amount(switchCost)}`].filter(Boolean).join(", ");
 }
 
 function showFigures(figures) {
@@ -225,7 +227,7 @@ async function refresh() {
   const [status, matching, layout, depots, definition, found] = await Promise.all([
     ...["/v1/status", `${route("matching")}?min_batch=0`, "/v1/nodes"].map(get),
     getWithIds(`${route("betweenness")}?k=10&min_batch=0`),
-    getGraph(`/v1/graphs/${encodeURIComponent(SHOWN.matching)}`),
+    getGraph(pathOf("matching")),
     refreshLookUp(),
   ]);
   noteGraph(definition);
@@ -239,7 +241,7 @@ async function refresh() {
   showGraphs(status);
   learnMeasures(status);
   if (samples.length === 1) await refreshLookUp();
-  await showFreight(route("betweenness"), depots);
+  await showFreight(pathOf("betweenness"), depots);
 }
 
 async function poll() {

@@ -12,25 +12,22 @@ const LOADS_NAMED_MAX = 20;
 const MORE_EDGES = 50;
 const EDGES_MAX = 10000;
 
+/** The gateway's reasons why a load has no carrier. It has looked at all edges, and not only at those that are listed. */
+const REASONS = {
+  retired: "It is retired, so its new edges are ignored.",
+  blocked: "Its edges are blocked for a time, as after a declined offer.",
+  no_edges: "It is unknown, or its edges have been removed.",
+  all_claimed: "Each of its carriers is fully claimed, or has no capacity.",
+  pending: "One of its carriers has room, so a later batch may pair them.",
+  outbid: "Its carriers have gone to other loads, but not every place is claimed. Booking such a place takes it.",
+};
+
 const form = $("#lookup form");
 /** What is being looked up. Each look-up has an object of its own, so that a late answer is known for one. */
 let wanted;
 
 function describeLoad({ known, left, right }) {
   return `Load ${spelt(left)} ${!known ? "has no edges" : right === null ? "has no carrier" : `goes with carrier ${spelt(right)}`}`;
-}
-
-/** Only the first holders of a carrier are listed, so of a large fleet it may be unknown whether it has room. */
-function whyUnmatched({ options }) {
-  const isFull = ({ capacity, held_by: holders }) => holders.length >= (capacity ?? 1);
-  if (options.some((option) => !isFull(option) && !option.held_by_more)) return "A carrier below has room, so a later batch may pair them.";
-  if (options.every((option) => isFull(option) && option.held_by.every((pair) => pair.claimed))) {
-    return "Each carrier below is fully claimed, or has no capacity.";
-  }
-  if (options.every((option) => option.held_by.every((pair) => pair.claimed))) {
-    return "All the loads listed below have claimed their carriers. Booking tells whether a larger fleet has a place left.";
-  }
-  return "The carriers below have gone to other loads. Booking one takes it from a load that has not claimed it.";
 }
 
 /** The edges beyond the explained ones that have been asked for. Nothing is read about their other ends. */
@@ -81,9 +78,8 @@ export async function lookUp(graph) {
     $("#more").hidden = listed.length >= Math.min(degree, EDGES_MAX);
     setText($("#lookup output"), [
       `${isLoad ? describeLoad(found) : describeCarrier(found)} at batch ${count(batch)}.`,
-      !found.known && "It may be unknown or retired, or its edges may have been removed or blocked.",
-      isLoad && right === null && options.length > 0 && further.length === 0 && whyUnmatched(found),
-      owner && `Owner ${owner} has claimed it, as ${isBooked ? "a firm booking" : "a booking or as an offer that may run out"}.`,
+      REASONS[found.reason] ?? (!found.known && "It may be unknown or retired, or its edges may have been removed or blocked."),
+      owner && `Owner ${owner} has claimed it, as ${isBooked ? "a firm booking" : found.until_ms ? "an offer that will run out" : "a booking or as an offer that may run out"}.`,
       degree > listed.length && `The options are the ${listed.length} ${graph.hasCosts ? "cheapest" : "heaviest"} of its ${count(degree)} edges.`,
     ].filter(Boolean).join(" "));
   }

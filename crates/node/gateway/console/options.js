@@ -53,6 +53,11 @@ export function showOptions(graph, side, listed, pairs) {
     showOption(row, graph, side, option);
   }
   rows().forEach((row) => row.classList.toggle("gone", !options.has(row.dataset.key)));
+  // The vertex's own pairs are always listed, so one that is gone has no claim to release.
+  for (const row of rows().filter((row) => row.matches(".gone"))) {
+    row.cells[1].replaceChildren();
+    setText(row.cells[6], "");
+  }
   setText(table.tHead.rows[0].cells[2], side === "left" ? "carrier" : "load");
   table.hidden = $("#booking").hidden = body.rows.length === 0;
 }
@@ -82,8 +87,8 @@ function newRow() {
 }
 
 /** With costs, losing a pair is priced at about the cost of an unmatched load, which may be beyond all scale. */
-function priceInWords({ unmatchedCost }, price, cost) {
-  return price > unmatchedCost / 2 && price > OFF_SCALE * Math.max(cost, 1) ? "a whole pair" : price?.toFixed(2) ?? "";
+function priceInWords({ unmatchedCost, decimals }, price, cost) {
+  return price > unmatchedCost / 2 && price > OFF_SCALE * Math.max(cost, 1) ? "a whole pair" : price?.toFixed(Math.max(decimals, 2)) ?? "";
 }
 
 function showOption(row, graph, side, { left, right, weight, price, capacity, held_by: holders, held_by_more: hasMore, isUnexplained }) {
@@ -99,7 +104,8 @@ function showOption(row, graph, side, { left, right, weight, price, capacity, he
   if (old === document.activeElement) row.focus({ preventScroll: true });
   old?.remove();
   const button = Object.assign(element("button", "", owner === null ? "Book" : "Release"), { value: action });
-  button.onclick = () => {
+  button.onclick = ({ detail: clickCount }) => {
+    if (clickCount > 1) return;
     const hasJustMoved = [place.movedMs, reusedMs.get(row)].some((atMs) => performance.now() - atMs < AIMING_MS);
     if (hasJustMoved) return say("The page has just moved, so nothing was done. Press again.");
     return owner === null ? book(graph, left, right) : release(graph, left, right, owner);

@@ -3,7 +3,7 @@
 use roundhouse_model::{Batch, Decimal, NodeId, mix};
 use serde::{Deserialize, Serialize};
 
-use crate::VertexId;
+use crate::{TotalCost, VertexId};
 
 /// Proof that a request is saved. Receipts sort in the order in which their requests apply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -134,7 +134,7 @@ pub struct Betweenness<T = Score> {
     pub unserved: Option<u64>,
     /// With demand: each other amount, times the length of its path.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub cost: Option<serde_json::Number>,
+    pub cost: Option<TotalCost>,
     /// Best first.
     pub top: Vec<T>,
 }

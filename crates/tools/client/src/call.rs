@@ -75,6 +75,8 @@ pub enum Repeat {
     TakingOver,
     /// It may, but the answer can take seconds, so attempts are not made side by side.
     InTurn,
+    /// It changes nothing, and may take minutes, so it is sent again only if its gateway fails or falls silent.
+    Lengthy,
     Unsafe,
 }
 
@@ -171,7 +173,8 @@ struct Standing {
 
 impl Standing {
     fn at_first(call: &Call, ticket: u64, is_overdue: bool) -> Self {
-        let ticket = (call.method != Method::GET && call.repeat != Repeat::Unsafe).then_some(ticket);
+        let ticket =
+            (call.method != Method::GET && !matches!(call.repeat, Repeat::Lengthy | Repeat::Unsafe)).then_some(ticket);
         // The client's ticket may be from after an overdue request was forgotten, and have it applied again.
         let is_owed = call.repeat == Repeat::Owed || is_overdue;
         Self { ticket, is_renewing: call.repeat == Repeat::TakingOver || is_overdue, in_doubt: is_owed, is_owed }
@@ -264,7 +267,7 @@ impl<I: VertexId> Client<I> {
                 next_start = match call.repeat {
                     Repeat::Safe | Repeat::Owed | Repeat::TakingOver => now + hedge_after * attempts.len() as u32,
                     Repeat::InTurn => now + TURN,
-                    Repeat::Unsafe => deadline,
+                    Repeat::Lengthy | Repeat::Unsafe => deadline,
                 };
             }
             let wake_at = next_start.min(probe_at.unwrap_or(deadline)).min(deadline);
@@ -418,7 +421,11 @@ impl<I: VertexId> Client<I> {
         {
             request = request.header(BOOKMARK, bookmark);
         }
-        let response = request.send().await?;
+        let is_watched = call.repeat == Repeat::Lengthy && self.shared.base_urls.len() > 1;
+        let response = tokio::select! {
+            response = request.send() => response?,
+            () = self.silence_of(gateway), if is_watched => return Err(Setback::Unknown("silence".into())),
+        };
         let status = response.status();
         let number = |name| response.headers().get(name).and_then(|value| value.to_str().ok()?.parse().ok());
         let date = response.headers().get(DATE).filter(|_| call.method != Method::GET);
@@ -433,7 +440,6 @@ impl<I: VertexId> Client<I> {
         }
         let (new_ticket, wait_s) = (number(TICKET), number("retry-after"));
         let (error, is_signed) = refusal(status, &response.bytes().await?);
-        let signs_errors = self.shared.signs_errors.fetch_or(is_signed, Relaxed);
         if let (StatusCode::PRECONDITION_FAILED, Some(ticket)) = (status, new_ticket) {
             return Err(Setback::Void(ticket));
         }
@@ -442,9 +448,7 @@ impl<I: VertexId> Client<I> {
         {
             return Err(Setback::Refused(self.shared.seen.lock().contradict(message)));
         }
-        let is_foreign =
-            matches!(&error, Error::Refused { code, .. } if code == FOREIGN) || (signs_errors && !is_signed);
-        let is_write = call.method != Method::GET;
+        let is_write = call.method != Method::GET && call.repeat != Repeat::Lengthy;
         Err(match status {
             StatusCode::TOO_MANY_REQUESTS => {
                 Setback::Behind { wait: Duration::from_secs(wait_s.unwrap_or(1)).max(BACKOFF_STEP), error }
@@ -455,8 +459,8 @@ impl<I: VertexId> Client<I> {
                 Setback::Unknown(error.to_string())
             }
             // A proxy has lost its route. Callers would take that to mean that a graph or a batch is gone.
-            StatusCode::GONE if is_foreign => Setback::Unknown(error.to_string()),
-            StatusCode::NOT_FOUND if is_foreign => Setback::Page(error.to_string()),
+            StatusCode::GONE if !is_signed => Setback::Unknown(error.to_string()),
+            StatusCode::NOT_FOUND if !is_signed => Setback::Page(error.to_string()),
             _ if !is_signed && is_write => Setback::TurnedAway(error),
             _ => Setback::Refused(error),
         })

@@ -63,8 +63,6 @@ pub(crate) struct Shared {
     pub rotation: Mutex<Rotation>,
     /// Whether any request has ever left.
     pub has_made_contact: AtomicBool,
-    /// Whether an error has said that it is a gateway's. All of that cluster's do, so any other is a proxy's.
-    pub signs_errors: AtomicBool,
     /// The ticket that the log has last handed out to it, or 0.
     pub ticket: AtomicU64,
     /// When it learnt that a forced recovery has forgotten requests which it may have kept.
@@ -102,7 +100,6 @@ impl Client {
             base_urls,
             rotation,
             has_made_contact: false.into(),
-            signs_errors: false.into(),
             ticket: 0.into(),
             forgetting: Mutex::default(),
             seen: Default::default(),

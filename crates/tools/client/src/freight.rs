@@ -1,10 +1,36 @@
 //! What freight planners read of a graph of betweenness.
 
-use roundhouse_model::{Batch, leading_csv_field};
-use serde::{Deserialize, Serialize};
+use std::fmt;
+
+use roundhouse_model::{Batch, Decimal, leading_csv_field};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use serde_json::value::RawValue;
 
 use crate::call::{Call, Repeat};
 use crate::{At, Body, Client, EdgeScore, Error, Graph, Ids, Pair, Row, Rows, Score, VertexId};
+
+/// What all freight costs. In JSON it keeps every digit, of which it may have more than a double does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TotalCost(pub Decimal);
+
+impl fmt::Display for TotalCost {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl Serialize for TotalCost {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        RawValue::from_string(self.to_string()).map_err(ser::Error::custom)?.serialize(out)
+    }
+}
+
+impl<'de> Deserialize<'de> for TotalCost {
+    fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
+        let cost = Decimal::parse(Box::<RawValue>::deserialize(json)?.get().as_bytes());
+        cost.map(Self).ok_or_else(|| de::Error::custom("the cost is no number"))
+    }
+}
 
 /// What some updates would do.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,7 +64,7 @@ pub struct WhatIfSide {
     pub unserved: Option<u64>,
     /// What the rest costs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub cost: Option<serde_json::Number>,
+    pub cost: Option<TotalCost>,
 }
 
 /// An edge whose score would change.
@@ -81,10 +107,10 @@ impl<I: VertexId> Client<I> {
         if matches!(at, At::Exactly(_)) {
             return Err(Error::BadInput("a what-if takes no exact batch".into()));
         }
-        // It may take long, so no second attempt is made beside it. All the waiting comes first.
+        // All the waiting for a batch comes first.
         let (batch, graph) = (self.betweenness(1, at).await?.batch, self.graph.unwrap_or(Graph::Routes));
         let target = format!("/v1/graphs/{graph}/betweenness/what-if?k={k}&min_batch={batch}&wait_ms=10000");
-        self.json(Call::post(target, updates.as_ref().to_vec().into(), Repeat::Unsafe)).await
+        self.json(Call::post(target, updates.as_ref().to_vec().into(), Repeat::Lengthy)).await
     }
 
     /// The same as [`Self::scores`] for the edges.

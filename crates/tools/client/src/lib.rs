@@ -60,7 +60,7 @@ pub use dropped::DroppedGraph;
 pub use edges::{Alternative, Edge, Edges, Explanation, Holder, Unpaired, Vertex};
 pub use error::Error;
 pub use follow::{Follower, VertexNews};
-pub use freight::{Shift, WhatIf, WhatIfSide};
+pub use freight::{Shift, TotalCost, WhatIf, WhatIfSide};
 pub use graphs::{Definition, Graph, GraphState, Ids, Listed, Name, Objective};
 pub use ids::{Id, NamedUpdate, VertexId};
 pub use numbers::{REAL_EXACT_BELOW, whole_number};

@@ -50,7 +50,16 @@ impl Seen {
         if self.contradiction.is_none() {
             self.contradiction = self.compare(asked, batch, headers).err();
         }
-        self.ensure_same()
+        self.ensure_same()?;
+        // A gateway gives no fingerprint for the batch at which a graph was created, which an earlier one may share.
+        let was_seen = |from: &Batch| self.results.get(&asked.graph).is_some_and(|it| it.contains_key(from));
+        match asked.from.filter(was_seen).filter(|_| !headers.contains_key("roundhouse-from-result")) {
+            Some(from) => {
+                let message = format!("batch {from} was read of a graph that has been dropped");
+                Err(Error::Refused { status: 410, code: "gone".into(), message })
+            }
+            None => Ok(()),
+        }
     }
 
     /// The same for the answer to a write. A receipt's batch is not noted, as it may not be published yet.

@@ -34,6 +34,8 @@ enum Reply {
     /// A receipt, after as long as a slow uplink would take over the body.
     SavedAfter(Duration),
     Silence,
+    /// An empty stream, whose batch has a fingerprint.
+    Fingerprinted,
 }
 
 /// Three gateways that share one script. They log each request as (gateway, path and query, body).
@@ -83,6 +85,7 @@ impl Script {
                 let body = r#"{"error": {"code": "void_ticket", "message": "m"}}"#;
                 response.status(412).header("Roundhouse-Ticket", ticket).body(body.into())
             }
+            Reply::Fingerprinted => response.header("Roundhouse-Result", "1,1,0").body("".into()),
             Reply::Foreign(status) => response.status(status).body("no route".into()),
             Reply::Lookalike(status) => {
                 response.status(status).body(r#"{"error": {"code": "404", "message": "no route"}}"#.into())
@@ -370,10 +373,13 @@ async fn only_a_gateway_can_say_that_there_is_no_such_graph() {
 }
 
 #[tokio::test]
-async fn once_a_gateway_has_signed_an_error_no_other_with_its_codes_says_that_there_is_no_such_graph() {
+async fn a_proxy_with_a_gateways_codes_cannot_say_that_there_is_no_such_graph() {
     let definition = Reply::Chunks(&[r#"{"measure": "matching", "weighted": false}"#]);
-    let (_, client) = Script::serve(&[Reply::Status(503), Reply::Unsigned(404), definition], unhurried()).await;
-    assert!(client.definition(Graph::Compat).await.unwrap().is_some());
+    let replies = [Reply::Status(503), Reply::Unsigned(404), definition];
+    for replies in [&replies[..], &replies[1..]] {
+        let (_, client) = Script::serve(replies, unhurried()).await;
+        assert!(client.definition(Graph::Compat).await.unwrap().is_some());
+    }
 }
 
 #[tokio::test]
@@ -392,6 +398,16 @@ async fn a_write_or_claim_that_lands_before_a_batch_that_was_read_fails_and_no_o
         assert!(matches!(producer.send(Graph::Compat, ONE_EDGE).await, Err(Error::HistoryChanged(_))));
         assert_eq!(script.requests.lock().len(), 3);
     }
+}
+
+#[tokio::test]
+async fn no_changes_follow_a_batch_that_was_read_of_a_dropped_graph() {
+    let first_batch = Reply::Chunks(&["+,2,40\n"]);
+    let (_, client) = Script::serve(&[first_batch, Reply::Fingerprinted, first_batch], unhurried()).await;
+    client.all_changes(Batch(41), At::Latest).await.unwrap();
+    client.all_pairs(At::Latest).await.unwrap();
+    let outcome = client.all_changes(Batch(41), At::Latest).await;
+    assert!(matches!(outcome, Err(Error::Refused { status: 410, .. })), "{outcome:?}");
 }
 
 #[tokio::test]

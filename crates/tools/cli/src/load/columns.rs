@@ -12,7 +12,7 @@ use roundhouse_model::{Rules, Shape};
 
 use super::input::{Heading, Table};
 use super::layout::Layout;
-use super::names::{Role, are_surely_ends, are_vertices, is_detail, may_be_number, op_spelt};
+use super::names::{Role, are_surely_ends, are_vertices, is_wholly_detail, may_be_number, op_spelt};
 use super::{sense, ways};
 
 /// The user's choice. A column is given by its name, or by its position from 1.
@@ -31,6 +31,10 @@ pub struct Choice {
     /// The column of owners, in a file whose rows are claims. `matching --claims` then says which were granted.
     #[arg(long, value_name = "COLUMN", requires = "dst", conflicts_with_all = ["op", "weight", "delete"])]
     owner: Option<String>,
+    /// The column of amounts, in a file whose rows are the demand from --src to --dst, and not edges.
+    #[arg(long, value_name = "COLUMN")]
+    #[arg(conflicts_with_all = ["op", "weight", "delete", "capacity", "owner", "one_way", "matrix"])]
+    amount: Option<String>,
     /// The column of weights or costs. [default: one named weight, or the only other numbers if their name is like price or minutes]
     #[arg(long, value_name = "COLUMN")]
     weight: Option<String>,
@@ -38,7 +42,7 @@ pub struct Choice {
     #[arg(long, value_name = "COLUMN", requires = "weight", conflicts_with = "op")]
     reverse_weight: Option<String>,
     /// In a directed graph, the column that says yes or true for a one-way edge, and no, false or nothing for one that goes both ways.
-    #[arg(long, value_name = "COLUMN", conflicts_with_all = ["op", "reverse_weight"])]
+    #[arg(long, value_name = "COLUMN", conflicts_with = "op")]
     one_way: Option<String>,
     /// The column that says insert, delete, delete_left and so on. [default: one named op, operation or action]
     #[arg(long, value_name = "COLUMN")]
@@ -100,7 +104,9 @@ impl Choice {
         }
         let lacks_weights =
             layout.weight.is_none() && layout.shape != Shape::Bipartite && layout.usual_op == Op::Insert;
-        if !self.delete && !self.ignore_rest && (layout.op.is_none() || lacks_weights) {
+        // Without a header, each op gives the columns after it their roles.
+        let has_roles_by_op = layout.op.is_some() && !matches!(table.heading(), Heading::Names(_));
+        if !self.delete && !self.ignore_rest && (!has_roles_by_op || lacks_weights) {
             ensure!(
                 !(lacks_weights
                     && layout.shape.has_sides()
@@ -126,7 +132,8 @@ impl Choice {
         let [src, dst, capacity, owner, weight, op] =
             [&self.src, &self.dst, &self.capacity, &self.owner, &self.weight, &self.op]
                 .map(|flag| chosen(flag.as_ref()));
-        let [reverse_weight, one_way] = [&self.reverse_weight, &self.one_way].map(|flag| chosen(flag.as_ref()));
+        let [reverse_weight, one_way, amount] =
+            [&self.reverse_weight, &self.one_way, &self.amount].map(|flag| chosen(flag.as_ref()));
         self.ignore.iter().try_for_each(|name| chosen(Some(name)).map(drop))?;
         let mut layout = Layout {
             shape: definition.rules().shape,
@@ -141,7 +148,7 @@ impl Choice {
             owner: owner?,
             ttl_ms: None,
             until_ms: None,
-            weight: weight?,
+            weight: weight?.or(amount?),
             reverse_weight: reverse_weight?,
             one_way: one_way?,
             op: op?,
@@ -167,6 +174,11 @@ impl Choice {
                 heading.name(end)
             );
         }
+        if self.amount.is_some() {
+            ensure!(definition.demand, "--amount needs a graph that is created with --demand");
+            ensure!(layout.op.is_none(), "its rows name their own ops, so --amount cannot make demand of them");
+            return Ok(Layout { usual_op: Op::Demand, decimals: None, ..layout });
+        }
         ways::ensure_none_ignored(
             &layout,
             spare.table,
@@ -185,6 +197,9 @@ impl Choice {
         if layout.op.is_some() {
             (layout.capacity, layout.owner) = (spare.named(Role::Capacity)?, spare.named(Role::Owner)?);
             (layout.ttl_ms, layout.until_ms) = (spare.named(Role::Ttl)?, spare.named(Role::Until)?);
+        }
+        if definition.demand && layout.op.is_none() && !self.delete {
+            spare.ensure_no_demand(&layout)?;
         }
         if layout.weight.is_none() && !self.delete {
             layout.weight = spare.weight(layout.rules())?;
@@ -318,16 +333,38 @@ impl<'a> Spare<'a> {
         !has_name && self.table.sample(column).is_none_or(|sample| sample.is_empty())
     }
 
+    /// Fails unless a flag or the header says that the rows are roads. A table of demand has the same form.
+    fn ensure_no_demand(&self, layout: &Layout) -> Result<()> {
+        let heading @ Heading::Names(names) = self.table.heading() else { return Ok(()) };
+        let has_own_ends = [Some(layout.src), layout.dst].map(|end| Some(&*names[end?])) == [Some("src"), Some("dst")];
+        let says_length = |role| role == Role::Length || role == Role::Weight && has_own_ends;
+        let numbers = || self.columns.iter().filter(|it| it.1 != Role::Index && self.has_numbers(it.0));
+        let amount = match layout.weight {
+            Some(chosen) => Some(chosen).filter(|&at| names[at].eq_ignore_ascii_case("demand")),
+            None => numbers().next().filter(|_| !numbers().any(|it| says_length(it.1))).map(|it| it.0),
+        };
+        let Some(at) = amount else { return Ok(()) };
+        bail!(
+            "the graph has demand, so {} may be what travels: then give --amount {at}. \
+             If the rows are roads, and it has their lengths, name it `length`{}",
+            heading.name(at),
+            if names[at].eq_ignore_ascii_case("demand") { "" } else { ", or give it to --weight" },
+            at = at + 1
+        )
+    }
+
+    fn has_numbers(&self, column: usize) -> bool {
+        !self.is_padding(column) && self.table.sample(column).is_none_or(|sample| may_be_number(&sample))
+    }
+
     /// Fails unless every column is known to have neither a state nor the missing weights.
     fn ensure_harmless(&self, lacks_weights: bool) -> Result<()> {
         let heading = self.table.heading();
         let is_harmless = |column, role| match role {
-            Role::Src | Role::Dst | Role::Owner | Role::Note => true,
-            Role::Weight | Role::Gain | Role::Length | Role::Capacity => {
-                self.table.sample(column).is_none_or(|sample| may_be_number(&sample))
-            }
+            Role::Src | Role::Dst | Role::Note => true,
+            Role::Weight | Role::Gain | Role::Length | Role::Capacity => self.has_numbers(column),
             Role::Index if column == 0 || heading.name(column) != "``" => true,
-            Role::Other if is_detail(&heading.name(column)) || ways::is_gephis(self.table, column) => true,
+            Role::Other if is_wholly_detail(&heading.name(column)) || ways::is_gephis(self.table, column) => true,
             _ => self.is_padding(column),
         };
         let unknown = || self.columns.iter().filter(|&&(column, role)| !is_harmless(column, role)).map(|it| it.0);

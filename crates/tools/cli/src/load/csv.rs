@@ -1,7 +1,9 @@
 //! The rows of a text file, each with its true line number.
 
 use anyhow::{Context, Result, ensure};
+use roundhouse_model::Shape;
 
+use super::directions::Arcs;
 use super::first_line;
 use super::formats::{Format, Opening};
 use super::input::{Field, Heading, Place, Table};
@@ -247,6 +249,10 @@ impl Table for CsvTable {
             layout.is_undirected() || format != Some(Format::MatrixMarket { is_symmetric: true }),
             "a symmetric matrix lists only half of the edges of a matching or a directed graph: write it as a general one, or choose another --graph"
         );
+        ensure!(
+            layout.shape != Shape::Directed || format != Some(Format::Dimacs) || self.arcs().is_some(),
+            "DIMACS's edges go both ways, and each is listed once: load them into a graph without --directed"
+        );
         self.has_short_rows = layout.op.is_some();
         self.has_text_ids = layout.has_text_ids;
         self.chosen = layout.columns().collect();
@@ -306,8 +312,8 @@ impl Table for CsvTable {
         self.opening.as_ref()?.vertex_count
     }
 
-    fn has_arcs(&self) -> bool {
-        self.opening.as_ref().is_some_and(Opening::has_arcs)
+    fn arcs(&self) -> Option<Arcs> {
+        self.opening.as_ref()?.arcs()
     }
 
     fn is_graph_format(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 
+use super::directions::Arcs;
 use super::edge_list::EdgeList;
 use super::input::Heading;
 use super::lines::Lines;
@@ -94,8 +95,12 @@ impl Opening {
     }
 
     /// Of DIMACS's problems, those with weights list arcs, and the others edges.
-    pub fn has_arcs(&self) -> bool {
-        self.format == Format::Dimacs && self.weights.is_some()
+    pub fn arcs(&self) -> Option<Arcs> {
+        match self.format {
+            Format::Dimacs => self.weights.and(Some(Arcs::Listed)),
+            Format::MatrixMarket { is_symmetric: false } => Some(Arcs::Cells),
+            _ => None,
+        }
     }
 
     pub fn heading(&self) -> Heading {

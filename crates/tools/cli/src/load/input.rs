@@ -12,6 +12,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use roundhouse_model::Decimal;
 
 use super::csv::{CsvTable, Dialect};
+use super::directions::Arcs;
 use super::layout::Layout;
 use super::lines::Lines;
 use super::names::Role;
@@ -76,9 +77,9 @@ pub trait Table {
         None
     }
 
-    /// Whether its format says that each row goes one way.
-    fn has_arcs(&self) -> bool {
-        false
+    /// Whether its format says that each row goes one way, and how.
+    fn arcs(&self) -> Option<Arcs> {
+        None
     }
 
     /// Whether it has a format that only programs write, with no second header and no point between thousands.

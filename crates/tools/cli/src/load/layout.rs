@@ -92,11 +92,16 @@ impl Layout {
             return format!("Reading lines of updates for {graph}, {kind}.");
         }
         let src = if self.usual_op == Op::Capacity { "right" } else { src };
+        let weight = match self.usual_op {
+            Op::Demand => "the amount",
+            _ if self.unmatched_cost.is_some() => "the cost",
+            _ => "the weight",
+        };
         let roles = [
             (self.op, "the op"),
             (Some(self.src), src),
             (self.dst, dst),
-            (self.weight, if self.unmatched_cost.is_some() { "the cost" } else { "the weight" }),
+            (self.weight, weight),
             (self.reverse_weight, "the weight of the way back"),
             (self.one_way, "whether it is one-way"),
             (self.capacity, "the capacity"),
@@ -119,6 +124,11 @@ impl Layout {
             }
         }
         words
+    }
+
+    /// Whether a column says which ways each row goes.
+    pub fn has_ways(&self) -> bool {
+        self.one_way.or(self.reverse_weight).is_some()
     }
 
     pub fn is_undirected(&self) -> bool {
@@ -188,7 +198,8 @@ impl Layout {
             }
             (src, dst)
         };
-        if !self.shape.has_sides() && dst == Some(src) && matches!(op, Op::Insert | Op::Delete) {
+        let may_be_loop = matches!(op, Op::Insert | Op::Delete) || self.usual_op == Op::Demand;
+        if !self.shape.has_sides() && dst == Some(src) && may_be_loop {
             return Ok(None);
         }
         let written = field(weight_column).filter(|field| !matches!(field, Field::Missing));

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::input::{Field, Heading, Place, Table};
 use super::layout::Layout;
-use super::names::{Role, is_among};
+use super::names::{Role, is_among, is_margin};
 use super::preamble::is_numeric;
 use super::vocabulary::{List, list};
 
@@ -16,13 +16,15 @@ pub struct Matrix {
     /// The ids of the columns, if the first row has those. The first column then has the ids of the rows.
     labels: Option<Vec<Vec<u8>>>,
     width: usize,
+    /// Whether an id such as `Total` is meant as one.
+    trusts_ids: bool,
     /// The current cell's row and column, from 0.
     cell: Option<(u64, usize)>,
 }
 
 impl Matrix {
     /// `file` was opened without a header. The user may have said whether it `has_labels`.
-    pub fn open(mut file: Box<dyn Table>, has_labels: Option<bool>) -> Result<Self> {
+    pub fn open(mut file: Box<dyn Table>, has_labels: Option<bool>, trusts_ids: bool) -> Result<Self> {
         let Heading::Bare(width) = *file.heading() else { bail!("a matrix is read only from text such as CSV") };
         ensure!(width > 1, "a matrix has a line for each row, and no line with its size");
         let first = Vec::from_iter((0..width).map(|at| file.sample(at).unwrap_or_default()));
@@ -42,7 +44,19 @@ impl Matrix {
         let labels = has_labels.then(|| (1..width).map(label).collect::<Result<Vec<_>>>()).transpose()?;
         let names = if has_labels { ["row id", "column id"] } else { ["row (from 0)", "column (from 0)"] };
         let heading = Heading::Names([names[0], names[1], "weight"].map(String::from).into());
-        Ok(Self { file, heading, labels, width: width - usize::from(has_labels), cell: None })
+        let matrix = Self { file, heading, labels, width: width - usize::from(has_labels), trusts_ids, cell: None };
+        matrix.labels.iter().flatten().try_for_each(|label| matrix.ensure_no_totals("column", label))?;
+        Ok(matrix)
+    }
+
+    /// Totals outweigh every cell, so they would win a pair. Quotes prove nothing here, as R puts all ids in those.
+    fn ensure_no_totals(&self, line: &str, id: &[u8]) -> Result<()> {
+        let name = Field::Text(id);
+        ensure!(
+            self.trusts_ids || !is_margin(id),
+            "{name} looks like a {line} of totals: remove it. If it is a name, add --verbatim-ids"
+        );
+        Ok(())
     }
 }
 
@@ -75,6 +89,9 @@ impl Table for Matrix {
 
     fn check_width(&self) -> Result<()> {
         self.file.check_width()?;
+        if let Some(Field::Text(id)) = self.labels.as_ref().and(self.file.field(0)) {
+            self.ensure_no_totals("row", id)?;
+        }
         let column = self.cell.context("no cell is read")?.1;
         ensure!(
             self.labels.is_some() || !matches!(self.file.field(column), Some(Field::Missing)),

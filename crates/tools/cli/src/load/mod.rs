@@ -194,7 +194,7 @@ async fn choose_ids(source: Source, definition: Definition) -> Result<Ids> {
 
 /// Likewise.
 async fn choose_decimals(source: Source, definition: Definition) -> Result<Option<u8>> {
-    let Some(places) = source.work_out(move |source| Ok(source.decimals_needed(&definition))).await? else {
+    let Some(places) = source.work_out(move |source| source.decimals_needed(&definition)).await? else {
         return Ok(None);
     };
     let most = Decimal::of(u32::MAX, places);

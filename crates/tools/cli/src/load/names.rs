@@ -16,6 +16,7 @@ static WHOLE_DETAILS: List = List::new(|| list("whole details"));
 static DELETES: List = List::new(|| [list("deletes"), list("cancellations")].concat());
 static OP_LETTERS: List = List::new(|| list("op letters"));
 static TOTALS: List = List::new(|| list("totals"));
+static MARGINS: List = List::new(|| list("margins"));
 static MISSING: List = List::new(|| list("missing"));
 
 /// The lines that give names their roles, in order.
@@ -160,10 +161,16 @@ pub fn is_an_amount(name: &str) -> bool {
     in_snake_case(name).split('_').any(|word| AMOUNTS.split(' ').any(|amount| amount == word))
 }
 
-/// Whether a name that has no [`Role`] is known to say nothing of whether its row counts.
+/// Whether a name that has no [`Role`] is a usual one for a column, so that its line may be a header.
 pub fn is_detail(name: &str) -> bool {
     let name = in_snake_case(name);
     ends_in(&name, &DETAILS) || WHOLE_DETAILS.contains(&&*name.replace('_', " "))
+}
+
+/// Whether all of a name says that its column describes an edge. `status_name` only ends so.
+pub fn is_wholly_detail(name: &str) -> bool {
+    let words = in_snake_case(name).replace('_', " ");
+    DETAILS.contains(&&*words) || WHOLE_DETAILS.contains(&&*words)
 }
 
 /// Whether a column's `name` or its `first` value suggests that it says which rows count.
@@ -241,6 +248,11 @@ pub fn is_placeholder(text: &[u8]) -> bool {
 /// Whether `text` is such a one, or begins a row of totals.
 pub fn is_no_id_among_numbers(text: &[u8]) -> bool {
     is_placeholder(text) || is_total(text) || is_among(text, &["sum"])
+}
+
+/// Whether `text` is what a pivot table calls its row or column of totals.
+pub fn is_margin(text: &[u8]) -> bool {
+    is_total(text) || is_among(text, &MARGINS)
 }
 
 /// Whether `text` begins a row of totals.

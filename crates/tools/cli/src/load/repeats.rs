@@ -47,6 +47,19 @@ pub struct Repeats {
 /// An edge's two numbers, or 128 bits of a keyed hash of its names. Bytes need no padding, so an entry takes 20 and not 24.
 pub type Key = [u8; 16];
 
+/// The key of an update's edge in a graph of this `shape`. The `seed` is a secret.
+pub fn key_of(named: &NamedUpdate, shape: Shape, seed: u64) -> Key {
+    let Some([mut src, mut dst]) = named.names() else {
+        let (src, dst) = shape.ordered(named.update.src, named.update.dst);
+        return (u128::from(src) << 64 | u128::from(dst)).to_le_bytes();
+    };
+    if shape == Shape::Undirected && dst < src {
+        (src, dst) = (dst, src);
+    }
+    let of = |name: &str, seed| xxh3_128_with_seed(name.as_bytes(), seed);
+    (of(src, seed) ^ of(dst, mix(seed))).to_le_bytes()
+}
+
 fn hash(key: Key) -> u64 {
     let key = u128::from_le_bytes(key);
     mix(mix(key as u64) ^ (key >> 64) as u64)
@@ -64,15 +77,8 @@ impl Repeats {
     }
 
     pub fn key(&self, named: &NamedUpdate) -> Key {
-        let Some([mut src, mut dst]) = named.names() else {
-            let (src, dst) = self.rules.shape.ordered(named.update.src, named.update.dst);
-            return (u128::from(src) << 64 | u128::from(dst)).to_le_bytes();
-        };
-        if self.rules.shape == Shape::Undirected && dst < src {
-            (src, dst) = (dst, src);
-        }
-        let of = |name: &str, seed| xxh3_128_with_seed(name.as_bytes(), seed);
-        (of(src, self.seed) ^ of(dst, mix(self.seed))).to_le_bytes()
+        // Demand has a direction in any graph.
+        key_of(named, if named.update.op == Op::Demand { Shape::Directed } else { self.rules.shape }, self.seed)
     }
 
     /// Brings these edges' places into the processor's cache. A loop that does nothing else waits for many of them at once.
@@ -116,6 +122,9 @@ impl Repeats {
             Some(Rule::First) => old,
             None if old != new && is_capacity => {
                 bail!(needs_rule(format!("the vertex {src} has the capacity {new} here, and {old} in an earlier row")))
+            }
+            None if named.update.op == Op::Demand => {
+                bail!(needs_rule(format!("the demand {src},{dst} is {new} here, and {old} in an earlier row")))
             }
             None if old != new => bail!(needs_rule(format!(
                 "the edge {src},{dst} has the weight {} here, and {} in an earlier row{}",

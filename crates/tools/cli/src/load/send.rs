@@ -59,7 +59,7 @@ impl Sender {
     /// Sends every update up to the first error.
     pub async fn send_all(&mut self, bunches: Receiver<Result<Vec<Row>>>, rules: Rules, is_file: bool) -> Result<()> {
         let mut requests = requests::start(bunches, rules, is_file, self.rows_in_doubt());
-        let mut ahead = None;
+        let (mut ahead, mut is_on_its_way) = (None, false);
         loop {
             let request = match ahead.take() {
                 None => self.stop.unless(requests.recv()).await?,
@@ -68,20 +68,29 @@ impl Sender {
             let Some(request) = request.transpose()? else { return Ok(()) };
             // The row that did not fit has begun the next.
             if request.is_full {
-                ahead = self.stop.unless(requests.recv()).await?;
+                ahead = match self.stop.unless(requests.recv()).await {
+                    Err(signal) if is_on_its_way => return self.finish(&request, signal).await,
+                    ahead => ahead?,
+                };
             }
             if self.rows_in_doubt() > request.counts.rows() {
                 ahead = ahead.transpose()?.map(Ok);
             }
             let next = ahead.as_ref().and_then(|next| next.as_ref().ok());
             let next = next.filter(|next| request.body().and(next.body()).is_some());
+            is_on_its_way = next.is_some();
             if let Some(signal) = self.send(&request, next, None).await? {
-                return Err(match next {
-                    Some(next) => self.send(next, None, Some(signal)).await?.expect("it is handed back"),
-                    None => signal,
-                });
+                return match next {
+                    Some(next) => self.finish(next, signal).await,
+                    None => Err(signal),
+                };
             }
         }
+    }
+
+    /// Fails with the `signal`, once a request that was sent early is counted as saved or as in doubt.
+    async fn finish(&mut self, early: &Request, signal: anyhow::Error) -> Result<()> {
+        Err(self.send(early, None, Some(signal)).await?.expect("it is handed back"))
     }
 
     fn rows_in_doubt(&self) -> usize {

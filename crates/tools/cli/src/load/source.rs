@@ -100,18 +100,22 @@ impl Source {
 
     /// What the graph is, as far as that can be told without a cluster.
     pub fn likely_definition(&self) -> Result<Definition> {
-        let fitted = |asked: Definition| Definition {
-            ids: if self.may_choose_ids() && self.first_name(&asked).is_some() { Ids::Text } else { asked.ids },
-            decimals: asked.decimals.or_else(|| self.decimals_needed(&asked)),
-            ..asked
+        let fitted = |asked: Definition| {
+            anyhow::Ok(Definition {
+                ids: if self.may_choose_ids() && self.first_name(&asked).is_some() { Ids::Text } else { asked.ids },
+                decimals: if asked.decimals.is_some() { asked.decimals } else { self.decimals_needed(&asked)? },
+                ..asked
+            })
         };
-        let definition = self.asked_definition().map(fitted).or_else(|| self.graph.first_definition());
+        let definition = self.asked_definition().map(fitted).transpose()?.or_else(|| self.graph.first_definition());
         definition.with_context(|| format!("say what kind of graph {} is with --create", self.graph))
     }
 
     /// The decimals that a new graph needs for the file's weights. A pipe cannot be read twice, and gets none.
-    pub fn decimals_needed(&self, definition: &Definition) -> Option<u8> {
-        let (mut table, layout) = self.preview(definition).filter(|_| definition.weighted)?;
+    pub fn decimals_needed(&self, definition: &Definition) -> Result<Option<u8>> {
+        let Some((mut table, layout)) = self.preview(definition).filter(|_| definition.weighted) else {
+            return Ok(None);
+        };
         let has_decimal_point = self.dialect.decimal_point || table.is_graph_format();
         super::decimals::needed(&mut *table, &layout, has_decimal_point)
     }
@@ -216,7 +220,7 @@ impl Source {
         take: impl FnMut(Row) -> bool,
     ) -> Result<()> {
         let Some((mut table, mut layout)) = self.open(definition, progress, &say)? else { return Ok(()) };
-        if table.has_arcs() {
+        if table.arcs().is_some() {
             self.ensure_no_direction_lost(definition)?;
         }
         if let Some(column) = layout.weight.filter(|_| layout.decimals.is_some())
@@ -276,7 +280,7 @@ impl Source {
                 self.create.is_none() || self.settings.objective.is_some(),
                 "a matrix may hold costs or gains: add --objective min_cost or --objective max_weight"
             );
-            let matrix = Matrix::open(table, self.dialect.header)?;
+            let matrix = Matrix::open(table, self.dialect.header, self.dialect.verbatim_ids)?;
             let layout = self.choice.of_cells().layout(&matrix, definition, self.settings.objective, false)?;
             return Ok(Some((Box::new(matrix), layout)));
         }
@@ -419,16 +423,17 @@ impl Source {
         ensure!(bad_count == 0 || bad_count < self.skip + count, "every row is bad");
         directions.map_or(Ok(()), Directions::ensure_both_ways)?;
         // They count as further rows.
-        let mut lone = lone.map(Lone::into_updates).transpose()?.into_iter().flatten();
-        skipped += lone.by_ref().take((self.skip - skipped) as usize).count() as u64;
+        let mut further = lone.map(Lone::into_updates).transpose()?.into_iter().flatten().chain(ways.into_deletes());
+        skipped += further.by_ref().take((self.skip - skipped) as usize).count() as u64;
         ensure!(skipped == self.skip, "it has only {skipped} rows to skip");
-        lone.all(|vertex| take(Row::Update(vertex)));
+        further.all(|update| take(Row::Update(update)));
         Ok(())
     }
 
     /// What keeps track of the edges' weights or the vertices' capacities, unless the last of them counts anyway.
     fn repeats_for(&self, layout: &Layout) -> Result<Option<Repeats>> {
-        let is_table_of_weights = layout.weight.is_some() && layout.op.is_none() && layout.usual_op == Op::Insert;
+        let is_table_of_weights =
+            layout.weight.is_some() && layout.op.is_none() && matches!(layout.usual_op, Op::Insert | Op::Demand);
         ensure!(
             layout.op.is_none() || matches!(self.repeats, None | Some(Rule::Last)),
             "its rows name their own ops and apply in order, so --repeats does not apply"

@@ -448,7 +448,7 @@ fn a_column_that_may_mark_deleted_rows_is_refused_before_any_row() {
         ("--src 1 --dst 2 --owner 3", "a,b,c,released\n1,2,3,yes\n", "! `released` may mark"),
         ("", "1,2,\n1,3,x\n", "insert,1,2 ! line 2: column 3 is not empty"),
     ]);
-    check(&[("", "id,load,carrier,Carrier Name,km,created_at\n9,1,2,Acme,30,2024-05-01\n", "insert,1,2")]);
+    check(&[("", "id,load,carrier,Name,km,created_at\n9,1,2,Acme,30,2024-05-01\n", "insert,1,2")]);
 }
 
 #[test]
@@ -458,7 +458,7 @@ fn other_columns_are_passed_over_only_if_they_are_known_or_named() {
         ("--src a --dst b --ignore hazmat", "a,b,hazmat\n1,2,true\n", "insert,1,2"),
     ]);
     check_starts(&[
-        ("", "src,dst,op_name\n1,2,I\n1,2,D\n", "insert,1,2 ! line 3: `op_name` marks"),
+        ("", "src,dst,op_name\n1,2,I\n1,2,D\n", "! `op_name` may mark"),
         ("--src a --dst b", "a,b,hazmat\n1,2,true\n", "! `hazmat` may mark"),
         ("", "src,dst,diff\n1,2,\n1,3,+\n1,2,-\n", "! `diff` may mark"),
         ("", "src,dst,remark\n1,2,\n1,3,+\n1,2,-\n", "insert,1,2 insert,1,3 ! line 4: `remark` marks"),

@@ -120,7 +120,7 @@ fn the_flag_that_a_refusal_names_settles_it() {
         check(&[(&format!("{flags} {flag}"), text, rows)]);
     }
     check(&[
-        ("", "op,src,dst,status\ndelete,1,2,cancelled\n", "delete,1,2"),
+        ("", "op,src,dst,note\ndelete,1,2,cancelled\n", "delete,1,2"),
         ("", "src,dst,name\n1,2,D\n", "insert,1,2"),
     ]);
 }

@@ -66,7 +66,7 @@ fn load_reads_the_tables_that_python_is_tested_with() {
 #[test]
 fn a_load_may_go_on_between_the_two_directions_of_a_row() {
     let flags = "--graph g --create betweenness --directed --weight cost --reverse-weight 4 --skip 1";
-    check(&[(flags, "source,target,cost,reverse_cost\n1,2,4,6\n2,3,-1,5\n", "insert,2,1,6 insert,3,2,5")]);
+    check(&[(flags, "source,target,cost,reverse_cost\n1,2,4,6\n2,3,-1,5\n", "insert,2,1,6 insert,3,2,5 delete,2,3")]);
 }
 
 #[test]
@@ -142,4 +142,57 @@ fn a_number_in_another_spelling_gives_no_graph_text_ids() {
         let text = format!("load,carrier\n13,40\n{id},41\n");
         check_starts(&[("--graph g --create matching", &text, &format!("insert,13,40 ! line 3: src is `{id}`"))]);
     }
+}
+
+#[test]
+fn a_direction_that_no_row_has_is_deleted_last() {
+    let streets = "--graph g --create betweenness --directed --one-way oneway";
+    let text = "src,dst,oneway\n1,2,yes\n2,1,yes\n2,3,yes\n2,3,yes\n";
+    check(&[
+        (streets, text, "insert,1,2 insert,2,1 insert,2,3 insert,2,3 delete,3,2"),
+        (&format!("{streets} --skip 4"), text, "delete,3,2"),
+        (&format!("{streets} --skip 5"), text, ""),
+        (streets, "src,dst,oneway\nKiel,Bonn,-1\n", "insert,Bonn,Kiel delete,Kiel,Bonn"),
+    ]);
+}
+
+#[test]
+fn a_table_of_demand_is_read_by_its_amounts() {
+    let city = "--graph g --create betweenness --demand --amount trips";
+    let text = "origin,destination,trips\n1,2,600\n2,1,0\n3,3,9\n1,2,50\n";
+    check_starts(&[
+        (city, text, "demand,1,2,600 demand,2,1,0 ! line 5: the demand 1,2 is 50 here, and 600 in an earlier row"),
+        ("--graph routes --amount trips", text, "! --amount needs a graph that is created with --demand"),
+    ]);
+    check(&[(&format!("{city} --repeats sum --decimals 2"), text, "demand,1,2,600 demand,2,1,0 demand,1,2,650")]);
+}
+
+#[test]
+fn a_column_of_ops_covers_no_other_column() {
+    let text = "op,src,dst,is_deleted\ninsert,1,2,true\n";
+    check_starts(&[("", text, "! `is_deleted` may mark rows as deleted"), ("--ignore 4", text, "insert,1,2")]);
+}
+
+#[test]
+fn a_matrixs_totals_become_no_vertex() {
+    let gains = "--graph g --create matching --matrix --objective max_weight";
+    for name in ["Total", "Grand Total", "All", "\"Sum\""] {
+        let refusal = read(gains, format!(",Acme,{name}\nsteel,5,5\n").as_bytes());
+        assert!(refusal.starts_with("! ") && refusal.contains("a column of totals"), "{refusal}");
+        let refusal = read(gains, format!(",Acme\nsteel,5\n{name},5\n").as_bytes());
+        assert!(refusal.starts_with("insert,steel,Acme,5 ! ") && refusal.contains("a row of totals"), "{refusal}");
+    }
+    check(&[(&format!("{gains} --verbatim-ids"), ",Total\nAll,5\n", "insert,All,Total,5")]);
+}
+
+#[test]
+fn no_graph_format_loses_or_gains_a_direction() {
+    let directed = "--graph g --create betweenness --directed";
+    let general = |rows| format!("%%MatrixMarket matrix coordinate integer general\n3 3 3\n1 2 5\n2 3 7\n{rows}\n");
+    check_starts(&[
+        ("--graph routes", &general("3 1 2"), "! the graph is not directed"),
+        ("--graph routes", &general("1 3 2"), "insert,1,2,5 insert,2,3,7 insert,1,3,2"),
+        (directed, &general("3 1 2"), "insert,1,2,5 insert,2,3,7 insert,3,1,2"),
+        (directed, "p edge 3 2\ne 1 2\ne 2 3\n", "! DIMACS's edges go both ways"),
+    ]);
 }
