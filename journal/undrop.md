@@ -16,7 +16,7 @@ Only the last was built. It appends four commands and changes no stored struct: 
 The old `Drop` entry still removes a graph at once, so old logs replay as they did.
 
 **What it costs.** The room comes back after one job and one checkpoint. Meanwhile an insert that needs it gets 429, and a `PUT` waits up to 6 s and then gets 503.
-Cells that fail, or take over 90 s, fall back to the first option, and that graph goes when the log is half full.
+Cells that fail, or take over 90 s, fall back to the first option, and that graph's updates are [carried](bugs/outage-costs-a-dropped-graph.md). If its job has failed, it goes when the log is half full.
 
 **What the first plan missed.**
 
@@ -44,6 +44,6 @@ These are purged before their day is over:
 | which | when |
 |---|---|
 | the oldest dropped graphs | once all dropped graphs together took over twice the workers' memory for graphs, or a new graph makes more than [the limit](../docs/limits.md#sizes), dropped ones included |
-| one whose job kept failing, or that made no last checkpoint in 90 s | once the log, which it still needs, is half full |
+| one whose job kept failing | once the log, which it still needs, is half full |
 | one whose move to another grid keeps failing | at once |
 | one that was moving, had no result, or has lost its files | in a forced recovery |

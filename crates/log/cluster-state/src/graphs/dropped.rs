@@ -4,8 +4,8 @@
 //! ends in a checkpoint, and stop once that is stable. It then takes no cell's memory and needs nothing of the log, and its files
 //! are copied like any others when a disk is lost. To bring it back is to give its cells nodes again, as after a crash.
 //!
-//! Cells that fail or take too long are stopped without that checkpoint. The graph is still whole, but needs the log since its
-//! last one, and so is kept only until the log is half full.
+//! Cells that fail or take too long are stopped without that checkpoint. The graph is still whole, but needs its updates since
+//! the last one, which are [carried](crate::retention::carry). One whose job has failed is kept only until the log is half full.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -30,6 +30,8 @@ const SAVING_MS_MAX: u64 = 90_000;
 const CLOSE_WAIT_MS: u64 = SAVING_MS_MAX / 2;
 /// From this format on, a drop leaves the time of an open manual batch to its close.
 const DROP_DATES_NO_BATCH: FormatVersion = FormatVersion(18);
+/// From this format on, a filling log costs a dropped graph only if its job has failed.
+const UNSAVED_ARE_CARRIED: FormatVersion = FormatVersion(18);
 /// The graphs that are kept may together have filled the workers' memory this many times. The oldest then go early.
 const CLUSTERFULS_MAX: u64 = 2;
 /// Bounds the cluster state.
@@ -228,11 +230,20 @@ impl ClusterState {
         kept_bytes > CLUSTERFULS_MAX * quota_bytes
     }
 
-    /// Whether `measure` was stopped without its last checkpoint, and would soon have all writes refused.
+    /// Whether the cells of `measure` were stopped for want of time, as during an outage, and it keeps its updates in the log.
+    pub(crate) fn is_kept_unsaved(&self, measure: LayoutId) -> bool {
+        let layout_state = self.layout_state(measure);
+        self.format() >= UNSAVED_ARE_CARRIED
+            && self.is_dropped(measure)
+            && !self.runs(measure)
+            && !layout_state.is_halted
+            && layout_state.trail.first_needed().is_some()
+    }
+
+    /// Whether `measure` was stopped without its last checkpoint, and has to go now that the log is long.
     fn fills_log(&self, measure: LayoutId) -> bool {
-        let Some(first) = self.layout_state(measure).trail.first_needed().filter(|_| !self.runs(measure)) else {
-            return false;
-        };
+        let may_go = !self.runs(measure) && !self.is_kept_unsaved(measure);
+        let Some(first) = self.layout_state(measure).trail.first_needed().filter(|_| may_go) else { return false };
         let is_half_full = self.log_bytes() >= self.log_bytes_max() / 2 || self.log_entries() >= ENTRIES_MAX / 2;
         (is_half_full || self.skips.is_full())
             && self

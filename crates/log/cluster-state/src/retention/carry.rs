@@ -161,9 +161,10 @@ impl ClusterState {
         &self.carriers
     }
 
-    /// Whether the layout `measure` is of a slow graph, so that the log can be cut past its updates.
+    /// Whether the layout `measure` is of a slow or a stopped graph, so that the log can be cut past its updates.
     pub fn is_carried(&self, measure: LayoutId) -> bool {
         self.is_slow(self.placement().migration_from(measure).map_or(measure, |migration| migration.to))
+            || self.is_kept_unsaved(measure)
     }
 
     /// What to carry next, if the log is long and only slow or stuck graphs keep it from being cut.

@@ -1,7 +1,7 @@
 //! A dropped graph comes back whole.
 
 use axum::http::Method;
-use roundhouse_model::{Grid, NodeId};
+use roundhouse_model::{Grid, NodeId, mix};
 use roundhouse_plan::Cluster;
 use roundhouse_sim::Simulation;
 use serde_json::{Value, json};
@@ -16,7 +16,11 @@ struct Story {
 impl Story {
     /// Drops a graph just after it has been given edges, a capacity, a source and claims, none of which is in a checkpoint.
     fn with_berlin_dropped(node_count: usize, is_manual: bool) -> Self {
-        let cluster = Cluster { manual_batches: is_manual, round_delay_ms: 50, ..Cluster::of_size(node_count as _) };
+        Self::with_berlin_dropped_in(Cluster { manual_batches: is_manual, ..Cluster::of_size(node_count as _) })
+    }
+
+    fn with_berlin_dropped_in(cluster: Cluster) -> Self {
+        let (is_manual, cluster) = (cluster.manual_batches, Cluster { round_delay_ms: 50, ..cluster });
         let mut story = Self { sim: Simulation::start(&cluster, 1), is_manual };
         story.sim.hold_batch_open();
         story.sim.await_health();
@@ -116,6 +120,16 @@ fn an_undrop_publishes_no_half_of_a_manual_batch_and_goes_at_its_close() {
     story.assert_whole("berlin");
 }
 
+/// Expected to fail: see journal/bugs/undrop-closes-a-manual-batch.md.
+#[test]
+#[should_panic = "the undrop has closed the batch"]
+fn an_undrop_leaves_a_manual_batch_with_the_graphs_own_updates_open() {
+    let mut story = Story::with_berlin_dropped(3, true);
+    let open = story.read("status")["open_batch"].as_u64().unwrap();
+    story.status(Method::POST, "graphs/berlin/undrop");
+    assert_eq!(story.read("status")["open_batch"], open, "the undrop has closed the batch");
+}
+
 #[test]
 fn a_dropped_graph_outlives_a_power_cut_and_the_loss_of_every_disk_in_turn() {
     for (node_count, is_manual) in [(3, true), (5, false)] {
@@ -174,6 +188,42 @@ fn a_dropped_graph_whose_cells_could_make_no_last_checkpoint_comes_back_from_the
     story.sim.await_health();
     story.write("graphs/berlin/undrop", "");
     story.assert_whole("berlin");
+}
+
+#[test]
+fn a_graph_that_was_dropped_during_an_outage_outlives_many_logs_of_other_graphs_writes() {
+    let deletes = String::from_iter((0..4_000_u64).map(|id| format!("delete,{},{}\n", mix(id), mix(!id))));
+    for manual_batches in [false, true] {
+        let cluster = Cluster { manual_batches, log_bytes_max: Some(1 << 20), ..Cluster::of_size(16) };
+        let mut story = Story::with_berlin_dropped_in(cluster);
+        (3..16).for_each(|node| story.sim.machines.world.cut_power(NodeId(node)));
+        story.sim.run_for(100 * SECOND);
+        story.sim.machines.start_all();
+        story.sim.await_health();
+        for _ in 0..50 {
+            story.publish("compat", &deletes);
+        }
+        story.write("graphs/berlin/undrop", "");
+        story.assert_whole("berlin");
+    }
+}
+
+/// Expected to fail: see journal/bugs/outage-costs-a-dropped-graph.md.
+#[test]
+#[should_panic = "the repeat is not answered"]
+fn a_repeated_claim_is_answered_after_its_graph_was_dropped_during_an_outage() {
+    let mut story = Story { sim: Simulation::start(&Cluster::of_size(16), 1), is_manual: false };
+    story.sim.await_health();
+    story.create_with("insert,1,40");
+    let (path, claim) = ("graphs/berlin/matching/claims?producer=p&seq=1", r#"{"left":1,"right":40,"owner":7}"#);
+    assert_eq!(story.write(path, claim)["granted"], true);
+    (3..16).for_each(|node| story.sim.machines.world.cut_power(NodeId(node)));
+    story.insist(Method::DELETE, "graphs/berlin", "");
+    story.sim.run_for(100 * SECOND);
+    story.sim.machines.start_all();
+    story.sim.await_health();
+    story.sim.run_for(30 * SECOND);
+    assert_eq!(ask(&mut story.sim, 0, Method::POST, path, claim).0, 200, "the repeat is not answered");
 }
 
 /// A cluster whose `berlin` has text ids and one edge, and a gateway that is not the leader, nor that of the story.
