@@ -219,11 +219,13 @@ def test_a_release_never_overtakes_a_claim_of_unknown_outcome() -> None:
         client._gateways.patience_s = 0
         with pytest.raises(Unavailable):
             client.claim(12, 40, 7)
+        with pytest.raises(Unavailable):
+            client.claim(13, 40, 7)
         client._gateways.patience_s = 60
         with pytest.raises(RoundhouseError, match="unknown"):
-            client.claim(13, 40, 7)
+            client.insert("compat", [(13, 40)])
         client.release(12, 40, 7)
-    assert routes(requests) == [("claims", "1"), ("updates", "2")]
+    assert routes(requests) == [("claims", "1"), ("updates", "2")] and b'"12"' in requests[0][1]
 
 
 @contextmanager

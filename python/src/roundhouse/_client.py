@@ -71,6 +71,7 @@ from ._ticks import (
     ClaimTable,
     WeightedPairs,
     body_of,
+    declines_of,
     outcomes_of,
     read_claims,
     weighted_pairs_of,
@@ -375,15 +376,14 @@ class Client:
         terms = ({} if ttl_ms is None else {"ttl_ms": operator.index(ttl_ms)}) | ({"renew": True} if renew else {})
         terms |= {"if_unclaimed": True} if if_unclaimed else {}
         claim = replace(self._claim(graph, left, right, owner), terms=terms)
-        with self._producer.turn:
-            earlier = self._producer.place.unanswered
-            outcome = self._producer.claim(claim)
+        outcome, may_be_repeat = self._producer.claim(claim)
         self._seen.note(graph, outcome.batch)
         # A repeat gets the first answer, and the pair may be another's by now.
-        if outcome and isinstance(earlier, Claim) and earlier.terms == terms:
-            batch, is_held = self._look_up(claim, {})
-            if not is_held:
-                return replace(outcome, batch=batch, granted=False, reason="not_held")
+        if outcome and may_be_repeat:
+            with _unless_dropped():
+                batch, is_held = self._look_up(claim, {})
+                if not is_held:
+                    return replace(outcome, batch=batch, granted=False, reason="not_held")
         return outcome
 
     def claim_many(
@@ -423,20 +423,26 @@ class Client:
         if not listed:
             batch, _, ids = self._read(graph, "matching", {"min_batch": 0})
             return outcomes_of([], {"batch": batch, "outcomes": []}, ids)
-        with self._producer.turn:
-            is_repeat = self._producer.place.unanswered is not None
-            answer, headers = self._producer.claim_many(ClaimList(graph, body_of(listed)))
-        self._seen.note(graph, answer["batch"])
+        verdict = self._producer.judge(ClaimList(graph, body_of(listed)))
+        self._seen.note(graph, verdict.answer["batch"])
         # A graph that has been dropped since does not say what ids it had.
         are_numbers = all(claim[end].isdecimal() for claim in listed for end in ("left", "right"))
-        outcomes = outcomes_of(listed, answer, id_type(headers) if are_numbers else pa.string())
+        outcomes = outcomes_of(listed, verdict.answer, id_type(verdict.headers) if are_numbers else pa.string())
         # A repeat gets the first answer, and the pairs may be another's by now.
-        return without_ended(outcomes, self.claims(graph=graph)) if is_repeat and len(outcomes.granted) else outcomes
+        if verdict.may_be_repeat and any(granted or held for *_, granted, _, held in outcomes):
+            with _unless_dropped():
+                return without_ended(outcomes, self.claims(graph=graph))
+        return outcomes
 
     def decline(self, claims: ClaimTable, owner: int | None = None, *, graph: Graph = "compat", ttl_ms: int) -> Receipt:
         """Ends offers, and keeps each pair apart for `ttl_ms`. It does nothing to a pair that another owner holds."""
-        listed = read_claims(claims, {"owner": owner, "ttl_ms": ttl_ms})
-        return self.apply(graph, [("decline", it["left"], it["right"], it["owner"], it["ttl_ms"]) for it in listed])
+        return self._decline(graph, declines_of(claims, owner, ttl_ms))
+
+    def _decline(self, graph: Graph, updates: Updates) -> Receipt:
+        with self._producer.turn:
+            with self._producer.owing(partial(self._decline, graph, updates)):
+                self._producer.settle()
+            return self.apply(graph, updates)
 
     def release(self, left: Vertex, right: Vertex, owner: int, *, graph: Graph = "compat") -> Receipt:
         """Ends a claim, if `owner` holds it. That includes one whose outcome this client never learned.
@@ -827,6 +833,17 @@ class Client:
 
     def _claim(self, graph: Graph, left: Vertex, right: Vertex, owner: int) -> Claim:
         return Claim(graph, text_of(left), text_of(right), _owner(owner))
+
+
+@contextmanager
+def _unless_dropped() -> Iterator[None]:
+    """For the look-up of a grant. That of a dropped graph stands, as an undrop would bring it back."""
+    try:
+        yield
+    except Exception as error:
+        if not (isinstance(error, Refused) and error.status == 404):
+            error.add_note("This was granted, but may have ended since. Read the claims to find out.")
+            raise
 
 
 def _segment(vertex: Vertex) -> str:

@@ -110,7 +110,7 @@ def _columns_of_rows(rows: list[Any], ends: Sequence[str | None]) -> dict[str, A
     if kinds == {dict}:
         names = dict.fromkeys(name for row in rows for name in row)
         return _by_name((name, [row.get(name) for row in rows]) for name in names)
-    labels = {()} if kinds <= {tuple, list} else set(map(_field_names, rows))
+    labels = {()} if kinds <= {tuple, list} else set(map(field_names, rows))
     is_pair = len(labels) == 1 and all(len(fields) == len(set(fields)) == 2 for fields in labels)
     if telling := [fields for fields in labels if is_pair or {"src", "dst", "capacity"} & set(fields)]:
         if len(labels) > 1:
@@ -149,7 +149,7 @@ def weights_name(columns: Mapping[str, Any], name: str) -> str:
     return getattr(columns, "third_name", None) or next(other_names, name)
 
 
-def _field_names(row: Any) -> tuple[str, ...]:
+def field_names(row: Any) -> tuple[str, ...]:
     """Those of a named tuple, a database's row or a record of NumPy."""
     names = getattr(row, "_fields", None) or getattr(getattr(row, "dtype", None), "names", None)
     if not names and hasattr(row, "keys") and not isinstance(row, Mapping):

@@ -186,12 +186,14 @@ class Gateways:
         numbered: tuple[int, float] | None = None,
         writes_to: str | None = None,
         is_repeatable: bool = True,
+        on_repeat: Callable[[], None] = lambda: None,
         shows_bookmark: bool = False,
         timeout_s: float = FIRST_TIMEOUT_S,
     ) -> T:
         """Makes attempts until one succeeds, and `finish` has read what it needs of it. By default a `body` is posted.
 
         `in_doubt` says that an earlier call has sent the same request, with an unknown outcome.
+        `on_repeat` is called before each attempt that follows one whose outcome is unknown.
         A producer's request is `numbered`, with its `seq` and the time at which it was first sent.
         The first that `writes_to` a graph voids all that is on its way there, since that may be a killed run's.
         One that `shows_bookmark` fails if the cluster has lost what this client has seen.
@@ -211,6 +213,8 @@ class Gateways:
         # How many attempts have got a proxy's own 404, and how many never left.
         pages, unsent, is_new = 0, 0, not in_doubt
         while (left_s := deadline - time.monotonic()) > 0:
+            if in_doubt:
+                on_repeat()
             pause_s = min(_BACKOFF_STEP_S * failures, _BACKOFF_MAX_S)
             failures += 1
             try:

@@ -7,7 +7,7 @@ import secrets
 import threading
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass, field, replace
 from typing import Any
 from urllib.parse import quote
@@ -53,6 +53,16 @@ class ClaimList:
 
     graph: str
     body: bytes
+
+
+@dataclass(frozen=True)
+class Verdict:
+    """The answer to a request for pairs."""
+
+    answer: Any
+    headers: Mapping[str, str]
+    may_be_repeat: bool
+    """Whether it may be that of an earlier attempt, so that its pairs may be another's by now."""
 
 
 @dataclass(frozen=True)
@@ -161,46 +171,45 @@ class Producer:
             )
             return self._finish(in_doubt=False)
 
-    def claim(self, claim: Claim) -> ClaimOutcome:
-        """Has a claim judged until it is not contended. If its outcome was left unknown, this learns that first."""
+    def claim(self, claim: Claim) -> tuple[ClaimOutcome, bool]:
+        """Has a claim judged until it is not contended. With the outcome comes whether that may be a repeat's."""
+        with self.turn:
+            for _ in range(_JUDGEMENTS_MAX):
+                verdict = self.judge(claim)
+                if (outcome := ClaimOutcome._of(verdict.answer)).reason != "contended":
+                    break
+            return outcome, verdict.may_be_repeat
+
+    def judge(self, claim: Claim | ClaimList) -> Verdict:
+        """Has a request for pairs judged once. If its outcome was left unknown, this learns it."""
         graph_path(claim.graph)
         with self.turn, self._alone():
+            earlier = None if self._owed else self.place.unanswered
             # An offer whose outcome was left unknown must not answer for its confirmation.
-            if (
-                (earlier := self.place.unanswered) == claim
-                and isinstance(earlier, Claim)
-                and earlier.terms != claim.terms
-                and not self._owed
-            ):
-                self._post_claim(in_doubt=True)
-            for _ in range(_JUDGEMENTS_MAX):
-                outcome = ClaimOutcome._of(self._judge(claim)[0])
-                if outcome.reason != "contended":
-                    break
-            return outcome
-
-    def claim_many(self, claims: ClaimList) -> tuple[Any, Mapping[str, str]]:
-        """The answer to a list, and its headers. If that was left unknown, this learns it."""
-        graph_path(claims.graph)
-        with self.turn, self._alone():
-            return self._judge(claims)
-
-    def _judge(self, claim: Claim | ClaimList) -> tuple[Any, Mapping[str, str]]:
-        if not (in_doubt := self.place.unanswered == claim and not self._owed):
+            if earlier is not None and (earlier.graph, earlier.body) == (claim.graph, claim.body):
+                return self._post_claim(in_doubt=True)
+            if earlier is not None:
+                self._finish_claim()
             self._begin(claim.graph)
             self.place = replace(self.place, unanswered=claim)
-        return self._post_claim(in_doubt)
+            return self._post_claim(in_doubt=False)
 
-    def settle(self, claim: Claim) -> None:
-        """Makes sure that `claim` is not still on its way. A release that overtook it would release nothing."""
+    def settle(self, released: Claim | None = None) -> None:
+        """Makes sure that no claim is still on its way. A release that overtook it would release nothing."""
         with self.turn, self._alone():
             # This release takes the place of one that was broken off, unless it will be turned away.
-            is_next = self.place.unsaved is None and self.place.unanswered in (None, claim)
-            if is_next and all(owed.releases == claim for owed in self._owed):
+            if released and self.place.unsaved is None and all(owed.releases == released for owed in self._owed):
                 self._owed = []
-            if self.place.unanswered == claim:
-                with suppress(Forgotten):
-                    self._post_claim(in_doubt=True)
+            if self.place.unanswered is not None:
+                self._finish_claim()
+
+    def _finish_claim(self) -> None:
+        """Ends the doubt about the last claim for another call, which is told only of what concerns it too."""
+        try:
+            self._post_claim(in_doubt=True)
+        except (Refused, Forgotten) as error:
+            if error is self._loss:
+                raise
 
     def owe(self, go_on: Callable[[], Receipt], releases: Claim | None = None) -> None:
         """Has `resume` call `go_on`, after all that it has to do already."""
@@ -317,9 +326,11 @@ class Producer:
     def _target(self, graph: str, route: str, ahead: int = 0) -> str:
         return f"{graph_path(graph)}/{route}?producer={quote(self.place.name)}&seq={self.place.next_seq + ahead}"
 
-    def _post_claim(self, in_doubt: bool) -> tuple[Any, Mapping[str, str]]:
+    def _post_claim(self, in_doubt: bool) -> Verdict:
         place, claim, started_at = self.place, self.place.unanswered, self._now()
         assert claim is not None
+        # Under the user's name, the first request may be an earlier run's last.
+        may_be_inherited, repeated = not self._is_anonymous and place.last_batch is None, threading.Event()
         try:
             answer, headers = self._gateways.call(
                 self._target(claim.graph, "matching/claims"),
@@ -330,6 +341,7 @@ class Producer:
                 numbered=(place.next_seq, place.sent_at),
                 writes_to=claim.graph,
                 shows_bookmark=True,
+                on_repeat=repeated.set,
             )
         except (Refused, Unreachable, Forgotten, HistoryChanged) as error:
             if self._has_lost_its_place(error):
@@ -347,7 +359,7 @@ class Producer:
             raise
         self.place = _Place(place.name, place.next_seq + 1, started_at, last_batch=answer["batch"])
         self._seen.check_write(claim.graph, answer["batch"], headers, self._floor)
-        return answer, headers
+        return Verdict(answer, headers, may_be_inherited or repeated.is_set())
 
     def _finish(self, in_doubt: bool) -> Receipt:
         try:

@@ -154,8 +154,8 @@ class _Tabular(_Answer):
 
         return polars.DataFrame(self.table)
 
-    def _rows(self) -> Iterator[tuple[Any, ...]]:
-        return zip(*self.table.to_pydict().values(), strict=True)
+    def _rows(self, names: Sequence[str] | None = None) -> Iterator[tuple[Any, ...]]:
+        return zip(*(self.table if names is None else self.table.select(names)).to_pydict().values(), strict=True)
 
 
 @dataclass(frozen=True)
@@ -196,7 +196,7 @@ class Claims(_Tabular):
     """Claims, in no order, with the columns `left`, `right` and `owner`."""
 
     def __iter__(self) -> Iterator[tuple[Vertex, Vertex, int]]:
-        return self._rows()
+        return self._rows(["left", "right", "owner"])
 
 
 @dataclass(frozen=True)

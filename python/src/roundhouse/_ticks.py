@@ -4,21 +4,24 @@ from __future__ import annotations
 
 import json
 import operator
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass
 from typing import Any, TypeAlias
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from ._columns import is_a
+from ._columns import belie_their_order, columns_of, field_names, is_a, sequence_of
 from ._events import _columns, _table
 from ._ids import Vertex, text_of
 from ._results import Claims, Proposals, _Tabular
+from ._roles import role_of
 
 ClaimTable: TypeAlias = Any
 """A table, a dict of columns, or rows as dicts, with `left` and `right`, and perhaps `owner`, `ttl_ms`, `renew`,
 `if_unclaimed` and `group`. Or tuples of (left, right), or of (left, right, owner)."""
+
+_OUTCOME = ["left", "right", "owner", "granted", "reason", "held"]
 
 _PASSED_OVER = ("weight", "granted", "reason", "held")
 """The other columns of this module's own tables, which can so be claimed as they are."""
@@ -38,15 +41,17 @@ class ClaimOutcomes(_Tabular):
 
     A claim is `held` if it is refused, but its owner has the pair from another claim. So are those with the
     reason `unknown`, which a late repeat may give if the owner has all pairs of a group, perhaps by other requests.
+
+    If the claims had groups, the table ends with `group`, so that it can be claimed again. Its tuples leave that out.
     """
 
     def __iter__(self) -> Iterator[tuple[Vertex, Vertex, int, bool, str | None, bool]]:
-        return self._rows()
+        return self._rows(_OUTCOME)
 
     @property
     def granted(self) -> Claims:
-        """Those that are granted."""
-        return Claims(self.batch, self.table.filter(self.table["granted"]).select(["left", "right", "owner"]))
+        """Those that are granted, with their groups."""
+        return Claims(self.batch, self.table.filter(self.table["granted"]).drop_columns(_OUTCOME[3:]))
 
 
 def weighted_pairs_of(batch: int, lines: bytes, ids: pa.DataType) -> WeightedPairs:
@@ -79,6 +84,12 @@ def read_claims(claims: ClaimTable, defaults: Mapping[str, Any]) -> list[dict[st
     return listed
 
 
+def declines_of(offers: ClaimTable, owner: int | None, ttl_ms: int) -> list[tuple[Any, ...]]:
+    """The updates that decline some offers. A duration in their table is how long they were to last."""
+    listed = read_claims(offers, {"owner": owner})
+    return [("decline", it["left"], it["right"], it["owner"], _whole(ttl_ms)) for it in listed]
+
+
 def body_of(claims: Sequence[Mapping[str, Any]]) -> bytes:
     """The request for those."""
     return json.dumps({"claims": claims}, ensure_ascii=False, separators=(",", ":")).encode()
@@ -90,37 +101,56 @@ def outcomes_of(claims: Sequence[Mapping[str, Any]], answer: Mapping[str, Any], 
     columns["owner"] = pa.array([claim["owner"] for claim in claims], pa.uint64())
     for name, usual, kind in ("granted", False, pa.bool_()), ("reason", None, pa.string()), ("held", False, pa.bool_()):
         columns[name] = pa.array([outcome.get(name, usual) for outcome in answer["outcomes"]], kind)
+    if any("group" in claim for claim in claims):
+        columns["group"] = pa.array([claim.get("group") for claim in claims], pa.uint64())
     return ClaimOutcomes(answer["batch"], pa.table(columns))
 
 
 def without_ended(outcomes: ClaimOutcomes, standing: Claims) -> ClaimOutcomes:
-    """The same, except that a pair which is no longer among the `standing` claims is `not_held`."""
+    """The same, except that a pair which is no longer among the `standing` claims is `not_held`, and ends its group."""
     rows, held = outcomes.table.to_pylist(), set(standing)
     ended = [row for row in rows if row["granted"] or row["held"]]
     ended = [row for row in ended if (row["left"], row["right"], row["owner"]) not in held]
     for row in ended:
         row.update(granted=False, reason="not_held", held=False)
+    broken_groups = {row.get("group") for row in ended} - {None}
+    for row in rows:
+        if row.get("group") in broken_groups and (row["granted"] or row["reason"] == "unknown"):
+            row.update(granted=False, reason="group", held=True)
     return ClaimOutcomes(standing.batch, pa.Table.from_pylist(rows, outcomes.table.schema)) if ended else outcomes
 
 
-def _columns_of(claims: ClaimTable) -> Mapping[str, Any]:
+def _columns_of(claims: ClaimTable) -> Mapping[str, list[Any]]:
     if is_a(claims, "pandas", "DataFrame"):
-        return {name: list(column.astype(object).where(column.notna(), None)) for name, column in claims.items()}
-    if hasattr(claims, "__arrow_c_stream__"):
-        return dict(pa.table(claims).to_pydict())
-    if isinstance(claims, Mapping):
-        return {name: list(values) for name, values in claims.items()}
-    rows = [_named(row) for row in claims]
-    return {name: [row.get(name) for row in rows] for name in dict.fromkeys(name for row in rows for name in row)}
+        # An index with a column's name holds a part of each claim. Any other only labels the rows.
+        levels = [name for name in claims.index.names if str(name).lower() in _TAKEN and name not in claims.columns]
+        claims = (claims.reset_index(levels) if levels else claims).reset_index(drop=True)
+    elif not (isinstance(claims, Mapping) or hasattr(claims, "__arrow_c_stream__")):
+        rows = [_named(row) for row in claims]
+        return {name: [row.get(name) for row in rows] for name in dict.fromkeys(name for row in rows for name in row)}
+    columns = columns_of(claims)
+    return {name: _values_of(sequence_of(columns, name)) for name in columns}
+
+
+def _values_of(column: Any) -> list[Any]:
+    if is_a(column, "pandas", "Series"):
+        return list(column.astype(object).where(column.notna(), None))
+    return list(column.to_pylist() if isinstance(column, pa.Array | pa.ChunkedArray) else column)
 
 
 def _named(row: Any) -> Mapping[str, Any]:
     if isinstance(row, Mapping):
         return row
-    if hasattr(row, "_asdict"):
-        return dict(row._asdict())
-    if isinstance(row, str | bytes) or len(row) not in (2, 3):
+    names = field_names(row)
+    if hasattr(row, "_asdict") or any(name.lower() in (*_TAKEN, *_PASSED_OVER) for name in names):
+        if len(set(names)) < len(names):
+            raise ValueError(f"the fields {names} have a name twice")
+        return dict(zip(names, row, strict=True))
+    # Text has a length and items too, and a set has no order.
+    if isinstance(row, str | bytes | bytearray | Set) or len(row) not in (2, 3):
         raise TypeError(f"a claim is (left, right), (left, right, owner) or a dict, not {row!r}")
+    if names and (belie_their_order(*names[:2]) or any(role_of(name) not in ("owner", "other") for name in names[2:])):
+        raise ValueError(f"the fields {names} do not seem to be in the order (left, right, owner)")
     return dict(zip(_TAKEN, row, strict=False))
 
 

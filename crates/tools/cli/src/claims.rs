@@ -60,6 +60,10 @@ pub struct Settle {
 }
 
 impl Settle {
+    pub fn is_given(&self) -> bool {
+        self.settle.is_some()
+    }
+
     pub fn producer(self, client: &Client) -> Result<Producer> {
         let resumed = self.settle.map(|(name, seq, sent_at)| doubt::resume(client, &name, seq, sent_at)).transpose()?;
         // A claim of a command that was killed must not land behind this one, nor behind a release.

@@ -8,6 +8,7 @@
 //! copy can do no harm. When it says that the ticket is void, no attempt that showed it is in doubt any more.
 
 use std::collections::VecDeque;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::{Duration, UNIX_EPOCH};
@@ -93,6 +94,8 @@ pub struct Call {
     pub after: Option<Batch>,
     /// Further headers, by name.
     pub headers: &'static [(&'static str, &'static str)],
+    /// It is set once an attempt has begun while an earlier one may have been applied.
+    pub was_repeated: AtomicBool,
 }
 
 impl Call {
@@ -106,6 +109,7 @@ impl Call {
             shows_bookmark: false,
             after: None,
             headers: &[],
+            was_repeated: AtomicBool::new(false),
         }
     }
 
@@ -257,6 +261,7 @@ impl<I: VertexId> Client<I> {
                 let gateway = rotation.pick(now, self.options.sticky);
                 drop(rotation);
                 self.probe_gateways(false);
+                call.was_repeated.fetch_or(standing.in_doubt || !attempts.is_empty(), Relaxed);
                 attempts.truncate(ATTEMPTS_IN_FLIGHT_MAX - 1);
                 let outcome = self.attempt(gateway, call, standing.header(), finish).boxed();
                 sent_count += 1;

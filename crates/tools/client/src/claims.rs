@@ -127,6 +127,14 @@ pub enum Reason {
     Unknown,
 }
 
+/// What a look-up has found, if its graph is still there. If not, a grant stands, as an undrop would bring it back.
+pub(crate) fn unless_dropped<T>(found: Result<T, Error>) -> Result<Option<T>, Error> {
+    match found {
+        Err(Error::Refused { status: 404, .. }) => Ok(None),
+        found => found.map(Some),
+    }
+}
+
 impl Producer {
     /// Has `claim` judged once, and waits for the outcome.
     ///
@@ -144,16 +152,12 @@ impl Producer {
         terms: ClaimTerms,
     ) -> Result<ClaimOutcome, Error> {
         let body = serde_json::to_vec(&Asking { claim: &claim, terms }).expect("a claim is plain data").into();
-        let mut post = Post::new(graph, "matching/claims", body);
-        post.is_slow = true;
-        let is_repeat = self.sent_at().is_some();
-        let outcome: ClaimOutcome =
-            if self.is_owing(&post) { self.repeat(post).await } else { self.begin(post).await }?;
+        let (outcome, is_repeat): (ClaimOutcome, _) = self.judge(graph, body).await?;
         self.client.shared.seen.lock().note(graph, outcome.batch);
         // A repeat gets the first answer, and the pair may be another's by now.
         if is_repeat && outcome.granted {
-            let now = self.client.with_ids().on(graph).left(Id::from(&*claim.left.to_string()), At::Latest).await?;
-            if !claim.is_held_in(&now) {
+            let now = self.client.with_ids().on(graph).left(Id::from(&*claim.left.to_string()), At::Latest).await;
+            if let Some(now) = unless_dropped(now)?.filter(|now| !claim.is_held_in(now)) {
                 return Ok(ClaimOutcome { batch: now.batch, granted: false, reason: Some(Reason::NotHeld) });
             }
         }

@@ -99,7 +99,7 @@ pub(crate) struct Post {
     path: String,
     body: Bytes,
     /// Whether its answer comes only with the result of its batch.
-    pub is_slow: bool,
+    is_slow: bool,
 }
 
 impl Post {
@@ -140,6 +140,8 @@ pub struct Producer {
     sending: Sending,
     /// A name, and the id of the only graph that its updates may go to.
     kept_to: Option<(Graph, u64)>,
+    /// Whether its last request had to be repeated.
+    has_repeated: bool,
     /// What each of its requests has besides.
     headers: &'static [(&'static str, &'static str)],
 }
@@ -179,6 +181,7 @@ impl Producer {
             early,
             sending,
             kept_to: None,
+            has_repeated: false,
             headers: &[],
         }
     }
@@ -370,13 +373,22 @@ impl Producer {
         Ok(serde_json::from_value(self.repeat(post).await?).ok())
     }
 
+    /// Has the claims in `body` judged once. With the answer comes whether it may be a repeat's, and so of long ago.
+    pub(crate) async fn judge<T: DeserializeOwned>(&mut self, graph: Graph, body: Bytes) -> Result<(T, bool), Error> {
+        let post = Post { is_slow: true, ..Post::new(graph, "matching/claims", body) };
+        // Under the user's name, the first request may be an earlier run's last.
+        let may_be_inherited = self.last_used.is_none() && self.last_batch.is_none();
+        let answer = if self.is_owing(&post) { self.repeat(post).await } else { self.begin(post).await }?;
+        Ok((answer, may_be_inherited || self.has_repeated))
+    }
+
     /// Whether `post` is the request whose outcome is unknown.
-    pub(crate) fn is_owing(&self, post: &Post) -> bool {
+    fn is_owing(&self, post: &Post) -> bool {
         self.unsettled.as_ref() == Some(post)
     }
 
     /// Sends that request again.
-    pub(crate) async fn repeat<T: DeserializeOwned>(&mut self, post: Post) -> Result<T, Error> {
+    async fn repeat<T: DeserializeOwned>(&mut self, post: Post) -> Result<T, Error> {
         self.post(post, Repeat::Owed).await
     }
 
@@ -404,6 +416,7 @@ impl Producer {
             let Placed { batch } = serde_json::from_slice(&body).map_err(bad)?;
             Ok((serde_json::from_slice(&body).map_err(bad)?, batch, headers))
         });
+        self.has_repeated = call.was_repeated.into_inner();
         if is_known(&outcome) {
             (self.unsettled, self.sent_at) = (None, None);
             self.next_seq += u64::from(outcome.is_ok());

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use roundhouse_model::{Batch, Update};
 use serde::{Deserialize, Serialize};
 
-use crate::producer::Post;
+use crate::claims::unless_dropped;
 use crate::reads::whole;
 use crate::{
     At, Claim, ClaimTerms, Client, Decimal, Error, Graph, Id, Ids, NamedUpdate, Pair, Producer, Reason, Row, Rows,
@@ -104,7 +104,8 @@ impl Producer {
     /// Has `claims` judged once, in one batch and in their order, and waits for the outcomes. A contended one is not made again.
     ///
     /// After [`Error::Unavailable`], or if the future is dropped, the pairs may be held. Send the same list again to learn whether
-    /// they are: that is a repeat, and is not judged twice. A grant that has ended since gives [`Reason::NotHeld`].
+    /// they are: that is a repeat, and is not judged twice. A grant that has ended since gives [`Reason::NotHeld`], and the rest of
+    /// its group [`Reason::Group`].
     pub async fn claim_many<I: VertexId>(
         &mut self,
         graph: Graph,
@@ -115,31 +116,48 @@ impl Producer {
             claims: T,
         }
         let body = serde_json::to_vec(&List { claims }).expect("claims are plain data").into();
-        let mut post = Post::new(graph, "matching/claims", body);
-        post.is_slow = true;
-        let is_repeat = self.sent_at().is_some();
-        let mut answer: ClaimOutcomes =
-            if self.is_owing(&post) { self.repeat(post).await } else { self.begin(post).await }?;
+        let (mut answer, is_repeat): (ClaimOutcomes, _) = self.judge(graph, body).await?;
         if answer.outcomes.len() != claims.len() {
             return Err(Error::BadAnswer("it does not have an outcome for each claim".into()));
         }
         self.client.shared.seen.lock().note(graph, answer.batch);
         // A repeat gets the first answer, and the pairs may be another's by now.
         if is_repeat && answer.outcomes.iter().any(|it| it.granted || it.held) {
-            let (batch, standing) = self.client.with_ids::<Id>().on(graph).all_claims(At::Latest).await?;
-            let standing = BTreeSet::from_iter(standing);
-            for (ListedClaim { claim, .. }, outcome) in claims.iter().zip(&mut answer.outcomes) {
-                let as_ids = |ids| {
-                    let [left, right] = [&claim.left, &claim.right].map(|id| Id::from_written(&id.to_string(), ids));
-                    Some(Claim { left: left?, right: right?, owner: claim.owner })
-                };
-                let stands = [Ids::Number, Ids::Text].into_iter().filter_map(as_ids).any(|it| standing.contains(&it));
-                if (outcome.granted || outcome.held) && !stands {
-                    *outcome = ListedOutcome { granted: false, reason: Some(Reason::NotHeld), held: false };
-                    answer.batch = batch;
-                }
+            let now = self.client.with_ids::<Id>().on(graph).all_claims(At::Latest).await;
+            if let Some((batch, standing)) = unless_dropped(now)? {
+                answer.take_back_ended(claims, batch, &BTreeSet::from_iter(standing));
             }
         }
         Ok(answer)
+    }
+}
+
+impl ClaimOutcomes {
+    /// Refuses the `claims` that are no longer among those `standing` at `batch`, and with each the rest of its group.
+    fn take_back_ended<I: VertexId>(
+        &mut self,
+        claims: &[ListedClaim<I>],
+        batch: Batch,
+        standing: &BTreeSet<Claim<Id>>,
+    ) {
+        let mut broken_groups = BTreeSet::new();
+        for (ListedClaim { claim, group, .. }, outcome) in claims.iter().zip(&mut self.outcomes) {
+            let as_ids = |ids| {
+                let [left, right] = [&claim.left, &claim.right].map(|id| Id::from_written(&id.to_string(), ids));
+                Some(Claim { left: left?, right: right?, owner: claim.owner })
+            };
+            let stands = [Ids::Number, Ids::Text].into_iter().filter_map(as_ids).any(|it| standing.contains(&it));
+            if (outcome.granted || outcome.held) && !stands {
+                *outcome = ListedOutcome { granted: false, reason: Some(Reason::NotHeld), held: false };
+                self.batch = batch;
+                broken_groups.extend(*group);
+            }
+        }
+        for (ListedClaim { group, .. }, outcome) in claims.iter().zip(&mut self.outcomes) {
+            let speaks_for_group = outcome.granted || outcome.reason == Some(Reason::Unknown);
+            if speaks_for_group && group.is_some_and(|group| broken_groups.contains(&group)) {
+                *outcome = ListedOutcome { granted: false, reason: Some(Reason::Group), held: true };
+            }
+        }
     }
 }

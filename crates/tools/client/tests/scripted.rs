@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use axum::http::{Response, Uri};
 use parking_lot::Mutex;
 use roundhouse_client::{
-    At, Batch, Body, Change, Claim, ClaimOutcome, Client, Error, Graph, Op, Options, Receipt, Update,
+    At, Batch, Body, Change, Claim, ClaimOutcome, Client, Error, Graph, Op, Options, Reason, Receipt, Update,
 };
 
 const SAVED: Reply = Reply::Chunks(&[r#"{"batch": 41, "position": 7}"#]);
@@ -313,6 +313,18 @@ async fn a_claim_of_unknown_outcome_cannot_be_released_until_it_is_repeated() {
 }
 
 #[tokio::test]
+async fn a_grant_that_came_only_at_the_second_attempt_is_looked_up() {
+    let granted = Reply::Chunks(&[r#"{"batch": 4, "granted": true}"#]);
+    let anothers = Reply::Chunks(&[r#"{"batch": 41, "left": 12, "right": 40, "owner": 8}"#]);
+    // The second graph has been dropped, and an undrop would bring its claim back.
+    for (now, reason) in [(anothers, Some(Reason::NotHeld)), (Reply::Status(404), None)] {
+        let (_, client) = Script::serve(&[Reply::Status(503), granted, now], unhurried()).await;
+        let outcome = client.producer().claim(Graph::Compat, Claim { left: 12, right: 40, owner: 7 }).await.unwrap();
+        assert_eq!((outcome.granted, outcome.reason), (reason.is_none(), reason));
+    }
+}
+
+#[tokio::test]
 async fn no_read_goes_back_before_the_outcome_of_a_claim() {
     let replies = [Reply::Chunks(&[r#"{"batch": 41, "granted": true}"#]), Reply::Chunks(&[""])];
     let (script, client) = Script::serve(&replies, unhurried()).await;
@@ -326,10 +338,12 @@ async fn no_read_goes_back_before_the_outcome_of_a_claim() {
 async fn a_claim_that_is_judged_before_a_batch_already_seen_fails_unless_it_may_be_a_repeat() {
     let [late, early] =
         [Reply::Chunks(&[r#"{"batch": 41, "granted": true}"#]), Reply::Chunks(&[r#"{"batch": 3, "granted": true}"#])];
-    let (script, client) = Script::serve(&[late, early, early], unhurried()).await;
+    let held = Reply::Chunks(&[r#"{"batch": 41, "left": 1, "right": 2, "owner": 7}"#]);
+    let (script, client) = Script::serve(&[late, early, held, early], unhurried()).await;
     let (mut producer, claim) = (client.producer(), Claim { left: 1, right: 2, owner: 7 });
     producer.claim(Graph::Compat, claim).await.unwrap();
-    client.resume_producer("p", 1).unwrap().claim(Graph::Compat, claim).await.unwrap();
+    assert!(client.resume_producer("p", 1).unwrap().claim(Graph::Compat, claim).await.unwrap().granted);
+    assert!(script.requests.lock().pop().unwrap().1.contains("/left/1"));
     for _ in 0..2 {
         assert!(matches!(producer.claim(Graph::Compat, claim).await, Err(Error::HistoryChanged(_))));
     }

@@ -3,6 +3,7 @@
 //! A thread reads rows and checks them by the gateway's own rules, and one producer sends them in order. So whatever
 //! stops a load, what it saved is the file's first so many rows, and at most two requests after them are in doubt.
 
+mod claims;
 mod columns;
 mod csv;
 mod decimals;
@@ -40,6 +41,8 @@ use anyhow::{Context, Result, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use roundhouse_client::{At, Client, Decimal, Definition, Graph, Ids, NamedUpdate};
 
+pub(crate) use self::claims::read_claims;
+pub(crate) use self::csv::Dialect;
 pub(crate) use self::ids::csv_ends;
 use self::report::{Doubt, Report, StartOver};
 use self::send::Sender;
