@@ -85,7 +85,7 @@ impl Reader {
             // Any column of whole numbers may stand here.
             until_ms: self.column("group"),
             padding: Vec::new(),
-            kinds: ["renew", "if_unclaimed"].into_iter().filter_map(|name| self.column(name)).collect(),
+            unknown: ["renew", "if_unclaimed"].into_iter().filter_map(|name| self.column(name)).collect(),
         })
     }
 
