@@ -40,6 +40,8 @@ def dispatch(client: Client, number: int) -> None:
     """Each tick takes a few requests, however many loads there are. Doing any of it again after a crash is harmless."""
     # Each run is an owner of its own, so one that was only paused cannot decline what its successor has booked.
     owner, ringing = random.randrange(2**32) * NUMBERS + number, dict[tuple[int, int], float]()
+    # Any write voids what a killed run has on its way, and a read after it shows what that run has delivered.
+    saved = client.release(0, 0, owner, graph=GRAPH)
     while True:
         answered = [pair for pair, answer_at in ringing.items() if answer_at <= time.time()]
         ringing = {pair: answer_at for pair, answer_at in ringing.items() if pair not in answered}
@@ -49,7 +51,8 @@ def dispatch(client: Client, number: int) -> None:
             if not is_booked:
                 say("lapsed", load, truck, number)
         # What does not run out is booked, perhaps by an earlier run. That one's offers end by themselves.
-        trips = [(load, truck) for load, truck, by in client.claims(timed=False, graph=GRAPH) if by % NUMBERS == number]
+        bookings = client.claims(timed=False, graph=GRAPH, after=saved)
+        trips = [(load, truck) for load, truck, by in bookings if by % NUMBERS == number]
         for load, truck in trips:
             say("booked", load, truck, number)
         proposals = client.pairs(graph=GRAPH, claimed=False)
@@ -58,7 +61,7 @@ def dispatch(client: Client, number: int) -> None:
         for load, truck in trips:
             say("delivered", load, truck, number)
         # This frees the trucks, and no late position brings a load back.
-        client.apply(GRAPH, [("retire_left", load, DELIVERED_MS) for load, _ in trips])
+        saved = client.apply(GRAPH, [("retire_left", load, DELIVERED_MS) for load, _ in trips])
 
 
 def say(*words: object) -> None:

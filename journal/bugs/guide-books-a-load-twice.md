@@ -15,5 +15,9 @@ The example reads its bookings in every tick, and each run is an owner of its ow
 
 **What is left.** Over HTTP, in Rust and in the commands, a tick must ask for the condition. A plain claim still sets a new duration, as the contract has always said.
 
+**A mistake in that fix.** The example read its bookings from the newest result, which need not show its last write. So it sent a truck again for a load that it had just delivered, also after a restart.
+Its own test failed once on a busy machine, and a run with kills and pauses had 78 such lines among 400 loads. It now begins with a write, and reads after the last receipt.
+`test_the_example_sends_no_truck_for_a_load_that_it_has_delivered` shows both cases.
+
 **Tests.** `reads_tell_an_offer_from_a_booking_and_a_tick_leaves_the_booking_alone`, `so_is_one_with_claims_for_unclaimed_loads`, and the last two in `python/tests/test_ticks.py`.
 The simulation holds each `until_ms` against its model, and `an_offer_that_looks_like_a_booking_is_caught` plants the bug.

@@ -18,4 +18,4 @@ The command's own parser is gone: `load/claims.rs` reads rows from the same `Tab
 
 **Cost.** `claim-many` first asks what ids the graph has. A pipe's last line needs its newline, and a name such as `NULL` its quotes, as for `load`.
 
-**Tests.** The last six of `python/tests/test_bookings.py`.
+**Tests.** `test_offers_keep_their_groups_when_they_are_confirmed`, and the five after it.

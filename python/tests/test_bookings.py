@@ -1,6 +1,7 @@
 """What both clients tell a dispatcher after lost answers, and how they read its tables."""
 
 import re
+import runpy
 import sqlite3
 import time
 from collections.abc import Callable, Iterator
@@ -8,13 +9,14 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 from subprocess import CompletedProcess, run
 from threading import Event
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
-from conftest import PATIENCE_S, PROGRAM, Cluster, eventually
+from conftest import PATIENCE_S, PROGRAM, ROOT, Cluster, Start, eventually
 from proxy import proxied
 
 from roundhouse import Client, Unavailable
@@ -199,3 +201,32 @@ def test_the_command_takes_every_name_that_matching_prints_and_no_missing_one(cl
     cluster.run(*claim, stdin=b"left,right\nNULL,NULL\n", fails=True)
     cluster.run(*claim, stdin=cluster.run("matching", "--graph", "g", "--pairs", "--unclaimed").stdout)
     assert sorted(client.claims(graph="g")) == [(name, name, 7) for name in sorted(names)]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_the_example_sends_no_truck_for_a_load_that_it_has_delivered(
+    start: Start, monkeypatch: pytest.MonkeyPatch, is_restarted: bool
+) -> None:
+    class Stopped(Exception):
+        pass
+
+    # A result then comes long after the receipt of the write that it shows.
+    cluster = start(1, "--round-delay", "200ms")
+    client, example = cluster.client(), runpy.run_path(str(ROOT / "examples/dispatch/__main__.py"))
+    client.create_graph("dispatch", weighted=True)
+    client.insert("dispatch", [(1, 100, 9)])
+    assert client.claim(1, 100, owner=1, graph="dispatch")
+    if is_restarted:
+        client.apply("dispatch", [("retire_left", 1, 600_000)])
+    told, ticks = list[object](), iter(range(2))
+
+    def pause(_: float) -> None:
+        if next(ticks, None) is None:
+            raise Stopped
+
+    names = example["dispatch"].__globals__
+    monkeypatch.setitem(names, "time", SimpleNamespace(time=time.time, sleep=pause))
+    monkeypatch.setitem(names, "say", lambda event, *_: told.append(event))
+    with pytest.raises(Stopped):
+        example["dispatch"](cluster.client(), 1)
+    assert told == ([] if is_restarted else ["booked", "delivered"])
