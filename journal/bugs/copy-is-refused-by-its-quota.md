@@ -8,6 +8,8 @@
 
 **Fix.** A copy gets its quota last.
 
+An outside test of the fix found that `--again` and an empty twin were then refused for their quotas. A copy's quota is no longer compared, and is lifted while it fills.
+
 **Cost.** None.
 
 **Test.** `test_a_copy_is_filled_before_it_gets_the_quota`.

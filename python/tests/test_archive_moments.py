@@ -89,8 +89,10 @@ def test_a_copy_is_filled_before_it_gets_the_quota(cluster: Cluster, tmp_path: P
     expected = state(client, "city", after=client.insert("city", [(it, it) for it in range(20_000)]))
     client.set_quota("city", 1 << 20)
     cluster.run("backup", tmp_path / "backup")
-    cluster.run("restore", tmp_path / "backup", "--graph", "city", "--as", "copy")
-    assert state(client, "copy") == expected and client.graphs()["copy"] == client.graphs()["city"]
+    client.create_graph("twin", max_bytes=1 << 20)
+    for copy, *flags in (["copy"], ["copy", "--again"], ["twin"]):
+        cluster.run("restore", tmp_path / "backup", "--graph", "city", "--as", copy, *flags)
+        assert state(client, copy) == expected and client.graphs()[copy] == client.graphs()["city"]
 
 
 def test_a_base_may_have_more_claims_on_a_truck_than_its_one_place(cluster: Cluster, tmp_path: Path) -> None:

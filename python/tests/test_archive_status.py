@@ -155,3 +155,14 @@ def test_a_follower_finds_a_leader_that_has_joined_since_its_last_round(start: S
         reader.reach(cluster.client().insert("compat", [(2, 2)]).batch)
     finally:
         follower.kill()
+
+
+def test_the_next_leader_has_forgotten_an_archive_that_was_given_up(start: Start, tmp_path: Path) -> None:
+    cluster = start(3)
+    with following(cluster, tmp_path / "archive") as follower:
+        follower.stop()
+    cluster.run("backup", "--unfollow")
+    leader = cluster.status()["leader"]
+    cluster.signal(signal.SIGKILL, leader)
+    eventually("another leader", lambda: cluster.status()["leader"] != leader)
+    assert cluster.status()["archive_lag_ms"] is None

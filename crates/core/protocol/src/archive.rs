@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, LayoutId, NodeId, Since};
+use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId, Since};
 use serde::{Deserialize, Serialize};
 
 use crate::{Bookmark, FromLeader, LogIndex, Placement, Positions, Published};
@@ -109,6 +109,16 @@ pub struct NoteArchived {
     pub unbased_ms: u64,
 }
 call!(212, NoteArchived => ());
+
+/// Tells any log node that the follower of an archive knows a later format than the cluster runs. Release 0.4.0 overlooks it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OfferFormat {
+    /// As in [`NoteArchived`].
+    pub archive: u64,
+    /// The newest.
+    pub format: FormatVersion,
+}
+call!(177, OfferFormat => ());
 
 /// Asks any log node where the members listen, as the leader may have joined since the asker last heard. From format 18.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

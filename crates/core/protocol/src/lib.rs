@@ -66,6 +66,7 @@ pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
 pub use archive::{
     BatchEnd, ForgetArchive, GraphNotes, ListAddresses, ListBatches, ListResults, ListedBatches, NoteArchived,
+    OfferFormat,
 };
 pub use bookmarks::{Bookmark, HasLost, KeptBookmark, RenewBookmark};
 pub use catalogue::{

@@ -93,6 +93,9 @@ pub struct ClusterState {
     /// When the log gave up waiting for an archive, unless one has followed since, or an operator has said that none will.
     #[serde(with = "Since::<18>")]
     pub(crate) archive_lost_ms: Option<u64>,
+    /// How often an operator has said so.
+    #[serde(with = "Since::<18>")]
+    pub(crate) forgotten_archives: u64,
     #[serde(skip)]
     pub(crate) memo: Memo,
 }
@@ -145,6 +148,7 @@ impl ClusterState {
             purged_through: Batch(0),
             is_followed: false,
             archive_lost_ms: None,
+            forgotten_archives: 0,
             refused_groups: RefusedGroups::default(),
             memo: Memo::default(),
             clock: Clock::default(),
@@ -279,7 +283,7 @@ impl ClusterState {
             Command::DropFollowed(call, farewell) => answer = Answer::Dropped(self.drop_followed(call, *farewell)),
             Command::PurgeOnceArchived(measure) => self.purge_once_archived(*measure),
             Command::NoteFollowed(is_followed) => self.note_followed(*is_followed),
-            Command::ForgetArchive => (self.is_followed, self.archive_lost_ms) = (false, None),
+            Command::ForgetArchive => self.forget_archive(),
             Command::EndFarewell(measure) => self.end_farewell(*measure),
             Command::DropAndKeep(call) => answer = Answer::Dropped(self.drop_and_keep(call)),
             Command::WindDown(measure) => self.wind_down(*measure),

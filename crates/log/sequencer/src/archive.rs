@@ -8,8 +8,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roundhouse_cluster_state::{ClusterState, Command};
-use roundhouse_model::Batch;
-use roundhouse_protocol::{ForgetArchive, FromLeader, ListAddresses, ListBatches, ListResults, NoteArchived};
+use roundhouse_model::{Batch, FormatVersion};
+use roundhouse_protocol::{
+    ForgetArchive, FromLeader, ListAddresses, ListBatches, ListResults, NoteArchived, OfferFormat,
+};
 use tokio::time::Instant;
 
 use crate::log_node::{LogNode, Tenure, ask_again};
@@ -28,23 +30,45 @@ const ARCHIVES_MAX: usize = 8;
 pub(crate) struct Archives(Mutex<BTreeMap<u64, Heard>>);
 
 #[derive(Clone, Copy)]
-struct Heard(NoteArchived, Instant);
+struct Heard {
+    note: NoteArchived,
+    at: Instant,
+    /// See [`ClusterState::forgotten_archives`].
+    forgotten_count: u64,
+    /// The later format that its follower has offered, and when.
+    offer: Option<(FormatVersion, Instant)>,
+}
 
 impl Heard {
     fn silence_ms(self) -> u64 {
-        self.1.elapsed().as_millis() as u64
+        self.at.elapsed().as_millis() as u64
+    }
+
+    fn offered(self) -> Option<FormatVersion> {
+        self.offer.filter(|(_, at)| at.elapsed().as_millis() < PROMISED_LAG_MS.into()).map(|(format, _)| format)
     }
 
     fn lag_ms(self) -> u64 {
-        self.0.lag_ms.max(self.0.unbased_ms).saturating_add(self.silence_ms())
+        self.note.lag_ms.max(self.note.unbased_ms).saturating_add(self.silence_ms())
     }
 }
 
 impl Archives {
-    fn hear(&self, note: NoteArchived) {
+    /// All that has been heard since an operator last gave an archive up.
+    fn current(&self, cluster_state: &ClusterState) -> Vec<Heard> {
+        let all = self.0.lock();
+        all.values().copied().filter(|heard| heard.forgotten_count == cluster_state.forgotten_archives()).collect()
+    }
+
+    fn hear_offer(&self, OfferFormat { archive, format }: OfferFormat) {
+        self.0.lock().entry(archive).and_modify(|heard| heard.offer = Some((format, Instant::now())));
+    }
+
+    fn hear(&self, note: NoteArchived, forgotten_count: u64) {
         let mut all = self.0.lock();
-        all.insert(note.archive, Heard(note, Instant::now()));
-        let stalest = all.values().min_by_key(|heard| heard.1).map(|heard| heard.0.archive);
+        let offer = all.get(&note.archive).and_then(|heard| heard.offer);
+        all.insert(note.archive, Heard { note, at: Instant::now(), forgotten_count, offer });
+        let stalest = all.values().min_by_key(|heard| heard.at).map(|heard| heard.note.archive);
         if let Some(stalest) = stalest.filter(|_| all.len() > ARCHIVES_MAX) {
             all.remove(&stalest);
         }
@@ -62,9 +86,10 @@ impl Archives {
         let heard_for_ms = if cluster_state.is_followed() { tenure.age_ms() } else { u64::MAX };
         let figures = |heard: &Heard| {
             let silence_ms = heard.silence_ms().min(heard_for_ms);
-            (heard.0, heard.0.lag_ms.saturating_add(silence_ms), silence_ms)
+            (heard.note, heard.note.lag_ms.saturating_add(silence_ms), silence_ms)
         };
-        let mut all = Vec::from_iter(self.0.lock().values().map(figures));
+        let current = self.current(cluster_state);
+        let mut all = Vec::from_iter(current.iter().map(figures));
         let is_unheard = all.is_empty();
         if is_unheard && cluster_state.is_followed() {
             // This node has restarted, so the archive may lack anything.
@@ -77,14 +102,17 @@ impl Archives {
         // A graph may have been dropped just before the log was to note its archive.
         tenure.roll.archived_ends = ended_through.or((is_unheard && !is_end_pressed).then_some(Batch(0)));
         tenure.roll.is_followed = within(LAG_MS_MAX).next().is_some();
+        // A follower could not hear a later format than it knows.
+        let known = |archive| current.iter().find(|it| it.note.archive == archive).and_then(|it| it.offered());
+        let formats = within(LAG_MS_MAX).map(|it| known(it.0.archive).unwrap_or(cluster_state.format()));
+        tenure.roll.archive_format = formats.min();
     }
 
     /// How far a restore from the freshest archive would be behind, and a warning if that is too far.
     pub fn report(&self, cluster_state: &ClusterState, tenure: &Tenure) -> (Option<u64>, Option<String>) {
-        let all = self.0.lock();
-        // Beyond that only the log knows, as an operator may have told another leader to forget the archive.
-        let is_current = |heard: &&Heard| heard.silence_ms() < LAG_MS_MAX || !cluster_state.remembers_archives();
-        let heard_ms = all.values().filter(is_current).map(|heard| heard.lag_ms()).min();
+        // Beyond that the log knows better, as a standby hears nothing while it does not lead.
+        let is_recent = |heard: &Heard| heard.silence_ms() < LAG_MS_MAX || !cluster_state.remembers_archives();
+        let heard_ms = self.current(cluster_state).into_iter().filter(is_recent).map(Heard::lag_ms).min();
         let lost_ms = cluster_state.archive_lost_ms().map(|at_ms| LAG_MS_MAX + tenure.now_ms().saturating_sub(at_ms));
         let unheard_ms = cluster_state.is_followed().then(|| tenure.age_ms().min(LAG_MS_MAX));
         let lag_ms = heard_ms.or(lost_ms).or(unheard_ms);
@@ -93,14 +121,17 @@ impl Archives {
                 "see to `roundhouse backup --follow`, or if it is to stay stopped, run `roundhouse backup --unfollow`";
             format!("the archive is {} s behind: {remedy}", lag_ms / 1000)
         };
-        (lag_ms, lag_ms.filter(|&lag_ms| lag_ms > PROMISED_LAG_MS).map(words))
+        let is_old = tenure.roll.archive_format.is_some_and(|format| format < FormatVersion::NEWEST);
+        let of_age = (is_old && tenure.age_ms() > PROMISED_LAG_MS)
+            .then(|| "`roundhouse backup --follow` runs an older program, so the cluster keeps its data format".into());
+        (lag_ms, lag_ms.filter(|&lag_ms| lag_ms > PROMISED_LAG_MS).map(words).or(of_age))
     }
 }
 
 async fn forget(log_node: Arc<LogNode>) -> FromLeader<()> {
-    log_node.archives.0.lock().clear();
-    if log_node.lead(|cluster_state, _| cluster_state.remembers_archives())? {
-        log_node.propose(Command::ForgetArchive).await?;
+    match log_node.lead(|cluster_state, _| cluster_state.remembers_archives())? {
+        true => drop(log_node.propose(Command::ForgetArchive).await?),
+        false => log_node.archives.0.lock().clear(),
     }
     Ok(())
 }
@@ -133,7 +164,15 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     log_node.serve_rare(
         || (),
         move |note| {
-            server.archives.hear(note);
+            server.archives.hear(note, server.read(ClusterState::forgotten_archives));
+            std::future::ready(())
+        },
+    );
+    let server = log_node.clone();
+    log_node.serve_rare(
+        || (),
+        move |offer| {
+            server.archives.hear_offer(offer);
             std::future::ready(())
         },
     );
@@ -150,18 +189,32 @@ mod tests {
         let state =
             ClusterState::new(&Plan::new(&Cluster::of_size(1)).unwrap(), &[Default::default(), Default::default()]);
         let (archives, mut tenure) = (Archives::default(), Tenure::new(1, None, 10_000));
-        archives.hear(NoteArchived {
-            archive: 1,
-            through: Batch(5),
-            ended_through: Batch(5),
-            lag_ms: 8_000,
-            unbased_ms: 0,
-        });
+        archives.hear(
+            NoteArchived { archive: 1, through: Batch(5), ended_through: Batch(5), lag_ms: 8_000, unbased_ms: 0 },
+            0,
+        );
         for (wanted_room_ms, awaited) in [(9_000, Some(Batch(5))), (9_900, None)] {
             (tenure.wanted_room_ms, tenure.dropped_ms) = (Some(wanted_room_ms), Some(9_500));
             archives.report_to(&state, &mut tenure);
             let roll = &tenure.roll;
             assert_eq!((roll.is_followed, roll.archived, roll.archived_ends), (true, None, awaited));
         }
+    }
+
+    #[test]
+    fn the_format_is_raised_no_further_than_a_follower_offers() {
+        let state =
+            ClusterState::new(&Plan::new(&Cluster::of_size(1)).unwrap(), &[Default::default(), Default::default()]);
+        let (archives, mut tenure) = (Archives::default(), Tenure::new(1, None, 10_000));
+        let mut limit = || {
+            archives.report_to(&state, &mut tenure);
+            tenure.roll.archive_format
+        };
+        assert_eq!(limit(), None);
+        archives.hear(NoteArchived { archive: 1, ..NoteArchived::default() }, 0);
+        assert_eq!(limit(), Some(state.format()));
+        archives.hear_offer(OfferFormat { archive: 1, format: FormatVersion::NEWEST });
+        archives.hear(NoteArchived { archive: 1, ..NoteArchived::default() }, 0);
+        assert_eq!(limit(), Some(FormatVersion::NEWEST));
     }
 }

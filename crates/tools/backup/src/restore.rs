@@ -73,6 +73,9 @@ impl Restore {
         // Otherwise one by one, so that each is placed knowing how large the earlier ones are.
         for contents in &manifest.graphs {
             self.create(contents, &manifest, client).await?;
+            if let Some((copy, _)) = quota {
+                client.set_quota(copy, None).await?;
+            }
             if self.is_repeat
                 && let Some(state) = client.graph_state(contents.graph).await?
                 && Stage::of(contents, &manifest, &state) == Some(Stage::Deadlines)
@@ -290,7 +293,12 @@ impl Restore {
         let mut in_the_way = Vec::new();
         for contents @ &Contents { graph, .. } in &manifest.graphs {
             let Some(state) = client.graph_state(graph).await? else { continue };
-            let is_the_same = state.definition == definition(contents)?;
+            let mut wanted = definition(contents)?;
+            if manifest.is_copy {
+                // It gets its quota only at the end.
+                wanted.max_bytes = state.definition.max_bytes;
+            }
+            let is_the_same = state.definition == wanted;
             if self.is_repeat && is_the_same {
                 if !can_take_up(contents, manifest, &state, client).await? {
                     // Nobody should drop a graph for a backup that cannot be read.

@@ -47,6 +47,15 @@ impl ClusterState {
         self.archive_lost_ms
     }
 
+    /// How often an operator has given the archive up. What a node heard of it before the last time no longer counts.
+    pub fn forgotten_archives(&self) -> u64 {
+        self.forgotten_archives
+    }
+
+    pub(crate) fn forget_archive(&mut self) {
+        (self.is_followed, self.archive_lost_ms, self.forgotten_archives) = (false, None, self.forgotten_archives + 1);
+    }
+
     pub(crate) fn note_followed(&mut self, is_followed: bool) {
         let is_lost = self.is_followed && !is_followed && self.remembers_archives();
         (self.is_followed, self.archive_lost_ms) = (is_followed, is_lost.then_some(self.now_ms));

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use roundhouse_model::{Batch, LayoutId, NodeId};
+use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId};
 use roundhouse_protocol::{Beacon, Bulletin, DatedHeartbeat, Heartbeat, Heartbeats, Holding, MayStop, PlacementNews};
 
 use super::demand::Demands;
@@ -63,6 +63,8 @@ pub struct Roll {
     pub archived_ends: Option<Batch>,
     /// Whether there is an archive that a dropped graph would wait for.
     pub is_followed: bool,
+    /// The newest format that the followers of those archives know.
+    pub archive_format: Option<FormatVersion>,
     /// The latest batch that a reader of each graph has waited for.
     pub(super) awaited: BTreeMap<LayoutId, Batch>,
 }
@@ -164,6 +166,7 @@ impl Roll {
             archived: None,
             archived_ends: None,
             is_followed: false,
+            archive_format: None,
             awaited: BTreeMap::new(),
         }
     }

@@ -94,7 +94,10 @@ impl<'a> Survey<'a> {
             .or_else(|| cluster_state.farewell_chore(self.roll.archived_ends, self.now_ms))
             .or_else(|| cluster_state.dropped_chore(self.now_ms))
             .or_else(|| is_tick_wanted().then_some(Command::Tick))
-            .or_else(|| self.shared_format().filter(|&format| format > cluster_state.format()).map(Command::Upgrade))
+            .or_else(|| {
+                let format = self.shared_format()?.min(self.roll.archive_format.unwrap_or(FormatVersion::NEWEST));
+                (format > cluster_state.format()).then_some(Command::Upgrade(format))
+            })
     }
 
     /// The entry that makes a checkpoint stable or, in a crowd of graphs, all that can be. Each such entry makes a new placement.

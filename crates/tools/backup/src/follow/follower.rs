@@ -9,10 +9,10 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, stream};
-use roundhouse_model::{Batch, LayoutId};
+use roundhouse_model::{Batch, FormatVersion, LayoutId};
 use roundhouse_protocol::{
     BatchEnd, Bookmark, CloseForAll, GetPlacement, GraphEntry, ListBatches, ListedBatches, NotServed, NoteArchived,
-    Placement,
+    OfferFormat, Placement,
 };
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
@@ -541,6 +541,11 @@ impl Rounds<'_> {
         let unbased_ms = self.unbased_since.map_or(0, |since| since.elapsed().as_millis() as u64);
         for node in source.with_leader(log.log_nodes()) {
             let (host, note) = (host.clone(), NoteArchived { archive, through, ended_through, lag_ms, unbased_ms });
+            let offer = OfferFormat { archive, format: FormatVersion::NEWEST };
+            if host.format() < offer.format {
+                let host = host.clone();
+                tokio::spawn(async move { host.call(node, &offer, ASK_TIMEOUT).await });
+            }
             tokio::spawn(async move { host.call(node, &note, ASK_TIMEOUT).await });
         }
     }
