@@ -16,7 +16,7 @@ Only the last was built. It appends four commands and changes no stored struct: 
 The old `Drop` entry still removes a graph at once, so old logs replay as they did.
 
 **What it costs.** The room comes back after one job and one checkpoint. Meanwhile an insert that needs it gets 429, and a `PUT` waits up to 6 s and then gets 503.
-Cells that fail, or take over 90 s, fall back to the first option, and that graph's updates are [carried](bugs/outage-costs-a-dropped-graph.md). If its job has failed, it goes when the log is half full.
+Cells that fail, or take over 90 s, fall back to the first option, and that graph's updates are [carried until it can try again](bugs/outage-costs-a-dropped-graph.md). If its job has failed, it goes when the log is half full.
 
 **What the first plan missed.**
 

@@ -283,6 +283,7 @@ impl ClusterState {
             Command::EndFarewell(measure) => self.end_farewell(*measure),
             Command::DropAndKeep(call) => answer = Answer::Dropped(self.drop_and_keep(call)),
             Command::WindDown(measure) => self.wind_down(*measure),
+            Command::SaveDropped(measure, placement) => self.save_dropped(*measure, placement),
             Command::Purge(measure) => self.purge(*measure),
             Command::Undrop(call, measure, placement) => {
                 answer = Answer::Undropped(self.undrop(call, *measure, placement))

@@ -140,6 +140,8 @@ pub enum Command {
     NoteFollowed(bool),
     /// Ends the wait for an archive, and the warning of its absence. From format 18.
     ForgetArchive,
+    /// Runs the cells of a dropped graph once more, on these nodes, for the last checkpoint that they did not make. From format 18.
+    SaveDropped(LayoutId, FirstPlacement),
 }
 
 /// What goes with the end of a batch.
@@ -198,6 +200,7 @@ impl Command {
             | Self::Strand(measure)
             | Self::Weigh(measure)
             | Self::Weighed(measure, ..)
+            | Self::SaveDropped(measure, _)
             | Self::Checkpoint(measure) => Some(measure),
             _ => None,
         }

@@ -6,6 +6,7 @@
 //!
 //! Cells that fail or take too long are stopped without that checkpoint. The graph is still whole, but needs its updates since
 //! the last one, which are [carried](crate::retention::carry). One whose job has failed is kept only until the log is half full.
+//! A matching gets its cells again once all nodes are there, as only that checkpoint can answer the repeats of its last claims.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -26,7 +27,9 @@ use crate::{Assignment, Closing, ClusterState, Command, Farewell, FirstPlacement
 const KEPT_MS: u64 = 24 * 3_600_000;
 /// How long the cells have for their last checkpoint. The contract gives a drop's room back within two minutes.
 const SAVING_MS_MAX: u64 = 90_000;
-/// So much of that they wait for a client's close, if they cannot apply their last updates without the batch's time.
+/// The time between two further attempts at that checkpoint, each of which may take room for as long again.
+const RESTART_GAP_MS: u64 = 10 * SAVING_MS_MAX;
+/// So much of their time the cells wait for a client's close, if they cannot apply their last updates without the batch's time.
 const CLOSE_WAIT_MS: u64 = SAVING_MS_MAX / 2;
 /// From this format on, a drop leaves the time of an open manual batch to its close.
 const DROP_DATES_NO_BATCH: FormatVersion = FormatVersion(18);
@@ -162,7 +165,7 @@ impl ClusterState {
             position: self.position + 1,
         };
         let (graph, layout_state) = self.states_mut(measure);
-        graph.farewell = farewell;
+        (graph.farewell, graph.restarted_ms) = (farewell, None);
         if has_lives {
             graph.past_lives.truncate(PAST_LIVES_MAX - 1);
             graph.past_lives.insert(0, PastLife { name: entry.name.clone(), receipts });
@@ -261,7 +264,9 @@ impl ClusterState {
         }
         let layout_state = self.layout_state(measure);
         let is_saved = !self.graph(measure).has_updates && self.stable(measure) == self.newest_job(measure);
-        if is_saved || layout_state.is_halted || self.dropped_for_ms(measure, now_ms) >= SAVING_MS_MAX {
+        let restarted_for_ms = self.graph(measure).restarted_ms.map(|then_ms| now_ms.saturating_sub(then_ms));
+        let saving_ms = restarted_for_ms.unwrap_or_else(|| self.dropped_for_ms(measure, now_ms));
+        if is_saved || layout_state.is_halted || saving_ms >= SAVING_MS_MAX {
             return (!self.awaits_archive(measure)).then_some(Step::Stop);
         }
         let awaits_close = self.is_manual
@@ -296,6 +301,22 @@ impl ClusterState {
             }
             Some(Step::Stop) => self.placement_state.keep_only_checkpoints(measure, &self.reservations()),
             None => {}
+        }
+    }
+
+    /// Whether `measure` is a matching that was stopped without its last checkpoint, and may try again at `now_ms`.
+    pub(crate) fn is_due_to_save(&self, measure: LayoutId, now_ms: u64) -> bool {
+        self.is_kept_unsaved(measure)
+            && self.is_urgent(measure)
+            && !self.is_doomed(measure)
+            && self.graph(measure).restarted_ms.is_none_or(|then_ms| then_ms + RESTART_GAP_MS <= now_ms)
+    }
+
+    /// Starts the cells of such a graph in the entry that is being applied, if their placement still fits.
+    pub(crate) fn save_dropped(&mut self, measure: LayoutId, placement: &FirstPlacement) {
+        if self.is_kept_unsaved(measure) {
+            self.graph_mut(measure).restarted_ms = Some(self.now_ms);
+            let _or_it_is_tried_later = self.place_again(measure, placement);
         }
     }
 

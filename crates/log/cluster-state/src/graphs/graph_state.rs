@@ -93,6 +93,9 @@ pub(crate) struct GraphState {
     /// It counts only while the graph is dropped.
     #[serde(with = "Since::<17>")]
     pub farewell: Option<Farewell>,
+    /// When its cells were last started again since it was dropped.
+    #[serde(with = "Since::<18>")]
+    pub restarted_ms: Option<u64>,
 }
 
 /// A graph's requests from its creation up to some point.
@@ -154,6 +157,7 @@ impl GraphState {
             writers: Writers::default(),
             newcomers: Newcomers::default(),
             farewell: None,
+            restarted_ms: None,
         }
     }
 

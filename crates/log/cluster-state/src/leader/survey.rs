@@ -93,8 +93,17 @@ impl<'a> Survey<'a> {
             .or_else(|| cluster_state.following_chore(self.roll.is_followed))
             .or_else(|| cluster_state.farewell_chore(self.roll.archived_ends, self.now_ms))
             .or_else(|| cluster_state.dropped_chore(self.now_ms))
+            .or_else(|| self.late_save())
             .or_else(|| is_tick_wanted().then_some(Command::Tick))
             .or_else(|| self.shared_format().filter(|&format| format > cluster_state.format()).map(Command::Upgrade))
+    }
+
+    /// The entry that has a dropped graph make the checkpoint which an outage has kept it from, once that is over.
+    fn late_save(&self) -> Option<Command> {
+        let cluster_state = self.cluster_state;
+        let measure = cluster_state.measures().find(|&id| cluster_state.is_due_to_save(id, self.now_ms))?;
+        let is_over = cluster_state.placement_state.members.keys().all(|&node| self.is_responsive(node));
+        Some(Command::SaveDropped(measure, is_over.then(|| self.place_dropped(measure))??))
     }
 
     /// The entry that makes a checkpoint stable or, in a crowd of graphs, all that can be. Each such entry makes a new placement.

@@ -198,19 +198,19 @@ fn a_graph_that_was_dropped_during_an_outage_outlives_many_logs_of_other_graphs_
         let mut story = Story::with_berlin_dropped_in(cluster);
         (3..16).for_each(|node| story.sim.machines.world.cut_power(NodeId(node)));
         story.sim.run_for(100 * SECOND);
-        story.sim.machines.start_all();
-        story.sim.await_health();
+        // While one stays away, the graph's cells are not started again.
+        (3..15).for_each(|node| story.sim.machines.start(NodeId(node)));
+        story.sim.run_for(30 * SECOND);
         for _ in 0..50 {
             story.publish("compat", &deletes);
         }
+        story.sim.machines.start_all();
         story.write("graphs/berlin/undrop", "");
         story.assert_whole("berlin");
     }
 }
 
-/// Expected to fail: see journal/bugs/outage-costs-a-dropped-graph.md.
 #[test]
-#[should_panic = "the repeat is not answered"]
 fn a_repeated_claim_is_answered_after_its_graph_was_dropped_during_an_outage() {
     let mut story = Story { sim: Simulation::start(&Cluster::of_size(16), 1), is_manual: false };
     story.sim.await_health();
@@ -223,7 +223,12 @@ fn a_repeated_claim_is_answered_after_its_graph_was_dropped_during_an_outage() {
     story.sim.machines.start_all();
     story.sim.await_health();
     story.sim.run_for(30 * SECOND);
-    assert_eq!(ask(&mut story.sim, 0, Method::POST, path, claim).0, 200, "the repeat is not answered");
+    let (status, repeat) = ask(&mut story.sim, 0, Method::POST, path, claim);
+    assert!(status == 200 && repeat["granted"] == true, "{repeat}");
+    let placement = story.sim.machines.layouts.placement().unwrap();
+    assert!(placement.measures.values().all(|part| part.graph.is_dropped() == part.replica_nodes.is_empty()));
+    story.write("graphs/berlin/undrop", "");
+    assert_eq!(story.read("graphs/berlin/matching")["claimed"], 1);
 }
 
 /// A cluster whose `berlin` has text ids and one edge, and a gateway that is not the leader, nor that of the story.
