@@ -313,11 +313,11 @@ def harass(
     upset_other_system: Callable[[], object],
     seed: int,
     stands_by: bool = False,
-    count_results: Callable[[], int] | None = None,
+    awaits_results: bool = False,
 ) -> list[Connector]:
     """Keeps a connector running, as a supervisor would, through every kind of fault, twice in a seeded order.
 
-    With `count_results`, each fault also waits for that count to rise, and so meets a connector at work.
+    With `awaits_results`, each fault also waits until a new result is written, and so meets a connector at work.
     """
     chance, connectors = random.Random(seed), [launch()]
 
@@ -342,20 +342,20 @@ def harass(
         cluster.restart(leader)
         eventually("health", lambda: cluster.status()["healthy"])
 
-    def await_result(count: Callable[[], int]) -> None:
-        def has_risen() -> bool:
+    def await_result() -> None:
+        def is_written() -> bool:
             # One that runs may have been fenced, and Tansu does not tell it so.
             if not connectors[-1].is_running:
                 start_twice()
-            return count() > before
+            return any((it.metric("batch") or 0) > before for it in connectors if it.is_running)
 
-        before = count()
-        eventually("a result between two faults", has_risen)
+        before = cluster.client().matching().batch
+        eventually("a result between two faults", is_written)
 
     faults = 2 * [start_twice, kill_connector, kill_connector, replace_while_paused, kill_leader, upset_other_system]
     for fault in chance.sample(faults, len(faults)):
-        if count_results:
-            await_result(count_results)
+        if awaits_results:
+            await_result()
         pause()
         fault()
         if not any(connector.is_running for connector in connectors):

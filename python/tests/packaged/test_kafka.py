@@ -396,7 +396,7 @@ def test_the_topic_has_a_whole_matching_at_every_summary(
     while_running(faults, change)
     # Those came by the clock. On a busy machine a new connector has no time to write, however often they come.
     if batch_count() < 5:
-        while_running(partial(faults, count_results=batch_count), change)
+        while_running(partial(faults, awaits_results=True), change)
     assert batch_count() >= 5
     last = client.insert("compat", [(1, 1_000)])
     eventually("the last batch", lambda: any(summary["batch"] >= last.batch for summary in summaries(kafka, "pairs")))
