@@ -82,11 +82,12 @@ A record without a place cannot be told from a repeat, so it is refused. If Kafk
 CI runs them against PostgreSQL 15 and against Tansu, a broker of Kafka's protocol. Under load it kills connectors, the log's leader and
 Postgres, starts connectors twice, and pauses them. It then compares digests, and counts the updates that were applied.
 
-They have **never run against Apache Kafka** or Debezium themselves. Tansu keeps its records in memory, so it is paused and cut off, but not
+They have **never run against Apache Kafka** itself. Tansu keeps its records in memory, so it is paused and cut off, but not
 restarted. It also shows aborted records to every consumer, and has no working TLS or SASL. Those two are tested through a proxy, with
 PLAIN; SCRAM is not tested. Aborted and slow transactions, and topics that are made again or gain partitions, are tested against
 [a model](../python/tests/packaged/model_broker.py) of a broker.
 [A model of Debezium](../python/tests/packaged/model_debezium.py) makes its records from a real PostgreSQL's changes, while six sessions contend for the same edges.
+Where its jars are at hand, [Debezium itself](../python/tests/packaged/test_debezium_itself.py) goes through the same load, an incremental snapshot and a crash, and its changes must be the model's.
 
 ## Ids
 

@@ -30,7 +30,19 @@ The model of a table found that this moves a row back, and ends a claim. Such an
 
 A tester then found that [a snapshot's place orders nothing](bugs/debezium-change-behind-the-snapshot.md), and [three repeats without a lesser place](bugs/debezium-repeats-unnoticed.md).
 
-None of this has run against Debezium itself. The records in the tests are written after its documents and its source.
+The records in the first tests were written after its documents and its source.
 
 Handwritten records lacked what Postgres really does, and so hid [a placeholder](bugs/debezium-placeholder-becomes-a-vertex.md) and [an unpinned snapshot](bugs/debezium-slot-made-beforehand.md).
 `test_debezium.py` therefore takes its rows, places and times from a real server, and models only the JSON.
+
+## Debezium itself
+
+An outside test then ran its embedded engine, and found five more wrong answers: [two with snapshots](bugs/debezium-snapshots-misread.md), [one with retention](bugs/debezium-snapshot-aged-out.md) and [two with defaults](bugs/debezium-writes-defaults.md).
+
+| option | verdict |
+|---|---|
+| Take only envelopes from Postgres | It would delete the most rules. But releases have stored positions for unwrapped rows and for MySQL, and those feeds would have to begin again, and lose their claims. |
+| Give unwrapped rows the envelope's rules, and refuse at the first record what cannot be exact | Chosen. |
+
+`test_debezium_itself.py` runs version 3.7.1. In each of four set-ups, the model's some 1,300 records of a busy table were Debezium's in key, op, rows, place and time.
+The engine saves its offsets whatever `offset.flush.interval.ms` says, so a kill repeated almost nothing. The test puts an older file of offsets back.

@@ -14,6 +14,6 @@
 
 **Cost.** One more index, and the ends must be `NOT NULL`. A publication that exists already is not judged.
 
-**A column that is added later** did the same to a table that had been given `FULL` on the connector's advice. So on that version it now always asks for the index. `test_on_version_18_it_never_asks_for_the_full_identity` shows that.
+**A column that is added later** did the same to a table that had been given `FULL` on the connector's advice. So on that version it now always asks for the index. `test_on_version_18_it_never_asks_for_the_full_identity` shows that, and `test_a_table_that_is_set_up_as_it_asks_may_gain_a_generated_column` on a real server.
 
 **What is left.** A table that has `FULL` already is taken, since others may need that. If it gains such a column, the connector logs the statements that mend it, as `test_on_version_18_a_later_generated_column_is_noticed` shows.

@@ -12,7 +12,7 @@ import psycopg
 import pytest
 from conftest import Cluster, eventually
 from model_broker import ModelBroker
-from model_debezium import PLACEHOLDER, Debezium, Event
+from model_debezium import PLACEHOLDER, Debezium, Event, Record
 from services import Connect, Connector, Postgres, digest, saved_position
 from services import connect as connect
 from test_kafka import on
@@ -74,14 +74,20 @@ class Pipeline:
 
     def send(self, events: Iterable[Event]) -> Connector:
         """Starts a connector if there is none."""
-        self.broker.write("offers", self.debezium.records(events))
+        return self.send_records(self.debezium.records(events))
+
+    def send_records(self, records: Iterable[Record]) -> Connector:
+        self.broker.write("offers", records)
         words = ("from-kafka", *on(self.broker, "offers"), "--graph", "offers", *self._flags)
         self.connector = self.connector or self._connect(self.cluster, *words)
         return self.connector
 
     def deliver(self, events: Iterable[Event]) -> None:
         """Also waits until a result shows them."""
-        connector, ends = self.send(events), [partition.end for partition in self.broker.topics["offers"]]
+        self.deliver_records(self.debezium.records(events))
+
+    def deliver_records(self, records: Iterable[Record]) -> None:
+        connector, ends = self.send_records(records), [partition.end for partition in self.broker.topics["offers"]]
 
         def is_saved() -> bool:
             return (

@@ -133,3 +133,16 @@ def test_no_transaction_timeout_ends_the_stream(
     connector.process.send_signal(signal.SIGCONT)
     await_table(client, newest)
     assert "transaction timeout" not in (newest.folder / "log.txt").read_text()
+
+
+def test_a_table_that_is_set_up_as_it_asks_may_gain_a_generated_column(
+    cluster: Cluster, client: Client, newest: Postgres, connect: Connect
+) -> None:
+    newest.sql("CREATE TABLE edges (id serial PRIMARY KEY, src bigint, dst bigint, UNIQUE (src, dst))")
+    newest.sql(connect(cluster, *feeding(newest)).failure().partition("Run: ")[2])
+    connect(cluster, *feeding(newest))
+    await_slot(newest)
+    newest.sql("INSERT INTO edges (src, dst) VALUES (1, 1)")
+    newest.sql("ALTER TABLE edges ADD twice bigint GENERATED ALWAYS AS (2 * src)")
+    newest.sql("UPDATE edges SET dst = 2")
+    await_table(client, newest)
