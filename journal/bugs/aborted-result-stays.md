@@ -40,7 +40,7 @@ But the manual has asked for those rights since 0.4.0, and a false pair is worse
 
 The manual also said that only a summary or a ranking can come twice. It names the repeated pair again.
 
-**What is left.** If the brokers take the topic and find the notes themselves invalid, the connector still warns and goes on. `test_an_aborted_pair_is_withdrawn_although_its_note_was_not_valid` is expected to fail.
+**What is left.** If the brokers have no way to create a topic, or find the notes themselves invalid, the connector still warns and goes on. The first version tried the former again for good, and wrote nothing. `test_an_aborted_pair_is_withdrawn_although_its_note_was_not_valid` is expected to fail.
 
 | option | why not |
 |---|---|

@@ -110,6 +110,8 @@ class ModelBroker(Kafka):
         self.denies_groups = False
         """Whether clients lack the right to describe any consumer group."""
         self.creates_topics = True
+        self.knows_creation = True
+        """Whether it has the request to create a topic at all."""
         self.failing_creation_count = 0
         """So many more requests to create a topic time out."""
         self.denied: set[tuple[str, str]] = set()
@@ -164,6 +166,7 @@ class ModelBroker(Kafka):
             _END_TRANSACTION: (0, self._end_transaction),
             32: (0, self._describe_topic),
         }
+        routes = {key: route for key, route in routes.items() if key != 19 or self.knows_creation}
         key, version, number = request.get("hhi")
         request.text()
         if key == _VERSIONS:

@@ -154,9 +154,12 @@ def test_an_aborted_pair_is_withdrawn_although_its_note_was_not_valid(client: Cl
         raise LookupError(stray)
 
 
-def test_it_warns_and_goes_on_if_the_brokers_find_its_notes_invalid(client: Client, story: Story) -> None:
-    story.broker.create(DOUBTS)
-    story.broker.denied.add((DOUBTS, "pass validation"))
+@pytest.mark.parametrize("knows_creation", [True, False])
+def test_it_warns_and_goes_on_if_no_right_would_help(client: Client, story: Story, knows_creation: bool) -> None:
+    story.broker.knows_creation = knows_creation
+    if knows_creation:
+        story.broker.create(DOUBTS)
+        story.broker.denied.add((DOUBTS, "pass validation"))
     client.matching(after=client.insert("compat", [(2, 40)]))
     connector = story.write_result()
     assert paired(story.broker.read("pairs")) == {2: 40}

@@ -416,3 +416,14 @@ def test_it_refuses_a_slot_that_sends_prepared_transactions(
     connector = connect(cluster, *feeding(postgres))
     eventually("the row", lambda: cluster.saved_updates() or not connector.is_running)
     assert not connector.is_running and "two_phase" in connector.failure()
+
+
+def test_a_slot_of_another_database_is_refused_before_a_position_is_saved(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.sql(f"{EDGES}; {rows(1, 1)}")
+    postgres.administer("SELECT pg_create_logical_replication_slot('roundhouse_compat', 'pgoutput')")
+    assert "another --slot" in connect(cluster, *feeding(postgres)).failure()
+    postgres.administer("SELECT pg_drop_replication_slot('roundhouse_compat')")
+    connect(cluster, *feeding(postgres))
+    await_table(client, postgres)

@@ -10,7 +10,7 @@ use std::collections::HashSet;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
-use rdkafka::error::RDKafkaErrorCode;
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::producer::{BaseRecord, Producer as _, ThreadedProducer};
 use rdkafka::{Message, Offset};
 use roundhouse_client::Id;
@@ -81,7 +81,15 @@ impl Doubts {
             Some(_) => self.read(),
             None => create_topic(&self.brokers, SEGMENT_BYTES).map(|()| HashSet::new()),
         });
-        let keys = keys.map_err(stop_if_refused)?;
+        let keys = match keys.map_err(stop_if_refused) {
+            Err(error)
+                if matches!(error.downcast_ref(), Some(KafkaError::AdminOp(RDKafkaErrorCode::UnsupportedFeature))) =>
+            {
+                self.do_without(&error);
+                return Ok(HashSet::new());
+            }
+            keys => keys?,
+        };
         self.producer = Some(self.brokers.client(&[], FIXED)?);
         Ok(keys)
     }
@@ -119,14 +127,16 @@ impl Doubts {
         let saved = sent.and_then(|()| flush(producer)).and_then(|()| producer.client().context().delivered());
         let saved = saved.map_err(by_code).with_context(|| format!("cannot write to {}", self.brokers.topic));
         match saved.map_err(stop_if_refused) {
-            // The topic is a safeguard for some consumers, and no right that could be granted would bring it back.
-            Err(error) if is_refusal_of_write(&error) => {
-                self.producer = None;
-                tracing::warn!("{error:#}. {RISK}");
-            }
+            Err(error) if is_refusal_of_write(&error) => self.do_without(&error),
             saved => saved?,
         }
         Ok(())
+    }
+
+    /// For brokers that can create no topic, or take no note. No right that could be granted would change that.
+    fn do_without(&mut self, why: &anyhow::Error) {
+        self.producer = None;
+        tracing::warn!("{why:#}. {RISK}");
     }
 
     /// A result of `batch` has been committed, with all keys that were in doubt.

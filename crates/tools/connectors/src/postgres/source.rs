@@ -187,6 +187,8 @@ impl Reader {
         while self.slot_lsn(sql).await? == Some(0) {
             sleep(IDLE_TICK / 10).await;
         }
+        let is_usable = self.slot_lsn(sql).await?.is_some();
+        ensure!(is_usable, "the slot {} is of another database, or of another kind. Choose another --slot", self.slot);
         Ok(Some(self.beginning(sql, origin).await?))
     }
 

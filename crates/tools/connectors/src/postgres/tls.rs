@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::env;
-use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use percent_encoding::percent_decode_str;
+use roundhouse_client::is_loopback;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key};
@@ -82,7 +82,7 @@ impl Tls {
 
     /// Unless a mode was asked for, a `host` that is not this machine must prove who it is.
     pub fn towards(self, host: &str) -> Self {
-        let is_local = host == "localhost" || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback());
+        let is_local = is_loopback(&if host.contains(':') { format!("[{host}]") } else { host.into() });
         Self { mode: if self.is_default && !is_local { Mode::VerifyFull } else { self.mode }, ..self }
     }
 
