@@ -219,11 +219,13 @@ def test_a_release_never_overtakes_a_claim_of_unknown_outcome() -> None:
         client._gateways.patience_s = 0
         with pytest.raises(Unavailable):
             client.claim(12, 40, 7)
+        with pytest.raises(Unavailable):
+            client.claim(13, 40, 7)
         client._gateways.patience_s = 60
         with pytest.raises(RoundhouseError, match="unknown"):
-            client.claim(13, 40, 7)
+            client.insert("compat", [(13, 40)])
         client.release(12, 40, 7)
-    assert routes(requests) == [("claims", "1"), ("updates", "2")]
+    assert routes(requests) == [("claims", "1"), ("updates", "2")] and b'"12"' in requests[0][1]
 
 
 @contextmanager
@@ -563,9 +565,10 @@ def test_a_proxys_own_refusal_does_not_say_that_a_graph_is_gone() -> None:
         client.drop_graph("berlin")
 
 
-def test_a_proxy_with_a_gateways_codes_calls_no_graph_dropped_once_a_gateway_has_signed_an_error() -> None:
+@pytest.mark.parametrize("earlier", [[answer(503)], []])
+def test_a_proxy_with_a_gateways_codes_calls_no_graph_dropped(earlier: list[bytes]) -> None:
     no_route = answer(404, b'{"error": {"code": "not_found", "message": "no route"}}')
-    script = [answer(503), no_route, answer(200, b'{"id": 5}'), no_route, answer(200, b"{}")]
+    script = [*earlier, no_route, answer(200, b'{"id": 5}'), no_route, answer(200, b"{}")]
     with scripted(*script) as (client, requests):
         client.drop_graph("berlin")
     assert len(requests) == len(script)

@@ -5,9 +5,10 @@ import os
 import re
 import secrets
 import threading
+import weakref
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass, field, replace
 from typing import Any
 from urllib.parse import quote
@@ -56,6 +57,16 @@ class ClaimList:
 
 
 @dataclass(frozen=True)
+class Verdict:
+    """The answer to a request for pairs."""
+
+    answer: Any
+    headers: Mapping[str, str]
+    may_be_repeat: bool
+    """Whether it may be that of an earlier attempt, so that its pairs may be another's by now."""
+
+
+@dataclass(frozen=True)
 class _Owed:
     """A call that was broken off while no request of its own was under way."""
 
@@ -101,6 +112,22 @@ class _Overlap:
     attempt: Future[BaseHTTPResponse | None] | None = None
 
 
+class _Call(threading.local):
+    """What has become of this thread's latest write."""
+
+    is_taken = False
+    """Whether the producer has it, so that `resume` can finish it."""
+    is_lost = False
+    """Whether it was interrupted before that."""
+
+
+def _latest_seq(error: BaseException) -> int | None:
+    """The producer's last request that the cluster has, if it has refused another for its number."""
+    is_conflict = isinstance(error, Refused) and error.status == 409
+    found = re.search(r"latest seq is (\d+):", str(error)) if is_conflict else None
+    return int(found[1]) if found else None
+
+
 def _receipt_in(response: BaseHTTPResponse) -> tuple[Receipt, Mapping[str, str]]:
     return Receipt._of(response.json()), response.headers
 
@@ -125,6 +152,31 @@ class Producer:
         # A read after a write of no rows must show the earlier writes.
         self._last_receipts: dict[str, Receipt] = {}
         self.place = self._fresh() if name is None else _Place(name, next_seq, self._now())
+        self._call = _Call()
+        _PRODUCERS.add(self)
+
+    def after_fork(self) -> None:
+        """In the child, the parent's other threads are gone. Their locks are freed, and their write stays theirs."""
+        self._seen.after_fork()
+        if self.turn.acquire(blocking=False):
+            self.turn.release()
+            return
+        self.turn, self._sending = threading.RLock(), threading.Lock()
+        # A user's name cannot be changed, and its next number must not be given to a second request.
+        if self._is_anonymous:
+            self.place, self._owed = self._fresh(), []
+
+    @contextmanager
+    def writing(self) -> Iterator[None]:
+        """For all of a user's write. If Ctrl-C comes while its rows are still being read, `resume` says so."""
+        self._call.is_taken = False
+        try:
+            yield
+        except BaseException as error:
+            if not isinstance(error, Exception) and not self._call.is_taken:
+                self._call.is_lost = True
+                error.add_note("Nothing of this write was sent. Make the call again.")
+            raise
 
     def send(
         self,
@@ -149,63 +201,69 @@ class Producer:
                 return Receipt(0, 0) if last is None or last.batch in self._seen.lost_batches else last
             if takes_over:
                 self._gateways.take_over(graph)
-            self.place = replace(
-                self.place,
-                graph=graph,
-                graph_id=graph_id,
-                unsaved=bodies,
-                request_rows=rows,
-                saved_rows=0,
-                then=then,
-                are_callers_rows=are_callers_rows,
-            )
+            before = self.place
+            try:
+                self._call.is_taken, self._call.is_lost = True, False
+                self.place = replace(
+                    before,
+                    graph=graph,
+                    graph_id=graph_id,
+                    unsaved=bodies,
+                    request_rows=rows,
+                    saved_rows=0,
+                    then=then,
+                    are_callers_rows=are_callers_rows,
+                )
+            except BaseException:
+                self._call.is_taken = self.place is not before
+                raise
             return self._finish(in_doubt=False)
 
-    def claim(self, claim: Claim) -> ClaimOutcome:
-        """Has a claim judged until it is not contended. If its outcome was left unknown, this learns that first."""
+    def claim(self, claim: Claim) -> tuple[ClaimOutcome, bool]:
+        """Has a claim judged until it is not contended. With the outcome comes whether that may be a repeat's."""
+        with self.turn:
+            for _ in range(_JUDGEMENTS_MAX):
+                verdict = self.judge(claim)
+                if (outcome := ClaimOutcome._of(verdict.answer)).reason != "contended":
+                    break
+            return outcome, verdict.may_be_repeat
+
+    def judge(self, claim: Claim | ClaimList) -> Verdict:
+        """Has a request for pairs judged once. If its outcome was left unknown, this learns it."""
         graph_path(claim.graph)
         with self.turn, self._alone():
+            earlier = None if self._owed else self.place.unanswered
             # An offer whose outcome was left unknown must not answer for its confirmation.
-            if (
-                (earlier := self.place.unanswered) == claim
-                and isinstance(earlier, Claim)
-                and earlier.terms != claim.terms
-                and not self._owed
-            ):
-                self._post_claim(in_doubt=True)
-            for _ in range(_JUDGEMENTS_MAX):
-                outcome = ClaimOutcome._of(self._judge(claim)[0])
-                if outcome.reason != "contended":
-                    break
-            return outcome
-
-    def claim_many(self, claims: ClaimList) -> tuple[Any, Mapping[str, str]]:
-        """The answer to a list, and its headers. If that was left unknown, this learns it."""
-        graph_path(claims.graph)
-        with self.turn, self._alone():
-            return self._judge(claims)
-
-    def _judge(self, claim: Claim | ClaimList) -> tuple[Any, Mapping[str, str]]:
-        if not (in_doubt := self.place.unanswered == claim and not self._owed):
+            if earlier is not None and (earlier.graph, earlier.body) == (claim.graph, claim.body):
+                return self._post_claim(in_doubt=True)
+            if earlier is not None:
+                self._finish_claim()
             self._begin(claim.graph)
             self.place = replace(self.place, unanswered=claim)
-        return self._post_claim(in_doubt)
+            return self._post_claim(in_doubt=False)
 
-    def settle(self, claim: Claim) -> None:
-        """Makes sure that `claim` is not still on its way. A release that overtook it would release nothing."""
+    def settle(self, released: Claim | None = None) -> None:
+        """Makes sure that no claim is still on its way. A release that overtook it would release nothing."""
         with self.turn, self._alone():
             # This release takes the place of one that was broken off, unless it will be turned away.
-            is_next = self.place.unsaved is None and self.place.unanswered in (None, claim)
-            if is_next and all(owed.releases == claim for owed in self._owed):
+            if released and self.place.unsaved is None and all(owed.releases == released for owed in self._owed):
                 self._owed = []
-            if self.place.unanswered == claim:
-                with suppress(Forgotten):
-                    self._post_claim(in_doubt=True)
+            if self.place.unanswered is not None:
+                self._finish_claim()
+
+    def _finish_claim(self) -> None:
+        """Ends the doubt about the last claim for another call, which is told only of what concerns it too."""
+        try:
+            self._post_claim(in_doubt=True)
+        except (Refused, Forgotten) as error:
+            if error is self._loss:
+                raise
 
     def owe(self, go_on: Callable[[], Receipt], releases: Claim | None = None) -> None:
         """Has `resume` call `go_on`, after all that it has to do already."""
         with self.turn:
             self._owed.append(_Owed(go_on, releases))
+            self._call.is_taken, self._call.is_lost = True, False
 
     @contextmanager
     def owing(self, go_on: Callable[[], Receipt], releases: Claim | None = None) -> Iterator[None]:
@@ -246,7 +304,12 @@ class Producer:
                     except Exception as later:
                         error.add_note(f"The call after it failed too, so call resume() again: {later!r}")
                 raise
-            return self.resume() if self._owed else receipt
+            if self._owed:
+                return self.resume()
+            if self._call.is_lost:
+                self._call.is_lost = False
+                raise RoundhouseError("the last write was interrupted before any of it was sent: make the call again")
+            return receipt
 
     def _resume_first(self) -> Receipt | None:
         # What comes later must not stand in its way. No other thread sees the list until it is put back.
@@ -311,15 +374,17 @@ class Producer:
         """Whether a forced recovery has lost its last request, so that it needs a new name. A user's is kept."""
         if not (self._is_anonymous and isinstance(error, Refused) and error.status == 409):
             return False
-        latest = re.search(r"latest seq is (\d+):", error.message)
-        return int(latest[1]) + 1 < self.place.next_seq if latest else "forced recovery" in error.message
+        latest = _latest_seq(error)
+        return "forced recovery" in error.message if latest is None else latest + 1 < self.place.next_seq
 
     def _target(self, graph: str, route: str, ahead: int = 0) -> str:
         return f"{graph_path(graph)}/{route}?producer={quote(self.place.name)}&seq={self.place.next_seq + ahead}"
 
-    def _post_claim(self, in_doubt: bool) -> tuple[Any, Mapping[str, str]]:
+    def _post_claim(self, in_doubt: bool) -> Verdict:
         place, claim, started_at = self.place, self.place.unanswered, self._now()
         assert claim is not None
+        # Under the user's name, the first request may be an earlier run's last.
+        may_be_inherited, repeated = not self._is_anonymous and place.last_batch is None, threading.Event()
         try:
             answer, headers = self._gateways.call(
                 self._target(claim.graph, "matching/claims"),
@@ -330,6 +395,7 @@ class Producer:
                 numbered=(place.next_seq, place.sent_at),
                 writes_to=claim.graph,
                 shows_bookmark=True,
+                on_repeat=repeated.set,
             )
         except (Refused, Unreachable, Forgotten, HistoryChanged) as error:
             if self._has_lost_its_place(error):
@@ -347,7 +413,7 @@ class Producer:
             raise
         self.place = _Place(place.name, place.next_seq + 1, started_at, last_batch=answer["batch"])
         self._seen.check_write(claim.graph, answer["batch"], headers, self._floor)
-        return answer, headers
+        return Verdict(answer, headers, may_be_inherited or repeated.is_set())
 
     def _finish(self, in_doubt: bool) -> Receipt:
         try:
@@ -377,6 +443,13 @@ class Producer:
             elif isinstance(error, Forgotten):
                 self.place = replace(self.place, unsaved=None)
                 error.add_note(f"The first {saved_rows} rows are saved, and up to {rows_in_doubt} more may be.")
+            elif isinstance(error, Refused) and (latest := _latest_seq(error) or 0) >= self.place.next_seq:
+                rows = saved_rows + (latest + 1 - self.place.next_seq) * self.place.request_rows
+                self.place, error.saved_rows = replace(self.place, unsaved=None), None
+                error.add_note(
+                    f"Another run has written under this name. If it made this very call, the first {rows} rows are "
+                    f"saved, or all if there are fewer. Send the rest with next_seq={latest + 1}."
+                )
             elif isinstance(error, Refused):
                 self.place = replace(self.place, unsaved=None)
                 error.add_note(f"The first {saved_rows} rows are saved, and no others. The message counts from there.")
@@ -439,3 +512,15 @@ class Producer:
             raise
         self._last_receipts[place.graph] = receipt
         return receipt
+
+
+_PRODUCERS = weakref.WeakSet[Producer]()
+
+
+def _after_fork() -> None:
+    for producer in _PRODUCERS:
+        producer.after_fork()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_after_fork)

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use axum::http::{Response, Uri};
 use parking_lot::Mutex;
 use roundhouse_client::{
-    At, Batch, Body, Change, Claim, ClaimOutcome, Client, Error, Graph, Op, Options, Receipt, Update,
+    At, Batch, Body, Change, Claim, ClaimOutcome, Client, Error, Graph, Op, Options, Reason, Receipt, Update,
 };
 
 const SAVED: Reply = Reply::Chunks(&[r#"{"batch": 41, "position": 7}"#]);
@@ -34,6 +34,8 @@ enum Reply {
     /// A receipt, after as long as a slow uplink would take over the body.
     SavedAfter(Duration),
     Silence,
+    /// An empty stream, whose batch has a fingerprint.
+    Fingerprinted,
 }
 
 /// Three gateways that share one script. They log each request as (gateway, path and query, body).
@@ -83,6 +85,7 @@ impl Script {
                 let body = r#"{"error": {"code": "void_ticket", "message": "m"}}"#;
                 response.status(412).header("Roundhouse-Ticket", ticket).body(body.into())
             }
+            Reply::Fingerprinted => response.header("Roundhouse-Result", "1,1,0").body("".into()),
             Reply::Foreign(status) => response.status(status).body("no route".into()),
             Reply::Lookalike(status) => {
                 response.status(status).body(r#"{"error": {"code": "404", "message": "no route"}}"#.into())
@@ -313,6 +316,18 @@ async fn a_claim_of_unknown_outcome_cannot_be_released_until_it_is_repeated() {
 }
 
 #[tokio::test]
+async fn a_grant_that_came_only_at_the_second_attempt_is_looked_up() {
+    let granted = Reply::Chunks(&[r#"{"batch": 4, "granted": true}"#]);
+    let anothers = Reply::Chunks(&[r#"{"batch": 41, "left": 12, "right": 40, "owner": 8}"#]);
+    // The second graph has been dropped, and an undrop would bring its claim back.
+    for (now, reason) in [(anothers, Some(Reason::NotHeld)), (Reply::Status(404), None)] {
+        let (_, client) = Script::serve(&[Reply::Status(503), granted, now], unhurried()).await;
+        let outcome = client.producer().claim(Graph::Compat, Claim { left: 12, right: 40, owner: 7 }).await.unwrap();
+        assert_eq!((outcome.granted, outcome.reason), (reason.is_none(), reason));
+    }
+}
+
+#[tokio::test]
 async fn no_read_goes_back_before_the_outcome_of_a_claim() {
     let replies = [Reply::Chunks(&[r#"{"batch": 41, "granted": true}"#]), Reply::Chunks(&[""])];
     let (script, client) = Script::serve(&replies, unhurried()).await;
@@ -326,10 +341,12 @@ async fn no_read_goes_back_before_the_outcome_of_a_claim() {
 async fn a_claim_that_is_judged_before_a_batch_already_seen_fails_unless_it_may_be_a_repeat() {
     let [late, early] =
         [Reply::Chunks(&[r#"{"batch": 41, "granted": true}"#]), Reply::Chunks(&[r#"{"batch": 3, "granted": true}"#])];
-    let (script, client) = Script::serve(&[late, early, early], unhurried()).await;
+    let held = Reply::Chunks(&[r#"{"batch": 41, "left": 1, "right": 2, "owner": 7}"#]);
+    let (script, client) = Script::serve(&[late, early, held, early], unhurried()).await;
     let (mut producer, claim) = (client.producer(), Claim { left: 1, right: 2, owner: 7 });
     producer.claim(Graph::Compat, claim).await.unwrap();
-    client.resume_producer("p", 1).unwrap().claim(Graph::Compat, claim).await.unwrap();
+    assert!(client.resume_producer("p", 1).unwrap().claim(Graph::Compat, claim).await.unwrap().granted);
+    assert!(script.requests.lock().pop().unwrap().1.contains("/left/1"));
     for _ in 0..2 {
         assert!(matches!(producer.claim(Graph::Compat, claim).await, Err(Error::HistoryChanged(_))));
     }
@@ -370,10 +387,13 @@ async fn only_a_gateway_can_say_that_there_is_no_such_graph() {
 }
 
 #[tokio::test]
-async fn once_a_gateway_has_signed_an_error_no_other_with_its_codes_says_that_there_is_no_such_graph() {
+async fn a_proxy_with_a_gateways_codes_cannot_say_that_there_is_no_such_graph() {
     let definition = Reply::Chunks(&[r#"{"measure": "matching", "weighted": false}"#]);
-    let (_, client) = Script::serve(&[Reply::Status(503), Reply::Unsigned(404), definition], unhurried()).await;
-    assert!(client.definition(Graph::Compat).await.unwrap().is_some());
+    let replies = [Reply::Status(503), Reply::Unsigned(404), definition];
+    for replies in [&replies[..], &replies[1..]] {
+        let (_, client) = Script::serve(replies, unhurried()).await;
+        assert!(client.definition(Graph::Compat).await.unwrap().is_some());
+    }
 }
 
 #[tokio::test]
@@ -392,6 +412,16 @@ async fn a_write_or_claim_that_lands_before_a_batch_that_was_read_fails_and_no_o
         assert!(matches!(producer.send(Graph::Compat, ONE_EDGE).await, Err(Error::HistoryChanged(_))));
         assert_eq!(script.requests.lock().len(), 3);
     }
+}
+
+#[tokio::test]
+async fn no_changes_follow_a_batch_that_was_read_of_a_dropped_graph() {
+    let first_batch = Reply::Chunks(&["+,2,40\n"]);
+    let (_, client) = Script::serve(&[first_batch, Reply::Fingerprinted, first_batch], unhurried()).await;
+    client.all_changes(Batch(41), At::Latest).await.unwrap();
+    client.all_pairs(At::Latest).await.unwrap();
+    let outcome = client.all_changes(Batch(41), At::Latest).await;
+    assert!(matches!(outcome, Err(Error::Refused { status: 410, .. })), "{outcome:?}");
 }
 
 #[tokio::test]
