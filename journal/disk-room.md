@@ -42,6 +42,7 @@ If the most that it can be does not fit, the old cells write their exports into 
 - **A lost node's files** vanished from the sum just when another node had to make them again. The leader remembers them until all cells have caught up.
 - **A 429 that never ended.** The leader judges a refused request again after it has let go of its records. It then seemed small enough, and was told to come back.
 - **One checkpoint frees little.** The log and the outboxes drop only files that have a successor, so it takes three, and three more once the minute of results has expired.
+- **Found later:** [a checkpoint far larger than its estimate](bugs/pending-checkpoint-holds-the-disks.md), and [a passing 507](bugs/passing-507-after-a-checkpoint.md).
 
 ## What it holds
 
@@ -58,7 +59,7 @@ It adds half the memory for each replica's temporary files, and 1 GiB. That is a
 
 ## What is left
 
-- If the estimates fail, or another program takes the space, a pending checkpoint or a move waits until there is some. Deletes then get 429, and only a drop with a purge frees anything.
-- A job of betweenness is charged only what the node's temporary files take at that moment.
+- If the estimates fail, or another program takes the space, a move waits until there is some, and so does a pending checkpoint that [does not fit twice](bugs/checkpoint-that-never-fits.md). Deletes then get 429, and only a drop with a purge frees anything.
+- A job of betweenness is [charged only](bugs/betweenness-scratch-is-not-charged.md) what the node's temporary files take at that moment.
 - Nodes that share a disk under different hosts, as in containers, are not added up.
 - Until all nodes run format 18 the leader has no sizes, and goes by the log and the reserve.

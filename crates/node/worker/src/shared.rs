@@ -33,7 +33,7 @@ const FENCE_PAUSE: Duration = Duration::from_millis(20);
 
 pub(crate) struct Shared {
     pub(crate) host: Host,
-    tenant: Arc<Tenant>,
+    pub(crate) tenant: Arc<Tenant>,
     pub(crate) log: LogClient,
     pub(crate) placement: watch::Receiver<Option<Arc<Placement>>>,
     is_at_rest: watch::Receiver<bool>,
@@ -188,17 +188,25 @@ impl Shared {
     ///
     /// A chain grows to over twice its cell, and keeps what was deleted for a whole lap. Whole checkpoints take just two at their peak.
     pub(crate) fn sizes_to_save_whole(&self, measure: LayoutId) -> Range<u64> {
-        let (vitals, FileSizes { saved_bytes, temporary_bytes }) = (self.host.vitals(), self.file_sizes());
-        let Some((space, reserve_bytes)) = vitals.space.zip(vitals.disk_reserve_bytes()) else { return 0..0 };
-        let sharing_count = self.neighbour_count.clamp(1, SHARING_MAX) as u64;
-        if space.free_bytes >= sharing_count * (2 * saved_bytes + temporary_bytes) + reserve_bytes {
-            return 0..0;
-        }
+        let vitals = self.host.vitals();
+        let Some(space) = vitals.space.filter(|_| self.is_short_of_space(&vitals)) else { return 0..0 };
         let is_kept = |nodes: &&Vec<_>| nodes.contains(&self.host.id());
         let kept_count =
             self.with_placement(measure, |it| it.checkpoint_replicas.iter().filter(is_kept).count() as u64);
         // If something else has filled the disk, the leader has kept no space for the other nodes on it.
-        0..space.usable_bytes() / kept_count.max(1) / if vitals.is_disk_low() { sharing_count } else { 1 }
+        0..space.usable_bytes() / kept_count.max(1) / if vitals.is_disk_low() { self.sharing_count() } else { 1 }
+    }
+
+    /// Whether the disk, of which `vitals` tell, has no space to spare beside the next checkpoints.
+    pub(crate) fn is_short_of_space(&self, vitals: &Vitals) -> bool {
+        let FileSizes { saved_bytes, temporary_bytes } = self.file_sizes();
+        vitals.space.zip(vitals.disk_reserve_bytes()).is_some_and(|(space, reserve_bytes)| {
+            space.free_bytes < self.sharing_count() * (2 * saved_bytes + temporary_bytes) + reserve_bytes
+        })
+    }
+
+    fn sharing_count(&self) -> u64 {
+        self.neighbour_count.clamp(1, SHARING_MAX) as u64
     }
 
     fn file_sizes(&self) -> FileSizes {

@@ -9,11 +9,12 @@
 mod peaks;
 pub(super) mod watch;
 
-use roundhouse_model::{LayoutId, NodeId};
+use roundhouse_model::{Batch, LayoutId, NodeId};
 use roundhouse_protocol::{Holding, Space, Vitals};
 
 use super::Survey;
 use super::spread::Spread;
+use crate::memory::needs::{Depth, Needs};
 use crate::placement::member::Member;
 use crate::{Assignment, Task};
 
@@ -37,8 +38,16 @@ impl Survey<'_> {
 
     /// About what the checkpoints of one cell of `measure` take on a disk. A layout that is being placed has none yet.
     fn chain_bytes(&self, measure: LayoutId) -> u64 {
-        let by_memory =
-            self.cluster_state.states.layouts.get(&measure).map_or(0, |it| it.needs.settled_bytes() / 4 * 3);
+        self.bytes_of_cell(measure, Needs::settled_bytes)
+    }
+
+    /// The same for the largest that a cell has been since its stable checkpoint. The pending one may be of that time.
+    fn largest_bytes(&self, measure: LayoutId) -> u64 {
+        self.bytes_of_cell(measure, |needs| needs.reservation_bytes(0, Depth::Past))
+    }
+
+    fn bytes_of_cell(&self, measure: LayoutId, memory_bytes: impl Fn(&Needs) -> u64) -> u64 {
+        let by_memory = self.cluster_state.states.layouts.get(&measure).map_or(0, |it| memory_bytes(&it.needs) / 4 * 3);
         self.roll.disks.saved_bytes_max.get(&measure).map_or(by_memory, |&by_files| by_files.min(by_memory))
     }
 
@@ -66,7 +75,7 @@ impl Survey<'_> {
             return true;
         }
         if member.assignments.contains(&assignment.with(Task::Keep)) {
-            return self.has_or_can_fetch(node, assignment);
+            return self.has_or_can_fetch(node, assignment) && !self.would_fail_too(node, assignment);
         }
         let kept = || member.assignments.iter().filter(|it| it.task == Task::Keep);
         let (new_bytes, bytes_of) =
@@ -79,6 +88,23 @@ impl Survey<'_> {
             || spare_bytes >= new_bytes + kept().filter(|&&it| self.lacks_chain(node, it)).map(bytes_of).sum::<u64>()
     }
 
+    /// Whether the cell of `assignment` has failed on a disk that is short of space, as that of `node` is.
+    ///
+    /// A further copy would only take from the other cells what they need, and no copy goes before another has caught up.
+    fn would_fail_too(&self, node: NodeId, assignment: Assignment) -> bool {
+        let placement_state = &self.cluster_state.placement_state;
+        let is_short = |node| self.usable_bytes(node).is_some_and(|it| it < self.largest_bytes(assignment.measure));
+        let has_failed = |&holder: &NodeId| {
+            (self.is_degraded(holder) || self.may_relapse(holder))
+                && !placement_state.members[&holder].is_draining
+                && is_short(holder)
+        };
+        assignment.task == Task::Run
+            && self.cluster_state.has(assignment.measure)
+            && placement_state.holders(assignment).iter().any(has_failed)
+            && is_short(node)
+    }
+
     /// Whether `node`, which has been given the checkpoints of `assignment`, is expected to hold them.
     pub(super) fn can_keep(&self, node: NodeId, assignment: Assignment) -> bool {
         self.is_trusted(node, Task::Keep) && self.has_or_can_fetch(node, assignment)
@@ -86,15 +112,24 @@ impl Survey<'_> {
 
     /// Whether `node` has the stable checkpoint of the cell of `assignment`, or the space for it.
     fn has_or_can_fetch(&self, node: NodeId, assignment: Assignment) -> bool {
-        let usable_bytes = self.live_vitals(node).and_then(|it| it.space).map_or(u64::MAX, Space::usable_bytes);
-        usable_bytes >= self.chain_bytes(assignment.measure) || !self.lacks_chain(node, assignment)
+        self.usable_bytes(node).is_none_or(|bytes| bytes >= self.chain_bytes(assignment.measure))
+            || !self.lacks_chain(node, assignment)
+    }
+
+    /// Whether `node` lacks the checkpoint of `assignment` at `batch`, and the space to fetch it. A worker asks for a quarter more.
+    fn cannot_fetch(&self, node: NodeId, assignment: Assignment, batch: Batch) -> bool {
+        let needed_bytes = || self.largest_bytes(assignment.measure) / 4 * 5;
+        self.usable_bytes(node).is_some_and(|bytes| bytes < needed_bytes()) && !self.keeps(node, assignment, batch)
     }
 
     /// Whether a checkpoint of `assignment` has as wide a `spread` as the nodes and their disks allow.
-    pub(super) fn is_spread_enough(&self, assignment: Assignment, spread: Spread) -> bool {
+    ///
+    /// If it is the one that is `pending`, no node is waited for that has the space for it only once the stable one has gone.
+    pub(super) fn is_spread_enough(&self, assignment: Assignment, spread: Spread, pending: Option<Batch>) -> bool {
         let placement_state = &self.cluster_state.placement_state;
+        let is_blocked = |node| pending.is_some_and(|batch| self.cannot_fetch(node, assignment, batch));
         let is_possible = |&(&node, member): &(&NodeId, &Member)| match member.assignments.contains(&assignment) {
-            true => self.can_keep(node, assignment),
+            true => self.can_keep(node, assignment) && !is_blocked(node),
             false => self.is_trusted(node, Task::Keep) && self.has_disk_for((node, member), assignment, true),
         };
         let least = || {
@@ -104,8 +139,11 @@ impl Survey<'_> {
             Spread::least(workers, possible, placement_state.replicas)
         };
         let is_nearly_low = |&node: &NodeId| self.live_vitals(node).is_some_and(Vitals::is_disk_nearly_low);
-        let may_lack_space =
-            || self.has_large_chains(assignment.measure) || placement_state.members.keys().any(is_nearly_low);
+        let may_lack_space = || {
+            self.has_large_chains(assignment.measure)
+                || placement_state.members.keys().any(is_nearly_low)
+                || placement_state.holders(assignment).iter().any(|&node| is_blocked(node))
+        };
         spread.covers(self.least) || (may_lack_space() && spread.covers(least()))
     }
 
@@ -118,6 +156,10 @@ impl Survey<'_> {
         };
         self.live_vitals(node).is_some_and(Vitals::is_disk_low)
             && self.roll.heard(node).is_some_and(|heard| !heard.heartbeat.keeping.iter().any(is_left_over))
+    }
+
+    fn usable_bytes(&self, node: NodeId) -> Option<u64> {
+        self.space(node).map(Space::usable_bytes)
     }
 
     fn live_vitals(&self, node: NodeId) -> Option<&Vitals> {

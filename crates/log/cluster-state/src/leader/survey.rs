@@ -231,7 +231,7 @@ impl<'a> Survey<'a> {
         let mut keeps = (0..cell_count).map(|number| Assignment { measure, task: Task::Keep, number });
         let is_saved = |assignment| {
             let copies = self.holders_where(assignment, |node| self.keeps(node, assignment, batch));
-            self.is_enough(assignment, &copies) || self.is_all_that_can_be(assignment, &copies)
+            self.is_enough(assignment, &copies) || self.is_all_that_can_be(assignment, batch, &copies)
         };
         keeps.all(is_saved).then_some(batch)
     }
@@ -240,9 +240,9 @@ impl<'a> Survey<'a> {
     ///
     /// That is as safe as an entry of the log: the cluster is not healthy before the last copy is made, and until then
     /// only a minority may lose their disks. There is no copy to spare, so only those count that have just been confirmed.
-    fn is_all_that_can_be(&self, assignment: Assignment, copies: &[NodeId]) -> bool {
+    fn is_all_that_can_be(&self, assignment: Assignment, batch: Batch, copies: &[NodeId]) -> bool {
         let confirmed = copies.iter().copied().filter(|&node| self.is_fresh(node));
-        self.is_spread_enough(assignment, Spread::of(&self.cluster_state.placement_state, confirmed))
+        self.is_spread_enough(assignment, Spread::of(&self.cluster_state.placement_state, confirmed), Some(batch))
     }
 
     /// Whether `node` is alive, and its last heartbeat was surely made lately.
@@ -414,7 +414,7 @@ impl<'a> Survey<'a> {
     /// Whether copies on `nodes` are enough for a checkpoint of `assignment`.
     pub(super) fn is_enough(&self, assignment: Assignment, nodes: &[NodeId]) -> bool {
         nodes.len() >= self.cluster_state.placement_state.replicas
-            && self.is_spread_enough(assignment, self.spread(nodes))
+            && self.is_spread_enough(assignment, self.spread(nodes), None)
     }
 
     pub(super) fn holders_where(&self, assignment: Assignment, is_wanted: impl Fn(NodeId) -> bool) -> Vec<NodeId> {

@@ -199,3 +199,49 @@ fn nodes_that_share_a_disk_share_its_room() {
     };
     assert_eq!([false, true].map(lacks_space), [false, true]);
 }
+
+/// Three nodes that each run one cell of 40 MiB.
+fn small_crew() -> Crew {
+    let (memory_bytes, matching_grid) = (32 * GIB, Some(Grid::new(1, 3)));
+    let mut crew =
+        Crew::new(Cluster { memory_bytes, matching_grid, replicas: Some(1), ..Cluster::of_size(3) }, 40 * MIB);
+    crew.free_bytes = (0..3).map(|node| (NodeId(node), 20 * GIB)).collect();
+    crew.run_ms(5_000);
+    crew.moves.clear();
+    crew
+}
+
+#[test]
+fn a_cell_that_fails_for_space_gets_no_copy_on_another_short_disk() {
+    let (mut crew, failing) = (small_crew(), NodeId(1));
+    let given = |crew: &Crew| {
+        let cell = |step: &Move| match *step {
+            Move::Give(node, it) if (it.measure, it.task) == (MATCHING, Task::Run) => Some(node),
+            _ => None,
+        };
+        Vec::from_iter(crew.moves.iter().filter_map(cell))
+    };
+    crew.free_bytes.values_mut().for_each(|bytes| *bytes = 36 * MIB);
+    crew.run_ms(1_000);
+    crew.degraded.insert(failing);
+    crew.run_ms(20_000);
+    assert_eq!(given(&crew), []);
+
+    crew.free_bytes.insert(NodeId(2), 100 * MIB);
+    crew.run_ms(20_000);
+    assert_eq!(given(&crew).first(), Some(&NodeId(2)));
+}
+
+#[test]
+fn a_pending_checkpoint_waits_for_its_third_copies_only_while_they_have_space() {
+    let (mut crew, third) = (small_crew(), NodeId(1));
+    crew.slow_keepers.insert(third);
+    crew.bench.save(delete(MATCHING)).unwrap();
+    let batch = crew.bench.run(false, [40 * MIB, 0]);
+    let is_stable = |crew: &Crew| crew.bench.cluster_state.placement().measures[&MATCHING].stable.batch == batch;
+    crew.run_ms(2_000);
+    assert!(!is_stable(&crew));
+    crew.free_bytes.insert(third, 48 * MIB);
+    crew.run_ms(1_000);
+    assert!(is_stable(&crew));
+}

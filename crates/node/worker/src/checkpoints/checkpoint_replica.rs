@@ -11,7 +11,7 @@ use roundhouse_store::layouts;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::fetch::{fetch_pending, fetch_stable};
-use super::{RETRY_PAUSE, strays};
+use super::{RETRY_PAUSE, crowding, strays};
 use crate::handle::CopyHandle;
 use crate::shared::Shared;
 
@@ -54,14 +54,17 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
             let files = files.clone();
             shared.host.blocking(move || files.discard(which)).await;
         }
+        shared.fetch_turns.crowding.forget_all_but(&wanted);
         for &which in wanted.iter().filter(|&&which| !files.has(which)) {
             if shared.fetch_turns.is_fetching_chain(which) {
                 continue;
             }
-            if Some(which.batch) == stable(&placement, which.measure) {
+            let part = &placement.measures[&which.measure];
+            if which.batch == part.stable.batch {
                 let _ = timeout(FETCH_PATIENCE, fetch_stable(shared, which)).await;
-            } else if !files.is_making_earlier(which) {
+            } else if !files.is_making_earlier(which) && !crowding::must_wait(shared, part, which) {
                 seek_pending(shared, which).await;
+                shared.fetch_turns.crowding.make_way(shared, part, which);
             }
         }
         if wanted.iter().all(|&which| files.is_held(which)) {

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::WriteLock;
 use super::commit::commit_gently;
+use super::crowding::Crowding;
 use super::strays::is_stray;
 use crate::shared::Shared;
 
@@ -45,12 +46,13 @@ pub(crate) struct FetchTurns {
     huge_downloads: Semaphore,
     /// The cells whose stable checkpoints are being fetched or synced.
     chains: Mutex<BTreeSet<(LayoutId, CellId)>>,
+    pub(super) crowding: Crowding,
 }
 
 impl Default for FetchTurns {
     fn default() -> Self {
         let [fetches, downloads, huge_downloads] = [6, 2, 2].map(Semaphore::new);
-        Self { fetches, downloads, huge_downloads, chains: Mutex::default() }
+        Self { fetches, downloads, huge_downloads, chains: Mutex::default(), crowding: Crowding::default() }
     }
 }
 
@@ -147,7 +149,7 @@ async fn from_any(shared: &Shared, which: Holding, sources: &[NodeId]) -> Option
         // Chains of one length are the same but for a rare chance, which their checksums then show.
         let (mut file, first) = match begun.take().filter(|it| it.lacking.end == first.file_bytes) {
             Some(begun) => (begun, None),
-            None if !has_space_for(shared, first.file_bytes) => return None,
+            None if !has_space_for(shared, which, first.file_bytes) => return None,
             None => {
                 // Only now. A write lock held while a dead source times out would keep a replay that passes by from writing the file
                 // itself. If nobody else has it, that replay is then started again, and may meet the same write lock each time.
@@ -166,14 +168,15 @@ async fn from_any(shared: &Shared, which: Holding, sources: &[NodeId]) -> Option
 }
 
 /// Whether the disk can take a file. One that ran full on a long one would fail the cells and the log beside it too.
-fn has_space_for(shared: &Shared, file_bytes: u64) -> bool {
+fn has_space_for(shared: &Shared, which: Holding, file_bytes: u64) -> bool {
     let needed_bytes = file_bytes.saturating_add(file_bytes / 4);
-    let has_space =
-        file_bytes < LONG_FILE_BYTES || shared.host.disk().space().is_none_or(|it| it.usable_bytes() >= needed_bytes);
-    if !has_space {
+    let space = (file_bytes >= LONG_FILE_BYTES).then(|| shared.host.disk().space()).flatten();
+    let lacking_bytes = space.map_or(0, |it| needed_bytes.saturating_sub(it.usable_bytes()));
+    if lacking_bytes > 0 {
         tracing::warn!(file_bytes, "the disk has no space for a checkpoint");
+        shared.fetch_turns.crowding.note(which, lacking_bytes);
     }
-    has_space
+    lacking_bytes == 0
 }
 
 /// Adds to a file what it lacks, which may begin with `first`, and says whether all has come. Only this node's own disk gives an error.

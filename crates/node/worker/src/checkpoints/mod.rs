@@ -5,6 +5,7 @@
 
 mod checkpoint_replica;
 mod commit;
+mod crowding;
 mod fetch;
 mod files;
 mod kept_views;

@@ -289,7 +289,7 @@ impl Survey<'_> {
         self.live_vitals(node).and_then(|it| it.files).unwrap_or_default()
     }
 
-    fn space(&self, node: NodeId) -> Option<Space> {
+    pub(super) fn space(&self, node: NodeId) -> Option<Space> {
         self.live_vitals(node)?.space
     }
 }

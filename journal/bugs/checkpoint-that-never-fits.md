@@ -1,0 +1,12 @@
+# A checkpoint that does not fit twice is never given up
+
+> Area: faults of workers. Status: open. Summary: A pending checkpoint that fits on no two nodes keeps its space until the disks get more
+
+**Found by.** Reading the code, while mending [the case in which it fits twice](pending-checkpoint-holds-the-disks.md).
+
+**How it would show.** The checkpoint stays pending, and the copies that did fit keep their space. Deletes get 429, and cells may fail for space. Enlarging the disks ends it, and so does a drop with a purge.
+
+**Cause.** The leader keeps space for a checkpoint by the last one and the log since. A few bytes of log, such as a large capacity, can add far more. Nothing but a forced recovery or an upgrade gives up a pending checkpoint.
+
+**What a fix needs.** A command that gives it up, and a mark in the placement. Workers drop files only by rules that are safe on a placement of any age, and a replay would write the file again.
+Late checkpoints, moves and restores must respect that mark. It has not been tried.
