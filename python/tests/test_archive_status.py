@@ -1,6 +1,7 @@
 """The cluster waits for its archive whoever leads, and its status says how far a restore would get."""
 
 import json
+import random
 import shutil
 import signal
 import subprocess
@@ -13,7 +14,7 @@ from conftest import PATIENCE_S, PROGRAM, Cluster, Start, eventually
 from proxy import delayed
 from test_keys import HOST
 
-from roundhouse import Refused
+from roundhouse import Client, Refused
 
 
 def warnings(cluster: Cluster) -> list[str]:
@@ -25,15 +26,18 @@ def test_a_standby_that_leads_hears_of_the_archive(start: Start, tmp_path: Path)
     log_nodes = [it["id"] for it in cluster.nodes if "log" in it["roles"] and not it.get("standby")]
 
     def hand_over() -> bool:
-        """The other log nodes miss the leader's last entry, and so cannot win."""
+        """The other log nodes miss more of the leader's entries than their sockets hold, and so cannot win."""
         eventually("health", lambda: cluster.status()["healthy"])
         if (leader := cluster.status()["leader"]) not in log_nodes:
             return True
         others = [it for it in log_nodes if it != leader]
         cluster.signal(signal.SIGSTOP, *others)
-        cluster.client().insert("compat", [(1, 1)])
+        with Client([cluster.nodes[leader]["http"]]) as client:
+            for _ in range(40):
+                client.delete("compat", [(random.getrandbits(60), random.getrandbits(60)) for _ in range(20_000)])
         cluster.signal(signal.SIGKILL, leader)
         cluster.signal(signal.SIGCONT, *others)
+        eventually("another leader", lambda: cluster.status()["leader"] != leader)
         cluster.restart(leader)
         return False
 
