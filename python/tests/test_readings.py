@@ -198,6 +198,41 @@ def test_a_street_that_becomes_one_way_loses_its_way_back(cluster: Cluster, clie
     assert {edges_of(client, graph, set("123")) for graph in ("load", "python")} == {"1>2:5 2>1:5 2>3:5"}
 
 
+def load_streets(cluster: Cluster, client: Client, folder: Path, *parts: tuple[int, int, int, str]) -> set[str]:
+    """The edges after each row has been written by itself, by `load` and by Python."""
+    for graph in "load", "python":
+        client.create_graph(graph, "betweenness", directed=True)
+    for part in parts:
+        streets = pandas.DataFrame([part], columns=["src", "dst", "km", "oneway"])
+        streets.to_csv(file := folder / "streets", index=False)
+        cluster.run("load", file, "--graph", "load", "--one-way", "oneway")
+        client.insert("python", streets, one_way="oneway")
+    return {edges_of(client, graph, set("12")) for graph in ("load", "python")}
+
+
+def test_one_way_streets_in_several_files_keep_each_other(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    assert load_streets(cluster, client, tmp_path, (1, 2, 5, "yes"), (2, 1, 6, "yes")) == {"1>2:5 2>1:6"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/streets-lose-or-keep-a-direction.md")
+def test_a_street_that_is_marked_one_way_loses_its_way_back(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    assert load_streets(cluster, client, tmp_path, (1, 2, 5, "no"), (1, 2, 5, "yes")) == {"1>2:5"}
+
+
+def test_stored_zeros_that_are_no_weights_change_nothing(client: Client) -> None:
+    bids = scipy.sparse.csr_array([[9, 2], [3, 8]])
+    low = bids.copy()
+    low.data[low.data > 5] = 0
+    client.create_graph("bids", "matching", weighted=True)
+    client.insert("bids", low, weight=False)
+    assert edges_of(client, "bids", set("01")) == "0>1:1 1>0:1"
+    client.insert("bids", bids)
+    client.insert("bids", scipy.sparse.bsr_array(numpy.diag([7, 7]), blocksize=(2, 2)))
+    assert edges_of(client, "bids", set("01")) == "0>0:7 0>1:2 1>0:3 1>1:7"
+    client.delete("bids", low)
+    assert edges_of(client, "bids", set("01")) == "0>0:7 1>1:7"
+
+
 def test_a_zero_that_a_sparse_array_stores_removes_its_pair(client: Client) -> None:
     client.insert("bids", [(0, 0, 5), (1, 1, 5)], create="matching")
     after = client.insert("bids", scipy.sparse.coo_array(([0, 7], ([0, 1], [0, 1]))))
@@ -212,6 +247,40 @@ def test_a_matrixs_totals_and_ids_become_no_carrier(client: Client) -> None:
             table = pandas.read_csv(io.StringIO(text), index_col=index)
             client.insert("g", table, create="matching", matrix=True, objective="min_cost")
     assert "g" not in client.graphs()
+
+
+def test_a_matrixs_ids_become_no_carrier_after_a_sort_or_a_filter(client: Client) -> None:
+    numbered, named = (
+        pandas.read_csv(io.StringIO(f"Fracht,{carriers}\n12,950,910\n11,420,500\n")) for carriers in ("40,41", "A,B")
+    )
+    for table in numbered.sort_values("Fracht"), numbered.drop(0), named.sort_values("Fracht"):
+        with pytest.raises(ValueError, match="set_index"):
+            client.insert("g", table, create="matching", matrix=True, objective="min_cost")
+
+
+def test_a_matrix_with_ids_as_its_index_is_taken(client: Client) -> None:
+    costs = pandas.DataFrame({"Origin": [5, 1], "Bolt": [1, 5]})
+    renamed = costs.rename(columns={"Origin": "Acme"}).set_axis([11, 12])
+    for at, table in enumerate([costs.set_axis(["x", "y"]), costs.rename_axis("row"), renamed]):
+        after = client.insert(f"g{at}", table, create="matching", matrix=True, objective="min_cost")
+        assert set(client.pairs(graph=f"g{at}", after=after)) == set(
+            zip(map(str, table.index), table.columns[::-1], strict=True)
+        )
+
+
+def test_what_if_and_set_demand_take_what_their_refusals_advise(client: Client) -> None:
+    client.create_graph("g", "betweenness", demand=True, ids="text")
+    client.insert("g", [("Total", "B", 1), ("B", "C", 1)], verbatim_ids=True)
+    with pytest.raises(ValueError, match="verbatim_ids=True"):
+        client.set_demand("g", [("Total", "C", 5)])
+    after = client.set_demand("g", [("Total", "C", 5)], verbatim_ids=True)
+    assert client.betweenness(graph="g", after=after).table["vertex"].to_pylist() == ["B"]
+    with pytest.raises(ValueError, match="a row for each cell"):
+        client.set_demand("g", numpy.ones((3, 3), int))
+    change = {"op": ["delete"], "src": ["B"], "dst": ["C"], "road_name": ["A1"]}
+    with pytest.raises(ValueError, match="ignore="):
+        client.what_if(change, graph="g")
+    assert client.what_if(change, graph="g", ignore=["road_name"]).after.edges == 1
 
 
 def test_demand_has_the_checks_of_edges(cluster: Cluster, client: Client, tmp_path: Path) -> None:

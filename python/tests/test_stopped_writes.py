@@ -50,6 +50,10 @@ def test_resume_says_that_a_write_was_interrupted_before_it_was_sent(cluster: Cl
     with pytest.raises(RoundhouseError, match="make the call again"):
         client.resume()
     with pytest.raises(KeyboardInterrupt):
+        client.decline(rows(), 7, ttl_ms=60_000)
+    with pytest.raises(RoundhouseError, match="make the call again"):
+        client.resume()
+    with pytest.raises(KeyboardInterrupt):
         client.delete("compat", rows())
     client.insert("compat", [(1, 2)])
     assert client.resume() is None and cluster.saved_updates() == 1
@@ -71,6 +75,16 @@ def test_a_named_producer_is_told_how_far_its_earlier_run_came(cluster: Cluster)
     assert caught.value.saved_rows is None and "the first 60000 rows" in note and "next_seq=4" in note
     cluster.client(producer="nightly", next_seq=4).insert("compat", edges[60_000:])
     assert cluster.saved_updates() == len(edges)
+
+
+def test_a_named_producer_skips_no_rows_for_another_runs_request(cluster: Cluster) -> None:
+    cluster.client(producer="nightly").insert("compat", [(1, 1)])
+    with pytest.raises(Refused) as caught:
+        cluster.client(producer="nightly").insert("compat", [(2, 2)])
+    notes = " ".join(caught.value.__notes__)
+    assert caught.value.saved_rows == 0 and "first 0 rows" in notes and "next_seq=2" in notes
+    cluster.client(producer="nightly", next_seq=2).insert("compat", [(2, 2)])
+    assert cluster.saved_updates() == 2
 
 
 @pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")

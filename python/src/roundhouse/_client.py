@@ -293,7 +293,7 @@ class Client:
                 matching. Shortest paths have `min_cost`.
             one_way: For a directed graph, the column that is true for a one-way edge, and false for a two-way one.
             reverse_weight: For a directed graph, the column with the weight from `dst` back to `src`. A negative weight
-                then stands for no edge that way.
+                then stands for no edge that way, and deletes one that is there, unless another row has it.
             verbatim_ids: Lets names that look the same be two vertices, and `Total` be one.
             matrix: Whether `edges` is a dense matrix, with a row for each left vertex. That is assumed of a NumPy array
                 with at least four rows, and at least as many columns.
@@ -382,12 +382,13 @@ class Client:
         amount: str | None = None,
         repeats: Repeats | None = None,
         ignore: Ignored = False,
+        verbatim_ids: bool = False,
     ) -> Receipt:
         """Sets what travels from origins to destinations, as `(origin, destination, amount)`. With 0, nothing does.
 
         The rows are read as for `insert`. By default the `amount` is the column `amount`, `demand` or `weight`.
         """
-        return self._send_rows(graph, read_demand(demand, src, dst, amount, repeats, ignore))
+        return self._send_rows(graph, read_demand(demand, src, dst, amount, repeats, ignore, verbatim_ids))
 
     def claim(
         self,
@@ -471,6 +472,7 @@ class Client:
                 return without_ended(outcomes, self.claims(graph=graph))
         return outcomes
 
+    @_write
     def decline(self, claims: ClaimTable, owner: int | None = None, *, graph: Graph = "compat", ttl_ms: int) -> Receipt:
         """Ends offers, and keeps each pair apart for `ttl_ms`. It does nothing to a pair that another owner holds."""
         return self._decline(graph, declines_of(claims, owner, ttl_ms))
@@ -686,9 +688,11 @@ class Client:
         answer = self._read(graph, "betweenness/scores", at, {"edges": "true"} if edges else {})
         return scores_of(*answer, ["src", "dst"] if edges else ["vertex"])
 
-    def what_if(self, updates: Updates, k: int = 100, *, graph: Graph = "routes", **at: Unpack[At]) -> WhatIf:
+    def what_if(
+        self, updates: Updates, k: int = 100, *, graph: Graph = "routes", ignore: Ignored = False, **at: Unpack[At]
+    ) -> WhatIf:
         """What up to 1,000 updates, given as for `apply`, would do to the edges' scores. It takes no `batch`."""
-        table, _ = edge_updates(read_mixed(updates), lambda: Definition._of(self._state(graph)))
+        table, _ = edge_updates(read_mixed(updates, ignore), lambda: Definition._of(self._state(graph)))
         bodies, _ = bodies_of(table)
         _, body, ids = self._read(graph, "betweenness/what-if", at, {"k": k}, body=bodies[0] if bodies else b"")
         return WhatIf._of(with_exact_costs(body), ids)

@@ -206,19 +206,19 @@ def ensure_none_cancelled(spare: Mapping[str, Any], ops: pa.Array) -> None:
             raise ValueError(f"the column {name!r} marks an insert as deleted: leave such rows or that column out")
 
 
-def ensure_no_matrix(edges: Any) -> None:
+def ensure_no_matrix(edges: Any, advice: str = "add matrix=True") -> None:
     """A matrix of weights that is two or three columns wide has the form of a list of edges."""
     is_square = isinstance(edges, list) and len(edges) == 3 and all(type(it) is list and len(it) == 3 for it in edges)
     if is_square or (is_a(edges, "numpy", "ndarray") and edges.shape in ((2, 3), (3, 3))):
         raise ValueError(
             f"an array of shape {(len(edges), 3)} may be a matrix. If its rows are edges, add src='src', dst='dst'. "
-            "If it is a matrix, add matrix=True. Give an edge_index transposed"
+            f"If it is a matrix, {advice}. Give an edge_index transposed"
         )
     if is_a(edges, "pandas", "DataFrame") and [role_of(str(label)) for label in edges.columns] == ["other"] * 2:
         labels = list(map(str, edges.columns))
         are_ids = all(map(str.isdecimal, labels)) and labels != ["0", "1"]
         if edges.columns.name is not None or (are_ids and not is_a(edges.index, "pandas", "RangeIndex")):
             raise ValueError(
-                "the table may be a matrix, as `pivot` makes it: then add matrix=True. "
+                f"the table may be a matrix, as `pivot` makes it: then {advice}. "
                 f"If its rows are edges, add src={labels[0]!r}, dst={labels[1]!r}"
             )

@@ -20,15 +20,17 @@ def is_surely_matrix(edges: Any) -> bool:
 
 def _ensure_no_column_of_ids(table: Any) -> None:
     """`read_csv` leaves the rows' ids in the first column, and numbers the rows from 0."""
-    if not table.size:
+    if not table.size or table.index.name is not None or table.index.dtype.kind not in "iu":
         return
-    first, label = table.iloc[:, 0], table.columns[0]
-    is_numbered = table.index.name is None and list(table.index) == list(range(len(table)))
-    may_be_ids = is_numbered and isinstance(label, str) and first.is_unique and first.dtype.kind in "iu"
+    first, (label, *others) = table.iloc[:, 0], table.columns
+    is_numbered = sorted(table.index) == list(range(len(table)))
+    # What a filter leaves of those numbers looks like ids. Then only a name before a row of numbers gives it away.
+    stands_out = bool(others) and not str(label).isdecimal() and all(str(it).isdecimal() for it in others)
+    may_be_ids = (is_numbered or stands_out) and isinstance(label, str) and first.is_unique and first.dtype.kind in "iu"
     if may_be_ids or role_of(str(label)) in ("index", "src"):
         raise ValueError(
             f"the matrix's first column may hold the ids of its rows. If so, give table.set_index({label!r}). "
-            "If the rows are to be numbered from 0, give table.rename_axis('row')"
+            "If the index has the ids, give table.rename_axis('row')"
         )
 
 

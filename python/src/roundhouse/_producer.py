@@ -443,7 +443,7 @@ class Producer:
             elif isinstance(error, Forgotten):
                 self.place = replace(self.place, unsaved=None)
                 error.add_note(f"The first {saved_rows} rows are saved, and up to {rows_in_doubt} more may be.")
-            elif isinstance(error, Refused) and (latest := _latest_seq(error) or 0) >= self.place.next_seq:
+            elif isinstance(error, Refused) and (latest := _latest_seq(error) or 0) > self.place.next_seq:
                 rows = saved_rows + (latest + 1 - self.place.next_seq) * self.place.request_rows
                 self.place, error.saved_rows = replace(self.place, unsaved=None), None
                 error.add_note(
@@ -453,6 +453,9 @@ class Producer:
             elif isinstance(error, Refused):
                 self.place = replace(self.place, unsaved=None)
                 error.add_note(f"The first {saved_rows} rows are saved, and no others. The message counts from there.")
+                # The same rows would have got that request's receipt.
+                if _latest_seq(error) == (seq := self.place.next_seq):
+                    error.add_note(f"Another run has sent other rows under this name. Go on with next_seq={seq + 1}.")
             else:
                 error.add_note(f"At least the first {saved_rows} rows are saved. Call resume() to finish the write.")
             raise

@@ -96,7 +96,9 @@ class Rows:
     doubt: Doubt | None = None
     """What else the rows may be. Whether that matters depends on the graph."""
     with_zeros: Rows | None = None
-    """The rows for a matching with weights or costs, in which the zeros that a sparse array stores count too."""
+    """The rows for a matching with costs, in which the zeros that a sparse array stores count too."""
+    zeros_are_weights: bool = False
+    """Whether those zeros are given as weights, so that they remove their pairs from a matching that maximises."""
     objective: Objective | None = None
     """The caller's word on what the weights are."""
     may_have_twins: bool = False
@@ -104,7 +106,7 @@ class Rows:
     is_spread: bool = False
     """Whether the caller's rows have said which ways they go, and there is now one for each direction."""
     closed: Callable[[Callable[[], Definition]], pa.Table] | None = None
-    """The directions that those rows rule out. An earlier write may have saved them."""
+    """The directions that those rows close by a negative weight. An earlier write may have saved them."""
     are_cells: bool = False
     """Whether they are those of a matrix, so that their count is no place in it."""
     ignored_ways: tuple[IgnoredWays, ...] = ()
@@ -150,6 +152,9 @@ def read_edges(
         has_directions = len(set(matrix.shape)) == 1 and not is_symmetric(matrix)
         is_triangle = has_directions and ((matrix.row <= matrix.col).all() or (matrix.row >= matrix.col).all())
         rows = replace(read(columns_of_matrix(nonzero)), with_zeros=with_zeros, has_directions=has_directions)
+        # The format BSR pads its blocks with zeros.
+        is_padded = getattr(edges, "format", None) == "bsr"
+        rows = replace(rows, zeros_are_weights=op == "insert" and weight is not False and not is_padded)
         return replace(rows, doubt="triangle" if is_triangle else None, lone=lone_indices(nonzero), are_cells=True)
     columns = columns_of(edges, ends=(src, dst))
     _drop_ignored(columns, ignore, chosen=(src, dst, weight))
@@ -184,7 +189,8 @@ def read_edges(
     names = {"src": src, "dst": dst}
     rows = Rows(op, partial(with_graphs_ids, ways.ends(ends) if ways else ends, names), weights, repeats)
     if ways:
-        closed = partial(with_graphs_ids, ways.closed(ends), names) if op == "insert" else None
+        closed_ends = ways.closed(ends) if op == "insert" else None
+        closed = None if closed_ends is None else partial(with_graphs_ids, closed_ends, names)
         weights = weights if reverse_weight else ways.weights(weights)
         rows = replace(rows, weights=weights, has_directions=True, is_spread=True, closed=closed)
     # What a graph has is an edge, whatever its attributes are.
@@ -226,11 +232,17 @@ def read_matrix(matrix: Any, may_have_totals: bool) -> Rows:
 
 
 def read_demand(
-    demand: Edges, src: str | None, dst: str | None, amount: str | None, repeats: Repeats | None, ignore: Ignored
+    demand: Edges,
+    src: str | None,
+    dst: str | None,
+    amount: str | None,
+    repeats: Repeats | None,
+    ignore: Ignored,
+    may_have_totals: bool,
 ) -> Rows:
     """What travels between the ends of each row."""
     if src is None:
-        ensure_no_matrix(demand)
+        ensure_no_matrix(demand, advice="give a row for each cell")
     columns = columns_of(demand, ends=(src, dst))
     named = [name for name in columns if name.lower() in ("amount", "demand", "weight")]
     # A named tuple's third field is there twice.
@@ -240,7 +252,7 @@ def read_demand(
         raise ValueError(f"demand is (origin, destination, amount): choose with amount= among {list(columns)}")
     amount = amount or named[0]
     columns = {name: it for name, it in columns.items() if name == amount or it is not columns.get(amount)}
-    rows = read_edges("insert", columns, src, dst, amount, repeats, ignore, may_have_totals=False)
+    rows = read_edges("insert", columns, src, dst, amount, repeats, ignore, may_have_totals=may_have_totals)
     weights = replace(rows.weights, label=None, fractions=None)
     return replace(rows, op="demand", weights=weights, doubt=None, ignored_ways=())
 
@@ -298,7 +310,7 @@ def edge_updates(
         ensure_no_doubt(rows.doubt, definition(), is_new=False)
     _ensure_suits(rows, definition)
     lone, may_have_twins, are_cells = rows.lone, rows.may_have_twins, rows.are_cells
-    if rows.with_zeros and definition().measure == "matching" and definition().weighted:
+    if rows.with_zeros and _counts_zeros(rows, definition()):
         rows = rows.with_zeros
     table = rows.table(definition)
     if rows.op == "insert" and not may_have_twins and table["src"].type == pa.string():
@@ -338,6 +350,10 @@ def edge_updates(
         return _followed_by(table, "delete", closed.filter(pc.not_equal(closed["src"], closed["dst"]))), False
     are_callers_rows = lengths == {len(table)} and not rows.is_spread and not are_cells
     return table if rows.op == "insert" else _with_op(rows.op, table), are_callers_rows
+
+
+def _counts_zeros(rows: Rows, graph: Definition) -> bool:
+    return graph.measure == "matching" and graph.weighted and (graph.objective == "min_cost" or rows.zeros_are_weights)
 
 
 def _without_edges(inserts: pa.Table, is_no_edge: Any, has_claims: Callable[[], bool]) -> pa.Table:
