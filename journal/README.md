@@ -33,7 +33,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [freight](freight.md) | closures, demand, all scores and what-ifs |
 | [exact-solver](exact-solver.md) | an exact method for a graph in one cell, and when a graph has it |
 | [blocks](blocks.md) | the exact solver on a grid, for steady pairs at any size, and why it is off by default |
-| [filter](filter.md) | the rival that blocks were compared with |
+| [filter](filter.md) | the way to P10 at any size, which is still off |
 | [prices-that-prove](prices-that-prove.md) | how readers get the prices that prove a bound, though the auction has moved on |
 | [one-method](one-method.md) | making the auction the only method: what failed, and where each old test went |
 | [auction-first-exchange](auction-first-exchange.md) | getting a batch's first repairs into its own result |
@@ -50,6 +50,8 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [deadlines](deadlines.md) | a time for each batch, and claims, vertices and edges that run out |
 | [clock-steps](clock-steps.md) | why a step forward of the clocks is held, and for how long |
 | [ticks](ticks.md) | lists and groups of claims, `decline`, open edges, and why a load has no pair |
+| [conditions](conditions.md) | how a renewal and `if_unclaimed` are judged at their place in the log, and how a read tells an offer from a booking |
+| [scaling](scaling.md) | an auction with shrinking steps beside the exact solver's searches, and when each has its turn |
 
 | betweenness | |
 |---|---|
@@ -122,6 +124,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [small-disks](small-disks.md) | an edge saved at one end, steady periods, and checkpoints that go where there is space |
 | [silent-gateways](silent-gateways.md) | why a lost zone stopped a client for seconds, and what is left when all replicas of a cell are cut off |
 | [half-dead-workers](half-dead-workers.md) | how a worker finds that its disk hangs or its link loses packets |
+| [disk-room](disk-room.md) | each disk's peak from measured sizes, and writes, moves and checkpoints that follow it |
 
 | faults of the log | |
 |---|---|
@@ -135,6 +138,8 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [timelines](timelines.md) | why every entry and checkpoint names its history, and why there are no manifests |
 | [members-in-a-recovery](members-in-a-recovery.md) | a forced recovery takes its members from the configuration, and why that must still list them |
 | [histories](histories.md) | batch numbers after a restore, and how clients notice another history |
+| [folders-by-identity](folders-by-identity.md) | A node knows its folder by what it is |
+| [incarnations](incarnations.md) | how the log shuts out a node's earlier process while that still runs |
 
 | clients and operators | |
 |---|---|
@@ -156,6 +161,8 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [security](security.md) | keys and tokens within 64 MiB |
 | [backups](backups.md) | a backup is updates, and not files |
 | [undrop](undrop.md) | keeping a dropped graph for a day |
+| [second-copies](second-copies.md) | how a harmless restart or grant is told from a change of weights that was not replicated |
+| [spare-columns](spare-columns.md) | why only a column's whole name lets it pass, and why notes still do |
 
 | testing and measuring | |
 |---|---|

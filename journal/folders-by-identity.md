@@ -1,5 +1,7 @@
 # A node knows its folder by what it is
 
+> Area: faults of the log. Status: current.
+
 ## The problem
 
 A node put its open files back whenever their names were gone, and took whatever was at its path for its own folder, emptied. An outside test mounted the real disks under three nodes that had started without them,

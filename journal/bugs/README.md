@@ -44,6 +44,15 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [switch-cost-is-undercut](switch-cost-is-undercut.md) | The auction undoes pairs for far less than its switch cost. **Open** |
 | [tls-passes-its-share](tls-passes-its-share.md) | Stalled TLS clients took 34 KB too much |
 | [whole-solves-stall-a-stream](whole-solves-stall-a-stream.md) | Storms on 100,000 edges stopped results for 4 to 10 s on shared cores. **Fixed in part** |
+| [a-capacity-ends-a-load](a-capacity-ends-a-load.md) | A new capacity was counted as a new weight |
+| [a-price-passes-for-a-loss](a-price-passes-for-a-loss.md) | A price was shown as what the matching would lose without the vertex |
+| [a-step-cannot-be-stopped](a-step-cannot-be-stopped.md) | No step of a matching asked whether it was still wanted |
+| [blocks-starve-their-carriers](blocks-starve-their-carriers.md) | Free loads took all room in the blocks, so no carrier got its price |
+| [closed-carriers-cut-a-search](closed-carriers-cut-a-search.md) | The auction's whole solve stopped when 4,096 carriers waited |
+| [shrunken-graph-rests-on-its-room](shrunken-graph-rests-on-its-room.md) | The job that removed much could be the last one |
+| [small-auction-hides-its-switch-cost](small-auction-hides-its-switch-cost.md) | The auction kept to the switch cost of a graph that it solved whole, and did not say so. **Fixed in part** |
+| [switch-cost-is-lowered-without-need](switch-cost-is-lowered-without-need.md) | The exact method went by a bound that had the switch cost in it |
+| [tied-fleets-take-quadratic-time](tied-fleets-take-quadratic-time.md) | The exact solver visited every load of a fleet for each load that it moved |
 
 | connectors and the chart | |
 |---|---|
@@ -102,7 +111,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [lost-slot-remedy](lost-slot-remedy.md) | The remedy that from-postgres named for a lost slot never worked |
 | [manual-batch-clears-a-later-offer](manual-batch-clears-a-later-offer.md) | Under manual batches, an expiry from Kafka cleared an offer that was written after it |
 | [marker-taken-for-a-delete](marker-taken-for-a-delete.md) | From-kafka stopped for good at a transaction's marker, after a long absence |
-| [migration-waits-for-the-connector](migration-waits-for-the-connector.md) | A migration hung for good, with the table locked, if the server had made from-postgres its synchronous standby. **Fixed in part** |
+| [migration-waits-for-the-connector](migration-waits-for-the-connector.md) | A migration hung for good, with the table locked, if the server had made from-postgres its synchronous standby |
 | [mysql-times-run-backwards](mysql-times-run-backwards.md) | A repeat from MySQL kept a deleted edge, if a statement had waited for a lock |
 | [nested-domain-stalls-the-feed](nested-domain-stalls-the-feed.md) | from-postgres stood still at a delete if an end was a domain over a domain |
 | [new-partition-taken-for-gone](new-partition-taken-for-gone.md) | From-postgres now and then copied a whole table again after a partition was made and filled in one transaction |
@@ -162,7 +171,21 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [unpublished-edges-pass-for-empty](unpublished-edges-pass-for-empty.md) | From-postgres took a graph for empty whose edges were not published yet |
 | [upgrade-splits-spaced-ids](upgrade-splits-spaced-ids.md) | After an upgrade, from-kafka gave each text id with a space around it a twin |
 | [weight-column-changed](weight-column-changed.md) | A weight column that was dropped or added left wrong weights |
-| [kafka-start-over-tls-stalls](kafka-start-over-tls-stalls.md) | A feed from Kafka over TLS once read nothing after its start. **Open** |
+| [kafka-start-over-tls-stalls](kafka-start-over-tls-stalls.md) | A feed from Kafka over TLS once read nothing after its start. **Fixed in part** |
+| [debezium-snapshot-aged-out](debezium-snapshot-aged-out.md) | A new graph silently lacked the rows of a snapshot that its topic had discarded |
+| [debezium-snapshots-misread](debezium-snapshots-misread.md) | Debezium's snapshots ended claims, or went unnoticed |
+| [debezium-writes-defaults](debezium-writes-defaults.md) | Debezium's defaults passed for a row's graph, or for its cost. **Fixed in part** |
+| [delete-waits-for-a-replica-in-a-copy](delete-waits-for-a-replica-in-a-copy.md) | From-postgres kept the edge of a row whose delete had waited for a replica during the copy |
+| [edited-batches-stay](edited-batches-stay.md) | To-postgres left edits of batches, and never got past a role's timeout |
+| [grant-starts-a-copy](grant-starts-a-copy.md) | A grant made from-postgres copy its table again, and results showed halves of transactions. **Fixed in part** |
+| [kafka-refuses-withdraw-and-decline](kafka-refuses-withdraw-and-decline.md) | From-kafka refuses withdraw and decline, and the manual did not say so. **Fixed in part** |
+| [label-of-another-schema](label-of-another-schema.md) | To-postgres labelled a table with the batch of its namesake in another schema |
+| [postgres-server-unchecked](postgres-server-unchecked.md) | The Postgres connectors did not check their server by default |
+| [ranking-with-a-rounded-cost](ranking-with-a-rounded-cost.md) | To-kafka rounded a ranking's cost |
+| [restart-applies-rows-again](restart-applies-rows-again.md) | A restart of Postgres made from-postgres insert every row again. **Fixed in part** |
+| [slot-of-another-database](slot-of-another-database.md) | A slot of another database stopped a new graph's feed for good |
+| [stale-metadata-stops-a-feed](stale-metadata-stops-a-feed.md) | One broker's stale metadata stopped from-kafka for good |
+| [tombstone-with-the-other-key](tombstone-with-the-other-key.md) | A tombstone worked with only one of the manual's two keys |
 
 | backups, the commands and Python | |
 |---|---|
@@ -278,6 +301,32 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [weight-beside-cost](weight-beside-cost.md) | A load's weight was taken for its cost |
 | [weight-taken-for-an-end](weight-taken-for-an-end.md) | `load --weight` took that column for a vertex too |
 | [write-while-pandas-is-imported](write-while-pandas-is-imported.md) | A Python write failed with "module 'pandas' has no attribute 'DataFrame'" |
+| [any-refusal-ends-the-wait-for-the-archive](any-refusal-ends-the-wait-for-the-archive.md) | Any refused write cut the wait for the archive from 30 s to 2 s |
+| [backup-of-a-batch-before-an-undrop](backup-of-a-batch-before-an-undrop.md) | After an undrop, `backup --batch` gave another graph under the name. **Fixed in part** |
+| [backup-of-many-graphs-is-called-damaged](backup-of-many-graphs-is-called-damaged.md) | A backup of 750 graphs succeeded, and could not be restored |
+| [base-goes-to-a-namesake](base-goes-to-a-namesake.md) | Under manual batches, a base was given to the wrong graph of a name |
+| [changes-across-a-replaced-graph](changes-across-a-replaced-graph.md) | A mirror that was kept by `changes` kept a replaced graph's pairs. **Fixed in part** |
+| [clients-round-the-cost](clients-round-the-cost.md) | The commands and Python rounded the cost of freight |
+| [copy-is-refused-by-its-quota](copy-is-refused-by-its-quota.md) | A copy of a graph was refused by the original's quota |
+| [demand-is-read-as-roads](demand-is-read-as-roads.md) | A table of demand became roads, and `set_demand` had none of the checks of `insert` |
+| [far-follower-never-catches-up](far-follower-never-catches-up.md) | A follower 40 ms away could not keep up with 50 updates a second. **Fixed in part** |
+| [follower-drops-an-unnamed-graph](follower-drops-an-unnamed-graph.md) | A follower with a mistyped `--graph` archived nothing |
+| [follower-loses-a-new-leader](follower-loses-a-new-leader.md) | After `replace`, the follower never found the new leader |
+| [fork-beside-a-write-hangs](fork-beside-a-write-hangs.md) | A process that forked while another thread wrote hung at its first write |
+| [history-is-silent-about-a-gap](history-is-silent-about-a-gap.md) | `history --from --to` was silent about a gap |
+| [large-segment-stops-the-follower](large-segment-stops-the-follower.md) | One large segment stopped the follower for good |
+| [matrix-totals-win-a-load](matrix-totals-win-a-load.md) | A matrix's totals or ids became a carrier, and one large cost rounded the others away. **Fixed in part** |
+| [moment-loses-a-forgotten-source](moment-loses-a-forgotten-source.md) | A moment lost a source without the promised warning |
+| [new-node-key-ends-the-archive](new-node-key-ends-the-archive.md) | Renewing `node.pem` ended the archive in silence |
+| [overbooked-truck-spoils-a-base](overbooked-truck-spoils-a-base.md) | An archive whose base had an overbooked truck restored nothing |
+| [python-misreports-a-stopped-write](python-misreports-a-stopped-write.md) | Python's `saved_rows` and `resume()` misled about a write that had stopped |
+| [salvage-hides-in-an-archive](salvage-hides-in-an-archive.md) | A salvage into an archive's place succeeded, and `restore` gave the older archive |
+| [standby-leader-forgets-the-archive](standby-leader-forgets-the-archive.md) | A standby that led the log knew nothing of the archive |
+| [status-is-content-with-a-dead-archive](status-is-content-with-a-dead-archive.md) | The status was content with an archive that restored nothing |
+| [stopped-load-hides-an-early-request](stopped-load-hides-an-early-request.md) | An interrupted `load` said that no later row was saved, when a whole request was |
+| [streets-lose-or-keep-a-direction](streets-lose-or-keep-a-direction.md) | Tables of streets lost directions, or kept those that they ruled out |
+| [upgrade-cuts-the-follower-off](upgrade-cuts-the-follower-off.md) | A rolling upgrade cut off a follower that still ran 0.4.0 |
+| [what-if-stays-with-a-paused-gateway](what-if-stays-with-a-paused-gateway.md) | A what-if waited out its patience on a paused gateway |
 
 | betweenness, and graphs that fail | |
 |---|---|
@@ -321,6 +370,9 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [text-ties-cut-by-hash](text-ties-cut-by-hash.md) | With text ids, ties at rank 10,000 were cut by hash |
 | [three-jobs-after-a-restart](three-jobs-after-a-restart.md) | After two restarts, betweenness had three long jobs to run before the cluster was healthy |
 | [two-long-jobs-hold-up-a-third](two-long-jobs-hold-up-a-third.md) | Two long jobs on a node held up every other graph of betweenness or degree |
+| [last-open-edge-halts-betweenness](last-open-edge-halts-betweenness.md) | A graph of over 4,096 vertices stopped for good when its last open edge went |
+| [lone-vertices-make-a-job-quadratic](lone-vertices-make-a-job-quadratic.md) | Vertices without open edges made a job of betweenness quadratic |
+| [small-what-if-is-sampled](small-what-if-is-sampled.md) | A what-if between two graphs of 4,096 vertices was sampled |
 
 | the gateway and keys | |
 |---|---|
@@ -343,7 +395,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [keys-leaves-a-bad-file](keys-leaves-a-bad-file.md) | `keys` succeeded, and no gateway would start with its files |
 | [latin-1-id-in-a-query](latin-1-id-in-a-query.md) | An id in Latin-1 was taken for another text |
 | [leader-calls-memory](leader-calls-memory.md) | 1,500 reads of a graph's sources took an empty leader over its cap |
-| [new-gateway-without-a-certificate](new-gateway-without-a-certificate.md) | With keys, `replace` succeeded, and no client could use the new gateway. **Open** |
+| [new-gateway-without-a-certificate](new-gateway-without-a-certificate.md) | With keys, `replace` succeeded, and no client could use the new gateway |
 | [no-thread-ends-the-node](no-thread-ends-the-node.md) | A machine that was out of threads for a moment lost all its nodes |
 | [open-files](open-files.md) | Idle clients took the log's file descriptors, and writes stopped |
 | [placeholder-host](placeholder-host.md) | A program that wrote `Host: x` got 403 for every request |
@@ -361,6 +413,16 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [up-with-keys](up-with-keys.md) | `up` did not return on a cluster that had been given keys |
 | [wait-cut-short](wait-cut-short.md) | A read with `min_batch` got its 503 long before its `wait_ms` |
 | [waiting-heads-memory](waiting-heads-memory.md) | Waiting reads with large heads took a gateway over its cap |
+| [bad-token-file-stops-revocation](bad-token-file-stops-revocation.md) | One unusable token file kept all old tokens in force |
+| [changes-of-graphs-have-no-bookmark](changes-of-graphs-have-no-bookmark.md) | Creations, quotas, drops and undrops were answered without a bookmark. **Fixed in part** |
+| [console-guesses-what-the-gateway-knows](console-guesses-what-the-gateway-knows.md) | The console showed a dropped graph's what-if, and guessed what the gateway had said |
+| [receipt-of-a-position-is-never-published](receipt-of-a-position-is-never-published.md) | The batch of a request that only moved a source was never published |
+| [routes-miss-rights-and-tickets](routes-miss-rights-and-tickets.md) | A writer could renumber all batches, and three routes ignored void tickets |
+| [source-position-is-changed](source-position-is-changed.md) | A source's position that was not UTF-8 was saved with other bytes |
+| [tenants-write-taken-for-a-repeat](tenants-write-taken-for-a-repeat.md) | One tenant's write was taken for a repeat of another's |
+| [tiny-cost-is-refused](tiny-cost-is-refused.md) | A number with over 38 places was taken for no number |
+| [token-in-plain-text](token-in-plain-text.md) | `restore --config` sent the admin's token in plain text |
+| [waiting-read-outlives-its-token](waiting-read-outlives-its-token.md) | A read that was waiting when its token was revoked was shown later data |
 
 | the log, disks and recovery | |
 |---|---|
@@ -498,6 +560,24 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [hung-disk-holds-up-checkpoints](hung-disk-holds-up-checkpoints.md) | A node that was excused from being a straggler held up all checkpoints for ever |
 | [false-want-of-disk-space](false-want-of-disk-space.md) | Inserts got 507 for disks that had room |
 | [large-cells-chase-each-other](large-cells-chase-each-other.md) | Nodes that were given a large cell were taken for slow, one after another. **Fixed in part** |
+| [empty-log-outranks-real-ones](empty-log-outranks-real-ones.md) | A log without a beginning outranked the real ones |
+| [hung-disk-keeps-betweenness](hung-disk-keeps-betweenness.md) | A worker whose disk hangs keeps its cell of betweenness |
+| [late-mount-overwrites-the-log](late-mount-overwrites-the-log.md) | A disk that was put back under a running node was overwritten |
+| [late-standby-could-have-mended-the-log](late-standby-could-have-mended-the-log.md) | A forced recovery gave up a damaged log before it had heard the standby |
+| [lone-cell-never-loads](lone-cell-never-loads.md) | A cell stays on a node that cannot load it |
+| [moved-nodes-keep-their-machines](moved-nodes-keep-their-machines.md) | After addresses were edited, all copies of a checkpoint could share a machine |
+| [no-stale-reads-if-a-standby-is-ahead](no-stale-reads-if-a-standby-is-ahead.md) | There were no stale reads if a standby had the longest log |
+| [node-runs-twice](node-runs-twice.md) | Two processes of one node gave the log two majorities |
+| [outage-costs-a-dropped-graph](outage-costs-a-dropped-graph.md) | A graph that was dropped during an outage was purged by other graphs' writes |
+| [overwritten-checkpoint-found-late](overwritten-checkpoint-found-late.md) | An overwritten checkpoint is found after 111 s |
+| [own-files-fill-the-disks](own-files-fill-the-disks.md) | A cluster fills its own disks for good |
+| [plain-read-older-than-a-stale-one](plain-read-older-than-a-stale-one.md) | A plain read was older than a stale read before it |
+| [recovery-across-the-first-upgrade](recovery-across-the-first-upgrade.md) | A forced recovery on log disks from before the upgrade from 0.1.0 strands a graph. **Open** |
+| [recovery-ignores-the-chosen-standby](recovery-ignores-the-chosen-standby.md) | A forced recovery never asked the standby that the leader had chosen |
+| [reordered-hosts](reordered-hosts.md) | Another order of `hosts` started an empty cluster beside the real folders |
+| [status-lists-a-successor-as-lost](status-lists-a-successor-as-lost.md) | The status listed a sound node beside the lost one whose checkpoints it was taking over |
+| [status-misleads-while-the-log-waits](status-misleads-while-the-log-waits.md) | The status misled in four ways about the log's voters |
+| [votes-freeze-or-lose-their-majority](votes-freeze-or-lose-their-majority.md) | Changes of votes waited for a bad disk, or chose voters that were dead |
 
 | moves, growth and room | |
 |---|---|
@@ -601,6 +681,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [steady-stream-passes-cap](steady-stream-passes-cap.md) | A steady stream and two abandoned downloads took a node of 64 MiB past its cap |
 | [temporary-files-unchecked](temporary-files-unchecked.md) | A byte that changed in a gateway's temporary file would have been saved as another edge |
 | [unopened-message-released-twice](unopened-message-released-twice.md) | A message that no cell opened gave its room back twice |
+| [what-if-passes-the-cap](what-if-passes-the-cap.md) | A long what-if, or a malformed list of claims, took a small node over its cap. **Fixed in part** |
 
 | requests and claims | |
 |---|---|
@@ -664,6 +745,16 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [undrop-closes-a-manual-batch](undrop-closes-a-manual-batch.md) | An undrop or a skip published half of a manual batch. **Fixed in part** |
 | [write-lands-in-a-renamed-graph](write-lands-in-a-renamed-graph.md) | A write for one name landed in a graph that had been brought back under another |
 | [moment-lacks-positions](moment-lacks-positions.md) | A moment between two of an archive's files lacked its connectors' positions. **Fixed in part** |
+| [claim-in-doubt-stops-later-claims](claim-in-doubt-stops-later-claims.md) | A tick that got no answer stopped all later ones, or was settled in silence |
+| [copy-publishes-half-a-manual-batch](copy-publishes-half-a-manual-batch.md) | A restore published half of another client's manual batch |
+| [drop-dates-a-manual-batch](drop-dates-a-manual-batch.md) | Dropping a graph stopped the clock of the open manual batch |
+| [granted-claim-called-not-held](granted-claim-called-not-held.md) | A repeat of a granted claim was told `not_held` |
+| [guide-books-a-load-twice](guide-books-a-load-twice.md) | A dispatcher that followed the guide booked a load twice |
+| [lapsed-offer-is-confirmed](lapsed-offer-is-confirmed.md) | An offer that had run out was confirmed |
+| [receipt-keeps-a-lost-number](receipt-keeps-a-lost-number.md) | After a forced recovery, a receipt was below a result that lacked its write |
+| [retried-claim-gives-an-ended-grant](retried-claim-gives-an-ended-grant.md) | A claim that the client repeated by itself returned an ended grant, or half a group |
+| [standbys-clock-holds-time-back](standbys-clock-holds-time-back.md) | A standby's slow clock held batch time back |
+| [tables-of-claims-are-misread](tables-of-claims-are-misread.md) | Tables of claims booked and declined pairs that nobody had named |
 
 | the sampled matching, which is gone | |
 |---|---|

@@ -1,6 +1,6 @@
 # A dropped graph's job went on, and its node started no other cell
 
-> Area: workers. Status: fixed. Summary: No step of a matching asked whether it was still wanted
+> Area: the matching. Status: fixed. Summary: No step of a matching asked whether it was still wanted
 
 **Who found it.** An outside test of the matching in release 0.4.0.
 

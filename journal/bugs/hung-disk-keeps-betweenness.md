@@ -1,6 +1,6 @@
 # A worker whose disk hangs keeps its cell of betweenness
 
-> Area: faults of workers. Status: fixed. Summary: A worker whose disk hangs keeps its cell of betweenness
+> Area: the log, disks and recovery. Status: fixed. Summary: A worker whose disk hangs keeps its cell of betweenness
 
 **Found by.** An outside test of the workers' files.
 

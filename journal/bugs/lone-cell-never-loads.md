@@ -1,6 +1,6 @@
 # A cell stays on a node that cannot load it
 
-> Area: faults of workers. Status: fixed. Summary: A cell stays on a node that cannot load it
+> Area: the log, disks and recovery. Status: fixed. Summary: A cell stays on a node that cannot load it
 
 **Found by.** An outside test of the workers' files.
 

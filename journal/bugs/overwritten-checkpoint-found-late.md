@@ -1,6 +1,6 @@
 # An overwritten checkpoint is found after 111 s
 
-> Area: faults of workers. Status: fixed. Summary: An overwritten checkpoint is found after 111 s
+> Area: the log, disks and recovery. Status: fixed. Summary: An overwritten checkpoint is found after 111 s
 
 **Found by.** An outside test of the workers' files.
 

@@ -1,6 +1,6 @@
 # A cluster fills its own disks for good
 
-> Area: faults of workers. Status: fixed. Summary: A cluster fills its own disks for good
+> Area: the log, disks and recovery. Status: fixed. Summary: A cluster fills its own disks for good
 
 **Found by.** Two outside tests, of the workers' files and of the system's limits.
 

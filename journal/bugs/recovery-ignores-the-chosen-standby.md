@@ -10,6 +10,7 @@
 
 **Fix.** Before a generation begins, every other node is asked whether its folder has a log (`recovery/search.rs`), and those that have are swept like any member. If the survivors are no majority of the longest log's
 voters, a silent node is waited for until it is named as lost. Otherwise it can have more only if a survivor is an old copy, and gets 5 s. `replace` tells every node of a lost member, too.
+At first the voters were counted again after the keeper had appointed new ones, so a recovery that half had survived still waited for a dead gateway. An appointment now ends the search.
 
 | other option | why not |
 |---|---|
@@ -19,4 +20,4 @@ voters, a silent node is waited for until it is named as lost. Otherwise it can 
 
 **Cost.** A recovery that has lost most voters waits for every node that was not named. With `log_standbys` turned off, a former standby gets only the 5 s.
 
-**Test.** `a_forced_recovery_finds_the_standby_that_only_the_lost_logs_name`.
+**Tests.** `a_forced_recovery_finds_the_standby_that_only_the_lost_logs_name` and its neighbour.

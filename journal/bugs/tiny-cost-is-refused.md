@@ -1,6 +1,6 @@
 # A cost that rounds to 0 was refused if it had very many places
 
-> Area: the gateway. Status: fixed. Summary: A number with over 38 places was taken for no number
+> Area: the gateway and keys. Status: fixed. Summary: A number with over 38 places was taken for no number
 
 **Who found it.** An outside test of the matching in release 0.4.0.
 

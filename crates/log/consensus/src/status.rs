@@ -32,7 +32,12 @@ pub enum Obstacle {
     /// There is no leader, and these members have not answered, or are not ready.
     #[error("it cannot recover without a leader or nodes {0:?}: start them, even with empty folders")]
     Missing(Vec<u32>),
-    /// The same has lasted too long for a restart.
+    /// A forced recovery has not heard whether these nodes have a log.
+    #[error(
+        "the forced recovery waits for nodes {0:?}, which may have a log: start them on their folders, or force it again with them in `--lost`"
+    )]
+    Unsearched(Vec<u32>),
+    /// Members have been [missing](Self::Missing) too long for a restart.
     #[error("it cannot recover without a leader or nodes {nodes:?}: start them, even with empty folders{}", advice(*.replaceable))]
     Stranded {
         /// The members that have not answered.
@@ -87,7 +92,7 @@ fn advice(replaceable: Option<u32>) -> String {
 impl Obstacle {
     /// Whether it will stay unless somebody acts.
     pub fn needs_operator(&self) -> bool {
-        !matches!(self, Self::Missing(_) | Self::Unwitnessed(_) | Self::Foreign(_))
+        !matches!(self, Self::Missing(_) | Self::Unsearched(_) | Self::Unwitnessed(_) | Self::Foreign(_))
     }
 }
 

@@ -29,7 +29,9 @@ async fn placement(log_node: Arc<LogNode>, known_version: u64) -> StaleAnswer {
         return StaleAnswer::HasLeader;
     }
     let missing = match log_node.log.obstacle() {
-        Some(Obstacle::Missing(nodes) | Obstacle::Stranded { nodes, .. }) => nodes.into_iter().map(NodeId).collect(),
+        Some(Obstacle::Missing(nodes) | Obstacle::Unsearched(nodes) | Obstacle::Stranded { nodes, .. }) => {
+            nodes.into_iter().map(NodeId).collect()
+        }
         Some(_) => Vec::new(),
         None => silent_members(&log_node).await,
     };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::Cluster;
-use roundhouse_protocol::GiveUp;
+use roundhouse_protocol::{GiveUp, Roles};
 use roundhouse_sim::{Answer, Ask, Change, Simulation, What, When};
 use roundhouse_sim_machine::{DiskCopy, Trouble};
 
@@ -255,6 +255,28 @@ fn a_forced_recovery_finds_the_standby_that_only_the_lost_logs_name() {
         assert_eq!(sim.summary_through(batch).edges, 3);
         sim.await_health();
     });
+}
+
+#[test]
+fn a_forced_recovery_that_half_the_voters_survive_goes_on_without_a_dead_gateway() {
+    let mut cluster = Cluster::of_size(8);
+    for (id, node) in cluster.nodes.iter_mut().enumerate() {
+        let worker = (3..7).contains(&id);
+        node.roles = Some(Roles { log: id < 3, worker, gateway: !worker });
+    }
+    let (mut sim, lost) = (started(&cluster), [0, 1].map(NodeId));
+    // The standby gets its vote.
+    sim.run_for(20 * SECOND);
+    publish(&mut sim, 1);
+    sim.run_for(SECOND);
+    stop_all(&mut sim);
+    lost.into_iter().for_each(|node| sim.machines.world.disk(node).wipe());
+    sim.machines.force_recovery(&lost);
+    sim.machines.world.cut_power(NodeId(7));
+    start(&mut sim, &[7]);
+    sim.change_producer();
+    let batch = publish(&mut sim, 2);
+    assert_eq!(sim.summary_through(batch).edges, 3);
 }
 
 /// Log node 0 has lost its vote, and is back with a disk that takes nothing.

@@ -80,7 +80,8 @@ pub(crate) async fn set_aside_if_useless(
     reports: &BTreeMap<NodeId, Report>,
 ) -> Result<(), Ending> {
     let (generation, listing) = (&node.settings.generation, &node.settings.listing);
-    let is_heard = listing.present.iter().all(|it| reports.contains_key(it) || listing.unstarted.contains(it));
+    let is_heard = listing.present.iter().all(|it| reports.contains_key(it) || listing.unstarted.contains(it))
+        && unheard(node, reports).is_empty();
     let is_hopeless = is_heard && !generation.is_first() && menders(generation, reports).is_empty();
     if is_hopeless && remnants(generation, reports).contains(&node.host.id()) {
         tracing::error!("no log has its beginning, so the cluster starts anew; this node's is kept in quarantine/");
@@ -107,6 +108,15 @@ fn remnants(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> Vec<
 ///
 /// Empty and old logs know nothing of a node that has joined since, and it may be the very one that has survived.
 pub(crate) fn awaited(node: &Node, reports: &BTreeMap<NodeId, Report>) -> Vec<NodeId> {
+    let (generation, unheard) = (&node.settings.generation, unheard(node, reports));
+    if !unheard.is_empty() || !is_due(generation, reports) {
+        return unheard;
+    }
+    [menders(generation, reports), remnants(generation, reports)].concat()
+}
+
+/// The nodes that a forced recovery has yet to hear from. Each may have the longest log, or the entries that mend it.
+pub(crate) fn unheard(node: &Node, reports: &BTreeMap<NodeId, Report>) -> Vec<NodeId> {
     let (generation, listing) = (&node.settings.generation, &node.settings.listing);
     if !is_due(generation, reports) {
         return Vec::new();
@@ -116,11 +126,8 @@ pub(crate) fn awaited(node: &Node, reports: &BTreeMap<NodeId, Report>) -> Vec<No
     let known = listing.present.iter().chain(&listing.standbys).chain(logged).chain(&search.holders);
     let needless = [excused(generation, reports), &listing.unstarted, &listing.left].concat();
     let silent = known.copied().filter(|it| !reports.contains_key(it) && !needless.contains(it));
-    let awaited = Vec::from_iter(BTreeSet::from_iter(silent));
-    if !awaited.is_empty() {
-        return awaited;
-    }
-    [menders(generation, reports), remnants(generation, reports), search.awaited(node, reports)].concat()
+    let silent = Vec::from_iter(BTreeSet::from_iter(silent));
+    if silent.is_empty() { search.awaited(node, reports) } else { silent }
 }
 
 /// The nodes that were named as lost, if there is a log to go on from without them.

@@ -335,6 +335,10 @@ impl<'a> Recovery<'a> {
             Obstacle::Foreign(format!("{histories:?}"))
         } else if missing.is_empty() {
             Obstacle::Lost
+        } else if forced::is_due(&self.node.settings.generation, reports)
+            && missing == self.node.search.lock().awaited(self.node, reports)
+        {
+            Obstacle::Unsearched(missing.iter().map(|node| node.0).collect())
         } else {
             self.lack_of(missing, round, waited)
         }
@@ -438,7 +442,8 @@ impl<'a> Recovery<'a> {
         if mend::mend(&self.node.host, self.copy, &mut answering).await? {
             return Err(Ending::Reopen);
         }
-        let is_beyond = self.copy.damage().is_some() && answering == peers && forced::has_all_logs(self.node, reports);
+        let has_heard_all = forced::has_all_logs(self.node, reports) && forced::unheard(self.node, reports).is_empty();
+        let is_beyond = self.copy.damage().is_some() && answering == peers && has_heard_all;
         *self.node.is_beyond_mending.lock() |= is_beyond;
         Ok(is_beyond)
     }

@@ -281,17 +281,36 @@ const HOLE_AT: usize = 600;
 
 /// Only node 0 has the later edges. They lie behind a hole, which node 1 can fill.
 fn recovery_with_a_hole() -> Simulation {
-    let (mut sim, _) = start(Cluster::of_size(3));
-    sim.machines.world.cut_power(NodeId(1));
+    let mut sim = stopped_with_a_hole(3, NodeId(1));
+    sim.machines.force_recovery(&[NodeId(2)]);
+    sim.machines.start_all();
+    sim
+}
+
+/// The node that is `behind` lacks the later edges, and has the entry that is damaged on node 0.
+fn stopped_with_a_hole(size: u32, behind: NodeId) -> Simulation {
+    let (mut sim, _) = start(Cluster::of_size(size));
+    sim.machines.world.cut_power(behind);
     publish(&mut sim, edges(10..20));
     sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
     let mut files = sim.machines.world.disk(NodeId(0)).copy();
     let logs = files.0.iter_mut().filter(|(name, _)| name.starts_with("log-")).map(|(_, bytes)| bytes);
     logs.max_by_key(|bytes| bytes.len()).unwrap()[HOLE_AT] ^= 1;
     sim.machines.world.disk(NodeId(0)).restore(&files);
-    sim.machines.force_recovery(&[NodeId(2)]);
-    sim.machines.start_all();
     sim
+}
+
+#[test]
+fn a_damaged_log_is_mended_by_a_standby_that_starts_late() {
+    let (standby, lost) = (NodeId(3), [1, 2].map(NodeId));
+    let mut sim = stopped_with_a_hole(4, standby);
+    lost.into_iter().for_each(|node| sim.machines.world.disk(node).wipe());
+    sim.machines.force_recovery(&lost);
+    (0..3).for_each(|node| sim.machines.start(NodeId(node)));
+    sim.run_for(MINUTE);
+    sim.machines.start_all();
+    sim.change_producer();
+    assert_eq!(publish(&mut sim, edges(100..105)).edges, 25);
 }
 
 fn mend_with_steps_of(slowness_ms: u64) {
