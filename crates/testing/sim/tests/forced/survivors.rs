@@ -306,8 +306,10 @@ fn a_damaged_log_is_mended_by_a_standby_that_starts_late() {
     let mut sim = stopped_with_a_hole(4, standby);
     lost.into_iter().for_each(|node| sim.machines.world.disk(node).wipe());
     sim.machines.force_recovery(&lost);
-    (0..3).for_each(|node| sim.machines.start(NodeId(node)));
+    sim.machines.start_all();
+    sim.machines.world.kill(standby);
     sim.run_for(MINUTE);
+    sim.machines.world.set_slowness(NodeId(0), 300);
     sim.machines.start_all();
     sim.change_producer();
     assert_eq!(publish(&mut sim, edges(100..105)).edges, 25);
