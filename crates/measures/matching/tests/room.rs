@@ -1,7 +1,7 @@
 //! The Room promise, which P7 rests on, checked with a counting allocator on the nastiest shapes we know.
 
-use super::common::{Checked, ROOMY, matching, setup};
 use super::common::weighed::{SHAPES, Weighed, each, fill_and_drain};
+use super::common::{Checked, ROOMY, matching, setup};
 use crate::cases::side_by_side;
 use allocation_counter::measure;
 use roundhouse_matching::Side;

@@ -196,7 +196,9 @@ fn the_loss_of_a_vertex_is_what_the_best_matching_loses_without_one_of_its_place
         grid.run(&Vec::from_iter((0..40 + 5 * seed).map(edge).chain([Update::capacity(0, 3), Update::capacity(1, 0)])));
         for (left, right) in grid.graph.edges() {
             let fewer = grid.graph.capacity(right).checked_sub(1).map(|places| Update::capacity(right, places));
-            for (side, vertex, update) in [(Side::Left, left, Some(Update::on_vertex(Op::DeleteLeft, left))), (Side::Right, right, fewer)] {
+            for (side, vertex, update) in
+                [(Side::Left, left, Some(Update::on_vertex(Op::DeleteLeft, left))), (Side::Right, right, fewer)]
+            {
                 let expected = update.map(|update| {
                     let mut graph = grid.graph.clone();
                     graph.apply_watching(update, |_| {});

@@ -28,7 +28,8 @@ impl Scratch for Patience {
 /// Whether the job that loads a graph has ended with a result, and how often it has asked.
 fn load(measure: &Matching, most: u64) -> (bool, u64) {
     let edge = |at: u64| Update::weighted(at / 4, Coin::new(1).below(at, 1500), 1 + Coin::new(2).below(at, 999) as u32);
-    let (patience, updates) = (Arc::new(Patience { asked: AtomicU64::new(0), most }), Vec::from_iter((0..8000).map(edge)));
+    let (patience, updates) =
+        (Arc::new(Patience { asked: AtomicU64::new(0), most }), Vec::from_iter((0..8000).map(edge)));
     let report = while_wanted(patience.clone(), || Lockstep::new(Arc::new(measure.clone())).run(Batch(1), &updates));
     (report.is_some(), patience.asked.load(Ordering::Relaxed))
 }
@@ -36,7 +37,8 @@ fn load(measure: &Matching, most: u64) -> (bool, u64) {
 #[test]
 fn every_method_asks_often_whether_its_job_is_wanted_and_ends_at_the_first_no() {
     let auction = matching(setup(1, (1, 1), ROOMY)).weighted(true);
-    let others = [auction.clone().solved_exactly(Exact::default()), auction.clone().solved_in_blocks(Blocks::default())];
+    let others =
+        [auction.clone().solved_exactly(Exact::default()), auction.clone().solved_in_blocks(Blocks::default())];
     for measure in others.iter().chain([&auction]) {
         let (has_result, asked) = load(measure, u64::MAX);
         assert!(has_result && asked >= 1000, "it has asked {asked} times");
