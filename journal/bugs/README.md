@@ -324,7 +324,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [standby-leader-forgets-the-archive](standby-leader-forgets-the-archive.md) | A standby that led the log knew nothing of the archive |
 | [status-is-content-with-a-dead-archive](status-is-content-with-a-dead-archive.md) | The status was content with an archive that restored nothing |
 | [stopped-load-hides-an-early-request](stopped-load-hides-an-early-request.md) | An interrupted `load` said that no later row was saved, when a whole request was |
-| [streets-lose-or-keep-a-direction](streets-lose-or-keep-a-direction.md) | Tables of streets lost directions, or kept those that they ruled out |
+| [streets-lose-or-keep-a-direction](streets-lose-or-keep-a-direction.md) | Tables of streets lost directions, or kept those that they ruled out. **Fixed in part** |
 | [upgrade-cuts-the-follower-off](upgrade-cuts-the-follower-off.md) | A rolling upgrade cut off a follower that still ran 0.4.0 |
 | [what-if-stays-with-a-paused-gateway](what-if-stays-with-a-paused-gateway.md) | A what-if waited out its patience on a paused gateway |
 

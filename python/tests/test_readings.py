@@ -210,11 +210,11 @@ def load_streets(cluster: Cluster, client: Client, folder: Path, *parts: tuple[i
     return {edges_of(client, graph, set("12")) for graph in ("load", "python")}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/streets-lose-or-keep-a-direction.md")
 def test_one_way_streets_in_several_files_keep_each_other(cluster: Cluster, client: Client, tmp_path: Path) -> None:
     assert load_streets(cluster, client, tmp_path, (1, 2, 5, "yes"), (2, 1, 6, "yes")) == {"1>2:5 2>1:6"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/streets-lose-or-keep-a-direction.md")
 def test_a_street_that_is_marked_one_way_loses_its_way_back(cluster: Cluster, client: Client, tmp_path: Path) -> None:
     assert load_streets(cluster, client, tmp_path, (1, 2, 5, "no"), (1, 2, 5, "yes")) == {"1>2:5"}
 

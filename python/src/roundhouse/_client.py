@@ -293,7 +293,7 @@ class Client:
                 matching. Shortest paths have `min_cost`.
             one_way: For a directed graph, the column that is true for a one-way edge, and false for a two-way one.
             reverse_weight: For a directed graph, the column with the weight from `dst` back to `src`. A negative weight
-                then stands for no edge that way, and deletes one that is there, unless another row has it.
+                then stands for no edge that way. What either rules out is deleted, unless another row has it.
             verbatim_ids: Lets names that look the same be two vertices, and `Total` be one.
             matrix: Whether `edges` is a dense matrix, with a row for each left vertex. That is assumed of a NumPy array
                 with at least four rows, and at least as many columns.

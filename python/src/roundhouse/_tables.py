@@ -106,7 +106,7 @@ class Rows:
     is_spread: bool = False
     """Whether the caller's rows have said which ways they go, and there is now one for each direction."""
     closed: Callable[[Callable[[], Definition]], pa.Table] | None = None
-    """The directions that those rows close by a negative weight. An earlier write may have saved them."""
+    """The directions that those rows rule out. An earlier write may have saved them."""
     are_cells: bool = False
     """Whether they are those of a matrix, so that their count is no place in it."""
     ignored_ways: tuple[IgnoredWays, ...] = ()
@@ -189,8 +189,7 @@ def read_edges(
     names = {"src": src, "dst": dst}
     rows = Rows(op, partial(with_graphs_ids, ways.ends(ends) if ways else ends, names), weights, repeats)
     if ways:
-        closed_ends = ways.closed(ends) if op == "insert" else None
-        closed = None if closed_ends is None else partial(with_graphs_ids, closed_ends, names)
+        closed = partial(with_graphs_ids, ways.closed(ends), names) if op == "insert" else None
         weights = weights if reverse_weight else ways.weights(weights)
         rows = replace(rows, weights=weights, has_directions=True, is_spread=True, closed=closed)
     # What a graph has is an edge, whatever its attributes are.

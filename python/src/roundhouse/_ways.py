@@ -24,8 +24,6 @@ class Ways:
 
     forth: pa.Array
     back: pa.Array
-    barred: Ways | None = None
-    """Those that a negative weight closes. A one-way street's mark closes none: the way back may be another street."""
 
     @classmethod
     def take_from(
@@ -50,7 +48,7 @@ class Ways:
         ways = cls(pc.and_(forth, ways.forth), pc.and_(back, ways.back)) if ways else cls(forth, back)
         columns[weight] = ways._spread(*weights)
         del columns[reverse_weight]
-        return replace(ways, barred=cls(pc.invert(forth), pc.invert(back)))
+        return ways
 
     @classmethod
     def _of_marks(cls, columns: Mapping[str, Any], name: str) -> Ways:
@@ -72,11 +70,10 @@ class Ways:
             ends = ends.cast(pa.schema({"src": pa.string(), "dst": pa.string()}))
         return pa.table({"src": self._spread(ends["src"], ends["dst"]), "dst": self._spread(ends["dst"], ends["src"])})
 
-    def closed(self, ends: pa.Table) -> pa.Table | None:
-        """Those of each direction that some row closes, and that none has, if the rows can close any."""
-        if self.barred is None:
-            return None
-        return self.barred.ends(ends).join(self.ends(ends), ["src", "dst"], join_type="left anti", use_threads=False)
+    def closed(self, ends: pa.Table) -> pa.Table:
+        """Those of each direction that some row rules out, and that none has."""
+        ruled_out = Ways(pc.invert(self.forth), pc.invert(self.back)).ends(ends)
+        return ruled_out.join(self.ends(ends), ["src", "dst"], join_type="left anti", use_threads=False)
 
     def weights(self, weights: Weights) -> Weights:
         """Those of each direction, if both have the same."""

@@ -1,8 +1,7 @@
 //! Routes whose row says which ways they go, as those of pgRouting, GMNS and OpenStreetMap do.
 //!
 //! Each direction counts as a row of its own, so that `--skip` may stop between the two. An earlier load may have saved a
-//! direction that a negative weight closes, so that is deleted after the last row, unless another row has it. The mark of a
-//! one-way street deletes nothing: the way back may be another street, from another file.
+//! direction that the table rules out, so that is deleted after the last row, unless another row has it.
 
 use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
@@ -32,7 +31,7 @@ pub struct Ways<'a> {
     closures: Option<Closures>,
 }
 
-/// Keeps track of the directions that negative weights close.
+/// Keeps track of the directions that rows rule out.
 struct Closures {
     /// How to read a row as the delete of each direction.
     deletes: [Layout; 2],
@@ -42,11 +41,11 @@ struct Closures {
 }
 
 impl Closures {
-    fn note(&mut self, table: &dyn Table, goes: [bool; 2], barred: [bool; 2]) {
-        for ((layout, goes), is_barred) in self.deletes.iter().zip(goes).zip(barred) {
+    fn note(&mut self, table: &dyn Table, goes: [bool; 2]) {
+        for (layout, goes) in self.deletes.iter().zip(goes) {
             match layout.update(table, false, &mut Default::default()) {
                 Ok(Some(delete)) if goes => drop(self.open.insert(key_of(&delete, Shape::Directed, self.seed))),
-                Ok(Some(delete)) if is_barred => self.closed.push(delete),
+                Ok(Some(delete)) => self.closed.push(delete),
                 _ => {}
             }
         }
@@ -57,7 +56,7 @@ impl<'a> Ways<'a> {
     pub fn new(forth: &'a Layout) -> Self {
         let (src, weight) = (forth.dst.unwrap_or_default(), forth.reverse_weight.or(forth.weight));
         let back = Layout { src, dst: Some(forth.src), weight, ..forth.clone() };
-        let closures = (forth.reverse_weight.is_some() && forth.usual_op == Op::Insert).then(|| Closures {
+        let closures = (forth.has_ways() && forth.usual_op == Op::Insert).then(|| Closures {
             deletes: [forth, &back].map(|way| Layout { usual_op: Op::Delete, weight: None, ..way.clone() }),
             open: HashSet::new(),
             closed: Vec::new(),
@@ -66,7 +65,7 @@ impl<'a> Ways<'a> {
         Self { forth, back, owes_back: false, closures }
     }
 
-    /// The deletes of the directions that some row has closed, and that none has.
+    /// The deletes of the directions that some row has ruled out, and that none has.
     pub fn into_deletes(self) -> impl Iterator<Item = NamedUpdate> {
         self.closures.into_iter().flat_map(|Closures { mut open, closed, seed, .. }| {
             closed.into_iter().filter(move |delete| open.insert(key_of(delete, Shape::Directed, seed)))
@@ -79,12 +78,9 @@ impl<'a> Ways<'a> {
             if !table.advance()? {
                 return Ok(None);
             }
-            let ways = of_row(self.forth, table);
-            if let (Some(closures), Ok(goes)) = (&mut self.closures, &ways) {
-                closures.note(table, *goes, barred_in(self.forth, table));
-            }
             // A bad row fails again when it is read.
-            let [goes_forth, goes_back] = ways.unwrap_or([true, false]);
+            let [goes_forth, goes_back] = of_row(self.forth, table).unwrap_or([true, false]);
+            self.closures.iter_mut().for_each(|closures| closures.note(table, [goes_forth, goes_back]));
             self.owes_back = goes_back;
             if goes_forth {
                 return Ok(Some(self.forth));
@@ -101,17 +97,12 @@ pub fn of_row(layout: &Layout, table: &dyn Table) -> Result<[bool; 2]> {
     }
     table.check_width()?;
     let marked = layout.one_way.map_or(Ok([true; 2]), |column| marked_in(table, column))?;
-    let barred = barred_in(layout, table);
-    Ok([marked[0] && !barred[0], marked[1] && !barred[1]])
+    let is_barred =
+        |at: Option<usize>| layout.reverse_weight.and(at).and_then(|at| table.field(at)).is_some_and(is_negative);
+    Ok([marked[0] && !is_barred(layout.weight), marked[1] && !is_barred(layout.reverse_weight)])
 }
 
-/// Whether the current row closes each of those ways by a negative weight.
-fn barred_in(layout: &Layout, table: &dyn Table) -> [bool; 2] {
-    [layout.weight, layout.reverse_weight]
-        .map(|at| layout.reverse_weight.and(at).and_then(|at| table.field(at)).is_some_and(is_negative))
-}
-
-/// Which ways the current row goes by a `column` of one-way streets.
+/// The same by a `column` of one-way streets.
 fn marked_in(table: &dyn Table, column: usize) -> Result<[bool; 2]> {
     let field = table.field(column).unwrap_or(Field::Missing);
     let is = |words: &List| match field {

@@ -146,23 +146,13 @@ fn a_number_in_another_spelling_gives_no_graph_text_ids() {
 
 #[test]
 fn a_direction_that_no_row_has_is_deleted_last() {
-    let streets = "--graph g --create betweenness --directed --weight km --reverse-weight back";
-    let text = "src,dst,km,back\n1,2,5,-1\n2,1,6,-1\n2,3,7,-1\n2,3,7,-1\n";
+    let streets = "--graph g --create betweenness --directed --one-way oneway";
+    let text = "src,dst,oneway\n1,2,yes\n2,1,yes\n2,3,yes\n2,3,yes\n";
     check(&[
-        (streets, text, "insert,1,2,5 insert,2,1,6 insert,2,3,7 insert,2,3,7 delete,3,2"),
+        (streets, text, "insert,1,2 insert,2,1 insert,2,3 insert,2,3 delete,3,2"),
         (&format!("{streets} --skip 4"), text, "delete,3,2"),
         (&format!("{streets} --skip 5"), text, ""),
-        (streets, "src,dst,km,back\nKiel,Bonn,-1,5\n", "insert,Bonn,Kiel,5 delete,Kiel,Bonn"),
-    ]);
-}
-
-#[test]
-fn the_mark_of_a_one_way_street_deletes_nothing() {
-    let streets = "--graph g --create betweenness --directed --one-way oneway";
-    let both = format!("{streets} --weight km --reverse-weight back");
-    check(&[
-        (streets, "src,dst,oneway\n1,2,yes\n3,4,-1\n", "insert,1,2 insert,4,3"),
-        (&both, "src,dst,km,back,oneway\n1,2,5,6,yes\n3,4,7,-1,yes\n", "insert,1,2,5 insert,3,4,7 delete,4,3"),
+        (streets, "src,dst,oneway\nKiel,Bonn,-1\n", "insert,Bonn,Kiel delete,Kiel,Bonn"),
     ]);
 }
 
