@@ -80,18 +80,29 @@ impl OpenFile {
         is_at(self.file(), path)
     }
 
-    /// Copies it to the empty file `new` and syncs that, has `name` put that in its place, and goes on as that file.
-    pub(super) fn move_to(&self, mut new: fs::File, name: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        let (_appending, mut buffer) = (self.appending.lock(), vec![0; COPY_BYTES]);
+    /// Whether it will outlast this process.
+    pub(super) fn has_name(&self) -> bool {
+        self.file().metadata().is_ok_and(|facts| facts.nlink() > 0)
+    }
+
+    /// Copies it to the empty file `new`, has `name` put that in its place, and goes on as that file.
+    pub(super) fn move_to(&self, new: fs::File, name: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let _appending = self.appending.lock();
+        self.copy_to(&new)?;
+        name()?;
+        redirect(self.file(), &new)
+    }
+
+    /// Copies it to the empty file `new`, and syncs that.
+    pub(super) fn copy_to(&self, mut new: &fs::File) -> io::Result<()> {
+        let mut buffer = vec![0; COPY_BYTES];
         let len_bytes = self.len_bytes()?;
         for offset in (0..len_bytes).step_by(COPY_BYTES) {
             let piece = &mut buffer[..COPY_BYTES.min((len_bytes - offset) as usize)];
             self.read_at(offset, piece)?;
             new.write_all(piece)?;
         }
-        new.sync_data()?;
-        name()?;
-        redirect(self.file(), &new)
+        new.sync_data()
     }
 
     fn next_piece(&self) -> Option<u64> {

@@ -179,8 +179,10 @@ impl Home {
 
     fn require_format(&self, format: FormatVersion) -> io::Result<()> {
         let mut named = self.format.lock();
-        *named =
-            take_ownership(&self.root.join("identity"), self.identity, format.max(*named)).map_err(io::Error::other)?;
+        *named = match take_ownership(&self.root.join("identity"), self.identity, format.max(*named)) {
+            Err(FolderError::Io(error)) => return Err(error),
+            outcome => outcome.map_err(io::Error::other)?,
+        };
         Ok(())
     }
 }

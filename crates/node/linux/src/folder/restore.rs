@@ -7,10 +7,12 @@
 //!
 //! It never does so over anything. A file that has taken the place of one of its own goes to the quarantine. And if another
 //! folder has taken the place of its own, or the folder above is gone, it is *displaced*: it saves nothing any more.
+//! Its files may by then exist only in this process, so it first leaves a copy beside the folder that took its place.
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -26,6 +28,8 @@ use super::{Home, Own, names_in};
 const DRAFT: &str = "restoring";
 /// How long whoever is removing, moving or swapping things is given to finish. What is left then shows which it was.
 const SETTLE_PAUSE: Duration = Duration::from_millis(500);
+/// How often one call begins again because things are removed while they are being put back.
+const TRIES_MAX: usize = 60;
 
 impl Home {
     /// Whether a node that started now would find `file` as `name` in `files`.
@@ -35,23 +39,14 @@ impl Home {
 
     /// Puts back all that is lost.
     pub(super) fn restore(&self) -> io::Result<()> {
-        if *self.is_displaced.borrow() {
-            return Err(self.displace());
-        }
-        let names = Vec::from_iter(self.own.lock().keys().cloned());
-        let mut is_whole = self.files.is_in_place()?;
-        for name in &names {
-            is_whole = is_whole && self.lost(&self.own.lock(), name)?.is_none();
-        }
-        if !is_whole {
+        let mut tries = 0..TRIES_MAX;
+        while !self.is_whole()? {
+            tries.next().ok_or_else(|| io::Error::other("files go missing as fast as they are put back"))?;
             std::thread::sleep(SETTLE_PAUSE);
-            let names = {
-                let own = self.own.lock();
-                self.restore_folders()?;
-                Vec::from_iter(own.keys().cloned())
-            };
-            // One file at a time, so that the log can go on in between.
-            names.iter().try_for_each(|name| self.restore_file(&self.own.lock(), name))?;
+            match self.put_back() {
+                Err(error) if is_missed(&error) && !tries.is_empty() => {}
+                outcome => outcome?,
+            }
         }
         // Whole folders are copied in file by file, and two logs in one folder spoil each other.
         if self.has_had_intruder.load(Ordering::Relaxed) {
@@ -62,13 +57,35 @@ impl Home {
         self.require_format(FormatVersion::OLDEST)
     }
 
+    fn is_whole(&self) -> io::Result<bool> {
+        if *self.is_displaced.borrow() {
+            return Err(self.displaced_error());
+        }
+        let names = Vec::from_iter(self.own.lock().keys().cloned());
+        let mut is_whole = self.files.is_in_place()?;
+        for name in &names {
+            is_whole = is_whole && self.lost(&self.own.lock(), name)?.is_none();
+        }
+        Ok(is_whole)
+    }
+
+    fn put_back(&self) -> io::Result<()> {
+        let names = {
+            let own = self.own.lock();
+            if *self.is_displaced.borrow() || !self.restore_folders()? {
+                return Err(self.displace(&own));
+            }
+            Vec::from_iter(own.keys().cloned())
+        };
+        self.require_format(FormatVersion::OLDEST)?;
+        // One file at a time, so that the log can go on in between.
+        names.iter().try_for_each(|name| self.restore_file(&self.own.lock(), name))
+    }
+
     /// Does `work`, and again after putting things back if it missed any.
     pub(super) fn restoring<T>(&self, work: impl Fn() -> io::Result<T>) -> io::Result<T> {
         match work() {
-            // A folder that has been removed may refuse a new file in either way.
-            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) => {
-                self.restore().and_then(|()| work())
-            }
+            Err(error) if is_missed(&error) => self.restore().and_then(|()| work()),
             outcome => outcome,
         }
     }
@@ -95,35 +112,28 @@ impl Home {
         Ok((!file.is_at(&self.files.join(name))?).then_some(file))
     }
 
-    /// The folder above the node's own is not made again: whoever removes or moves that is done with the cluster, or with its place.
-    fn restore_folders(&self) -> io::Result<()> {
-        for (folder, above) in [(&self.root, &self.above), (&self.files, &self.root)] {
-            if !folder.is_in_place()? {
-                self.restore_folder(folder, above)?;
-            }
+    /// Says whether their places are still the node's.
+    fn restore_folders(&self) -> io::Result<bool> {
+        if !self.root.is_in_place()? && !(self.follow_above()? && restore_folder(&self.root, &self.above)?) {
+            return Ok(false);
         }
-        self.require_format(FormatVersion::OLDEST)
+        // By the handle, so that a root which has gone again meanwhile is merely missed.
+        Ok(is_at(&self.files.file, &self.root.join("files"))? || restore_folder(&self.files, &self.root)?)
     }
 
-    fn restore_folder(&self, folder: &Handle, above: &Handle) -> io::Result<()> {
-        let Some(name) = folder.place.file_name().and_then(|name| name.to_str()) else { return Err(self.displace()) };
-        if *self.is_displaced.borrow() || !above.is_in_place()? {
-            return Err(self.displace());
+    /// Says whether the folder above is in its place, or has been removed and made anew, which is one way to empty it.
+    ///
+    /// It is never made again here: whoever removes or moves it is done with the cluster, or with its place.
+    fn follow_above(&self) -> io::Result<bool> {
+        if self.above.is_in_place()? {
+            return Ok(true);
         }
-        let path = above.join(name);
-        if !exists(&path)? {
-            super::private_folder().create(&path)?;
+        if self.above.file.metadata()?.nlink() > 0 || !self.above.place.is_dir() {
+            return Ok(false);
         }
-        // A link may have lost its target.
-        let new =
-            fs::File::open(&path).map_err(|it| if it.kind() == ErrorKind::NotFound { self.displace() } else { it });
-        let new = Handle::new(new?, path);
-        let is_vacant = new.file.metadata()?.is_dir() && fs::read_dir(new.join(""))?.next().is_none();
-        if !is_vacant || flock(&new.file, FlockOperation::NonBlockingLockExclusive).is_err() {
-            return Err(self.displace());
-        }
-        fs::File::open(new.join(".."))?.sync_all()?;
-        redirect(&folder.file, &new.file)
+        let new = Handle::of_place(&self.above.place)?;
+        fs::File::open(new.join("..")).map_or(Ok(()), |folder| folder.sync_all())?;
+        redirect(&self.above.file, &new.file).map(|()| true)
     }
 
     fn restore_file(&self, own: &Own, name: &str) -> io::Result<()> {
@@ -140,10 +150,66 @@ impl Home {
         Ok(())
     }
 
-    fn displace(&self) -> io::Error {
+    fn displace(&self, own: &Own) -> io::Error {
+        if !*self.is_displaced.borrow() {
+            match self.rescue(own) {
+                Ok(None) => {}
+                Ok(Some(kept)) => tracing::error!("this node's folder was removed, and is kept as {}", kept.display()),
+                Err(error) => tracing::error!(%error, "this node's folder was removed, and no copy of it can be kept"),
+            }
+        }
         self.is_displaced.send_replace(true);
+        self.displaced_error()
+    }
+
+    /// Makes a folder that a node can start on beside its place, if any file would otherwise end with this process.
+    fn rescue(&self, own: &Own) -> io::Result<Option<PathBuf>> {
+        let open = || own.iter().filter_map(|(name, file)| Some((name, file.as_ref()?)));
+        if open().all(|(_, file)| file.has_name()) || !self.above.place.is_dir() {
+            return Ok(None);
+        }
+        let (mut kept, mut count) = (self.root.place.with_added_extension("rescued"), 1);
+        while exists(&kept)? {
+            count += 1;
+            kept = self.root.place.with_added_extension(format!("rescued.{count}"));
+        }
+        // A part of it must not pass for the whole.
+        let draft = tempfile::Builder::new().prefix(DRAFT).tempdir_in(&self.above.place)?;
+        let files = draft.path().join("files");
+        super::private_folder().create(&files)?;
+        open().try_for_each(|(name, file)| file.copy_to(&super::open_shared(&files.join(name), true)?))?;
+        fs::File::open(files)?.sync_all()?;
+        super::write_identity(&draft.path().join("identity"), self.identity, *self.format.lock())?;
+        fs::rename(draft.path(), &kept)?;
+        fs::File::open(&self.above.place)?.sync_all().map(|()| Some(kept))
+    }
+
+    fn displaced_error(&self) -> io::Error {
         io::Error::other(format!("{} is no longer the folder that this node opened", self.root.place.display()))
     }
+}
+
+/// Makes `folder` again in `above`, or takes the empty one there. Says whether its place was vacant.
+fn restore_folder(folder: &Handle, above: &Handle) -> io::Result<bool> {
+    let Some(name) = folder.place.file_name().and_then(|name| name.to_str()) else { return Ok(false) };
+    let path = above.join(name);
+    super::private_folder().create(&path).or_else(|error| if exists(&path)? { Ok(()) } else { Err(error) })?;
+    let new = match fs::File::open(&path) {
+        // A link has lost its target.
+        Err(error) if error.kind() == ErrorKind::NotFound && path.is_symlink() => return Ok(false),
+        new => Handle::new(new?, path),
+    };
+    let is_vacant = new.file.metadata()?.is_dir() && fs::read_dir(new.join(""))?.next().is_none();
+    if !is_vacant || flock(&new.file, FlockOperation::NonBlockingLockExclusive).is_err() {
+        return Ok(false);
+    }
+    fs::File::open(new.join(".."))?.sync_all()?;
+    redirect(&folder.file, &new.file).map(|()| true)
+}
+
+/// A folder that has been removed may refuse a new file in either way.
+fn is_missed(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied)
 }
 
 fn exists(path: &Path) -> io::Result<bool> {
@@ -265,13 +331,59 @@ mod tests {
     }
 
     #[test]
-    fn a_new_folder_above_gets_nothing() {
+    fn a_new_folder_above_gets_nothing_while_the_old_one_is_elsewhere() {
         let top = tempfile::tempdir().unwrap();
         let above = top.path().join("cluster");
         let folder = Folder::open(&above.join("node"), OURS).unwrap();
         let file = folder.create("log").unwrap();
-        fs::remove_dir_all(&above).and_then(|()| fs::create_dir(&above)).unwrap();
+        fs::rename(&above, top.path().join("moved")).and_then(|()| fs::create_dir(&above)).unwrap();
         assert!(file.sync().is_err() && fs::read_dir(above).unwrap().next().is_none());
+    }
+
+    #[test]
+    fn a_folder_above_that_is_removed_and_made_anew_gets_all_its_nodes_back() {
+        let top = tempfile::tempdir().unwrap();
+        let above = top.path().join("cluster");
+        let folders = ["one", "other"].map(|name| (name, Folder::open(&above.join(name), OURS).unwrap()));
+        folders.iter().for_each(|(_, folder)| folder.create("log").unwrap().append(b"saved").unwrap());
+        fs::remove_dir_all(&above).and_then(|()| fs::create_dir(&above)).unwrap();
+        for (name, folder) in folders {
+            folder.open("log").unwrap().sync().unwrap();
+            assert_eq!(fs::read(above.join(name).join("files/log")).unwrap(), b"saved");
+        }
+    }
+
+    #[test]
+    fn a_folder_that_is_removed_again_while_it_is_put_back_comes_back() {
+        let top = tempfile::tempdir().unwrap();
+        let root = top.path().join("node");
+        let folder = Folder::open(&root, OURS).unwrap();
+        let file = folder.create("log").unwrap();
+        file.append(b"saved").and_then(|()| fs::remove_dir_all(&root)).unwrap();
+        std::thread::scope(|scope| {
+            let syncing = scope.spawn(|| file.sync());
+            for _ in 0..5 {
+                while fs::remove_dir(&root).is_err() && !syncing.is_finished() {}
+            }
+            syncing.join().unwrap().unwrap();
+        });
+        assert_eq!(fs::read(root.join("files/log")).unwrap(), b"saved");
+    }
+
+    #[test]
+    fn a_removed_folder_whose_place_is_taken_is_kept_beside_that() {
+        let top = tempfile::tempdir().unwrap();
+        let root = top.path().join("node");
+        for kept in ["node.rescued", "node.rescued.2"] {
+            let folder = Folder::open(&root, OURS).unwrap();
+            let file = folder.create("log").unwrap();
+            file.append(kept.as_bytes()).and_then(|()| fs::remove_dir_all(&root)).unwrap();
+            Folder::open(&root, OURS).unwrap().create("log").unwrap().append(b"other").unwrap();
+            let before = contents(&root);
+            assert!(file.sync().is_err() && contents(&root) == before);
+            assert_eq!(fs::read(top.path().join(kept).join("files/log")).unwrap(), kept.as_bytes());
+            assert_eq!(fs::read(top.path().join(kept).join("identity")).unwrap(), before[&root.join("identity")]);
+        }
     }
 
     #[test]

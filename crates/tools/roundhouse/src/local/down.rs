@@ -43,7 +43,7 @@ impl Down {
 }
 
 /// `path` as `up` has spelt it for the nodes, as far as its folders are still there.
-fn without_links(path: &Path) -> PathBuf {
+pub(super) fn without_links(path: &Path) -> PathBuf {
     let resolved = |above: &Path| Some(above.canonicalize().ok()?.join(path.strip_prefix(above).ok()?));
     path.ancestors().find_map(resolved).unwrap_or_else(|| path.into())
 }

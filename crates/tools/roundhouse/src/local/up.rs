@@ -42,6 +42,10 @@ pub struct Up {
 impl Up {
     /// Starts the nodes that are not running, and returns once the cluster takes updates.
     pub fn run(&self) -> Result<()> {
+        if !self.dir.exists() {
+            // They would take a new folder for their own, emptied, and fill it again.
+            refuse_strangers(&super::down::without_links(&std::path::absolute(&self.dir)?))?;
+        }
         let dir = fs::create_dir_all(&self.dir).and_then(|()| self.dir.canonicalize());
         let dir = dir.with_context(|| format!("cannot use {}", self.dir.display()))?;
         ensure!(dir.to_str().is_some(), "the path of the cluster's folder must be UTF-8");
@@ -92,12 +96,7 @@ impl Up {
             dir.display()
         );
         let is_new = !super::config_path(dir).exists();
-        let is_stranger = |process: &processes::Process| !process.is_doomed() && (is_new || process.has_lost(dir));
-        ensure!(
-            !processes::find(&super::config_path(dir))?.iter().any(is_stranger),
-            "the nodes of a cluster that was in {} before are still running: stop them with `roundhouse down` first",
-            dir.display()
-        );
+        refuse_strangers(dir)?;
         let plan = if is_new { self.new_plan(dir)? } else { self.stored_plan(dir)? };
         let security = crate::security::Security::of(plan.cluster(), &super::config_path(dir));
         let asker = readiness::Asker::with(security.keys.as_ref())?;
@@ -191,6 +190,18 @@ fn take_turn(dir: &Path) -> Result<File> {
     fs::create_dir_all(&folder)
         .and_then(|()| super::lock(&folder))
         .with_context(|| format!("cannot use {}", folder.display()))
+}
+
+/// Fails while nodes run that were started in an earlier folder at `dir`.
+fn refuse_strangers(dir: &Path) -> Result<()> {
+    let is_new = !super::config_path(dir).exists();
+    let is_stranger = |process: &processes::Process| !process.is_doomed() && (is_new || process.has_lost(dir));
+    ensure!(
+        !processes::find(&super::config_path(dir))?.iter().any(is_stranger),
+        "the nodes of a cluster that was in {} before are still running: stop them with `roundhouse down` first",
+        dir.display()
+    );
+    Ok(())
 }
 
 pub(super) fn start(dir: &Path, member: &NodeEntry) -> Result<Child> {

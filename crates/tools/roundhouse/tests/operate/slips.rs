@@ -91,6 +91,7 @@ fn up_does_not_take_the_nodes_of_a_folder_that_was_there_before() {
             assert!(Command::new("cp").arg("-aT").arg(shelf.0.path()).arg(dir.0.path()).status().unwrap().success());
         }
         assert!(String::from_utf8_lossy(&dir.run("up --nodes 3").stderr).contains("are still running"));
+        assert_eq!(dir.0.path().exists(), is_replaced, "they would fill a new folder");
         dir.run("down");
         dir.up("--nodes 3");
     }
