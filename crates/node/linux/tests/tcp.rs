@@ -114,6 +114,30 @@ async fn the_earlier_of_two_processes_of_a_node_does_not_take_the_connection_bac
 }
 
 #[tokio::test]
+async fn a_later_process_keeps_the_connection_while_it_is_idle_and_loses_it_once_it_is_frozen() {
+    let ((peer, address), (earlier, _)) = (node(1, 0, "127.0.0.1:0").await, node(1, 1, "127.0.0.1:0").await);
+    earlier.net().learn(peer.id(), &address);
+    let [(connect, connected), (freeze, frozen)] = [(); 2].map(|()| tokio::sync::oneshot::channel::<()>());
+    let (_end, ended) = std::sync::mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(async {
+            let (later, _) = node(1, 1, "127.0.0.1:0").await;
+            later.net().learn(NodeId(0), &address);
+            echo(&later, 0, 10).await.unwrap();
+            connect.send(()).unwrap();
+            let _ = (frozen.await, ended.recv());
+        });
+    });
+    connected.await.unwrap();
+    let until_heard = async || while echo(&earlier, 0, 10).await.is_err() {};
+    assert!(timeout(Duration::from_secs(4), until_heard()).await.is_err());
+    freeze.send(()).unwrap();
+    timeout(PATIENCE, until_heard()).await.unwrap();
+    echo(&peer, 1, 10).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_node_connects_from_its_own_address() {
     let (a, _) = node(1, 0, "127.0.0.4:0").await;
     let port = Port::bind("127.0.0.5:0").await.unwrap();

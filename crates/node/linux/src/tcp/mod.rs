@@ -43,8 +43,9 @@ use port::Dialler;
 pub use port::Port;
 
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
-/// A frame that is too short to mean anything.
+/// Asks whether a process still runs. It and its answer are too short to mean anything to a host.
 const PROBE: &[u8] = &[0];
+const ALIVE: &[u8] = &[1];
 
 #[derive(Clone)]
 pub(crate) struct Tcp(Arc<Shared>);
@@ -178,7 +179,7 @@ impl Tcp {
         match welcome {
             Welcome::Alone => {}
             Welcome::Successor => self.host().lost(node),
-            // The other may be long gone, and this one's clock set back. Its connection then fails at the next frame.
+            // The other may be frozen or long gone, and this one's clock set back.
             Welcome::TurnedAway => self.send(node, &Bytes::from_static(PROBE)),
         }
         welcome != Welcome::TurnedAway
@@ -201,9 +202,17 @@ impl Tcp {
         let error = tokio::select! {
             biased;
             error = writing => error,
-            Err(error) = self.0.intake.receive(greeted.reader, |frame| self.host().deliver(link.node, frame)) => error,
+            Err(error) = self.0.intake.receive(greeted.reader, |frame| self.take(link.node, frame)) => error,
         };
         self.hang_up(link, error);
+    }
+
+    fn take(&self, from: NodeId, frame: &[u8]) {
+        match frame {
+            PROBE => self.send(from, &Bytes::from_static(ALIVE)),
+            ALIVE => self.0.peers.lock().note_answer(from),
+            _ => self.host().deliver(from, frame),
+        }
     }
 
     fn hang_up(&self, link: LinkId, error: io::Error) {

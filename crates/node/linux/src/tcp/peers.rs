@@ -4,7 +4,7 @@
 //! and the other idles: closing it could lose frames.
 //!
 //! A node may run twice, if it was moved and its old machine is still up. The later process then keeps the connections for as long as it
-//! holds them open. That only spares the cluster a node that comes and goes: the log has its own guard.
+//! answers on them. That only spares the cluster a node that comes and goes: the log has its own guard.
 
 use std::io;
 use std::os::fd::RawFd;
@@ -28,6 +28,8 @@ use crate::threads::Watched;
 const REDIAL_PAUSE: Duration = Duration::from_millis(25);
 /// A node dials only when it has no connection. If ours has been open this long, the peer has lost its end of it.
 const CROSSING_MAX: Duration = Duration::from_secs(2);
+/// A process that leaves probes unanswered for this long gives way to an earlier one. It may be frozen, and the other's clock behind.
+const UNANSWERED_MAX: Duration = Duration::from_secs(2);
 
 /// Names one connection, so that its task cannot mistake a later one for its own.
 #[derive(Clone, Copy)]
@@ -53,6 +55,8 @@ struct Peer {
     /// The process at the other end of the open connections, and the last that was turned away for it.
     start: Option<Start>,
     turned_away: Option<Start>,
+    /// Since when the former has owed an answer to a probe.
+    probed_at: Option<Instant>,
 }
 
 /// What becomes of a process that has been greeted.
@@ -60,9 +64,9 @@ struct Peer {
 pub(super) enum Welcome {
     /// No other process of its node has a connection.
     Alone,
-    /// An earlier one had, and has lost that.
+    /// An earlier or a silent one had, and has lost that.
     Successor,
-    /// A later one has.
+    /// A later one has, which is to be probed.
     TurnedAway,
 }
 
@@ -178,17 +182,27 @@ impl Peers {
     pub(super) fn welcome(&mut self, node: NodeId, start: Option<Start>) -> Welcome {
         let peer = self.peers.entry(node).or_default();
         let is_open = peer.slots().into_iter().flatten().any(|link| link.writer.is_some());
-        if is_open && start.is_some() && start < peer.start {
+        if is_open
+            && start.is_some()
+            && start < peer.start
+            && peer.probed_at.get_or_insert_with(Instant::now).elapsed() < UNANSWERED_MAX
+        {
             if std::mem::replace(&mut peer.turned_away, start) != start {
                 tracing::warn!(%node, "two processes seem to run as that node, so the earlier is turned away");
             }
             return Welcome::TurnedAway;
         }
+        peer.probed_at = None;
         if std::mem::replace(&mut peer.start, start) == start || !is_open {
             return Welcome::Alone;
         }
         peer.slots().into_iter().for_each(|slot| drop(slot.take_if(|link| link.writer.is_some())));
         Welcome::Successor
+    }
+
+    /// The process of `node` that has the connections has answered a probe.
+    pub(super) fn note_answer(&mut self, node: NodeId) {
+        self.peers.entry(node).or_default().probed_at = None;
     }
 
     /// Takes a connection that `node` made, with the task that `carry` starts. Says whether it ended an older one.
