@@ -10,6 +10,6 @@
 A download of `pairs?claimed=false` takes its page only once it has one of a few turns. 400 at once had added 20 to 24 MiB to one of three nodes, and now add 2. A lone node does not show it.
 A ranking by name still holds all its names to sort them.
 
-**Cost.** Such an answer gets 503 if the disk is full.
+**Cost.** Such a what-if gets 503 if the disk is full. At first a ranking did too, [which was mended](ranking-needs-the-disk.md).
 
 **Tests.** `the_longest_what_if_with_the_longest_names_takes_less_memory_than_its_answer_has` and its two neighbours in `tools/roundhouse/tests/contract/bounds.rs`.

@@ -388,7 +388,7 @@ impl Ranking {
             });
             best.truncate(ranks);
         }
-        let mut answer = LongAnswer::new(gateway.host.disk(), self.head);
+        let mut answer = LongAnswer::new(gateway.host.disk(), self.head).or_in_memory();
         for (place, ((ranked, margin), ids)) in best.into_iter().enumerate() {
             answer.add(|text| {
                 text.extend((place > 0).then_some(b','));

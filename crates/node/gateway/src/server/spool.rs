@@ -125,17 +125,24 @@ pub(crate) struct LongAnswer {
     disk: Arc<dyn Disk>,
     start: Option<Spool>,
     rest: Vec<u8>,
+    rest_bytes_max: usize,
+    needs_disk: bool,
 }
 
 impl LongAnswer {
     pub fn new(disk: &Arc<dyn Disk>, start: Vec<u8>) -> Self {
-        Self { disk: disk.clone(), start: None, rest: start }
+        Self { disk: disk.clone(), start: None, rest: start, rest_bytes_max: IN_MEMORY_BYTES_MAX, needs_disk: true }
+    }
+
+    /// Lets it stay in memory if the disk cannot hold it. That is for a route which has held as much already.
+    pub fn or_in_memory(self) -> Self {
+        Self { needs_disk: false, ..self }
     }
 
     /// Adds what `write` appends, which should be short.
     pub fn add(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Result<(), Error> {
         write(&mut self.rest);
-        if self.rest.len() > IN_MEMORY_BYTES_MAX { self.spill() } else { Ok(()) }
+        if self.rest.len() > self.rest_bytes_max { self.spill() } else { Ok(()) }
     }
 
     /// All of it, with its length.
@@ -149,8 +156,22 @@ impl LongAnswer {
     fn spill(&mut self) -> Result<(), Error> {
         let spool = self.start.take().map_or_else(|| Spooler::new(self.disk.clone(), 0).spool(1), Ok);
         let spilt = spool.and_then(|spool| self.start.insert(spool).append(&self.rest));
-        self.rest.clear();
-        spilt.map_err(|error| Error::unavailable(format!("this node's disk cannot hold the answer: {error}")))
+        let kept = match spilt {
+            Err(_) if !self.needs_disk => self.take_back(),
+            spilt => spilt.map(|()| self.rest.clear()),
+        };
+        kept.map_err(|error| Error::unavailable(format!("this node's disk cannot hold the answer: {error}")))
+    }
+
+    /// Goes on without the file.
+    fn take_back(&mut self) -> io::Result<()> {
+        let mut all = Vec::new();
+        while let Some(spool) = self.start.as_mut().filter(|spool| spool.unread_bytes() > 0) {
+            all.extend(spool.take(PIECE_BYTES)?);
+        }
+        all.append(&mut self.rest);
+        (self.start, self.rest, self.rest_bytes_max) = (None, all, usize::MAX);
+        Ok(())
     }
 }
 
@@ -184,6 +205,18 @@ mod tests {
 
     use super::*;
     use crate::error::Error;
+
+    #[test]
+    fn a_long_answer_that_may_stay_in_memory_is_whole_wherever_the_disk_fills() {
+        let sent = Vec::from_iter((0..3 * IN_MEMORY_BYTES_MAX).map(|at| (at % 251) as u8));
+        for size_bytes in [0, 3 * IN_MEMORY_BYTES_MAX / 2, sent.len() - 1, 2 * sent.len()] {
+            let disk = SimDisk::new(0);
+            disk.set_size(size_bytes as u64);
+            let mut answer = LongAnswer::new(&disk.mount(), Vec::new()).or_in_memory();
+            assert!(sent.chunks(1000).all(|chunk| answer.add(|text| text.extend(chunk)).is_ok()));
+            assert!(block_on(to_bytes(answer.into_body().ok().unwrap(), sent.len())).unwrap() == sent);
+        }
+    }
 
     #[test]
     fn a_body_comes_back_from_its_file_as_it_was_or_not_at_all() {
