@@ -7,7 +7,7 @@ And after the line `TOKEN alice@example.com`, that address could drop a graph.
 
 **Cause.** The files were read as one, and any fault kept the last good set. `keys` left a new file to whoever ran it. Every word of a line was a token.
 
-**Fix.** Each file and each line counts by itself, and one that cannot be read or makes no sense grants nothing. A line of two words makes no sense, as either may be the token. The gateway's status warns, and the gateway still starts, as it may hold the log.
+**Fix.** Each file and each line counts by itself, and one that cannot be read or makes no sense grants nothing. A line of two words makes no sense, as either may be the token. The gateway's status warns, and a bad line or a bad `limited.tokens` does not keep it from starting, as it may hold the log. [Failing closed went too far at first](unread-tokens-are-refused.md).
 `keys` gives new files to the folder's owner.
 
 **Cost.** A slip in a file now shuts its clients out. Only the status of the gateway that has the bad file warns.

@@ -59,12 +59,12 @@ async fn check(State(tokens): State<Arc<Tokens>>, mut request: Request, next: Ne
             let mut admission = Admission { tokens, shown, grant, version };
             // A read may have waited for a batch. A write has been applied by now, and must be told so.
             if needed == Right::Read && !admission.holds() {
-                return unauthorized(needed);
+                return unauthorized(&admission.tokens, needed);
             }
             response.map(|body| until_revoked(body, admission))
         }
         Some(_) => Error::new(StatusCode::FORBIDDEN, "forbidden", demand(needed)).into_response(),
-        None => unauthorized(needed),
+        None => unauthorized(&tokens, needed),
     }
 }
 
@@ -76,7 +76,11 @@ fn demand(needed: Right) -> String {
     format!("this needs a token with the right to {}, as `Authorization: Bearer TOKEN`", needed.name())
 }
 
-fn unauthorized(needed: Right) -> Response {
+fn unauthorized(tokens: &Tokens, needed: Right) -> Response {
+    // Clients take 401 as final.
+    if tokens.is_in_doubt() {
+        return Error::unavailable("this gateway cannot read its tokens just now").into_response();
+    }
     let error = Error::new(StatusCode::UNAUTHORIZED, "unauthorized", demand(needed));
     ([(WWW_AUTHENTICATE, "Basic realm=\"Roundhouse\"")], error).into_response()
 }
@@ -217,6 +221,24 @@ mod tests {
             let text = str::from_utf8(&body).unwrap();
             assert!(text.contains("the log is full") && text.contains("rival") == is_told, "{text}");
         }
+    }
+
+    #[tokio::test]
+    async fn a_token_whose_file_the_system_fails_to_read_is_neither_honoured_nor_refused_for_good() {
+        let folder = tempfile::tempdir().unwrap();
+        let (keys, path) = (Keys::at(folder.path()), folder.path().join("write.token"));
+        keys.make_missing(&[]).unwrap();
+        let [reader, writer] = [Right::Read, Right::Write].map(|right| keys.token(right).unwrap());
+        let status = async |token: &str| {
+            let mut router = guarded(Router::new().fallback(async || ()), keys.tokens().into());
+            let request = Request::get("/v1/graphs").header(AUTHORIZATION, format!("Bearer {token}"));
+            tower::Service::call(&mut router, request.body(Body::empty()).unwrap()).await.unwrap().status()
+        };
+        std::fs::remove_file(&path).unwrap();
+        assert_eq!([status(&reader).await, status(&writer).await], [200, 401]);
+        // Nothing is mapped at its beginning, so a read ends as on a failing disk.
+        std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+        assert_eq!([status(&reader).await, status(&writer).await], [200, 503]);
     }
 
     #[test]

@@ -6,12 +6,12 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustls::client::{Resumption, WantsClientCert};
+use rustls::client::{Resumption, WantsClientCert, verify_server_name};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
 
@@ -70,6 +70,15 @@ impl Keys {
     /// How a client that has this folder knows the gateways, if they have TLS.
     pub fn client_tls(&self) -> Result<Option<ClientConfig>, KeyError> {
         self.0.join(GATEWAY_FILE).exists().then(|| client_tls(Some(&self.ca_file()))).transpose()
+    }
+
+    /// Whether the gateways' certificate is good for `host`, which may begin with `*`.
+    pub fn names_host(&self, host: &str) -> bool {
+        let verified = self.with_file(GATEWAY_FILE, |path| {
+            let (certificate, name) = (CertificateDer::from_pem_file(path)?, host.replace('*', "any").try_into()?);
+            Ok(verify_server_name(&ParsedCertificate::try_from(&certificate)?, &name)?)
+        });
+        verified.is_ok()
     }
 
     /// Whether these are a node's keys, by which gateways have no TLS.

@@ -1,5 +1,6 @@
 //! What a client may do.
 
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -76,6 +77,9 @@ pub struct Tokens {
 struct Found {
     honoured: Vec<(Grant, String)>,
     faults: Vec<String>,
+    /// Whether one of the files that every gateway has could not be read.
+    lacks_a_file: bool,
+    is_in_doubt: bool,
 }
 
 impl PartialEq for Tokens {
@@ -101,6 +105,17 @@ impl Tokens {
     /// What is wrong with each file that cannot be read, or has a line that makes no sense. It quotes nothing of the files.
     pub fn faults(&self) -> Vec<String> {
         self.found.read().faults.clone()
+    }
+
+    /// Whether a gateway may start with these. Its clients would otherwise be refused for good, while other gateways take them.
+    pub fn are_usable(&self) -> bool {
+        let found = self.found.read();
+        !found.lacks_a_file && (found.faults.is_empty() || !found.honoured.is_empty())
+    }
+
+    /// Whether the system failed to read a file, so that a token which is not honoured may yet be a valid one.
+    pub fn is_in_doubt(&self) -> bool {
+        self.found.read().is_in_doubt
     }
 
     /// How often they have been replaced.
@@ -177,6 +192,12 @@ fn checked(token: &str) -> Result<String, Cause> {
     }
 }
 
+/// Whether `error` tells of the machine, such as a lack of descriptors, and not of what the operator has done to a file.
+fn may_pass(error: &io::Error) -> bool {
+    use ErrorKind::{IsADirectory, NotADirectory, NotFound, PermissionDenied};
+    !matches!(error.kind(), NotFound | PermissionDenied | IsADirectory | NotADirectory)
+}
+
 impl Keys {
     /// One of the tokens that have just this `right`.
     pub fn token(&self, right: Right) -> Result<String, KeyError> {
@@ -192,7 +213,13 @@ impl Keys {
         let mut found = Found::default();
         for right in Right::ALL.map(Some).into_iter().chain([None]) {
             let outcome = self.with_file(&right.map_or(LIMITED_FILE.into(), Right::file_name), |path| {
-                let bytes = if right.is_some() || path.try_exists()? { std::fs::read(path)? } else { Vec::new() };
+                let bytes = match std::fs::read(path) {
+                    Err(error) if right.is_none() && error.kind() == ErrorKind::NotFound => Vec::new(),
+                    read => read.inspect_err(|error| {
+                        found.lacks_a_file |= right.is_some();
+                        found.is_in_doubt |= may_pass(error);
+                    })?,
+                };
                 let mut fault = None;
                 for (line, number) in lines(&String::from_utf8_lossy(&bytes)) {
                     match right.map_or_else(|| parse_limited(line), |right| parse_plain(line, right)) {

@@ -104,17 +104,34 @@ impl MakeKeys {
             return Ok(());
         }
         let mut hosts = host_names(&cluster);
-        hosts.extend(self.host);
+        hosts.extend(self.host.iter().cloned());
         let (hosts, kept) = (Vec::from_iter(hosts), issuer_path(&self.config));
         let made = keys.make_missing_and_keep(&hosts, Some(&kept))?;
         made.iter().for_each(|name| say!("made {name}"));
         if made.iter().any(|name| name == "gateway.pem") {
             remark!("ca.pem is new too: give it to every client, since no earlier one recognises these gateways");
             remark!("keep {} secret, and only here: with it, hosts can be added later", kept.display());
-        } else if keys.add_hosts(&hosts, &kept).unwrap_or(false) {
-            say!("added hosts to gateway.pem");
-        } else if let Err(error) = keys.client_tls() {
+            return Ok(());
+        }
+        if let Err(error) = keys.client_tls() {
             remark!("{error}. It cannot be made again: take a client's copy, or delete gateway.pem to renew both");
+        }
+        match keys.add_hosts(&hosts, &kept) {
+            Ok(true) => say!("added hosts to gateway.pem"),
+            Ok(false) => {}
+            Err(error) => {
+                let missing = Vec::from_iter(hosts.into_iter().filter(|host| !keys.names_host(host)));
+                let words = format!(
+                    "gateway.pem does not name {}, and cannot be added to ({error}). To renew it, delete it, run this again, \
+                     give clients the new ca.pem, and restart the gateways",
+                    missing.join(", ")
+                );
+                ensure!(!self.host.iter().any(|host| missing.contains(host)), words);
+                // The operator's own certificate may name just a load balancer.
+                if !missing.is_empty() {
+                    remark!("warning: {words}");
+                }
+            }
         }
         Ok(())
     }

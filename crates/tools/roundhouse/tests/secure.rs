@@ -166,6 +166,32 @@ fn a_host_is_added_to_the_certificate_under_the_same_issuer_unless_that_is_the_o
 }
 
 #[test]
+fn a_host_that_cannot_be_added_to_the_certificate_is_refused_with_the_reason() {
+    let site = Site::open_to_all(json!({"keys": "keys"}));
+    site.run("keys --host first --host *.example.com");
+    fs::remove_file(site.dir.path().join("config.issuer")).unwrap();
+    let again = site.run("keys --host first --host *.example.com");
+    assert!(again.status.success() && again.stderr.is_empty(), "{again:?}");
+    let said = complaint(site.run("keys --host first --host second"));
+    assert!(said.contains("does not name second,") && said.contains("config.issuer"), "{said}");
+}
+
+#[test]
+fn a_gateway_that_would_refuse_valid_tokens_does_not_start() {
+    let site = Site::open_to_all(json!({"keys": "keys"}));
+    let path = |name: &str| site.dir.path().join("keys").join(name);
+    // If it gets past its ports, it stops at a data folder that cannot be made.
+    let words = || complaint(site.run("node --dir config.json --id 0"));
+    site.run("keys");
+    fs::create_dir(path("limited.tokens")).unwrap();
+    assert!(words().contains("cannot use config.json/node-0"));
+    fs::remove_file(path("write.token")).unwrap();
+    assert!(words().contains("would refuse valid tokens") && words().contains("write.token"));
+    ["read.token", "write.token", "admin.token"].iter().for_each(|name| fs::write(path(name), "short").unwrap());
+    assert!(words().contains("would refuse valid tokens"));
+}
+
+#[test]
 fn an_insecure_gateway_answers_only_to_the_names_that_it_was_given() {
     let [.., high, low] = std::process::id().to_be_bytes();
     let host = format!("127.77.{high}.{low}");

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use axum::Router;
 use roundhouse_environment::Disk;
 use roundhouse_gateway::{Limits, Names, same_origin, serve, serve_tls};
@@ -39,6 +39,7 @@ impl HttpPort {
             security.allow_plain(&port)?;
         }
         if let Some((keys, tokens)) = security.keys.clone().zip(tokens.clone()) {
+            ensure!(tokens.are_usable(), "this gateway would refuse valid tokens: {}", tokens.faults().join("; "));
             // On a thread of its own, since the folder may be on a disk that hangs.
             std::thread::Builder::new().name("tokens".into()).spawn(move || follow_files(&keys, &tokens))?;
         }
