@@ -29,5 +29,6 @@ These were weighed by argument, and only the last was built.
 ## What is left
 
 - The note is written in the background, as a node with a hung disk must still answer sweeps. If every voter that knows of the new process crashes within that write, and the new one is then out of reach, the old one is heard again.
+- With four voters, [one emptied disk can let the old process back in](bugs/old-process-and-an-emptied-disk.md) if the move was made while a further voter was away.
 - A process of 0.4.0 has no number, and is always heard.
 - A worker that runs twice computes the same bytes twice. Only the handshake keeps the earlier one out.

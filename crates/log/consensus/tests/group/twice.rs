@@ -80,6 +80,37 @@ fn the_old_process_is_still_known_after_all_others_have_restarted() {
     write_everywhere(&mut group, 10 * SECOND);
 }
 
+/// Node 2 moves while its old process and node 3 are cut off. The side that went on loses power, and only node 1 comes back.
+fn bring_one_of_four_back_beside_the_old_process(is_emptied: bool) {
+    let (mut group, [down, back, moved, other]) = (Group::start(4, 4), [0, 1, 2, 3].map(NodeId));
+    group.write(3, 0);
+    group.wait_for_health();
+    group.world.partition(&[down, back, ELSEWHERE], &[moved, other]);
+    start_elsewhere(&mut group, moved, false);
+    group.world.connect(other, moved);
+    assert!(write_everywhere(&mut group, 20 * SECOND) > 0, "the side of the new process goes on");
+    [down, back, ELSEWHERE].into_iter().for_each(|node| group.world.cut_power(node));
+    group.world.heal();
+    group.world.connect(back, moved);
+    if is_emptied {
+        group.world.disk(back).wipe();
+    }
+    group.boot(back);
+    write_everywhere(&mut group, 20 * SECOND);
+}
+
+#[test]
+fn one_of_four_voters_is_enough_to_remember_the_new_process() {
+    bring_one_of_four_back_beside_the_old_process(false);
+}
+
+/// Expected to fail: see journal/bugs/old-process-and-an-emptied-disk.md.
+#[test]
+#[should_panic = "there are two histories"]
+fn an_emptied_disk_does_not_let_the_old_process_back_among_four_voters() {
+    bring_one_of_four_back_beside_the_old_process(true);
+}
+
 #[test]
 fn whichever_process_is_left_takes_part_again() {
     for (is_old_left, clock_error_ms) in [(true, 0), (false, 0), (true, -3_600_000), (false, -3_600_000)] {
