@@ -114,7 +114,8 @@ impl Home {
 
     /// Says whether their places are still the node's.
     fn restore_folders(&self) -> io::Result<bool> {
-        if !self.root.is_in_place()? && !(self.follow_above()? && restore_folder(&self.root, &self.above)?) {
+        let has_root = self.root.is_in_place()? || (self.follow_above()? && restore_folder(&self.root, &self.above)?);
+        if !has_root {
             return Ok(false);
         }
         // By the handle, so that a root which has gone again meanwhile is merely missed.
