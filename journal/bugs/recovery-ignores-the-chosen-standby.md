@@ -19,4 +19,7 @@ voters, a silent node is waited for until it is named as lost. Otherwise it can 
 
 **Cost.** A recovery that has lost most voters waits for every node that was not named. With `log_standbys` turned off, a former standby gets only the 5 s.
 
-**Test.** `a_forced_recovery_finds_the_standby_that_only_the_lost_logs_name`.
+An outside test of this fix found that it also waited when half of the voters had their logs. Once the keeper had appointed new voters, the search counted those. It now ends with the appointment.
+And the status said to start the awaited node "even with an empty folder", which could destroy the log that is sought. It now says to start it as it is, or to name it as lost.
+
+**Tests.** `a_forced_recovery_finds_the_standby_that_only_the_lost_logs_name`, `a_recovery_in_which_half_of_the_voters_have_their_logs_waits_for_no_other_log` and `a_recovery_that_waits_for_a_possible_standby_does_not_advise_to_empty_it`.

@@ -52,6 +52,12 @@ pub enum Obstacle {
          replace the file by a copy from `dd conv=noerror,sync`"
     )]
     Unread(String),
+    /// These nodes have not said whether they have a log.
+    #[error(
+        "the forced recovery is waiting for nodes {0:?}, as any may have been a standby and have the only log with later \
+         writes: start them with their folders, or force the recovery again and name them as lost"
+    )]
+    Unsearched(Vec<u32>),
     /// No log has an entry that is known to have been committed.
     #[error(
         "most of the log's disks are old copies, as node {witness} has seen it reach entry {index}: put the newer ones \

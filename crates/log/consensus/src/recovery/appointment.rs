@@ -33,6 +33,11 @@ fn term_number(generation: &Generation) -> u64 {
     first_term(generation).term.saturating_sub(1)
 }
 
+/// Whether `log` has the appointment for `generation`.
+pub(super) fn is_made(generation: &Generation, log: &Report) -> bool {
+    log.holds.entry.leader_id.term >= term_number(generation)
+}
+
 impl Appointment {
     /// The one that is due, unless the longest log among `reports` has it already, or no recovery was forced.
     ///
@@ -68,7 +73,7 @@ impl Appointment {
             }
         }
         voters.insert(keeper);
-        (log.holds.entry.leader_id.term < term_number(generation)).then_some(Self { keeper, voters })
+        (!is_made(generation, log)).then_some(Self { keeper, voters })
     }
 
     /// Appends it, if this node is the keeper.

@@ -81,6 +81,7 @@ pub(crate) async fn set_aside_if_useless(
 ) -> Result<(), Ending> {
     let (generation, listing) = (&node.settings.generation, &node.settings.listing);
     let is_heard = listing.present.iter().all(|it| reports.contains_key(it) || listing.unstarted.contains(it));
+    let is_heard = is_heard && has_all_standbys(node, reports);
     let is_hopeless = is_heard && !generation.is_first() && menders(generation, reports).is_empty();
     if is_hopeless && remnants(generation, reports).contains(&node.host.id()) {
         tracing::error!("no log has its beginning, so the cluster starts anew; this node's is kept in quarantine/");
@@ -107,20 +108,32 @@ fn remnants(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> Vec<
 ///
 /// Empty and old logs know nothing of a node that has joined since, and it may be the very one that has survived.
 pub(crate) fn awaited(node: &Node, reports: &BTreeMap<NodeId, Report>) -> Vec<NodeId> {
-    let (generation, listing) = (&node.settings.generation, &node.settings.listing);
+    let generation = &node.settings.generation;
     if !is_due(generation, reports) {
         return Vec::new();
     }
+    let silent = silent(node, reports);
+    if !silent.is_empty() {
+        return silent;
+    }
+    [menders(generation, reports), remnants(generation, reports), node.search.lock().awaited(node, reports)].concat()
+}
+
+/// The nodes that are known to have had a log, are needed, and have not answered.
+fn silent(node: &Node, reports: &BTreeMap<NodeId, Report>) -> Vec<NodeId> {
+    let (generation, listing) = (&node.settings.generation, &node.settings.listing);
     let (longest, search) = (longest(reports.values()).last(), node.search.lock());
     let logged = longest.into_iter().flat_map(|log| &log.members).filter(|it| !generation.lost.contains(it));
     let known = listing.present.iter().chain(&listing.standbys).chain(logged).chain(&search.holders);
     let needless = [excused(generation, reports), &listing.unstarted, &listing.left].concat();
     let silent = known.copied().filter(|it| !reports.contains_key(it) && !needless.contains(it));
-    let awaited = Vec::from_iter(BTreeSet::from_iter(silent));
-    if !awaited.is_empty() {
-        return awaited;
-    }
-    [menders(generation, reports), remnants(generation, reports), search.awaited(node, reports)].concat()
+    Vec::from_iter(BTreeSet::from_iter(silent))
+}
+
+/// Whether no forced recovery still waits to hear of a log. Until then none is given up, as a standby's may mend it.
+pub(crate) fn has_all_standbys(node: &Node, reports: &BTreeMap<NodeId, Report>) -> bool {
+    !is_due(&node.settings.generation, reports)
+        || (silent(node, reports).is_empty() && node.search.lock().awaited(node, reports).is_empty())
 }
 
 /// The nodes that were named as lost, if there is a log to go on from without them.

@@ -438,7 +438,8 @@ impl<'a> Recovery<'a> {
         if mend::mend(&self.node.host, self.copy, &mut answering).await? {
             return Err(Ending::Reopen);
         }
-        let is_beyond = self.copy.damage().is_some() && answering == peers && forced::has_all_logs(self.node, reports);
+        let is_heard = forced::has_all_logs(self.node, reports) && forced::has_all_standbys(self.node, reports);
+        let is_beyond = self.copy.damage().is_some() && answering == peers && is_heard;
         *self.node.is_beyond_mending.lock() |= is_beyond;
         Ok(is_beyond)
     }

@@ -114,6 +114,10 @@ impl Recovery<'_> {
         let is_silent = |node| !round.starting.contains(node) && !round.reports.contains_key(node);
         let is_led = self.node.contacts.lock().leader_committed().is_some();
         let is_stranded = waited >= STRANDED_AFTER && !is_led && missing.iter().any(is_silent);
+        let is_forced = forced::is_due(&self.node.settings.generation, &round.reports);
+        if is_stranded && is_forced && missing.iter().all(|it| self.node.settings.listing.others.contains(it)) {
+            return Obstacle::Unsearched(nodes);
+        }
         let reports = self.vetted_unless_forced(round).filter(|it| it.values().any(|report| report.has_beginning));
         let own_id = self.node.host.id();
         // A node outside the group holds nobody up.

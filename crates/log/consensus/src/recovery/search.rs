@@ -10,6 +10,7 @@ use roundhouse_environment::Host;
 use roundhouse_model::{FormatVersion, NodeId};
 use tokio::time::Instant;
 
+use super::appointment;
 use super::rule::{Report, longest};
 use crate::copy::files;
 use crate::messages::AskHasLog;
@@ -66,7 +67,9 @@ impl Search {
         // Other voters can have been chosen, and anything else committed, only by a majority of these.
         let is_gone =
             |voter: &NodeId| reports.get(voter).is_none_or(|it| !it.has_beginning || it.reached() > it.holds.entry);
-        let may_be_behind = longest(reports.values()).any(|log| !log.has_beginning || log.has_majority(is_gone));
+        // A keeper has ended its own search, and the voters that it has appointed since tell nothing of the past.
+        let mut logs = longest(reports.values()).filter(|log| !appointment::is_made(&node.settings.generation, log));
+        let may_be_behind = logs.any(|log| !log.has_beginning || log.has_majority(is_gone));
         let is_needed = |other| listing.has_standbys && may_be_behind && !listing.joining.contains(&other);
         unheard.filter(|&it| !lost.contains(&it) && (is_needed(it) || asked_at.elapsed() < PATIENCE)).collect()
     }
