@@ -10,7 +10,7 @@ use roundhouse_plan::{Cluster, NodeConfig, Pending, Plan};
 use roundhouse_sim::{Answer, Change, Simulation};
 use roundhouse_sim_machine::DiskCopy;
 
-use super::{carry_on, edges, log_of, publish, recover_from, send, start};
+use super::{STANDBY, carry_on, edges, log_of, publish, recover_from, send, start};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -292,6 +292,59 @@ fn recovery_with_a_hole() -> Simulation {
     sim.machines.force_recovery(&[NodeId(2)]);
     sim.machines.start_all();
     sim
+}
+
+/// Only node 0 has the later edges again, and only the standby can fill its hole.
+#[test]
+fn a_damaged_log_is_not_given_up_before_a_late_standby_has_been_heard() {
+    for hole_at in [HOLE_AT, 1_650] {
+        let (mut sim, _) = start(Cluster::of_size(4));
+        sim.machines.world.cut_power(STANDBY);
+        publish(&mut sim, edges(10..20));
+        sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+        let mut files = sim.machines.world.disk(NodeId(0)).copy();
+        let logs = files.0.iter_mut().filter(|(name, _)| name.starts_with("log-")).map(|(_, bytes)| bytes);
+        logs.max_by_key(|bytes| bytes.len()).unwrap()[hole_at] ^= 1;
+        sim.machines.world.disk(NodeId(0)).restore(&files);
+        [1, 2].into_iter().for_each(|node| sim.machines.world.disk(NodeId(node)).wipe());
+        sim.machines.force_recovery(&[1, 2].map(NodeId));
+        sim.machines.start_all();
+        sim.machines.world.kill(STANDBY);
+        sim.run_for(MINUTE);
+        sim.machines.world.set_slowness(NodeId(0), 100);
+        sim.machines.start_all();
+        sim.change_producer();
+        assert_eq!(publish(&mut sim, edges(100..105)).edges, 25, "with a hole at {hole_at}");
+    }
+}
+
+/// Forces a recovery of eight nodes in which `lost` have empty disks, and the last, which never had a log, stays down.
+fn recovery_without_the_last_node(lost: &[NodeId]) -> Simulation {
+    let (mut sim, _) = start(Cluster::of_size(8));
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    lost.iter().for_each(|&node| sim.machines.world.disk(node).wipe());
+    sim.machines.force_recovery(lost);
+    sim.machines.start_all();
+    sim.machines.world.kill(NodeId(7));
+    sim.run_for(MINUTE);
+    sim
+}
+
+#[test]
+fn a_recovery_in_which_half_of_the_voters_have_their_logs_waits_for_no_other_log() {
+    let mut sim = recovery_without_the_last_node(&[0, 1].map(NodeId));
+    let status = send(&mut sim, Method::GET, "/v1/status", "").1;
+    assert!(!status.contains("nodes [7]"), "{status}");
+    sim.machines.start_all();
+    carry_on(&mut sim, &[]);
+}
+
+#[test]
+fn a_recovery_that_waits_for_a_possible_standby_does_not_advise_to_empty_it() {
+    let mut sim = recovery_without_the_last_node(&[NodeId(0), NodeId(1), STANDBY]);
+    let status = send(&mut sim, Method::GET, "/v1/status", "").1;
+    assert!(status.contains("waiting for nodes [7]") && status.contains(r#""needs_operator":true"#), "{status}");
+    assert!(!status.contains("empty folders"), "{status}");
 }
 
 fn mend_with_steps_of(slowness_ms: u64) {
