@@ -32,7 +32,12 @@ pub enum Obstacle {
     /// There is no leader, and these members have not answered, or are not ready.
     #[error("it cannot recover without a leader or nodes {0:?}: start them, even with empty folders")]
     Missing(Vec<u32>),
-    /// The same has lasted too long for a restart.
+    /// A forced recovery has not heard whether these nodes have a log.
+    #[error(
+        "the forced recovery waits for nodes {0:?}, which may have a log: start them on their folders, or force it again with them in `--lost`"
+    )]
+    Unsearched(Vec<u32>),
+    /// Members have been [missing](Self::Missing) too long for a restart.
     #[error("it cannot recover without a leader or nodes {nodes:?}: start them, even with empty folders{}", advice(*.replaceable))]
     Stranded {
         /// The members that have not answered.
@@ -52,12 +57,6 @@ pub enum Obstacle {
          replace the file by a copy from `dd conv=noerror,sync`"
     )]
     Unread(String),
-    /// These nodes have not said whether they have a log.
-    #[error(
-        "the forced recovery is waiting for nodes {0:?}, as any may have been a standby and have the only log with later \
-         writes: start them with their folders, or force the recovery again and name them as lost"
-    )]
-    Unsearched(Vec<u32>),
     /// No log has an entry that is known to have been committed.
     #[error(
         "most of the log's disks are old copies, as node {witness} has seen it reach entry {index}: put the newer ones \
@@ -93,7 +92,7 @@ fn advice(replaceable: Option<u32>) -> String {
 impl Obstacle {
     /// Whether it will stay unless somebody acts.
     pub fn needs_operator(&self) -> bool {
-        !matches!(self, Self::Missing(_) | Self::Unwitnessed(_) | Self::Foreign(_))
+        !matches!(self, Self::Missing(_) | Self::Unsearched(_) | Self::Unwitnessed(_) | Self::Foreign(_))
     }
 }
 

@@ -33,7 +33,7 @@ fn term_number(generation: &Generation) -> u64 {
     first_term(generation).term.saturating_sub(1)
 }
 
-/// Whether `log` has the appointment for `generation`.
+/// Whether the keeper of `generation` has written to this log.
 pub(super) fn is_made(generation: &Generation, log: &Report) -> bool {
     log.holds.entry.leader_id.term >= term_number(generation)
 }
