@@ -423,6 +423,9 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [tiny-cost-is-refused](tiny-cost-is-refused.md) | A number with over 38 places was taken for no number |
 | [token-in-plain-text](token-in-plain-text.md) | `restore --config` sent the admin's token in plain text |
 | [waiting-read-outlives-its-token](waiting-read-outlives-its-token.md) | A read that was waiting when its token was revoked was shown later data |
+| [keys-ignores-a-host](keys-ignores-a-host.md) | `keys --host` did nothing, and succeeded, without the issuer's key |
+| [ranking-needs-the-disk](ranking-needs-the-disk.md) | A long ranking got 503 from a gateway whose disk was full |
+| [unread-tokens-are-refused](unread-tokens-are-refused.md) | A gateway that could not read its tokens refused valid ones for good |
 
 | the log, disks and recovery | |
 |---|---|
@@ -578,6 +581,9 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [status-lists-a-successor-as-lost](status-lists-a-successor-as-lost.md) | The status listed a sound node beside the lost one whose checkpoints it was taking over |
 | [status-misleads-while-the-log-waits](status-misleads-while-the-log-waits.md) | The status misled in four ways about the log's voters |
 | [votes-freeze-or-lose-their-majority](votes-freeze-or-lose-their-majority.md) | Changes of votes waited for a bad disk, or chose voters that were dead |
+| [frozen-process-shuts-its-successor-out](frozen-process-shuts-its-successor-out.md) | A moved node whose clock was behind was shut out by its frozen predecessor |
+| [old-process-and-an-emptied-disk](old-process-and-an-emptied-disk.md) | With four voters, one emptied disk lets a node's old process back in. **Open** |
+| [removed-twice-loses-all](removed-twice-loses-all.md) | A lone node whose folder was removed twice stopped, and so lost everything |
 
 | moves, growth and room | |
 |---|---|
