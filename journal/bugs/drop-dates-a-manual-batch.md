@@ -13,4 +13,7 @@ The leader probes a graph with durations only if no other has more to hand back.
 
 **Cost.** Such a graph gives its room back up to 45 s later. If no close comes by then, its last durations count from that moment.
 
+**Still open.** An outside test of the fix closed the batch 55 s after the drop, and a duration of 600 s ended 590 s after that batch's time. A cure must keep that batch's updates, and date them at the undrop.
+`a_dropped_graphs_last_durations_count_from_the_time_of_their_manual_batch_however_late_it_closes` is expected to fail.
+
 **Tests.** `what_happens_to_another_graph_leaves_the_time_of_a_manual_batch_to_its_close`. `a_dropped_graphs_last_durations_wait_…` replaces a test that demanded the fixed time.

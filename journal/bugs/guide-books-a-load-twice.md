@@ -19,5 +19,8 @@ The example reads its bookings in every tick, and each run is an owner of its ow
 Its own test failed once on a busy machine, and a run with kills and pauses had 78 such lines among 400 loads. It now begins with a write, and reads after the last receipt.
 `test_the_example_sends_no_truck_for_a_load_that_it_has_delivered` shows both cases.
 
+**After an upgrade,** as an outside test of the fix found, an idle graph kept its result of format 17, in which an offer looks like a booking. The leader now gives a job to each graph that has deadlines and no result of format 18.
+With manual batches that waits for the next close. A 503 until then would have stopped readers that need no `until_ms`. See `an_idle_graph_shows_its_offers_after_the_upgrade_and_then_rests`.
+
 **Tests.** `reads_tell_an_offer_from_a_booking_and_a_tick_leaves_the_booking_alone`, `so_is_one_with_claims_for_unclaimed_loads`, and the last two in `python/tests/test_ticks.py`.
 The simulation holds each `until_ms` against its model, and `an_offer_that_looks_like_a_booking_is_caught` plants the bug.

@@ -13,7 +13,10 @@ All three methods share that code. [The design](../conditions.md) has the option
 
 **Cost.** A renewal's tag goes to every cell, and a granted one takes one more lookup.
 
-**What is left.** A repeat that comes after its first answer has expired says, as for any claim, whether the owner holds the pair in a later batch. `until_ms` then tells whether that is an offer.
+**The same by a late repeat,** found by an outside test of the fix. A confirmation's refusal was lost, and the next tick offered the pair again. A minute later, or after a drop, the repeat was read from a later result, where holding the pair was enough.
+It is now `not_held` with `held` if the pair has a deadline there, which takes one more lookup. `a_late_repeat_of_a_confirmation_is_not_granted_by_the_next_offer` shows it, and the simulation's checker demands it.
+
+**What is left.** The late repeat of any other claim says only whether the owner holds the pair, as the contract always has. `until_ms` then tells whether that is an offer.
 
 **Tests.** `a_renewal_is_granted_by_an_earlier_claim_of_its_batch_and_by_no_later_one` and `a_group_with_a_renewal_that_comes_before_its_offer_is_refused`.
 The checker has lost its excuse, and `a_renewal_that_a_later_claim_grants_is_caught` plants the bug.

@@ -21,6 +21,9 @@ pub struct SourceStep {
     pub position: Option<String>,
     /// A hash of the body, to tell a retry from another request with the same version and position.
     pub fingerprint: u64,
+    /// Whether its client says that nobody will wait for the receipt's batch, which then needs no result unless there are updates.
+    #[serde(with = "Since::<18>")]
+    pub is_unawaited: bool,
 }
 
 /// What the log remembers of a source.

@@ -4,9 +4,10 @@
 //! closes batches, a client only asks it to, and all who ask meanwhile share that close. Where clients do, they are
 //! spaced out before the cap is reached, and held while the cells are far behind. A held one is given up if its client has gone.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::future::join_all;
 use roundhouse_cluster_state::{Answer, Closing, ClusterState, Command, Obstacle};
 use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{
@@ -32,6 +33,28 @@ const AWAITED_TIMEOUT: Duration = Duration::from_secs(1);
 
 type Closed = FromLeader<Result<Batch, Refusal>>;
 
+/// The manual closes that are being served.
+#[derive(Default)]
+struct Queue {
+    turn: Mutex<()>,
+    /// Those that are only for some graphs. Each would wait for the others, so one entry speaks for them all.
+    partial: parking_lot::Mutex<Vec<Weak<CloseIfAwaited>>>,
+}
+
+impl Queue {
+    /// Has `close` among the partial ones for as long as the result lives.
+    fn list(&self, close: CloseIfAwaited) -> Arc<CloseIfAwaited> {
+        let (close, mut partial) = (Arc::new(close), self.partial.lock());
+        partial.retain(|it| it.strong_count() > 0);
+        partial.push(Arc::downgrade(&close));
+        close
+    }
+
+    fn partial(&self) -> Vec<CloseIfAwaited> {
+        self.partial.lock().iter().filter_map(Weak::upgrade).map(Arc::unwrap_or_clone).collect()
+    }
+}
+
 /// `closing`, with what the disks call for and a backup has ordered.
 pub(crate) fn heed_order(tenure: &Tenure, closing: Closing) -> Closing {
     let closing = tenure.roll.disks.heed(closing);
@@ -42,7 +65,7 @@ pub(crate) fn heed_order(tenure: &Tenure, closing: Closing) -> Closing {
 }
 
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
-    let (server, queue) = (log_node.clone(), Arc::new(Mutex::new(())));
+    let (server, queue) = (log_node.clone(), Arc::new(Queue::default()));
     let turns = queue.clone();
     log_node.serve(ask_again, move |call| {
         let (server, queue, deadline) = (server.clone(), turns.clone(), Instant::now() + HOLD);
@@ -158,16 +181,19 @@ pub(crate) async fn await_close(log_node: &LogNode, deadline: Instant) -> Closed
 }
 
 /// Closes a manual batch.
-async fn close(log_node: &LogNode, queue: &Mutex<()>, deadline: Instant, asker: Option<CloseIfAwaited>) -> Closed {
-    let only_for = asker.as_ref().map(|asker| asker.only_for.clone()).unwrap_or_default();
+async fn close(log_node: &LogNode, queue: &Queue, deadline: Instant, asker: Option<CloseIfAwaited>) -> Closed {
+    let mut only_for = asker.as_ref().map(|asker| asker.only_for.clone()).unwrap_or_default();
+    let _listed = asker.clone().filter(|_| !only_for.is_empty()).map(|asker| queue.list(asker));
+    let is_shared = |it: &ClusterState, names: &[_]| it.answer_without_close(names).is_some_and(|it| it.is_err());
+    let all_names = || Vec::from_iter(queue.partial().into_iter().flat_map(|close| close.only_for));
     // It must not keep the close that it waits for from its turn.
-    let is_refused = |it: &ClusterState| it.answer_without_close(&only_for).is_some_and(|answer| answer.is_err());
+    let is_refused = |it: &ClusterState| is_shared(it, &only_for) && is_shared(it, &all_names());
     log_node.lead_until(deadline - HOLD / 2, |cluster_state, _| !is_refused(cluster_state)).await?;
     if log_node.read(is_refused) {
         return Ok(Err(Obstacle::Shared.into()));
     }
     // Closes take turns, so that each counts the jobs of the last.
-    let Ok(_turn) = timeout_at(deadline, queue.lock()).await else {
+    let Ok(_turn) = timeout_at(deadline, queue.turn.lock()).await else {
         return log_node
             .lead(|cluster_state, _| Err(cluster_state.closing_obstacle().unwrap_or(Obstacle::Jobs).into()));
     };
@@ -184,8 +210,12 @@ async fn close(log_node: &LogNode, queue: &Mutex<()>, deadline: Instant, asker: 
     {
         sleep(SPARING_PAUSE * scarcity).await;
     }
-    if let Some(CloseIfAwaited { gateway, number, .. }) = asker.filter(|_| Instant::now() + HOLD > deadline + PROMPT)
-        && !Box::pin(log_node.host.call(gateway, &IsCloseAwaited(number), AWAITED_TIMEOUT)).await.unwrap_or(false)
+    if log_node.read(|it| is_shared(it, &only_for)) {
+        let awaited = async |close: CloseIfAwaited| is_awaited(log_node, &close).await.then_some(close.only_for);
+        only_for.extend(join_all(queue.partial().into_iter().map(awaited)).await.into_iter().flatten().flatten());
+    }
+    if let Some(asker) = asker.filter(|_| Instant::now() + HOLD > deadline + PROMPT)
+        && !is_awaited(log_node, &asker).await
     {
         return Ok(Err(Obstacle::Jobs.into()));
     }
@@ -194,6 +224,10 @@ async fn close(log_node: &LogNode, queue: &Mutex<()>, deadline: Instant, asker: 
     }
     let closing = Closing { only_for, ..Closing::default() };
     propose(log_node, log_node.lead(|_, tenure| Command::Close(heed_order(tenure, closing)))?).await
+}
+
+async fn is_awaited(log_node: &LogNode, close: &CloseIfAwaited) -> bool {
+    Box::pin(log_node.host.call(close.gateway, &IsCloseAwaited(close.number), AWAITED_TIMEOUT)).await.unwrap_or(false)
 }
 
 async fn propose(log_node: &LogNode, command: Command) -> Closed {

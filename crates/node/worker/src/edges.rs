@@ -206,15 +206,22 @@ impl Source {
     fn terms(&self, call: ReadEdges, neighbours: &[Neighbour]) -> Result<Vec<Terms>, Failure> {
         let (Self::Cell(state), true) = (self, call.wants_terms) else { return Ok(Vec::new()) };
         let vertices = neighbours.iter().map(|it| (call.side.other(), it.id)).chain([(call.side, call.vertex)]);
-        with_state(state, |State { cell, .. }| {
+        let (mut terms, since) = with_state(state, |State { cell, undo, is_within_job, .. }| {
+            // A loss is said to be true of the batch. The cell cannot go back to find it, so it must not have gone on.
+            let undo = undo.as_mut().filter(|undo| !*is_within_job && undo.last_job() == call.view.batch);
+            let since = undo.and_then(|undo| undo.since(call.view.batch));
             let capacity = |side, id| if side == Side::Right { cell.capacity(id) } else { Some(1) };
             let terms = |(side, id)| Terms {
                 price: cell.price(side, id),
                 capacity: capacity(side, id),
-                loss: cell.loss(side, id),
+                loss: since.as_ref().and_then(|_| cell.loss(side, id)),
             };
-            vertices.map(terms).collect()
-        })
+            (Vec::from_iter(vertices.map(terms)), since)
+        })?;
+        if terms.iter().any(|it| it.loss.is_some()) {
+            undo_each(since, |_| terms.iter_mut().for_each(|it| it.loss = None))?;
+        }
+        Ok(terms)
     }
 }
 

@@ -21,6 +21,8 @@ use crate::{Archive, Contents, Manifest, sources};
 const WORKER_WAIT: Duration = Duration::from_secs(15);
 const CLOSE_TRIES: u32 = 10;
 const CLOSE_PAUSE: Duration = Duration::from_millis(500);
+/// How long another client's close is waited for, in a cluster that cannot do that waiting itself.
+const OTHERS_WAIT: Duration = Duration::from_secs(30);
 const PARTS_AHEAD: usize = 8;
 /// This many parts always fit the open batch.
 const PARTS_PER_BATCH: u64 = 10;
@@ -365,7 +367,7 @@ fn graphs_of(manifest: &Manifest) -> Vec<Graph> {
 /// The client does not repeat a close whose outcome is unknown, but a second one does a restore no harm.
 pub(crate) async fn close_batch(client: &Client, graphs: &[Graph]) -> Result<Batch, Error> {
     for _ in 1..CLOSE_TRIES {
-        match client.close_batch_for(graphs).await {
+        match close_once(client, graphs).await {
             ended @ (Ok(_) | Err(Error::Refused { status: 400..500, .. })) => return ended,
             // The client has used up its patience on that already.
             Err(error) if error.to_string().contains("their client's close") => return Err(error),
@@ -374,7 +376,71 @@ pub(crate) async fn close_batch(client: &Client, graphs: &[Graph]) -> Result<Bat
         // This waits for a leader, as patiently as any read.
         client.graph_state(Graph::Compat).await?;
     }
-    client.close_batch_for(graphs).await
+    close_once(client, graphs).await
+}
+
+/// A cluster that is not upgraded yet closes only for all graphs. So this looks first, though a write can come in between.
+async fn close_once(client: &Client, graphs: &[Graph]) -> Result<Batch, Error> {
+    let code = match client.close_batch_for(graphs).await {
+        Err(Error::Refused { status: 400, code, message }) if message.contains("only_for") => code,
+        ended => return ended,
+    };
+    let deadline = Instant::now() + OTHERS_WAIT;
+    while let Some(other) = other_with_updates(client, graphs).await? {
+        if Instant::now() >= deadline {
+            let message = format!(
+                "the graph {other} has unpublished updates, and until all nodes are upgraded a close would publish them: \
+                 go on with --again after their client's close"
+            );
+            return Err(Error::Refused { status: 409, code, message });
+        }
+        sleep(CLOSE_PAUSE).await;
+    }
+    client.close_batch().await
+}
+
+/// A graph beside the `own` that has updates which no result shows.
+async fn other_with_updates(client: &Client, own: &[Graph]) -> Result<Option<Graph>, Error> {
+    for graph in client.graphs().await?.into_iter().map(|it| it.name).filter(|it| !own.contains(it)) {
+        if client.graph_state(graph).await?.is_some_and(|state| state.unpublished_updates > 0) {
+            return Ok(Some(graph));
+        }
+    }
+    Ok(None)
+}
+
+#[tokio::test]
+async fn a_cluster_that_is_not_upgraded_is_closed_once_no_other_graph_has_unpublished_updates() {
+    use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+    use axum::http::{StatusCode, Uri};
+
+    static UNPUBLISHED: AtomicU64 = AtomicU64::new(2);
+    let answer = async |uri: Uri| {
+        let mut graph = serde_json::to_value(Definition::new("matching", false)).unwrap();
+        graph["name"] = json!("other");
+        let answer = match (uri.path(), uri.query()) {
+            ("/v1/batches", Some(_)) => {
+                let error = json!({"code": "bad_request", "message": "no parameter only_for", "from": "roundhouse"});
+                return (StatusCode::BAD_REQUEST, json!({ "error": error }).to_string());
+            }
+            ("/v1/batches", None) => json!({"batch": 7 + UNPUBLISHED.load(SeqCst)}),
+            ("/v1/graphs", _) => json!({ "graphs": [graph] }),
+            _ => {
+                let left = UNPUBLISHED.fetch_sub(1, SeqCst) - 1;
+                let counts = [("id", 1), ("saved_updates", 2), ("sources", 0), ("unpublished_updates", left)];
+                counts.into_iter().for_each(|(name, count)| graph[name] = json!(count));
+                graph
+            }
+        };
+        (StatusCode::OK, answer.to_string())
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new([listener.local_addr().unwrap().to_string()]).unwrap();
+    // A hedged read would be counted twice.
+    let client = client.with_options(roundhouse_client::Options { hedge_after: OTHERS_WAIT, ..Default::default() });
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    assert_eq!(close_batch(&client, &[Graph::Compat]).await.unwrap(), Batch(7));
 }
 
 async fn does_worker_stay_silent(client: &Client) -> Result<bool> {

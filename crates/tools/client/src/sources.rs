@@ -35,11 +35,28 @@ impl<I: VertexId> Client<I> {
         position: &str,
         body: Body,
     ) -> Result<Receipt, Error> {
-        let (graph, name, position) = (graph.name(), escaped(name), escaped(position));
-        let target =
-            format!("/v1/graphs/{graph}/updates?source={name}&source_version={version}&source_position={position}");
-        self.json(Call::post(target, body.0, Repeat::Safe)).await
+        self.json(step(graph, name, version, position, body)).await
     }
+
+    /// The same for a caller that will not wait for the receipt's batch. If `body` is empty, that gets no result for its sake.
+    pub async fn advance_source_unawaited(
+        &self,
+        graph: Graph,
+        name: &str,
+        version: u64,
+        position: &str,
+        body: Body,
+    ) -> Result<Receipt, Error> {
+        let headers = &[("roundhouse-unawaited", "true")];
+        self.json(Call { headers, ..step(graph, name, version, position, body) }).await
+    }
+}
+
+fn step(graph: Graph, name: &str, version: u64, position: &str, body: Body) -> Call {
+    let (graph, name, position) = (graph.name(), escaped(name), escaped(position));
+    let target =
+        format!("/v1/graphs/{graph}/updates?source={name}&source_version={version}&source_position={position}");
+    Call::post(target, body.0, Repeat::Safe)
 }
 
 /// Commas are left alone, so that a long list of offsets still fits a request's head.

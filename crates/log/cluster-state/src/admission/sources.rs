@@ -3,7 +3,7 @@
 //! A source is like a producer that is never forgotten, and that can ask where it had got to. Each of its requests is a
 //! compare-and-set: of two clients that have read the same position, only one can save the updates that follow it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{Positions, Provenance, Receipt, SourceState, SourceStep};
@@ -17,6 +17,9 @@ pub(crate) struct Sources {
     latest: BTreeMap<String, Latest>,
     /// Where they stood at the end of the last batch that a backup may ask about.
     noted: Option<(Batch, Positions)>,
+    /// Those whose latest request [is unawaited](SourceStep::is_unawaited).
+    #[serde(with = "roundhouse_model::Since::<18>")]
+    unawaited: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,7 +40,11 @@ impl Latest {
 impl Sources {
     /// Notes an applied request.
     pub fn take(&mut self, step: &SourceStep, receipt: Receipt) {
-        let SourceStep { name, version: version_before, position, fingerprint } = step.clone();
+        let SourceStep { name, version: version_before, position, fingerprint, is_unawaited } = step.clone();
+        match is_unawaited && position.is_some() {
+            true => self.unawaited.insert(name.clone()),
+            false => self.unawaited.remove(&name),
+        };
         match position.map(|position| SourceState { position, receipt }) {
             Some(state) => self.latest.insert(name, Latest { state, version_before, fingerprint }),
             None => self.latest.remove(&name),
@@ -68,6 +75,7 @@ impl Sources {
         self.latest.retain(|name, Latest { state, .. }| {
             positions.get(name) == Some(&state.position) || replayed_after.is_some_and(|it| state.receipt.batch > it)
         });
+        self.unawaited.retain(|name| self.latest.contains_key(name));
         for (name, position) in positions {
             let state = SourceState { position: position.clone(), receipt: Receipt { batch: open_batch, position: 0 } };
             // No request expects this version, so none is taken for a repeat.
@@ -75,9 +83,9 @@ impl Sources {
         }
     }
 
-    /// Whether the latest request of any has a receipt for a later batch.
+    /// Whether the latest request of any has a receipt for a later batch, which a reader may wait for.
     pub fn has_moved_after(&self, batch: Batch) -> bool {
-        self.latest.values().any(|latest| latest.state.receipt.batch > batch)
+        self.latest.iter().any(|(name, latest)| latest.state.receipt.batch > batch && !self.unawaited.contains(name))
     }
 
     pub fn is_empty(&self) -> bool {

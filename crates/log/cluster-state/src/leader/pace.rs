@@ -19,7 +19,7 @@
 //!
 //! Any other graph, such as one of betweenness, rests between long jobs, for as long as its `refresh_ms` allows and nobody is waiting for it.
 
-use roundhouse_model::{Batch, LayoutId};
+use roundhouse_model::{Batch, FormatVersion, LayoutId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_rounds::Outcome;
 
@@ -88,6 +88,8 @@ const MODEST_BYTES_PER_MS: u64 = 64 << 10;
 const BUSY_FOR_MS: u64 = 3_000;
 /// The calendar may jump, so a distant deadline is looked at again after this long.
 const CLOCK_LOOK_MS: u64 = 400;
+/// From this format on, a result says which claims run out.
+const DEADLINES_ARE_SHOWN: FormatVersion = FormatVersion(18);
 
 /// What the pace depends on beside the cluster state.
 #[derive(Clone, Copy, Debug, Default)]
@@ -345,7 +347,7 @@ impl Pace<'_> {
         // would leave the cells idle for two hops in seven. That costs one empty job at the end.
         let is_asked = self.is_asked && layout_state.policy.every_batch;
         // After a forced recovery, clients may have seen later batches than any of the old generation that is left.
-        let is_outdated = cluster_state.is_outdated(measure);
+        let is_outdated = cluster_state.is_outdated(measure) || hides_deadlines(cluster_state, measure);
         let has_other_work = graph.has_updates || wants_checkpoint || is_asked || is_outdated;
         let has_work = has_other_work || graph.is_unfinished;
         // A client of the first two graphs may wait, in either, for a batch that any receipt named.
@@ -406,6 +408,13 @@ impl Roll {
         }
         is_news
     }
+}
+
+/// Whether `measure` may have offers, and needs a job since the upgrade to tell them from bookings.
+fn hides_deadlines(cluster_state: &ClusterState, measure: LayoutId) -> bool {
+    cluster_state.graph(measure).has_deadlines()
+        && cluster_state.format() >= DEADLINES_ARE_SHOWN
+        && cluster_state.placement().format_at(cluster_state.newest_job(measure)) < DEADLINES_ARE_SHOWN
 }
 
 /// Until when the last close has used up the results that may be published, once half of their cap is taken.

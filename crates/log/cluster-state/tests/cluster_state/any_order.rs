@@ -178,7 +178,13 @@ impl Story {
             _ => insert(measure, 1 + self.below(INSERT_BYTES_MAX as usize) as u64),
         };
         let version = self.cluster_state().source(measure, "s").map_or(0, |state| state.version());
-        let source = Some(SourceStep { name: "s".into(), version, position: Some("p".into()), fingerprint: 0 });
+        let source = Some(SourceStep {
+            name: "s".into(),
+            version,
+            position: Some("p".into()),
+            fingerprint: 0,
+            is_unawaited: false,
+        });
         match self.below(12) {
             0 => from(&format!("p{}", self.below(40)), 1 + self.below(2) as u64, 0, request),
             1 => Request { source, ..request },

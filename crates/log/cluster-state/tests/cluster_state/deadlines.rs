@@ -209,3 +209,16 @@ fn a_salvage_is_held_to_the_last_result_while_a_job_runs_in_which_nothing_is_due
     bench.try_close(false).unwrap();
     assert!(bench.cluster_state.final_summary(MATCHING).is_some());
 }
+
+/// Expected to fail: see journal/bugs/drop-dates-a-manual-batch.md.
+#[test]
+#[should_panic = "the duration has begun before its batch's time"]
+fn a_dropped_graphs_last_durations_count_from_the_time_of_their_manual_batch_however_late_it_closes() {
+    let mut bench = with_open_duration();
+    bench.commit(Command::DropAndKeep(DropGraph { name: "compat".into(), ..DropGraph::default() }));
+    tick(&mut bench, 50_000);
+    bench.commit(Command::WindDown(MATCHING));
+    tick(&mut bench, 60_000);
+    bench.try_close(false).unwrap();
+    assert_eq!(fed(&bench, MATCHING)[0], Some(60_000), "the duration has begun before its batch's time");
+}

@@ -177,7 +177,8 @@ fn a_quiet_graph_does_not_keep_the_long_positions_of_deleted_sources() {
         let step_all = |bench: &mut Bench, position: Option<String>| {
             for name in (0..128).map(|number| format!("s{number}")) {
                 let version = bench.cluster_state.source(MATCHING, &name).map_or(0, |it| it.version());
-                let source = Some(SourceStep { name, version, position: position.clone(), fingerprint: 0 });
+                let source =
+                    Some(SourceStep { name, version, position: position.clone(), fingerprint: 0, is_unawaited: false });
                 bench.save(Request { source, update_count: 0, ..delete(MATCHING) }).unwrap();
             }
         };

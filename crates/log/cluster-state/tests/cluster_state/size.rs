@@ -153,8 +153,13 @@ fn bytes_at_every_cap(cluster: Cluster) -> u64 {
         let Answer::Saved(fates) = bench.commit(Command::Save(requests)) else { panic!() };
         fates[0].is_ok()
     };
-    let step =
-        |at: u32| SourceStep { name: at.to_string(), version: 0, position: Some("p".repeat(4096)), fingerprint: 0 };
+    let step = |at: u32| SourceStep {
+        name: at.to_string(),
+        version: 0,
+        position: Some("p".repeat(4096)),
+        fingerprint: 0,
+        is_unawaited: false,
+    };
     assert_eq!((0..).find(|&at| !is_taken(vec![Request { source: Some(step(at)), ..delete(MATCHING) }])), Some(128));
     let request = |at: u32| delete(LayoutId(at % 256));
     let newcomers = |entry: u32| (64 * entry..64 * entry + 64).map(|at| from(&at.to_string(), 1, 0, request(at)));

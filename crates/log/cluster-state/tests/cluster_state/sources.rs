@@ -1,5 +1,6 @@
 //! A source's position moves with its updates, once, and is never forgotten by itself.
 
+use roundhouse_cluster_state::leader::{Pace, Turn};
 use roundhouse_cluster_state::{Answer, Closing, Command, Remains};
 use roundhouse_model::{Batch, CellId, LayoutId};
 use roundhouse_plan::budget::MIB;
@@ -10,7 +11,7 @@ use crate::bench::{Bench, delete, insert, report};
 use crate::migration::{NEW, bench, migration_plan};
 
 fn step(name: &str, version: u64, position: &str) -> SourceStep {
-    SourceStep { name: name.into(), version, position: Some(position.into()), fingerprint: 7 }
+    SourceStep { name: name.into(), version, position: Some(position.into()), fingerprint: 7, is_unawaited: false }
 }
 
 fn read(step: SourceStep) -> Request {
@@ -298,4 +299,13 @@ fn a_graph_shows_that_only_a_restore_has_written_to_it_under_format_15() {
     };
     assert_eq!(mark_in(Bench::upgraded(Cluster::of_size(3))), Some(7));
     assert_eq!(mark_in(Bench::new(Cluster::of_size(3))), Some(7), "the restore cannot be taken up");
+}
+
+#[test]
+fn a_position_gets_a_job_unless_nobody_will_wait_for_its_batch() {
+    for is_unawaited in [false, true] {
+        let mut bench = Bench::upgraded(Cluster::of_size(1));
+        bench.save(Request::of_source(MATCHING, SourceStep { is_unawaited, ..step("s", 0, "a") })).unwrap();
+        assert_eq!(Pace::default().turn(&bench.cluster_state, 60_000) == Turn::Rest, is_unawaited);
+    }
 }

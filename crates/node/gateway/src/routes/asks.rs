@@ -72,6 +72,7 @@ pub(super) struct Ask {
     pub owner: u64,
     pub is_renewal: bool,
     pub is_if_unclaimed: bool,
+    pub has_duration: bool,
     /// The place of its group's first claim in the request.
     pub group: Option<u32>,
     /// What a refusal is filed under that its edge would not show. It has none unless it is in a group or has a condition.
@@ -160,7 +161,8 @@ impl Asks {
                     update = member;
                 }
                 let ends = push_claim(&mut updates, update, &written, has_text_ids)?;
-                Ok::<_, String>(Ask { ends, owner, is_renewal, is_if_unclaimed, group: of_group, tag })
+                let has_duration = ttl_ms.is_some();
+                Ok::<_, String>(Ask { ends, owner, is_renewal, is_if_unclaimed, has_duration, group: of_group, tag })
             };
             let placed = |why| Error::bad_request(if is_list { format!("claim {}: {why}", place + 1) } else { why });
             each.push(take().map_err(placed)?);

@@ -24,7 +24,7 @@ use super::extract::{GraphName, Meant, OfMeasure, Ordinary, Params, Segment, Sho
 use super::fingerprints::stamp;
 use super::graphs::LOG_TIMEOUT;
 use super::outcomes::{Outcome, Outcomes, Reading};
-use super::takers::{Whereabouts, bring_namesake_to, whereabouts};
+use super::takers::{Whereabouts, bring_namesake_to, label_for, whereabouts};
 use super::updates::{Declared, Receipt, Sender, Sent, explain};
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graph;
@@ -169,9 +169,12 @@ pub(super) async fn claim(
             };
             let reading = Reading { gateway: &gateway, graph: &graph, batch, saved_in: receipt.batch, is_first_answer };
             // Boxed, so that it takes no memory while the claim waits.
-            let outcome = Box::pin(reading.outcomes(&asks)).await?;
-            if graph.entry.name != name && batch > receipt.batch {
-                Box::pin(bring_namesake_to(&gateway, &name, batch)).await?;
+            let mut outcome = Box::pin(reading.outcomes(&asks)).await?;
+            if checkpoint.is_some() {
+                outcome.batch = Box::pin(label_for(&gateway, batch, receipt.batch)).await?;
+            }
+            if checkpoint.is_some() || (graph.entry.name != name && batch > receipt.batch) {
+                Box::pin(bring_namesake_to(&gateway, &name, outcome.batch)).await?;
             }
             Ok(outcome)
         };

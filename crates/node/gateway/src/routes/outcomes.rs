@@ -3,6 +3,7 @@
 //! A claim is granted if its owner holds its pair there, and a group if that is so for all its members. If not, the view says why.
 //! It also has a refusal for each claim whose condition failed at its place in the log, although another has won the pair for its owner.
 //! A later result cannot show that a group was granted, as its owner may have won the pairs by other requests. So the log is asked then.
+//! Nor does a pair that is only on offer there show that its confirmation was granted.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +20,7 @@ use utoipa::ToSchema;
 use super::asks::{Ask, Asks};
 use super::graphs::LOG_TIMEOUT;
 use super::labelled;
-use super::partners::first_entries;
+use super::partners::{deadlines, first_entries};
 use crate::Gateway;
 use crate::error::Error;
 use crate::graphs::Graph;
@@ -209,7 +210,14 @@ impl Reading<'_> {
         };
         let verdict =
             |(at, reason): (usize, Option<_>)| Verdict { held: reason.is_some() && holds(at), ..Verdict::of(reason) };
-        let verdicts = asks.iter().enumerate().map(reason).enumerate().map(verdict).collect();
+        let mut verdicts = Vec::from_iter(asks.iter().enumerate().map(reason).enumerate().map(verdict));
+        let is_doubtful = |ask: &Ask| !self.has_judged() && ask.is_renewal && !ask.has_duration && ask.group.is_none();
+        let doubtful = (0..asks.len()).filter(|&at| holds(at) && is_doubtful(&asks[at]));
+        let (places, pairs): (Vec<_>, Vec<_>) = doubtful.filter_map(|at| Some((at, edges[at]?))).unzip();
+        let ends = deadlines(self.gateway, self.graph, self.batch, &pairs, Patience::LONG).await?;
+        for (at, _) in places.into_iter().zip(ends).filter(|(_, until_ms)| until_ms.is_some()) {
+            verdicts[at] = verdict((at, Some(Reason::NotHeld)));
+        }
         Ok((verdicts, lefts))
     }
 

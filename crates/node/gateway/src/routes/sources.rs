@@ -33,7 +33,7 @@ pub(super) struct Step {
 
 impl Step {
     /// The step, whose fingerprint is not filled in yet.
-    pub fn checked(self) -> Result<Option<SourceStep>, Error> {
+    pub fn checked(self, is_unawaited: bool) -> Result<Option<SourceStep>, Error> {
         match (self.source, self.source_version, self.source_position) {
             (None, None, None) => Ok(None),
             (Some(name), ..) if !is_name(&name) => Err(Error::bad_request("source is 1 to 64 of A-Za-z0-9._-")),
@@ -41,7 +41,7 @@ impl Step {
                 Err(Error::bad_request(format!("source_position has at most {SOURCE_POSITION_BYTES_MAX} bytes")))
             }
             (Some(name), Some(version), position @ Some(_)) => {
-                Ok(Some(SourceStep { name, version, position, fingerprint: 0 }))
+                Ok(Some(SourceStep { name, version, position, fingerprint: 0, is_unawaited }))
             }
             _ => Err(Error::bad_request("give all of source, source_version and source_position, or none")),
         }
@@ -118,7 +118,7 @@ pub(super) async fn forget_source(
     names: Segments,
 ) -> Result<Json<Source>, Error> {
     let (graph, name, state) = find(&gateway, names).await?;
-    let step = SourceStep { name, version: state.version(), position: None, fingerprint: 0 };
+    let step = SourceStep { name, version: state.version(), position: None, fingerprint: 0, is_unawaited: false };
     let request = Request { ticket, ..graph.newest().packer.pack_step(step) };
     gateway.writer.submit(request, &Charge::WITHIN_TURN).await?;
     Ok(Json(state.into()))

@@ -72,6 +72,17 @@ async fn find_by_name(gateway: &Gateway, name: &str, receipt: Receipt) -> Result
     Ok(gateway.log.ask(&FindFormer(name.into(), receipt), LOG_TIMEOUT).await?.or(present))
 }
 
+/// The batch that an answer names which is read from a dropped graph's `checkpoint`, for claims of the batch `saved_in`.
+///
+/// That checkpoint bears the number of the batch in which its graph was dropped. A manual one may stay open for any time.
+pub(super) async fn label_for(gateway: &Gateway, checkpoint: Batch, saved_in: Batch) -> Result<Batch, Error> {
+    if !gateway.plan.cluster().manual_batches {
+        return Ok(checkpoint);
+    }
+    let call = CloseForAll { graphs: Vec::new(), with_checkpoints: false };
+    Ok(gateway.log.ask(&call, LOG_TIMEOUT).await??.clamp(saved_in, checkpoint))
+}
+
 /// Has the graph that is called `name` now publish `batch` or a later one, before an answer from another graph names that.
 ///
 /// Clients remember the last batch that they saw under a name, and would think that it had gone backward.
@@ -79,9 +90,9 @@ pub(super) async fn bring_namesake_to(gateway: &Gateway, name: &str, batch: Batc
     let is_behind = |graph: &Arc<Graph>| graph.results.at_hand().is_none_or(|newest| newest.batch < batch);
     if let Some(namesake) = gateway.graphs.known(name).filter(is_behind) {
         let call = CloseForAll { graphs: vec![namesake.newest().id], with_checkpoints: false };
-        // A manual batch may still be open, and its client may be waiting for this very answer.
-        let closed = gateway.log.ask(&call, LOG_TIMEOUT).await??;
-        namesake.results.first_from(batch.min(closed)).await;
+        gateway.log.ask(&call, LOG_TIMEOUT).await??;
+        // If that is an open manual batch, it is the claim's own, whose close any claim waits for.
+        namesake.results.first_from(batch).await;
     }
     Ok(())
 }

@@ -99,6 +99,20 @@ impl<S: Sync> FromRequestParts<S> for Declared {
     }
 }
 
+/// Whether the request says that nobody will wait for its receipt's batch. It is a header, as older gateways must ignore it.
+pub(super) struct Unawaited(bool);
+
+impl<S: Sync> FromRequestParts<S> for Unawaited {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Error> {
+        match parts.headers.get("roundhouse-unawaited") {
+            Some(value) if value != "true" => Err(Error::bad_request("Roundhouse-Unawaited is true, or is left out")),
+            value => Ok(Self(value.is_some())),
+        }
+    }
+}
+
 /// Where a saved request stands in the order of all requests.
 #[derive(Serialize, ToSchema)]
 pub(super) struct Receipt {
@@ -147,12 +161,13 @@ pub(super) async fn post_updates(
     Params(meant): Params<Meant>,
     Sent(sender): Sent,
     Params(step): Params<Step>,
+    Unawaited(is_unawaited): Unawaited,
     Shown(ticket): Shown,
     declared: Declared,
     Ordinary(is_restricted): Ordinary,
     body: Body,
 ) -> Result<Json<Receipt>, Error> {
-    let source = step.checked()?;
+    let source = step.checked(is_unawaited)?;
     if sender.is_some() && source.is_some() {
         return Err(Error::bad_request("give a producer or a source, not both"));
     }
@@ -227,6 +242,9 @@ pub(super) struct Closed {
     batch: u64,
 }
 
+/// Before this format the log is not told whom a close is for.
+const ONLY_FOR_FORMAT: roundhouse_model::FormatVersion = roundhouse_model::FormatVersion(18);
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct OnlyFor {
@@ -254,6 +272,13 @@ pub(super) async fn close_batch(
 ) -> Result<Json<Closed>, Error> {
     gateway.graphs.check_for_all(ticket).await?;
     let batch = if gateway.plan.cluster().manual_batches {
+        if only_for.is_some() && gateway.host.format() < ONLY_FOR_FORMAT {
+            // This gateway may have missed the upgrade.
+            gateway.graphs.confirm().await?;
+            if gateway.host.format() < ONLY_FOR_FORMAT {
+                return Err(Error::bad_request("only_for works once all of the cluster's nodes have been upgraded"));
+            }
+        }
         // The server drops this route if its client hangs up.
         let close = gateway.closes.begin();
         let only_for = only_for.iter().flat_map(|names| names.split(',')).map(String::from).collect();

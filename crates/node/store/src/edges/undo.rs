@@ -125,6 +125,11 @@ impl UndoLog {
         self.blocks.trim(self.horizons[0]);
     }
 
+    /// The batch of the last job that has ended.
+    pub fn last_job(&self) -> Batch {
+        self.next.after
+    }
+
     /// All that has changed since the job of `batch`, unless that is no longer known.
     pub fn since(&mut self, batch: Batch) -> Option<UndoStretch> {
         self.flush();

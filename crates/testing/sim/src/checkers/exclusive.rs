@@ -107,7 +107,7 @@ pub(super) fn check(record: &Record, truth: &Truth) -> Result<Vec<Standing>, Str
         check_shown(batch, &claims)?;
         standings.push(Standing { claims: claims.clone(), has_changed });
     }
-    answers.iter().try_for_each(|(&request, answers)| check_repeats(record, request, answers, &standings))?;
+    answers.iter().try_for_each(|(&request, answers)| check_repeats(record, truth, request, answers, &standings))?;
     Ok(standings)
 }
 
@@ -185,6 +185,7 @@ fn check_shown(batch: &BatchTruth, claims: &Claims) -> Verdict {
 /// A repeat gets the first answer, or after that has expired the truth about a later batch.
 fn check_repeats(
     record: &Record,
+    truth: &Truth,
     request: usize,
     answers: &[(&Exchange, &[Outcome])],
     standings: &[Standing],
@@ -208,7 +209,10 @@ fn check_repeats(
                 .map(|first| first[place].granted)
                 .or_else(|| judged.map(|then| asked.iter().all(|it| it.1 != *group || then.claims.holds(&it.0))));
             let is_whole = group.is_none() || asked.iter().all(|it| it.1 != *group || claims.holds(&it.0));
+            let is_confirmation = claim.op == Op::Renew && claim.term().is_none() && group.is_none();
+            let is_offer = truth.batches[outcomes[0].batch as usize].offers.contains_key(&(claim.src, claim.dst));
             let expected = match (claims.holds(claim), is_whole) {
+                (true, _) if is_confirmation && is_offer => (false, Some(Reason::NotHeld), true),
                 (true, true) if group.is_some() && was_granted != Some(true) => (false, Some(Reason::Unknown), true),
                 (true, true) => (true, None, false),
                 (true, false) => (false, Some(Reason::Group), true),

@@ -1,6 +1,7 @@
 //! Many graphs in one cluster: what an idle one costs, what a stuck one does to the others, and what a drop gives back.
 
 mod dropped;
+mod late;
 mod moves;
 mod requests;
 mod troubled;

@@ -333,7 +333,13 @@ impl<P: Place> Feed<P> {
     /// The same, and saves the request if so.
     async fn send(&mut self, position: &str, body: Body) -> Result<bool, Error> {
         let has_updates = !body.as_ref().is_empty();
-        match self.context.client.advance_source(self.graph.id, &self.source, self.version, position, body).await {
+        // A result for each idle position would be written to a sink, which may move this very source again.
+        match self
+            .context
+            .client
+            .advance_source_unawaited(self.graph.id, &self.source, self.version, position, body)
+            .await
+        {
             Ok(receipt) => {
                 self.version = receipt.position;
                 if self.last_batch.replace(receipt.batch).is_some_and(|last| last < receipt.batch) {
