@@ -18,9 +18,9 @@ Exact and unbounded lists of lives were weighed instead. They would need an end 
 **Cost.** One byte for each producer, and about two more for one whose last request had claims.
 
 **A mistake in that fix,** found by an outside test of the fix. A dropped graph's checkpoint bears the number of the manual batch that was open at the drop. The answer named that, and the Python client then took the namesake for a history that had changed.
-It now names the last closed batch. If the claim is itself in the open one, the answer waits until the namesake has published that. `a_repeated_claim_names_no_manual_batch_that_is_still_open` shows both.
+It now names the last closed batch. `a_repeated_claim_names_no_manual_batch_that_is_still_open` shows that.
 
-**What is left.** Until that close, the answer is read from a checkpoint that also has the dropped graph's updates of the open batch, such as a release of the claim. Waiting for the close could wait for the very client that asks.
+**What is left.** Until that close, the answer is read from a checkpoint that also has the dropped graph's updates of the open batch, such as a release of the claim. If the claim is itself in the open batch, the answer names that one, which the namesake has yet to publish. The next test shows that, and is expected to fail. We tried waiting for the close, but that can wait for the very client that asks, and `a_producer_learns_that_its_claim_used_up_seq_though_the_graph_is_dropped` forbids it.
 The nine drops and the namesake still mislead a cluster that is in format 17.
 
 **Tests.** `a_list_of_claims_is_repeated_truly_on_a_layout_that_takes_none_so_long`, and the four from `a_repeated_claim_is_told_the_truth_however_often_…` on in `sim/tests/graphs/dropped.rs`.

@@ -90,9 +90,9 @@ pub(super) async fn bring_namesake_to(gateway: &Gateway, name: &str, batch: Batc
     let is_behind = |graph: &Arc<Graph>| graph.results.at_hand().is_none_or(|newest| newest.batch < batch);
     if let Some(namesake) = gateway.graphs.known(name).filter(is_behind) {
         let call = CloseForAll { graphs: vec![namesake.newest().id], with_checkpoints: false };
-        gateway.log.ask(&call, LOG_TIMEOUT).await??;
-        // If that is an open manual batch, it is the claim's own, whose close any claim waits for.
-        namesake.results.first_from(batch).await;
+        // The claim's own manual batch may still be open, and its client may be waiting for this very answer.
+        let closed = gateway.log.ask(&call, LOG_TIMEOUT).await??;
+        namesake.results.first_from(batch.min(closed)).await;
     }
     Ok(())
 }
