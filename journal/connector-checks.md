@@ -21,12 +21,12 @@ That happens:
 - when an end or the weight is altered in its type, or together with another column;
 - when a partition, or a table that no publication names, gets a new file, as by `VACUUM FULL` or `CLUSTER`.
 
-A table with weights may then be copied again. That keeps the claims, but results mix older and newer rows meanwhile, and the edge of each row comes back, even if a client has deleted it. It takes one of these, [and no plain restart or grant](second-copies.md):
+A table with weights may then be copied again. That keeps the claims, but results mix older and newer rows meanwhile, and the edge of each row comes back, even if a client has deleted it. It takes one of these, [and no plain grant](second-copies.md):
 
 - the table gets a new file while an end or the weight is altered, as by `ALTER COLUMN … TYPE`;
 - a partition that has rows is exchanged, or was unlogged;
-- a change in the stream has another weight than its row, as after two columns have traded names;
-- after a restart the slot is at none of the last 64 places that the connector has told it, and the rows' versions leave a doubt.
+- a change in the stream has another weight than its row, or its columns in other places, as after two columns have traded names;
+- after a restart the slot is past the table's last commit, and [the rows' versions leave a doubt](bugs/restart-applies-rows-again.md).
 
 Such upkeep [holds the connector up](bugs/altered-table-starves-the-feed.md) if it comes more often than the table can be read.
 

@@ -1,11 +1,11 @@
 # When from-postgres copies a table again
 
-> Area: clients and operators. Status: current. Summary: how a harmless restart or grant is told from a change of weights that was not replicated
+> Area: clients and operators. Status: current. Summary: how a harmless grant is told from a change of weights that was not replicated, and why a restart is not
 
 **The problem.** A checksum of the ends shows whether a table has the rows that its stream implies. It cannot cover weights, as an old row is seldom logged with its weight.
 So any doubt about them led to a copy, which was thought harmless because it keeps the claims. It is not: it [brings back edges that clients have deleted](bugs/restart-applies-rows-again.md), and [splits transactions](bugs/grant-starts-a-copy.md).
 
-Only the last two options were built. The others fell on paper.
+Only the last three options were built. The others fell on paper.
 
 | option | verdict |
 |---|---|
@@ -13,7 +13,10 @@ Only the last two options were built. The others fell on paper.
 | Compare the table with the graph's digest | It differs exactly where a copy does harm: once a client has deleted an edge. |
 | An op that sets a weight only if the edge is there | It takes a new format, and still splits transactions. |
 | Keep the slot behind a mark that the stream must send again, or at an odd place that no new slot has | Exact. But a server that shuts down waits until its streams have confirmed all of the WAL, so the connector would hold up the user's database. |
-| Remember the places that the slot was told | Chosen for restarts. A slot that is made by hand is at the end of the WAL of that moment, and meets one of 64 places only by chance. The census and the look for older rows still run. |
-| Look up the weights of the changes that are read ahead | Chosen for traded names. It misses only a trade of the two ends in a table that also has the reverse row with the new weight. |
+| Remember the places that the slot was told | Built for restarts, and taken out again. The guess was that a slot made by hand meets one of 64 places only by chance. [It does not](bugs/restored-slot-meets-an-old-place.md). Trusting a place only where no row is older would have mended the cases that were found, and left a wrong weight wherever no row can tell. A long transaction also set the slot back past all 64. |
+| Look up the weights of the changes that are read ahead | Chosen for traded names. It was thought to miss only a reverse row with the very same weight, but [any later change of that row hid the trade](bugs/traded-ends-leave-a-weight.md). |
+| Compare where those changes have their columns | Chosen with it. The stream lists the names in the columns' order, so a trade shows and a grant does not. |
 
-The first version of the fix for restarts read the rows' versions where the copy had made that needless, which a user with a grant on single columns may not. An old test caught that.
+One lead for restarts is untried: to remember the slot's `restart_lsn` and `catalog_xmin`, which the server saves whenever they move, and which nobody can set by hand.
+
+The first version of the withdrawn fix for restarts read the rows' versions where the copy had made that needless, which a user with a grant on single columns may not. An old test caught that.

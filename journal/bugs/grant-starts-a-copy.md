@@ -8,7 +8,7 @@
 
 **Cause.** Two altered columns [may have traded names](traded-names.md), and weights are in no checksum, so they were all copied. A copy inserts the present rows while their deletes wait in the stream.
 
-**Fix.** A trade changes no row, and can only mislead the changes that are yet to be saved. The audit looked their edges up already. It now compares their weights too, and only a difference leads to a copy.
+**Fix.** A trade changes no row, and can only mislead the changes that are yet to be saved. The audit looked their edges up already. It now compares their weights and [their columns' places](traded-ends-leave-a-weight.md) too, and only a difference leads to a copy.
 
 **What is left.** A migration that rewrites the table and alters an end or the weight still leads to one, as the manual now says. [Nothing shows](../second-copies.md) whether it has changed any weight.
 

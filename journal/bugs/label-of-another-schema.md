@@ -8,7 +8,7 @@
 
 **Cause.** Both found `public.roundhouse_results`, whose key is the name as it was typed. Neither looked at what its row said.
 
-**Fix.** A name without a schema is labelled in the `roundhouse_results` of the table's own schema, where it can mean only one table. The old row is deleted when that is made. The connector also compares its row with what it wrote, every second.
+**Fix.** A name without a schema, [if it has a namesake](label-is-hidden.md), is labelled in the `roundhouse_results` of the table's own schema, where it can mean only one table. The old row is deleted. The connector also compares its row with what it wrote, every second.
 
 **Cost.** Such a connector needs the right to create a table in that schema, or `--table` with the schema.
 

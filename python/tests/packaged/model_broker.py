@@ -22,6 +22,7 @@ from services import Kafka
 
 _OUT_OF_RANGE, _UNKNOWN_TOPIC, _UNSUPPORTED_VERSION, _FENCED, _CONCURRENT_TRANSACTIONS = 1, 3, 35, 47, 51
 _NOT_LEADER, _TIMED_OUT, _TOPIC_DENIED, _GROUP_DENIED, _INVALID_RECORD = 6, 7, 29, 30, 87
+_INVALID_CONFIG = 40
 _PRODUCE, _FETCH, _VERSIONS, _END_TRANSACTION, _PRODUCER_ID = 0, 1, 18, 26, 1
 _TRANSACTIONAL, _CONTROL = 16, 32
 
@@ -111,6 +112,8 @@ class ModelBroker(Kafka):
         """Whether clients lack the right to describe any consumer group."""
         self.creates_topics = True
         self.knows_creation = True
+        self.invalid_setting: str | None = None
+        """A topic that is to have this setting is not created."""
         """Whether it has the request to create a topic at all."""
         self.failing_creation_count = 0
         """So many more requests to create a topic time out."""
@@ -196,6 +199,9 @@ class ModelBroker(Kafka):
         name = request.text()
         error = _TIMED_OUT if self.failing_creation_count else 0 if self.creates_topics else _TOPIC_DENIED
         self.failing_creation_count -= error == _TIMED_OUT
+        request.get("ihi")  # The numbers of partitions, of replicas, and of assignments.
+        if self.invalid_setting in {request.text(): request.text() for _ in request.items()}:
+            error = _INVALID_CONFIG
         if not error:
             self.create(name)
         return _pack("ii", 0, 1) + _text(name) + _pack("h", error) + _text(None)

@@ -39,6 +39,30 @@ def test_a_new_graph_needs_the_topics_first_records_unless_only_compaction_has_t
     eventually("the row", cluster.saved_updates)
 
 
+def test_it_names_the_right_without_which_it_cannot_know_that_a_topic_is_only_compacted(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.topic_settings.clear()
+    broker.create("offers")
+    broker.topics["offers"][0].start = broker.topics["offers"][0].end = 90
+    broker.write("offers", [inserted({"src": 1, "dst": 2})])
+    assert "DescribeConfigs" in connect(cluster, "from-kafka", *on(broker, "offers"), *TRUSTED).failure()
+
+
+def test_it_names_the_field_without_which_an_incremental_snapshot_passes_for_a_whole_one(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    def unwrapped(op: str, src: int, pos: int) -> tuple[str, str]:
+        ends = {"src": src, "dst": 1}
+        place = {"__file": "log.1", "__pos": pos, "__row": 0, "__source_ts_ms": 1_700_000_000_000 + pos}
+        return json.dumps(ends), json.dumps({**ends, **place, "__op": op, "__deleted": "false"})
+
+    broker.create("offers")
+    broker.write("offers", [unwrapped("r", 1, 10), unwrapped("c", 2, 20), unwrapped("r", 1, 30)])
+    connector = connect(cluster, "from-kafka", *on(broker, "offers"), "--trust-table", "--never-truncated")
+    assert "source.snapshot" in connector.failure()
+
+
 def test_the_graphs_field_must_be_in_a_key_of_the_ends(cluster: Cluster, broker: ModelBroker, connect: Connect) -> None:
     for topic, key in [("ends", "src dst"), ("all", "market src dst")]:
         broker.create(topic)

@@ -1,5 +1,6 @@
 """A table or a topic of results is put right, whatever has happened to it or to its graph."""
 
+import itertools
 import json
 import random
 from decimal import Decimal
@@ -75,6 +76,34 @@ def test_tables_of_one_name_in_two_schemas_have_a_label_each(
             reader.execute(f"SET search_path = {name}, public")
             label = reader.execute("SELECT graph FROM roundhouse_results WHERE table_name = 'pairs'").fetchall()
             assert label == [(name,)]
+
+
+def test_a_label_is_where_a_reader_with_the_connectors_path_finds_it(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    def write(table: str, path: str) -> None:
+        batch = client.matching(after=client.insert("compat", [(next(loads),) * 2])).batch
+        url = f"{postgres.url}?options=-csearch_path%3D{path}"
+        connector = connect(cluster, "to-postgres", "--postgres", url, "--table", table)
+        eventually("a result", lambda: (connector.metric("batch") or 0) >= batch)
+        connector.kill()
+        with postgres.connect() as reader:
+            reader.execute(f"SET search_path = {path}")
+            labels = reader.execute("SELECT batch >= %s FROM roundhouse_results WHERE table_name = %s", [batch, table])
+            assert labels.fetchall() == [(True,)], table
+
+    loads = itertools.count()
+    postgres.sql("CREATE SCHEMA east; CREATE TABLE east.a (left_id bigint PRIMARY KEY, right_id bigint, batch bigint)")
+    write("a", "public,east")
+    write("p", "public")
+    for table in ["east.q", "r", "p"]:
+        write(table, "east,public")
+
+    # Only a namesake has its label in its own schema. A label that then moves there leaves no old one behind.
+    postgres.sql("CREATE TABLE public.r ()")
+    for table in ["r", "p", "east.q"]:
+        write(table, "east,public")
+    assert not postgres.sql("SELECT 1 FROM public.roundhouse_results WHERE table_name IN ('p', 'east.q')")
 
 
 def test_a_write_outlasts_the_roles_timeouts(

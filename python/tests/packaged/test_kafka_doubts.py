@@ -164,3 +164,19 @@ def test_it_warns_and_goes_on_if_no_right_would_help(client: Client, story: Stor
     connector = story.write_result()
     assert paired(story.broker.read("pairs")) == {2: 40}
     assert connector.output.count("read_committed") == 1 and connector.metric("retries_total") == 0
+
+
+def test_brokers_that_insist_on_larger_segments_get_the_second_topic_all_the_same(client: Client, story: Story) -> None:
+    story.broker.invalid_setting = "segment.bytes"
+    client.matching(after=client.insert("compat", [(2, 40)]))
+    assert story.write_result().metric("retries_total") == 0
+    assert story.broker.read(DOUBTS)
+
+
+def test_it_names_the_remedies_while_the_second_topic_cannot_be_created(client: Client, story: Story) -> None:
+    story.broker.invalid_setting = "cleanup.policy"
+    client.matching(after=client.insert("compat", [(2, 40)]))
+    connector = story.start()
+    eventually("its advice", lambda: "by hand" in connector.output and "--committed-only" in connector.output)
+    story.broker.create(DOUBTS)
+    eventually("a result", lambda: connector.metric("batch"))

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 import pytest
 from conftest import Cluster, eventually
-from model_broker import ModelBroker
+from model_broker import ModelBroker, Partition
 from services import Connect, Connector, free_port
 from services import connect as connect
 from test_kafka import on
@@ -68,6 +68,43 @@ def test_a_broker_that_names_too_few_partitions_holds_the_feed_up_only_meanwhile
     broker.write("offers", [("99,1", json.dumps({"src": 99, "dst": 1}))])
     eventually("the next record", lambda: cluster.saved_updates() == 21 or not connector.is_running)
     assert connector.is_running
+
+
+def test_a_topic_that_is_made_anew_with_fewer_partitions_stops_the_feed(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    def offer(loads: range) -> None:
+        broker.write("offers", [(f"{load},1", json.dumps({"src": load, "dst": 1})) for load in loads])
+
+    broker.create("offers", 2)
+    words = ("from-kafka", *on(broker, "offers"))
+    connector, (first, second), count = connect(cluster, *words), broker.topics["offers"], 0
+    # The very last record, which the position knows best, is to be of the partition that goes.
+    is_ready = False
+    while not is_ready:
+        end = second.end
+        offer(range(count, count := count + 1))
+        eventually("the record", lambda: cluster.saved_updates() == count)
+        is_ready = first.end > 0 and second.end > end
+    connector.kill()
+    broker.topics["offers"] = [Partition()]
+    offer(range(100, 200))
+    assert "does not have the records that were read" in connect(cluster, *words).failure()
+    assert cluster.saved_updates() == count
+
+
+def test_a_tombstone_deletes_no_reverse_edge_where_keys_have_dst_first(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("offers")
+    broker.write("offers", [(f"{dst},{src}", json.dumps({"src": src, "dst": dst})) for src, dst in [(1, 2), (2, 1)]])
+    words = ("from-kafka", *on(broker, "offers"))
+    connector = connect(cluster, *words)
+    eventually("the records", lambda: cluster.saved_updates() == 2)
+    broker.write("offers", [("2,1", None)])
+    assert "dst first" in connector.failure()
+    assert "dst first" in connect(cluster, *words).failure()
+    assert cluster.saved_updates() == 2
 
 
 def test_a_consumer_that_is_handed_nothing_is_replaced(cluster: Cluster, broker: ModelBroker, connect: Connect) -> None:

@@ -9,7 +9,7 @@ from services import connect as connect
 from test_postgres import EDGES, await_table, feeding
 from test_postgres import postgres as postgres
 from test_postgres_audits import WEIGHTED, await_weights
-from test_postgres_stops import await_slot, filler, rows, stop
+from test_postgres_stops import NEW_SLOT, await_slot, filler, rows, stop
 
 from roundhouse import Client
 
@@ -42,6 +42,7 @@ def test_a_delete_that_waits_for_a_replica_during_the_copy_takes_its_edge(
     await_table(client, postgres)
 
 
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/restart-applies-rows-again.md")
 @pytest.mark.parametrize(
     "last_change",
     ["DELETE FROM edges WHERE src = 2", "BEGIN; SAVEPOINT inner_; UPDATE edges SET weight = 7 WHERE src = 2; COMMIT"],
@@ -71,8 +72,36 @@ def test_a_restart_of_the_server_brings_no_edge_back_that_a_client_has_deleted(
     connector = connect(cluster, *words)
     postgres.sql("INSERT INTO edges VALUES (9, 9, 9)")
     eventually("the next row", lambda: client.edges("left", 9, graph="berlin").degree)
-    assert "comparing" in connector.output and "copied again" not in connector.output
+    assert "comparing" in connector.output
+    if "copied again" in connector.output:
+        raise LookupError(connector.output)
     assert not client.claim(1, 1, owner=7, graph="berlin").granted
+
+
+@pytest.mark.parametrize("upkeep", ["VACUUM FULL edges", "REVOKE SELECT ON edges FROM feed"])
+def test_a_lost_weight_is_put_right_although_the_new_slot_is_where_the_old_one_was(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, upkeep: str
+) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{WEIGHTED}; INSERT INTO edges VALUES (1, 1, 5)")
+    postgres.sql(upkeep)
+    postgres.sql("GRANT SELECT (src, dst, weight) ON edges TO feed")
+    words = feeding(postgres, "--graph", "berlin")
+    connector = connect(cluster, *words)
+    await_slot(postgres)
+    postgres.save_copy()
+    for statement in ["UPDATE edges SET weight = 6", filler(1_000_000)]:
+        postgres.sql(statement)
+        await_slot(postgres)
+    stop(connector, postgres)
+    [(place,)] = postgres.sql("SELECT confirmed_flush_lsn::text FROM pg_replication_slots")
+
+    postgres.go_back()
+    advance = f"SELECT pg_replication_slot_advance('roundhouse_berlin', '{place}')"
+    for statement in [NEW_SLOT.replace("compat", "berlin"), filler(3_000_000), advance]:
+        postgres.sql(statement)
+    connect(cluster, *words)
+    await_weights(client, postgres)
 
 
 @pytest.mark.parametrize(

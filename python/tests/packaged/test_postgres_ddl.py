@@ -118,6 +118,50 @@ def test_an_alteration_that_is_streamed_before_others_see_it(
     assert saved_updates() == 2
 
 
+def test_ends_that_trade_names_leave_no_wrong_weight_although_the_reverse_row_is_updated(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{WEIGHTED}; INSERT INTO edges VALUES (1, 2, 5), (2, 1, 6)")
+    words = feeding(postgres, "--graph", "berlin")
+    connector = connect(cluster, *words)
+    await_weights(client, postgres)
+    await_slot(postgres)
+    stop(connector, postgres)
+    trade = TRADE.format("edges", "src", "dst")
+    postgres.sql(f"{trade}; UPDATE edges SET weight = 9 WHERE weight = 5; {trade}")
+    postgres.sql("UPDATE edges SET weight = 3 WHERE weight = 6")
+    connect(cluster, *words)
+    await_weights(client, postgres)
+
+
+def test_it_lets_go_of_its_stream_while_an_alteration_stays_unseen(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    """Meanwhile it checks no setting, so the server could make it the standby for which that commit waits."""
+    postgres.sql(f"{EDGES}; {rows(1, 1)}")
+    postgres.administer("ALTER ROLE ALL SET synchronous_commit = local")
+    postgres.administer("ALTER SYSTEM SET synchronous_standby_names = absent")
+    postgres.restart()
+    connector = connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+    await_slot(postgres)
+    waiting = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+    asking = "SELECT FROM pg_stat_activity WHERE application_name = 'roundhouse' AND query LIKE '%pg_locks own%'"
+    has_let_go = (
+        f"SELECT 1 FROM pg_replication_slots WHERE NOT active AND EXISTS ({asking} AND pid <> pg_backend_pid())"
+    )
+    with ThreadPoolExecutor() as pool:
+        pool.submit(postgres.sql, f"SET synchronous_commit = on; ALTER TABLE edges ADD note text; {rows(2, 1)}")
+        try:
+            eventually("the commit", lambda: postgres.sql(f"SELECT 1 {waiting}"))
+            eventually("the stream to end", lambda: postgres.sql(has_let_go))
+            assert cluster.saved_updates() == 1 and connector.metric("retries_total") == 0
+        finally:
+            postgres.sql(f"SELECT pg_cancel_backend(pid) {waiting}")
+    await_table(client, postgres)
+
+
 def test_an_alteration_does_not_wait_for_a_connector_that_waits_for_it(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, tmp_path: Path
 ) -> None:

@@ -30,7 +30,8 @@ use rows::Rows;
 pub type Doubt = &'static str;
 const OTHER_TABLE: Doubt = "a record is of another table than those before it, or has other columns in its key. \
     A partitioned table needs a publication with publish_via_partition_root";
-const SECOND_SNAPSHOT: Doubt = "a new snapshot begins, which does not say which rows went before it";
+const SECOND_SNAPSHOT: Doubt = "a new snapshot begins, which does not say which rows went before it. \
+    If it is an incremental one of unwrapped rows, add.fields needs source.snapshot";
 const SECOND_ROW: Doubt = "a row is inserted that is there already, so what should identify a row does not";
 const NO_ROW: Doubt = "a row is changed that was never there, as when the table lacks REPLICA IDENTITY FULL";
 const NO_END: Doubt =

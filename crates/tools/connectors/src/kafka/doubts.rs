@@ -79,7 +79,7 @@ impl Doubts {
         }
         let keys = partition_count(consumer, &self.brokers.topic).and_then(|count| match count {
             Some(_) => self.read(),
-            None => create_topic(&self.brokers, SEGMENT_BYTES).map(|()| HashSet::new()),
+            None => self.create().map(|()| HashSet::new()),
         });
         let keys = match keys.map_err(stop_if_refused) {
             Err(error)
@@ -92,6 +92,23 @@ impl Doubts {
         };
         self.producer = Some(self.brokers.client(&[], FIXED)?);
         Ok(keys)
+    }
+
+    fn create(&self) -> Result<()> {
+        let created = match create_topic(&self.brokers, Some(SEGMENT_BYTES)) {
+            // Brokers may insist on larger segments.
+            Err(error) if error.downcast_ref() == Some(&RDKafkaErrorCode::InvalidConfig) => {
+                create_topic(&self.brokers, None)
+            }
+            created => created,
+        };
+        created.map_err(stop_if_refused).map_err(|error| match error.is::<RDKafkaErrorCode>() {
+            true => error.context(
+                "if this lasts, create the topic by hand, compacted and with one partition. \
+                 Or, if all consumers have isolation.level=read_committed, give --committed-only",
+            ),
+            false => error,
+        })
     }
 
     fn read(&mut self) -> Result<HashSet<Id>> {

@@ -176,7 +176,7 @@ impl ToKafka {
                     run.ensure_no_successor(&brokers, &consumer, count)?;
                     run.sound_producer(topic, &any_watermarks(&consumer, topic, count)?)?
                 }
-                None => create_topic(&brokers, ("max.message.bytes", RECORD_BYTES_MAX)).map(|()| None)?,
+                None => create_topic(&brokers, Some(("max.message.bytes", RECORD_BYTES_MAX))).map(|()| None)?,
             };
             let is_resumed = earlier.is_some();
             let producer = earlier.map_or_else(|| run.new_producer(&brokers), Ok)?;

@@ -210,7 +210,8 @@ impl FromKafka {
                 Some(saved) => saved.must_suit(&topic, reader.decoder.reading(index).0, &source)?,
                 None if lacks_rows => bail!(
                     "{topic} has discarded its first records, so {} would lack the rows that have not changed since. Have \
-                     Debezium fill a new topic. Or, if the graph has the table's rows already, give --replay",
+                     Debezium fill a new topic. Or, if the graph has the table's rows already, give --replay. A topic that is \
+                     only compacted will do, if this user has DescribeConfigs on it",
                     graph.name()
                 ),
                 None => ensure!(
@@ -427,11 +428,6 @@ impl Reader {
                 made_anew(topic)?;
             }
         }
-        // A broker that lags behind the others says the same of a sound topic, so that proves nothing.
-        ensure!(
-            saved.iter().all(|saved| saved.offsets.len() <= watermarks.len()),
-            "a broker says that {topic} has fewer partitions than were read. If it was made anew: {START_AFRESH}"
-        );
         let least = |partition| saved.iter().map(|saved| saved.offset(partition)).min().unwrap_or(0);
         let offsets: Vec<i64> = (0..watermarks.len()).map(least).collect();
         // This stays true, and may be true of one graph only. So it is not saved.
@@ -442,6 +438,11 @@ impl Reader {
             saved.iter().fold(Tails::unknown(ends.len()), |tails, saved| tails.and(&saved.tails(), ends))
         };
         self.check_tails(&tails_before(&vec![i64::MAX; offsets.len()]), watermarks)?;
+        // A broker that lags behind the others says the same of a sound topic, so that proves nothing.
+        ensure!(
+            saved.iter().all(|saved| saved.offsets.len() <= watermarks.len()),
+            "a broker says that {topic} has fewer partitions than were read. If it was made anew: {START_AFRESH}"
+        );
         let table = self.table_at(saved, &lows(watermarks))?;
         Ok(Chunk {
             awaited: vec![None; saved.len()],

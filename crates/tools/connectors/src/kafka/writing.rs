@@ -9,12 +9,11 @@ use rdkafka::producer::{BaseRecord, Producer as _, ThreadedProducer};
 
 use super::brokers::{BrokerFlags, Listener, TIMEOUT};
 
-/// Makes a compacted topic with one further `setting`. With one partition, a consumer sees all changes in one order.
-pub fn create_topic(brokers: &BrokerFlags, setting: (&str, &str)) -> Result<()> {
+/// Makes a compacted topic with a further `setting`, if there is one. With one partition, a consumer sees all changes in one order.
+pub fn create_topic(brokers: &BrokerFlags, setting: Option<(&str, &str)>) -> Result<()> {
     let admin: AdminClient<Listener> = brokers.client(&[], &[])?;
-    let topic = NewTopic::new(&brokers.topic, 1, TopicReplication::Fixed(-1))
-        .set("cleanup.policy", "compact")
-        .set(setting.0, setting.1);
+    let mut topic = NewTopic::new(&brokers.topic, 1, TopicReplication::Fixed(-1)).set("cleanup.policy", "compact");
+    topic.config.extend(setting);
     let options = AdminOptions::new().operation_timeout(Some(TIMEOUT)).request_timeout(Some(2 * TIMEOUT));
     let outcomes = futures::executor::block_on(admin.create_topics([&topic], &options));
     match outcomes.with_context(|| format!("cannot create {}", brokers.topic))?.pop() {

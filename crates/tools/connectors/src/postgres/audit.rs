@@ -8,6 +8,7 @@
 //! - Does an edge whose last change is a delete have a row? If so it had two, and the graph would lose it.
 //! - Does one whose last change is an insert lack a row? If so, that change was made while the table had other rows.
 //! - Has its row another weight than that insert? If so, the weight's column had traded names with another.
+//! - Had a change its columns in other places than the table has? If so, they may have traded names, and it was of another row.
 //! - Is a row that was written lately older than that change? If so, the server is a copy that has lost it.
 //! - Is a row newer than the saved changes, and not in the stream? If so, its weight may have changed before the slot was made.
 //!
@@ -45,6 +46,12 @@ const TYPES: &str = "
     SELECT CASE WHEN typoutput::text IN ('int2out', 'int4out') THEN 'int8' ELSE format_type(oid, -1) END
     FROM bases JOIN pg_type USING (oid) WHERE typbasetype = 0 ORDER BY array_position($2, attnum)";
 
+/// Where the columns `$2` of the table `$1` are in the rows that it streams now, unless its publication chooses the columns.
+const PLACES: &str = "
+    SELECT (SELECT count(*) FROM pg_attribute
+        WHERE attrelid = $1 AND attnum BETWEEN 1 AND number - 1 AND NOT attisdropped AND attgenerated = '')
+    FROM unnest($2::int2[]) WITH ORDINALITY columns (number, rank) ORDER BY rank";
+
 type Ends = [String; 2];
 /// As the stream writes it.
 type Weight = Option<String>;
@@ -63,6 +70,10 @@ pub struct Suspects {
     wrong: HashMap<Ends, bool>,
     /// Those whose row has another weight.
     misread: HashSet<Ends>,
+    /// The table's [`PLACES`], if names may have been traded in a table with weights.
+    places: Option<Vec<usize>>,
+    /// Whether a change had others. No later change clears that, as nothing says which row has its weight.
+    has_other_places: bool,
     /// One that had a row to change after its delete. No later change brings back the claim which that would end.
     twin: Option<Ends>,
     /// Those whose row is from before a change that was saved.
@@ -72,6 +83,11 @@ pub struct Suspects {
 }
 
 impl Suspects {
+    /// Notes where a change had the table's columns.
+    pub fn note_places(&mut self, places: &[usize]) {
+        self.has_other_places |= self.places.as_ref().is_some_and(|present| present != places);
+    }
+
     pub fn note(&mut self, table: &Table, commit_lsn: u64, old: Option<Row>, new: Option<Row>) {
         for (row, has_row, end_lsn) in [(old, false, self.delete_end_lsn), (new, true, self.insert_end_lsn)] {
             let Some((ends, weight)) = row.and_then(|row| Some((ends_of(table, &row)?, row[2]))) else { continue };
@@ -192,7 +208,7 @@ struct Findings {
     wrong: Option<Ends>,
     /// Whether a row is older than a change that was saved.
     has_older_row: bool,
-    /// Whether the stream has another weight for one than the table.
+    /// Whether the stream has, or may have, another weight for one than the table.
     has_misread_weight: bool,
     /// Whether one may have a weight that is neither saved nor in the stream.
     has_unexplained_row: bool,
@@ -215,11 +231,8 @@ impl Reader {
         let (stamp, mut doubts) = position.stamp.renewed(sql, &self.table).await?;
         doubts.has_new_rows |= self.has_lost_part;
         doubts.has_new_weights |= self.has_lost_part && self.table.has_weights();
-        let slot_lsn = self.check_slot(sql, position).await?;
         // If the slot is not past the last commit, the stream itself shows whether the server has lost that.
-        doubts.is_restarted &= slot_lsn > position.history.last.lsn;
-        // A slot that is where a connector has put it was there when the server had all that is saved.
-        let may_be_new_slot = slot_lsn != position.lsn && !position.history.has_rested_at(slot_lsn);
+        doubts.is_restarted &= self.check_slot(sql, position).await? > position.history.last.lsn;
         if doubts != Doubts::default() {
             let name = &self.table.name;
             tracing::info!("comparing {name} with its changes");
@@ -244,7 +257,7 @@ impl Reader {
             if doubts.has_new_rows {
                 position.audited_lsn = found.lsn;
             }
-            if doubts.has_new_weights || found.has_misread_weight || (found.has_unexplained_row && may_be_new_slot) {
+            if doubts.has_new_weights || found.has_misread_weight || found.has_unexplained_row {
                 tracing::info!("the weights of {name} may have been rewritten, so it will be copied again");
                 position.snapshot = Snapshot::DueAt(found.lsn);
             }
@@ -291,6 +304,10 @@ impl Reader {
         if suspects.delete_end_lsn > 0 {
             suspects.parts = filled_parts(&sql, table).await?;
         }
+        if doubts.has_new_rows && table.has_weights() {
+            let places = sql.query(PLACES, &[&table.oid, &table.numbers()]).await?;
+            suspects.places = Some(places.iter().map(|place| place.get::<_, i64>(0) as usize).collect());
+        }
         // A copy that is yet to come puts any weight right.
         let is_copy_due = doubts.has_new_weights || matches!(position.snapshot, Snapshot::DueAt(_));
         let is_unknown = doubts.is_restarted
@@ -330,7 +347,7 @@ impl Reader {
                     sum: census.map(|census| tally.sum_before(&census)),
                     wrong: suspects.twin.take().or(suspects.wrong.keys().next().cloned()),
                     has_older_row: !suspects.older.is_empty(),
-                    has_misread_weight: !suspects.misread.is_empty(),
+                    has_misread_weight: suspects.has_other_places || !suspects.misread.is_empty(),
                     has_unexplained_row: is_unknown || !suspects.unexplained.is_empty(),
                     lsn,
                 });

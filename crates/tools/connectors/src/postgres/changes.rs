@@ -207,9 +207,6 @@ impl<'a> Changes<'a> {
 
     /// Makes a request of the transactions that have ended, even if there are none.
     pub fn flush(&mut self) {
-        if self.table.has_weights() {
-            self.position.history.note_rest(self.position.lsn);
-        }
         self.ready.push_back((take(&mut self.committed), self.position.clone()));
     }
 
@@ -388,6 +385,7 @@ impl<'a> Changes<'a> {
             self.ensure_ends(old, place)?;
         }
         if let Some(suspects) = &mut self.suspects {
+            suspects.note_places(&self.places);
             suspects.note(self.table, commit_lsn, gone, come);
             return Ok(());
         }

@@ -26,9 +26,6 @@ const WRITTEN_MAX: usize = 8;
 /// The same with text ids, which are longer.
 const NAMED_MAX: usize = 2;
 
-/// How many places [`History::rests`] has. One is added each second at most, and a busy server saves its slots every 15 s.
-const RESTS_MAX: usize = 64;
-
 /// What a position remembers of the server's past.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
@@ -47,10 +44,6 @@ pub struct History {
     pub newest_xid: Option<u32>,
     /// The marks of scans that the stream has not reached yet.
     marks: Vec<Mark>,
-    /// In a table with weights: the low bits of the latest places since the last commit at which a request has ended.
-    /// The slot is told no others, and a restart may set it back to any. One that was made by hand is somewhere else.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    rests: Vec<u32>,
 }
 
 /// A commit's place and time. Before the first, it is the place where the snapshot began, and has no time.
@@ -98,19 +91,6 @@ impl History {
     pub fn commit(&mut self, commit: Commit) {
         self.last = commit;
         self.ahead.take_if(|ahead| *ahead == commit);
-        self.rests.clear();
-    }
-
-    /// Notes a place to which the slot may be advanced.
-    pub fn note_rest(&mut self, lsn: u64) {
-        if !self.has_rested_at(lsn) {
-            self.rests.push(lsn as u32);
-            self.rests.drain(..self.rests.len().saturating_sub(RESTS_MAX));
-        }
-    }
-
-    pub fn has_rested_at(&self, lsn: u64) -> bool {
-        self.rests.contains(&(lsn as u32))
     }
 
     pub fn note_rows(&mut self, updates: &[NamedUpdate], xid: u32) {

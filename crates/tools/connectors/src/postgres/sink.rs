@@ -29,20 +29,21 @@ const TOP: &str =
     "rank integer PRIMARY KEY, vertex ID NOT NULL, score double precision NOT NULL, batch bigint NOT NULL";
 const LABELS: &str =
     "table_name text PRIMARY KEY, graph text NOT NULL, batch bigint NOT NULL, written_at timestamptz NOT NULL";
-/// The `roundhouse_results` that is to label the table `$1`. A name without a schema means another table in each, so each has its own.
-/// It is null if any that the user finds will do.
+/// Whether another schema has a table with the name of the table `c`.
+const HAS_NAMESAKE: &str = "EXISTS (SELECT FROM pg_class namesake
+    WHERE namesake.relname = c.relname AND namesake.oid <> c.oid AND namesake.relkind IN ('r', 'p', 'f') AND namesake.relpersistence <> 't')";
+/// The `roundhouse_results` in the schema of the table `$1`, if that is named without its schema.
 const HOME_LABELS: &str = "SELECT format('%s.roundhouse_results', relnamespace::regnamespace)
-    FROM pg_class WHERE oid = to_regclass($1) AND cardinality(parse_ident($1)) = 1";
+    FROM pg_class c WHERE oid = to_regclass($1) AND cardinality(parse_ident($1)) = 1";
+/// Each `roundhouse_results` on the user's path but `$2`, unless the name `$1` means another table in its schema.
+const FORMER_LABELS: &str = "SELECT format('%s.roundhouse_results', relnamespace::regnamespace)
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE relname = 'roundhouse_results' AND nspname = ANY (current_schemas(false)) AND c.oid <> to_regclass($2)
+        AND has_table_privilege(c.oid, 'SELECT') AND NOT EXISTS (SELECT FROM pg_class namesake
+            WHERE namesake.relnamespace = n.oid AND quote_ident(namesake.relname) = $1 AND namesake.oid <> to_regclass($1))";
 /// The `roundhouse_results` that the user finds first, with its schema.
 const FIRST_LABELS: &str = "SELECT format('%s.roundhouse_results', relnamespace::regnamespace)
     FROM pg_class WHERE oid = to_regclass('roundhouse_results')";
-/// Follows an `UPDATE` of the labels, which keeps those true that other connectors have given the table `$1` under its other names.
-const OTHER_LABELS: &str = "
-    r SET graph = $2, batch = $3, written_at = now()
-    FROM pg_class c, format('%s.%I', relnamespace::regnamespace, relname) qualified
-    WHERE c.oid = to_regclass($1) AND table_name <> $1
-        AND (table_name IN (qualified, format('%I.%s', current_database(), qualified))
-            OR table_name = quote_ident(relname) AND relnamespace = (SELECT relnamespace FROM pg_class WHERE oid = r.tableoid))";
 /// The files of the table `$1` and of its partitions, and whether one of those lacks a unique index on no columns but `$2`.
 const FILES: &str = "
     SELECT string_agg(concat(oid, ' ', pg_relation_filenode(oid)), ',' ORDER BY oid),
@@ -159,24 +160,28 @@ async fn create(sql: &Transaction<'_>, name: &str, columns: &str) -> Result<()> 
 }
 
 /// The name of the `roundhouse_results` for `table`, which is created if need be.
+///
+/// That is the one that the user finds first, as a reader's query does. Only namesakes, whose rows would clash there, have one each.
 async fn find_labels(sql: &Transaction<'_>, table: &str, graph: &str) -> Result<String> {
-    let Some(home) = sql.query_opt(HOME_LABELS, &[&table]).await? else {
-        create(sql, "roundhouse_results", LABELS).await?;
-        return Ok(sql.query_one(FIRST_LABELS, &[]).await?.get(0));
-    };
-    let (home, first): (String, _) = (home.get(0), sql.query_opt(FIRST_LABELS, &[]).await?);
-    let is_new: bool = sql.query_one("SELECT to_regclass($1) IS NULL", &[&home]).await?.get(0);
-    create(sql, &home, LABELS).await.context("give --table with its schema, or let this user create a table there")?;
-    // Releases up to 0.4.0 put the label there, where it would now stand still.
-    if let Some(first) = first.map(|row| row.get::<_, String>(0)).filter(|_| is_new) {
-        let forget = format!("DELETE FROM {first} WHERE table_name = $1 AND graph = $2");
-        if sql.query_opt(&forget.replacen("DELETE", "SELECT", 1), &[&table, &graph]).await?.is_some() {
-            sql.execute(&forget, &[&table, &graph])
-                .await
-                .with_context(|| format!("delete the row of {table} from {first}"))?;
+    let labels: String =
+        if let Some(home) = sql.query_opt(&format!("{HOME_LABELS} AND {HAS_NAMESAKE}"), &[&table]).await? {
+            let remedy = "give --table with its schema, or let this user create a table there";
+            create(sql, home.get(0), LABELS).await.context(remedy)?;
+            home.get(0)
+        } else {
+            create(sql, "roundhouse_results", LABELS).await?;
+            sql.query_one(FIRST_LABELS, &[]).await?.get(0)
+        };
+    // A label that it has had elsewhere would stand still.
+    for former in sql.query(FORMER_LABELS, &[&table, &labels]).await? {
+        let former: &str = former.get(0);
+        let row = format!("FROM {former} WHERE table_name = $1 AND graph = $2");
+        if !sql.query(&format!("SELECT {row}"), &[&table, &graph]).await?.is_empty() {
+            let deleted = sql.execute(&format!("DELETE {row}"), &[&table, &graph]).await;
+            deleted.with_context(|| format!("delete the row of {table} from {former}"))?;
         }
     }
-    Ok(home)
+    Ok(labels)
 }
 
 impl Target {
@@ -234,7 +239,16 @@ impl Target {
             "INSERT INTO {labels} (table_name, graph, batch, written_at) VALUES ($1, $2, $3, now()) \
              ON CONFLICT (table_name) DO UPDATE SET graph = $2, batch = $3, written_at = now()"
         );
-        for statement in [label, format!("UPDATE {labels} {OTHER_LABELS}")] {
+        // Other connectors may have labelled the table under its other names.
+        let others = format!(
+            "UPDATE {labels} r SET graph = $2, batch = $3, written_at = now()
+             FROM pg_class c, format('%s.%I', relnamespace::regnamespace, relname) qualified
+             WHERE c.oid = to_regclass($1) AND table_name <> $1
+                AND (table_name IN (qualified, format('%I.%s', current_database(), qualified))
+                    OR table_name = quote_ident(relname)
+                        AND (relnamespace = (SELECT relnamespace FROM pg_class WHERE oid = r.tableoid) OR NOT {HAS_NAMESAKE}))"
+        );
+        for statement in [label, others] {
             writing.execute(&statement, &[&self.table, &self.graph, &(batch.0 as i64)]).await?;
         }
         writing.commit().await?;
