@@ -182,10 +182,17 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [label-of-another-schema](label-of-another-schema.md) | To-postgres labelled a table with the batch of its namesake in another schema |
 | [postgres-server-unchecked](postgres-server-unchecked.md) | The Postgres connectors did not check their server by default |
 | [ranking-with-a-rounded-cost](ranking-with-a-rounded-cost.md) | To-kafka rounded a ranking's cost |
-| [restart-applies-rows-again](restart-applies-rows-again.md) | A restart of Postgres made from-postgres insert every row again. **Fixed in part** |
+| [restart-applies-rows-again](restart-applies-rows-again.md) | A restart of Postgres made from-postgres insert every row again. **Open** |
 | [slot-of-another-database](slot-of-another-database.md) | A slot of another database stopped a new graph's feed for good |
 | [stale-metadata-stops-a-feed](stale-metadata-stops-a-feed.md) | One broker's stale metadata stopped from-kafka for good |
 | [tombstone-with-the-other-key](tombstone-with-the-other-key.md) | A tombstone worked with only one of the manual's two keys |
+| [debezium-stops-name-no-remedy](debezium-stops-name-no-remedy.md) | Two of from-kafka's stops did not name what was missing |
+| [label-is-hidden](label-is-hidden.md) | To-postgres put a label where the manual's query did not find it. **Fixed in part** |
+| [remade-topic-with-fewer-partitions](remade-topic-with-fewer-partitions.md) | From-kafka waited for ever on a topic that was made anew with fewer partitions |
+| [restored-slot-meets-an-old-place](restored-slot-meets-an-old-place.md) | From-postgres kept a weight that a restore had lost, if the new slot was where the old one had been |
+| [second-topic-has-too-small-segments](second-topic-has-too-small-segments.md) | To-kafka wrote nothing if the brokers found its second topic's settings invalid |
+| [tombstone-deletes-the-reverse-edge](tombstone-deletes-the-reverse-edge.md) | A tombstone deleted the reverse edge on a topic whose keys had dst first. **Fixed in part** |
+| [traded-ends-leave-a-weight](traded-ends-leave-a-weight.md) | From-postgres kept an old weight after the two ends had traded names for one update |
 
 | backups, the commands and Python | |
 |---|---|
