@@ -591,6 +591,11 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [frozen-process-shuts-its-successor-out](frozen-process-shuts-its-successor-out.md) | A moved node whose clock was behind was shut out by its frozen predecessor |
 | [old-process-and-an-emptied-disk](old-process-and-an-emptied-disk.md) | With four voters, one emptied disk lets a node's old process back in. **Open** |
 | [removed-twice-loses-all](removed-twice-loses-all.md) | A lone node whose folder was removed twice stopped, and so lost everything |
+| [betweenness-scratch-is-not-charged](betweenness-scratch-is-not-charged.md) | The files of a job of betweenness are not counted when its graph moves or grows. **Open** |
+| [checkpoint-that-never-fits](checkpoint-that-never-fits.md) | A pending checkpoint that fits on no two nodes keeps its space until the disks get more. **Open** |
+| [move-beside-a-pending-checkpoint](move-beside-a-pending-checkpoint.md) | A move that begins beside a pending checkpoint can fill short disks. **Open** |
+| [passing-507-after-a-checkpoint](passing-507-after-a-checkpoint.md) | Inserts get 507 while the nodes have yet to drop the last checkpoint. **Open** |
+| [pending-checkpoint-holds-the-disks](pending-checkpoint-holds-the-disks.md) | A checkpoint that fitted only twice never became stable, and left the cells no space |
 
 | moves, growth and room | |
 |---|---|

@@ -1,6 +1,6 @@
 # A move of a betweenness graph fills the disks
 
-> Area: faults of workers. Status: open. Summary: The files of a job of betweenness are not counted when its graph moves or grows
+> Area: the log, disks and recovery. Status: open. Summary: The files of a job of betweenness are not counted when its graph moves or grows
 
 **Found by.** An outside test of [the disks' room](../disk-room.md).
 

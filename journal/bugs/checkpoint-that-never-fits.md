@@ -1,6 +1,6 @@
 # A checkpoint that does not fit twice is never given up
 
-> Area: faults of workers. Status: open. Summary: A pending checkpoint that fits on no two nodes keeps its space until the disks get more
+> Area: the log, disks and recovery. Status: open. Summary: A pending checkpoint that fits on no two nodes keeps its space until the disks get more
 
 **Found by.** Reading the code, while mending [the case in which it fits twice](pending-checkpoint-holds-the-disks.md).
 

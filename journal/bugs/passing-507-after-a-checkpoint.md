@@ -1,6 +1,6 @@
 # A load that fits gets a passing 507
 
-> Area: faults of workers. Status: open. Summary: Inserts get 507 while the nodes have yet to drop the last checkpoint
+> Area: the log, disks and recovery. Status: open. Summary: Inserts get 507 while the nodes have yet to drop the last checkpoint
 
 **Found by.** An outside test of [the disks' room](../disk-room.md), before that was released.
 

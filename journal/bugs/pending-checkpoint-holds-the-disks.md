@@ -1,6 +1,6 @@
 # A pending checkpoint that does not fit holds the disks full
 
-> Area: faults of workers. Status: fixed. Summary: A checkpoint that fitted only twice never became stable, and left the cells no space
+> Area: the log, disks and recovery. Status: fixed. Summary: A checkpoint that fitted only twice never became stable, and left the cells no space
 
 **Found by.** An outside test of [the disks' room](../disk-room.md), before that was released.
 
