@@ -197,6 +197,14 @@ impl Host {
         self.0.rpc.waiting.lock().retain(|&(to, _), _| to != node);
     }
 
+    /// Returns when the network next [says so](Host::lost) of `node`. It waits as a call does that is never sent.
+    pub async fn until_lost(&self, node: NodeId) {
+        let (key, (sender, receiver)) = ((node, self.fresh_number()), oneshot::channel::<()>());
+        self.0.rpc.waiting.lock().insert(key, Box::new(|_| drop(sender)));
+        let _waiting = Waiting(&self.0.rpc, key);
+        let _dropped = receiver.await;
+    }
+
     /// Drops all handlers, and with them the parts of the node that hold this host in turn.
     pub fn close(&self) {
         drop(std::mem::take(&mut *self.0.rpc.handlers.write()));

@@ -7,6 +7,7 @@ use roundhouse_model::NodeId;
 use tokio::time::Instant;
 
 use crate::Frailty;
+use crate::loyalty::Loyalty;
 use crate::timing::{ABSTENTION, SILENCE};
 use crate::types::Members;
 
@@ -20,6 +21,7 @@ pub(crate) struct Contacts {
     peers: BTreeMap<NodeId, Peer>,
     /// When a leader last spoke to this node, and the index that it had committed.
     leader: Option<(Instant, u64)>,
+    pub loyalty: Loyalty,
     /// When this node last gave its vote.
     pub voted_at: Option<Instant>,
     /// When it last gave up the lead of its own accord.
@@ -39,8 +41,8 @@ struct Peer {
 
 impl Contacts {
     pub fn new(own_id: NodeId) -> Self {
-        let (peers, leader, voted_at, gave_way_at, handed_over_at, predecessor, beats) = Default::default();
-        Self { own_id, peers, leader, voted_at, gave_way_at, handed_over_at, predecessor, beats }
+        let (peers, leader, loyalty, voted_at, gave_way_at, handed_over_at, predecessor, beats) = Default::default();
+        Self { own_id, peers, leader, loyalty, voted_at, gave_way_at, handed_over_at, predecessor, beats }
     }
 
     /// Notes an answer from `node`. Only some answers say whether it has recovered.
@@ -64,7 +66,8 @@ impl Contacts {
         (self.has_heard(node) && late_at.is_none_or(|at| at.elapsed() >= UNSTEADY)).then_some(usual)
     }
 
-    pub fn heard_leader(&mut self, committed: u64) {
+    pub fn heard_leader(&mut self, leader: NodeId, committed: u64) {
+        self.loyalty.hear(leader);
         self.leader = Some((Instant::now(), committed));
     }
 

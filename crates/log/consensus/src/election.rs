@@ -8,14 +8,16 @@ use std::ops::Range;
 use std::time::Duration;
 
 use roundhouse_model::Coin;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::copy::LocalCopy;
 use crate::node::Node;
 use crate::raft::apply::Raft;
-use crate::timing::{ABSTENTION, CAMPAIGN_PAUSE, DEFERENCE, PATIENCE, RELUCTANCE};
+use crate::timing::{ABSTENTION, CAMPAIGN_PAUSE, DEFERENCE, LOYALTY, PATIENCE, RELUCTANCE};
 
 const DOUBLINGS_MAX: u64 = 3;
+/// For a moment after a leader has been [given up](crate::loyalty), the pauses before campaigns are this many times shorter.
+const HASTE: u32 = 4;
 
 /// Campaigns whenever no leader has been heard for too long, until openraft stops.
 pub(crate) async fn campaign_when_due(node: &Node, copy: &LocalCopy, raft: &Raft) {
@@ -26,8 +28,10 @@ pub(crate) async fn campaign_when_due(node: &Node, copy: &LocalCopy, raft: &Raft
     let is_standby = node.settings.listing.standbys.contains(&node.host.id());
     let deference = if is_standby { DEFERENCE } else { Duration::ZERO };
     for round in 0.. {
+        let pause = draw(coin, 2 * round, CAMPAIGN_PAUSE) + deference;
         if round > 0 || !is_alone {
-            sleep(draw(coin, 2 * round, CAMPAIGN_PAUSE) + deference).await;
+            let is_hasty = node.contacts.lock().loyalty.ended_at.is_some_and(|at| at.elapsed() < LOYALTY);
+            sleep(if is_hasty { pause / HASTE } else { pause }).await;
         }
         loop {
             let vote = copy.vote();
@@ -39,9 +43,9 @@ pub(crate) async fn campaign_when_due(node: &Node, copy: &LocalCopy, raft: &Raft
             }
             let doublings = (term.term - last_led_term).saturating_sub(1).min(DOUBLINGS_MAX);
             let patience = draw(coin, 2 * round + 1, PATIENCE) * (1 << doublings) + deference;
-            let (heard_at, voted_at, gave_way_at) = {
+            let (heard_at, voted_at, gave_way_at, given_up_at) = {
                 let contacts = node.contacts.lock();
-                (contacts.leader_heard_at(), contacts.voted_at, contacts.gave_way_at)
+                (contacts.leader_heard_at(), contacts.voted_at, contacts.gave_way_at, contacts.loyalty.ended_at)
             };
             // A term with a leader is timed from its last word, as its start may have been noticed late.
             let is_following = vote.committed && term.node_id != node.host.id().0;
@@ -49,8 +53,9 @@ pub(crate) async fn campaign_when_due(node: &Node, copy: &LocalCopy, raft: &Raft
             // One that gave way lets the others go first, or two that are cut off could elect each other for ever.
             let is_reluctant = gave_way_at.is_some_and(|at| at.elapsed() < RELUCTANCE);
             let patience = if is_reluctant { patience + ABSTENTION } else { patience };
-            match waiting_since.map(|since| since + patience) {
-                Some(due) if due > Instant::now() => sleep_until(due).await,
+            let hastened = given_up_at.filter(|_| is_following && !is_reluctant).map(|at| at + pause / HASTE);
+            match hastened.or(waiting_since.map(|since| since + patience)) {
+                Some(due) if due > Instant::now() => drop(timeout_at(due, node.loyalty_ended.notified()).await),
                 _ => break,
             }
         }

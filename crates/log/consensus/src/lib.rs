@@ -50,6 +50,7 @@ mod history;
 mod incarnations;
 mod life;
 mod log;
+mod loyalty;
 mod messages;
 mod node;
 mod observe;

@@ -20,7 +20,7 @@ use crate::recovery::{Recovery, forced};
 use crate::replace::Replacer;
 use crate::store::Unread;
 use crate::types::{EntryId, ORIGIN};
-use crate::{Status, election, fitness, forks, incarnations, observe, outgrown, transfer};
+use crate::{Status, election, fitness, forks, incarnations, loyalty, observe, outgrown, transfer};
 
 /// A node whose disk keeps failing waits longer each time, up to the second of these, before it joins in again.
 const FIRST_REST: Duration = Duration::from_millis(200);
@@ -178,6 +178,7 @@ async fn take_part(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> Result<Infallible
         never = replacer.leave_when_replaced() => never,
         never = transfer::leave_slow_disk(node, copy) => never,
         never = fitness::lead_from_the_best(node, copy) => never,
+        never = loyalty::watch_leaders(node, copy, &raft) => never,
         never = observe::keep_status(node, copy, &raft) => never,
     }
 }

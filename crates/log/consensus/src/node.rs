@@ -32,6 +32,8 @@ pub(crate) struct Node {
     pub life: Mutex<Life>,
     pub contacts: Mutex<Contacts>,
     pub contact_made: Notify,
+    /// Tells the timer of campaigns that the leader has been [given up](crate::loyalty).
+    pub loyalty_ended: Notify,
     /// Every log node that has spoken to this one. After the loss of its disk they may be all that it knows of.
     pub acquaintances: Mutex<BTreeSet<NodeId>>,
     /// The later nodes that must answer before this one believes a disk which says that it is alone.
@@ -116,6 +118,7 @@ impl Node {
             life: Mutex::default(),
             contacts: Mutex::new(Contacts::new(host.id())),
             contact_made: Notify::new(),
+            loyalty_ended: Notify::new(),
             acquaintances: Mutex::default(),
             awaited: Mutex::new(settings.later_nodes.iter().copied().collect()),
             unstarted: Mutex::new(settings.listing.unstarted.iter().copied().collect()),

@@ -130,7 +130,7 @@ async fn append(node: Arc<Node>, Append(request, line): Append) -> Option<Append
             return matches!(refusal, Refusal::TooOld).then_some(AppendReply { outcome, is_recovered: false });
         }
         // Noted on arrival: a follower that waits for its own disk has no reason to doubt the leader.
-        node.contacts.lock().heard_leader(request.leader_commit.map_or(0, |id| id.index));
+        node.contacts.lock().heard_leader(NodeId(leader.leader_id.node_id), request.leader_commit.map_or(0, |id| id.index));
     }
     let (is_new_leader, has_entries) = (request.vote != vote, !request.entries.is_empty());
     let result = raft.append_entries(request).await.ok()?;
@@ -147,13 +147,17 @@ async fn append(node: Arc<Node>, Append(request, line): Append) -> Option<Append
 
 async fn vote(node: Arc<Node>, AskVote { request, is_trial, line }: AskVote) -> Option<VoteResponse<Types>> {
     let life = node.life();
-    let raft = life.raft.filter(|_| life.copy.is_some_and(|copy| forks::may_meet(&node, &copy, line)))?;
+    let (raft, copy) = (life.raft?, life.copy.filter(|copy| forks::may_meet(&node, copy, line))?);
     let (candidate, last) = (request.vote, request.last_log_id.unwrap_or(ORIGIN));
     let is_fenced = || node.fences.refusal(&candidate).is_some();
     if life.floor.is_some_and(|floor| !floor.is_reached_by(last)) || is_fenced() {
         return None;
     }
     if is_trial {
+        // openraft would stay disloyal to a leader that was given up by mistake.
+        if node.contacts.lock().loyalty.leader().is_some() {
+            return Some(VoteResponse::new(copy.vote(), Some(copy.outline(|outline| outline.last())), false));
+        }
         return raft.pre_vote(request).await.ok();
     }
     let response = raft.vote(request).await.ok()?;

@@ -12,6 +12,8 @@ pub(crate) const HEARTBEAT: Duration = Duration::from_millis(75);
 pub(crate) const HEARTBEAT_RESEND: Duration = Duration::from_millis(100);
 /// For this long after hearing from its leader, a follower votes for no one else.
 pub(crate) const LOYALTY: Duration = Duration::from_millis(500);
+/// The same if no word has been late for long. A process under a CPU quota runs at least once in this time.
+pub(crate) const STEADY_LOYALTY: Duration = Duration::from_millis(400);
 /// A follower that has not heard from a leader for some time in this range campaigns. It can be narrow, as two
 /// campaigns at once never split the vote.
 pub(crate) const PATIENCE: Range<Duration> = Duration::from_millis(550)..Duration::from_millis(650);

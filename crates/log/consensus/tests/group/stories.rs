@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use roundhouse_consensus::{Failure, Unreadable};
 use roundhouse_model::NodeId;
-use roundhouse_sim_machine::{DiskCopy, Weather};
+use roundhouse_sim_machine::{DiskCopy, Weather, World};
 
 use super::rig::{Group, SECOND};
 use super::tally::{Command, Tally};
@@ -51,6 +51,64 @@ fn a_paused_leader_is_replaced_well_within_two_seconds() {
             assert!(gaps[49] <= gap_max);
         }
     }
+}
+
+#[test]
+fn a_killed_leader_is_replaced_at_once_and_a_silent_one_in_half_a_second() {
+    let faults: [(fn(&mut World, NodeId), u64); 2] = [(World::kill, 100), (World::cut_power, 500)];
+    for ((strike, gap_ms_max), size) in faults.into_iter().flat_map(|fault| [3, 4, 6].map(|size| (fault, size))) {
+        let gap = |seed| {
+            let mut group = Group::start(seed, size);
+            let old = group.wait_for_health();
+            group.write(3, 100);
+            // Some followers get this entry, and others do not.
+            let command = group.command(100);
+            let _unanswered = group.spawn_proposal(old, command);
+            group.run_for(Duration::from_millis(seed % 4));
+            strike(&mut group.world, old);
+            let struck_at = group.world.now();
+            group.write(1, 100);
+            let gap = group.world.now() - struck_at;
+            group.boot(old);
+            group.assert_nothing_lost();
+            gap
+        };
+        let mut gaps = Vec::from_iter((0..30).map(gap));
+        gaps.sort();
+        println!("{size} voters: median {:?}, worst {:?}", gaps[15], gaps[29]);
+        assert!(gaps[29] <= Duration::from_millis(gap_ms_max));
+    }
+}
+
+#[test]
+fn a_leader_that_has_been_late_before_is_given_more_time() {
+    let mut group = Group::start(5, 3);
+    let leader = group.wait_for_health();
+    let term = group.status(leader).term;
+    for pause_ms in [200, 460, 460, 460] {
+        group.world.set_paused(leader, true);
+        group.run_for(Duration::from_millis(pause_ms));
+        group.world.set_paused(leader, false);
+        group.run_for(5 * SECOND);
+    }
+    assert_eq!((group.wait_for_health(), group.status(leader).term), (leader, term));
+}
+
+#[test]
+fn followers_that_lose_their_connections_to_a_live_leader_stay_loyal() {
+    let mut group = Group::start(5, 3);
+    let leader = group.wait_for_health();
+    let (term, followers) = (group.status(leader).term, group.others(leader));
+    followers.iter().for_each(|&node| group.world.enter(node, |host| host.lost(leader)));
+    group.run_for(SECOND);
+    // Each in turn gives the leader up by mistake, and so has no loyalty left in openraft when the other does.
+    for &node in followers.iter().cycle().take(4) {
+        group.world.cut(&[leader], &[node]);
+        group.run_for(2 * SECOND);
+        group.world.heal();
+        group.run_for(2 * SECOND);
+    }
+    assert_eq!((group.wait_for_health(), group.status(leader).term), (leader, term));
 }
 
 #[test]
