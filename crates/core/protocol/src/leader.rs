@@ -126,11 +126,12 @@ impl LogClient {
     {
         let deadline = Instant::now() + timeout;
         loop {
+            let mut news = self.0.leader.subscribe();
             let answer = self.ask_once(call, deadline - Instant::now()).await;
             if answer.is_ok() || Instant::now() + SEARCH_PAUSE >= deadline {
                 return answer;
             }
-            sleep(SEARCH_PAUSE).await;
+            let _ = tokio::time::timeout(SEARCH_PAUSE, news.changed()).await;
         }
     }
 

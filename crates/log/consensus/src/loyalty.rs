@@ -61,7 +61,7 @@ pub(crate) async fn watch_leaders(node: &Node, copy: &LocalCopy, raft: &Raft) ->
     loop {
         let followed = node.contacts.lock().loyalty.leader();
         let Some((leader, silence)) = followed else {
-            sleep(LOOK_PAUSE).await;
+            node.contact_made.notified().await;
             continue;
         };
         let left = STEADY_LOYALTY.checked_sub(silence).filter(|left| !left.is_zero());

@@ -14,6 +14,7 @@ mod growth;
 mod half_dead;
 mod large;
 mod late_machines;
+mod lost_leader;
 mod majority;
 mod members;
 mod narrowing;

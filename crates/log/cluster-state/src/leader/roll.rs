@@ -24,8 +24,8 @@ const DEGRADED_AFTER_MS: u64 = 2_000;
 const DEAF_AFTER_MS: u64 = 5_000;
 /// A silence between two heartbeats adds no more than this to those times.
 const UNWELL_STEP_MS_MAX: u64 = 500;
-/// No follower campaigns until its leader has been silent for this long.
-const ELECTION_MS_MIN: u64 = 550;
+/// A leader that has lost an election has died, or has been silent for about this long.
+const ELECTION_MS: u64 = 550;
 /// The cluster is at rest once no job, no placement and no heartbeat has brought anything new for this long.
 const REST_AFTER_MS: u64 = 5_000;
 /// A smaller cluster never rests. It has little to save, and may have no replicas to cover for a failure that is seen late.
@@ -329,7 +329,7 @@ impl Roll {
 
     /// The last leader's silence began before the election. Its cells should not wait for the same silence twice.
     pub(super) fn silence_ms(&self, node: NodeId, now_ms: u64) -> u64 {
-        let earlier_ms = if self.predecessor == Some(node) { ELECTION_MS_MIN } else { 0 };
+        let earlier_ms = if self.predecessor == Some(node) { ELECTION_MS } else { 0 };
         match self.heard(node) {
             Some(heard) => heard.silence_ms(now_ms),
             None => now_ms.saturating_sub(self.since_ms) + earlier_ms,
