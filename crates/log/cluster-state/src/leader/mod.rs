@@ -21,6 +21,7 @@ mod rosters;
 mod spread;
 mod stragglers;
 mod survey;
+mod trailing;
 mod waiters;
 mod waits;
 

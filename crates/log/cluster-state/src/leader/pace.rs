@@ -196,7 +196,9 @@ impl Pace<'_> {
     /// From when another job would find the cells of the urgent `measure` free by the time it reached them.
     fn free_ms(self, cluster_state: &ClusterState, measure: LayoutId, pause_ms: u64) -> u64 {
         let graph = cluster_state.graph(measure);
-        let slack_ms = if self.wants_slack { 2 * graph.typical(|timing| timing.busy_ms) } else { 0 };
+        let for_trailing = self.roll.and_then(|roll| roll.stragglers.rests_percent.get(&measure).copied());
+        let rest_percent = if self.wants_slack { Some(100) } else { for_trailing };
+        let slack_ms = rest_percent.map_or(0, |percent| graph.typical(|timing| timing.busy_ms) * (100 + percent) / 100);
         free_ms(
             cluster_state,
             measure,

@@ -289,6 +289,7 @@ impl Roll {
     pub fn review_stragglers(&mut self, cluster_state: &ClusterState, now_ms: u64) {
         let survey = Survey::new(cluster_state, self, now_ms);
         let (lags, starved, redoing) = (survey.lags(), survey.starved(), survey.redoing());
+        self.stragglers.rests_percent = survey.rests_percent();
         self.stragglers.review_starved(&starved, cluster_state.placement_state.members.len(), now_ms);
         self.stragglers.review(&lags, cluster_state.placement_state.members.len(), now_ms);
         self.stopping.retain(|_, &mut (_, until_ms)| now_ms < until_ms);

@@ -54,6 +54,8 @@ const QUARANTINED_MS: [u64; 3] = [60_000, 240_000, 960_000];
 const LARGE_CELL_BYTES: u64 = 32 << 20;
 /// Nor is it slow while such cells grow by this part between two judgements. A bulk load goes as fast as each cell's faster replica.
 const BULK_GROWTH_SHARE: u64 = 128;
+/// A replica of such a cell that lacks no more than this keeps pace, although it gains nothing: it is helped only so far.
+const NEAR_MS: u64 = 4_000;
 /// To try a node with a cell of this size costs the others so much that it is quarantined for the longest time at once.
 const DEAR_CELL_BYTES: u64 = 256 << 20;
 
@@ -69,6 +71,8 @@ pub(super) struct Lag {
     is_loading: bool,
     /// Whether a new checkpoint would bring it level sooner than its replay.
     is_far_behind: bool,
+    /// Whether it has loaded, and lacks no more than [`NEAR_MS`] of results.
+    is_near: bool,
     /// Whether it is a loaded cell, and its node keeps up in more of the graph's cells than it is behind in.
     is_exception: bool,
     /// Whether it would gain by a slower pace, and its cell is short of a replica until it has.
@@ -93,6 +97,8 @@ pub(super) struct Stragglers {
     /// The measures with a replica that is far behind, and none that is loading.
     leaping: BTreeSet<LayoutId>,
     wants_slack: bool,
+    /// See [`Survey::rests_percent`].
+    pub rests_percent: BTreeMap<LayoutId, u64>,
 }
 
 /// A period during which a node is behind in one assignment.
@@ -102,6 +108,8 @@ struct Spell {
     /// By how much that has been put off, as it was loading a large cell.
     excused_ms: u64,
     seen_ms: u64,
+    /// When it was last seen loading.
+    loaded_ms: u64,
     /// Its best standing so far.
     best: Option<i128>,
     /// When it is judged next, and the standing that it must beat then: its best as of the last time. A slow copy leaps
@@ -234,6 +242,7 @@ impl Spell {
             since_ms: now_ms,
             excused_ms: 0,
             seen_ms: now_ms,
+            loaded_ms: 0,
             best: None,
             due_ms,
             bar: None,
@@ -253,6 +262,11 @@ impl Spell {
     /// Notes that it goes on. Says whether it was due to be judged, and has gained nothing since the last time, with no excuse.
     fn has_stalled(&mut self, lag: &Lag, now_ms: u64) -> bool {
         self.seen_ms = now_ms;
+        // Any copy is near for a moment after it has started from a new checkpoint.
+        self.loaded_ms = if lag.is_loading { now_ms } else { self.loaded_ms };
+        if lag.is_near && lag.cell_bytes >= LARGE_CELL_BYTES && now_ms >= self.loaded_ms + LOADING_MS {
+            *self = Self::new(lag, now_ms);
+        }
         self.best = self.best.max(Some(lag.standing).filter(|_| now_ms >= self.since_ms + LOADING_MS));
         if now_ms < self.due_ms {
             return false;
@@ -364,6 +378,7 @@ impl Survey<'_> {
                 cell_bytes,
                 is_loading,
                 is_far_behind: policy.every_batch && reached < long_past,
+                is_near: !is_loading && reached >= results.newest_at(self.now_ms.saturating_sub(NEAR_MS)),
                 is_exception: false,
                 wants_slack: policy.every_batch && doing.len() < policy.copies,
                 // With half of its margin to spare, it is sure to make the next checkpoint itself, which then waits for it.
@@ -410,6 +425,7 @@ impl Survey<'_> {
                 is_loading: Some(lacked) == wanted[0],
                 is_exception: false,
                 is_far_behind: false,
+                is_near: false,
                 wants_slack: false,
                 is_catching_up: Some(lacked) == wanted[0] && self.has_large_chains(assignment.measure),
             })
@@ -447,6 +463,7 @@ mod tests {
                 is_loading: second < loading_s,
                 is_exception,
                 is_far_behind: false,
+                is_near: second >= loading_s && standing(second) >= -4,
                 wants_slack: true,
                 is_catching_up: true,
             };
@@ -497,6 +514,7 @@ mod tests {
             cell_bytes: 25 << 20,
             is_loading,
             is_far_behind,
+            is_near: false,
             is_exception: false,
             wants_slack: true,
             is_catching_up: true,
@@ -524,6 +542,12 @@ mod tests {
     fn a_node_that_falls_behind_in_a_bulk_load_of_large_cells_is_judged_only_afterwards() {
         let cell_bytes = |second: u64| (100 + 2 * second.min(600)) << 20;
         assert!((600..640).contains(&follow_cell(0..1, (cell_bytes, 0, false), |_| -7).0[0]));
+    }
+
+    #[test]
+    fn a_large_replica_that_stays_near_keeps_its_cell_until_it_falls_back() {
+        let standing = |second: u64| if second < 1_000 { -2 - i128::from(second % 3) } else { 996 - i128::from(second) };
+        assert!((1_030..1_040).contains(&follow_cell(0..1, (|_| 1 << 30, 0, false), standing).0[0]));
     }
 
     #[test]

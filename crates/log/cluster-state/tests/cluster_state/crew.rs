@@ -20,6 +20,10 @@ pub struct Crew {
     pub down: BTreeSet<NodeId>,
     /// Nodes whose cells never catch up, as when their replays need a cell that has stopped.
     pub behind: BTreeSet<NodeId>,
+    /// Nodes whose cells have loaded, and lack so many batches.
+    pub trailing: BTreeMap<NodeId, u64>,
+    /// Whether the leader adds and drops replicas, and looks for stragglers.
+    pub reviews_replicas: bool,
     pub degraded: BTreeSet<NodeId>,
     /// Nodes that never get a pending checkpoint. While there are any, the leader looks for stragglers.
     pub slow_keepers: BTreeSet<NodeId>,
@@ -53,6 +57,8 @@ impl Crew {
             roll: Roll::new(1, None, 0),
             down: BTreeSet::new(),
             behind: BTreeSet::new(),
+            trailing: BTreeMap::new(),
+            reviews_replicas: false,
             degraded: BTreeSet::new(),
             slow_keepers: BTreeSet::new(),
             slow_cell: None,
@@ -95,8 +101,14 @@ impl Crew {
     }
 
     fn lead(&mut self) {
-        if !self.slow_keepers.is_empty() {
-            self.roll.review_stragglers(&self.bench.cluster_state, self.bench.now_ms);
+        let Bench { cluster_state, plan, now_ms } = &self.bench;
+        if self.reviews_replicas || !self.slow_keepers.is_empty() {
+            self.roll.review_stragglers(cluster_state, *now_ms);
+        }
+        if self.reviews_replicas
+            && let Some(command) = self.roll.review_replicas(cluster_state, plan, *now_ms)
+        {
+            self.bench.commit(command);
         }
         let survey = Survey::new(&self.bench.cluster_state, &self.roll, self.bench.now_ms);
         let mut moves = survey.rescues();
@@ -113,16 +125,20 @@ impl Crew {
     /// What `node` would say now.
     pub fn heartbeat(&mut self, node: NodeId) -> DatedHeartbeat {
         let (cluster_state, now_ms) = (&self.bench.cluster_state, self.bench.now_ms);
-        let before = self.begun_ms.remove(&node).unwrap_or_default();
+        let mut before = self.begun_ms.remove(&node).unwrap_or_default();
         let mut wanted = Vec::new();
         for (&measure, placement) in &cluster_state.placement().measures {
             let own = |lists: &[Vec<NodeId>], batch| -> Vec<Holding> {
                 let cells = (0..).map(CellId).zip(lists).filter(|(_, nodes)| nodes.contains(&node));
                 cells.map(|(cell, _)| Holding { measure, cell, batch }).collect()
             };
-            wanted.extend(
-                own(&placement.replica_nodes, cluster_state.newest(measure)).into_iter().map(|held| (true, held)),
-            );
+            let cells = own(&placement.replica_nodes, cluster_state.newest(measure));
+            for held in cells.iter().filter(|_| self.reviews_replicas) {
+                // It need not load again for each batch.
+                let same = before.iter().find(|&(&(is_run, it), _)| is_run && it == Holding { batch: it.batch, ..*held });
+                same.map(|(_, &at_ms)| at_ms).and_then(|at_ms| before.insert((true, *held), at_ms));
+            }
+            wanted.extend(cells.into_iter().map(|held| (true, held)));
             let comes = |held: &Holding| {
                 let is_slow = self.slow_keepers.contains(&node) && self.slow_cell.is_none_or(|it| it == held.cell);
                 !self.empty_handed.contains(&node) && (!is_slow || held.batch == placement.stable.batch)
@@ -140,7 +156,9 @@ impl Crew {
                 .map(|(key, _)| key.1)
                 .collect()
         };
-        let (running, keeping) = (if self.behind.contains(&node) { Vec::new() } else { done(true) }, done(false));
+        let (mut running, keeping) = (if self.behind.contains(&node) { Vec::new() } else { done(true) }, done(false));
+        let lacking_count = self.trailing.get(&node).copied().unwrap_or(0);
+        running.iter_mut().for_each(|cell| cell.batch.0 = cell.batch.0.saturating_sub(lacking_count));
         self.begun_ms.insert(node, begun);
         let heartbeat = Heartbeat {
             node,

@@ -22,6 +22,7 @@ mod precedence;
 mod producers;
 mod quotas;
 mod reclaim;
+mod replicas;
 mod resilience;
 mod restore;
 mod results;
