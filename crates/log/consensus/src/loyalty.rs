@@ -79,7 +79,8 @@ pub(crate) async fn watch_leaders(node: &Node, copy: &LocalCopy, raft: &Raft) ->
         if has_gone && vote.committed && vote.leader_id.node_id == leader.0 {
             node.contacts.lock().loyalty.ended_at = Some(Instant::now());
             // That a leader hands over to another ends openraft's own loyalty, for the rest of the term.
-            let _or_it_has_stopped = raft.handle_transfer_leader(TransferLeaderRequest::new(vote, leader.0, None)).await;
+            let _or_it_has_stopped =
+                raft.handle_transfer_leader(TransferLeaderRequest::new(vote, leader.0, None)).await;
             node.loyalty_ended.notify_one();
         }
     }

@@ -130,7 +130,9 @@ async fn append(node: Arc<Node>, Append(request, line): Append) -> Option<Append
             return matches!(refusal, Refusal::TooOld).then_some(AppendReply { outcome, is_recovered: false });
         }
         // Noted on arrival: a follower that waits for its own disk has no reason to doubt the leader.
-        node.contacts.lock().heard_leader(NodeId(leader.leader_id.node_id), request.leader_commit.map_or(0, |id| id.index));
+        node.contacts
+            .lock()
+            .heard_leader(NodeId(leader.leader_id.node_id), request.leader_commit.map_or(0, |id| id.index));
         node.contact_made.notify_waiters();
     }
     let (is_new_leader, has_entries) = (request.vote != vote, !request.entries.is_empty());

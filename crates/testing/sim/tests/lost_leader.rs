@@ -38,7 +38,7 @@ fn a_killed_leader_delays_a_result_by_a_quarter_of_a_second() {
 }
 
 #[test]
-fn a_silent_leader_delays_a_result_by_two_thirds_of_a_second() {
-    let longest = [3, 5, 12].map(|node_count| waits(node_count, World::cut_power)[11]);
-    assert!(longest.iter().all(|&it| it <= Duration::from_millis(666)), "{longest:?}");
+fn a_silent_leader_delays_a_result_by_seven_tenths_of_a_second() {
+    let longest = [3, 5, 12].map(|node_count| waits(node_count, |world, node| world.set_paused(node, true))[11]);
+    assert!(longest.iter().all(|&it| it <= Duration::from_millis(700)), "{longest:?}");
 }

@@ -9,6 +9,7 @@ mod lines;
 mod planner;
 pub(super) mod repacking;
 pub(super) mod replicas;
+mod spare_keeper;
 mod third_replica;
 
 use std::cell::LazyCell;

@@ -14,7 +14,7 @@ use super::{DiskWatch, Survey};
 use crate::ClusterState;
 
 /// A node that has not been heard for this long is not counted on. Health must tell of a fault within two seconds.
-const SILENT_MS: u64 = 1_200;
+pub(super) const SILENT_MS: u64 = 1_200;
 /// A heartbeat proves nothing once the beacon that it quotes is this old. It allows for the beacon's way down as well.
 const PROOF_AGE_MS_MAX: u64 = 1_800;
 /// A node is degraded once it has said so for this long. One that was cut off from all the others, or had no leader to
@@ -289,7 +289,8 @@ impl Roll {
     pub fn review_stragglers(&mut self, cluster_state: &ClusterState, now_ms: u64) {
         let survey = Survey::new(cluster_state, self, now_ms);
         let (lags, starved, redoing) = (survey.lags(), survey.starved(), survey.redoing());
-        self.stragglers.rests_percent = survey.rests_percent();
+        (self.stragglers.rests_percent, self.stragglers.awaiting) =
+            (survey.rests_percent(), survey.awaiting_replicas());
         self.stragglers.review_starved(&starved, cluster_state.placement_state.members.len(), now_ms);
         self.stragglers.review(&lags, cluster_state.placement_state.members.len(), now_ms);
         self.stopping.retain(|_, &mut (_, until_ms)| now_ms < until_ms);

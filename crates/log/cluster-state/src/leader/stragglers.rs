@@ -31,6 +31,8 @@ const LOADING_ALONE: i128 = i128::MIN;
 /// That is about twice what it takes to save, copy and load one.
 const LEAP_MS: u64 = 2_500;
 const LEAP_BYTES_PER_MS: u64 = 25 << 10;
+/// So many are made in that time for a copy that is away, as it has no replay to lose.
+const AWAITED_CHECKPOINTS_PER_LEAP: u64 = 6;
 /// A copy must gain something within this many times the longest that a job may take.
 const PATIENCE_JOBS: u64 = 3;
 /// The time that a checkpoint replica has to fetch and sync one checkpoint.
@@ -99,6 +101,8 @@ pub(super) struct Stragglers {
     wants_slack: bool,
     /// See [`Survey::rests_percent`].
     pub rests_percent: BTreeMap<LayoutId, u64>,
+    /// See [`Survey::awaiting_replicas`]. Their checkpoints follow each other closely, so that the replica has little to replay.
+    pub awaiting: BTreeSet<LayoutId>,
 }
 
 /// A period during which a node is behind in one assignment.
@@ -141,6 +145,8 @@ impl Stragglers {
         self.catching_up = lags.iter().filter(|lag| lag.is_catching_up).map(|lag| lag.assignment.measure).collect();
         let measures = |is_such: fn(&&Lag) -> bool| lags.iter().filter(is_such).map(|lag| lag.assignment.measure);
         let loading = BTreeSet::from_iter(measures(|lag| lag.is_loading && lag.is_catching_up));
+        self.catching_up.extend(&self.awaiting);
+        self.awaiting.retain(|measure| !loading.contains(measure));
         self.behind = measures(|lag| lag.assignment.task == Task::Run && lag.cell_bytes >= LARGE_CELL_BYTES).collect();
         self.leaping = measures(|lag| lag.is_far_behind).filter(|measure| !loading.contains(measure)).collect();
         for lag in lags {
@@ -207,7 +213,7 @@ impl Stragglers {
         [Task::Run, task].iter().any(|&task| self.quarantines.get(&(node, task)).is_some_and(|it| now_ms < it.until_ms))
     }
 
-    /// Whether a replica of a cell of `measure`, or of a large checkpoint, was behind at the last review.
+    /// Whether a replica of a cell of `measure`, or of a large checkpoint, was behind or awaited at the last review.
     pub fn is_catching_up(&self, measure: LayoutId) -> bool {
         self.catching_up.contains(&measure)
     }
@@ -218,7 +224,8 @@ impl Stragglers {
 
     /// Whether a replica of `measure` should get a new checkpoint to start from, after so much work since the last.
     pub fn wants_leap(&self, measure: LayoutId, cell_bytes: u64, work_ms: u64) -> bool {
-        self.leaping.contains(&measure) && work_ms >= leap_ms(cell_bytes)
+        (self.leaping.contains(&measure) && work_ms >= leap_ms(cell_bytes))
+            || (self.awaiting.contains(&measure) && work_ms >= leap_ms(cell_bytes) / AWAITED_CHECKPOINTS_PER_LEAP)
     }
 
     pub fn want_slack(&self) -> bool {
@@ -546,7 +553,8 @@ mod tests {
 
     #[test]
     fn a_large_replica_that_stays_near_keeps_its_cell_until_it_falls_back() {
-        let standing = |second: u64| if second < 1_000 { -2 - i128::from(second % 3) } else { 996 - i128::from(second) };
+        let standing =
+            |second: u64| if second < 1_000 { -2 - i128::from(second % 3) } else { 996 - i128::from(second) };
         assert!((1_030..1_040).contains(&follow_cell(0..1, (|_| 1 << 30, 0, false), standing).0[0]));
     }
 

@@ -7,7 +7,7 @@ use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId, NodeId};
 use roundhouse_protocol::{CellFailure, Holding, Starvation};
 
 use super::Roll;
-use super::roll::Heard;
+use super::roll::{Heard, SILENT_MS};
 use super::spread::Spread;
 use crate::placement::member::Member;
 use crate::{Assignment, ClusterState, Command, Limits, Task};
@@ -70,7 +70,12 @@ impl<'a> Survey<'a> {
         // While most are heard, the trouble is not on the leader's side: a rack or a zone is gone, and may stay away.
         survey.rescue_slack_ms = patience_if_over(2).min(UPHEAVAL_PATIENCE_MS_PER_MEMBER * member_count);
         let workers = placement_state.members.keys().copied().filter(|&node| placement_state.is_worker(node));
-        let working = Spread::of(placement_state, workers.clone().filter(|&node| survey.is_trusted(node, Task::Keep)));
+        // Where no other node could keep a silent one's checkpoints, to wait for it only gives it more to replay.
+        let has_others = workers.clone().count() > placement_state.replicas;
+        let is_working = |&node: &NodeId| {
+            survey.is_trusted(node, Task::Keep) && (has_others || roll.silence_ms(node, now_ms) < SILENT_MS)
+        };
+        let working = Spread::of(placement_state, workers.clone().filter(is_working));
         survey.least = Spread::least(Spread::of(placement_state, workers), working, placement_state.replicas);
         survey
     }
@@ -231,7 +236,8 @@ impl<'a> Survey<'a> {
         let mut keeps = (0..cell_count).map(|number| Assignment { measure, task: Task::Keep, number });
         let is_saved = |assignment| {
             let copies = self.holders_where(assignment, |node| self.keeps(node, assignment, batch));
-            self.is_enough(assignment, &copies) || self.is_all_that_can_be(assignment, batch, &copies)
+            (self.is_enough(assignment, &copies) || self.is_all_that_can_be(assignment, batch, &copies))
+                && !self.is_about_to_save(assignment, batch)
         };
         keeps.all(is_saved).then_some(batch)
     }

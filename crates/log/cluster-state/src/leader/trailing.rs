@@ -34,10 +34,12 @@ impl Survey<'_> {
     /// The same for each cell in which `node` trails. One that it is still loading would gain nothing.
     fn rests_for(&self, node: NodeId) -> impl Iterator<Item = (LayoutId, u64)> {
         let cluster_state = self.cluster_state;
-        let cells = || cluster_state.placement_state.members[&node].assignments.iter().filter(|it| it.task == Task::Run);
+        let cells =
+            || cluster_state.placement_state.members[&node].assignments.iter().filter(|it| it.task == Task::Run);
         let mut held_bytes = BTreeMap::<_, u64>::new();
         for cell in cells() {
-            *held_bytes.entry(cell.measure).or_default() += cluster_state.layout_state(cell.measure).needs.settled_bytes();
+            *held_bytes.entry(cell.measure).or_default() +=
+                cluster_state.layout_state(cell.measure).needs.settled_bytes();
         }
         cells().filter(move |it| held_bytes[&it.measure] >= HELD_BYTES_MIN).filter_map(move |&cell| {
             let (reached, heard_ms) = (self.reached(node, cell)?, self.roll.heard(node)?.at_ms);

@@ -106,6 +106,7 @@ impl Crew {
             self.roll.review_stragglers(cluster_state, *now_ms);
         }
         if self.reviews_replicas
+            && Survey::new(cluster_state, &self.roll, *now_ms).rescues().is_empty()
             && let Some(command) = self.roll.review_replicas(cluster_state, plan, *now_ms)
         {
             self.bench.commit(command);
@@ -135,7 +136,8 @@ impl Crew {
             let cells = own(&placement.replica_nodes, cluster_state.newest(measure));
             for held in cells.iter().filter(|_| self.reviews_replicas) {
                 // It need not load again for each batch.
-                let same = before.iter().find(|&(&(is_run, it), _)| is_run && it == Holding { batch: it.batch, ..*held });
+                let same =
+                    before.iter().find(|&(&(is_run, it), _)| is_run && it == Holding { batch: it.batch, ..*held });
                 same.map(|(_, &at_ms)| at_ms).and_then(|at_ms| before.insert((true, *held), at_ms));
             }
             wanted.extend(cells.into_iter().map(|held| (true, held)));

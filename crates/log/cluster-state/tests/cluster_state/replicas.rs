@@ -1,8 +1,10 @@
 //! The third replica of a large graph, and the pace of batches while a replica trails.
 
+use std::collections::BTreeSet;
+
 use roundhouse_cluster_state::leader::{Pace, Turn};
 use roundhouse_cluster_state::{Answer, Closing, Command, Limits, Move, Task};
-use roundhouse_model::{FormatVersion, NodeId};
+use roundhouse_model::{FormatVersion, LayoutId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_protocol::Finished;
@@ -15,7 +17,9 @@ const JOB_MS: u32 = 100;
 fn start(node_count: u32, replicas: Option<usize>, format: FormatVersion) -> Crew {
     let mut crew = Crew::new(Cluster { memory_bytes: 8 << 30, replicas, ..Cluster::of_size(node_count) }, MIB);
     crew.bench.commit(Command::Limit(Limits::default()));
-    crew.bench.plan = roundhouse_plan::Plan::new(&Cluster { checkpoint_every_bytes: None, ..crew.bench.plan.cluster().clone() }).unwrap();
+    crew.bench.plan =
+        roundhouse_plan::Plan::new(&Cluster { checkpoint_every_bytes: None, ..crew.bench.plan.cluster().clone() })
+            .unwrap();
     crew.bench.commit(Command::Upgrade(format));
     crew.reviews_replicas = true;
     crew
@@ -23,13 +27,16 @@ fn start(node_count: u32, replicas: Option<usize>, format: FormatVersion) -> Cre
 
 /// Runs jobs of `job_ms` one after another for `seconds`, which leave cells of `cell_bytes`.
 fn work(crew: &mut Crew, seconds: u32, job_ms: u32, cell_bytes: u64) {
-    for _ in 0..seconds * 1_000 / job_ms {
-        crew.bench.save(delete(MATCHING)).unwrap();
-        let closing = Closing { joining: vec![MATCHING], ..Closing::default() };
-        let Answer::Closed(Ok(batch)) = crew.bench.commit(Command::Close(closing)) else { panic!("no batch closes") };
-        crew.run_ms(job_ms.into());
-        crew.bench.commit(Command::Publish(Finished { busy_ms: job_ms, ..report(MATCHING, batch, cell_bytes) }));
-    }
+    (0..seconds * 1_000 / job_ms).for_each(|_| job(crew, job_ms, cell_bytes, Vec::new()));
+}
+
+/// One such job, which ends in a checkpoint if the matching is among the `early` graphs.
+fn job(crew: &mut Crew, job_ms: u32, cell_bytes: u64, early: Vec<LayoutId>) {
+    crew.bench.save(delete(MATCHING)).unwrap();
+    let closing = Closing { joining: vec![MATCHING], early, ..Closing::default() };
+    let Answer::Closed(Ok(batch)) = crew.bench.commit(Command::Close(closing)) else { panic!("no batch closes") };
+    crew.run_ms(job_ms.into());
+    crew.bench.commit(Command::Publish(Finished { busy_ms: job_ms, ..report(MATCHING, batch, cell_bytes) }));
 }
 
 fn replica_nodes(crew: &Crew) -> &[Vec<NodeId>] {
@@ -97,10 +104,54 @@ fn the_cells_of_a_lost_node_are_not_rebuilt_if_they_had_three_replicas() {
     crew.moves.clear();
     work(&mut crew, 17, JOB_MS, 100 * MIB);
     let is_new_cell = |step: &Move| matches!(step, Move::Give(_, it) if (it.measure, it.task) == (MATCHING, Task::Run));
-    assert!(!crew.moves.iter().take_while(|it| !matches!(it, Move::NoteBalance(_))).any(is_new_cell), "{:?}", crew.moves);
+    assert!(
+        !crew.moves.iter().take_while(|it| !matches!(it, Move::NoteBalance(_))).any(is_new_cell),
+        "{:?}",
+        crew.moves
+    );
     work(&mut crew, 10, JOB_MS, 100 * MIB);
     assert_eq!(counts(&crew), [2, 2]);
     assert!(!replica_nodes(&crew).concat().contains(&lost));
+}
+
+/// How many checkpoints become stable in the 4.5 s after a node with cells has died, while one is ordered whenever the pace wants it.
+fn stable_count_without_a_node(mut crew: Crew) -> usize {
+    work(&mut crew, 5, JOB_MS, 30 * MIB);
+    crew.kill(replica_nodes(&crew)[0][0]);
+    let mut stable = BTreeSet::new();
+    for _ in 0..45 {
+        crew.bench.save(delete(MATCHING)).unwrap();
+        let pace = Pace { roll: Some(&crew.roll), ..Pace::default() };
+        let Turn::Close(Closing { mut early, .. }) = pace.turn(&crew.bench.cluster_state, crew.bench.now_ms + 1_000)
+        else {
+            panic!("no batch is due")
+        };
+        early.retain(|&id| id == MATCHING);
+        job(&mut crew, JOB_MS, 30 * MIB, early);
+        stable.insert(crew.bench.cluster_state.placement().measures[&MATCHING].stable.batch);
+    }
+    stable.len() - 1
+}
+
+#[test]
+fn checkpoints_of_a_large_graph_become_stable_while_one_of_a_few_nodes_is_away() {
+    for node_count in 3..=5 {
+        assert!(stable_count_without_a_node(start(node_count, None, FormatVersion(17))) >= 2, "{node_count} nodes");
+        assert!(stable_count_without_a_node(start(node_count, None, FormatVersion::NEWEST)) >= 2, "{node_count} nodes");
+    }
+}
+
+#[test]
+fn a_fourth_checkpoint_replica_goes_when_a_disk_is_nearly_low() {
+    let mut crew = with_third(5);
+    let counts = |crew: &Crew| {
+        let part = &crew.bench.cluster_state.placement().measures[&MATCHING];
+        BTreeSet::from_iter(part.checkpoint_replicas.iter().map(Vec::len))
+    };
+    assert_eq!(counts(&crew), [4].into());
+    crew.free_bytes.insert(NodeId(4), 6 << 30);
+    work(&mut crew, 5, JOB_MS, 100 * MIB);
+    assert_eq!(counts(&crew), [3].into());
 }
 
 /// How long after a close the next may come.
@@ -120,7 +171,7 @@ fn cells_rest_the_longer_the_further_a_large_replica_trails() {
         work(&mut crew, 5, JOB_MS, cell_bytes);
         pause_ms(&mut crew)
     };
-    assert_eq!([0, 2, 5, 9, 30].map(|count| pause_ms(100 * MIB, count)), [100, 100, 120, 160, 200]);
+    assert_eq!([0, 2, 4, 8, 30].map(|count| pause_ms(100 * MIB, count)), [100, 100, 120, 160, 200]);
     assert_eq!(pause_ms(10 * MIB, 9), 100);
 }
 

@@ -55,7 +55,8 @@ fn a_paused_leader_is_replaced_well_within_two_seconds() {
 
 #[test]
 fn a_killed_leader_is_replaced_at_once_and_a_silent_one_in_half_a_second() {
-    let faults: [(fn(&mut World, NodeId), u64); 2] = [(World::kill, 100), (World::cut_power, 500)];
+    let faults: [(fn(&mut World, NodeId), u64); 2] =
+        [(World::kill, 100), (|world, node| world.set_paused(node, true), 500)];
     for ((strike, gap_ms_max), size) in faults.into_iter().flat_map(|fault| [3, 4, 6].map(|size| (fault, size))) {
         let gap = |seed| {
             let mut group = Group::start(seed, size);
@@ -67,9 +68,10 @@ fn a_killed_leader_is_replaced_at_once_and_a_silent_one_in_half_a_second() {
             group.run_for(Duration::from_millis(seed % 4));
             strike(&mut group.world, old);
             let struck_at = group.world.now();
+            group.run_until(SECOND, |group| group.leader().filter(|&new| new != old)).expect("a new leader");
             group.write(1, 100);
             let gap = group.world.now() - struck_at;
-            group.boot(old);
+            group.reboot(old);
             group.assert_nothing_lost();
             gap
         };

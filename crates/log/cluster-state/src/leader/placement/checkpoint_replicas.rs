@@ -41,12 +41,24 @@ impl Planner<'_> {
             }
             return;
         }
+        let count = survey.keeper_count(assignment.measure);
+        if trusted.len() < count
+            && survey.may_add_keeper(assignment.measure)
+            && (!survey.has_large_chains(assignment.measure) || self.chains_in_transit() < CHAINS_IN_TRANSIT_MAX)
+            && let Some(node) =
+                self.best(assignment, &trusted, Need::Pressing).filter(|&it| survey.is_sound(it, assignment))
+        {
+            return self.give(node, assignment);
+        }
+        let has_spare = count > survey.cluster_state.placement_state.replicas;
+        let is_wanted = |node| has_spare && trusted.len() <= count && trusted.contains(&node);
         let doing = survey.dependable(assignment);
         let pending = survey.cluster_state.pending(assignment.measure);
         let has_pending =
             survey.holders_where(assignment, |node| pending.is_some_and(|batch| survey.keeps(node, assignment, batch)));
         let spare = survey.holders_where(assignment, |node| {
             !self.has_view(node, assignment)
+                && !is_wanted(node)
                 && survey.is_enough(assignment, &without(&doing, node))
                 && (!has_pending.contains(&node) || survey.is_enough(assignment, &without(&has_pending, node)))
         });

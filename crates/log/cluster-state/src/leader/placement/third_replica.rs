@@ -31,9 +31,11 @@ const REST_MS: u64 = 600_000;
 /// How one graph has fared under this leader.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Ease {
-    /// From when it may gain the replica, and its size when that was last put off for growth.
+    /// From when it is at ease, and its size when that was last put off for growth.
     due_ms: u64,
     state_bytes: u64,
+    /// From when it may have the replica back that strain has cost it.
+    rested_ms: u64,
     /// Since when each node has been behind, and the jobs (`None`) have been slow.
     strains: BTreeMap<Option<NodeId>, u64>,
 }
@@ -51,7 +53,8 @@ impl Survey<'_> {
         let ease = |id| {
             let layout_state = cluster_state.layout_state(id);
             let mut ease = self.roll.replicas.eases.get(&id).cloned().unwrap_or_default();
-            let cells = cluster_state.placement_state.assignments().filter(|it| (it.measure, it.task) == (id, Task::Run));
+            let cells =
+                cluster_state.placement_state.assignments().filter(|it| (it.measure, it.task) == (id, Task::Run));
             let behind = cells.flat_map(|cell| {
                 let is_replaying = move |&node: &NodeId| self.is_live(node) && self.reached(node, cell).is_some();
                 self.muster(cell).1.into_iter().filter(is_replaying)
@@ -65,9 +68,10 @@ impl Survey<'_> {
                 ease.state_bytes = layout_state.state_bytes();
             }
             if layout_state.policy.copies > 2 && ease.is_overstrained(now_ms) {
-                ease.due_ms = now_ms + REST_MS;
-            } else if has_grown || !ease.strains.is_empty() {
-                ease.due_ms = ease.due_ms.max(now_ms + EASE_MS);
+                ease.rested_ms = now_ms + REST_MS;
+            }
+            if has_grown || !ease.strains.is_empty() {
+                ease.due_ms = now_ms + EASE_MS;
             }
             (id, ease)
         };
@@ -79,9 +83,15 @@ impl Survey<'_> {
         cluster_state.replicated().filter(is_large).map(ease).collect()
     }
 
+    /// Whether the graph `id` is large, has several replicas, and could take on some more work.
+    pub(super) fn is_at_ease(&self, id: LayoutId) -> bool {
+        self.roll.replicas.eases.get(&id).is_some_and(|it| it.due_ms <= self.now_ms)
+    }
+
     /// Whether the graph `id`, which has two replicas, should get a third if that finds room.
     pub(super) fn wants_third(&self, id: LayoutId) -> bool {
-        self.roll.replicas.eases.get(&id).is_some_and(|it| it.due_ms <= self.now_ms)
+        self.is_at_ease(id)
+            && self.roll.replicas.eases[&id].rested_ms <= self.now_ms
             && self.cluster_state.format() >= FORMAT
             && !self.roll.replicas.gaining.contains(&id)
             && self.has_hands_free()
@@ -94,7 +104,10 @@ impl Survey<'_> {
             Vec::from_iter(cluster_state.replicated().filter(|&id| cluster_state.layout_state(id).policy.copies > 2));
         let is_tight = || {
             let settled = cluster_state.reservations_bytes(Depth::Settled, None, true);
-            cluster_state.members_at_rest().values().any(|it| settled.on(it) > it.quota_bytes() / 100 * KEEPING_PERCENT_MAX)
+            cluster_state
+                .members_at_rest()
+                .values()
+                .any(|it| settled.on(it) > it.quota_bytes() / 100 * KEEPING_PERCENT_MAX)
         };
         if !thirds.is_empty() && self.has_hands_free() && !is_tight() {
             thirds.retain(|&id| {
