@@ -30,6 +30,9 @@ pub(crate) struct Contacts {
     pub handed_over_at: Option<Instant>,
     /// The last leader that did so to this node, with its fault and the time.
     pub predecessor: Option<(NodeId, Frailty, Instant)>,
+    /// When it last took part in a [survey](crate::fitness), and when one last gave it the lead.
+    pub surveyed_at: Option<Instant>,
+    pub chosen_at: Option<Instant>,
     /// How long heartbeats to each node usually take, and when one was last late.
     beats: BTreeMap<NodeId, (Duration, Option<Instant>)>,
 }
@@ -42,7 +45,20 @@ struct Peer {
 impl Contacts {
     pub fn new(own_id: NodeId) -> Self {
         let (peers, leader, loyalty, voted_at, gave_way_at, handed_over_at, predecessor, beats) = Default::default();
-        Self { own_id, peers, leader, loyalty, voted_at, gave_way_at, handed_over_at, predecessor, beats }
+        let (surveyed_at, chosen_at) = (None, None);
+        Self {
+            own_id,
+            peers,
+            leader,
+            loyalty,
+            voted_at,
+            gave_way_at,
+            handed_over_at,
+            predecessor,
+            surveyed_at,
+            chosen_at,
+            beats,
+        }
     }
 
     /// Notes an answer from `node`. Only some answers say whether it has recovered.

@@ -41,6 +41,8 @@ const DOUBT_PAUSE: Duration = Duration::from_secs(1);
 const FAR_PAUSE: Duration = Duration::from_secs(10);
 /// For this long, a node that was unfit to lead does not get the lead back just for being near.
 const DISTRUST: Duration = Duration::from_secs(1_800);
+/// For this long, one that was chosen keeps the lead although it seems far. Heavy writes fill the links of whoever leads.
+const SETTLED: Duration = Duration::from_secs(900);
 
 /// How long the round trips on one link took.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -81,13 +83,20 @@ pub(crate) async fn time_trips(node: Arc<Node>, AskRoundTrips(voters): AskRoundT
     let links = join_all(own_voters.into_iter().filter(|it| *it != host.id() && voters.contains(it)).map(link)).await;
     let has_had_cpu = 2 * host.cpu_time().saturating_sub(cpu_time) > began_at.elapsed();
     let disk = crate::serve::as_candidate(&node).and_then(|life| life.copy).map(|copy| copy.write_times().slowest());
-    let contacts = node.contacts.lock();
+    let mut contacts = node.contacts.lock();
+    contacts.surveyed_at = Some(Instant::now());
     Some(Timings {
         is_busy: has_had_cpu && links.iter().any(|&(_, is_late)| is_late),
         trips: links.into_iter().map(|(link, _)| link).collect(),
         is_able: disk.is_some_and(|slowest| slowest < SLOW_WRITE / FASTER_BY),
         was_unfit: contacts.gave_way_at.max(contacts.handed_over_at).is_some_and(|at| at.elapsed() < DISTRUST),
     })
+}
+
+/// Notes that this node is given the lead. If that follows a survey, it has been found the nearest.
+pub(crate) fn note_handover(node: &Node) {
+    let mut contacts = node.contacts.lock();
+    contacts.chosen_at = contacts.surveyed_at.filter(|at| at.elapsed() < 2 * CALL_TIMEOUT);
 }
 
 /// Hands the lead over whenever another voter would commit far faster.
@@ -133,7 +142,8 @@ async fn agreed_successor(node: &Node) -> Option<(NodeId, Option<Frailty>)> {
         let survey = join_all(heard.map(ask)).await.into_iter().flatten().collect();
         verdicts.push(judge(node.host.id(), &status, &node.settings.listing.present, &survey)?);
     }
-    verdicts.pop()
+    let is_chosen = node.contacts.lock().chosen_at.is_some_and(|at| at.elapsed() < SETTLED);
+    verdicts.pop().filter(|(_, frailty)| frailty.is_some() || !is_chosen)
 }
 
 /// The best voter that does far better in `survey` than the `leader`. One of the `log_nodes` comes before a standby.

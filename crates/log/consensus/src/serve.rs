@@ -178,6 +178,7 @@ pub(crate) fn as_candidate(node: &Node) -> Option<Life> {
 
 async fn take_lead(node: Arc<Node>, TakeLead(request, frailty): TakeLead) -> Option<()> {
     let raft = as_candidate(&node)?.raft?;
+    fitness::note_handover(&node);
     if let Some(frailty) = frailty {
         let from = NodeId(request.from_leader().leader_id.node_id);
         node.contacts.lock().predecessor = Some((from, frailty, Instant::now()));

@@ -124,3 +124,14 @@ fn the_lead_leaves_a_far_zone_once_and_without_a_warning() {
         sim.finish().unwrap();
     });
 }
+
+#[test]
+fn the_lead_moves_only_once_if_whoever_has_it_seems_far() {
+    let (mut sim, old) = started(&Cluster::of_size(3), 1);
+    sim.machines.world.set_distance(old, 10);
+    let successor = until_succeeded(&mut sim, old).1.leader.unwrap();
+    sim.machines.world.set_distance(old, 0);
+    sim.machines.world.set_distance(successor, 10);
+    work(&mut sim, 40 * SECOND);
+    assert_eq!(status(&mut sim).leader, Some(successor));
+}

@@ -253,10 +253,9 @@ impl Survey<'_> {
         let is_done = match assignment.task {
             Task::Keep => self.is_enough(assignment, &doing),
             // The cluster is no worse off than before it began to add a replica.
+            _ if self.roll.replicas.gaining.contains(&assignment.measure) => !doing.is_empty(),
             Task::Run | Task::Relay => {
-                let new_count = usize::from(self.roll.replicas.gaining.contains(&assignment.measure));
-                let copies = self.cluster_state.layout_state(assignment.measure).policy.copies - new_count;
-                doing.len() >= expected.min(copies).max(1)
+                doing.len() >= expected.clamp(1, self.cluster_state.layout_state(assignment.measure).policy.copies)
             }
         };
         let (what, state) = match assignment.task {

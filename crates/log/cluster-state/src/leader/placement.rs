@@ -10,7 +10,6 @@ mod planner;
 pub(super) mod repacking;
 pub(super) mod replicas;
 mod spare_keeper;
-mod third_replica;
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;

@@ -22,8 +22,8 @@ pub struct Crew {
     pub behind: BTreeSet<NodeId>,
     /// Nodes whose cells have loaded, and lack so many batches.
     pub trailing: BTreeMap<NodeId, u64>,
-    /// Whether the leader adds and drops replicas, and looks for stragglers.
-    pub reviews_replicas: bool,
+    /// Whether loaded cells follow each new batch at once, and the leader looks for stragglers.
+    pub is_streaming: bool,
     pub degraded: BTreeSet<NodeId>,
     /// Nodes that never get a pending checkpoint. While there are any, the leader looks for stragglers.
     pub slow_keepers: BTreeSet<NodeId>,
@@ -58,7 +58,7 @@ impl Crew {
             down: BTreeSet::new(),
             behind: BTreeSet::new(),
             trailing: BTreeMap::new(),
-            reviews_replicas: false,
+            is_streaming: false,
             degraded: BTreeSet::new(),
             slow_keepers: BTreeSet::new(),
             slow_cell: None,
@@ -101,15 +101,8 @@ impl Crew {
     }
 
     fn lead(&mut self) {
-        let Bench { cluster_state, plan, now_ms } = &self.bench;
-        if self.reviews_replicas || !self.slow_keepers.is_empty() {
-            self.roll.review_stragglers(cluster_state, *now_ms);
-        }
-        if self.reviews_replicas
-            && Survey::new(cluster_state, &self.roll, *now_ms).rescues().is_empty()
-            && let Some(command) = self.roll.review_replicas(cluster_state, plan, *now_ms)
-        {
-            self.bench.commit(command);
+        if self.is_streaming || !self.slow_keepers.is_empty() {
+            self.roll.review_stragglers(&self.bench.cluster_state, self.bench.now_ms);
         }
         let survey = Survey::new(&self.bench.cluster_state, &self.roll, self.bench.now_ms);
         let mut moves = survey.rescues();
@@ -134,7 +127,7 @@ impl Crew {
                 cells.map(|(cell, _)| Holding { measure, cell, batch }).collect()
             };
             let cells = own(&placement.replica_nodes, cluster_state.newest(measure));
-            for held in cells.iter().filter(|_| self.reviews_replicas) {
+            for held in cells.iter().filter(|_| self.is_streaming) {
                 // It need not load again for each batch.
                 let same =
                     before.iter().find(|&(&(is_run, it), _)| is_run && it == Holding { batch: it.batch, ..*held });

@@ -41,16 +41,16 @@ impl Planner<'_> {
             }
             return;
         }
-        let count = survey.keeper_count(assignment.measure);
+        let count = survey.cluster_state.placement_state.replicas + 1;
         if trusted.len() < count
-            && survey.may_add_keeper(assignment.measure)
+            && survey.wants_spare_keeper(assignment.measure)
             && (!survey.has_large_chains(assignment.measure) || self.chains_in_transit() < CHAINS_IN_TRANSIT_MAX)
             && let Some(node) =
                 self.best(assignment, &trusted, Need::Pressing).filter(|&it| survey.is_sound(it, assignment))
         {
             return self.give(node, assignment);
         }
-        let has_spare = count > survey.cluster_state.placement_state.replicas;
+        let has_spare = survey.keeps_spare_keeper(assignment.measure);
         let is_wanted = |node| has_spare && trusted.len() <= count && trusted.contains(&node);
         let doing = survey.dependable(assignment);
         let pending = survey.cluster_state.pending(assignment.measure);

@@ -348,7 +348,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Gives every cell and relay of `measure` one more node, which must then be `is_roomy`. Says whether all have found one.
+    /// Gives every cell and relay of `measure` a second node, which must then be `is_roomy`. Says whether all have found one.
     pub fn add_replicas(&mut self, measure: LayoutId, is_roomy: impl Fn(&Member) -> bool) -> bool {
         let (survey, placement_state) = (self.survey, &self.survey.cluster_state.placement_state);
         let mut left =
@@ -356,10 +356,7 @@ impl<'a> Planner<'a> {
         // Cells go first, so that a relay can run beside one.
         left.reverse();
         while let Some(assignment) = left.pop() {
-            let holders = placement_state.holders(assignment);
-            if holders.len() != survey.cluster_state.layout_state(measure).policy.copies {
-                return false;
-            }
+            let holders @ &[_] = placement_state.holders(assignment) else { return false };
             let hosts = self.hosts_for(assignment).filter(|&(node, member)| {
                 let mut after = member.clone();
                 after.give(assignment);

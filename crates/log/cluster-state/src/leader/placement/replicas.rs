@@ -2,7 +2,7 @@
 //!
 //! Below eight nodes, every layout is chosen for one replica. On large nodes the second is added afterwards, and catches up
 //! like any new copy, so no result waits for it. It goes again when its node or its quota is nearly full, and before anything is
-//! refused for want of room. So the cluster holds as much as it would without. A large graph may get [a third](super::third_replica) in the same way.
+//! refused for want of room. So the cluster holds as much as it would without.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,11 +12,10 @@ use roundhouse_protocol::Placing;
 
 use super::MOVES_MAX;
 use super::planner::Planner;
-use super::third_replica::{self, Ease};
 use crate::leader::{Roll, Survey};
 use crate::memory::needs::Depth;
 use crate::placement::member::Member;
-use crate::{Assignment, ClusterState, Command, Move, Task};
+use crate::{Assignment, ClusterState, Command, Task};
 
 /// A replica is dropped once its node or its graph's quota is fuller than this.
 const KEEPING_PERCENT_MAX: u64 = 80;
@@ -30,7 +29,6 @@ pub(crate) struct Replicas {
     lacked_ms: BTreeMap<Option<LayoutId>, u64>,
     /// The graphs whose new replicas have yet to catch up for the first time.
     pub gaining: BTreeSet<LayoutId>,
-    pub(super) eases: BTreeMap<LayoutId, Ease>,
 }
 
 impl ClusterState {
@@ -39,11 +37,11 @@ impl ClusterState {
         if self.can_set_replicas() { plan.second_replica(self.staying_members()) } else { SecondReplica::Fixed }
     }
 
-    /// `placing` as it would be without the replicas that its graph, which is to be run by `policy`, starts without.
+    /// `placing` as it would be without a second replica that its graph, which is to be run by `policy`, starts without.
     pub fn for_first_replicas(&self, plan: &Plan, policy: Policy, mut placing: Placing) -> Placing {
-        let count = placing.replica_nodes.iter().map(Vec::len).min().unwrap_or(0);
-        if count > 1 && policy.copies == 1 && self.second_replica(plan) == SecondReplica::Wanted {
-            placing.memory_bytes /= count.min(3) as u64;
+        let had_two = placing.replica_nodes.iter().map(Vec::len).min() >= Some(2);
+        if had_two && policy.copies == 1 && self.second_replica(plan) == SecondReplica::Wanted {
+            placing.memory_bytes /= 2;
             // Each cell prefers the one of its nodes that has the fewest so far.
             let mut counts = BTreeMap::<NodeId, usize>::new();
             for nodes in &mut placing.replica_nodes {
@@ -55,15 +53,15 @@ impl ClusterState {
     }
 
     /// The layouts with several replicas, but for those that graphs are leaving.
-    pub(super) fn replicated(&self) -> impl Iterator<Item = LayoutId> {
+    fn replicated(&self) -> impl Iterator<Item = LayoutId> {
         self.measures()
             .filter(|&id| self.layout_state(id).policy.copies > 1 && self.placement().migration_from(id).is_none())
     }
 
-    /// Whether so many `copies` of `id` take at most `percent` of its quota.
-    pub(super) fn has_quota_for(&self, id: LayoutId, copies: usize, percent: u64) -> bool {
+    /// Whether two replicas of `id` take at most `percent` of its quota.
+    fn has_quota_for_two(&self, id: LayoutId, percent: u64) -> bool {
         let layout_state = self.layout_state(id);
-        let quota_bytes = self.cell_quota_bytes(id, Policy { copies, ..layout_state.policy });
+        let quota_bytes = self.cell_quota_bytes(id, Policy { copies: 2, ..layout_state.policy });
         quota_bytes.is_none_or(|bytes| layout_state.needs.settled_bytes() <= bytes / 100 * percent)
     }
 
@@ -119,7 +117,7 @@ impl Roll {
             || (quota.is_none() && rule == SecondReplica::Wanted && cluster_state.is_shedding())
     }
 
-    /// The entry that adds or drops replicas, if one is due. It is asked for only when no work can be rescued.
+    /// The entry that adds or drops second replicas, if one is due. It is asked for only when no work can be rescued.
     pub fn review_replicas(&mut self, cluster_state: &ClusterState, plan: &Plan, now_ms: u64) -> Option<Command> {
         let rule = Some(cluster_state.second_replica(plan)).filter(|&rule| rule != SecondReplica::Fixed)?;
         let survey = Survey::new(cluster_state, self, now_ms);
@@ -127,21 +125,17 @@ impl Roll {
             it.task == Task::Run && self.replicas.gaining.contains(&it.measure) && !survey.muster(it).1.is_empty()
         };
         let gaining = cluster_state.placement_state.assignments().filter(is_behind).map(|it| it.measure).collect();
-        let eases = survey.eases();
         if cluster_state.replicated().next().is_some() && survey.lacks_room() {
             self.replicas.lacked_ms.insert(None, now_ms);
         }
-        (self.replicas.gaining, self.replicas.eases) = (gaining, eases);
+        self.replicas.gaining = gaining;
         self.replicas.lacked_ms.retain(|_, at_ms| now_ms < *at_ms + REST_MS);
         let survey = Survey::new(cluster_state, self, now_ms);
-        let shedding = survey.shedding(rule);
-        if shedding.is_some() || rule != SecondReplica::Wanted {
-            return shedding;
+        let command = survey.shedding(rule).or_else(|| (rule == SecondReplica::Wanted).then(|| survey.gaining())?);
+        if let Some(Command::SetReplicas(measures, 2, _)) = &command {
+            self.replicas.gaining.extend(measures);
         }
-        let (measures, copies, moves) = (survey.gaining(2, GAINING_PERCENT_MAX))
-            .or_else(|| survey.gaining(3, third_replica::GAINING_PERCENT_MAX))?;
-        self.replicas.gaining.extend(&measures);
-        Some(Command::SetReplicas(measures, copies, moves))
+        command
     }
 }
 
@@ -169,26 +163,23 @@ impl Survey<'_> {
             rule == SecondReplica::Unwanted
                 || cluster_state.is_dropped(id)
                 || self.has_lacked_room(id)
-                || !cluster_state.has_quota_for(id, 2, KEEPING_PERCENT_MAX)
+                || !cluster_state.has_quota_for_two(id, KEEPING_PERCENT_MAX)
         }));
         // A node may be full only for as long as it has both layouts of a move.
         if measures.is_empty() && !cluster_state.is_moving() && cluster_state.replicated().next().is_some() {
             measures = cluster_state.in_the_way();
         }
-        let (measures, copies) = if measures.is_empty() { (self.spare_thirds(), 2) } else { (measures, 1) };
-        (!measures.is_empty()).then(|| Command::SetReplicas(measures, copies, Vec::new()))
+        (!measures.is_empty()).then(|| Command::SetReplicas(measures, 1, Vec::new()))
     }
 
-    /// The graphs that can go up by one to so many `copies`, and fill no node or quota beyond `percent`, with that count and their moves.
-    fn gaining(&self, copies: usize, percent: u64) -> Option<(Vec<LayoutId>, usize, Vec<Move>)> {
+    fn gaining(&self) -> Option<Command> {
         let cluster_state = self.cluster_state;
         let is_due = |&id: &LayoutId| {
             let layout_state = cluster_state.layout_state(id);
-            layout_state.policy.copies + 1 == copies
-                && (copies == 2 || self.wants_third(id))
+            layout_state.policy.copies == 1
                 && layout_state.policy.every_batch
                 && cluster_state.can_export(id)
-                && cluster_state.has_quota_for(id, copies, percent)
+                && cluster_state.has_quota_for_two(id, GAINING_PERCENT_MAX)
                 && !self.has_lacked_room(id)
         };
         let mut due = Vec::from_iter(cluster_state.graphs().filter(is_due));
@@ -199,10 +190,10 @@ impl Survey<'_> {
         due.sort_by_key(|&id| cluster_state.layout_state(id).state_bytes());
         let (mut planner, mut measures) = (Planner::new(self), Vec::new());
         let settled = cluster_state.reservations_bytes(Depth::Settled, None, true);
-        let is_roomy = |member: &Member| settled.on(member) <= member.quota_bytes() / 100 * percent;
+        let is_roomy = |member: &Member| settled.on(member) <= member.quota_bytes() / 100 * GAINING_PERCENT_MAX;
         let keeps_spare_room = |command: &[LayoutId], moves: &[_]| {
             let mut trial = cluster_state.without_producers();
-            trial.set_replicas(command, copies, moves);
+            trial.set_replicas(command, 2, moves);
             !trial.takes_spare_room(&settled.clone().grown_by_one_in(4))
         };
         for id in due {
@@ -219,6 +210,6 @@ impl Survey<'_> {
                 break;
             }
         }
-        (!measures.is_empty()).then_some((measures, copies, planner.moves))
+        (!measures.is_empty()).then_some(Command::SetReplicas(measures, 2, planner.moves))
     }
 }

@@ -1,7 +1,7 @@
-//! Keeping checkpoints coming on a few large nodes while one of them is away.
+//! Keeping a large graph's checkpoints coming while one of a few nodes is away.
 //!
-//! There every node keeps most of a graph's checkpoints, so none became stable while any node was away, and each that returned had
-//! more to replay than the last. A fourth checkpoint replica lets any three make one stable. See journal/third-replica.md.
+//! There every node keeps most of the checkpoints, so none would become stable, and each node that returned would have more to
+//! replay than the last. With a fourth checkpoint replica, any three make one stable. See journal/overlapping-faults.md.
 
 use std::collections::BTreeSet;
 
@@ -10,19 +10,31 @@ use roundhouse_model::{Batch, LayoutId};
 use crate::leader::Survey;
 use crate::{Assignment, Task};
 
-/// It is added if every disk could then take the graph so many more times before it is nearly low.
+/// Among more nodes, two faults seldom meet in one cell. And a smaller graph is replayed within a second.
+const NODES_MAX: usize = 7;
+const STATE_BYTES_MIN: u64 = 64 << 20;
+/// The fourth is added if every disk could take the graph so many more times before it is nearly low, and dropped once one is.
 const SPARE_STATES: u64 = 4;
 
 impl Survey<'_> {
-    /// On how many nodes the checkpoints of `measure` should stay.
-    pub(super) fn keeper_count(&self, measure: LayoutId) -> usize {
-        let has_spare = self.roll.replicas.eases.contains_key(&measure) && self.have_disks_to_spare(0);
-        self.cluster_state.placement_state.replicas + usize::from(has_spare)
+    /// Whether `measure` is such a graph.
+    fn is_large_on_few(&self, measure: LayoutId) -> bool {
+        let layout_state = self.cluster_state.layout_state(measure);
+        self.cluster_state.placement().nodes.len() <= NODES_MAX
+            && self.cluster_state.is_graph(measure)
+            && layout_state.policy.every_batch
+            && layout_state.policy.copies > 1
+            && layout_state.state_bytes() >= STATE_BYTES_MIN
     }
 
-    /// Whether this is a good time for `measure` to get its spare checkpoint replicas.
-    pub(super) fn may_add_keeper(&self, measure: LayoutId) -> bool {
-        self.is_at_ease(measure)
+    /// Whether `measure` should hold on to a spare checkpoint replica.
+    pub(super) fn keeps_spare_keeper(&self, measure: LayoutId) -> bool {
+        self.is_large_on_few(measure) && self.have_disks_to_spare(0)
+    }
+
+    /// Whether it should be given one.
+    pub(super) fn wants_spare_keeper(&self, measure: LayoutId) -> bool {
+        self.is_large_on_few(measure)
             && self.have_disks_to_spare(SPARE_STATES * self.cluster_state.layout_state(measure).state_bytes())
     }
 
@@ -36,12 +48,8 @@ impl Survey<'_> {
     /// Whether a replica that has caught up is about to make the checkpoint at `batch`. If the others sufficed, it would have to load that.
     pub(in crate::leader) fn is_about_to_save(&self, keep: Assignment, batch: Batch) -> bool {
         let cell = keep.with(Task::Run);
-        self.roll.replicas.eases.contains_key(&keep.measure)
-            && self
-                .muster(cell)
-                .0
-                .into_iter()
-                .any(|node| self.is_at_hand(node) && self.reached(node, cell) < Some(batch))
+        let is_short = |node| self.is_at_hand(node) && self.reached(node, cell) < Some(batch);
+        self.is_large_on_few(keep.measure) && self.muster(cell).0.into_iter().any(is_short)
     }
 
     /// Those of these graphs with a replica whose node is away, and probably about to return.
@@ -49,6 +57,6 @@ impl Survey<'_> {
         let members = self.cluster_state.placement_state.members.iter();
         let away = members.filter(|&(&node, _)| !self.is_at_hand(node) && self.is_trusted(node, Task::Run));
         let cells = away.flat_map(|(_, member)| &member.assignments).filter(|it| it.task == Task::Run);
-        cells.map(|it| it.measure).filter(|measure| self.roll.replicas.eases.contains_key(measure)).collect()
+        cells.map(|it| it.measure).filter(|&measure| self.is_large_on_few(measure)).collect()
     }
 }
