@@ -19,11 +19,11 @@ use roundhouse_conversion::Replay;
 use roundhouse_environment::{Crew, contain_panic};
 use roundhouse_model::{Batch, CellId, FormatVersion, Position, Round, Update, payload};
 use roundhouse_protocol::{
-    CheckpointOrder, Conversion, Finished, Holding, Job, Message, Page, Provenance, Rebuild, Sender, Stage, Stamp,
+    CheckpointOrder, Conversion, Finished, Holding, Job, Message, Page, Rebuild, Sender, Stage, Stamp,
 };
 use roundhouse_rounds::{Cell, EdgeSource, Moment, NameTables, Outcome, Step, while_wanted};
 use roundhouse_store::checkpoint::{Lineage, SavedCell};
-use roundhouse_store::{DiskScratch, History, UndoLog, checkpoint, export, record_edge};
+use roundhouse_store::{DiskScratch, History, UndoLog, export, record_edge};
 use tokio::time::Instant;
 
 use crate::handle::CopyHandle;
@@ -69,7 +69,7 @@ pub(crate) struct RunningCell<'a> {
     /// That of its latest job. All copies must compute and write the same, whichever program runs them.
     format: FormatVersion,
     /// The entry that has closed its latest job, if that runs in a format with timelines.
-    closed_at: Option<Position>,
+    pub(crate) closed_at: Option<Position>,
     /// As of its latest job. See [`Finished::cell_per_change`].
     cell_per_change: u32,
     last_step: Duration,
@@ -251,7 +251,7 @@ impl RunningCell<'_> {
     }
 
     /// The same on the threads of `crew`, if the graph is urgent. `name` is for the [`Stopwatch`].
-    async fn compute_on<T: Send + 'static>(
+    pub(crate) async fn compute_on<T: Send + 'static>(
         &self,
         crew: Crew,
         name: &'static str,
@@ -395,51 +395,6 @@ impl RunningCell<'_> {
         self.stopwatch.lap("peers");
         inbox.insert(peers.partition_point(|&peer| peer < self.id), own);
         inbox
-    }
-
-    /// Writes the cell to the page cache now, and the rest later. A failure is mended by [`checkpoints::keep`].
-    async fn write_checkpoint(&self, job: Job) {
-        let which = Holding { measure: self.handle.measure, cell: self.id, batch: job.batch };
-        let known = match job.checkpoint {
-            _ if self.id != CellId(0) => Some(Provenance::default()),
-            Some(CheckpointOrder { has_sources: false, fingerprint, .. }) => {
-                Some(Provenance { fingerprint, ..Provenance::default() })
-            }
-            // The job says nothing of a checkpoint that was ordered after it.
-            Some(_) | None => None,
-        };
-        let (files, files_max) = (self.shared.checkpoint_files.clone(), self.shared.checkpoint_files_max);
-        // Damage to a lone copy of a chain would spoil all checkpoints that build on it before it is found.
-        let is_lone = self.shared.with_placement(which.measure, |it| it.checkpoint_replicas[self.id.index()].len() < 2);
-        let whole_for = self.shared.sizes_to_save_whole(which.measure);
-        let save = move |State { cell, history, lineage, prover, .. }: &mut State| {
-            lineage.number = lineage.number.wrapping_add(job.checkpoint.is_some().into());
-            let unsaved = checkpoint::unsaved(&mut **cell, history);
-            let is_whole = is_lone || whole_for.contains(&unsaved.whole_bytes);
-            lineage.previous.take_if(|_| is_whole);
-            lineage.period_max = lineage
-                .previous
-                .and_then(|(batch, _)| files.period_max_after(Holding { batch, ..which }, unsaved, files_max));
-            let begin = |write_lock: checkpoints::WriteLock| {
-                let draft = checkpoint::Draft::begin(write_lock.create()?, which, &mut **cell, history, *lineage)?;
-                Ok((write_lock, draft.with_prices(prover.kept())))
-            };
-            let written = files.write_lock(which).map(begin).transpose();
-            lineage.advance(&mut **cell, history);
-            lineage.previous.take_if(|_| is_whole);
-            written
-        };
-        match self.compute_on(Crew::Step, "checkpoint", save).await {
-            Ok(None) => {}
-            Ok(Some((write_lock, draft))) => drop(tokio::spawn(checkpoints::finish_in_turn(
-                self.shared.clone(),
-                write_lock,
-                draft,
-                known,
-                self.closed_at,
-            ))),
-            Err(error) => self.shared.degradation.note_disk_error("writing a checkpoint", &error),
-        }
     }
 }
 

@@ -10,6 +10,7 @@ mod fetch;
 mod files;
 mod kept_views;
 mod leases;
+mod save;
 mod strays;
 mod weigh;
 
