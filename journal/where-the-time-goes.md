@@ -72,6 +72,38 @@ Each row is the calm stream, and one run on other machines or at another hour. S
 - **Jobs without updates copied all prices in every step,** which took as long as the steps. A graph of 16M edges or more now does so only when it is about to rest.
 - **Replicas that were behind** kept checkpoints off, and got their nodes taken for slow. [That has its own note](bugs/large-cells-chase-each-other.md).
 
+## After the fixes of 0.4.0's bugs, and before the work on speed
+
+This is afe359b5 with a new seed, on twelve other such machines. None was replaced or restarted. The load took about 650 s, in which the lead changed 14 times without a fault. The files took 56 bytes an edge in the calm.
+The limits are the same. Each column is one run of 60 s, in which every answer was correct.
+
+| | 40 s after the load: all 516 jobs | its slowest 1% | after a minute's rest: all 501 jobs | its slowest 1% |
+|---|--:|--:|--:|--:|
+| **it took, ms** | 208 | 1,316 | 204 | 573 |
+| **the limit** | 36 | 46 | 36 | 46 |
+| a receipt; a claim; a lookup | 24; 236; 29 | 311; 1,620; 2,045 | 24; 230; 30 | 85; 545; 126 |
+| **ms from the close until half; 90%; all machines** | | | | |
+| have the batch, and have ended the last job | 27; 42; 61 | 382; 574; 638 | 23; 40; 68 | 303; 341; 366 |
+| step 1 | 40; 56; 76 | 395; 583; 660 | 35; 54; 88 | 313; 358; 383 |
+| exchange 1 | 59; 72; 91 | 582; 615; 665 | 55; 71; 96 | 355; 371; 389 |
+| step 2 | 87; 103; 125 | 609; 659; 734 | 83; 103; 137 | 373; 412; 425 |
+| exchange 2 | 104; 118; 137 | 631; 661; 745 | 102; 117; 143 | 385; 420; 426 |
+| step 3, and the view | 122; 140; 164 | 650; 682; 773 | 118; 137; 174 | 398; 436; 449 |
+| published | 118 | 658 | 117 | 403 |
+| **the cells' time, up to the 90%** | | | | |
+| the method's steps; applying updates | 39%; 1% | 39%; 0% | 36%; 2% | 14%; 1% |
+| checkpoints; outboxes and views; blocked | 2%; 2%; 1% | 12%; 0%; 2% | 2%; 2%; 3% | **44%**; 1%; 2% |
+| waiting for peers; the batch; a core, a thread or the loop | **44%**; 4%; 6% | 40%; 0%; 6% | **44%**; 5%; 7% | 32%; 0%; 6% |
+| of 96 cores: programs; kernel and network; withheld; idle | 33; 14; 7; 41 | | 28; 14; 11; 42 | |
+| MB a second sent; written | 1,393; 778 | | 1,114; 593 | |
+| **why the last were last** | | | | |
+| a slower machine: blocked, or without a core or a thread | 20% | 17% | 26% | 31% |
+| more work: steps and updates; checkpoints and views | 17%; 28% | 50%; 13% | 22%; 14% | 7%; 12% |
+| waiting for others: the log's commits; the event loop | 29%; 6% | 19%; 1% | 32%; 5% | 44%; 5% |
+
+A job's steps took about 45 ms of CPU in each cell, and applying its updates 1.5. A checkpoint took 150 to 700 ms of CPU, nearly all of it to encode the edges.
+In a third run the leader was killed for 20 s. That gave a gap of 842 ms. The run's p99 of 1,243 ms came from two later stalls, while the returned node's cells were rebuilt: each had loaded a checkpoint for 5 s, was overtaken by the next, and loaded again.
+
 ## What stands in the way
 
 | | the measurement | what it would take |
