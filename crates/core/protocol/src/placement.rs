@@ -114,7 +114,7 @@ pub struct LayoutPlacement {
     pub checkpoint_replicas: Vec<Vec<NodeId>>,
     /// For each diagonal, the nodes that run a copy of its relay.
     pub relays: Vec<Vec<NodeId>>,
-    /// The newest checkpoint that was whole on enough disks. Every new copy starts from it.
+    /// The newest checkpoint that was whole on enough disks. New copies start from it.
     pub stable: Checkpoint,
     /// The checkpoint that is being made, if any. There is one at a time, and it is never given up.
     pub pending: Option<Batch>,

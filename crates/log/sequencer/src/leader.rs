@@ -230,6 +230,7 @@ async fn carry_out(log_node: &LogNode, command: Command) -> bool {
 fn next_chore(cluster_state: &ClusterState, tenure: &mut Tenure, plan: &Plan, upkept_ms: &mut u64) -> Option<Command> {
     let (now_ms, cluster) = (tenure.now_ms(), plan.cluster());
     tenure.roll.review_disks(cluster_state, now_ms);
+    tenure.roll.review_absences(cluster_state, now_ms);
     tracing::trace!(target: "disks", watch = ?tenure.roll.disks);
     let survey = Survey::new(cluster_state, &tenure.roll, now_ms);
     let place = |moves: Vec<_>| (!moves.is_empty()).then_some(Command::Place(moves));

@@ -25,6 +25,8 @@ pub(crate) struct CopyHandle {
     /// The measure that is built from that.
     pub(crate) definition: Arc<dyn Measure>,
     pub(crate) sender: Sender,
+    /// The checkpoint that it has started from. It has sent nothing before that.
+    pub(crate) start: Batch,
     /// The cells that it sends to, in order.
     pub(crate) receivers: Vec<CellId>,
     pub(crate) outbox: Outbox,
@@ -52,15 +54,16 @@ pub(crate) struct CopyHandle {
 }
 
 impl CopyHandle {
-    /// A copy that starts from the stable checkpoint of `part`. `None` if this program lacks its kind of measure.
+    /// A copy that starts from the checkpoint of `part` at `start`. `None` if this program lacks its kind of measure.
     pub(crate) fn new(
         shared: &Shared,
         measure: LayoutId,
         sender: Sender,
         part: &LayoutPlacement,
+        start: Batch,
         is_converted: bool,
     ) -> Option<Self> {
-        let (definition, start) = (part.graph.measure(&shared.kinds)?, part.stable.batch);
+        let definition = part.graph.measure(&shared.kinds)?;
         let receivers = match sender {
             Sender::Relay(diagonal) => definition.setup().grid.cells_on(diagonal).collect(),
             Sender::Cell(cell) => definition.peers(cell),
@@ -71,6 +74,7 @@ impl CopyHandle {
             graph: part.graph.clone(),
             definition,
             sender,
+            start,
             receivers,
             outbox: Outbox::new(shared.disk()),
             inbox: Inbox::new(Stamp { after: start, stage }, shared.early_bytes.clone(), shared.disk()),

@@ -42,6 +42,7 @@ mod degradation;
 mod detour;
 mod edges;
 mod handle;
+mod head_start;
 mod messaging;
 mod migration;
 mod names;

@@ -114,6 +114,9 @@ impl Server {
     async fn resend(self: Arc<Self>, asker: NodeId, Resend { route, start, bytes_max, offset }: Resend) -> Resent {
         let Some(handle) = self.shared.handle(route.measure, route.from) else { return Resent::default() };
         let Ok(receiver) = handle.receivers.binary_search(&route.to) else { return Resent::default() };
+        if start.after < handle.start {
+            return Resent::new(Vec::new(), handle.outbox.newest());
+        }
         // Before the outbox is read, so that each message is either in the answer or posted.
         handle.subscribe(route.to, asker, start);
         let newest = handle.outbox.newest();

@@ -1,8 +1,10 @@
 //! Starts and stops copies of cells and relays until this node runs what the placement says.
 //!
-//! Each starts from its graph's stable checkpoint, whether this node has restarted or is taking over from another.
+//! Each starts from its graph's stable checkpoint, whether this node has restarted or is taking over from another. A large
+//! cell first tries for a [head start](crate::head_start).
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -15,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::handle::CopyHandle;
 use crate::shared::Shared;
-use crate::{cell, relay};
+use crate::{cell, head_start, relay};
 
 /// How soon a copy that failed is started again.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -108,13 +110,16 @@ async fn reconcile(
         shared.handles.lock().remove(key);
         task.abort();
     }
+    let ended_starts = BTreeMap::from_iter(useless.iter().map(|(key, copy)| (*key, copy.handle.start)));
     // A step that is under way has been told to end.
     ending.wait_for(useless.into_iter().map(|(key, copy)| (key, copy.leases))).await;
     for (key @ (measure, sender), part) in wanted {
         if running.contains_key(&key) || ending.0.contains_key(&key) {
             continue;
         }
-        match start(shared, measure, sender, part, placement.due_conversion(measure).cloned()) {
+        let head_start =
+            head_start::offer(shared, placement, measure, sender).filter(|it| ended_starts.get(&key) != Some(it));
+        match start(shared, measure, sender, part, head_start, placement.due_conversion(measure).cloned()) {
             Some(copy) => drop(running.insert(key, copy)),
             None => tracing::error!(graph = part.graph.name, "this program lacks the graph's kind of measure"),
         }
@@ -135,6 +140,9 @@ fn reason_to_stop(handle: &CopyHandle, part: Option<&LayoutPlacement>) -> Option
         }
         // The messages before the stable checkpoint are being dropped, so a copy that has not reached it never would.
         Some(part) if handle.reached() < part.stable.batch => Some("it is behind the stable checkpoint"),
+        Some(part) if handle.start > part.stable.batch && part.pending != Some(handle.start) => {
+            Some("the checkpoint that it started from has been withdrawn")
+        }
         Some(_) => handle.restart_reason(),
     }
 }
@@ -158,18 +166,23 @@ fn start(
     measure: LayoutId,
     sender: Sender,
     part: &LayoutPlacement,
+    head_start: Option<Batch>,
     conversion: Option<Conversion>,
 ) -> Option<Running> {
-    let (handle, from) = (Arc::new(CopyHandle::new(shared, measure, sender, part, conversion.is_some())?), part.stable);
-    tracing::info!(%measure, graph = part.graph.name, copy = ?sender, from = %from.batch, "starting");
+    let (stable, from) = (part.stable, head_start.unwrap_or(part.stable.batch));
+    let handle = Arc::new(CopyHandle::new(shared, measure, sender, part, from, conversion.is_some())?);
+    tracing::info!(%measure, graph = part.graph.name, copy = ?sender, %from, "starting");
     shared.handles.lock().insert((measure, sender), handle.clone());
     let (lease, leases) = mpsc::channel(1);
     let task = tokio::spawn({
         let (shared, handle, rebuild) = (shared.clone(), handle.clone(), part.rebuild.clone());
         async move {
             let error = match sender {
-                Sender::Relay(_) => relay::run(&shared, &handle, from).await,
-                Sender::Cell(id) => cell::run(&shared, &handle, id, from.batch, (conversion, rebuild), lease).await,
+                Sender::Relay(_) => relay::run(&shared, &handle, stable).await,
+                Sender::Cell(id) => {
+                    let cell = pin!(cell::run(&shared, &handle, id, from, (conversion, rebuild), lease));
+                    if head_start.is_some() { head_start::guard(&shared, &handle, id, cell).await } else { cell.await }
+                }
             };
             let Err(error) = error;
             shared.degradation.note_disk_error("running a copy", &error);

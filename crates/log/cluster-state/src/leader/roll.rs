@@ -8,6 +8,7 @@ use roundhouse_protocol::{Beacon, Bulletin, DatedHeartbeat, Heartbeat, Heartbeat
 use super::demand::Demands;
 use super::placement::repacking::Repacking;
 use super::placement::replicas::Replicas;
+use super::placement::spare_keeper::FEW_NODES_MAX;
 use super::rosters::Rosters;
 use super::stragglers::Stragglers;
 use super::{DiskWatch, Survey};
@@ -285,12 +286,18 @@ impl Roll {
         now_ms >= self.since_ms + SILENT_MS
     }
 
+    /// Looks at which replicas are away. It is cheap, and meant to be called often.
+    pub fn review_absences(&mut self, cluster_state: &ClusterState, now_ms: u64) {
+        let is_few = cluster_state.placement().nodes.len() <= FEW_NODES_MAX;
+        let awaiting = is_few.then(|| Survey::new(cluster_state, self, now_ms).awaiting_replicas());
+        self.stragglers.awaiting = awaiting.unwrap_or_default();
+    }
+
     /// Looks at who is behind, and whether they gain. It is meant to be called about twice a second.
     pub fn review_stragglers(&mut self, cluster_state: &ClusterState, now_ms: u64) {
         let survey = Survey::new(cluster_state, self, now_ms);
         let (lags, starved, redoing) = (survey.lags(), survey.starved(), survey.redoing());
-        (self.stragglers.rests_percent, self.stragglers.awaiting) =
-            (survey.rests_percent(), survey.awaiting_replicas());
+        self.stragglers.rests_percent = survey.rests_percent();
         self.stragglers.review_starved(&starved, cluster_state.placement_state.members.len(), now_ms);
         self.stragglers.review(&lags, cluster_state.placement_state.members.len(), now_ms);
         self.stopping.retain(|_, &mut (_, until_ms)| now_ms < until_ms);

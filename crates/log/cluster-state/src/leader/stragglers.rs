@@ -94,6 +94,8 @@ pub(super) struct Stragglers {
     starved_ms: BTreeMap<NodeId, u64>,
     reviewed_ms: u64,
     catching_up: BTreeSet<LayoutId>,
+    /// Those of them with a replica that is loading.
+    loading: BTreeSet<LayoutId>,
     /// The measures with a replica of a large cell that is behind at all.
     behind: BTreeSet<LayoutId>,
     /// The measures with a replica that is far behind, and none that is loading.
@@ -144,11 +146,9 @@ impl Stragglers {
         self.wants_slack = false;
         self.catching_up = lags.iter().filter(|lag| lag.is_catching_up).map(|lag| lag.assignment.measure).collect();
         let measures = |is_such: fn(&&Lag) -> bool| lags.iter().filter(is_such).map(|lag| lag.assignment.measure);
-        let loading = BTreeSet::from_iter(measures(|lag| lag.is_loading && lag.is_catching_up));
-        self.catching_up.extend(&self.awaiting);
-        self.awaiting.retain(|measure| !loading.contains(measure));
+        self.loading = BTreeSet::from_iter(measures(|lag| lag.is_loading && lag.is_catching_up));
         self.behind = measures(|lag| lag.assignment.task == Task::Run && lag.cell_bytes >= LARGE_CELL_BYTES).collect();
-        self.leaping = measures(|lag| lag.is_far_behind).filter(|measure| !loading.contains(measure)).collect();
+        self.leaping = measures(|lag| lag.is_far_behind).filter(|measure| !self.loading.contains(measure)).collect();
         for lag in lags {
             let spell = self.spells.entry((lag.node, lag.assignment)).or_insert_with(|| Spell::new(lag, now_ms));
             spell.excuse_loading(lag, now_ms);
@@ -215,7 +215,7 @@ impl Stragglers {
 
     /// Whether a replica of a cell of `measure`, or of a large checkpoint, was behind or awaited at the last review.
     pub fn is_catching_up(&self, measure: LayoutId) -> bool {
-        self.catching_up.contains(&measure)
+        self.catching_up.contains(&measure) || self.awaiting.contains(&measure)
     }
 
     pub fn is_behind(&self, measure: LayoutId) -> bool {
@@ -225,7 +225,9 @@ impl Stragglers {
     /// Whether a replica of `measure` should get a new checkpoint to start from, after so much work since the last.
     pub fn wants_leap(&self, measure: LayoutId, cell_bytes: u64, work_ms: u64) -> bool {
         (self.leaping.contains(&measure) && work_ms >= leap_ms(cell_bytes))
-            || (self.awaiting.contains(&measure) && work_ms >= leap_ms(cell_bytes) / AWAITED_CHECKPOINTS_PER_LEAP)
+            || (self.awaiting.contains(&measure)
+                && !self.loading.contains(&measure)
+                && work_ms >= leap_ms(cell_bytes) / AWAITED_CHECKPOINTS_PER_LEAP)
     }
 
     pub fn want_slack(&self) -> bool {

@@ -101,6 +101,7 @@ impl Crew {
     }
 
     fn lead(&mut self) {
+        self.roll.review_absences(&self.bench.cluster_state, self.bench.now_ms);
         if self.is_streaming || !self.slow_keepers.is_empty() {
             self.roll.review_stragglers(&self.bench.cluster_state, self.bench.now_ms);
         }

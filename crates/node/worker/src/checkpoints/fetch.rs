@@ -12,8 +12,8 @@ use roundhouse_environment::{File, is_damage};
 use roundhouse_model::{CellId, LayoutId, NodeId};
 use roundhouse_protocol::{FetchPiece, Holders, Holding, Piece, Recheck};
 use roundhouse_store::chain::Chain;
-use tokio::sync::{Semaphore, oneshot};
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::WriteLock;
 use super::commit::commit_gently;
@@ -29,6 +29,7 @@ const PIECE_ATTEMPTS: usize = 3;
 /// nodes' cores and links. A large file comes faster, to be there within [`SPREAD_MAX`].
 const PIECE_PAUSE: Duration = Duration::from_millis(1);
 const SPREAD_MAX: Duration = Duration::from_secs(3);
+const OFFER_PAUSE: Duration = Duration::from_millis(100);
 const HOLDERS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A file of this size is *long*: newer checkpoints may well overtake its fetch.
@@ -132,8 +133,9 @@ async fn from_any(shared: &Shared, which: Holding, sources: &[NodeId]) -> Option
     let mut turn = shared.fetch_turns.fetches.acquire().await.ok();
     let call = FetchPiece { checkpoint: which, offset: 0, known: shared.checkpoint_files.held_before(which) };
     let others = sources.iter().copied().filter(|&node| node != shared.host.id());
+    let unanswered = &watch::Sender::new(0);
     let mut offers = stream::iter(others.collect::<Vec<_>>())
-        .map(|source| async move { (source, piece(shared, source, call, 1).await) })
+        .map(|source| async move { (source, offer(shared, source, call, unanswered).await) })
         .buffer_unordered(PIECES_IN_FLIGHT);
     let mut begun: Option<Download> = None;
     while let Some((source, first)) = offers.next().await {
@@ -165,6 +167,19 @@ async fn from_any(shared: &Shared, which: Holding, sources: &[NodeId]) -> Option
         }
     }
     None
+}
+
+/// The first piece from `source`. If it has none yet, it is asked again for as long as some others are `unanswered`: they may be paused.
+async fn offer(shared: &Shared, source: NodeId, call: FetchPiece, unanswered: &watch::Sender<usize>) -> Option<Piece> {
+    unanswered.send_modify(|count| *count += 1);
+    let (began, mut first) = (Instant::now(), piece(shared, source, call, 1).await);
+    unanswered.send_modify(|count| *count -= 1);
+    let (is_prompt, mut unanswered) = (began.elapsed() < PIECE_TIMEOUT / 2, unanswered.subscribe());
+    while first.is_none() && is_prompt && timeout(OFFER_PAUSE, unanswered.wait_for(|&count| count == 0)).await.is_err()
+    {
+        first = piece(shared, source, call, 1).await;
+    }
+    first
 }
 
 /// Whether the disk can take a file. One that ran full on a long one would fail the cells and the log beside it too.
@@ -243,7 +258,6 @@ mod tests {
     use roundhouse_model::Batch;
     use roundhouse_protocol::LogClient;
     use roundhouse_sim_machine::World;
-    use tokio::sync::watch;
 
     use super::*;
     use crate::Parts;

@@ -99,7 +99,7 @@ impl CheckpointFiles {
     }
 
     /// Whether a checkpoint is here or on its way.
-    pub(super) fn has(&self, which: Holding) -> bool {
+    pub(crate) fn has(&self, which: Holding) -> bool {
         self.entries.lock().contains_key(&which)
     }
 

@@ -134,6 +134,15 @@ pub(crate) async fn obtain(shared: &Arc<Shared>, which: Holding) -> Arc<dyn File
     }
 }
 
+/// Asks the others once for a checkpoint, and says whether it is now on this disk or on its way there.
+pub(crate) async fn try_to_obtain(shared: &Arc<Shared>, which: Holding) -> bool {
+    strays::until_in_step(shared).await;
+    while shared.fetch_turns.is_fetching_chain(which) && !shared.checkpoint_files.has(which) {
+        sleep(RETRY_PAUSE / 10).await;
+    }
+    shared.checkpoint_files.has(which) || fetch::fetch_stable(shared, which).await
+}
+
 /// Drops a checkpoint if it is damaged, so that it is fetched again.
 pub(crate) async fn recheck(shared: &Shared, which: Holding) {
     let checkpoint_files = shared.checkpoint_files.clone();

@@ -206,7 +206,7 @@ impl<'a> Collector<'a> {
                 continue;
             }
             if inbox.is_far_behind(ask.from) && delays.network + delays.held >= GRACE {
-                self.prefetches.begin(self.shared, self.handle, self.cell, ask);
+                self.prefetches.begin(self.shared, self.handle, self.cell, ask, delays.network + 2 * delays.held);
             } else {
                 tokio::spawn(ask_again(self.shared.clone(), self.handle.clone(), self.cell, ask));
             }

@@ -13,7 +13,7 @@ use roundhouse_model::CellId;
 use roundhouse_protocol::{Message, Resent, Sender};
 use roundhouse_store::Outbox;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Inbox;
 use super::collect::ask_copy;
@@ -25,6 +25,9 @@ use crate::shared::Shared;
 const FETCH_BYTES: usize = 3 << 20;
 const LONE_FETCH_BYTES: u32 = 128 << 10;
 const RETRY_PAUSE: Duration = Duration::from_millis(40);
+/// A copy may be paused. The next is asked once an answer has taken this long, and so many times as long as the last.
+const PATIENCE_MIN: Duration = Duration::from_millis(200);
+const PATIENCE_FACTOR: u32 = 3;
 
 /// The prefetches of one copy of a cell. Each lasts until the replay has caught up with its sender.
 #[derive(Default)]
@@ -44,7 +47,14 @@ impl Prefetches {
     }
 
     /// Begins a prefetch with the messages that `ask` is for, in place of any earlier one from that sender.
-    pub(super) fn begin(&mut self, shared: &Arc<Shared>, handle: &Arc<CopyHandle>, to: CellId, ask: Ask) {
+    pub(super) fn begin(
+        &mut self,
+        shared: &Arc<Shared>,
+        handle: &Arc<CopyHandle>,
+        to: CellId,
+        ask: Ask,
+        round_trip: Duration,
+    ) {
         let (shared, handle, messages) = (shared.clone(), handle.clone(), Arc::new(Outbox::new(shared.disk())));
         let prefetch = messages.clone();
         let filling = tokio::spawn(async move {
@@ -63,7 +73,7 @@ impl Prefetches {
                 shared.hold().await;
                 resent.unwrap_or_default()
             };
-            if let Err(error) = fill(&prefetch, &handle.inbox, ask, fetch).await {
+            if let Err(error) = fill(&prefetch, &handle.inbox, ask, round_trip, fetch).await {
                 shared.degradation.note_disk_error("stocking up for a replay", &error);
             }
         });
@@ -84,8 +94,14 @@ impl Drop for Prefetch {
 
 /// Fetches messages into `prefetch` until the replay has used all of them, and is close behind their sender.
 ///
-/// `fetch` is told whether the last answer had to leave messages out.
-async fn fill<F>(prefetch: &Outbox, inbox: &Inbox, ask: Ask, fetch: impl Fn(Ask, bool) -> F) -> io::Result<()>
+/// `fetch` is told whether the last answer had to leave messages out. The last one before these `took` so long.
+async fn fill<F>(
+    prefetch: &Outbox,
+    inbox: &Inbox,
+    ask: Ask,
+    mut took: Duration,
+    fetch: impl Fn(Ask, bool) -> F,
+) -> io::Result<()>
 where
     F: Future<Output = Resent>,
 {
@@ -93,7 +109,13 @@ where
     loop {
         // Posted messages may have taken the copy further meanwhile, and the sender may have dropped the older ones.
         next.start = next.start.max(inbox.wanted());
-        let resent = fetch(next, is_behind).await;
+        let began = Instant::now();
+        let resent = timeout(PATIENCE_MIN.max(PATIENCE_FACTOR * took), fetch(next, is_behind)).await;
+        took = began.elapsed();
+        let Ok(resent) = resent else {
+            next.turn += 1;
+            continue;
+        };
         let last = resent.messages.last().map(|message| message.stamp);
         is_behind = last.is_some() && last < resent.newest;
         let is_used_up = prefetch.newest() < Some(inbox.wanted());
@@ -143,9 +165,33 @@ mod tests {
             let kept = (5..=9).filter(|&after| (stamp(5)..=stamp(after)).contains(&ask.start));
             Resent::new(kept.map(message).collect(), Some(stamp(9)))
         };
-        let filling =
-            fill(&prefetch, &inbox, Ask { from: PEERS[0], turn: 0, start: stamp(1), bytes_max: 1000 }, sender);
+        let filling = fill(
+            &prefetch,
+            &inbox,
+            Ask { from: PEERS[0], turn: 0, start: stamp(1), bytes_max: 1000 },
+            RETRY_PAUSE,
+            sender,
+        );
         let _goes_on = tokio::time::timeout(10 * RETRY_PAUSE, filling).await;
         assert_eq!(prefetch.newest(), Some(stamp(9)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_replay_leaves_a_paused_copy_at_once_and_waits_for_slow_ones() {
+        for (delays_ms, waited_ms_max) in [([3_000, 10], 250), ([2_000, 2_000], 5_000)] {
+            let (prefetch, inbox) = (
+                Outbox::new(SimDisk::new(0).mount()),
+                Inbox::new(stamp(1), Default::default(), SimDisk::new(0).mount()),
+            );
+            inbox.put(PEERS[0], Some(stamp(9)), [], Instant::now());
+            let sender = |ask: Ask, _| async move {
+                sleep(Duration::from_millis(delays_ms[ask.turn % 2])).await;
+                Resent::new(vec![Message { stamp: stamp(1), checksum: 0, body: Bytes::new() }], Some(stamp(9)))
+            };
+            let ask = Ask { from: PEERS[0], turn: 0, start: stamp(1), bytes_max: 1000 };
+            let filling = fill(&prefetch, &inbox, ask, RETRY_PAUSE, sender);
+            let _goes_on = timeout(Duration::from_millis(waited_ms_max), filling).await;
+            assert_eq!(prefetch.newest(), Some(stamp(1)));
+        }
     }
 }

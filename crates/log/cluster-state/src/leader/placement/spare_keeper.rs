@@ -6,13 +6,16 @@
 use std::collections::BTreeSet;
 
 use roundhouse_model::{Batch, LayoutId};
+use roundhouse_protocol::Heartbeat;
 
 use crate::leader::Survey;
 use crate::{Assignment, Task};
 
 /// Among more nodes, two faults seldom meet in one cell. And a smaller graph is replayed within a second.
-const NODES_MAX: usize = 7;
+pub(in crate::leader) const FEW_NODES_MAX: usize = 7;
 const STATE_BYTES_MIN: u64 = 64 << 20;
+/// A node that has missed two heartbeats is taken to be away. A mistake costs only a checkpoint.
+const AWAY_MS: u64 = 2 * Heartbeat::PAUSE_MS + 50;
 /// The fourth is added if every disk could take the graph so many more times before it is nearly low, and dropped once one is.
 const SPARE_STATES: u64 = 4;
 
@@ -20,7 +23,7 @@ impl Survey<'_> {
     /// Whether `measure` is such a graph.
     fn is_large_on_few(&self, measure: LayoutId) -> bool {
         let layout_state = self.cluster_state.layout_state(measure);
-        self.cluster_state.placement().nodes.len() <= NODES_MAX
+        self.cluster_state.placement().nodes.len() <= FEW_NODES_MAX
             && self.cluster_state.is_graph(measure)
             && layout_state.policy.every_batch
             && layout_state.policy.copies > 1
@@ -55,7 +58,9 @@ impl Survey<'_> {
     /// Those of these graphs with a replica whose node is away, and probably about to return.
     pub(in crate::leader) fn awaiting_replicas(&self) -> BTreeSet<LayoutId> {
         let members = self.cluster_state.placement_state.members.iter();
-        let away = members.filter(|&(&node, _)| !self.is_at_hand(node) && self.is_trusted(node, Task::Run));
+        let away = members.filter(|&(&node, _)| {
+            self.roll.silence_ms(node, self.now_ms) >= AWAY_MS && self.is_trusted(node, Task::Run)
+        });
         let cells = away.flat_map(|(_, member)| &member.assignments).filter(|it| it.task == Task::Run);
         cells.map(|it| it.measure).filter(|&measure| self.is_large_on_few(measure)).collect()
     }
