@@ -20,19 +20,18 @@ pub(crate) async fn weigh(log_node: &LogNode, plan: &MigrationPlan) -> FromLeade
     let fitting = |measured: Option<Vec<u64>>| {
         log_node.lead(|cluster_state, tenure| {
             let survey = Survey::new(cluster_state, &tenure.roll, tenure.now_ms());
-            cluster_state.is_graph(plan.from).then_some(())?;
+            cluster_state.is_graph(plan.from).then_some(()).ok_or(Hindrance::NoNodes)?;
             let export_bytes = measured.unwrap_or_else(|| survey.export_bytes_max(plan.from));
-            survey.has_disks_for_move(plan, &export_bytes).then_some(export_bytes)
+            survey.disks_hinder_move(plan, &export_bytes).map_or(Ok(export_bytes), Err)
         })
     };
-    if let Some(export_bytes) = fitting(None)? {
-        return Ok(Ok(export_bytes));
-    }
-    if log_node.host.format() >= MeasureExport::FORMAT {
+    let mut found = fitting(None)?;
+    if found.is_err() && log_node.host.format() >= MeasureExport::FORMAT {
         let Some(measured) = measure(log_node, plan).await else { return Ok(Err(Hindrance::NotYet)) };
-        if let Some(export_bytes) = fitting(Some(measured))? {
-            return Ok(Ok(export_bytes));
-        }
+        found = fitting(Some(measured))?;
+    }
+    if found != Err(Hindrance::NoNodes) {
+        return Ok(found);
     }
     log_node.lead(|cluster_state, tenure| {
         let graph = cluster_state.has(plan.from).then(|| cluster_state.name(plan.from));

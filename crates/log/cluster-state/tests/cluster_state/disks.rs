@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use roundhouse_cluster_state::leader::{Pace, Survey, Turn};
-use roundhouse_cluster_state::{Answer, Command, Membership, Move, Task};
+use roundhouse_cluster_state::leader::{Hindrance, Pace, Survey, Turn};
+use roundhouse_cluster_state::{Answer, Closing, Command, Membership, Move, Task};
 use roundhouse_model::{CellId, Grid, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, MATCHING, Plan};
@@ -12,6 +12,7 @@ use roundhouse_protocol::{FileSizes, Finished, Request};
 
 use crate::bench::{Bench, delete, report};
 use crate::crew::Crew;
+use crate::migration::onto_one_cell;
 
 const GIB: u64 = 1024 * MIB;
 const CELL_BYTES: u64 = 1400 * MIB;
@@ -244,4 +245,54 @@ fn a_pending_checkpoint_waits_for_its_third_copies_only_while_they_have_space() 
     crew.free_bytes.insert(third, 48 * MIB);
     crew.run_ms(1_000);
     assert!(is_stable(&crew));
+}
+
+/// Three nodes that keep 400 MiB of checkpoints of one cell, which runs on node 0.
+fn crew_of_one_cell(free_mib: [u64; 3]) -> Crew {
+    let (memory_bytes, matching_grid) = (32 * GIB, Some(Grid::new(1, 1)));
+    let mut crew = Crew::new(Cluster { memory_bytes, matching_grid, replicas: Some(1), ..Cluster::of_size(3) }, GIB);
+    crew.files = Some(FileSizes { saved_bytes: 400 * MIB, temporary_bytes: 0 });
+    crew.free_bytes = (0..).map(NodeId).zip(free_mib.map(|mib| mib * MIB)).collect();
+    crew.run_ms(1_000);
+    assert_eq!(crew.bench.cluster_state.placement().measures[&MATCHING].replica_nodes, [[NodeId(0)]]);
+    crew
+}
+
+/// What the disks say to a move that writes about 1,000 MiB on each.
+fn hindrance(crew: &Crew) -> Option<Hindrance> {
+    let survey = Survey::new(&crew.bench.cluster_state, &crew.roll, crew.bench.now_ms);
+    survey.disks_hinder_move(&onto_one_cell(&crew.bench, MATCHING, GIB), &[400 * MIB])
+}
+
+#[test]
+fn a_move_waits_for_a_pending_checkpoint_unless_both_fit() {
+    for (free_mib, meanwhile) in [(2_975, Some(Hindrance::NotYet)), (4_000, None)] {
+        let mut crew = crew_of_one_cell([free_mib; 3]);
+        assert_eq!(hindrance(&crew), None);
+        crew.bench.save(delete(MATCHING)).unwrap();
+        assert_eq!(hindrance(&crew), meanwhile, "the move's own entry would order a checkpoint");
+        crew.bench.run(false, [GIB, 0]);
+        assert_eq!(hindrance(&crew), meanwhile);
+        crew.run_ms(3_000);
+        assert_eq!(hindrance(&crew), None);
+    }
+}
+
+#[test]
+fn a_move_can_do_without_the_disk_of_a_keeper_but_not_of_the_node_that_exports() {
+    assert_eq!(hindrance(&crew_of_one_cell([9_000, 9_000, 2_400])), None);
+    assert_eq!(hindrance(&crew_of_one_cell([2_400, 9_000, 9_000])), Some(Hindrance::NoNodes));
+}
+
+#[test]
+fn no_checkpoint_is_ordered_while_what_the_cells_remember_of_deletes_would_not_fit() {
+    for (free_mib, is_put_off) in [(250, true), (500, false)] {
+        let mut crew = crew_of_one_cell([free_mib; 3]);
+        crew.files = Some(FileSizes { saved_bytes: 400 * MIB, temporary_bytes: 300 * MIB });
+        crew.run_ms(1_000);
+        crew.bench.save(delete(MATCHING)).unwrap();
+        crew.bench.run(false, [MIB, 0]);
+        crew.roll.review_disks(&crew.bench.cluster_state, crew.bench.now_ms);
+        assert_eq!(crew.roll.disks.heed(Closing::default()).saving.contains(&MATCHING), is_put_off);
+    }
 }

@@ -26,12 +26,15 @@ pub fn migration_plan(bench: &mut Bench, cell_bytes: u64) -> Answer {
 }
 
 pub fn migration_plan_from(bench: &mut Bench, from: LayoutId, cell_bytes: u64) -> Answer {
+    bench.commit(Command::MigrationPlan(Box::new(onto_one_cell(bench, from, cell_bytes))))
+}
+
+pub fn onto_one_cell(bench: &Bench, from: LayoutId, cell_bytes: u64) -> MigrationPlan {
     let (layout, policy) = bench.plan.shape(true, Grid::new(1, 1));
     let tasks = [(0, Task::Run), (0, Task::Relay), (1, Task::Keep), (2, Task::Keep)];
     let placement = tasks.map(|(node, task)| (NodeId(node), task, 0)).into();
     let need = Need { cell_bytes, ..Need::default() };
-    let migration_plan = MigrationPlan { from, layout, policy, placement, need, saved_updates: 1, update_bytes: MIB };
-    bench.commit(Command::MigrationPlan(Box::new(migration_plan)))
+    MigrationPlan { from, layout, policy, placement, need, saved_updates: 1, update_bytes: MIB }
 }
 
 fn migration(bench: &Bench) -> Option<Migration> {

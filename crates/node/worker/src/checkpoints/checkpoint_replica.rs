@@ -67,10 +67,11 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
                 shared.fetch_turns.crowding.make_way(shared, part, which);
             }
         }
-        if wanted.iter().all(|&which| files.is_held(which)) {
+        // Nothing tells of a lease's end, and the disk may need that file's space.
+        if leased.is_empty() && bases.is_empty() && wanted.iter().all(|&which| files.is_held(which)) {
             let _ = timeout(REST_PAUSE, placements.changed()).await;
-            // Either of those ends the cluster's rest: a file that is dropped shows in the heartbeat. A lease's end does not.
-            if leased.is_empty() && bases.is_empty() && is_in_step {
+            // Either of those ends the cluster's rest: a file that is dropped shows in the heartbeat.
+            if is_in_step {
                 shared.stirring().await;
             }
         }
@@ -138,11 +139,9 @@ fn will_make(shared: &Shared, copy: &CopyHandle, which: Holding) -> bool {
 ///
 /// That holds only within one history, so a file must also be [removable](strays::keep_removable).
 fn is_needless(placement: &Placement, which: Holding) -> bool {
-    // A forced recovery cannot go on from an export. So a layout that is being left keeps what it has until the move is over.
-    if placement.migration_from(which.measure).is_some() {
-        return false;
-    }
-    stable(placement, which.measure).map_or(which.measure < placement.next_measure, |stable| which.batch < stable)
+    let Some(stable) = stable(placement, which.measure) else { return which.measure < placement.next_measure };
+    // A forced recovery cannot go on from an export, so that replaces nothing.
+    which.batch < stable && placement.migration_from(which.measure).is_none_or(|it| it.saved_as != Some(stable))
 }
 
 fn stable(placement: &Placement, measure: LayoutId) -> Option<Batch> {

@@ -9,7 +9,7 @@ use roundhouse_model::{LayoutId, NodeId};
 use roundhouse_plan::computer_of;
 use roundhouse_protocol::{FileSizes, NodeEntry, Space};
 
-use crate::leader::Survey;
+use crate::leader::{Hindrance, Survey};
 use crate::memory::needs::Depth;
 use crate::{Assignment, MigrationPlan, Task};
 
@@ -49,6 +49,8 @@ struct Peak {
     backlog_bytes: u64,
     /// What the next checkpoints will probably take.
     likely_bytes: u64,
+    /// What they take on top of that while the cells remember what has been deleted.
+    remembered_bytes: u64,
     /// How much the temporary files may grow, or a move may yet write.
     slack_bytes: u64,
 }
@@ -79,6 +81,8 @@ pub(super) struct Room {
     pub is_low: bool,
     /// Whether the next checkpoints will probably fit. If not, to order them would only stop the cells.
     pub can_save: bool,
+    /// Whether they will only once the results before the last deletes have expired.
+    pub must_forget_first: bool,
     /// The most that the next checkpoints of one disk take.
     pub saved_bytes: u64,
     /// How much of the room a byte of the log may take.
@@ -110,13 +114,15 @@ impl Survey<'_> {
         let plain = |figure: &dyn Fn(&Peak) -> i64| self.by_most(&peaks, figure, figure);
         let space = |peak: &Peak| self.space(peak.nodes[0]).expect("it has a peak");
         let tiers = [Tier::Claims, Tier::Deletes, Tier::Inserts];
+        let can_save = room(Tier::Claims, &|peak| peak.likely_bytes) >= 0;
         Some(Room {
             bytes: tiers.map(|tier| room(tier, &|peak| peak.growth_bytes(tier))),
             settled_bytes: tiers.map(|tier| room(tier, &|peak| peak.growth_bytes(tier) - peak.backlog_bytes)),
             free_bytes: plain(&|peak| difference(space(peak).free_bytes, 0)),
             usable_bytes: plain(&|peak| difference(peak.usable_bytes, 0)),
             is_low: plain(&|peak| peak.left_bytes(Tier::Inserts, 0)) < 0,
-            can_save: room(Tier::Claims, &|peak| peak.likely_bytes) >= 0,
+            can_save,
+            must_forget_first: can_save && room(Tier::Claims, &|peak| peak.likely_bytes + peak.remembered_bytes) < 0,
             saved_bytes: peaks.iter().map(|peak| peak.saved_bytes).max()?,
             per_logged: most_nodes.min(COPIES_MAX) * (1 + SAVED_PER_LOGGED + TEMPORARY_PER_LOGGED),
         })
@@ -195,6 +201,7 @@ impl Survey<'_> {
         peak.backlog_bytes += grown_bytes + TEMPORARY_PER_LOGGED * unreported;
         peak.saved_bytes += if peak.nodes.len() == 1 { displaced_bytes } else { 0 };
         peak.likely_bytes += shrunk_bytes + grown_bytes.min(USUAL_SAVED_PER_LOGGED * unsaved);
+        peak.remembered_bytes += temporary_bytes.min(saved_bytes.saturating_sub(shrunk_bytes));
         peak.slack_bytes += moving_bytes.unwrap_or(temporary_bytes);
     }
 
@@ -223,14 +230,32 @@ impl Survey<'_> {
         part.replica_nodes.iter().map(bytes).collect()
     }
 
-    /// Whether the disks can take a move whose old cells export so much each.
+    /// What keeps the disks from taking a move whose old cells export so much each, if anything does.
     ///
     /// It cannot be called off, and nothing is freed until it ends. So it must leave what deletes and the other graphs need.
-    pub fn has_disks_for_move(&self, plan: &MigrationPlan, export_bytes: &[u64]) -> bool {
+    pub fn disks_hinder_move(&self, plan: &MigrationPlan, export_bytes: &[u64]) -> Option<Hindrance> {
+        // The new cells' checkpoints take the place of the old cells' next, unless that is on its way.
+        let in_place = |peak: &Peak, added_bytes: u64| added_bytes.max(peak.saved_bytes) + peak.backlog_bytes / 2;
+        let beside = |peak: &Peak, added_bytes: u64| added_bytes + peak.saved_bytes + peak.backlog_bytes / 2;
+        if !self.has_disks_for_move(plan, export_bytes, in_place) {
+            return Some(Hindrance::NoNodes);
+        }
+        (self.is_about_to_save(plan.from) && !self.has_disks_for_move(plan, export_bytes, beside))
+            .then_some(Hindrance::NotYet)
+    }
+
+    /// Whether a checkpoint of `measure` is pending, or would be ordered before a move that is proposed now.
+    fn is_about_to_save(&self, measure: LayoutId) -> bool {
+        let (cluster_state, graph) = (self.cluster_state, self.cluster_state.graph(measure));
+        let is_due = || graph.has_updates && cluster_state.is_checkpoint_due(measure, graph.typical(|it| it.ran_ms));
+        cluster_state.pending(measure).is_some()
+            || (!cluster_state.is_manual && (self.roll.disks.wants_checkpoint(measure) || is_due()))
+    }
+
+    /// Whether the move fits, if a disk to which it adds so much has that `need`.
+    fn has_disks_for_move(&self, plan: &MigrationPlan, export_bytes: &[u64], need: impl Fn(&Peak, u64) -> u64) -> bool {
         let (added, peaks) = (self.added_by_move(plan, export_bytes), self.peaks());
-        let added_bytes = |peak: &Peak| peak.nodes.iter().filter_map(|node| added.get(node)).sum::<u64>();
-        // The new cells' checkpoints take the place of the old cells' next.
-        let need_bytes = |peak: &Peak| added_bytes(peak).max(peak.saved_bytes) + peak.backlog_bytes / 2;
+        let need_bytes = |peak: &Peak| need(peak, peak.nodes.iter().filter_map(|node| added.get(node)).sum());
         let short = peaks.iter().filter(|peak| peak.usable_bytes < need_bytes(peak) + peak.reserve_bytes / 2);
         let short = BTreeSet::from_iter(short.flat_map(|peak| &peak.nodes));
         let mut new = vec![Vec::new(); plan.policy.grid.cell_count()];
@@ -240,8 +265,11 @@ impl Survey<'_> {
         }
         // As at any time, a cell can do without one of its three keepers.
         let has_space = |nodes: &Vec<NodeId>| 2 * nodes.iter().filter(|it| short.contains(it)).count() < nodes.len();
-        let old = &self.cluster_state.placement().measures[&plan.from].checkpoint_replicas;
-        export_bytes.iter().all(|&bytes| bytes == 0) || old.iter().chain(&new).all(has_space)
+        let old = &self.cluster_state.placement().measures[&plan.from];
+        // But it cannot do without the nodes that write its export.
+        let can_export = || !old.replica_nodes.iter().flatten().any(|node| short.contains(node));
+        export_bytes.iter().all(|&bytes| bytes == 0)
+            || (can_export() && old.checkpoint_replicas.iter().chain(&new).all(has_space))
     }
 
     pub(super) fn move_sizes(&self, plan: &MigrationPlan, export_bytes: &[u64]) -> MoveSizes {
@@ -264,7 +292,9 @@ impl Survey<'_> {
         let temporary_bytes = runners.into_iter().map(|node| self.file_sizes(node).temporary_bytes).sum::<u64>();
         let (cell_count, all_bytes) = (plan.policy.grid.cell_count() as u64, export_bytes.iter().sum::<u64>());
         let view_bytes = temporary_bytes.min(all_bytes) / cell_count;
-        let saved_bytes = (all_bytes / cell_count / 2 * 3).min(plan.need.cell_bytes + view_bytes);
+        // A checkpoint with many vertices is larger for its export, and one with long names for its cell's memory.
+        let by = |halves: u64, memory_bytes: u64| (all_bytes / cell_count / 2 * halves).min(memory_bytes + view_bytes);
+        let saved_bytes = by(5, plan.need.cell_bytes / 2).max(by(3, plan.need.cell_bytes));
         for &(node, task, _) in &plan.placement {
             *added.entry(node).or_default() += match task {
                 Task::Run => view_bytes + saved_bytes,

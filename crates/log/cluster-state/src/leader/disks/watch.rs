@@ -11,6 +11,7 @@ use roundhouse_protocol::{Durations, Request};
 
 use super::peaks::{MoveSizes, Room, Tier};
 use crate::leader::{Intake, Roll, Survey};
+use crate::limits::JOBS_SINCE_STABLE_MAX;
 use crate::{Closing, ClusterState, MigrationPlan, Obstacle};
 
 /// It takes so many checkpoints until all files of earlier updates are gone, as each kind drops only a file that has a successor.
@@ -49,6 +50,8 @@ pub struct DiskWatch {
     refused: Option<Refused>,
     tidyings: BTreeMap<LayoutId, Tidying>,
     wanted: Vec<LayoutId>,
+    /// The graphs whose checkpoints would not fit yet. One that is ordered is never given up, and never gets smaller.
+    put_off: Vec<LayoutId>,
     /// See [`Survey::saved_bytes_max`].
     pub(super) saved_bytes_max: BTreeMap<LayoutId, u64>,
     /// Those of the move that is under way, if this leader has begun it.
@@ -104,6 +107,12 @@ impl Tidying {
 fn has_expired(state: &ClusterState, measure: LayoutId) -> bool {
     let graph = state.graph(measure);
     graph.results.oldest() >= graph.touched && !graph.has_updates
+}
+
+/// Whether the jobs since the stable checkpoints are far from their caps, at which no further one could order a checkpoint.
+fn can_put_checkpoints_off(state: &ClusterState) -> bool {
+    let counts = state.states.layouts.values().map(|it| it.trail.job_count().max(it.batch_times.told_count()));
+    !state.is_manual && counts.sum::<usize>() < JOBS_SINCE_STABLE_MAX / 4
 }
 
 /// Claims and retirements are small, and keep a service going.
@@ -216,11 +225,12 @@ impl DiskWatch {
         !self.wanted.is_empty()
     }
 
-    /// `closing`, with the checkpoints that the disks call for.
+    /// `closing`, with the checkpoints that the disks call for, and without those that they cannot take yet.
     pub fn heed(&self, mut closing: Closing) -> Closing {
         closing.saving.retain(|measure| !self.wanted.contains(measure));
         closing.early.retain(|measure| !self.wanted.contains(measure));
         closing.early.extend(&self.wanted);
+        closing.saving.extend(&self.put_off);
         closing
     }
 
@@ -230,6 +240,8 @@ impl DiskWatch {
 
     fn choose_checkpoints(&mut self, state: &ClusterState, now_ms: u64) {
         self.wanted.clear();
+        let must_forget_first = self.room.is_some_and(|room| room.must_forget_first) && can_put_checkpoints_off(state);
+        self.put_off = state.graphs().filter(|&id| must_forget_first && !has_expired(state, id)).collect();
         let Some(room) = self.room else { return };
         let is_short = room.bytes[Tier::Inserts as usize] < 0 || self.refused.is_some();
         // A checkpoint that begins once half of the room is spoken for may end before any write has to wait.
@@ -246,7 +258,7 @@ impl DiskWatch {
             let tidying = self.tidyings.entry(measure).or_default();
             tidying.follow(state, measure, now_ms);
             let is_due = tidying.checkpoints_left > 0 && (is_pressed || now_ms >= tidying.rests_until_ms);
-            if is_due && room.can_save && tidying.pending_ms.is_none() {
+            if is_due && room.can_save && tidying.pending_ms.is_none() && !self.put_off.contains(&measure) {
                 self.wanted.push(measure);
             }
         }

@@ -1,10 +1,11 @@
 //! A cluster never fills its own disks for good, and begins no move that they cannot take.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use axum::http::Method as Verb;
 use fastrand::Rng;
-use roundhouse_model::{NodeId, mix};
+use roundhouse_model::{LayoutId, NodeId, mix};
 use roundhouse_plan::Cluster;
 use roundhouse_plan::budget::MIB;
 use roundhouse_sim::Simulation;
@@ -126,4 +127,48 @@ fn a_graph_whose_cells_have_no_space_at_all_can_be_dropped_and_purged() {
     story.sim.run_for(30 * SECOND);
     story.sim.await_health();
     assert!(disks.iter().all(|disk| disk.copy().0.keys().all(|name| !name.ends_with(".checkpoint"))));
+}
+
+/// The batches of the checkpoints of `layout` on each of the first three nodes.
+fn saved_batches(story: &mut Story, layout: LayoutId) -> [BTreeSet<u64>; 3] {
+    [0, 1, 2].map(|node| {
+        let names = story.sim.machines.world.disk(NodeId(node)).copy().0.into_keys();
+        let whole = names.filter(|name| name.ends_with(".checkpoint") && !name.contains(".earlier"));
+        let batch = |name: String| name.strip_prefix(&format!("{}-", layout.0))?.split(['-', '.']).nth(1)?.parse().ok();
+        whole.filter_map(batch).collect()
+    })
+}
+
+#[test]
+fn a_layout_that_is_being_left_keeps_no_checkpoint_that_has_been_replaced() {
+    let (spread_from_bytes, checkpoint_every_bytes) = (Some(64 << 10), Some(1));
+    let cluster = Cluster { spread_from_bytes, checkpoint_every_bytes, round_delay_ms: 1_000, ..Cluster::of_size(3) };
+    let mut story = story(&cluster, 1, |_| 1 << 30);
+    let first = story.layout().0;
+    story.add_workers(6);
+    for start in (0..).step_by(200) {
+        assert!(story.write(&edges(start..start + 200, 10)));
+        story.sim.run_for(SECOND / 10);
+        if story.migration().is_some() {
+            break;
+        }
+    }
+    story.await_that("it is imported", |story| story.migration().is_some_and(|it| it.is_imported));
+    let stable = story.sim.machines.layouts.placement().unwrap().measures[&first].stable.batch.0;
+    let saved = saved_batches(&mut story, first);
+    assert!(saved.iter().any(|batches| batches.contains(&stable)), "{saved:?} lack {stable}");
+    assert!(saved.iter().flatten().all(|&batch| batch >= stable), "{saved:?} beside {stable}");
+}
+
+#[test]
+fn a_replaced_checkpoint_goes_as_soon_as_nobody_fetches_it() {
+    let mut story = story(&Cluster { checkpoint_every_bytes: Some(1), ..Cluster::of_size(3) }, 1, |_| 1 << 30);
+    for start in [0, 200, 400] {
+        assert!(story.write(&edges(start..start + 200, 10)));
+        story.publish();
+        story.await_that("it is saved", |story| story.layout().1.stable.batch.0 >= story.batch);
+    }
+    story.sim.run_for(2 * SECOND);
+    let (layout, part) = story.layout();
+    assert_eq!(saved_batches(&mut story, layout), [(); 3].map(|()| [part.stable.batch.0].into()));
 }
