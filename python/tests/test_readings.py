@@ -1,8 +1,10 @@
 """Python reads the tables in `readings.txt` as `load` does, and input that only Python has by the same rules."""
 
+import contextlib
 import io
 import re
 import subprocess
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -187,36 +189,56 @@ def test_lone_vertices_count_in_the_scores(client: Client, is_sparse: bool, ids:
     assert (result.vertices, result.edges) == (9, 4)
 
 
+def load_streets(cluster: Cluster, client: Client, folder: Path, text: str, refusal: str = "", **options: Any) -> str:
+    """The edges after a table has been written by `load`, from a file and from a pipe, and by Python."""
+    (file := folder / "streets").write_text(text.replace(" ", "\n") + "\n")
+    flags = [word for name, value in options.items() for word in ("--" + name.replace("_", "-"), value)]
+    for graph, source in ("file", file), ("pipe", "-"):
+        create = ["--graph", graph, "--create", "betweenness", "--directed"]
+        done = cluster.run("load", source, *create, *flags, stdin=file.read_bytes(), fails=bool(refusal))
+        assert not refusal or re.search(f"{refusal}.*--closed-ways delete.*--closed-ways keep", done.stderr.decode())
+    with pytest.raises(ValueError, match=f"{refusal}.*closed_ways=") if refusal else contextlib.nullcontext():
+        client.insert("python", pandas.read_csv(file), create="betweenness", **options)
+    edges = {graph: edges_of(client, graph, set("1234")) for graph in ("file", "pipe", "python")}
+    # A pipe is judged only at its end.
+    assert edges["file"] == edges["python"] and (refusal or edges["pipe"] == edges["file"])
+    return edges["file"]
+
+
 def test_a_street_that_becomes_one_way_loses_its_way_back(cluster: Cluster, client: Client, tmp_path: Path) -> None:
-    for graph in "load", "python":
-        client.create_graph(graph, "betweenness", directed=True)
-    for back in 5, -1:
-        streets = pandas.DataFrame({"src": [1, 2], "dst": [2, 3], "km": 5, "rev": [5, back]})
-        streets.to_csv(file := tmp_path / "streets", index=False)
-        cluster.run("load", file, "--graph", "load", "--weight", "km", "--reverse-weight", "rev")
-        client.insert("python", streets, weight="km", reverse_weight="rev")
-    assert {edges_of(client, graph, set("123")) for graph in ("load", "python")} == {"1>2:5 2>1:5 2>3:5"}
-
-
-def load_streets(cluster: Cluster, client: Client, folder: Path, *parts: tuple[int, int, int, str]) -> set[str]:
-    """The edges after each row has been written by itself, by `load` and by Python."""
-    for graph in "load", "python":
-        client.create_graph(graph, "betweenness", directed=True)
-    for part in parts:
-        streets = pandas.DataFrame([part], columns=["src", "dst", "km", "oneway"])
-        streets.to_csv(file := folder / "streets", index=False)
-        cluster.run("load", file, "--graph", "load", "--one-way", "oneway")
-        client.insert("python", streets, one_way="oneway")
-    return {edges_of(client, graph, set("12")) for graph in ("load", "python")}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/streets-lose-or-keep-a-direction.md")
-def test_one_way_streets_in_several_files_keep_each_other(cluster: Cluster, client: Client, tmp_path: Path) -> None:
-    assert load_streets(cluster, client, tmp_path, (1, 2, 5, "yes"), (2, 1, 6, "yes")) == {"1>2:5 2>1:6"}
+    load = partial(load_streets, cluster, client, tmp_path, weight="km", reverse_weight="rev")
+    before, table = load("src,dst,km,rev 1,2,5,5 2,3,5,5"), "src,dst,km,rev 1,2,7,5 2,3,5,-1"
+    assert load(table, refusal="has an edge from 3 to 2") == before
+    assert load(table, closed_ways="delete") == "1>2:7 2>1:5 2>3:5"
 
 
 def test_a_street_that_is_marked_one_way_loses_its_way_back(cluster: Cluster, client: Client, tmp_path: Path) -> None:
-    assert load_streets(cluster, client, tmp_path, (1, 2, 5, "no"), (1, 2, 5, "yes")) == {"1>2:5"}
+    load = partial(load_streets, cluster, client, tmp_path, one_way="oneway")
+    before, table = load("src,dst,km,oneway 1,2,5,no"), "src,dst,km,oneway 1,2,5,yes"
+    assert load(table, refusal="has an edge from 2 to 1") == before
+    assert load(table, closed_ways="delete") == "1>2:5"
+
+
+def test_one_way_streets_in_several_files_keep_each_other(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    load = partial(load_streets, cluster, client, tmp_path, one_way="oneway")
+    before, table = load("src,dst,km,oneway 1,2,5,yes"), "src,dst,km,oneway 2,1,6,yes"
+    assert load(table, refusal="has an edge from 1 to 2") == before
+    assert load(table, closed_ways="keep") == "1>2:5 2>1:6"
+
+
+def test_streets_that_contradict_no_edge_need_no_flag(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    load = partial(load_streets, cluster, client, tmp_path, one_way="oneway")
+    for _ in range(2):
+        load("src,dst,km,oneway 1,2,5,yes 2,1,6,yes 2,3,7,yes")
+        assert load("src,dst,km,oneway 3,4,8,yes 1,4,9,-1") == "1>2:5 2>1:6 2>3:7 3>4:8 4>1:9"
+
+
+def test_a_street_that_no_result_shows_yet_is_not_overlooked(client: Client) -> None:
+    client.create_graph("g", "betweenness", directed=True, ids="text", refresh_ms=2_000)
+    client.betweenness(graph="g", after=client.insert("g", [("Ulm", "Hof")]))
+    client.insert("g", {"src": ["Kiel"], "dst": ["Bonn"], "oneway": [True]}, one_way="oneway", closed_ways="keep")
+    with pytest.raises(ValueError, match="has an edge from Kiel to Bonn"):
+        client.insert("g", {"src": ["Bonn"], "dst": ["Kiel"], "oneway": [True]}, one_way="oneway")
 
 
 def test_stored_zeros_that_are_no_weights_change_nothing(client: Client) -> None:
@@ -253,9 +275,16 @@ def test_a_matrixs_ids_become_no_carrier_after_a_sort_or_a_filter(client: Client
     numbered, named = (
         pandas.read_csv(io.StringIO(f"Fracht,{carriers}\n12,950,910\n11,420,500\n")) for carriers in ("40,41", "A,B")
     )
-    for table in numbered.sort_values("Fracht"), numbered.drop(0), named.sort_values("Fracht"):
+    for table in numbered.sort_values("Fracht"), numbered.drop(0), named.sort_values("Fracht"), named.drop(0):
         with pytest.raises(ValueError, match="set_index"):
             client.insert("g", table, create="matching", matrix=True, objective="min_cost")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/matrix-totals-win-a-load.md")
+def test_a_filtered_matrixs_ids_become_no_carrier_although_they_look_like_costs(client: Client) -> None:
+    table = pandas.read_csv(io.StringIO("Fracht,A,B\n700,950,910\n701,420,500\n702,800,600\n")).drop(0)
+    with pytest.raises(ValueError, match="set_index"):
+        client.insert("g", table, create="matching", matrix=True, objective="min_cost")
 
 
 def test_a_matrix_with_ids_as_its_index_is_taken(client: Client) -> None:

@@ -13,7 +13,7 @@ from contextlib import closing, contextmanager, suppress
 from dataclasses import replace
 from functools import partial, wraps
 from pathlib import Path
-from typing import Any, Concatenate, Literal, ParamSpec, Self, TypedDict, Unpack, overload
+from typing import Any, Concatenate, Literal, ParamSpec, Self, TypedDict, Unpack, get_args, overload
 from urllib.parse import quote, urlencode
 
 import pyarrow as pa
@@ -79,6 +79,7 @@ from ._ticks import (
     weighted_pairs_of,
     without_ended,
 )
+from ._ways import ClosedWays, ensure_none_saved
 from ._weights import Repeats
 
 _SKIPPED_BATCHES_MAX = 256
@@ -268,6 +269,7 @@ class Client:
         objective: Objective | None = None,
         one_way: str | None = None,
         reverse_weight: str | None = None,
+        closed_ways: ClosedWays | None = None,
         verbatim_ids: bool = False,
         matrix: bool = False,
     ) -> Receipt:
@@ -293,18 +295,22 @@ class Client:
                 matching. Shortest paths have `min_cost`.
             one_way: For a directed graph, the column that is true for a one-way edge, and false for a two-way one.
             reverse_weight: For a directed graph, the column with the weight from `dst` back to `src`. A negative weight
-                then stands for no edge that way. What either rules out is deleted, unless another row has it.
+                then stands for no edge that way.
+            closed_ways: What becomes of an earlier edge in a direction that those two rule out, and no other row has.
+                By default each is looked up, and one that the graph has raises before anything is saved.
             verbatim_ids: Lets names that look the same be two vertices, and `Total` be one.
             matrix: Whether `edges` is a dense matrix, with a row for each left vertex. That is assumed of a NumPy array
                 with at least four rows, and at least as many columns.
         """
+        if closed_ways and (closed_ways not in get_args(ClosedWays) or not (one_way or reverse_weight)):
+            raise ValueError(f"closed_ways is one of {get_args(ClosedWays)}, and needs one_way or reverse_weight")
         if matrix or is_surely_matrix(edges):
             if any([src, dst, weight is not None, repeats, ignore, one_way, reverse_weight]):
                 raise ValueError("a matrix has no columns to choose among")
             rows = read_matrix(edges, verbatim_ids)
         else:
             rows = read_edges("insert", edges, src, dst, weight, repeats, ignore, one_way, reverse_weight, verbatim_ids)
-        rows = replace(rows, objective=objective, may_have_twins=verbatim_ids)
+        rows = replace(rows, objective=objective, may_have_twins=verbatim_ids, closed_ways=closed_ways)
         return self._insert(graph, rows, create, is_network(edges))
 
     def _insert(self, graph: Graph, rows: Rows, create: str | None, is_of_network: bool) -> Receipt:
@@ -842,7 +848,12 @@ class Client:
             with self._producer.owing(partial(self._send_rows, graph, rows)):
                 return self.matching(graph=graph).claimed > 0
 
-        updates, are_callers_rows = edge_updates(rows, definition, has_claims)
+        def look_up(closed: pa.Table) -> None:
+            edges_from = partial(self.edges, "routes", limit=10_000, graph=graph)
+            with self._producer.owing(partial(self._send_rows, graph, rows)):
+                ensure_none_saved(closed, partial(self._state, graph), edges_from)
+
+        updates, are_callers_rows = edge_updates(rows, definition, has_claims, look_up)
         return self._producer.send(graph, updates, state.get("id"), are_callers_rows=are_callers_rows)
 
     def _read(

@@ -18,15 +18,23 @@ def is_surely_matrix(edges: Any) -> bool:
     return is_array and bool(_SURE_SIZE <= edges.shape[0] <= edges.shape[1])
 
 
+def _is_of_another_size(first: Any, others: Any) -> bool:
+    """Whether all of the `first` column is under half of every other cell, or over twice as much."""
+    cells = others.select_dtypes("number").astype(float).to_numpy()
+    cells = cells[abs(cells) < float("inf")]
+    return bool(cells.size and (first.max() < cells.min() / 2 or first.min() > 2 * cells.max()))
+
+
 def _ensure_no_column_of_ids(table: Any) -> None:
     """`read_csv` leaves the rows' ids in the first column, and numbers the rows from 0."""
     if not table.size or table.index.name is not None or table.index.dtype.kind not in "iu":
         return
     first, (label, *others) = table.iloc[:, 0], table.columns
     is_numbered = sorted(table.index) == list(range(len(table)))
-    # What a filter leaves of those numbers looks like ids. Then only a name before a row of numbers gives it away.
+    # What a filter leaves of those numbers looks like ids. Then only the column's name or size gives it away.
     stands_out = bool(others) and not str(label).isdecimal() and all(str(it).isdecimal() for it in others)
-    may_be_ids = (is_numbered or stands_out) and isinstance(label, str) and first.is_unique and first.dtype.kind in "iu"
+    may_be_ids = isinstance(label, str) and first.is_unique and first.dtype.kind in "iu"
+    may_be_ids = may_be_ids and (is_numbered or stands_out or _is_of_another_size(first, table.iloc[:, 1:]))
     if may_be_ids or role_of(str(label)) in ("index", "src"):
         raise ValueError(
             f"the matrix's first column may hold the ids of its rows. If so, give table.set_index({label!r}). "

@@ -44,7 +44,7 @@ from ._results import Definition, Objective
 from ._roles import DELETES, INSERTS, Role, are_vertices, role_of
 from ._sense import ensure_suits, may_not_suit
 from ._twins import ensure_no_twins
-from ._ways import IgnoredWays, Ways, ensure_none_ignored, ignored_ways
+from ._ways import ClosedWays, IgnoredWays, Ways, ensure_none_ignored, ignored_ways
 from ._weights import Repeats, Weights, one_weight_each, worthless
 
 if TYPE_CHECKING:
@@ -107,6 +107,8 @@ class Rows:
     """Whether the caller's rows have said which ways they go, and there is now one for each direction."""
     closed: Callable[[Callable[[], Definition]], pa.Table] | None = None
     """The directions that those rows rule out. An earlier write may have saved them."""
+    closed_ways: ClosedWays | None = None
+    """The caller's word on those."""
     are_cells: bool = False
     """Whether they are those of a matrix, so that their count is no place in it."""
     ignored_ways: tuple[IgnoredWays, ...] = ()
@@ -299,11 +301,15 @@ def read_mixed(updates: Updates, ignore: Ignored = False) -> Rows:
 
 
 def edge_updates(
-    rows: Rows, definition: Callable[[], Definition], has_claims: Callable[[], bool] = lambda: True
+    rows: Rows,
+    definition: Callable[[], Definition],
+    has_claims: Callable[[], bool] = lambda: True,
+    ensure_none_saved: Callable[[pa.Table], None] = lambda _: None,
 ) -> tuple[pa.Table, bool]:
     """The updates that `rows` are for one graph, and whether each row is one of them, in order.
 
-    The graph's `definition`, and whether it `has_claims`, are asked for only if they matter.
+    The graph's `definition`, and whether it `has_claims`, are asked for only if they matter. `ensure_none_saved` gets
+    the directions that the rows rule out, unless the caller has said what becomes of them.
     """
     if rows.doubt and rows.op == "insert":
         ensure_no_doubt(rows.doubt, definition(), is_new=False)
@@ -345,8 +351,11 @@ def edge_updates(
     # Scores are shares of all pairs of vertices, so those without an edge must be in the graph too.
     if rows.op == "insert" and lone and definition().measure == "betweenness":
         return _followed_by(table, "insert_vertex", lone(definition)), False
-    if rows.closed and len(closed := rows.closed(definition)):
-        return _followed_by(table, "delete", closed.filter(pc.not_equal(closed["src"], closed["dst"]))), False
+    if rows.closed and rows.closed_ways != "keep" and len(closed := rows.closed(definition)):
+        closed = closed.filter(pc.not_equal(closed["src"], closed["dst"]))
+        if rows.closed_ways == "delete":
+            return _followed_by(table, "delete", closed), False
+        ensure_none_saved(closed)
     are_callers_rows = lengths == {len(table)} and not rows.is_spread and not are_cells
     return table if rows.op == "insert" else _with_op(rows.op, table), are_callers_rows
 

@@ -2,20 +2,33 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+import time
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
-from typing import Any, Literal
+from typing import Any, Literal, TypeAlias
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from ._arrays import own_copy
 from ._columns import array_of
+from ._edges import VertexEdges
 from ._guesses import first_of, texts_of
+from ._ids import Vertex
 from ._results import Definition
 from ._roles import has_phrase, role_of
 from ._weights import Weights
 from ._words import listed
+
+ClosedWays: TypeAlias = Literal["delete", "keep"]
+"""What becomes of an earlier edge in a direction that a row rules out."""
+
+_PATIENCE_S = 30
+_LOOKUPS_AT_ONCE = 8
+_ADVICE = (
+    "If the table replaces earlier rows, add closed_ways='delete'. If it adds other streets, add closed_ways='keep'"
+)
 
 
 @dataclass(frozen=True)
@@ -86,6 +99,29 @@ class Ways:
         parts = [(forth, self.forth), (back, self.back)]
         spread = pa.concat_arrays([own_copy(values.filter(goes).cast(kind)) for values, goes in parts])
         return spread.take(pc.sort_indices(pa.concat_arrays([pc.indices_nonzero(goes) for _, goes in parts])))
+
+
+def ensure_none_saved(closed: pa.Table, state: Callable[[], Any], edges_from: Callable[[Vertex], VertexEdges]) -> None:
+    """Raises if the graph may have one of the `closed` directions, as an old way back or as another street."""
+    now, deadline = state(), time.monotonic() + _PATIENCE_S
+    if not (saved := now["saved_updates"]):
+        return
+    while now["saved_updates"] - now["unpublished_updates"] < saved:
+        if time.monotonic() > deadline:
+            raise ValueError(f"no result shows yet whether the graph has a direction that a row rules out. {_ADVICE}")
+        time.sleep(0.1)
+        now = state()
+
+    def ensure_none_from(src: Vertex, ends: list[Vertex]) -> None:
+        edges = edges_from(src)
+        listed_ends = {dst for _, dst, _ in edges}
+        for dst in (dst for dst in ends if dst in listed_ends or len(listed_ends) < edges.degree):
+            has = "has" if dst in listed_ends else "may have"
+            raise ValueError(f"the graph {has} an edge from {src} to {dst}, which a row rules out. {_ADVICE}")
+
+    groups = closed.group_by("src", use_threads=False).aggregate([("dst", "list")])
+    with ThreadPoolExecutor(_LOOKUPS_AT_ONCE) as pool:
+        list(pool.map(ensure_none_from, groups["src"].to_pylist(), groups["dst_list"].to_pylist()))
 
 
 @dataclass(frozen=True)

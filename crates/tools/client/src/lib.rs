@@ -38,6 +38,7 @@ mod freight;
 mod graphs;
 mod ids;
 mod numbers;
+mod presence;
 mod prices;
 mod probe;
 mod producer;
@@ -64,6 +65,8 @@ pub use freight::{Shift, TotalCost, WhatIf, WhatIfSide};
 pub use graphs::{Definition, Graph, GraphState, Ids, Listed, Name, Objective};
 pub use ids::{Id, NamedUpdate, VertexId};
 pub use numbers::{REAL_EXACT_BELOW, whole_number};
+#[doc(hidden)]
+pub use presence::Presence;
 pub use prices::{Price, Worth};
 pub use producer::{Body, Producer};
 pub use reads::At;

@@ -17,6 +17,7 @@ use super::{sense, ways};
 
 /// The user's choice. A column is given by its name, or by its position from 1.
 #[derive(Clone, clap::Args)]
+#[command(group = clap::ArgGroup::new("ways").multiple(true))]
 pub struct Choice {
     /// The column of left vertices, or of a route's one end: a name, or a position from 1.
     #[arg(long, value_name = "COLUMN", requires = "beside_src")]
@@ -39,10 +40,10 @@ pub struct Choice {
     #[arg(long, value_name = "COLUMN")]
     weight: Option<String>,
     /// In a directed graph, the column with the weight from dst back to src. A negative weight then stands for no edge that way.
-    #[arg(long, value_name = "COLUMN", requires = "weight", conflicts_with = "op")]
+    #[arg(long, value_name = "COLUMN", requires = "weight", conflicts_with = "op", group = "ways")]
     reverse_weight: Option<String>,
     /// In a directed graph, the column that says yes or true for a one-way edge, and no, false or nothing for one that goes both ways.
-    #[arg(long, value_name = "COLUMN", conflicts_with = "op")]
+    #[arg(long, value_name = "COLUMN", conflicts_with = "op", group = "ways")]
     one_way: Option<String>,
     /// The column that says insert, delete, delete_left and so on. [default: one named op, operation or action]
     #[arg(long, value_name = "COLUMN")]
@@ -75,6 +76,11 @@ impl Choice {
     /// Whether the user has named a column of weights.
     pub fn has_weight(&self) -> bool {
         self.weight.is_some()
+    }
+
+    /// Whether the user has named a column that says which ways a row goes.
+    pub fn has_ways(&self) -> bool {
+        self.one_way.is_some() || self.reverse_weight.is_some()
     }
 
     /// Whether the user has said which columns have the vertices.

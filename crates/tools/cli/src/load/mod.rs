@@ -4,6 +4,7 @@
 //! stops a load, what it saved is the file's first so many rows, and at most two requests after them are in doubt.
 
 mod claims;
+mod closed;
 mod columns;
 mod csv;
 mod decimals;
@@ -35,7 +36,6 @@ mod vocabulary;
 mod ways;
 
 use std::io::Write;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
@@ -46,7 +46,7 @@ pub(crate) use self::csv::Dialect;
 pub(crate) use self::ids::csv_ends;
 use self::report::{Doubt, Report, StartOver};
 use self::send::Sender;
-use self::source::Source;
+use self::source::{Row, Source};
 use crate::connect::Connect;
 use crate::write_json;
 
@@ -78,10 +78,11 @@ pub struct Load {
 impl Load {
     /// Hands the file's updates to `take`, up to the first bad row, and saves nothing.
     pub fn read(&self, mut take: impl FnMut(NamedUpdate)) -> Result<()> {
-        self.source.read(&self.source.likely_definition()?, &ProgressBar::hidden(), drop, |row| {
+        let take = |row: Row| {
             row.update().cloned().into_iter().for_each(&mut take);
             true
-        })
+        };
+        self.source.read(&self.source.likely_definition()?, &ProgressBar::hidden(), drop, take).map(drop)
     }
 
     pub(crate) async fn run(self, out: &mut impl Write) -> Result<()> {
@@ -106,7 +107,13 @@ impl Load {
             let (reader, runtime) = (client.on(graph), tokio::runtime::Handle::current());
             let has_claims = move || Ok(!is_new && runtime.block_on(reader.matching(At::Latest))?.claimed > 0);
             let is_file = self.source.can_be_read_twice();
-            let mut rows = self.source.start(definition.clone(), progress.clone(), has_claims);
+            let had_updates = !is_new && sender.stop.unless(has_updates(&client, graph)).await??;
+            if had_updates && is_file {
+                let (source, definition) = (self.source.clone(), definition.clone());
+                let deletes = sender.stop.unless(source.work_out(move |it| Ok(it.closed_ways(&definition)))).await??;
+                sender.stop.unless(closed::ensure_none_saved(&client, graph, deletes)).await??;
+            }
+            let (mut rows, deletes) = self.source.start(definition.clone(), progress.clone(), has_claims);
             // A file without a good row has shown neither its ids nor its weights, so its graph might not suit the next one.
             if is_new {
                 let first = sender.stop.unless(rows.recv()).await?;
@@ -116,7 +123,12 @@ impl Load {
             let state = sender.stop.unless(client.graph_state(graph)).await??;
             let state = state.filter(|state| state.definition.rules() == definition.rules());
             sender.producer.keep_to(graph, state.context("the graph has been dropped")?.id);
-            sender.send_all(rows, definition.rules(), is_file).await.map(|()| definition)
+            sender.send_all(rows, definition.rules(), is_file).await?;
+            // A pipe can be judged only at its end.
+            if had_updates && !is_file {
+                sender.stop.unless(closed::ensure_none_saved(&client, graph, deletes.await?)).await??;
+            }
+            anyhow::Ok(definition)
         };
         let outcome = outcome.await;
         progress.finish_and_clear();
@@ -143,18 +155,14 @@ impl Load {
     }
 }
 
+async fn has_updates(client: &Client, graph: Graph) -> Result<bool> {
+    Ok(client.graph_state(graph).await?.is_some_and(|state| state.saved_updates > 0))
+}
+
 /// Returns once a result shows all that `graph` has saved by now, such as the rows of an earlier load.
 async fn all_shown(client: &Client, graph: Graph) -> Result<()> {
-    let mut first = None;
-    loop {
-        let state = client.graph_state(graph).await?.context("the graph has been dropped")?;
-        let (id, saved) = *first.get_or_insert((state.id, state.saved_updates));
-        ensure!(state.id == id, "the graph has been dropped");
-        if state.saved_updates >= saved + state.unpublished_updates {
-            return Ok(());
-        }
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
+    ensure!(client.shows_all_saved(graph).await?, "the graph has been dropped");
+    Ok(())
 }
 
 /// What the graph is, and whether it is yet to be created.

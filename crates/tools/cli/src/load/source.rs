@@ -7,8 +7,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::ProgressBar;
 use roundhouse_client::{Body, Definition, Graph, Ids, NamedUpdate, Objective, Op};
 use roundhouse_model::Shape;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
+use super::closed::ClosedWays;
 use super::columns::Choice;
 use super::csv::Dialect;
 use super::directions::Directions;
@@ -63,6 +64,9 @@ pub struct Source {
     /// Which weight counts if several rows insert one edge, or which capacity of one vertex. [default: they must agree; with a column of ops, the last]
     #[arg(long, value_name = "RULE")]
     repeats: Option<Rule>,
+    /// What becomes of an earlier edge in a direction that --one-way or --reverse-weight rules out. [default: each is looked up, and one that the graph has is an error]
+    #[arg(long, value_name = "RULE", requires = "ways")]
+    closed_ways: Option<ClosedWays>,
     /// Leaves out this many rows at the start, such as those that an earlier load saved. A header is not a row.
     #[arg(long, default_value_t = 0, value_name = "ROWS")]
     pub skip: u64,
@@ -130,12 +134,21 @@ impl Source {
         super::ids::first_name(&mut *table, &layout)
     }
 
+    /// The deletes of the directions that the file rules out, unless the user has said what becomes of those.
+    pub fn closed_ways(&self, definition: &Definition) -> Vec<NamedUpdate> {
+        let is_open = self.closed_ways.is_none() && self.choice.has_ways();
+        let Some((mut table, layout)) = is_open.then(|| self.preview(definition)).flatten() else { return Vec::new() };
+        let mut ways = Ways::new(&layout);
+        while let Ok(Some(_)) = ways.advance(&mut *table) {}
+        ways.into_deletes().collect()
+    }
+
     /// The file, for a look before it is loaded.
     fn preview(&self, definition: &Definition) -> Option<(Box<dyn Table>, Layout)> {
         self.can_be_read_twice().then(|| self.open(definition, &ProgressBar::hidden(), drop).ok()?)?
     }
 
-    /// Reads the rows as they come. The first bunch is empty, and only says that there is a row.
+    /// Reads the rows as they come. The first bunch is empty, and only says that there is a row. [`Self::closed_ways`] follow the last.
     ///
     /// A claimed edge would keep its weight, so a row that stands for no edge ends the load if the graph `has_claims`.
     pub fn start(
@@ -143,9 +156,9 @@ impl Source {
         definition: Definition,
         progress: ProgressBar,
         has_claims: impl FnOnce() -> Result<bool> + Send + 'static,
-    ) -> mpsc::Receiver<Result<Vec<Row>>> {
-        let bunch_len = self.bunch_len();
-        self.on_a_thread(2 * Body::UPDATES_MAX / bunch_len, move |source, queue| {
+    ) -> (mpsc::Receiver<Result<Vec<Row>>>, oneshot::Receiver<Vec<NamedUpdate>>) {
+        let (bunch_len, (at_end, closed_ways)) = (self.bunch_len(), oneshot::channel());
+        let rows = self.on_a_thread(2 * Body::UPDATES_MAX / bunch_len, move |source, queue| {
             let (say, mut bunch) = (|words| progress.suspend(|| remark!("{words}")), Vec::with_capacity(bunch_len));
             let (mut has_begun, mut unasked, mut claims) = (false, Some(has_claims), Ok(false));
             let outcome = source.read(&definition, &progress, say, |row| {
@@ -165,8 +178,9 @@ impl Source {
                 "a weight of 0 or a cell without one removes its edge, which a claim would prevent, and the graph has claims. \
                  Load only the other pairs, and delete those that are to go"
             );
-            outcome
-        })
+            outcome.map(|deletes| drop(at_end.send(deletes)))
+        });
+        (rows, closed_ways)
     }
 
     /// How many rows are good, and how many bad.
@@ -211,15 +225,15 @@ impl Source {
     }
 
     /// Hands the rows to `take` in order, until it says no, the file ends or an error ends the load.
-    /// `say` is told how the columns are taken, and which lines were no rows.
+    /// `say` is told how the columns are taken, and which lines were no rows. It returns [`Self::closed_ways`].
     pub fn read(
         &self,
         definition: &Definition,
         progress: &ProgressBar,
         say: impl Fn(String),
         take: impl FnMut(Row) -> bool,
-    ) -> Result<()> {
-        let Some((mut table, mut layout)) = self.open(definition, progress, &say)? else { return Ok(()) };
+    ) -> Result<Vec<NamedUpdate>> {
+        let Some((mut table, mut layout)) = self.open(definition, progress, &say)? else { return Ok(Vec::new()) };
         if table.arcs().is_some() {
             self.ensure_no_direction_lost(definition)?;
         }
@@ -322,7 +336,7 @@ impl Source {
         mut lone: Option<Lone>,
         progress: &ProgressBar,
         mut take: impl FnMut(Row) -> bool,
-    ) -> Result<()> {
+    ) -> Result<Vec<NamedUpdate>> {
         let (mut repeats, mut sides) = (self.repeats_for(layout)?, Default::default());
         // A pipe can be judged only at its end.
         let mut directions =
@@ -410,7 +424,7 @@ impl Source {
                     row => row,
                 };
                 if !take(row) {
-                    return Ok(());
+                    return Ok(Vec::new());
                 }
             }
         }
@@ -422,12 +436,17 @@ impl Source {
         }
         ensure!(bad_count == 0 || bad_count < self.skip + count, "every row is bad");
         directions.map_or(Ok(()), Directions::ensure_both_ways)?;
+        let (deletes, unsettled) = match self.closed_ways {
+            Some(ClosedWays::Delete) => (ways.into_deletes().collect(), Vec::new()),
+            Some(ClosedWays::Keep) => Default::default(),
+            None => (Vec::new(), ways.into_deletes().collect()),
+        };
         // They count as further rows.
-        let mut further = lone.map(Lone::into_updates).transpose()?.into_iter().flatten().chain(ways.into_deletes());
+        let mut further = lone.map(Lone::into_updates).transpose()?.into_iter().flatten().chain(deletes);
         skipped += further.by_ref().take((self.skip - skipped) as usize).count() as u64;
         ensure!(skipped == self.skip, "it has only {skipped} rows to skip");
         further.all(|update| take(Row::Update(update)));
-        Ok(())
+        Ok(unsettled)
     }
 
     /// What keeps track of the edges' weights or the vertices' capacities, unless the last of them counts anyway.

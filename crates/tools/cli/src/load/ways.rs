@@ -1,7 +1,7 @@
 //! Routes whose row says which ways they go, as those of pgRouting, GMNS and OpenStreetMap do.
 //!
 //! Each direction counts as a row of its own, so that `--skip` may stop between the two. An earlier load may have saved a
-//! direction that the table rules out, so that is deleted after the last row, unless another row has it.
+//! direction that the table rules out, and that no other row has. That is [for the user to settle](super::closed).
 
 use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};

@@ -65,7 +65,8 @@ fn load_reads_the_tables_that_python_is_tested_with() {
 
 #[test]
 fn a_load_may_go_on_between_the_two_directions_of_a_row() {
-    let flags = "--graph g --create betweenness --directed --weight cost --reverse-weight 4 --skip 1";
+    let flags =
+        "--graph g --create betweenness --directed --weight cost --reverse-weight 4 --closed-ways delete --skip 1";
     check(&[(flags, "source,target,cost,reverse_cost\n1,2,4,6\n2,3,-1,5\n", "insert,2,1,6 insert,3,2,5 delete,2,3")]);
 }
 
@@ -145,11 +146,14 @@ fn a_number_in_another_spelling_gives_no_graph_text_ids() {
 }
 
 #[test]
-fn a_direction_that_no_row_has_is_deleted_last() {
-    let streets = "--graph g --create betweenness --directed --one-way oneway";
+fn a_direction_that_no_row_has_is_deleted_last_if_that_is_asked_for() {
+    let unasked = "--graph g --create betweenness --directed --one-way oneway";
+    let streets = &*format!("{unasked} --closed-ways delete");
     let text = "src,dst,oneway\n1,2,yes\n2,1,yes\n2,3,yes\n2,3,yes\n";
     check(&[
         (streets, text, "insert,1,2 insert,2,1 insert,2,3 insert,2,3 delete,3,2"),
+        (unasked, text, "insert,1,2 insert,2,1 insert,2,3 insert,2,3"),
+        (&format!("{unasked} --closed-ways keep"), text, "insert,1,2 insert,2,1 insert,2,3 insert,2,3"),
         (&format!("{streets} --skip 4"), text, "delete,3,2"),
         (&format!("{streets} --skip 5"), text, ""),
         (streets, "src,dst,oneway\nKiel,Bonn,-1\n", "insert,Bonn,Kiel delete,Kiel,Bonn"),
