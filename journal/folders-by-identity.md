@@ -12,7 +12,7 @@ and the real log was gone in 9 of 9 clusters. The same test moved a folder to an
 - **All work goes through open handles,** as `/proc/self/fd/N/NAME`. No operation can reach a folder that comes to the path later, whenever that happens.
 - **A sync ends with one `stat` of the file's real path.** If that leads elsewhere, the sync returns only once the file is back, or fails. So what is acknowledged is where the next start will look.
 - **Files are put back only into a vacant place:** the folder above is the same, or was removed and made anew, and the path is missing or an empty folder. Anything else *displaces* the node, which ends with status 78.
-- **A displaced node first copies files that have no name any more** to `node-ID.rescued`. The first version did not, and [so lost a lone node's data](bugs/removed-twice-loses-all.md).
+- **A displaced node first copies files that have no name any more** to `node-ID.rescued`, or beside the folder above if that is gone. The first version did not, and [so lost a lone node's data](bugs/removed-twice-loses-all.md).
 - **A single file in the place of one of its own goes to the quarantine,** and after it all files that the node did not make. They are probably the rest of a log.
 
 ## Options, weighed on paper unless it says otherwise

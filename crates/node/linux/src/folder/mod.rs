@@ -18,8 +18,8 @@ use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
@@ -63,6 +63,8 @@ struct Home {
     /// Whether another file has ever been put in the place of one of its own.
     has_had_intruder: AtomicBool,
     is_displaced: watch::Sender<bool>,
+    /// The copy that it has then left, if any.
+    rescued: OnceLock<PathBuf>,
 }
 
 /// The files that were there at the start or have been made since. Those that this process has used are kept open.
@@ -120,8 +122,9 @@ impl Folder {
         let own = Mutex::new(names_in(&files.join(""))?.into_iter().map(|name| (name, None)).collect());
         // A synced file is still lost with the power if the name of a folder above it is not.
         path.ancestors().take(3).filter_map(|path| fs::File::open(path).ok()).try_for_each(|path| path.sync_all())?;
-        let (restored_count, has_had_intruder, is_displaced) = Default::default();
-        let home = Home { above, root, files, identity, format, own, restored_count, has_had_intruder, is_displaced };
+        let (restored_count, has_had_intruder, is_displaced, rescued) = Default::default();
+        let home =
+            Home { above, root, files, identity, format, own, restored_count, has_had_intruder, is_displaced, rescued };
         Ok(Self { home: Arc::new(home), birth, janitor: Janitor::new(Share { node_count: 1 }) })
     }
 
@@ -136,12 +139,15 @@ impl Folder {
     }
 
     /// Ends once the folder's path is found to lead to another folder, or the folder above to be gone. Every sync then fails.
-    pub fn until_displaced(&self) -> impl Future<Output = ()> + use<> {
-        let mut is_displaced = self.home.is_displaced.subscribe();
+    ///
+    /// It returns the copy that was left of files which had no name any more.
+    pub fn until_displaced(&self) -> impl Future<Output = Option<PathBuf>> + use<> {
+        let (home, mut is_displaced) = (Arc::downgrade(&self.home), self.home.is_displaced.subscribe());
         async move {
             if is_displaced.wait_for(|&it| it).await.is_err() {
                 std::future::pending().await
             }
+            home.upgrade()?.rescued.get().cloned()
         }
     }
 

@@ -7,7 +7,7 @@
 //!
 //! It never does so over anything. A file that has taken the place of one of its own goes to the quarantine. And if another
 //! folder has taken the place of its own, or the folder above is gone, it is *displaced*: it saves nothing any more.
-//! Its files may by then exist only in this process, so it first leaves a copy beside the folder that took its place.
+//! Its files may by then exist only in this process, so it first leaves a copy beside the folder that took its place, or that is gone.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -155,7 +155,10 @@ impl Home {
         if !*self.is_displaced.borrow() {
             match self.rescue(own) {
                 Ok(None) => {}
-                Ok(Some(kept)) => tracing::error!("this node's folder was removed, and is kept as {}", kept.display()),
+                Ok(Some(kept)) => {
+                    tracing::error!("this node's folder was removed, and is kept as {}", kept.display());
+                    self.rescued.get_or_init(|| kept);
+                }
                 Err(error) => tracing::error!(%error, "this node's folder was removed, and no copy of it can be kept"),
             }
         }
@@ -163,26 +166,42 @@ impl Home {
         self.displaced_error()
     }
 
-    /// Makes a folder that a node can start on beside its place, if any file would otherwise end with this process.
+    /// Makes a folder that a node can start on, if any file would otherwise end with this process.
     fn rescue(&self, own: &Own) -> io::Result<Option<PathBuf>> {
         let open = || own.iter().filter_map(|(name, file)| Some((name, file.as_ref()?)));
-        if open().all(|(_, file)| file.has_name()) || !self.above.place.is_dir() {
+        if open().all(|(_, file)| file.has_name()) {
             return Ok(None);
         }
-        let (mut kept, mut count) = (self.root.place.with_added_extension("rescued"), 1);
-        while exists(&kept)? {
-            count += 1;
-            kept = self.root.place.with_added_extension(format!("rescued.{count}"));
-        }
+        let kept = self.refuge()?;
+        let above = kept.parent().expect("it is beside something");
+        super::private_folder().recursive(true).create(above)?;
         // A part of it must not pass for the whole.
-        let draft = tempfile::Builder::new().prefix(DRAFT).tempdir_in(&self.above.place)?;
+        let draft = tempfile::Builder::new().prefix(DRAFT).tempdir_in(above)?;
         let files = draft.path().join("files");
         super::private_folder().create(&files)?;
         open().try_for_each(|(name, file)| file.copy_to(&super::open_shared(&files.join(name), true)?))?;
         fs::File::open(files)?.sync_all()?;
         super::write_identity(&draft.path().join("identity"), self.identity, *self.format.lock())?;
         fs::rename(draft.path(), &kept)?;
-        fs::File::open(&self.above.place)?.sync_all().map(|()| Some(kept))
+        above.ancestors().filter_map(|path| fs::File::open(path).ok()).try_for_each(|folder| folder.sync_all())?;
+        Ok(Some(kept))
+    }
+
+    /// A free path beside the node's own. If folders above it are gone, the highest gets another name, which its cluster shares.
+    fn refuge(&self) -> io::Result<PathBuf> {
+        let gone = self.above.place.ancestors().take_while(|path| !path.is_dir()).last();
+        let with = |count: &str| match gone.map(|gone| (gone, self.root.place.strip_prefix(gone))) {
+            Some((gone, Ok(rest))) => {
+                gone.with_added_extension(format!("rescued-{:x}{count}", self.identity.cluster)).join(rest)
+            }
+            _ => self.root.place.with_added_extension(format!("rescued{count}")),
+        };
+        let (mut kept, mut count) = (with(""), 1);
+        while exists(&kept)? {
+            count += 1;
+            kept = with(&format!(".{count}"));
+        }
+        Ok(kept)
     }
 
     fn displaced_error(&self) -> io::Error {
@@ -415,5 +434,20 @@ mod tests {
         let folder = Folder::open(&parent.path().join("node"), OURS).unwrap();
         fs::remove_dir_all(parent.path()).unwrap();
         assert!(folder.restore_lost().is_err() && !parent.path().exists());
+    }
+
+    #[test]
+    fn the_nodes_of_a_folder_that_stays_away_are_kept_together_beside_it() {
+        for (removed, kept) in [("a/cluster", "a/cluster.rescued-7"), ("a", "a.rescued-7/cluster")] {
+            let top = tempfile::tempdir().unwrap();
+            let open = |name| (name, Folder::open(&top.path().join("a/cluster").join(name), OURS).unwrap());
+            let folders = ["one", "other"].map(open);
+            folders.iter().for_each(|(name, folder)| folder.create("log").unwrap().append(name.as_bytes()).unwrap());
+            fs::remove_dir_all(top.path().join(removed)).unwrap();
+            for (name, folder) in folders {
+                assert!(folder.restore_lost().is_err() && !top.path().join(removed).exists());
+                assert_eq!(fs::read(top.path().join(kept).join(name).join("files/log")).unwrap(), name.as_bytes());
+            }
+        }
     }
 }

@@ -13,6 +13,7 @@ pub mod output;
 pub mod owners;
 mod priority;
 
+use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -153,7 +154,7 @@ impl Run {
         let cannot_use = || format!("cannot use {}", path.display());
         let folder = folder.with_context(cannot_use)?;
         owners::claim(&path, &folder, plan.cluster().copy).with_context(cannot_use)?;
-        let (displaced, above) = (folder.until_displaced(), folder.above());
+        let (displaced, above, settings) = (folder.until_displaced(), folder.above(), std::fs::read(&self.config));
         first_start::note(&above, config);
         let folder = folder.shared_by(plan.cluster().neighbour_count(config) as u32);
         tracing::info!(address = port.address(), ?roles, "starting {identity}");
@@ -188,7 +189,11 @@ impl Run {
         tokio::select! {
             outcome = serving => outcome,
             _ = outgrown => start_again(),
-            () = displaced => {
+            rescued = displaced => {
+                // No node could start on the copy without the configuration.
+                if let (Some(rescued), Ok(settings), false) = (rescued, settings, self.config.exists()) {
+                    keep_beside(&rescued, &settings).unwrap_or_else(|error| tracing::error!(%error, "the configuration is lost"));
+                }
                 tracing::error!(
                     "{} was moved, removed or replaced while this node ran. It has left what is there now as it is, and stops. \
                      Start it again once its data is where it should be",
@@ -197,6 +202,17 @@ impl Run {
                 std::process::exit(DISPLACED_STATUS)
             }
         }
+    }
+}
+
+/// Writes the configuration beside a `rescued` folder, unless there is one.
+fn keep_beside(rescued: &Path, settings: &[u8]) -> io::Result<()> {
+    let path = rescued.with_file_name("config.json");
+    let mut draft = tempfile::NamedTempFile::new_in(rescued)?;
+    draft.write_all(settings).and_then(|()| draft.as_file().sync_all())?;
+    match draft.persist_noclobber(&path) {
+        Err(refusal) if !path.exists() => Err(refusal.error),
+        _ => std::fs::File::open(path.with_file_name("."))?.sync_all(),
     }
 }
 

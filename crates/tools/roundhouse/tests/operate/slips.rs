@@ -68,7 +68,8 @@ async fn real_folders_that_are_put_back_under_an_empty_cluster_keep_their_log() 
 
 #[tokio::test]
 async fn a_cluster_whose_folder_has_been_copied_away_and_removed_acknowledges_nothing() {
-    let (dir, other) = (Dir::new(), Dir::new());
+    let (top, other) = (Dir::new(), Dir::new());
+    let dir = Dir(tempfile::tempdir_in(top.0.path()).unwrap());
     let nodes = dir.up("--nodes 3");
     write(&nodes, 1).await;
     nodes.iter().for_each(|node| signal(pid(node), Signal::STOP));
@@ -78,6 +79,24 @@ async fn a_cluster_whose_folder_has_been_copied_away_and_removed_acknowledges_no
     assert!(!is_saved(&nodes[0]));
     wait_for("the nodes to stop", || !nodes.iter().any(is_running));
     assert_eq!(write(&other.up(""), 2).await, 2);
+}
+
+#[tokio::test]
+async fn a_running_cluster_whose_folder_is_removed_can_be_started_on_what_it_leaves() {
+    for count in [1, 3] {
+        let (top, other) = (Dir::new(), Dir::new());
+        let dir = Dir(tempfile::tempdir_in(top.0.path()).unwrap());
+        let nodes = dir.up(&format!("--nodes {count}"));
+        write(&nodes, 1).await;
+        nodes.iter().for_each(|node| signal(pid(node), Signal::STOP));
+        fs::remove_dir_all(dir.0.path()).unwrap();
+        nodes.iter().for_each(|node| signal(pid(node), Signal::CONT));
+        wait_for("the nodes to stop", || !nodes.iter().any(is_running));
+        let left = Vec::from_iter(fs::read_dir(top.0.path()).unwrap().map(|entry| entry.unwrap().path()));
+        assert!(left.len() == 1 && left[0].to_string_lossy().contains(".rescued-"), "{left:?}");
+        fs::rename(&left[0], other.0.path()).unwrap();
+        assert_eq!(write(&other.up(""), 2).await, 2);
+    }
 }
 
 #[test]
