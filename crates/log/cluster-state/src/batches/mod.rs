@@ -164,7 +164,9 @@ impl ClusterState {
             self.add_job(measure, batch, time_ms, checkpoint);
         }
         // Claims are judged in the batch of their receipt, even if their graph has been dropped and waits for a checkpoint.
-        for measure in Vec::from_iter(self.winding_down().filter(|_| self.format() >= clock::ONE_TIME_PER_BATCH)) {
+        let unsaved = self.measures().filter(|&id| self.is_manual && self.is_kept_unsaved(id));
+        let dropped = self.winding_down().chain(unsaved).filter(|_| self.format() >= clock::ONE_TIME_PER_BATCH);
+        for measure in Vec::from_iter(dropped) {
             let is_newest = self.placement().migration_from(measure).is_none();
             if is_newest && self.graph(measure).has_claims() && self.newest_job(measure) < batch {
                 self.add_job(measure, batch, time_ms, false);

@@ -29,8 +29,6 @@ const KEPT_MS: u64 = 24 * 3_600_000;
 const SAVING_MS_MAX: u64 = 90_000;
 /// The time between two further attempts at that checkpoint, each of which may take room for as long again.
 const RESTART_GAP_MS: u64 = 10 * SAVING_MS_MAX;
-/// So much of their time the cells wait for a client's close, if they cannot apply their last updates without the batch's time.
-const CLOSE_WAIT_MS: u64 = SAVING_MS_MAX / 2;
 /// From this format on, a drop leaves the time of an open manual batch to its close.
 const DROP_DATES_NO_BATCH: FormatVersion = FormatVersion(18);
 /// From this format on, a filling log costs a dropped graph only if its job has failed.
@@ -233,7 +231,7 @@ impl ClusterState {
         kept_bytes > CLUSTERFULS_MAX * quota_bytes
     }
 
-    /// Whether the cells of `measure` were stopped for want of time, as during an outage, and it keeps its updates in the log.
+    /// Whether the cells of `measure` were stopped for want of time, as in an outage or a long manual batch, and it keeps its updates in the log.
     pub(crate) fn is_kept_unsaved(&self, measure: LayoutId) -> bool {
         let layout_state = self.layout_state(measure);
         self.format() >= UNSAVED_ARE_CARRIED
@@ -269,12 +267,13 @@ impl ClusterState {
         if is_saved || layout_state.is_halted || saving_ms >= SAVING_MS_MAX {
             return (!self.awaits_archive(measure)).then_some(Step::Stop);
         }
-        let awaits_close = self.is_manual
-            && self.format() >= DROP_DATES_NO_BATCH
-            && layout_state.batch_times.is_holding()
-            && self.dropped_for_ms(measure, now_ms) < CLOSE_WAIT_MS;
         let has_job = self.newest_job(measure) >= self.open_batch;
-        (self.pending(measure).is_none() && !has_job && !awaits_close).then_some(Step::Save)
+        (self.pending(measure).is_none() && !has_job && !self.lacks_batch_time(measure)).then_some(Step::Save)
+    }
+
+    /// Whether the cells of `measure` cannot apply its last updates until a client closes their batch.
+    fn lacks_batch_time(&self, measure: LayoutId) -> bool {
+        self.is_manual && self.format() >= DROP_DATES_NO_BATCH && self.layout_state(measure).batch_times.is_holding()
     }
 
     /// Has the cells of a dropped graph take their next step, in the entry that is being applied.
@@ -286,7 +285,6 @@ impl ClusterState {
                 // The job comes first, or the batch's end would give the graph another for its claims.
                 let is_job_first = self.format() >= ONE_TIME_PER_BATCH;
                 if is_job_first {
-                    // The time is this graph's own, whose result for that batch no reader is ever shown.
                     if self.format() < DROP_DATES_NO_BATCH {
                         self.clock.fix_open();
                     }
@@ -309,6 +307,7 @@ impl ClusterState {
         self.is_kept_unsaved(measure)
             && self.is_urgent(measure)
             && !self.is_doomed(measure)
+            && !self.lacks_batch_time(measure)
             && self.graph(measure).restarted_ms.is_none_or(|then_ms| then_ms + RESTART_GAP_MS <= now_ms)
     }
 

@@ -161,14 +161,17 @@ fn with_open_duration() -> Bench {
 
 #[test]
 fn a_dropped_graphs_last_durations_wait_for_the_close_of_their_manual_batch_and_never_date_it() {
-    for (close_ms, told_ms) in [(5_000, 5_000), (60_000, 50_000)] {
+    for close_ms in [5_000, 60_000, 600_000] {
         let mut bench = with_open_duration();
         bench.commit(Command::DropAndKeep(DropGraph { name: "compat".into(), ..DropGraph::default() }));
-        tick(&mut bench, close_ms.min(50_000));
-        bench.commit(Command::WindDown(MATCHING));
+        for ms in [50_000, 100_000] {
+            tick(&mut bench, close_ms.min(ms));
+            bench.commit(Command::WindDown(MATCHING));
+        }
+        assert_eq!(bench.cluster_state.winding_down().count(), usize::from(close_ms < 100_000), "its room comes back");
         tick(&mut bench, close_ms);
         let batch = bench.try_close(false).unwrap();
-        assert_eq!(fed(&bench, MATCHING)[0], Some(told_ms));
+        assert_eq!(fed(&bench, MATCHING)[0], Some(close_ms));
         assert_eq!(bench.cluster_state.batch_time(batch), BatchTime::Known(START_MS + close_ms));
     }
 }
@@ -208,17 +211,4 @@ fn a_salvage_is_held_to_the_last_result_while_a_job_runs_in_which_nothing_is_due
     tick(&mut bench, 39);
     bench.try_close(false).unwrap();
     assert!(bench.cluster_state.final_summary(MATCHING).is_some());
-}
-
-/// Expected to fail: see journal/bugs/drop-dates-a-manual-batch.md.
-#[test]
-#[should_panic = "the duration has begun before its batch's time"]
-fn a_dropped_graphs_last_durations_count_from_the_time_of_their_manual_batch_however_late_it_closes() {
-    let mut bench = with_open_duration();
-    bench.commit(Command::DropAndKeep(DropGraph { name: "compat".into(), ..DropGraph::default() }));
-    tick(&mut bench, 50_000);
-    bench.commit(Command::WindDown(MATCHING));
-    tick(&mut bench, 60_000);
-    bench.try_close(false).unwrap();
-    assert_eq!(fed(&bench, MATCHING)[0], Some(60_000), "the duration has begun before its batch's time");
 }

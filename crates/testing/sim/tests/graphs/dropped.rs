@@ -211,6 +211,33 @@ fn a_graph_that_was_dropped_during_an_outage_outlives_many_logs_of_other_graphs_
 }
 
 #[test]
+fn a_dropped_graphs_offer_counts_from_the_close_of_its_manual_batch_however_late_that_is() {
+    for (open_s, closed_s) in [(55, 30), (89, 30), (300, 0), (300, 30)] {
+        let cluster = Cluster { manual_batches: true, ..Cluster::of_size(3) };
+        let mut story = Story { sim: Simulation::start(&cluster, 1), is_manual: true };
+        story.sim.await_health();
+        story.create_with("insert,1,40,5");
+        story.publish("compat", "insert,1,40");
+        let path = |graph| format!("graphs/{graph}/matching/claims?producer={graph}&seq=1");
+        let offer = r#"{"left":1,"right":40,"owner":7,"ttl_ms":600000}"#;
+        for graph in ["berlin", "compat"] {
+            drop(story.sim.machines.send_plain(NodeId(0), Method::POST, &format!("/v1/{}", path(graph)), offer.into()));
+            while story.read(&format!("graphs/{graph}/state"))["saved_updates"] != 2 {}
+        }
+        story.insist(Method::DELETE, "graphs/berlin", "");
+        story.sim.run_for(open_s * SECOND);
+        story.write("batches", "");
+        story.sim.run_for(closed_s * SECOND);
+        if closed_s > 0 {
+            assert_eq!(story.write(&path("berlin"), offer)["granted"], true, "after {open_s} s");
+        }
+        story.write("graphs/berlin/undrop", "");
+        let [own, other] = ["berlin", "compat"].map(|graph| story.read(&format!("graphs/{graph}/matching/left/1")));
+        assert!(own["until_ms"].is_u64() && own["until_ms"] == other["until_ms"], "after {open_s} s: {own} {other}");
+    }
+}
+
+#[test]
 fn a_repeated_claim_is_answered_after_its_graph_was_dropped_during_an_outage() {
     let mut story = Story { sim: Simulation::start(&Cluster::of_size(16), 1), is_manual: false };
     story.sim.await_health();
