@@ -1,15 +1,15 @@
 # When from-postgres copies a table again
 
-> Area: clients and operators. Status: current. Summary: how a harmless grant is told from a change of weights that was not replicated, and why a restart is not
+> Area: clients and operators. Status: current. Summary: how a harmless grant is told from a change of weights that was not replicated, and what is done after a restart
 
 **The problem.** A checksum of the ends shows whether a table has the rows that its stream implies. It cannot cover weights, as an old row is seldom logged with its weight.
 So any doubt about them led to a copy, which was thought harmless because it keeps the claims. It is not: it [brings back edges that clients have deleted](bugs/restart-applies-rows-again.md), and [splits transactions](bugs/grant-starts-a-copy.md).
 
-Only the last three options were built. The others fell on paper.
+Only the first and the last three options were built. The others fell on paper.
 
 | option | verdict |
 |---|---|
-| Compare the graph's weights with the table's, and mend only those that differ | The first plan, and it would cover rewrites too. But no route lists a graph's edges, and one request for each vertex is too slow. |
+| Compare the graph's weights with the table's, and mend only those that differ | Chosen for restarts, once all else had failed. No route lists a graph's edges, so it takes one request for each vertex. After a rewrite the graph may lack edges for other reasons. |
 | Compare the table with the graph's digest | It differs exactly where a copy does harm: once a client has deleted an edge. |
 | An op that sets a weight only if the edge is there | It takes a new format, and still splits transactions. |
 | Keep the slot behind a mark that the stream must send again, or at an odd place that no new slot has | Exact. But a server that shuts down waits until its streams have confirmed all of the WAL, so the connector would hold up the user's database. |

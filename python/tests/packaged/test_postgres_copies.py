@@ -1,6 +1,7 @@
 """from-postgres copies a table again only if it must, and no copy leaves the edge of a row that has gone."""
 
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from conftest import Cluster, eventually
@@ -42,18 +43,26 @@ def test_a_delete_that_waits_for_a_replica_during_the_copy_takes_its_edge(
     await_table(client, postgres)
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/restart-applies-rows-again.md")
 @pytest.mark.parametrize(
     "last_change",
-    ["DELETE FROM edges WHERE src = 2", "BEGIN; SAVEPOINT inner_; UPDATE edges SET weight = 7 WHERE src = 2; COMMIT"],
-    ids=["a delete", "in a savepoint"],
+    [
+        "DELETE FROM edges WHERE src = 2",
+        "BEGIN; SAVEPOINT inner_; UPDATE edges SET weight = 7 WHERE src = 2; COMMIT",
+        pytest.param(
+            "INSERT INTO edges VALUES (3, 3, -1); DELETE FROM edges WHERE src > 1",
+            marks=pytest.mark.xfail(
+                strict=True, raises=LookupError, reason="journal/bugs/restart-applies-rows-again.md"
+            ),
+        ),
+    ],
+    ids=["a delete", "in a savepoint", "a rejected row"],
 )
 def test_a_restart_of_the_server_brings_no_edge_back_that_a_client_has_deleted(
-    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, last_change: str
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, tmp_path: Path, last_change: str
 ) -> None:
     client.create_graph("berlin", "matching", weighted=True)
     postgres.sql(f"{WEIGHTED}; INSERT INTO edges VALUES (1, 1, 5), (2, 2, 6)")
-    words = feeding(postgres, "--graph", "berlin")
+    words = feeding(postgres, "--graph", "berlin", "--rejects", str(tmp_path / "rejects"))
     connector = connect(cluster, *words)
     for statement in [filler(1), last_change, filler(1)]:
         await_slot(postgres)
@@ -72,6 +81,8 @@ def test_a_restart_of_the_server_brings_no_edge_back_that_a_client_has_deleted(
     connector = connect(cluster, *words)
     postgres.sql("INSERT INTO edges VALUES (9, 9, 9)")
     eventually("the next row", lambda: client.edges("left", 9, graph="berlin").degree)
+    eventually("the comparison", lambda: "the snapshot of" in connector.output)
+    client.matching(graph="berlin", after=client.delete("berlin", [(998, 999)]))
     assert "comparing" in connector.output
     if "copied again" in connector.output:
         raise LookupError(connector.output)

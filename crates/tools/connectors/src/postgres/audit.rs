@@ -14,7 +14,7 @@
 //!
 //! Weights are in no checksum, as an old row is seldom logged with its weight. If they may have been rewritten, the table is
 //! copied again. That keeps every claim. But it splits transactions, and brings back edges that clients have deleted, so
-//! nothing that leaves the weights as they are may lead to it, if the rows can tell.
+//! nothing that leaves the weights as they are may lead to it. What a restart leaves in doubt is [compared with the graph](super::weights).
 
 use std::cmp::Ordering;
 use std::collections::{HashMap, HashSet};
@@ -258,7 +258,11 @@ impl Reader {
                 position.audited_lsn = found.lsn;
             }
             if doubts.has_new_weights || found.has_misread_weight || found.has_unexplained_row {
-                tracing::info!("the weights of {name} may have been rewritten, so it will be copied again");
+                let has_its_rows = !doubts.has_new_weights && !found.has_misread_weight && !position.has_rejected;
+                position.is_for_weights =
+                    has_its_rows && (position.snapshot == Snapshot::Done || position.is_for_weights);
+                let remedy = if position.is_for_weights { "compared with the graph" } else { "copied again" };
+                tracing::info!("the weights of {name} may have been rewritten, so it will be {remedy}");
                 position.snapshot = Snapshot::DueAt(found.lsn);
             }
         }

@@ -33,6 +33,12 @@ pub struct Position {
     /// With any other, the rest would mean nothing.
     pub origin: Origin,
     pub snapshot: Snapshot,
+    /// Whether the copy that is due or under way is [only for the weights](super::weights).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_for_weights: bool,
+    /// Whether a row has ever been rejected, so that the graph may lack its edge for that reason.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_rejected: bool,
     /// Every transaction that committed before this place in the WAL is saved, or left to the snapshot.
     pub lsn: u64,
     /// For a transaction of which a part is saved: the place of its commit, and how many changes that part has.
@@ -405,7 +411,10 @@ impl<'a> Changes<'a> {
         if let Some(new) = come {
             match self.table.update(Op::Insert, &new, &mut self.position.signs) {
                 Ok(update) => insert = Some(update),
-                Err(why) => rejects.reject(&place(), &why, self.table.describe(&new))?,
+                Err(why) => {
+                    rejects.reject(&place(), &why, self.table.describe(&new))?;
+                    self.position.has_rejected = true;
+                }
             }
         }
         self.push(delete, insert);

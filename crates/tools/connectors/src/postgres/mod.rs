@@ -18,6 +18,7 @@ mod table;
 mod tally;
 mod tls;
 mod tunnel;
+mod weights;
 
 pub use sink::ToPostgres;
 pub use source::FromPostgres;

@@ -33,6 +33,7 @@ use super::survivors::spare_edges;
 use super::table::{Row, Signs, Table, TableFlags};
 use super::tally::Tally;
 use super::tunnel::{BAD_TEXT_CODES, is_bad_text};
+use super::weights;
 use crate::graphs::Graph;
 use crate::inward::{Feed, Groups, IDLE_TICK, RejectFlags, Rejects, STOP_EVERY};
 use crate::sessions::{Retries, fatal, lost};
@@ -70,6 +71,7 @@ pub struct FromPostgres {
 /// The half of the connector that talks to Postgres.
 pub(super) struct Reader {
     pub server: ServerFlags,
+    cluster: roundhouse_client::Client,
     flags: TableFlags,
     pub table: Table,
     pub slot: String,
@@ -98,9 +100,19 @@ impl FromPostgres {
             );
         }
         let publication = self.publication.unwrap_or_else(|| slot.clone());
-        let (server, flags) = (self.server, self.table);
-        let mut reader =
-            Reader { server, flags, table, slot, publication, rejects, metrics, has_lost_part: false, is_raw: false };
+        let (server, cluster, flags) = (self.server, context.client.clone(), self.table);
+        let mut reader = Reader {
+            server,
+            cluster,
+            flags,
+            table,
+            slot,
+            publication,
+            rejects,
+            metrics,
+            has_lost_part: false,
+            is_raw: false,
+        };
 
         // The edges are counted first, so that none is from a second connector that has begun meanwhile.
         let may_have_edges = graph.may_have_edges(&context.client).await?;
@@ -202,6 +214,8 @@ impl Reader {
         Ok(Position {
             origin,
             snapshot: Snapshot::After(None),
+            is_for_weights: false,
+            has_rejected: false,
             lsn,
             part: None,
             signs: Signs::default(),
@@ -367,6 +381,8 @@ impl Reader {
         if after.is_none() && position.history.last.micros.is_some() {
             self.table.await_writers(control).await?;
         }
+        position.is_for_weights =
+            position.is_for_weights && weights::can_compare(&self.cluster, &self.table.graph).await?;
         let sql = self.connect_for_rows().await?;
         let scanning = async { Ok(sql.query_raw(&self.table.scan(after.as_ref()), [0; 0]).await?) };
         let mut rows = pin!(with_all_rows(&sql, &self.table, scanning).await?);
@@ -398,6 +414,7 @@ impl Reader {
                         position.snapshot = last.as_ref().map_or(position.snapshot.clone(), after);
                         break Err(error);
                     }
+                    position.has_rejected = true;
                     // If only its weight is bad, an earlier copy may have had a good one.
                     group.extend(self.table.update(Op::Delete, &row, &mut position.signs.clone()));
                 }
@@ -407,19 +424,29 @@ impl Reader {
             }
             if group.len() >= STOP_EVERY {
                 position.snapshot = after(&found);
-                updates.push(group.drain(..));
-                updates.stop_at(position.clone());
+                updates.push(self.needed(std::mem::take(&mut group), position).await?);
+                if !position.is_for_weights || updates.wants_stop() {
+                    updates.stop_at(position.clone());
+                }
             }
             last = Some(found);
             if updates.size() + STOP_EVERY * self.table.size_max() > Body::UPDATES_MAX {
                 self.send_copied((std::mem::take(&mut updates), position.clone()), requests).await?;
             }
         };
-        updates.push(group);
+        updates.push(self.needed(group, position).await?);
         self.send_copied((updates, position.clone()), requests).await?;
         outcome?;
         tracing::info!("the snapshot of {} is read", self.table.name);
         Ok(true)
+    }
+
+    /// Those of the copy's `updates` that the graph needs.
+    async fn needed(&self, mut updates: Vec<NamedUpdate>, position: &Position) -> Result<Vec<NamedUpdate>> {
+        if position.is_for_weights {
+            weights::keep_differing(&self.cluster, &self.table.graph, &mut updates).await?;
+        }
+        Ok(updates)
     }
 
     /// Sends a part of the copy. Its deletes are of rows with a bad weight, whose reverse rows may be good.

@@ -77,6 +77,8 @@ fn first() -> Position {
     Position {
         origin: Origin::default(),
         snapshot: Snapshot::Done,
+        is_for_weights: false,
+        has_rejected: false,
         lsn: 0,
         part: None,
         signs: Signs::default(),
