@@ -161,7 +161,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [security](security.md) | keys and tokens within 64 MiB |
 | [backups](backups.md) | a backup is updates, and not files |
 | [undrop](undrop.md) | keeping a dropped graph for a day |
-| [second-copies](second-copies.md) | how a harmless grant is told from a change of weights that was not replicated, and why a restart is not |
+| [second-copies](second-copies.md) | how a harmless grant is told from a change of weights that was not replicated, and what is done after a restart |
 | [spare-columns](spare-columns.md) | why only a column's whole name lets it pass, and why notes still do |
 
 | testing and measuring | |

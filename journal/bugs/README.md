@@ -182,7 +182,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [label-of-another-schema](label-of-another-schema.md) | To-postgres labelled a table with the batch of its namesake in another schema |
 | [postgres-server-unchecked](postgres-server-unchecked.md) | The Postgres connectors did not check their server by default |
 | [ranking-with-a-rounded-cost](ranking-with-a-rounded-cost.md) | To-kafka rounded a ranking's cost |
-| [restart-applies-rows-again](restart-applies-rows-again.md) | A restart of Postgres made from-postgres insert every row again. **Open** |
+| [restart-applies-rows-again](restart-applies-rows-again.md) | A restart of Postgres made from-postgres insert every row again. **Fixed in part** |
 | [slot-of-another-database](slot-of-another-database.md) | A slot of another database stopped a new graph's feed for good |
 | [stale-metadata-stops-a-feed](stale-metadata-stops-a-feed.md) | One broker's stale metadata stopped from-kafka for good |
 | [tombstone-with-the-other-key](tombstone-with-the-other-key.md) | A tombstone worked with only one of the manual's two keys |
@@ -331,7 +331,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [standby-leader-forgets-the-archive](standby-leader-forgets-the-archive.md) | A standby that led the log knew nothing of the archive |
 | [status-is-content-with-a-dead-archive](status-is-content-with-a-dead-archive.md) | The status was content with an archive that restored nothing |
 | [stopped-load-hides-an-early-request](stopped-load-hides-an-early-request.md) | An interrupted `load` said that no later row was saved, when a whole request was |
-| [streets-lose-or-keep-a-direction](streets-lose-or-keep-a-direction.md) | Tables of streets lost directions, or kept those that they ruled out. **Fixed in part** |
+| [streets-lose-or-keep-a-direction](streets-lose-or-keep-a-direction.md) | Tables of streets lost directions, or kept those that they ruled out |
 | [upgrade-cuts-the-follower-off](upgrade-cuts-the-follower-off.md) | A rolling upgrade cut off a follower that still ran 0.4.0 |
 | [what-if-stays-with-a-paused-gateway](what-if-stays-with-a-paused-gateway.md) | A what-if waited out its patience on a paused gateway |
 
@@ -593,9 +593,10 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [removed-twice-loses-all](removed-twice-loses-all.md) | A lone node whose folder was removed twice stopped, and so lost everything |
 | [betweenness-scratch-is-not-charged](betweenness-scratch-is-not-charged.md) | The files of a job of betweenness are not counted when its graph moves or grows. **Open** |
 | [checkpoint-that-never-fits](checkpoint-that-never-fits.md) | A pending checkpoint that fits on no two nodes keeps its space until the disks get more. **Open** |
-| [move-beside-a-pending-checkpoint](move-beside-a-pending-checkpoint.md) | A move that begins beside a pending checkpoint can fill short disks. **Open** |
-| [passing-507-after-a-checkpoint](passing-507-after-a-checkpoint.md) | Inserts get 507 while the nodes have yet to drop the last checkpoint. **Open** |
+| [move-beside-a-pending-checkpoint](move-beside-a-pending-checkpoint.md) | A move that began beside a pending checkpoint filled short disks |
+| [passing-507-after-a-checkpoint](passing-507-after-a-checkpoint.md) | Inserts got 507 while the nodes had yet to drop the last checkpoint |
 | [pending-checkpoint-holds-the-disks](pending-checkpoint-holds-the-disks.md) | A checkpoint that fitted only twice never became stable, and left the cells no space |
+| [checkpoint-remembers-the-deletes](checkpoint-remembers-the-deletes.md) | A checkpoint just after a mass deletion never fitted |
 
 | moves, growth and room | |
 |---|---|
