@@ -27,6 +27,7 @@
 //! ```
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod channel;
 mod disk;
 mod loop_turns;
 mod net;
@@ -43,6 +44,7 @@ use std::time::Duration;
 use roundhouse_model::{FormatVersion, NodeId};
 use tokio::sync::{oneshot, watch};
 
+pub use channel::{Channel, Loops};
 pub use disk::{Disk, File, FileReader, FileWriter, ReadOnly, Space, is_damage};
 pub use loop_turns::LoopTurns;
 pub use net::{FRAME_BYTES_MAX, HUSH_MAX, Hushed, Net};
@@ -59,6 +61,8 @@ pub struct Machine {
     pub disk: Arc<dyn Disk>,
     /// Where [`Host::blocking`] does its work.
     pub threads: Threads,
+    /// Its event loops, if it has more than the one.
+    pub loops: Option<Loops>,
     /// Random bits that differ at every start, whatever is on the disk.
     pub incarnation: u64,
     /// Measures the process's resident memory.

@@ -5,6 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use roundhouse_model::{FormatVersion, NodeId};
 
+use crate::Channel;
+
 /// The largest frame. A sender drops a larger one, and a receiver hangs up on it.
 pub const FRAME_BYTES_MAX: usize = 6 << 20;
 
@@ -24,6 +26,11 @@ pub struct Hushed {
 pub trait Net: Send + Sync {
     /// Queues `frame` for another node. It may be lost, late or out of order, but never altered.
     fn send(&self, to: NodeId, frame: &Bytes);
+
+    /// The same, apart from other channels' frames if it can.
+    fn send_on(&self, _channel: Channel, to: NodeId, frame: &Bytes) {
+        self.send(to, frame);
+    }
 
     /// Notes the `host:port` that `node` listens on.
     fn learn(&self, node: NodeId, address: &str);

@@ -18,20 +18,24 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use crate::Host;
+use crate::{Channel, Host};
 
 /// A message that is answered. It may be carried out even though no answer comes.
 pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Tells it from every other call and notice.
     const KIND: u8;
+    /// What it and its answer travel by.
+    const CHANNEL: Channel = Channel::Main;
     /// The answer.
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
 /// A message that is not answered, and may be lost.
-pub trait Notice: Serialize + DeserializeOwned + 'static {
+pub trait Notice: Serialize + DeserializeOwned + Send + 'static {
     /// Tells it from every other call and notice.
     const KIND: u8;
+    /// What it travels by.
+    const CHANNEL: Channel = Channel::Main;
 }
 
 /// A call timed out, or its node is out of reach.
@@ -51,9 +55,9 @@ type Caller = Box<dyn FnOnce(&[u8]) + Send>;
 
 pub(crate) struct Switchboard {
     handlers: RwLock<BTreeMap<u8, Handler>>,
-    /// For each kind of call: whether this node's own are served [on any thread](Host::serve_on_any_thread).
+    /// For each kind of call: whether it is served [on any thread](Host::serve_on_any_thread).
     suits_any_thread: [AtomicBool; 1 << u8::BITS],
-    waiting: Mutex<BTreeMap<(NodeId, u64), Caller>>,
+    waiting: Mutex<BTreeMap<(NodeId, u64), (Channel, Caller)>>,
     /// Starts at random, or a late reply to the node's previous life could pass for the answer to a new call.
     next_call: AtomicU64,
     /// Whether a message has come in a format that this program lacks.
@@ -76,8 +80,8 @@ thread_local! {
     static HOME: OnceCell<Handle> = const { OnceCell::new() };
 }
 
-/// Has all that this thread sends leave from the node's own loop, `home`. So connections stay on that, and so do
-/// handlers, unless they [need not](Host::serve_on_any_thread).
+/// Has all that this thread sends leave from one of the node's own loops, `home`. So no handler runs on this thread,
+/// unless it [may](Host::serve_on_any_thread).
 pub fn send_from(home: Handle) {
     HOME.with(|slot| drop(slot.set(home)));
 }
@@ -108,9 +112,9 @@ impl Host {
         let number = self.fresh_number();
         let (sender, receiver) = oneshot::channel();
         let caller = |body: &[u8]| drop(sender.send(postcard::from_bytes(body)));
-        rpc.waiting.lock().insert((to, number), Box::new(caller));
+        rpc.waiting.lock().insert((to, number), (C::CHANNEL, Box::new(caller)));
         let _waiting = Waiting(rpc, (to, number));
-        self.send(to, C::KIND, &self.encode(Head::Request { kind: C::KIND, call: Some(number) }, call));
+        self.send(C::CHANNEL, to, C::KIND, &self.encode(Head::Request { kind: C::KIND, call: Some(number) }, call));
         let Ok(Ok(Ok(reply))) = tokio::time::timeout(timeout, receiver).await else { return Err(NoAnswer(to)) };
         Ok(reply)
     }
@@ -118,35 +122,45 @@ impl Host {
     /// Sends `notice` once to each of some nodes.
     pub fn tell<N: Notice>(&self, to: impl IntoIterator<Item = NodeId>, notice: &N) {
         let frame = self.encode(Head::Request { kind: N::KIND, call: None }, notice);
-        to.into_iter().for_each(|node| self.send(node, N::KIND, &frame));
+        to.into_iter().for_each(|node| self.send(N::CHANNEL, node, N::KIND, &frame));
     }
 
-    /// Answers every call of one kind, each in its own task. The handler bounds how many it keeps waiting.
+    /// Answers every call of one kind, each in its own task on the current loop. The handler bounds how many it keeps waiting.
     pub fn serve<C: Call, F>(&self, handler: impl Fn(NodeId, C) -> F + Send + Sync + 'static)
     where
         F: Future<Output = C::Reply> + Send + 'static,
     {
-        self.handle(C::KIND, move |host, from, call, body| {
-            let (host, call) = (host.clone(), call.ok_or(postcard::Error::DeserializeBadOption)?);
-            let reply = handler(from, postcard::from_bytes(body)?);
-            let head = Head::Reply { kind: C::KIND, call };
-            tokio::spawn(async move {
-                let reply = reply.await;
-                let frame = host.encode(head, &reply);
-                host.send(from, C::KIND, &frame)
-            });
-            Ok(())
-        });
+        self.serve_on(self.current_loop(), handler);
     }
 
-    /// The same for a `handler` that need not run on the node's loop. A thread that [sends from that](send_from) then
-    /// serves its own calls to this node, and the loop has no part in them.
+    /// The same for a `handler` that may run on any thread. A call is then served by the loop that reads it from the network, and a
+    /// thread that [sends from another](send_from) serves its own.
     pub fn serve_on_any_thread<C: Call, F>(&self, handler: impl Fn(NodeId, C) -> F + Send + Sync + 'static)
     where
         F: Future<Output = C::Reply> + Send + 'static,
     {
-        self.serve(handler);
+        self.serve_on(None, handler);
         self.0.rpc.suits_any_thread[usize::from(C::KIND)].store(true, Ordering::Relaxed);
+    }
+
+    fn serve_on<C: Call, F>(&self, home: Option<Handle>, handler: impl Fn(NodeId, C) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = C::Reply> + Send + 'static,
+    {
+        self.handle(C::KIND, home, move |host, from, call, message| {
+            let Some(call) = call else { return };
+            let (host, reply, head) = (host.clone(), handler(from, message), Head::Reply { kind: C::KIND, call });
+            tokio::spawn(async move {
+                let reply = reply.await;
+                let frame = host.encode(head, &reply);
+                host.send(C::CHANNEL, from, C::KIND, &frame)
+            });
+        });
+    }
+
+    /// `None` if the node has only one.
+    fn current_loop(&self) -> Option<Handle> {
+        self.loops().map(|_| Handle::current())
     }
 
     /// Undoes [`Host::serve`], so that another handler can take over.
@@ -155,9 +169,9 @@ impl Host {
         let _handler = self.0.rpc.handlers.write().remove(&C::KIND);
     }
 
-    /// Hands every notice of one kind to `handler`, at once. A notice to oneself is handled inside [`Host::tell`].
+    /// Hands every notice of one kind to `handler`, on the current loop. One that is told there is handled inside [`Host::tell`].
     pub fn listen<N: Notice>(&self, handler: impl Fn(NodeId, N) + Send + Sync + 'static) {
-        self.handle(N::KIND, move |_, from, _, body| postcard::from_bytes(body).map(|notice| handler(from, notice)));
+        self.handle(N::KIND, self.current_loop(), move |_, from, _, notice| handler(from, notice));
     }
 
     /// Takes a frame from the network. One that makes no sense, or that no part of this node wants, is dropped.
@@ -185,7 +199,7 @@ impl Host {
             }
             Head::Reply { call, .. } => {
                 let caller = self.0.rpc.waiting.lock().remove(&(from, call));
-                if let Some(caller) = caller {
+                if let Some((_, caller)) = caller {
                     caller(body);
                 }
             }
@@ -197,30 +211,50 @@ impl Host {
         self.0.rpc.waiting.lock().retain(|&(to, _), _| to != node);
     }
 
+    /// The same for the calls of one `channel`.
+    pub fn lost_on(&self, channel: Channel, node: NodeId) {
+        self.0.rpc.waiting.lock().retain(|&(to, _), &mut (by, _)| (to, by) != (node, channel));
+    }
+
     /// Drops all handlers, and with them the parts of the node that hold this host in turn.
     pub fn close(&self) {
         drop(std::mem::take(&mut *self.0.rpc.handlers.write()));
     }
 
-    fn handle<H>(&self, kind: u8, handler: H)
-    where
-        H: Fn(&Host, NodeId, Option<u64>, &[u8]) -> postcard::Result<()> + Send + Sync + 'static,
-    {
-        let earlier = self.0.rpc.handlers.write().insert(kind, Arc::new(handler));
+    /// Has `handler` called on the loop `home`, or with none, wherever a message arrives.
+    fn handle<M: DeserializeOwned + Send + 'static>(
+        &self,
+        kind: u8,
+        home: Option<Handle>,
+        handler: impl Fn(&Host, NodeId, Option<u64>, M) + Send + Sync + 'static,
+    ) {
+        let handler = Arc::new(handler);
+        let decode = move |host: &Host, from, call, body: &[u8]| {
+            let message = postcard::from_bytes(body)?;
+            match home.as_ref().filter(|home| home.id() != Handle::current().id()) {
+                Some(home) => {
+                    let (own, handler) = (host.clone(), handler.clone());
+                    host.cross(home, from, body.len(), Box::new(move || handler(&own, from, call, message)));
+                }
+                None => handler(host, from, call, message),
+            }
+            Ok(())
+        };
+        let earlier = self.0.rpc.handlers.write().insert(kind, Arc::new(decode));
         assert!(earlier.is_none(), "two messages share the kind {kind}");
     }
 
-    fn send(&self, to: NodeId, kind: u8, frame: &Bytes) {
+    fn send(&self, channel: Channel, to: NodeId, kind: u8, frame: &Bytes) {
         let stays_here = to == self.id() && self.0.rpc.suits_any_thread[usize::from(kind)].load(Ordering::Relaxed);
         if !stays_here && let Some(home) = HOME.with(|home| home.get().cloned()) {
             let (host, frame) = (self.clone(), frame.clone());
-            return drop(home.spawn(async move { host.send(to, kind, &frame) }));
+            return drop(home.spawn(async move { host.send(channel, to, kind, &frame) }));
         }
         if to == self.id() {
             return payload::sharing(frame, || self.deliver(to, frame));
         }
         self.0.meter.count_sent(to, kind, frame.len());
-        self.net().send(to, frame);
+        self.net().send_on(channel, to, frame);
     }
 
     /// Measures first, because a buffer that doubles its way to a large frame holds up to three times as much.

@@ -23,7 +23,7 @@ pub struct ReadEdges {
     #[serde(with = "Since::<17>")]
     pub page_after: Option<Option<Neighbour>>,
 }
-call!(140, ReadEdges => Result<CellEdges, ReadError>);
+call!(140, ReadEdges => Result<CellEdges, ReadError>, Clients);
 
 impl ReadEdges {
     /// The most edges in an answer.

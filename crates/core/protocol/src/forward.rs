@@ -13,6 +13,6 @@ pub struct Forward<C> {
     /// What to ask.
     pub call: C,
 }
-call!(46, Forward<Resend> => Option<Resent>);
-call!(47, Forward<FetchPiece> => Option<Option<Piece>>);
-call!(56, Forward<FetchExport> => Option<Option<ExportPart>>);
+call!(46, Forward<Resend> => Option<Resent>, Bulk);
+call!(47, Forward<FetchPiece> => Option<Option<Piece>>, Bulk);
+call!(56, Forward<FetchExport> => Option<Option<ExportPart>>, Bulk);

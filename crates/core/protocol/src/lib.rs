@@ -21,11 +21,12 @@
 //! ```
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
-/// Declares the kind of a call and the type of its answer.
+/// Declares the kind of a call, the type of its answer and, unless it is the main one, its channel.
 macro_rules! call {
-    ($kind:literal, $call:ty => $reply:ty) => {
+    ($kind:literal, $call:ty => $reply:ty $(, $channel:ident)?) => {
         impl roundhouse_environment::Call for $call {
             const KIND: u8 = $kind;
+            $(const CHANNEL: roundhouse_environment::Channel = roundhouse_environment::Channel::$channel;)?
             type Reply = $reply;
         }
     };

@@ -1,7 +1,7 @@
 //! Between workers: the messages of the rounds.
 
 use bytes::Bytes;
-use roundhouse_environment::{FRAME_BYTES_MAX, Notice};
+use roundhouse_environment::{Channel, FRAME_BYTES_MAX, Notice};
 use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId, Records, Round};
 use serde::{Deserialize, Serialize};
 
@@ -95,6 +95,7 @@ pub struct Post(pub Route, pub Message);
 
 impl Notice for Post {
     const KIND: u8 = 42;
+    const CHANNEL: Channel = Channel::Cells;
 }
 
 /// From a copy to its peer replica: it has posted its messages of one stamp, so the other need not stand in for it.
@@ -112,6 +113,7 @@ pub struct Posted {
 
 impl Notice for Posted {
     const KIND: u8 = 45;
+    const CHANNEL: Channel = Channel::Cells;
 }
 
 /// Asks a copy of a sender for messages again. It has all that it sent since the stable checkpoint.
@@ -126,7 +128,7 @@ pub struct Resend {
     /// How much of the first message's body has come already.
     pub offset: u64,
 }
-call!(43, Resend => Resent);
+call!(43, Resend => Resent, Bulk);
 
 /// Messages sent again.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

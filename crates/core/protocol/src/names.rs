@@ -17,7 +17,7 @@ pub struct ReadNames {
     /// Whether a stream will go on asking about this batch, perhaps until after it has expired.
     pub pins: bool,
 }
-call!(141, ReadNames => Result<Vec<Option<Box<str>>>, ReadError>);
+call!(141, ReadNames => Result<Vec<Option<Box<str>>>, ReadError>, Clients);
 
 impl ReadNames {
     /// The most ids in a call.
@@ -34,4 +34,4 @@ pub struct FindNames {
     /// Up to [`ReadNames::IDS_MAX`].
     pub texts: Vec<Box<str>>,
 }
-call!(142, FindNames => Result<Vec<Option<u64>>, ReadError>);
+call!(142, FindNames => Result<Vec<Option<u64>>, ReadError>, Clients);

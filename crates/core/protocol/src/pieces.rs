@@ -19,7 +19,7 @@ pub struct FetchPiece {
     #[serde(with = "Since::<15>")]
     pub known: Option<Batch>,
 }
-call!(44, FetchPiece => Option<Piece>);
+call!(44, FetchPiece => Option<Piece>, Bulk);
 
 /// Tells a node that a copy of its checkpoint has arrived damaged, so that it checks its own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,7 +50,7 @@ pub struct FetchExport {
     /// One of the [`ExportPart::starts`], or `None` to ask for those.
     pub start: Option<PartStart>,
 }
-call!(55, FetchExport => Option<ExportPart>);
+call!(55, FetchExport => Option<ExportPart>, Bulk);
 
 /// Where a part begins. An offset means something only in the very file that it was listed from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,7 +21,7 @@ pub struct ReadPrices {
     /// The most that are wanted.
     pub count_max: u16,
 }
-call!(149, ReadPrices => Result<PricePage, ReadError>);
+call!(149, ReadPrices => Result<PricePage, ReadError>, Clients);
 
 /// Some right vertices in order, as the ids of keys, with their amounts as the new values.
 #[derive(Clone, Debug, Serialize, Deserialize)]

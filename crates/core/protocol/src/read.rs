@@ -64,7 +64,7 @@ pub struct Lookup {
     /// The most entries that are wanted in each page. All together never have more than [`ScanPage::CHANGES_MAX`].
     pub entries_max: u16,
 }
-call!(128, Lookup => Result<Vec<ScanPage>, ReadError>);
+call!(128, Lookup => Result<Vec<ScanPage>, ReadError>, Clients);
 
 impl Lookup {
     /// The most `starts` that a node serves at once.
@@ -83,7 +83,7 @@ pub struct Scan {
     /// The most changes that are wanted. A page never has more than [`ScanPage::CHANGES_MAX`].
     pub changes_max: u16,
 }
-call!(129, Scan => Result<ScanPage, ReadError>);
+call!(129, Scan => Result<ScanPage, ReadError>, Clients);
 
 /// Up to [`Scan::changes_max`] changes, in order of key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -25,7 +25,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use roundhouse_environment::{Host, Machine, ThreadTimes};
+use roundhouse_environment::{Host, Loops, Machine, ThreadTimes};
 use roundhouse_model::NodeId;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -53,11 +53,13 @@ impl std::fmt::Display for Identity {
 ///
 /// `thrift` is that of the current [`EventLoop`], if it has any.
 pub fn start(identity: Identity, folder: Folder, port: Port, network_bytes: usize, thrift: Option<Thrift>) -> Host {
-    let net = tcp::Tcp::new(identity, &port, network_bytes, thrift.as_ref().and_then(|it| it.doze.clone()));
+    let (loops, doze) = thrift.as_ref().map_or((None, None), |it| (it.start_channels(), it.doze.clone()));
+    let net = tcp::Tcp::new(identity, &port, network_bytes, doze, loops.as_ref());
     let machine = Machine {
         net: Arc::new(net.clone()),
         disk: Arc::new(folder),
         threads: threads::crews(thrift),
+        loops: loops.map(Loops::new),
         incarnation: random(),
         resident_bytes,
         cpu_time: || clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),

@@ -27,7 +27,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::Router;
-use roundhouse_environment::Host;
+use roundhouse_environment::{Channel, Host};
 use roundhouse_model::FormatVersion;
 use roundhouse_plan::Plan;
 use roundhouse_plan::budget::mail_bytes;
@@ -53,7 +53,7 @@ pub struct Node {
 
 /// What a node that has started leaves to its process.
 pub struct Started {
-    /// A gateway's routes, for the caller to serve.
+    /// A gateway's routes, for the caller to serve on the loop of [`Channel::Clients`].
     pub routes: Option<Router>,
     /// Whether the cluster has had nothing to do for a while.
     pub is_at_rest: watch::Receiver<bool>,
@@ -90,70 +90,85 @@ impl Node {
         let is_in_step = roundhouse_sequencer::keep_bookmark(host.clone(), log.clone(), sighting.clone());
         tokio::spawn(roundhouse_sequencer::report_quarantine(host.clone(), log.clone()));
         let outgrown = tokio::spawn(until_outgrown(host.clone(), sequencer.borrow().clone()));
-        roundhouse_worker::serve_as_go_between(&host);
+        host.start_on(Channel::Bulk, || roundhouse_worker::serve_as_go_between(&host));
         let entry = plan.entry(host.id()).expect("a node is in its configuration");
         // The command that adds a node sees to its place, as it must tell a corrected address from another node's.
         if cluster.node(host.id()).is_some_and(|node| node.pending.is_none()) {
             tokio::spawn(place::report(log.clone(), entry.clone(), placement.clone()));
         }
-        let (fallback, in_force) = stale_placement::Fallback::new(placement.clone());
-        let affordable_placement = memory::agree(log.clone(), entry, in_force.clone());
-        let worker = roles.worker.then(|| {
-            Worker::start(roundhouse_worker::Parts {
+        let (worker, in_force, is_leaderless) = host.start_on(Channel::Cells, || {
+            let (fallback, in_force) = stale_placement::Fallback::new(placement.clone());
+            let affordable_placement = memory::agree(log.clone(), entry, in_force.clone());
+            let worker = roles.worker.then(|| {
+                Worker::start(roundhouse_worker::Parts {
+                    host: host.clone(),
+                    log: log.clone(),
+                    placement: affordable_placement.clone(),
+                    is_at_rest: is_at_rest.clone(),
+                    kinds: kinds.clone(),
+                    round_delay: Duration::from_millis(cluster.round_delay_ms),
+                    mail_bytes: mail_bytes(cluster.memory_bytes_of(host.id())) as usize,
+                    neighbour_count: cluster.node(host.id()).map_or(1, |node| cluster.neighbour_count(node)),
+                    is_crowded: cluster.node(host.id()).is_some_and(|node| cluster.is_crowded(node)),
+                    // Half of the quarter that clients cannot take.
+                    checkpoint_files_max: cluster.open_files_max.map_or(usize::MAX, |count| count as usize / 8),
+                    recovery: cluster.generation.number,
+                    is_in_step,
+                })
+            });
+
+            let is_leaderless = fallback.is_leaderless.clone();
+            tokio::spawn(fallback.run(host.clone(), log.clone(), worker.clone()));
+
+            let mut founders: Vec<_> = cluster.nodes.iter().map(|node| node.id).collect();
+            founders.sort();
+            let (heartbeating, heard_placement) = (worker.clone(), placement.clone());
+            roundhouse_heartbeat::start(roundhouse_heartbeat::Parts {
                 host: host.clone(),
                 log: log.clone(),
-                placement: affordable_placement.clone(),
-                is_at_rest: is_at_rest.clone(),
-                kinds: kinds.clone(),
-                round_delay: Duration::from_millis(cluster.round_delay_ms),
-                mail_bytes: mail_bytes(cluster.memory_bytes_of(host.id())) as usize,
-                neighbour_count: cluster.node(host.id()).map_or(1, |node| cluster.neighbour_count(node)),
-                is_crowded: cluster.node(host.id()).is_some_and(|node| cluster.is_crowded(node)),
-                // Half of the quarter that clients cannot take.
-                checkpoint_files_max: cluster.open_files_max.map_or(usize::MAX, |count| count as usize / 8),
-                recovery: cluster.generation.number,
-                is_in_step,
-            })
-        });
+                founders,
+                placement: placement_sender,
+                is_at_rest: rest_sender,
+                heartbeat: Box::new(move || {
+                    let heartbeat = heartbeating.as_ref()?.heartbeat();
+                    // While it has too little memory for its cells it runs none, and they must be moved.
+                    Some(match heard_placement.borrow().as_ref().filter(|_| affordable_placement.borrow().is_none()) {
+                        Some(placement) => {
+                            Heartbeat { is_degraded: true, placement_version: placement.version, ..heartbeat }
+                        }
+                        None => heartbeat,
+                    })
+                }),
+            });
 
-        let is_leaderless = fallback.is_leaderless.clone();
-        tokio::spawn(fallback.run(host.clone(), log.clone(), worker.clone()));
-
-        let mut founders: Vec<_> = cluster.nodes.iter().map(|node| node.id).collect();
-        founders.sort();
-        let (heartbeating, heard_placement) = (worker.clone(), placement.clone());
-        roundhouse_heartbeat::start(roundhouse_heartbeat::Parts {
-            host: host.clone(),
-            log: log.clone(),
-            founders,
-            placement: placement_sender,
-            is_at_rest: rest_sender,
-            heartbeat: Box::new(move || {
-                let heartbeat = heartbeating.as_ref()?.heartbeat();
-                // While it has too little memory for its cells it runs none, and they must be moved.
-                Some(match heard_placement.borrow().as_ref().filter(|_| affordable_placement.borrow().is_none()) {
-                    Some(placement) => {
-                        Heartbeat { is_degraded: true, placement_version: placement.version, ..heartbeat }
-                    }
-                    None => heartbeat,
-                })
-            }),
+            (worker, in_force, is_leaderless)
         });
 
         let departure =
             Departure { host: host.clone(), log: log.clone(), sequencer: sequencer.clone(), has_begun: Arc::default() };
         let (log_node, is_stopping) = (sequencer.borrow().clone().filter(|_| roles.log), departure.has_begun.clone());
         // Work that comes later does not make the node unready, or a load balancer would drop those that take over from a dead one.
-        let replay = worker.filter(|_| roles.gateway).map(|worker| tokio::spawn(worker.catch_up()));
+        let replay = worker.filter(|_| roles.gateway);
+        let replay = host.start_on(Channel::Cells, || replay.map(|worker| tokio::spawn(worker.catch_up())));
         let caught_up = Arc::new(move || {
             log_node.as_ref().is_none_or(Sequencer::is_caught_up)
                 && replay.as_ref().is_none_or(JoinHandle::is_finished)
                 && !is_stopping.load(Ordering::Relaxed)
         });
-        let gateway =
-            roundhouse_gateway::Parts { host, plan, log, placement: in_force, caught_up, is_leaderless, kinds };
+        let gateway = || {
+            let (host, placement) = (host.clone(), host.mirror(in_force));
+            roundhouse_gateway::router(roundhouse_gateway::Parts {
+                host,
+                plan,
+                log,
+                placement,
+                caught_up,
+                is_leaderless,
+                kinds,
+            })
+        };
         Started {
-            routes: roles.gateway.then(|| roundhouse_gateway::router(gateway)),
+            routes: roles.gateway.then(|| host.start_on(Channel::Clients, gateway)),
             is_at_rest,
             placement,
             sighting,

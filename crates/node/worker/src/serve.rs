@@ -74,8 +74,9 @@ pub(crate) fn register(shared: &Arc<Shared>) {
     let listener = server.clone();
     shared.host.listen(move |peer_replica, posted| listener.hear_peer_replica(peer_replica, posted));
     let sender = server.clone();
-    shared.host.serve(move |asker, call| sender.clone().resend(asker, call));
-    shared.host.serve(with(&server, Server::piece));
+    // These only read files, which are reached through locks. So a large node's loop for bulk serves them itself.
+    shared.host.serve_on_any_thread(move |asker, call| sender.clone().resend(asker, call));
+    shared.host.serve_on_any_thread(with(&server, Server::piece));
     shared.host.serve(with(&server, Server::recheck));
     shared.host.serve(with(&server, Server::lease));
     shared.host.serve(with(&server, Server::export_part));

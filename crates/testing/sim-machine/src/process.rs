@@ -90,6 +90,7 @@ impl Process {
         let host = Host::new(
             id,
             Machine {
+                loops: None,
                 net: outbox.clone(),
                 disk: disk.mount(),
                 threads,

@@ -21,7 +21,7 @@ use crate::Identity;
 const MAGIC: [u8; 8] = *b"RNDHOUS\x0a";
 const HELLO_BYTES_MAX: usize = 512;
 /// A machine that is merely overloaded must be able to make it.
-const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection ends when its data has waited this long for the other side. Left alone, TCP doubles its pause between
 /// tries, and after a partition it would stay silent for up to as long again as the partition had lasted.
 const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(2);
@@ -39,20 +39,23 @@ pub(super) struct Hello {
     /// Release 0.4.0 sends none, and overlooks it.
     #[serde(deserialize_with = "if_present")]
     pub(super) start: Option<Start>,
+    /// Whether it takes [side connections](super::sides).
+    #[serde(deserialize_with = "if_present")]
+    pub(super) has_sides: bool,
 }
 
 /// Tells the processes of one node apart, and which is the later by their clocks.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Start(Duration, u32);
 
-fn if_present<'de, D: Deserializer<'de>>(rest: D) -> Result<Option<Start>, D::Error> {
-    Ok(Option::deserialize(rest).unwrap_or_default())
+fn if_present<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(rest: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 impl Hello {
     pub(super) fn new(identity: Identity, address: String) -> Self {
         let start = Some(Start(std::time::UNIX_EPOCH.elapsed().unwrap_or_default(), crate::random() as u32));
-        Self { identity, address, formats: FormatVersion::OLDEST..=FormatVersion::NEWEST, start }
+        Self { identity, address, formats: FormatVersion::OLDEST..=FormatVersion::NEWEST, start, has_sides: false }
     }
 
     fn check_formats(&self, ours: &Self) -> io::Result<()> {

@@ -4,6 +4,8 @@
 //! ride on answers. Each has one task, which reads; `send` writes in place, and leaves to that task only what the
 //! kernel would not take. An idle connection holds no buffer. Whatever goes wrong with one, it is dropped with its
 //! queue, and the next frame makes another: the layers above repeat what matters.
+//!
+//! Large nodes have [further connections](sides).
 
 mod frame;
 mod handshake;
@@ -14,20 +16,23 @@ mod names;
 mod outgoing;
 mod peers;
 mod port;
+mod sides;
 mod tls;
 
 use std::future::poll_fn;
 use std::io;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use roundhouse_environment::{FRAME_BYTES_MAX, Host, Hushed, Net};
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use roundhouse_environment::{Channel, FRAME_BYTES_MAX, Host, Hushed, Net};
 use roundhouse_keys::NodeTls;
 use roundhouse_model::{FormatVersion, NodeId};
+use rustc_hash::FxHashMap;
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
@@ -35,9 +40,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Identity;
 use crate::threads::Doze;
-use handshake::{Greeted, Hello};
+use handshake::{Greeted, Hello, Start};
 use incoming::Intake;
 use lobby::{Full, Lobby};
+use losses::are_mostly_lossy;
+use outgoing::Pools;
 use peers::{LinkId, Peers, Welcome};
 use port::Dialler;
 pub use port::Port;
@@ -47,8 +54,9 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
 const PROBE: &[u8] = &[0];
 const ALIVE: &[u8] = &[1];
 
+/// The connections of one channel, and the way to the others.
 #[derive(Clone)]
-pub(crate) struct Tcp(Arc<Shared>);
+pub(crate) struct Tcp(Arc<Shared>, Channel);
 
 struct Shared {
     hello: Hello,
@@ -56,9 +64,17 @@ struct Shared {
     tls: Option<NodeTls>,
     dialler: Dialler,
     doze: Option<Doze>,
-    peers: Mutex<Peers>,
+    /// One for each channel, or only the main one's.
+    ends: Vec<End>,
+    /// The process of each node that was last welcomed on a main connection, and whether it takes side connections.
+    processes: RwLock<FxHashMap<NodeId, (Option<Start>, bool)>>,
+    dropped_count: AtomicU64,
     intake: Intake,
     host: OnceLock<Host>,
+}
+
+struct End {
+    peers: Mutex<Peers>,
     runtime: Handle,
 }
 
@@ -68,23 +84,33 @@ impl Net for Tcp {
     }
 
     fn send(&self, to: NodeId, frame: &Bytes) {
-        if frame.len() > FRAME_BYTES_MAX {
-            return tracing::error!(%to, bytes = frame.len(), "dropped a frame that is too large");
+        self.send_here(to, frame);
+    }
+
+    fn send_on(&self, channel: Channel, to: NodeId, frame: &Bytes) {
+        match channel != Channel::Main && self.has_sides_with(to) {
+            true => self.of(channel).send_here(to, frame),
+            false => self.send_here(to, frame),
         }
-        let dial = |link, address, when| self.0.runtime.spawn(self.clone().dial(link, address, when)).abort_handle();
-        self.0.peers.lock().send(to, frame, dial);
     }
 
     fn learn(&self, node: NodeId, address: &str) {
-        self.0.peers.lock().learn(node, address);
+        self.0.ends.iter().for_each(|end| end.peers.lock().learn(node, address));
     }
 
     fn assume(&self, node: NodeId, address: &str) {
-        self.0.peers.lock().assume(node, address);
+        self.0.ends.iter().for_each(|end| end.peers.lock().assume(node, address));
     }
 
     fn has_been_lossy(&self) -> bool {
-        self.0.peers.lock().have_been_lossy()
+        let mut sums = FxHashMap::<NodeId, (u32, u32)>::default();
+        for end in &self.0.ends {
+            for (node, (sent, resent)) in end.peers.lock().losses() {
+                let sum = sums.entry(node).or_default();
+                *sum = (sum.0.saturating_add(sent), sum.1.saturating_add(resent));
+            }
+        }
+        are_mostly_lossy(sums.into_values())
     }
 
     fn hush(&self, nodes: &[Hushed]) {
@@ -95,18 +121,61 @@ impl Net for Tcp {
 }
 
 impl Tcp {
-    pub(crate) fn new(identity: Identity, port: &Port, network_bytes: usize, doze: Option<Doze>) -> Self {
-        Self(Arc::new(Shared {
-            hello: Hello::new(identity, port.address().to_owned()),
+    pub(crate) fn new(
+        identity: Identity,
+        port: &Port,
+        network_bytes: usize,
+        doze: Option<Doze>,
+        loops: Option<&[Handle; Channel::ALL.len()]>,
+    ) -> Self {
+        let (runtimes, pools) = (loops.map_or_else(|| vec![Handle::current()], Vec::from), Pools::new(network_bytes));
+        let end = |runtime| End { peers: Mutex::new(Peers::new(identity.node, pools.clone())), runtime };
+        let shared = Shared {
+            hello: Hello { has_sides: loops.is_some(), ..Hello::new(identity, port.address().to_owned()) },
             shared_format: FormatVersion::NEWEST.into(),
             tls: port.tls.clone(),
             dialler: port.dialler(),
             doze,
-            peers: Mutex::new(Peers::new(identity.node, network_bytes)),
+            ends: runtimes.into_iter().map(end).collect(),
+            processes: RwLock::default(),
+            dropped_count: AtomicU64::default(),
             intake: Intake::new(network_bytes / 2),
             host: OnceLock::new(),
-            runtime: Handle::current(),
-        }))
+        };
+        Self(Arc::new(shared), Channel::Main)
+    }
+
+    fn peers(&self) -> MutexGuard<'_, Peers> {
+        self.0.ends[self.1 as usize].peers.lock()
+    }
+
+    /// Writes, queues or drops `frame`, on this channel.
+    fn send_here(&self, to: NodeId, frame: &Bytes) {
+        if frame.len() > FRAME_BYTES_MAX {
+            return tracing::error!(%to, bytes = frame.len(), "dropped a frame that is too large");
+        }
+        let runtime = &self.0.ends[self.1 as usize].runtime;
+        let dial = |link, address, when| runtime.spawn(self.clone().dial(link, address, when)).abort_handle();
+        let mut queued = self.peers().offer(to, frame, dial);
+        if queued == Err(outgoing::Full::Pool) {
+            self.0.ends.iter().for_each(|end| end.peers.lock().give_up_stalled());
+            queued = self.peers().offer(to, frame, dial);
+        }
+        if queued.is_err() {
+            let in_all = self.0.dropped_count.fetch_add(1, Ordering::Relaxed) + 1;
+            if in_all.is_power_of_two() {
+                tracing::warn!(%to, bytes = frame.len(), in_all, "dropped a frame at a full queue");
+            }
+        }
+    }
+
+    /// Fails the calls that may have been on this channel's connection with `node`.
+    fn lost(&self, node: NodeId) {
+        if self.1 == Channel::Main {
+            return self.host().lost(node);
+        }
+        self.host().lost_on(self.1, node);
+        self.doubt_main(node);
     }
 
     /// Hands `host` all frames from now on.
@@ -127,7 +196,7 @@ impl Tcp {
             }
             match listener.accept().await {
                 Ok((stream, from)) => {
-                    let greeting = tokio::spawn(self.clone().admit(stream));
+                    let greeting = tokio::spawn(self.clone().sort(stream));
                     lobby.enter(from.ip(), greeting.abort_handle(), Instant::now());
                     // A real node's hello is usually there already, and should be read before a flood can oust it.
                     tokio::task::yield_now().await;
@@ -152,16 +221,19 @@ impl Tcp {
         }
         self.learn(node, &greeted.hello.address);
         let carry = |link| tokio::spawn(self.clone().carry(link, greeted)).abort_handle();
-        let has_replaced = self.0.peers.lock().accept(node, carry);
+        let has_replaced = self.peers().accept(node, carry);
         if has_replaced {
-            self.host().lost(node);
+            self.lost(node);
         }
     }
 
     async fn dial(self, link: LinkId, address: String, when: Instant) {
         sleep_until(when).await;
         let connecting = async {
-            let stream = self.0.dialler.connect(&address).await?;
+            let mut stream = self.0.dialler.connect(&address).await?;
+            if self.1 != Channel::Main {
+                stream.write_u8(self.1 as u8).await?;
+            }
             handshake::greet(stream, self.0.tls.as_ref(), &self.0.hello, Some(link.node)).await
         };
         // Boxed, so that a connection does not keep the memory that it needed to begin.
@@ -175,12 +247,19 @@ impl Tcp {
     /// Whether the process that has said `hello` may have a connection.
     fn welcome(&self, hello: &Hello) -> bool {
         let node = hello.identity.node;
-        let welcome = self.0.peers.lock().welcome(node, hello.start);
+        if self.1 != Channel::Main && self.is_other_process(hello) {
+            self.doubt_main(node);
+            return false;
+        }
+        let welcome = self.peers().welcome(node, hello.start);
+        if self.1 == Channel::Main && welcome != Welcome::TurnedAway {
+            self.note_process(hello);
+        }
         match welcome {
             Welcome::Alone => {}
-            Welcome::Successor => self.host().lost(node),
+            Welcome::Successor => self.lost(node),
             // The other may be frozen or long gone, and this one's clock set back.
-            Welcome::TurnedAway => self.send(node, &Bytes::from_static(PROBE)),
+            Welcome::TurnedAway => self.send_here(node, &Bytes::from_static(PROBE)),
         }
         welcome != Welcome::TurnedAway
     }
@@ -193,10 +272,11 @@ impl Tcp {
     async fn carry(self, link: LinkId, greeted: Greeted) {
         self.note_format(*greeted.hello.formats.end());
         let watched = self.0.doze.as_ref().map(|doze| doze.watch(link.node, greeted.handle));
-        let needs_help = self.0.peers.lock().open(link, greeted.writer, greeted.socket, watched);
+        let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+        let needs_help = self.peers().open(link, greeted.writer, greeted.socket, watched, waker);
         // The task is nearly always woken to read, and should not have to look up its queue to learn that.
         let writing = poll_fn(|context| match needs_help.load(Ordering::Relaxed) {
-            true => self.0.peers.lock().poll_failure(link, context),
+            true => self.peers().poll_failure(link, context),
             false => Poll::Pending,
         });
         let error = tokio::select! {
@@ -209,15 +289,15 @@ impl Tcp {
 
     fn take(&self, from: NodeId, frame: &[u8]) {
         match frame {
-            PROBE => self.send(from, &Bytes::from_static(ALIVE)),
-            ALIVE => self.0.peers.lock().note_answer(from),
+            PROBE => self.send_here(from, &Bytes::from_static(ALIVE)),
+            ALIVE => self.peers().note_answer(from),
             _ => self.host().deliver(from, frame),
         }
     }
 
     fn hang_up(&self, link: LinkId, error: io::Error) {
         tracing::debug!(node = %link.node, %error, "a connection ended");
-        self.0.peers.lock().close(link);
-        self.host().lost(link.node);
+        self.peers().close(link);
+        self.lost(link.node);
     }
 }

@@ -21,8 +21,10 @@ const FRAMES_PER_WRITE: usize = 32;
 const STALL: Duration = Duration::from_millis(250);
 
 /// The memory of all queues: one pool for small frames, and one for large.
+#[derive(Clone)]
 pub(super) struct Pools([Pool; 2]);
 
+#[derive(Clone)]
 struct Pool {
     room: Arc<Semaphore>,
     /// The most that one queue holds. No frame is charged more, so the largest passes when its queue is empty.

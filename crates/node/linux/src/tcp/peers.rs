@@ -20,7 +20,7 @@ use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
 use super::handshake::{Start, Writer};
-use super::losses::{Counts, are_mostly_lossy};
+use super::losses::Counts;
 use super::outgoing::{Full, Pools, Queue};
 use crate::threads::Watched;
 
@@ -44,7 +44,6 @@ pub(super) struct Peers {
     peers: FxHashMap<NodeId, Peer>,
     pools: Pools,
     link_count: u64,
-    dropped_count: u64,
 }
 
 #[derive(Default)]
@@ -93,6 +92,8 @@ impl Link {
     /// Writes on behalf of the connection's task, which is woken if there is anything left for it to do.
     fn write(&mut self) -> io::Result<()> {
         let Some((writer, _)) = &mut self.writer else { return Ok(()) };
+        // On another thread, the task may be woken before this write has returned.
+        self.needs_help.store(true, Ordering::Relaxed);
         let written = self.queue.poll_write(writer, &mut Context::from_waker(&self.waker));
         self.needs_help.store(!matches!(written, Poll::Ready(Ok(()))), Ordering::Relaxed);
         if let Some(watched) = &mut self.watched {
@@ -124,9 +125,9 @@ impl Peer {
 }
 
 impl Peers {
-    pub(super) fn new(own_id: NodeId, quota_bytes: usize) -> Self {
+    pub(super) fn new(own_id: NodeId, pools: Pools) -> Self {
         let (addresses, peers) = Default::default();
-        Self { own_id, addresses, peers, pools: Pools::new(quota_bytes), link_count: 0, dropped_count: 0 }
+        Self { own_id, addresses, peers, pools, link_count: 0 }
     }
 
     pub(super) fn learn(&mut self, node: NodeId, address: &str) {
@@ -137,23 +138,8 @@ impl Peers {
         self.addresses.entry(node).or_insert_with(|| address.into());
     }
 
-    /// Writes, queues or drops `frame`. If there is no connection, `dial` starts the task that makes one.
-    pub(super) fn send(&mut self, to: NodeId, frame: &Bytes, dial: impl Fn(LinkId, String, Instant) -> AbortHandle) {
-        let mut queued = self.offer(to, frame, &dial);
-        if queued == Err(Full::Pool) {
-            let slots = self.peers.values_mut().flat_map(Peer::slots);
-            slots.for_each(|slot| drop(slot.take_if(|link| link.queue.is_stalled())));
-            queued = self.offer(to, frame, &dial);
-        }
-        if queued.is_err() {
-            self.dropped_count += 1;
-            if self.dropped_count.is_power_of_two() {
-                tracing::warn!(%to, bytes = frame.len(), in_all = self.dropped_count, "dropped a frame at a full queue");
-            }
-        }
-    }
-
-    fn offer(
+    /// Writes or queues `frame`. If there is no connection, `dial` starts the task that makes one.
+    pub(super) fn offer(
         &mut self,
         to: NodeId,
         frame: &Bytes,
@@ -178,6 +164,20 @@ impl Peers {
         Ok(())
     }
 
+    /// Ends the connections whose queues have not moved for a while.
+    pub(super) fn give_up_stalled(&mut self) {
+        let slots = self.peers.values_mut().flat_map(Peer::slots);
+        slots.for_each(|slot| drop(slot.take_if(|link| link.queue.is_stalled())));
+    }
+
+    /// Ends the open connections with `node`, unless they are with its process of `start`. Says whether there were any.
+    pub(super) fn keep_only(&mut self, node: NodeId, start: Option<Start>) -> bool {
+        let peer = self.peers.entry(node).or_default();
+        peer.probed_at = None;
+        std::mem::replace(&mut peer.start, start) != start
+            && peer.slots().map(|slot| slot.take_if(|link| link.writer.is_some())).iter().any(Option::is_some)
+    }
+
     /// Decides between the process of `node` that began at `start`, and any other that has an open connection.
     pub(super) fn welcome(&mut self, node: NodeId, start: Option<Start>) -> Welcome {
         let peer = self.peers.entry(node).or_default();
@@ -192,12 +192,7 @@ impl Peers {
             }
             return Welcome::TurnedAway;
         }
-        peer.probed_at = None;
-        if std::mem::replace(&mut peer.start, start) == start || !is_open {
-            return Welcome::Alone;
-        }
-        peer.slots().into_iter().for_each(|slot| drop(slot.take_if(|link| link.writer.is_some())));
-        Welcome::Successor
+        if self.keep_only(node, start) { Welcome::Successor } else { Welcome::Alone }
     }
 
     /// The process of `node` that has the connections has answered a probe.
@@ -215,24 +210,25 @@ impl Peers {
         ended.iter().any(Option::is_some)
     }
 
-    /// Starts writing. The flag says when to call [`Peers::poll_failure`], and is set at first.
+    /// Starts writing, on behalf of the task of `waker`. The flag says when to call [`Peers::poll_failure`], and is set at first.
     pub(super) fn open(
         &mut self,
         id: LinkId,
         writer: Writer,
         socket: RawFd,
         watched: Option<Watched>,
+        waker: Waker,
     ) -> Arc<AtomicBool> {
         let Some(Some(link)) = self.slot(id) else { return Arc::default() };
-        (link.writer, link.watched) = (Some((writer, Instant::now())), watched);
+        (link.writer, link.watched, link.waker) = (Some((writer, Instant::now())), watched, waker);
         link.counts = Some(Counts::new(socket));
         link.needs_help.clone()
     }
 
-    /// See [`roundhouse_environment::Net::has_been_lossy`].
-    pub(super) fn have_been_lossy(&mut self) -> bool {
-        let links = self.peers.iter_mut().filter_map(|(&node, peer)| peer.best(self.own_id < node));
-        are_mostly_lossy(links.filter_map(|link| link.counts.as_mut()?.look()))
+    /// [Looks](Counts::look) at the connection to each node.
+    pub(super) fn losses(&mut self) -> impl Iterator<Item = (NodeId, (u32, u32))> {
+        let look = |node, peer: &mut Peer| peer.best(self.own_id < node)?.counts.as_mut()?.look();
+        self.peers.iter_mut().filter_map(move |(&node, peer)| Some((node, look(node, peer)?)))
     }
 
     /// Keeps a connection's queue moving, until a write fails.

@@ -1,11 +1,12 @@
-//! A node's threads: one for its event loop, and crews of spare ones, which exist only while they have had work lately.
+//! A node's threads: one for each event loop, and crews of spare ones, which exist only while they have had work lately.
 
 mod doze;
+mod further;
 mod in_place;
 mod leisure;
 
 use std::io;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -42,7 +43,7 @@ static BACKGROUND_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
     spare_threads(BACKGROUND_THREADS_MAX, || _ = rustix::process::nice(BACKGROUND_NICENESS))
 });
 
-/// The loop that runs all of a node's tasks.
+/// The loop that runs a node's tasks: all of them, unless it [has companions](EventLoop::with_channels).
 pub struct EventLoop {
     runtime: Arc<Runtime>,
     thrift: Thrift,
@@ -55,6 +56,10 @@ pub struct Thrift {
     in_place: Arc<InPlace>,
     /// A loop that has this does only brief work itself.
     leisure: Option<Arc<Leisure>>,
+    handle: Handle,
+    /// Those of its companions, which stand still for as long as their gates exist.
+    further: Vec<Thrift>,
+    gates: Arc<Mutex<Vec<mpsc::Sender<()>>>>,
 }
 
 impl EventLoop {
@@ -64,8 +69,7 @@ impl EventLoop {
         let (before, after) = (leisure.clone(), leisure.clone());
         builder.on_thread_park(move || before.fall_asleep(Instant::now()));
         let runtime = Arc::new(builder.on_thread_unpark(move || after.wake(Instant::now())).build()?);
-        let in_place = InPlace::start(runtime.clone(), None)?;
-        Ok(Self { runtime, thrift: Thrift { doze: None, in_place, leisure: Some(leisure) } })
+        Self::new(runtime, None, Some(leisure))
     }
 
     /// A loop that may let all but a round's progress wait a few milliseconds, for a node of one core that is only a worker.
@@ -73,8 +77,13 @@ impl EventLoop {
         let doze = Doze::new()?;
         let between_tasks = doze.clone();
         let runtime = Arc::new(builder(1).on_thread_park(move || between_tasks.sleep()).build()?);
-        let in_place = InPlace::start(runtime.clone(), Some(doze.clone()))?;
-        Ok(Self { runtime, thrift: Thrift { doze: Some(doze), in_place, leisure: None } })
+        Self::new(runtime, Some(doze), None)
+    }
+
+    fn new(runtime: Arc<Runtime>, doze: Option<Doze>, leisure: Option<Arc<Leisure>>) -> io::Result<Self> {
+        let (in_place, handle) = (InPlace::start(runtime.clone(), doze.clone())?, runtime.handle().clone());
+        let (further, gates) = Default::default();
+        Ok(Self { runtime, thrift: Thrift { doze, in_place, leisure, handle, further, gates } })
     }
 
     /// What [`start`](crate::start) needs to know of this loop.
@@ -103,7 +112,7 @@ impl Thrift {
 /// The spare threads of the current runtime and of this process.
 pub(crate) fn crews(thrift: Option<Thrift>) -> Threads {
     Threads::Real(Box::new(move |crew, work| {
-        let unstarted = match &thrift {
+        let unstarted = match thrift.as_ref().and_then(Thrift::current) {
             Some(thrift) if thrift.takes(crew) => thrift.in_place.offer(work),
             _ => Some(work),
         };

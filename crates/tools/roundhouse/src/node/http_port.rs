@@ -50,9 +50,11 @@ impl HttpPort {
         if self.tokens.is_none() {
             routes = same_origin(routes, self.names);
         }
+        // It was bound on the main loop, which would be woken for every client.
+        let listener = tokio::net::TcpListener::from_std(self.port.into_listener().into_std()?)?;
         match self.tls {
-            Some(tls) => serve_tls(self.port.into_listener(), tls, routes, self.tokens, self.limits, disk).await,
-            None => serve(self.port.into_listener(), routes, self.tokens, self.limits, disk).await,
+            Some(tls) => serve_tls(listener, tls, routes, self.tokens, self.limits, disk).await,
+            None => serve(listener, routes, self.tokens, self.limits, disk).await,
         }
     }
 }

@@ -19,6 +19,7 @@ use std::process::Command;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
+use roundhouse_environment::Channel;
 use roundhouse_linux::{EventLoop, Folder, FolderError, Identity, Port, Thrift};
 use roundhouse_model::NodeId;
 use roundhouse_node::{Departure, Node, Started, kinds};
@@ -32,6 +33,9 @@ use crate::{config, local, system};
 
 /// The status of a node whose folder was swapped or moved under it. A new start might find half of a folder, or none.
 const DISPLACED_STATUS: i32 = 78;
+
+/// A node with this much memory and several cores has a loop for each [`Channel`].
+const CHANNELS_FROM_BYTES: u64 = 1 << 30;
 
 /// The flags of `roundhouse node`.
 #[derive(clap::Args)]
@@ -92,6 +96,8 @@ impl Run {
         let is_standby = self.id.is_some_and(|id| plan.log_standbys().contains(&NodeId(id)));
         let is_thrifty = roles.is_only_worker() && cores == 1 && !is_standby;
         let event_loop = if is_thrifty { EventLoop::thrifty()? } else { EventLoop::prompt(cores)? };
+        let is_large = cores > 1 && memory_bytes >= CHANNELS_FROM_BYTES;
+        let event_loop = if is_large { event_loop.with_channels(cores)? } else { event_loop };
         let thrift = event_loop.thrift();
         let outcome: Result<()> = event_loop.run(async {
             let (terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -171,12 +177,13 @@ impl Run {
         if roles.log {
             old_copy::keep_note(&host, &data_dir(&above, id), sighting);
         }
+        let server = routes.zip(http).map(|(routes, http)| http.serve(routes, disk));
+        let server = host.start_on(Channel::Clients, || server.map(tokio::spawn));
         // A task, so that it also goes on during a long step. Readers keep the other roles busy even at rest.
         match heap::count(memory_bytes, cores) {
             1 => tokio::spawn(heap::look_after(host, memory_bytes, roles.is_only_worker().then_some(is_at_rest))),
             _ => tokio::spawn(heap::look_after_several(host, memory_bytes, is_at_rest)),
         };
-        let server = routes.zip(http).map(|(routes, http)| tokio::spawn(http.serve(routes, disk)));
         system::release_code();
         // Without its server a gateway would still look sound to the others, and nothing would start it again.
         let serving = async {
