@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use roundhouse_environment::{Channel, FRAME_BYTES_MAX, Notice};
-use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId, Records, Round};
+use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId, Records, Round, Since};
 use serde::{Deserialize, Serialize};
 
 use crate::{Job, LogIndex};
@@ -109,6 +109,9 @@ pub struct Posted {
     pub stamp: Stamp,
     /// A hash of their checksums, which shows up replicas that disagree.
     pub digest: u64,
+    /// Whether they went to every copy of their receivers, so that the other need not post them at all.
+    #[serde(with = "Since::<18>")]
+    pub is_to_all: bool,
 }
 
 impl Notice for Posted {

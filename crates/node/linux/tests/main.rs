@@ -1,4 +1,5 @@
 //! Real sockets and threads.
 
+mod channels;
 mod tcp;
 mod threads;

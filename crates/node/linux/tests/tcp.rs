@@ -13,8 +13,8 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 /// Longer than any test runs, so that a call which fails was failed by the network.
-const FOR_EVER: Duration = Duration::from_secs(3600);
-const PATIENCE: Duration = Duration::from_secs(60);
+pub(crate) const FOR_EVER: Duration = Duration::from_secs(3600);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Serialize, Deserialize)]
 struct Echo(Bytes);
@@ -28,7 +28,7 @@ async fn node(cluster: u64, id: u32, address: &str) -> (Host, String) {
     node_with(None, cluster, id, address).await
 }
 
-fn new_key() -> NodeTls {
+pub(crate) fn new_key() -> NodeTls {
     let folder = tempfile::tempdir().unwrap();
     Keys::at(folder.path()).make_missing(&[]).unwrap();
     Keys::at(folder.path()).node_tls().unwrap()

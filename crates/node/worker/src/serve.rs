@@ -121,6 +121,7 @@ impl Server {
         if newest < Some(start) {
             return Resent::new(Vec::new(), newest);
         }
+        handle.subscribers.note_miss(asker);
         let shared = self.shared.clone();
         let read = move || {
             let resent = handle.outbox.read(receiver, start, bytes_max.min(RESENT_BYTES_MAX) as usize);

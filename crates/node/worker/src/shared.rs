@@ -40,6 +40,8 @@ pub(crate) struct Shared {
     pub(crate) kinds: Kinds,
     pub(crate) neighbour_count: usize,
     pub(crate) is_crowded: bool,
+    /// Whether it has so much memory that its cells' steps take far longer than their messages.
+    pub(crate) is_large: bool,
     pub(crate) checkpoint_files_max: usize,
     pub(crate) recovery: u16,
     pub(crate) is_in_step: watch::Receiver<bool>,
@@ -87,6 +89,7 @@ impl Shared {
             detours: Detours::default(),
             neighbour_count: parts.neighbour_count,
             is_crowded: parts.is_crowded,
+            is_large: parts.mail_bytes > 0,
             checkpoint_files_max: parts.checkpoint_files_max,
             recovery: parts.recovery,
             strays: Default::default(),

@@ -20,6 +20,7 @@ mod narrowing;
 mod open_batch;
 #[cfg(feature = "planted-bugs")]
 mod planted;
+mod races;
 mod rest;
 mod salvage;
 mod scale;

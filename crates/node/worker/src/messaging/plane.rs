@@ -18,6 +18,8 @@ pub(super) struct Plane {
     pub(super) twins: Vec<NodeId>,
     /// Whether it shares the posting with them.
     pub(super) is_paired: bool,
+    /// Whether it posts to all, unless one of them has done so first.
+    pub(super) races: bool,
     /// Whether it competes for cores with the first of them, and should let that go ahead.
     pub(super) gives_way: bool,
     /// One for each of the copy's receivers.
@@ -66,7 +68,8 @@ impl Plane {
         let may_doze = is_first_cell(placement, here, handle.measure);
         let quiet = nodes.filter(|&(node, _)| may_doze && is_only_worker(placement, node)).collect();
         let gives_way = shared.is_crowded && copies.first() != Some(&here);
-        Self { placement: Arc::downgrade(placement), twins, is_paired: place.is_some(), gives_way, ways, quiet }
+        let (is_paired, races) = (place.is_some(), place.is_some() && shared.is_large && !shared.is_crowded);
+        Self { placement: Arc::downgrade(placement), twins, is_paired, races, gives_way, ways, quiet }
     }
 }
 

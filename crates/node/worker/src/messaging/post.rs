@@ -5,6 +5,10 @@
 //! If A2 has not said the same a moment later, A1 posts to B2 as well. A dead, paused or slow A2 thus costs B2 that moment, once.
 //! On a slow network, where messages are few, both always post to all. With three replicas, each stands in for both others if either is late.
 //!
+//! On large nodes a step takes far longer than a message, and waiting for the slower replica is most of a round. So there the two *race*:
+//! the first to finish posts to B1 and B2 and says so, and the other posts nothing. That is no more messages, unless they finish together.
+//! See journal/first-replica.md.
+//!
 //! A replay posts nothing that its receivers are known to be long past. That knowledge is false once a receiver has
 //! restarted too, so a copy that asks for messages is posted the following ones in any case: see [`Subscribers`].
 
@@ -15,9 +19,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roundhouse_model::{CellId, NodeId, mix};
+use roundhouse_model::{CellId, FormatVersion, NodeId, mix};
 use roundhouse_protocol::{Message, Post, Posted, Route, Sender, Stamp};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::plane::Plane;
 use crate::handle::CopyHandle;
@@ -25,12 +30,18 @@ use crate::shared::Shared;
 
 /// How far a peer replica may lag before this copy stands in for it.
 pub(super) const GRACE: Duration = Duration::from_millis(25);
+/// Replicas race from this format on.
+const RACES: FormatVersion = FormatVersion(18);
+/// A node that has missed a message may be cut off from the faster replica. So for this long the slower one posts to it as well.
+const MISS_MEMORY: Duration = Duration::from_secs(10);
 
 /// What a copy knows of its replicas.
 #[derive(Default)]
 pub(crate) struct PeerReplica {
     /// The last that each has posted.
     posted: watch::Sender<BTreeMap<NodeId, Stamp>>,
+    /// The last that any has posted to all.
+    covered: Mutex<Option<Stamp>>,
     /// Whether one missed its last moment. Then they are not waited for.
     is_late: AtomicBool,
     /// The last word of whichever peer replica is ahead, for the other's to be checked against.
@@ -40,6 +51,10 @@ pub(crate) struct PeerReplica {
 impl PeerReplica {
     pub(crate) fn hear(&self, peer_replica: NodeId, posted: Posted) {
         self.compare(posted);
+        if posted.is_to_all {
+            let mut covered = self.covered.lock();
+            *covered = Some(posted.stamp).max(*covered);
+        }
         self.posted.send_modify(|last| _ = last.insert(peer_replica, posted.stamp));
     }
 
@@ -80,7 +95,17 @@ fn have_posted(posted: &BTreeMap<NodeId, Stamp>, twins: &[NodeId], stamp: Stamp)
 /// Say A replays jobs 1 to 50, and has heard B at 50. Then B restarts. If A went on posting nothing, B would wait out
 /// its patience in every round, and 250 rounds would take 37 s on idle cores.
 #[derive(Default)]
-pub(crate) struct Subscribers(Mutex<BTreeMap<(CellId, NodeId), RangeInclusive<Stamp>>>);
+pub(crate) struct Subscribers {
+    stamps: Mutex<BTreeMap<(CellId, NodeId), RangeInclusive<Stamp>>>,
+    /// When each node last asked for a message that this copy had already.
+    misses: Mutex<BTreeMap<NodeId, Instant>>,
+}
+
+impl Subscribers {
+    pub(crate) fn note_miss(&self, node: NodeId) {
+        self.misses.lock().insert(node, Instant::now());
+    }
+}
 
 impl CopyHandle {
     /// Notes that the copy of `to` on `node` wants the messages from `start` on.
@@ -90,7 +115,7 @@ impl CopyHandle {
         // A relay replays far faster than a cell, and its pages would overflow the mailbox.
         let Sender::Cell(_) = self.sender else { return };
         if let Some(end) = self.peer_replica.furthest().max(self.inbox.heard(Sender::Cell(to))) {
-            self.subscribers.0.lock().insert((to, node), start..=end);
+            self.subscribers.stamps.lock().insert((to, node), start..=end);
         }
     }
 }
@@ -112,23 +137,31 @@ impl<'a> Poster<'a> {
         let Self { shared, handle, plane } = self;
         let (measure, from, stamp) = (handle.measure, handle.sender, messages[0].stamp);
         let digest = messages.iter().fold(0, |digest, message| mix(digest ^ u64::from(message.checksum)));
-        let posted = Posted { measure, from, stamp, digest };
+        plane.refresh(shared, handle);
+        let is_covered = *handle.peer_replica.covered.lock() >= Some(stamp);
+        let is_to_all = !is_covered && plane.races && shared.host.format() >= RACES;
+        let posted = Posted { measure, from, stamp, digest, is_to_all };
         handle.peer_replica.compare(posted);
         let is_long_past = |other: Option<Stamp>| other.is_some_and(|other| other.after > stamp.after.next());
         let is_replay = is_long_past(handle.peer_replica.furthest());
-        let mut subscribers = handle.subscribers.0.lock();
+        let mut subscribers = handle.subscribers.stamps.lock();
         subscribers.retain(|_, stamps| stamp <= *stamps.end());
+        let mut misses = handle.subscribers.misses.lock();
+        misses.retain(|_, at| at.elapsed() < MISS_MEMORY);
 
-        plane.refresh(shared, handle);
         let is_peer_replica_ahead = have_posted(&handle.peer_replica.posted.borrow(), &plane.twins, stamp);
-        let is_peer_replica_trusted = is_peer_replica_ahead || !handle.peer_replica.is_late.load(Ordering::Relaxed);
+        let is_peer_replica_trusted =
+            !is_to_all && (is_peer_replica_ahead || !handle.peer_replica.is_late.load(Ordering::Relaxed));
         let mut withheld = Vec::new();
         for (way, message) in plane.ways.iter().zip(messages).filter(|(way, _)| Sender::Cell(way.to) != from) {
             let post = Post(Route { measure, from, to: way.to }, message);
             let is_wanted = !is_replay && !is_long_past(handle.inbox.heard(Sender::Cell(way.to)));
             let has_asked = |node| subscribers.get(&(way.to, node)).is_some_and(|stamps| stamps.contains(&stamp));
-            let partners = way.partners.iter().filter(|&&node| is_wanted || has_asked(node));
-            let others = way.others.iter().filter(|&&node| (is_wanted && !is_peer_replica_trusted) || has_asked(node));
+            let is_due = |node, is_usual| {
+                has_asked(node) || (is_wanted && if is_covered { misses.contains_key(&node) } else { is_usual })
+            };
+            let partners = way.partners.iter().filter(|&&node| is_due(node, true));
+            let others = way.others.iter().filter(|&&node| is_due(node, !is_peer_replica_trusted));
             let mut nodes = partners.chain(others).copied().peekable();
             if nodes.peek().is_some() {
                 shared.host.tell(nodes, &post);
@@ -143,7 +176,7 @@ impl<'a> Poster<'a> {
         shared.host.tell(plane.twins.iter().copied(), &posted);
         if is_peer_replica_ahead {
             handle.peer_replica.is_late.store(false, Ordering::Relaxed);
-        } else if plane.is_paired {
+        } else if plane.is_paired && !is_to_all && !is_covered {
             tokio::spawn(stand_in(shared.clone(), handle.clone(), plane.twins.clone(), stamp, withheld));
         }
     }
