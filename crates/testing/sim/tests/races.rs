@@ -48,7 +48,6 @@ fn a_slow_replica_of_every_cell_holds_up_no_result_and_that_takes_no_more_messag
         sim.finish().unwrap();
         (times_ms[JOB_COUNT / 2].saturating_sub(calm_ms), sent_count)
     });
-    eprintln!("{paired} {racing} {paired_count} {racing_count}");
     assert!(paired > 25 && racing < paired / 3, "the slow ones cost {paired} ms in pairs, and {racing} ms in a race");
     assert!(racing_count < paired_count * 11 / 10, "{racing_count} messages against {paired_count}");
 }
@@ -62,7 +61,6 @@ fn a_faster_replica_that_reaches_only_its_peer_replica_holds_up_few_results() {
         sim.machines.world.set_slowness(cells[cell][1], 12);
         sim.machines.world.cut(&cells[cell][..1], &others);
         let (times_ms, _) = work(&mut sim);
-        eprintln!("{times_ms:?}");
         assert!(times_ms[JOB_COUNT * 9 / 10] < 150 && times_ms[JOB_COUNT - 1] < 1_000, "{times_ms:?}");
         sim.machines.world.heal();
         sim.finish().unwrap();
