@@ -109,7 +109,7 @@ pub struct Posted {
     pub stamp: Stamp,
     /// A hash of their checksums, which shows up replicas that disagree.
     pub digest: u64,
-    /// Whether they went to every copy of their receivers, so that the other need not post them at all.
+    /// Set in a second notice: they have now gone to every copy of their receivers, so the other need not post them at all.
     #[serde(with = "Since::<18>")]
     pub is_to_all: bool,
 }

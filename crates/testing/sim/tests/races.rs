@@ -38,18 +38,21 @@ fn work(sim: &mut Simulation) -> (Vec<u128>, u64) {
 }
 
 #[test]
-fn a_slow_replica_of_every_cell_holds_up_no_result_and_that_takes_no_more_messages() {
-    let [(paired, paired_count), (racing, racing_count)] = [SMALL, LARGE].map(|memory_bytes| {
+fn a_slow_replica_of_every_cell_holds_up_no_result_and_that_takes_few_more_messages() {
+    let [(paired, paired_counts), (racing, racing_counts)] = [SMALL, LARGE].map(|memory_bytes| {
         let (mut sim, cells) = start(memory_bytes);
-        let calm_ms = work(&mut sim).0[JOB_COUNT / 2];
+        let (calm_ms, calm_count) = work(&mut sim);
         // Both the first and the second replicas have slow ones among them, and none is late enough for a stand-in.
         cells.iter().enumerate().for_each(|(cell, nodes)| sim.machines.world.set_slowness(nodes[cell % 2], 12));
         let (times_ms, sent_count) = work(&mut sim);
         sim.finish().unwrap();
-        (times_ms[JOB_COUNT / 2].saturating_sub(calm_ms), sent_count)
+        (times_ms[JOB_COUNT / 2].saturating_sub(calm_ms[JOB_COUNT / 2]), [calm_count, sent_count])
     });
     assert!(paired > 25 && racing < paired / 3, "the slow ones cost {paired} ms in pairs, and {racing} ms in a race");
-    assert!(racing_count < paired_count * 11 / 10, "{racing_count} messages against {paired_count}");
+    eprintln!("{paired} {racing} {paired_counts:?} {racing_counts:?}");
+    for (racing_count, paired_count) in racing_counts.into_iter().zip(paired_counts) {
+        assert!(racing_count < paired_count * 5 / 4, "{racing_count} messages against {paired_count}");
+    }
 }
 
 #[test]

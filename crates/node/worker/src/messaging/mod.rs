@@ -6,6 +6,7 @@ mod overflow;
 mod plane;
 mod post;
 mod prefetch;
+mod race;
 mod retransmit;
 mod round_trip;
 

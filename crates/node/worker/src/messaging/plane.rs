@@ -18,7 +18,7 @@ pub(super) struct Plane {
     pub(super) twins: Vec<NodeId>,
     /// Whether it shares the posting with them.
     pub(super) is_paired: bool,
-    /// Whether it posts to all, unless one of them has done so first.
+    /// Whether it stands in for them as soon as that pays, and tells them.
     pub(super) races: bool,
     /// Whether it competes for cores with the first of them, and should let that go ahead.
     pub(super) gives_way: bool,

@@ -5,9 +5,8 @@
 //! If A2 has not said the same a moment later, A1 posts to B2 as well. A dead, paused or slow A2 thus costs B2 that moment, once.
 //! On a slow network, where messages are few, both always post to all. With three replicas, each stands in for both others if either is late.
 //!
-//! On large nodes a step takes far longer than a message, and waiting for the slower replica is most of a round. So there the two *race*:
-//! the first to finish posts to B1 and B2 and says so, and the other posts nothing. That is no more messages, unless they finish together.
-//! See journal/first-replica.md.
+//! On large nodes a step takes far longer than a message, and waiting for the slower replica is most of a round. So there the two
+//! [*race*](super::race): the moment is only as long as A1's own messages take, and if A1 stands in it says so, and A2 posts nothing.
 //!
 //! A replay posts nothing that its receivers are known to be long past. That knowledge is false once a receiver has
 //! restarted too, so a copy that asks for messages is posted the following ones in any case: see [`Subscribers`].
@@ -25,6 +24,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::plane::Plane;
+use super::race::Race;
 use crate::handle::CopyHandle;
 use crate::shared::Shared;
 
@@ -40,8 +40,7 @@ const MISS_MEMORY: Duration = Duration::from_secs(10);
 pub(crate) struct PeerReplica {
     /// The last that each has posted.
     posted: watch::Sender<BTreeMap<NodeId, Stamp>>,
-    /// The last that any has posted to all.
-    covered: Mutex<Option<Stamp>>,
+    race: Mutex<Race>,
     /// Whether one missed its last moment. Then they are not waited for.
     is_late: AtomicBool,
     /// The last word of whichever peer replica is ahead, for the other's to be checked against.
@@ -51,11 +50,10 @@ pub(crate) struct PeerReplica {
 impl PeerReplica {
     pub(crate) fn hear(&self, peer_replica: NodeId, posted: Posted) {
         self.compare(posted);
-        if posted.is_to_all {
-            let mut covered = self.covered.lock();
-            *covered = Some(posted.stamp).max(*covered);
+        match posted.is_to_all {
+            true => self.race.lock().hear(posted.stamp),
+            false => self.posted.send_modify(|last| _ = last.insert(peer_replica, posted.stamp)),
         }
-        self.posted.send_modify(|last| _ = last.insert(peer_replica, posted.stamp));
     }
 
     /// Whether one has posted at `stamp`, and is not so far past it that this copy is replaying.
@@ -80,9 +78,9 @@ impl PeerReplica {
         }
     }
 
-    async fn keep_up_with(&self, twins: &[NodeId], stamp: Stamp) -> bool {
+    async fn keep_up_with(&self, twins: &[NodeId], stamp: Stamp, grace: Duration) -> bool {
         let mut posted = self.posted.subscribe();
-        tokio::time::timeout(GRACE, posted.wait_for(|posted| have_posted(posted, twins, stamp))).await.is_ok()
+        tokio::time::timeout(grace, posted.wait_for(|posted| have_posted(posted, twins, stamp))).await.is_ok()
     }
 }
 
@@ -137,10 +135,7 @@ impl<'a> Poster<'a> {
         let Self { shared, handle, plane } = self;
         let (measure, from, stamp) = (handle.measure, handle.sender, messages[0].stamp);
         let digest = messages.iter().fold(0, |digest, message| mix(digest ^ u64::from(message.checksum)));
-        plane.refresh(shared, handle);
-        let is_covered = *handle.peer_replica.covered.lock() >= Some(stamp);
-        let is_to_all = !is_covered && plane.races && shared.host.format() >= RACES;
-        let posted = Posted { measure, from, stamp, digest, is_to_all };
+        let posted = Posted { measure, from, stamp, digest, is_to_all: false };
         handle.peer_replica.compare(posted);
         let is_long_past = |other: Option<Stamp>| other.is_some_and(|other| other.after > stamp.after.next());
         let is_replay = is_long_past(handle.peer_replica.furthest());
@@ -149,9 +144,11 @@ impl<'a> Poster<'a> {
         let mut misses = handle.subscribers.misses.lock();
         misses.retain(|_, at| at.elapsed() < MISS_MEMORY);
 
+        plane.refresh(shared, handle);
+        let is_covered = handle.peer_replica.race.lock().is_covered(stamp);
+        let bytes = messages.iter().map(|message| message.body.len()).sum();
         let is_peer_replica_ahead = have_posted(&handle.peer_replica.posted.borrow(), &plane.twins, stamp);
-        let is_peer_replica_trusted =
-            !is_to_all && (is_peer_replica_ahead || !handle.peer_replica.is_late.load(Ordering::Relaxed));
+        let is_peer_replica_trusted = is_peer_replica_ahead || !handle.peer_replica.is_late.load(Ordering::Relaxed);
         let mut withheld = Vec::new();
         for (way, message) in plane.ways.iter().zip(messages).filter(|(way, _)| Sender::Cell(way.to) != from) {
             let post = Post(Route { measure, from, to: way.to }, message);
@@ -176,22 +173,34 @@ impl<'a> Poster<'a> {
         shared.host.tell(plane.twins.iter().copied(), &posted);
         if is_peer_replica_ahead {
             handle.peer_replica.is_late.store(false, Ordering::Relaxed);
-        } else if plane.is_paired && !is_to_all && !is_covered {
-            tokio::spawn(stand_in(shared.clone(), handle.clone(), plane.twins.clone(), stamp, withheld));
+        } else if plane.is_paired && !is_covered {
+            let grace = (plane.races && shared.host.format() >= RACES).then(|| match is_peer_replica_trusted {
+                true => handle.peer_replica.race.lock().grace(bytes),
+                false => Duration::ZERO,
+            });
+            tokio::spawn(stand_in(shared.clone(), handle.clone(), plane.twins.clone(), posted, grace, withheld));
         }
     }
 }
 
+/// Posts what was `withheld`, unless all `twins` post their part in time. Only replicas that race have a `grace` of their own.
 async fn stand_in(
     shared: Arc<Shared>,
     handle: Arc<CopyHandle>,
     twins: Vec<NodeId>,
-    stamp: Stamp,
+    posted: Posted,
+    grace: Option<Duration>,
     withheld: Vec<(NodeId, Post)>,
 ) {
-    let is_late = !handle.peer_replica.keep_up_with(&twins, stamp).await;
-    handle.peer_replica.is_late.store(is_late, Ordering::Relaxed);
+    let (peer_replica, stamp) = (&handle.peer_replica, posted.stamp);
+    let mut is_late = !peer_replica.keep_up_with(&twins, stamp, grace.unwrap_or(GRACE)).await;
     if is_late {
-        withheld.iter().for_each(|(node, post)| shared.host.tell([*node], post));
+        withheld.into_iter().for_each(|(node, post)| shared.host.tell([node], &post));
+        if let Some(grace) = grace {
+            peer_replica.race.lock().stand_in(stamp);
+            shared.host.tell(twins.iter().copied(), &Posted { is_to_all: true, ..posted });
+            is_late = !peer_replica.keep_up_with(&twins, stamp, GRACE - grace).await;
+        }
     }
+    peer_replica.is_late.store(is_late, Ordering::Relaxed);
 }
