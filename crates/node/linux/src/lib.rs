@@ -49,7 +49,8 @@ impl std::fmt::Display for Identity {
     }
 }
 
-/// Starts taking connections on `port`, in the current runtime. Frames on their way get about `network_bytes`.
+/// Starts taking connections on `port`, in the current runtime. Frames on their way get about `network_bytes`, and as much
+/// again on [further channels](EventLoop::with_channels).
 ///
 /// `thrift` is that of the current [`EventLoop`], if it has any.
 pub fn start(identity: Identity, folder: Folder, port: Port, network_bytes: usize, thrift: Option<Thrift>) -> Host {

@@ -118,6 +118,18 @@ async fn a_jobs_messages_pass_while_all_other_loops_stand_still_and_bulk_fills_t
 }
 
 #[tokio::test]
+async fn the_logs_large_frames_pass_while_other_channels_have_no_room_left() {
+    let (a, b) = pair(true, None).await;
+    tokio::try_join!(echo::<1>(&a, &b, 1), echo::<3>(&a, &b, 1)).unwrap();
+    let _frozen = [freeze(&b, Channel::Cells).await, freeze(&b, Channel::Bulk).await];
+    let frame = Bytes::from(vec![0; 1 << 20]);
+    for channel in [Channel::Cells, Channel::Bulk] {
+        (0..40).for_each(|_| a.net().send_on(channel, b.id(), &frame));
+    }
+    echo::<0>(&a, &b, 4 << 20).await.unwrap();
+}
+
+#[tokio::test]
 async fn messages_that_wait_for_another_loop_take_bounded_memory() {
     let ((a, b), count) = (pair(false, None).await, Arc::new(AtomicUsize::new(0)));
     let counter = count.clone();

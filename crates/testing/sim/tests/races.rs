@@ -49,7 +49,6 @@ fn a_slow_replica_of_every_cell_holds_up_no_result_and_that_takes_few_more_messa
         (times_ms[JOB_COUNT / 2].saturating_sub(calm_ms[JOB_COUNT / 2]), [calm_count, sent_count])
     });
     assert!(paired > 25 && racing < paired / 3, "the slow ones cost {paired} ms in pairs, and {racing} ms in a race");
-    eprintln!("{paired} {racing} {paired_counts:?} {racing_counts:?}");
     for (racing_count, paired_count) in racing_counts.into_iter().zip(paired_counts) {
         assert!(racing_count < paired_count * 5 / 4, "{racing_count} messages against {paired_count}");
     }

@@ -69,12 +69,12 @@ struct Shared {
     /// The process of each node that was last welcomed on a main connection, and whether it takes side connections.
     processes: RwLock<FxHashMap<NodeId, (Option<Start>, bool)>>,
     dropped_count: AtomicU64,
-    intake: Intake,
     host: OnceLock<Host>,
 }
 
 struct End {
     peers: Mutex<Peers>,
+    intake: Arc<Intake>,
     runtime: Handle,
 }
 
@@ -128,25 +128,33 @@ impl Tcp {
         doze: Option<Doze>,
         loops: Option<&[Handle; Channel::ALL.len()]>,
     ) -> Self {
-        let (runtimes, pools) = (loops.map_or_else(|| vec![Handle::current()], Vec::from), Pools::new(network_bytes));
-        let end = |runtime| End { peers: Mutex::new(Peers::new(identity.node, pools.clone())), runtime };
+        // The side channels share one quota and the main one has another, so that no backlog of theirs costs the log a frame.
+        let quotas = [(); 2].map(|()| (Pools::new(network_bytes), Arc::new(Intake::new(network_bytes / 2))));
+        let end = |(number, runtime): (usize, Handle)| {
+            let (pools, intake) = quotas[number.min(1)].clone();
+            End { peers: Mutex::new(Peers::new(identity.node, pools)), intake, runtime }
+        };
+        let runtimes = loops.map_or_else(|| vec![Handle::current()], Vec::from);
         let shared = Shared {
             hello: Hello { has_sides: loops.is_some(), ..Hello::new(identity, port.address().to_owned()) },
             shared_format: FormatVersion::NEWEST.into(),
             tls: port.tls.clone(),
             dialler: port.dialler(),
             doze,
-            ends: runtimes.into_iter().map(end).collect(),
+            ends: runtimes.into_iter().enumerate().map(end).collect(),
             processes: RwLock::default(),
             dropped_count: AtomicU64::default(),
-            intake: Intake::new(network_bytes / 2),
             host: OnceLock::new(),
         };
         Self(Arc::new(shared), Channel::Main)
     }
 
+    fn end(&self) -> &End {
+        &self.0.ends[self.1 as usize]
+    }
+
     fn peers(&self) -> MutexGuard<'_, Peers> {
-        self.0.ends[self.1 as usize].peers.lock()
+        self.end().peers.lock()
     }
 
     /// Writes, queues or drops `frame`, on this channel.
@@ -154,7 +162,7 @@ impl Tcp {
         if frame.len() > FRAME_BYTES_MAX {
             return tracing::error!(%to, bytes = frame.len(), "dropped a frame that is too large");
         }
-        let runtime = &self.0.ends[self.1 as usize].runtime;
+        let runtime = &self.end().runtime;
         let dial = |link, address, when| runtime.spawn(self.clone().dial(link, address, when)).abort_handle();
         let mut queued = self.peers().offer(to, frame, dial);
         if queued == Err(outgoing::Full::Pool) {
@@ -282,7 +290,7 @@ impl Tcp {
         let error = tokio::select! {
             biased;
             error = writing => error,
-            Err(error) = self.0.intake.receive(greeted.reader, |frame| self.take(link.node, frame)) => error,
+            Err(error) = self.end().intake.receive(greeted.reader, |frame| self.take(link.node, frame)) => error,
         };
         self.hang_up(link, error);
     }

@@ -34,8 +34,9 @@ use crate::{config, local, system};
 /// The status of a node whose folder was swapped or moved under it. A new start might find half of a folder, or none.
 const DISPLACED_STATUS: i32 = 78;
 
-/// A node with this much memory and several cores has a loop for each [`Channel`].
-const CHANNELS_FROM_BYTES: u64 = 1 << 30;
+/// A node with this much memory and several cores has a loop for each [`Channel`]. When all their queues are full, those take a
+/// quarter of the sixteenth that its budget keeps back, and on a larger node less.
+const CHANNELS_FROM_BYTES: u64 = 2 << 30;
 
 /// The flags of `roundhouse node`.
 #[derive(clap::Args)]
