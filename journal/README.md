@@ -104,6 +104,8 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [scale](scale.md) † | what showed only on real machines |
 | [real-size](real-size.md) | 2 billion edges on 600 nodes with the auction: the rehearsals, the misses, and what gives out next |
 | [polishing](polishing.md) | a pause before the jobs that can gain under a thousandth, and what it costs new loads |
+| [channels](channels.md) | a large node's four event loops, each with connections of its own |
+| [first-replica](first-replica.md) | on large nodes a replica stands in within milliseconds, and the slower one then sends nothing |
 
 | faults of workers | |
 |---|---|

@@ -22,6 +22,12 @@ fn five_nodes_with_twins_keep_their_promises_in_chaos() {
     check("chaos --nodes 5 --seconds 35 --seed 2 -- --checkpoint-every 256KiB --twins on --round-delay 20ms");
 }
 
+/// Each has a loop and connections for every channel, and its replicas race.
+#[test]
+fn large_nodes_keep_their_promises_in_chaos() {
+    check("chaos --nodes 4 --seconds 30 --seed 10 --depots 0 --loads 90 --spread-from 1000 -- --memory 2GiB --cores 2");
+}
+
 #[test]
 fn an_old_disk_beside_a_stale_one_loses_nothing() {
     check("old-disk --nodes 3 --seconds 20 --seed 3 -- --checkpoint-every 256KiB");
