@@ -12,6 +12,7 @@ mod forced;
 mod graphs;
 mod growth;
 mod half_dead;
+mod head_start;
 mod large;
 mod late_machines;
 mod lost_leader;
@@ -21,6 +22,7 @@ mod narrowing;
 mod open_batch;
 #[cfg(feature = "planted-bugs")]
 mod planted;
+mod races;
 mod rest;
 mod salvage;
 mod scale;
