@@ -237,7 +237,7 @@ impl<'a> Survey<'a> {
         let is_saved = |assignment| {
             let copies = self.holders_where(assignment, |node| self.keeps(node, assignment, batch));
             (self.is_enough(assignment, &copies) || self.is_all_that_can_be(assignment, batch, &copies))
-                && !self.is_about_to_save(assignment, batch)
+                && !self.would_overtake_a_replica(assignment, batch)
         };
         keeps.all(is_saved).then_some(batch)
     }

@@ -16,8 +16,9 @@ pub(in crate::leader) const FEW_NODES_MAX: usize = 7;
 const STATE_BYTES_MIN: u64 = 64 << 20;
 /// A node that has missed two heartbeats is taken to be away. A mistake costs only a checkpoint.
 const AWAY_MS: u64 = 2 * Heartbeat::PAUSE_MS + 50;
-/// The fourth is added if every disk could take the graph so many more times before it is nearly low, and dropped once one is.
-const SPARE_STATES: u64 = 4;
+/// The fourth is added if every disk could take the graph so many more times before it is nearly low, and dropped below the second figure.
+const GAINING_STATES: u64 = 4;
+const KEEPING_STATES: u64 = 2;
 
 impl Survey<'_> {
     /// Whether `measure` is such a graph.
@@ -32,16 +33,16 @@ impl Survey<'_> {
 
     /// Whether `measure` should hold on to a spare checkpoint replica.
     pub(super) fn keeps_spare_keeper(&self, measure: LayoutId) -> bool {
-        self.is_large_on_few(measure) && self.have_disks_to_spare(0)
+        self.is_large_on_few(measure) && self.have_disks_to_spare(measure, KEEPING_STATES)
     }
 
     /// Whether it should be given one.
     pub(super) fn wants_spare_keeper(&self, measure: LayoutId) -> bool {
-        self.is_large_on_few(measure)
-            && self.have_disks_to_spare(SPARE_STATES * self.cluster_state.layout_state(measure).state_bytes())
+        self.is_large_on_few(measure) && self.have_disks_to_spare(measure, GAINING_STATES)
     }
 
-    fn have_disks_to_spare(&self, bytes: u64) -> bool {
+    fn have_disks_to_spare(&self, measure: LayoutId, state_count: u64) -> bool {
+        let bytes = state_count * self.cluster_state.layout_state(measure).state_bytes();
         let heard = self.cluster_state.placement_state.members.keys().filter_map(|&node| self.roll.heard(node));
         let mut disks = heard.filter_map(|it| it.heartbeat.vitals.space.zip(it.heartbeat.vitals.disk_reserve_bytes()));
         !self.roll.disks.is_pressed()
@@ -49,7 +50,7 @@ impl Survey<'_> {
     }
 
     /// Whether a replica that has caught up is about to make the checkpoint at `batch`. If the others sufficed, it would have to load that.
-    pub(in crate::leader) fn is_about_to_save(&self, keep: Assignment, batch: Batch) -> bool {
+    pub(in crate::leader) fn would_overtake_a_replica(&self, keep: Assignment, batch: Batch) -> bool {
         let cell = keep.with(Task::Run);
         let is_short = |node| self.is_at_hand(node) && self.reached(node, cell) < Some(batch);
         self.is_large_on_few(keep.measure) && self.muster(cell).0.into_iter().any(is_short)
