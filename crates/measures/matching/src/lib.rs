@@ -72,6 +72,7 @@ mod money;
 mod named;
 #[cfg(feature = "planted-bugs")]
 pub mod planted;
+mod prefetch;
 mod probe;
 mod settings;
 mod solver;

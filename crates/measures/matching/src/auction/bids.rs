@@ -16,7 +16,7 @@ use crate::layout::Side;
 use crate::lists::push;
 use crate::mail::{Inbox, Outbox};
 use crate::money::Money;
-use crate::store::{Flag, Link, Slot};
+use crate::store::{Flag, Link, Slot, for_each_bunch};
 use crate::weight::Weight;
 use crate::word::Word;
 
@@ -249,35 +249,44 @@ impl<W: Weight> Market<W> {
         agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * sweep;
         self.method.undone += pairs_before - self.sums.pairs.count;
         agenda.demands = crate::lists::collect(|| judging.demands());
-        for (&load, fate) in own.iter().zip(judging.fates_of(here)) {
-            self.sides[Side::Left].queues.moving.clear(load);
-            match fate {
-                Fate::Won { carrier, weight, price, margin } => {
-                    let slots = [load, self.sides[Side::Right].ids.find(carrier).expect("it was bid for")];
-                    self.give_up(load);
-                    self.reserve(slots);
-                    let has_place = self.has_loose_place(load);
-                    if has_place {
-                        self.confirm(slots, weight);
-                    } else {
-                        agenda.sweep[Side::Right][0] += sweep;
-                        self.method.undone += 1;
-                        agenda.sweep[Side::Left][0] = agenda.sweep[Side::Left][0].saturating_sub(sweep.min(SWEEP));
-                    }
-                    self.set_margin(load, BUSY);
-                    let carriers = &mut self.sides[Side::Right];
-                    if [Flag::Fleet, Flag::Full].iter().all(|&flag| carriers.record(slots[Side::Right]).is(flag)) {
-                        carriers.queues.wanted.set(slots[Side::Right]);
-                    }
-                    let (id, kind) = (self.sides[Side::Left].ids.id(load), if has_place { KEPT } else { MOVED });
-                    push(
-                        &mut agenda.notices[Side::Left],
-                        Notice { id, price: price.into(), margin: Money::at_least(margin), kind },
-                    );
+        for_each_bunch(own.iter().copied().zip(judging.fates_of(here)), |bunch| {
+            self.fetch_edges(bunch.iter().filter_map(|&(load, fate)| match fate {
+                Fate::Won { carrier, .. } => Some((load, carrier)),
+                Fate::Waiting | Fate::Lost => None,
+            }));
+            bunch.iter().for_each(|&(load, fate)| self.meet_fate(load, fate, sweep, agenda));
+        });
+    }
+
+    /// Carries out what has become of a load's bid. A move orders a `sweep` of so many carriers.
+    fn meet_fate(&mut self, load: Slot, fate: Fate, sweep: u32, agenda: &mut Agenda<W>) {
+        self.sides[Side::Left].queues.moving.clear(load);
+        match fate {
+            Fate::Won { carrier, weight, price, margin } => {
+                let slots = [load, self.sides[Side::Right].ids.find(carrier).expect("it was bid for")];
+                self.give_up(load);
+                self.reserve(slots);
+                let has_place = self.has_loose_place(load);
+                if has_place {
+                    self.confirm(slots, weight);
+                } else {
+                    agenda.sweep[Side::Right][0] += sweep;
+                    self.method.undone += 1;
+                    agenda.sweep[Side::Left][0] = agenda.sweep[Side::Left][0].saturating_sub(sweep.min(SWEEP));
                 }
-                Fate::Waiting => self.sides[Side::Left].queues.moving.set(load),
-                Fate::Lost => self.lose_bid(load),
+                self.set_margin(load, BUSY);
+                let carriers = &mut self.sides[Side::Right];
+                if [Flag::Fleet, Flag::Full].iter().all(|&flag| carriers.record(slots[Side::Right]).is(flag)) {
+                    carriers.queues.wanted.set(slots[Side::Right]);
+                }
+                let (id, kind) = (self.sides[Side::Left].ids.id(load), if has_place { KEPT } else { MOVED });
+                push(
+                    &mut agenda.notices[Side::Left],
+                    Notice { id, price: price.into(), margin: Money::at_least(margin), kind },
+                );
             }
+            Fate::Waiting => self.sides[Side::Left].queues.moving.set(load),
+            Fate::Lost => self.lose_bid(load),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use super::market::Market;
 use super::messages::{Answer, answers};
+use super::walks::{Fetched, Reach};
 use crate::homes::{Pending, is_needed};
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
@@ -101,7 +102,9 @@ impl<W: Weight> Market<W> {
     /// No load may have a mate whose edge has gone, as that names a record.
     pub fn leave(&mut self, side: Side, most: usize, outbox: &mut Outbox) -> u64 {
         let (mut counts, mut lap) = (vec![0; self.layout.line_len(side)], self.sides[side].queues.idle.lap());
+        let mut fetched = Fetched::default();
         while let Some(slot) = self.sides[side].queues.idle.next(&mut lap) {
+            self.fetch_from(side, &self.sides[side].queues.idle, slot, Reach::Entry, &mut fetched);
             let (id, record) = (self.sides[side].ids.id(slot), self.sides[side].record(slot));
             if !record.is(Flag::Home) && record.is(Flag::Sure) && self.is_unused(side, slot) {
                 let home = self.layout.home_position(side, id);
@@ -121,8 +124,9 @@ impl<W: Weight> Market<W> {
     /// Unless it `is_thorough`, gaps are left for as many inserts as the job has `inserted`.
     pub fn tidy(&mut self, is_thorough: bool, inserted: u64) {
         for side in Side::BOTH {
-            let mut lap = self.sides[side].queues.idle.lap();
+            let (mut lap, mut fetched) = (self.sides[side].queues.idle.lap(), Fetched::default());
             while let Some(slot) = self.sides[side].queues.idle.next(&mut lap) {
+                self.fetch_from(side, &self.sides[side].queues.idle, slot, Reach::Entry, &mut fetched);
                 if self.is_unused(side, slot) && self.sides[side].record(slot).is(Flag::Home) {
                     self.forget(side, slot);
                 }

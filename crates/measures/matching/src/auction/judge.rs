@@ -65,6 +65,7 @@ enum Standing {
 }
 
 /// What has become of a bid.
+#[derive(Clone, Copy)]
 pub enum Fate {
     /// With the load's new price and margin.
     Won {

@@ -30,6 +30,49 @@ impl<W: Weight> Offer<W> {
     }
 }
 
+/// A line's offers, linked by the calls that they answer. Most are for other cells' vertices, and passing those by takes no branch.
+struct Chains<'a, W> {
+    /// Each cell's offers, and where their `next` begin.
+    senders: Vec<(&'a [Offer<W>], usize)>,
+    /// For each call its first offer, and for each offer the next. A link is the sender (8 bits), and the place among its offers (24).
+    first: Vec<u32>,
+    next: Vec<u32>,
+}
+
+impl<'a, W: Weight> Chains<'a, W> {
+    const END: u32 = u32::MAX;
+
+    /// Those from a line of `len` cells, as far as the `calls` go.
+    fn of(side: Side, len: usize, calls: &[Called], inbox: &'a Inbox) -> Self {
+        let (call_count, mut count) = (calls.last().map_or(0, |it| usize::from(it.number) + 1), 0);
+        let senders = Vec::from_iter((0..len as Position).map(|at| {
+            let made = inbox.slice_from(side, at, offers::<W>());
+            let made = &made[..made.partition_point(|it| usize::from(it.call) < call_count)];
+            count += made.len();
+            (made, count - made.len())
+        }));
+        let (mut first, mut next) = (vec![Self::END; call_count], vec![0; count]);
+        for (sender, &(made, start)) in senders.iter().enumerate().rev() {
+            for (at, (offer, next)) in made.iter().zip(&mut next[start..]).enumerate().rev() {
+                *next = std::mem::replace(&mut first[usize::from(offer.call)], (sender << 24 | at) as u32);
+            }
+        }
+        Self { senders, first, next }
+    }
+
+    /// The offers for one call, in the order of their senders.
+    #[inline]
+    fn answers_to(&self, call: u16) -> impl Iterator<Item = (Position, Offer<W>)> {
+        let mut link = self.first[usize::from(call)];
+        std::iter::from_fn(move || {
+            let (sender, at) = (link >> 24, (link & 0xff_ffff) as usize);
+            let (made, start) = self.senders.get(sender as usize)?;
+            link = self.next[start + at];
+            Some((sender as Position, made[at]))
+        })
+    }
+}
+
 impl<W: Weight> Market<W> {
     /// Answers `calls`, as far as the allowance goes.
     pub fn offer(&mut self, side: Side, calls: &[Called], rules: &Rules, quotas: &Quotas, outbox: &mut Outbox) {
@@ -167,13 +210,19 @@ impl<W: Weight> Market<W> {
         let (calls, later) =
             calls.split_at(calls.partition_point(|it| unanswered.is_none_or(|first| it.number < first)));
         self.put_off(side, later);
-        let positions = 0..self.layout.line_len(side) as Position;
-        let mut senders = Vec::from_iter(positions.map(|at| (at, inbox.slice_from(side, at, offers::<W>()))));
-        let mut made = Vec::new();
-        let reach = |market: &Self, slot, _: &_| match market.sides[side].record(slot) {
-            // The price of a vertex with a pair seldom falls.
-            record if record.is(Flag::Full) => market.reach_of_pricing(side, slot, u64::MAX),
-            _ => Reach::Neighbours,
+        let (heard, mut made) = (Chains::<W>::of(side, self.layout.line_len(side), calls, inbox), Vec::new());
+        let reach = |market: &Self, slot, call: &&Called| {
+            let is_full = market.sides[side].record(slot).is(Flag::Full);
+            let price = match side {
+                Side::Left if is_full => {
+                    let others = heard.answers_to(call.number).filter(|(_, offer)| offer.kind != OWN);
+                    others.map(|(_, offer)| offer.worth.get()).max().unwrap_or(0)
+                }
+                Side::Left => 0,
+                Side::Right if is_full => u64::MAX,
+                Side::Right => return Reach::Suitors,
+            };
+            market.reach_of_pricing(side, slot, price)
         };
         self.walk(
             side,
@@ -182,16 +231,7 @@ impl<W: Weight> Market<W> {
             reach,
             |market, slot, &Called { number: call, .. }| {
                 made.clear();
-                for (position, offers) in &mut senders {
-                    while let [offer, ref rest @ ..] = **offers
-                        && offer.call <= call
-                    {
-                        *offers = rest;
-                        if offer.call == call {
-                            made.push((*position, offer));
-                        }
-                    }
-                }
+                made.extend(heard.answers_to(call));
                 let record = market.sides[side].record(slot);
                 match side {
                     _ if record.is(Flag::Booked) => {}

@@ -131,7 +131,7 @@ impl<W: Weight> Market<W> {
             (Told { is_complete: true, ..Told::default() }, self.sides[Side::Left].queues.changed.lap());
         let mut fetched = Fetched::default();
         while let Some(load) = self.sides[Side::Left].queues.changed.next(&mut lap) {
-            self.fetch_from(Side::Left, &self.sides[Side::Left].queues.changed, load, Reach::Links, &mut fetched);
+            self.fetch_from(Side::Left, &self.sides[Side::Left].queues.changed, load, Reach::Pairs, &mut fetched);
             let (old, new, queues) = (self.published(load), self.current(load), &mut self.sides[Side::Left].queues);
             // The end of a claim is yet to be sent, and needs the mate.
             if queues.released.has(load) || queues.unannounced.has(load) {

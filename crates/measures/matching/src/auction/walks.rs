@@ -11,15 +11,23 @@ use crate::store::{Flag, Marks, Slot};
 use crate::weight::Weight;
 
 const BUNCH: usize = 16;
+/// In a walk, each of those stages is so many vertices ahead of the next.
+const LEAD: usize = 4;
 
 /// How much of a vertex's surroundings a visit needs.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Reach {
     Record,
     Links,
+    /// Its links, and the record and head at the other end of its pair.
+    Partner,
     Neighbours,
     /// A carrier's neighbours with their margins.
     Suitors,
+    /// A load's pair and its mate, with their ids.
+    Pairs,
+    /// All that it takes to forget a vertex.
+    Entry,
 }
 
 /// How far ahead the marked vertices have been fetched, in a lap of a queue.
@@ -27,17 +35,32 @@ pub enum Reach {
 pub struct Fetched(std::ops::Range<Slot>);
 
 impl<W: Weight> Market<W> {
-    /// The heads of `slots` should be on their way already.
-    #[inline]
-    fn fetch(&self, side: Side, slots: impl Iterator<Item = (Slot, Reach)> + Clone) {
+    /// The first stage after a vertex's record, head and id, which should be on their way.
+    #[inline(always)]
+    fn fetch_near(&self, side: Side, slot: Slot, reach: Reach) {
+        let near = &self.sides[side];
+        match reach {
+            Reach::Record => {}
+            Reach::Entry => near.ids.prefetch_entry(slot),
+            _ => near.adjacency.prefetch_links(slot, 0),
+        }
+        if side == Side::Left {
+            self.mates.prefetch_to_edit(slot);
+        }
+    }
+
+    /// The second.
+    #[inline(always)]
+    fn fetch_far(&self, side: Side, slot: Slot, reach: Reach) {
         let (near, far) = (&self.sides[side], &self.sides[side.other()]);
-        let with_links = slots.clone().filter(|&(_, reach)| reach >= Reach::Links);
-        with_links.for_each(|(slot, _)| near.adjacency.prefetch_links(slot, 0));
-        for (slot, reach) in slots {
-            match reach {
-                Reach::Record | Reach::Links => {}
-                Reach::Neighbours => far.prefetch_records(near.adjacency.links(slot)),
-                Reach::Suitors => near.adjacency.links(slot).fetch_first(|load| self.fetch_suitor(load)),
+        match reach {
+            Reach::Record | Reach::Links | Reach::Entry => {}
+            Reach::Partner => self.partner(side, slot).into_iter().for_each(|link| far.prefetch(link.neighbour())),
+            Reach::Neighbours => far.prefetch_records(near.adjacency.links(slot)),
+            Reach::Suitors => near.adjacency.links(slot).fetch_first(|load| self.fetch_suitor(load)),
+            Reach::Pairs => {
+                let partner = self.partner(side, slot).map(|link| link.neighbour());
+                partner.into_iter().chain(self.mate(slot)).for_each(|carrier| far.ids.prefetch(carrier));
             }
         }
     }
@@ -54,9 +77,24 @@ impl<W: Weight> Market<W> {
         if !fetched.0.contains(&slot) {
             let marked = std::iter::successors(Some(slot), |slot| queue.first_from(slot + 1));
             let slots = SmallVec::<[Slot; BUNCH]>::from_iter(marked.take(BUNCH));
-            slots.iter().for_each(|&slot| self.sides[side].prefetch(slot));
-            self.fetch(side, slots.iter().map(|&slot| (slot, reach)));
+            for &slot in &slots {
+                self.sides[side].prefetch(slot);
+                self.sides[side].ids.prefetch(slot);
+            }
+            slots.iter().for_each(|&slot| self.fetch_near(side, slot, reach));
+            slots.iter().for_each(|&slot| self.fetch_far(side, slot, reach));
             fetched.0 = slot..slots[slots.len() - 1] + 1;
+        }
+    }
+
+    /// Fetches both ends' links of a few edges, each given by its load's slot and its carrier's id.
+    pub fn fetch_edges(&self, edges: impl Iterator<Item = (Slot, u64)> + Clone) {
+        let [loads, carriers] = &self.sides;
+        edges.clone().for_each(|(load, _)| loads.prefetch(load));
+        for (load, carrier) in edges.filter_map(|(load, id)| Some((load, carriers.ids.find(id)?))) {
+            loads.adjacency.prefetch_links(load, carrier);
+            carriers.adjacency.prefetch_links(carrier, load);
+            self.mates.prefetch(load);
         }
     }
 
@@ -70,18 +108,21 @@ impl<W: Weight> Market<W> {
         reach: impl Fn(&Self, Slot, &T) -> Reach,
         mut visit: impl FnMut(&mut Self, Slot, T),
     ) {
-        let mut bunch = SmallVec::<[(Slot, Reach, T); BUNCH]>::new();
-        let mut flush = |market: &mut Self, bunch: &mut SmallVec<[(Slot, Reach, T); BUNCH]>| {
-            market.fetch(side, bunch.iter().map(|&(slot, reach, _)| (slot, reach)));
-            bunch.drain(..).for_each(|(slot, _, item)| visit(market, slot, item));
-        };
-        self.for_each(side, items, id, |market, slot, item| {
-            bunch.push((slot, reach(market, slot, &item), item));
-            if bunch.len() == BUNCH {
-                flush(market, &mut bunch);
+        self.for_each_stretch(side, items, id, |market, items, finds| {
+            let mut reaches = [Reach::Record; 2 * LEAD];
+            for turn in 0..finds.len() + 2 * LEAD {
+                if let Some(&(at, slot)) = finds.get(turn) {
+                    reaches[turn % (2 * LEAD)] = reach(market, slot, &items[at as usize]);
+                    market.fetch_near(side, slot, reaches[turn % (2 * LEAD)]);
+                }
+                if let Some(&(_, slot)) = finds.get(turn.wrapping_sub(LEAD)) {
+                    market.fetch_far(side, slot, reaches[(turn - LEAD) % (2 * LEAD)]);
+                }
+                if let Some(&(at, slot)) = finds.get(turn.wrapping_sub(2 * LEAD)) {
+                    visit(market, slot, items[at as usize]);
+                }
             }
         });
-        flush(self, &mut bunch);
     }
 
     /// The same for the vertices of which it has a sure copy.
@@ -106,7 +147,7 @@ impl<W: Weight> Market<W> {
     pub fn reach_of_pricing(&self, side: Side, slot: Slot, price: u64) -> Reach {
         match self.sides[side].record(slot) {
             record if price < record.ask() || record.raise() > 0 => Reach::Neighbours,
-            record if record.is(Flag::Holds) => Reach::Links,
+            record if record.is(Flag::Holds) && !record.is(Flag::Fleet) => Reach::Partner,
             _ => Reach::Record,
         }
     }

@@ -280,6 +280,13 @@ impl<T: Word + Default> Tracked<T> {
         self.values.prefetch(at);
     }
 
+    /// The same for a value that may be changed.
+    #[inline]
+    pub fn prefetch_to_edit(&self, at: u32) {
+        self.prefetch(at);
+        crate::prefetch::prefetch_index(self.changes.0.words(), at as usize / 64);
+    }
+
     #[inline]
     pub fn edit(&mut self, at: u32) -> Edit<'_, T> {
         let value = &mut self.values[at];

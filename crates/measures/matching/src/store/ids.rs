@@ -12,6 +12,9 @@ use super::index::Index;
 use super::{BUNCH, SLOTS_MAX, Slot};
 use crate::lists::bits;
 
+/// The most ids that are found together.
+pub const STRETCH: usize = 256;
+
 pub struct Ids {
     /// Secret even from those who know the cluster's seed, so that nobody can choose ids that crowd one bucket. It only
     /// decides where in the index a slot is listed, which no result or checkpoint depends on.
@@ -71,6 +74,37 @@ impl Ids {
                 found(at, slot);
             }
         }
+    }
+
+    /// Lists the places and the slots of those among some `ids` that it has, and says how many. It calls `fetch` with each likely slot.
+    #[inline]
+    pub fn find_stretch(&self, ids: &[u64], finds: &mut [(u32, Slot); STRETCH], fetch: impl Fn(Slot)) -> usize {
+        let (mut hashes, mut count) = ([0; STRETCH], 0);
+        for at in 0..ids.len() + BUNCH {
+            if let Some(&id) = ids.get(at) {
+                hashes[at] = self.hash(id);
+                self.index.prefetch(hashes[at]);
+            }
+            if let Some(at) = at.checked_sub(BUNCH) {
+                // No processor could foresee which ids are here, so this takes no branch.
+                let (may_have, slot) = self.index.glance(hashes[at]);
+                finds[count] = (at as u32, slot);
+                count += usize::from(may_have);
+            }
+        }
+        let count = keep(&mut finds[..count], |at, slot| {
+            let slot = if slot == Slot::MAX { self.index.find(hashes[at], |_| true)? } else { slot };
+            self.ids.prefetch(slot);
+            fetch(slot);
+            Some(slot)
+        });
+        keep(&mut finds[..count], |at, slot| self.find_guessed(ids[at], Some(slot)))
+    }
+
+    /// Starts fetching where the index lists `slot`, whose id should be at hand.
+    #[inline]
+    pub fn prefetch_entry(&self, slot: Slot) {
+        self.index.prefetch(self.hash(self.ids[slot]));
     }
 
     #[inline]
@@ -145,4 +179,17 @@ impl Ids {
     pub fn restore_index(&mut self, is_vacant: impl Fn(Slot) -> bool) {
         self.rebuild_index(is_vacant);
     }
+}
+
+/// Moves those `finds` to the front for which `check` gives a slot, and says how many.
+#[inline(always)]
+fn keep(finds: &mut [(u32, Slot)], check: impl Fn(usize, Slot) -> Option<Slot>) -> usize {
+    let mut count = 0;
+    for from in 0..finds.len() {
+        let (at, slot) = finds[from];
+        if let Some(slot) = check(at as usize, slot) {
+            (finds[count], count) = ((at, slot), count + 1);
+        }
+    }
+    count
 }

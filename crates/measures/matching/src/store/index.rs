@@ -7,11 +7,13 @@
 //! Facebook's F14, a bucket counts the entries that had to pass it by, and a search stops where that count is zero. We
 //! keep four counts, for four classes of tags, so that a search seldom goes on for the sake of other entries.
 
-use prefetch_index::prefetch_index;
+use std::hint::select_unpredictable;
+
 use wide::u8x16;
 
 use super::Slot;
 use crate::lists::bits;
+use crate::prefetch::prefetch_index;
 
 const BUCKET_LEN: usize = 15;
 const CLASSES: usize = 4;
@@ -108,6 +110,17 @@ impl Index {
     pub fn may_have(&self, hash: u32) -> bool {
         let bucket = &self.buckets[self.first_bucket(hash)];
         (bucket.hits(tag(hash)) != 0) | bucket.was_passed_by(tag(hash))
+    }
+
+    /// The same, with the slot that it would try first if that is in its first bucket. Otherwise it starts fetching the next.
+    #[inline]
+    pub fn glance(&self, hash: u32) -> (bool, Slot) {
+        let at = self.first_bucket(hash);
+        let bucket = &self.buckets[at];
+        let (hits, was_passed_by) = (bucket.hits(tag(hash)), bucket.was_passed_by(tag(hash)));
+        prefetch_index(&self.buckets, at + usize::from(was_passed_by & (hits == 0)));
+        let slot = bucket.slot((hits | 1 << (BUCKET_LEN - 1)).trailing_zeros() as usize);
+        ((hits != 0) | was_passed_by, select_unpredictable(hits != 0, slot, Slot::MAX))
     }
 
     /// Starts fetching what a search for `hash` reads first.

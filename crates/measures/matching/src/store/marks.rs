@@ -59,7 +59,8 @@ impl Marks {
 
     #[inline]
     pub fn has(&self, slot: Slot) -> bool {
-        (self.words[slot as usize / 64] >> (slot % 64)) & 1 == 1
+        // Most queues are empty, and their words would be a cache miss.
+        self.count > 0 && (self.words[slot as usize / 64] >> (slot % 64)) & 1 == 1
     }
 
     #[inline]
@@ -70,8 +71,10 @@ impl Marks {
 
     #[inline]
     pub fn clear(&mut self, slot: Slot) {
-        self.count -= u32::from(self.has(slot));
-        self.words[slot as usize / 64] &= !(1 << (slot % 64));
+        if self.count > 0 {
+            self.count -= u32::from(self.has(slot));
+            self.words[slot as usize / 64] &= !(1 << (slot % 64));
+        }
     }
 
     pub fn clear_all(&mut self) {

@@ -11,6 +11,7 @@ mod expiry;
 mod fleets;
 mod ids;
 mod index;
+mod lookups;
 mod marks;
 mod paged;
 mod queues;
@@ -22,7 +23,6 @@ mod vertices;
 use roundhouse_model::{CellId, Update};
 use roundhouse_rounds::Neighbour;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 pub use account::{Account, Duals, THRESHOLDS};
 pub use adjacency::{Adjacency, Link, Links};
@@ -181,39 +181,13 @@ impl<W: Weight, M> Store<W, M> {
         Some(carriers.usage(carriers.ids.find(right)?).capacity)
     }
 
-    /// Visits in order those `items` whose vertices the cell has, each with its slot.
-    ///
-    /// Lookups are made a bunch ahead, so `visit` must neither add nor remove a record.
-    #[inline]
-    pub fn for_each<T: Copy>(
-        &mut self,
-        side: Side,
-        items: impl Iterator<Item = T>,
-        id: impl Fn(&T) -> u64,
-        mut visit: impl FnMut(&mut Self, Slot, T),
-    ) {
-        for_each_bunch(items, |bunch| {
-            let (mut guesses, mut len) = ([(0, 0); BUNCH], 0);
-            self.sides[side].ids.guess_bunch(bunch.iter().map(&id), |at, slot| {
-                self.sides[side].prefetch(slot);
-                (guesses[len], len) = ((at as u32, slot), len + 1);
-            });
-            for &(at, guess) in &guesses[..len] {
-                let item = bunch[at as usize];
-                if let Some(slot) = self.sides[side].ids.find_guessed(id(&item), Some(guess)) {
-                    visit(self, slot, item);
-                }
-            }
-        });
-    }
-
     /// Starts fetching what it takes to walk the edges of the next few `slots`, each a stage further than the one after it.
     #[inline]
     pub fn prefetch_ahead(&self, side: Side, slots: &[Slot]) {
         let (near, far) = (&self.sides[side], &self.sides[side.other()]);
-        slots.get(8).inspect(|&&slot| near.prefetch(slot));
-        slots.get(4).inspect(|&&slot| near.adjacency.prefetch_links(slot, 0));
-        slots.get(1).inspect(|&&slot| far.prefetch_records(near.adjacency.links(slot)));
+        slots.get(12).inspect(|&&slot| near.prefetch(slot));
+        slots.get(7).inspect(|&&slot| near.adjacency.prefetch_links(slot, 0));
+        slots.get(3).inspect(|&&slot| far.prefetch_records(near.adjacency.links(slot)));
     }
 
     /// An edge, as the end with fewer links has it.
@@ -406,17 +380,6 @@ impl<W: Weight, M> Store<W, M> {
 
 /// Visits `items` a [`BUNCH`] at a time.
 #[inline]
-pub fn for_each_bunch<T>(items: impl Iterator<Item = T>, mut visit: impl FnMut(&[T])) {
-    let mut bunch = SmallVec::<[T; BUNCH]>::new();
-    // The items come through nested adapters, which run far faster in `for_each` than by `next`.
-    items.for_each(|item| {
-        bunch.push(item);
-        if bunch.len() == BUNCH {
-            visit(&bunch);
-            bunch.clear();
-        }
-    });
-    if !bunch.is_empty() {
-        visit(&bunch);
-    }
+pub fn for_each_bunch<T>(items: impl Iterator<Item = T>, visit: impl FnMut(&[T])) {
+    lookups::in_groups_of::<BUNCH, T>(items, visit);
 }

@@ -2,8 +2,7 @@
 
 use std::ops::{Index, IndexMut, Range};
 
-use prefetch_index::prefetch_index;
-
+use crate::prefetch::prefetch_index;
 use crate::word::Word;
 
 const PAGE_LEN: usize = 512;

@@ -143,7 +143,7 @@ impl<W: Weight> Vertices<W> {
     /// Starts fetching the record and the degree of `slot`.
     #[inline]
     pub fn prefetch(&self, slot: Slot) {
-        self.records.prefetch(slot);
+        self.records.prefetch_to_edit(slot);
         self.adjacency.prefetch_head(slot);
     }
 

@@ -9,12 +9,12 @@
 
 use std::io;
 
-use prefetch_index::prefetch_index;
 use roundhouse_rounds::ensure;
 
 use super::link::position;
 use super::slab::LIST_LEN_MAX;
 use super::{Adjacency, Link, Place, bits};
+use crate::prefetch::prefetch_index;
 use crate::store::Slot;
 use crate::store::changes::{Packer, Unpacker};
 use crate::weight::Weight;

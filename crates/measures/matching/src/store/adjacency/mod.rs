@@ -24,12 +24,12 @@ use std::slice;
 use hub::{Hubs, Leaves};
 pub use link::Link;
 use link::position;
-use prefetch_index::prefetch_index;
 use slab::{LIST_LEN_MAX, ROOMS, Slab, slab_for};
 
 use super::Slot;
 use super::changes::Changes;
 use super::paged::Paged;
+use crate::prefetch::prefetch_index;
 use crate::weight::Weight;
 
 /// A smaller hub becomes a list again. The gap up to the longest list keeps a vertex from changing at every update.
