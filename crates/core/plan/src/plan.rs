@@ -238,6 +238,7 @@ impl Plan {
             method: Method::Distributed,
             has_blocks: self.cluster.blocks,
             has_real_charges: false,
+            has_hurried_import: false,
         }
     }
 

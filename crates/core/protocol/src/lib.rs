@@ -95,7 +95,7 @@ pub use messages::{Message, Page, Post, Posted, Resend, Resent, Route, Sender, S
 pub use migration::{CountFor, MeasureExport, Migration};
 pub use names::{FindNames, ReadNames};
 pub use news::{Amendment, PlacementNews};
-pub use pieces::{ExportPart, FetchExport, FetchPiece, HoldLog, Lease, PartStart, Piece, Recheck};
+pub use pieces::{EarlyPart, ExportPart, FetchExport, FetchPiece, HoldLog, Lease, PartStart, Piece, Recheck};
 pub use placement::{
     Checkpoint, Conversion, GetPlacement, Holding, LayoutPlacement, NodeEntry, Placement, Rebuild, Roles,
     replayed_batches_max,

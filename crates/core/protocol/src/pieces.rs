@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, CellId, LayoutId, Since};
+use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId, Since};
 use serde::{Deserialize, Serialize};
 
 use crate::Holding;
@@ -53,12 +53,32 @@ pub struct FetchExport {
 call!(55, FetchExport => Option<ExportPart>);
 
 /// Where a part begins. An offset means something only in the very file that it was listed from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartStart {
     /// That of the whole export.
     pub checksum: u32,
     /// The place in it.
     pub offset: u64,
+    /// The size of the part. It is 0 in an older format.
+    #[serde(with = "Since::<18>")]
+    pub bytes: u32,
+    /// Stands for all of the above, for an asker that does not wait for the list.
+    #[serde(with = "Since::<18>")]
+    pub early: Option<EarlyPart>,
+}
+
+/// One of the first parts of an export, by its number. The answer has no slices unless there is such a part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EarlyPart {
+    /// Its place in the list.
+    pub number: u32,
+    /// Nor has it any if the parts up to this one have more than so much.
+    pub bytes_max: u64,
+}
+
+impl EarlyPart {
+    /// The first format that has it.
+    pub const FORMAT: FormatVersion = FormatVersion(18);
 }
 
 /// Up to about twice [`Piece::BYTES_MAX`] of an export, or the list of such parts.

@@ -123,6 +123,10 @@ pub struct Layout {
     /// Whether its cells are charged what they take, however large they may become. Older layouts charge more in large cells.
     #[serde(with = "Since::<17>")]
     pub has_real_charges: bool,
+    /// Whether its graph was busy when it moved here. The import then ends as early as it can, with a loose bound on what the cells need.
+    /// The log has another in the [forecast](Measure::forecast_need), and gives the cells a further job in any case.
+    #[serde(with = "Since::<18>")]
+    pub has_hurried_import: bool,
 }
 
 impl Layout {
@@ -139,6 +143,7 @@ impl Layout {
             method: Method::Distributed,
             has_blocks: false,
             has_real_charges: false,
+            has_hurried_import: false,
         }
     }
 }

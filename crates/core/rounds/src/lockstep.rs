@@ -179,6 +179,14 @@ impl Lockstep {
     /// The cells of `successor` once they have taken over from these, whose last job was that of `batch`.
     #[must_use]
     pub fn migration_plan(&self, successor: Arc<dyn Measure>, batch: Batch) -> Self {
+        let mut next = self.handed_to(successor);
+        next.run(batch, &[]);
+        next
+    }
+
+    /// The same before their first job.
+    #[must_use]
+    pub fn handed_to(&self, successor: Arc<dyn Measure>) -> Self {
         let mut next = Self { wants_prices: self.wants_prices, ..Self::new(successor.clone()) };
         for (id, seat) in (0..).map(CellId).zip(&mut next.seats) {
             for old in import_order(id, self.seats.len()).map(|source| &self.seats[source.index()].cell) {
@@ -186,7 +194,6 @@ impl Lockstep {
                 seat.cell.apply(&own.collect::<Vec<_>>());
             }
         }
-        next.run(batch, &[]);
         next
     }
 

@@ -1,10 +1,24 @@
 //! Amounts of weight in two bytes.
 
 use bytemuck::{Pod, Zeroable};
+use roundhouse_model::Update;
+
+use crate::weight::Weight;
 
 /// Prices are counted in so many parts of one unit of weight.
 pub const UNIT: u64 = 256;
 const MANTISSA_BITS: u32 = 10;
+
+/// Prices go to another grid in 32 bits each, which count so many parts.
+pub const fn exported_unit<W: Weight>() -> u64 {
+    if W::IS_STORED { UNIT } else { 1 }
+}
+
+/// An unclaimed `pair` for another grid. It has no owner, so its ends' prices travel in that place, in the [`exported_unit`].
+pub fn priced(pair: Update, prices: [u64; 2]) -> Update {
+    let [left, right] = prices.map(|price| price.min(u32::MAX.into()));
+    Update { owner: (left << 32) | right, ..pair }
+}
 
 /// An amount between zero and a few times the greatest weight, to one part in a thousand. Codes order as amounts do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]

@@ -72,6 +72,7 @@ pub struct Matching {
     pub(crate) switch_cost: u32,
     /// How many claims of the budget one real claim takes the room of.
     pub(crate) claim_shares: u32,
+    pub(crate) has_hurried_import: bool,
     pub(crate) exact: Option<Exact>,
     pub(crate) blocks: Option<Blocks>,
     pub(crate) filter: Option<Filter>,
@@ -92,6 +93,7 @@ impl Matching {
             unmatched_cost: None,
             switch_cost: 0,
             claim_shares: 1,
+            has_hurried_import: false,
             exact: None,
             blocks: None,
             filter: None,
@@ -121,6 +123,12 @@ impl Matching {
     pub fn with_real_charges(mut self, has_real_charges: bool) -> Self {
         self.budget.has_real_charges = has_real_charges;
         self
+    }
+
+    /// The same, with an import that is [hurried](roundhouse_rounds::Layout::has_hurried_import) or not.
+    #[must_use]
+    pub fn with_hurried_import(self, has_hurried_import: bool) -> Self {
+        Self { has_hurried_import, ..self }
     }
 
     /// The same with costs.

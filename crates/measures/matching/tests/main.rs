@@ -48,6 +48,7 @@ suite! { auction, Stream, false:
     mod ticks;
     mod weight_limit;
     mod exchanges;
+    mod moves;
     mod costs;
     mod refinement;
     mod filter;

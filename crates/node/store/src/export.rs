@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use roundhouse_environment::{Disk, File, FileWriter};
 use roundhouse_model::{CellId, FormatVersion, Lane, Records, RecordsBuilder, Since, Update, mix};
-use roundhouse_protocol::{ExportPart, Holding, PartStart};
+use roundhouse_protocol::{EarlyPart, ExportPart, Holding, PartStart};
 use roundhouse_rounds::{Cell, Measure, Tariff};
 use serde::{Deserialize, Serialize};
 
@@ -23,8 +23,10 @@ use crate::checkpoint::{CHECKSUM_BYTES, Summing, checksum, label};
 use crate::history::PackedVersions;
 use crate::{History, PriceList, damaged};
 
-/// A stripe ends once its slices have this much together, and so does a part.
+/// A stripe ends once its slices have this much together.
 const STRIPE_BYTES: usize = 112 << 10;
+/// So does a part. None but a cell's last has less, and none has much more than twice as much.
+pub const PART_BYTES_MIN: u64 = STRIPE_BYTES as u64;
 /// Nothing longer is read, so that a damaged length cannot take a node past its cap.
 const READ_BYTES_MAX: u32 = 1 << 20;
 const PREFIX_BYTES: u64 = 8;
@@ -154,25 +156,46 @@ pub fn is_export(file: &dyn File) -> io::Result<bool> {
 pub fn read_part(file: &dyn File, which: Holding, to: CellId, start: Option<PartStart>) -> io::Result<ExportPart> {
     let checksum = checksum(file)?;
     let mut part = ExportPart { checksum, ..ExportPart::default() };
-    if start.is_some_and(|start| start.checksum != checksum) {
-        return Ok(part);
-    }
-    let (mut at, mut part_bytes) = (start.map_or(label(which).len() as u64, |start| start.offset), 0);
-    while let Some(Stripe { offset, own, end }) = Stripe::read(file, at, to)? {
-        match start {
-            Some(_) if own.0 > 0 => part.slices.push(own.read(file, offset)?),
-            None if own.0 > 0 && part_bytes == 0 => part.starts.push(PartStart { checksum, offset: at }),
-            _ => {}
+    let list = |count_max| list_parts(file, which, (to, checksum), count_max);
+    let start = match start {
+        None => return Ok(ExportPart { starts: list(usize::MAX)?, ..part }),
+        Some(PartStart { early: Some(EarlyPart { number, bytes_max }), .. }) => {
+            let starts = list((number as usize).saturating_add(1))?;
+            let bytes = starts.iter().map(|it| u64::from(it.bytes)).sum::<u64>();
+            starts.get(number as usize).copied().filter(|_| bytes <= bytes_max)
         }
-        (at, part_bytes) = (end, part_bytes + own.0 as usize);
-        if part_bytes >= STRIPE_BYTES {
-            part_bytes = 0;
-            if start.is_some() {
-                break;
-            }
+        start => start.filter(|start| start.checksum == checksum),
+    };
+    let (mut next, mut part_bytes) = (start.map(|start| start.offset), 0);
+    while let Some(at) = next.filter(|_| part_bytes < PART_BYTES_MIN)
+        && let Some(Stripe { offset, own, end }) = Stripe::read(file, at, to)?
+    {
+        if own.0 > 0 {
+            part.slices.push(own.read(file, offset)?);
         }
+        (next, part_bytes) = (Some(end), part_bytes + u64::from(own.0));
     }
     Ok(part)
+}
+
+/// Up to so many of the parts for the cell `to`, of a file that has this `checksum`.
+fn list_parts(
+    file: &dyn File,
+    which: Holding,
+    (to, checksum): (CellId, u32),
+    count_max: usize,
+) -> io::Result<Vec<PartStart>> {
+    let (mut starts, mut at) = (Vec::<PartStart>::new(), label(which).len() as u64);
+    while let Some(Stripe { own: Extent(bytes, _), end, .. }) = Stripe::read(file, at, to)? {
+        let is_complete = starts.len() == count_max;
+        match starts.last_mut().filter(|last| u64::from(last.bytes) < PART_BYTES_MIN) {
+            Some(last) => last.bytes = last.bytes.saturating_add(bytes),
+            None if is_complete => break,
+            None => starts.extend((bytes > 0).then_some(PartStart { checksum, offset: at, bytes, early: None })),
+        }
+        at = end;
+    }
+    Ok(starts)
 }
 
 /// All updates that `file` has for the cell `to`, a part at a time.

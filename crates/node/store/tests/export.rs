@@ -6,7 +6,7 @@ use std::sync::Arc;
 use roundhouse_environment::Disk;
 use roundhouse_matching::{Matching, Table};
 use roundhouse_model::{Batch, CellId, Grid, LayoutId, Round, Update, mix};
-use roundhouse_protocol::{Holding, PartStart};
+use roundhouse_protocol::{EarlyPart, Holding, PartStart};
 use roundhouse_rounds::{Cell, Change, Key, Measure, Moment, Setup, Step, View};
 use roundhouse_sim_machine::SimDisk;
 use roundhouse_store::{History, Results, checkpoint, export};
@@ -82,6 +82,26 @@ fn new_cells_have_the_edges_and_the_past_and_entering_the_result_again_changes_n
 }
 
 #[test]
+fn an_early_part_is_the_listed_one_unless_it_is_beyond_the_list_or_the_askers_room() {
+    let disk = SimDisk::new(0).mount();
+    let (mut old, history) = old_cell(&disk);
+    old.apply(&Vec::from_iter((0..60_000).map(|id| Update::insert(1 << 40 | id, id))));
+    let file = export::write(disk.scratch().unwrap(), EXPORT, &*old, &history, None, &matching(1, 2)).unwrap();
+    let slices = |start| export::read_part(&*file, EXPORT, CellId(1), Some(start)).unwrap().slices;
+    let early =
+        |number, bytes_max| slices(PartStart { early: Some(EarlyPart { number, bytes_max }), ..PartStart::default() });
+    let (starts, mut bytes) = (export::read_part(&*file, EXPORT, CellId(1), None).unwrap().starts, 0);
+    for (number, &start) in (0..).zip(&starts) {
+        bytes += u64::from(start.bytes);
+        assert_eq!(slices(start).concat().len(), start.bytes as usize);
+        assert!(early(number, bytes) == slices(start) && early(number, bytes - 1).is_empty(), "part {number}");
+    }
+    assert!(
+        starts.len() > 2 && early(starts.len() as u32, u64::MAX).is_empty() && early(u32::MAX, u64::MAX).is_empty()
+    );
+}
+
+#[test]
 fn a_damaged_export_gives_an_error_and_never_less_data() {
     let disk = SimDisk::new(0).mount();
     let (old, history) = old_cell(&disk);
@@ -89,7 +109,11 @@ fn a_damaged_export_gives_an_error_and_never_less_data() {
     let mut bytes = vec![0; file.len_bytes().unwrap() as usize];
     file.read_at(0, &mut bytes).unwrap();
     let first_stripe = bytes.iter().position(|&byte| byte == b'\n').unwrap() + 1;
-    let start = PartStart { checksum: checkpoint::checksum(&*file).unwrap(), offset: first_stripe as u64 };
+    let start = PartStart {
+        checksum: checkpoint::checksum(&*file).unwrap(),
+        offset: first_stripe as u64,
+        ..PartStart::default()
+    };
     for place in first_stripe..first_stripe + 40 {
         let damaged = disk.scratch().unwrap();
         bytes[place] ^= 1;

@@ -4,29 +4,33 @@
 //! It does not rest on that, though: two files that differ are cut into parts at other records, and a mix of their parts
 //! would lack some. So each part is asked for under the checksum of the file that it was listed from.
 
+use std::collections::VecDeque;
 use std::io;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures::stream::{self, FuturesOrdered, StreamExt};
+use futures::future::join_all;
+use futures::stream::{self, StreamExt};
 use roundhouse_model::{Batch, CellId, LayoutId};
-use roundhouse_protocol::{ExportPart, FetchExport, Holding, LayoutPlacement, Migration, Placement};
+use roundhouse_protocol::{
+    EarlyPart, ExportPart, FetchExport, Holding, LayoutPlacement, Migration, PartStart, Placement,
+};
 use roundhouse_rounds::import_order;
 use roundhouse_store::export;
 use tokio::time::{Instant, sleep};
 
 use crate::cell::{RunningCell, State};
 use crate::checkpoints;
+use crate::checkpoints::window::{CELL_WINDOW_BYTES_MAX, Window};
 use crate::shared::Shared;
 
 /// How many old cells are asked for their lists of parts at once.
-const LISTS_AT_ONCE: usize = 32;
-/// How many parts are on their way at once: one for each [`ROUND_TRIP_PER_PART`] of the network's round trip, within these
-/// bounds. Each takes up to a quarter of a MiB, out of working memory that the cell does not use yet.
-const PARTS_AT_ONCE: RangeInclusive<usize> = 3..=16;
-const ROUND_TRIP_PER_PART: Duration = Duration::from_millis(15);
+const LISTS_AT_ONCE: usize = 256;
+/// So much is on its way at once, however fast the network is.
+const WINDOW_BYTES_MIN: u64 = 4 * export::PART_BYTES_MIN;
+/// The holder of an export gets about so many calls for its first parts, from all new cells together. It refuses what is far beyond.
+const EARLY_CALLS_MAX: usize = 160;
 const PART_TIMEOUT: Duration = Duration::from_millis(1500);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// An import that the log has refused is tried again after this long, and twice as long each further time, up to some minutes.
@@ -131,34 +135,67 @@ impl RunningCell<'_> {
         let source_count = shared.with_placement(migration.from, |part| part.checkpoint_replicas.len());
         // New cells begin with different holders of each export, to share out the work.
         let turns = &Vec::from_iter((0..source_count).map(|_| AtomicUsize::new(shared.host.id().index())));
-        let list = |source| async move {
+        let mut window = Window::new(WINDOW_BYTES_MIN..=CELL_WINDOW_BYTES_MAX, shared.round_delay);
+        let early_bytes = if shared.host.format() >= EarlyPart::FORMAT { window.size() } else { 0 };
+        let early_bytes = early_bytes / source_count.max(1) as u64;
+        let early_count = (early_bytes.div_ceil(export::PART_BYTES_MIN) as usize)
+            .min((EARLY_CALLS_MAX / self.handle.definition.setup().grid.cell_count()).saturating_sub(1));
+        let open = |source| {
             let call = FetchExport { export: export_of(migration, source), to: self.id, start: None };
-            let starts = fetch(shared, call, turns).await.starts;
-            starts.into_iter().map(move |start| FetchExport { start: Some(start), ..call })
+            open_export(shared, call, (early_count, early_bytes), turns)
         };
-        let lists = stream::iter(import_order(self.id, source_count)).map(list).buffered(LISTS_AT_ONCE);
-        let mut calls = lists.collect::<Vec<_>>().await.into_iter().flatten();
-        let (mut fetching, mut quickest) = (FuturesOrdered::new(), None);
-        loop {
-            let wanted_count = quickest.map_or(0, |time: Duration| time.div_duration_f32(ROUND_TRIP_PER_PART) as usize);
-            let wanted_count = wanted_count.clamp(*PARTS_AT_ONCE.start(), *PARTS_AT_ONCE.end());
-            fetching.extend(calls.by_ref().take(wanted_count.saturating_sub(fetching.len())).map(|call| async move {
-                let asked_at = Instant::now();
-                (call, fetch(shared, call, turns).await, asked_at.elapsed())
-            }));
-            let Some((call, part, took)) = fetching.next().await else { break };
+        let opened = stream::iter(import_order(self.id, source_count)).map(open).buffered(LISTS_AT_ONCE);
+        let mut parts = VecDeque::from_iter(opened.collect::<Vec<_>>().await.into_iter().flatten());
+        let mut held_bytes: u64 = parts.iter().filter(|it| it.1.is_some()).map(|it| part_bytes(it.0)).sum();
+        let mut calls = VecDeque::from_iter(parts.iter().filter(|it| it.1.is_none()).map(|it| it.0));
+        while let Some((call, early)) = parts.pop_front() {
+            window.sizes = WINDOW_BYTES_MIN..=CELL_WINDOW_BYTES_MAX.saturating_sub(held_bytes);
+            while let Some(&call) = calls.front().filter(|&&call| window.has_room(part_bytes(call))) {
+                calls.pop_front();
+                window.push(part_bytes(call), fetch(shared, call, turns));
+            }
+            held_bytes -= if early.is_some() { part_bytes(call) } else { 0 };
+            let part = match early {
+                Some(part) => part,
+                None => window.next().await.expect("it has been asked for"),
+            };
             if call.start.is_some_and(|start| start.checksum != part.checksum) {
                 // The holder of the listed file may never come back. No disk is to blame.
                 tracing::error!(export = ?call.export, "two copies of an export differ, so the import begins afresh");
                 self.handle.ask_for_restart("two copies of an export differ");
                 return std::future::pending().await;
             }
-            quickest = Some(took.min(quickest.unwrap_or(took)));
             self.compute(move |state| take(&part, state)).await?;
         }
         tracing::info!(measure = %migration.to, cell = %self.id, took = ?began.elapsed(), "imported");
         Ok(())
     }
+}
+
+/// The calls for all parts of the export that `list` asks about, each with its answer if that has come early.
+///
+/// Up to so many parts, of so many bytes in all, are asked for together with the list. All then wait at the holder while it writes.
+async fn open_export(
+    shared: &Arc<Shared>,
+    list: FetchExport,
+    (early_count, bytes_max): (usize, u64),
+    turns: &[AtomicUsize],
+) -> Vec<(FetchExport, Option<ExportPart>)> {
+    let early = |number| PartStart { early: Some(EarlyPart { number, bytes_max }), ..PartStart::default() };
+    let starts = [None].into_iter().chain((0..early_count as u32).map(early).map(Some));
+    let mut answers =
+        join_all(starts.map(|start| fetch(shared, FetchExport { start, ..list }, turns))).await.into_iter();
+    let with_answer = |start: PartStart, answer: Option<ExportPart>| {
+        let answer = answer.filter(|it| it.checksum == start.checksum && !it.slices.is_empty());
+        (FetchExport { start: Some(start), ..list }, answer)
+    };
+    let starts = answers.next().expect("the list comes first").starts;
+    starts.into_iter().map(|start| with_answer(start, answers.next())).collect()
+}
+
+/// The size of the part that `call` asks for, or the most that it can be if the list is of an older format.
+fn part_bytes(call: FetchExport) -> u64 {
+    call.start.map(|start| start.bytes.into()).filter(|&bytes| bytes > 0).unwrap_or(2 * export::PART_BYTES_MIN)
 }
 
 /// One part, from the holder whose turn it is or else from the next. `turns` has one for each old cell.

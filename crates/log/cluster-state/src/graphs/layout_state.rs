@@ -166,8 +166,8 @@ impl LayoutState {
     }
 
     /// Notes that the cells have imported the graph, if that is what `report` says, and returns whether it is.
-    pub fn end_import(&mut self, graph: &mut GraphState, report: &Finished) -> bool {
-        self.take_reported(graph, report).inspect(|_| self.needs.end_import(&report.outcome)).is_some()
+    pub fn end_import(&mut self, graph: &mut GraphState, report: &Finished, is_hurried: bool) -> bool {
+        self.take_reported(graph, report).inspect(|_| self.needs.end_import(&report.outcome, is_hurried)).is_some()
     }
 
     /// Drops the jobs through `batch` without results. Their reservations stay until the next job says what is needed.

@@ -261,12 +261,12 @@ impl ClusterState {
     /// Publishes the oldest job in flight, if that is the one reported. An import is only noted.
     pub(crate) fn publish(&mut self, report: &Finished) {
         let (measure, index, now_ms) = (report.measure, self.end.index, self.now_ms);
-        let is_exact = self.placement().measures[&measure].graph.layout.method == Method::Exact;
+        let Layout { method, has_hurried_import, .. } = self.placement().measures[&measure].graph.layout;
         let (is_importing, (graph, layout_state)) = (self.is_importing(measure), self.states_mut(measure));
         if is_importing {
-            if layout_state.end_import(graph, report) {
-                // The pairs have come from another method, and no update need follow.
-                graph.is_unfinished |= is_exact;
+            if layout_state.end_import(graph, report, has_hurried_import) {
+                // The pairs have come from another method, or what the cells need is not known well. No update need follow.
+                graph.is_unfinished |= method == Method::Exact || has_hurried_import;
                 let migration =
                     self.placement_state.edit_migrations().iter_mut().find(|migration| migration.to == measure);
                 migration.expect("it is importing").is_imported = true;

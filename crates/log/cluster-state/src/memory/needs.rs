@@ -113,9 +113,9 @@ impl Needs {
         self.peak_bytes == UNKNOWN_RESERVATION_BYTES
     }
 
-    /// Takes the outcome of the import in place of the estimate, unless that covers more.
-    pub fn end_import(&mut self, outcome: &Outcome) {
-        match self.covers_inherited {
+    /// Takes the outcome of the import in place of the estimate, unless that covers more, or is closer than that of an import which `is_hurried`.
+    pub fn end_import(&mut self, outcome: &Outcome, is_hurried: bool) {
+        match self.covers_inherited || is_hurried {
             true => drop(self.jobs_bytes.pop_front()),
             false => self.settle(outcome, true),
         }

@@ -66,14 +66,19 @@ impl<W: Weight> Market<W> {
 
     /// Makes pairs of the unannounced loads and their mates, in up to so many `bytes`. Nobody may be bidding, and they must all fit.
     ///
-    /// Mates that `are_imported` are not in the views yet.
-    pub fn announce(&mut self, bytes: usize, are_imported: bool, outbox: &mut Outbox) {
+    /// Mates that `are_imported` are not in the views yet. If that `is_hurried`, a pair goes with the joins of its ends, and does not
+    /// wait for their answers: a home hears the joins of an exchange first, and answers last.
+    pub fn announce(&mut self, bytes: usize, are_imported: bool, is_hurried: bool, outbox: &mut Outbox) {
         let (mut lap, mut sent) = (self.sides[Side::Left].queues.unannounced.lap(), 0);
         while sent < bytes
             && let Some(load) = self.sides[Side::Left].queues.unannounced.next(&mut lap)
         {
             let slots = [load, self.mate(load).expect("it has a mate to announce")];
-            if !self.records(slots).iter().all(|record| record.is(Flag::Sure)) {
+            let is_known = |side: Side| match is_hurried {
+                true => !self.sides[side].queues.unasked.has(slots[side]),
+                false => self.sides[side].record(slots[side]).is(Flag::Sure),
+            };
+            if !Side::BOTH.into_iter().all(is_known) {
                 continue;
             }
             self.sides[Side::Left].queues.unannounced.clear(load);

@@ -47,7 +47,9 @@ impl<W: Weight> Market<W> {
     }
 
     /// Brings new copies up to date, and returns them. It comes first in a step, as the broadcasts in the same inbox are newer.
-    pub fn hear_answers(&mut self, side: Side, pending: &mut Pending, inbox: &Inbox) -> Vec<Slot> {
+    ///
+    /// In an import that `is_hurried`, this cell may have [announced](Self::announce) a pair of the vertex since it asked.
+    pub fn hear_answers(&mut self, side: Side, pending: &mut Pending, is_hurried: bool, inbox: &Inbox) -> Vec<Slot> {
         let mut slots = Vec::with_capacity(inbox.read(side, answers::<W>()).count());
         for home in 0..self.layout.line_len(side) as Position {
             let mut usages = inbox.from(side, home, USAGES);
@@ -58,6 +60,20 @@ impl<W: Weight> Market<W> {
                 if vertices.queues.unannounced.has(slot) {
                     continue;
                 }
+                match (is_hurried && vertices.record(slot).is(Flag::Holds), side) {
+                    // It keeps its price, or the owner in those bytes.
+                    (true, Side::Left) => {
+                        vertices.edit(slot, |record| record.set(Flag::Full, is_full == 1));
+                        vertices.uncounted(slot).set_age(is_full);
+                        continue;
+                    }
+                    // Another cell of a fleet may have announced a lower price after this one.
+                    (true, Side::Right) if price.get() < vertices.record(slot).ask() => {
+                        self.set_price(side, slot, price.get());
+                    }
+                    _ => {}
+                }
+                let vertices = &mut self.sides[side];
                 vertices.edit(slot, |record| {
                     record.set_ask(record.ask().max(price.get()));
                     record.set(Flag::Full, is_full == 1);

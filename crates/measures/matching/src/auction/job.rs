@@ -339,6 +339,10 @@ impl Job {
             (self.verdicts_at, self.first_cut) = (Some(step), if self.has_grants { step } else { 0 });
         }
         match self.phase {
+            // All joins and announcements of that cut have been heard by now, and nobody reads an import's bound.
+            _ if counts.imported > 0 && measure.has_hurried_import => {
+                (counts.backlog > 0 || !self.shows(totals)).then(|| self.enter(Phase::Announcing, step, Order::None))
+            }
             Phase::Gathering if counts.imported > 0 => Some(self.enter(Phase::Announcing, step, Order::None)),
             Phase::Gathering
                 if cut >= self.since && counts.backlog + counts.ungathered == 0 && !self.is_solved(totals, carried) =>

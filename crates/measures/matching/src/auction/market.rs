@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::rules::{FALL_STEPS, UNIT};
 use super::scale::Scale;
 use crate::layout::Side;
-use crate::money::Money;
+use crate::money::{Money, exported_unit, priced};
 pub use crate::store::AGE_MAX;
 use crate::store::{Flag, Link, Mate, Record, Slot, Store, Usage};
 use crate::weight::Weight;
@@ -98,11 +98,11 @@ impl<W: Weight> Market<W> {
         if update.op == Op::ClaimedPair {
             self.set_owner(load, update.owner);
         } else {
-            // See `Market::exported`.
+            // See `priced`.
             let [left, right] = [update.owner >> 32, update.owner].map(|half| u64::from(half as u32));
             let old = self.sides[Side::Left].record(load);
-            self.set_price(Side::Left, load, left * Self::EXPORTED_UNIT);
-            let ([new, of_carrier], price) = (self.records(slots), right * Self::EXPORTED_UNIT);
+            self.set_price(Side::Left, load, left * exported_unit::<W>());
+            let ([new, of_carrier], price) = (self.records(slots), right * exported_unit::<W>());
             // A fleet may raise its loads.
             if new.ask() != old.ask() || new.raise() > old.raise() || of_carrier.is(Flag::Fleet) {
                 tight.clear();
@@ -116,17 +116,11 @@ impl<W: Weight> Market<W> {
 }
 
 impl<W: Weight> Market<W> {
-    /// Prices go to another grid in 32 bits each.
-    const EXPORTED_UNIT: u64 = if W::IS_STORED { UNIT } else { 1 };
-
-    /// The published pairs, for another grid. An unclaimed one has no owner, so its ends' prices travel in that place.
+    /// The published pairs with their prices, for another grid.
     pub fn exported(&self) -> impl Iterator<Item = Update> {
         self.pair_updates().map(|update| match self.find([update.src, update.dst]) {
             Some(slots) if update.op == Op::Pair => {
-                let [left, right] = self
-                    .records(slots)
-                    .map(|record| self.true_price(record).div_ceil(Self::EXPORTED_UNIT).min(u32::MAX.into()));
-                Update { owner: (left << 32) | right, ..update }
+                priced(update, self.records(slots).map(|record| self.true_price(record).div_ceil(exported_unit::<W>())))
             }
             _ => update,
         })

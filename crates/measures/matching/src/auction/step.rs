@@ -141,6 +141,11 @@ impl<W: Weight> Progress<W> {
             turn.state.market.fill(&{ fill });
         }
         let Some(order) = order else {
+            if totals.counts.imported > 0 && turn.state.measure.has_hurried_import {
+                // The next job would otherwise change the scale, and take two more exchanges for that.
+                let scale = totals.scale.successor(totals, turn.state.measure.unmatched_cost.is_some());
+                turn.obey(scale.filter(|_| W::IS_STORED).map_or(Order::Review, Order::Rescale), totals);
+            }
             let State { measure, market, claims, carried, .. } = turn.state;
             claims.show_refusals(view);
             market.sides[Side::Right].dissolve_fleets();
@@ -203,7 +208,8 @@ impl<W: Weight> Turn<'_, W> {
     fn hear(&mut self, rules: &Rules, is_last: bool, view: &mut dyn View) {
         let (progress, inbox, State { market, agenda, claims, measure, applied, .. }) =
             (&mut *self.progress, &self.inbox, &mut *self.state);
-        let answered = Side::BOTH.map(|side| market.hear_answers(side, &mut progress.joins[side], inbox));
+        let is_hurried = applied.imported > 0 && measure.has_hurried_import;
+        let answered = Side::BOTH.map(|side| market.hear_answers(side, &mut progress.joins[side], is_hurried, inbox));
         self.joined = Side::BOTH.map(|side| homes::hear_joins(market, side, inbox));
         market.hear_claimed(false, inbox, view);
         let calls = Side::BOTH.map(|side| market.hear_calls(side, inbox));
@@ -247,7 +253,8 @@ impl<W: Weight> Turn<'_, W> {
             Order::None => {}
             Order::Gather => {
                 let items_max = carried.items + applied.inserted * market.layout.line_len(Side::Left) as u64;
-                match self.at.round.0 > 0 || items_max <= small_edges_max::<W>(measure) {
+                let is_hurried = applied.imported > 0 && measure.has_hurried_import;
+                match !is_hurried && (self.at.round.0 > 0 || items_max <= small_edges_max::<W>(measure)) {
                     true => market.gather(
                         self.progress.job.selection,
                         totals.has_idle_capacities(),
@@ -389,7 +396,10 @@ impl<W: Weight> Turn<'_, W> {
         let bytes = quotas.share(Side::Left, 30).min(quotas.share(Side::Right, 30));
         self.counts.excess = market.send_unbooked(bytes, outbox);
         self.progress.is_forced |= self.counts.excess > 0;
-        market.announce(bytes, applied.imported > 0, outbox);
+        let is_hurried = applied.imported > 0 && measure.has_hurried_import;
+        // Nothing else is left to send in an import.
+        let rest = if is_hurried { quotas.rest(Side::Left, outbox).min(quotas.rest(Side::Right, outbox)) } else { 0 };
+        market.announce(bytes.max(rest), applied.imported > 0, is_hurried, outbox);
         self.counts.backlog = unsent(market) + market.sides.iter().map(|side| side.queues.unasked.count()).sum::<u64>();
         market.list_surplus(quotas.share(Side::Right, 20) / Surplus::<W>::BYTES, &self.naming, &rules, outbox);
         growth

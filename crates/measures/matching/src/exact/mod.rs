@@ -15,6 +15,7 @@ use roundhouse_rounds::{
 use crate::applied::Applied;
 use crate::facts::Facts;
 use crate::forecast::Census;
+use crate::money;
 use crate::probe::Probe;
 use crate::solver::{Graph, Pair, Proof, Solver, Terms, UNIT};
 use crate::store::{Slot, Stored, Sum};
@@ -28,6 +29,8 @@ const FORMAT: Format = *b"exact/01";
 const FLEETS_ARE_SCALED: FormatVersion = FormatVersion(18);
 /// From this one on, a bound that has the switch cost in it is no reason to lower that.
 const SWITCH_COST_YIELDS_ONLY_TO_THE_BEST: FormatVersion = FormatVersion(18);
+/// From this one on, pairs take their prices along to another grid.
+const PRICES_ARE_EXPORTED: FormatVersion = FormatVersion(18);
 /// The searches have had their chance after so many inexact results.
 const SEARCHING_JOBS: u32 = 2;
 /// With more edges, scaling would hold a stream's results up for over two seconds.
@@ -298,9 +301,15 @@ impl<W: Weight> Cell for ExactCell<W> {
     }
 
     fn results(&self) -> Box<dyn Iterator<Item = Update> + '_> {
-        let facts = &self.facts;
-        let pair = |load| {
-            Some(Update::pair(facts.id(Side::Left, load), facts.id(Side::Right, self.solver.pair_of(load)?.carrier)))
+        let (facts, has_prices) = (&self.facts, FormatVersion::in_use() >= PRICES_ARE_EXPORTED);
+        let pair = move |load| {
+            let Pair { carrier, weight } = self.solver.pair_of(load)?;
+            let pair = Update::pair(facts.id(Side::Left, load), facts.id(Side::Right, carrier));
+            // Without prices, the auction would give up as much as a quarter of the weight while it found them again.
+            let parts = money::UNIT / money::exported_unit::<W>();
+            let price = self.solver.price_of(Side::Right, carrier).unwrap_or(0).max(0) as u64 * parts / UNIT as u64;
+            let (whole, right) = (u64::from(weight) * parts, price.min(u64::from(weight) * parts));
+            Some(if has_prices { money::priced(pair, [whole - right, right]) } else { pair })
         };
         let unclaimed = facts.occupied(Side::Left).filter(|&load| facts.claim(load).is_none());
         Box::new(unclaimed.filter_map(pair).chain(facts.claim_updates()))

@@ -116,6 +116,21 @@ impl Checked {
         Self { grid: Lockstep::new(Arc::new(measure.clone())), measure, ..self }
     }
 
+    /// Has the cells of `successor` take the graph over, and checks that they have its pairs and claims. Returns their first job.
+    pub fn move_to(&mut self, successor: Matching) -> JobReport {
+        let tables = |grid: &Lockstep| {
+            [Table::PairsByLeft, Table::PairsByRight, Table::Claims]
+                .map(|it| BTreeSet::from_iter(grid.entries(it as u8)))
+        };
+        let mut next = self.grid.handed_to(Arc::new(successor.clone()));
+        let report = next.run(self.batch, &[]);
+        let summary = Summary::decode(&report.outcome.summary).unwrap();
+        assert_eq!(summary, Summary { upper_bound: summary.upper_bound, ..self.summary }, "{:?}", self.setup);
+        assert_eq!(tables(&next), tables(&self.grid), "{:?}", self.setup);
+        (self.grid, self.measure, self.unfinished) = (next, successor, true);
+        report
+    }
+
     /// Runs one job, and checks all that is promised of its result.
     pub fn run(&mut self, updates: &[Update]) -> JobReport {
         self.run_as(updates, updates)

@@ -5,7 +5,7 @@ use allocation_counter::{measure, opt_out};
 use bytes::Bytes;
 use roundhouse_matching::{Exact, Matching};
 use roundhouse_model::{Batch, CellId, Grid, LaneSet, Op, Round, Update, mix};
-use roundhouse_rounds::{Cell, Change, Forecast, Measure, Moment, Outcome, Setup, Step, View};
+use roundhouse_rounds::{Cell, Change, Forecast, Measure, Moment, Need, Outcome, Setup, Step, View};
 
 /// What the allocator itself spends on a block, at most.
 const BLOCK_OVERHEAD_BYTES: i64 = 16;
@@ -94,14 +94,32 @@ impl Weighed {
 
     /// Hands the graph to a `new` grid, whose cells get only the room of the forecast. Returns that.
     pub fn move_to(&self, new: &mut Self) -> u64 {
+        let (contents, need) = self.contents_for(new);
+        new.run_within(&contents, vec![need.reservation_bytes(0); new.cells.len()])
+    }
+
+    /// The same for a hurried import, after which the log keeps the forecast.
+    pub fn hurry_to(&self, new: &mut Self) {
+        let (contents, need) = self.contents_for(new);
+        new.run_in(&contents, &vec![need.reservation_bytes(0); new.cells.len()]);
+        (new.outcome.cell_bytes, new.outcome.ramp) = (need.cell_bytes, need.ramp);
+    }
+
+    fn contents_for(&self, new: &Self) -> (Vec<Update>, Need) {
         let cells = || self.cells.iter().map(|(cell, _)| cell.as_deref().unwrap());
         let forecast = cells().map(|cell| Forecast::of(cell, &new.measure)).fold(Forecast::default(), Forecast::plus);
-        let quota_bytes = forecast.need(&new.measure).unwrap().reservation_bytes(0);
         let contents = Vec::from_iter(cells().flat_map(|cell| cell.edges().chain(cell.results())));
-        new.run_within(&contents, vec![quota_bytes; new.cells.len()])
+        (contents, forecast.need(&new.measure).unwrap())
     }
 
     fn run_within(&mut self, updates: &[Update], rooms: Vec<u64>) -> u64 {
+        self.run_in(updates, &rooms);
+        let quota_bytes = rooms.into_iter().max().unwrap();
+        assert!(self.outcome.cell_bytes <= quota_bytes, "{:?} asks for room that was not reserved", self.outcome);
+        quota_bytes
+    }
+
+    fn run_in(&mut self, updates: &[Update], rooms: &[u64]) {
         for (id, (cell, account)) in (0..).map(CellId).zip(&mut self.cells) {
             let lanes = LaneSet::from_iter(self.measure.lanes_of(id));
             let own: Vec<_> = updates.iter().copied().filter(|u| lanes.contains(self.measure.lane(u))).collect();
@@ -118,9 +136,6 @@ impl Weighed {
         let peak_bytes = self.cells.iter().map(|(_, account)| account.peak_bytes as u64).max().unwrap();
         assert!(peak_bytes <= self.outcome.peak_bytes, "a cell took {peak_bytes} bytes in {:?}", self.outcome);
         assert!(peak_bytes.max(self.outcome.cell_bytes) <= self.weighed_bytes, "the weighing found too little");
-        let quota_bytes = rooms.into_iter().max().unwrap();
-        assert!(self.outcome.cell_bytes <= quota_bytes, "{:?} asks for room that was not reserved", self.outcome);
-        quota_bytes
     }
 
     /// Charges each cell for its own copy of its inbox, held to the end of the step, and for its outbox.

@@ -66,6 +66,7 @@ impl Kind for MatchingKind {
             .with_costs(definition.unmatched_cost, definition.switch_cost.unwrap_or(0))
             .weighted(definition.is_weighted)
             .with_real_charges(layout.has_real_charges)
+            .with_hurried_import(layout.has_hurried_import)
             .working_within(if layout.is_lean { lean_bytes } else { quota_bytes });
         let matching = match layout.method {
             Method::Distributed if layout.has_blocks => {

@@ -19,9 +19,10 @@ use super::WriteLock;
 use super::commit::commit_gently;
 use super::crowding::Crowding;
 use super::strays::is_stray;
+use super::window::{CELL_WINDOW_BYTES_MAX, Window};
 use crate::shared::Shared;
 
-/// The most pieces that are asked for at once: of one file, or the first of each source's.
+/// The pieces that are asked for at once: the first of each source's, or those of one file on a fast network.
 const PIECES_IN_FLIGHT: usize = 8;
 const PIECE_TIMEOUT: Duration = Duration::from_secs(2);
 const PIECE_ATTEMPTS: usize = 3;
@@ -40,7 +41,7 @@ const HUGE_FILE_BYTES: u64 = 128 << 20;
 pub(crate) struct FetchTurns {
     /// Each has the first piece from every source.
     fetches: Semaphore,
-    /// Of those, the ones that have more to come. Each has [`PIECES_IN_FLIGHT`].
+    /// Of those, the ones that have more to come. Each has a [window](window_bytes_max) of pieces.
     downloads: Semaphore,
     /// In place of both, for the stable chains of [`HUGE_FILE_BYTES`]. Pending checkpoints would otherwise wait behind those.
     huge_downloads: Semaphore,
@@ -185,17 +186,25 @@ async fn download(
     Download { write_lock, file, lacking }: &mut Download,
     source: NodeId,
     call: FetchPiece,
-    first: Option<Piece>,
+    mut first: Option<Piece>,
 ) -> io::Result<bool> {
     let which = write_lock.which;
     let (mut due, pause) = (
         Instant::now(),
         PIECE_PAUSE.min(SPREAD_MAX / (lacking.end / Piece::BYTES_MAX + 1).min(u32::MAX.into()) as u32),
     );
-    let offsets = lacking.clone().step_by(Piece::BYTES_MAX as usize).skip(first.iter().len());
-    let rest = stream::iter(offsets).map(|offset| piece(shared, source, FetchPiece { offset, ..call }, PIECE_ATTEMPTS));
-    let mut pieces = stream::iter(first.map(Some)).chain(rest.buffered(PIECES_IN_FLIGHT));
-    while let Some(piece) = pieces.next().await {
+    let mut offsets = lacking.clone().step_by(Piece::BYTES_MAX as usize).skip(first.iter().len());
+    let least_bytes = PIECES_IN_FLIGHT as u64 * Piece::BYTES_MAX;
+    let mut window = Window::new(least_bytes..=least_bytes, shared.round_delay);
+    loop {
+        window.sizes = least_bytes..=window_bytes_max(shared, which, lacking.end);
+        while window.has_room(Piece::BYTES_MAX)
+            && let Some(offset) = offsets.next()
+        {
+            window.push(Piece::BYTES_MAX, piece(shared, source, FetchPiece { offset, ..call }, PIECE_ATTEMPTS));
+        }
+        let next = if first.is_some() { Some(first.take()) } else { window.next().await };
+        let Some(piece) = next else { return Ok(true) };
         if shared.cell_handle(which.measure, which.cell).is_none() {
             due += pause;
             sleep_until(due).await;
@@ -204,7 +213,15 @@ async fn download(
         shared.host.blocking(move || file.append(&piece.bytes)).await?;
         lacking.start += Piece::BYTES_MAX;
     }
-    Ok(true)
+}
+
+/// How much of a file may be on its way over a slow network. A download may use the share of a second one while there is none.
+fn window_bytes_max(shared: &Shared, which: Holding, file_bytes: u64) -> u64 {
+    let is_alone = shared.fetch_turns.downloads.available_permits() > 0;
+    let buffer_bytes = PIECES_IN_FLIGHT as u64 * Piece::BYTES_MAX * if is_alone { 2 } else { 1 };
+    let is_awaited = shared.cell_handle(which.measure, which.cell).is_some_and(|it| it.readable_through().is_none());
+    // A chain may be a few times its cell.
+    buffer_bytes + if is_awaited { (file_bytes / 4).min(CELL_WINDOW_BYTES_MAX) } else { 0 }
 }
 
 /// Whether a `file` that has come from `source` is that checkpoint, and of this history.

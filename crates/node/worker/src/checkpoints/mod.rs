@@ -13,6 +13,7 @@ mod leases;
 mod save;
 mod strays;
 mod weigh;
+pub(crate) mod window;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};

@@ -31,6 +31,8 @@ pub(crate) async fn run(shared: &Arc<Shared>, handle: &Arc<CopyHandle>, from: Ch
         (Pager::new(lanes, from.batch).suited_to(measure.setup()), Poster::new(shared, handle));
     // Only a replaying cell wants older pages, and it asks. Posting them all would flood the others.
     let published = shared.published(handle.measure).await;
+    // An import runs the old layout's last batch again, which is published already.
+    let published = if published <= handle.graph.since { from.batch } else { published };
     loop {
         shared.until_idle(handle.measure, handle.reached(), false).await;
         let Feed { items, closed_at, .. } = tokio::select! {

@@ -1,15 +1,22 @@
 //! Finding nodes for a layout that a graph is known to fit, and the moves after which all graphs fit less memory.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use roundhouse_model::NodeId;
+use roundhouse_model::{FormatVersion, LayoutId, NodeId};
 use roundhouse_protocol::Placing;
+use roundhouse_rounds::Layout;
 
-use super::Candidate;
+use super::{Candidate, HEADROOM_PARTS};
 use crate::leader::Survey;
 use crate::placement::member::Member;
 use crate::{MigrationPlan, Resized};
+
+/// The first format that has [`Layout::has_hurried_import`].
+const HURRIED_IMPORTS: FormatVersion = FormatVersion(18);
+/// A stream counts as going on for this long after a batch with updates.
+const FED_FOR_MS: u64 = 2_000;
 
 impl Survey<'_> {
     /// Finds nodes for a new layout, if there is room. It tries for those that leave each cell most of its allowance.
@@ -30,6 +37,7 @@ impl Survey<'_> {
             self.place_among(members.clone(), reservations, candidate.migration_plan.policy, placing)
                 .filter(|placement| self.passes_trial(&candidate, placement, need_bytes))
         };
+        let is_busy = self.is_publishing(from);
         let without_old = cluster_state.members_without(from);
         // Beside the old cells, a node must have room for both now, and for what is wanted once they have gone.
         let beside_bytes = (cluster_state.reservations().of(from) + need_bytes).saturating_sub(wanted_bytes);
@@ -37,13 +45,30 @@ impl Survey<'_> {
         for &(node, budget) in &candidate.budgets {
             resized.entry(node).and_modify(|member| member.budget = budget);
         }
+        let roomy = LazyCell::new(|| place(&without_old, 0, wanted_bytes, None));
+        // Results would wait for the disks. So the new cells rather share nodes until the old ones have gone, and balance then spreads them.
+        let huddled = || {
+            let (members, old_bytes) = (&cluster_state.placement_state.members, cluster_state.reservations().of(from));
+            (is_busy && roomy.is_some())
+                .then(|| place(members, old_bytes, need_bytes + need_bytes / HEADROOM_PARTS, None))?
+        };
         let placement = (Some(&resized).filter(|_| !candidate.budgets.is_empty()))
             .and_then(|resized| place(resized, 0, need_bytes, None))
             .or_else(|| place(&cluster_state.placement_state.members, beside_bytes, wanted_bytes, None))
-            .or_else(|| place(&without_old, 0, wanted_bytes, None))
+            .or_else(huddled)
+            .or_else(|| roomy.clone())
             .or_else(|| place(&without_old, 0, need_bytes, None))
             .or_else(|| place(&without_old, 0, need_bytes, Some(&self.roomy_placing(&candidate, need_bytes)?)))?;
-        Some(MigrationPlan { placement, ..candidate.migration_plan })
+        let has_hurried_import = is_busy && cluster_state.format() >= HURRIED_IMPORTS;
+        let layout = Layout { has_hurried_import, ..candidate.migration_plan.layout };
+        Some(MigrationPlan { placement, layout, ..candidate.migration_plan })
+    }
+
+    /// Whether the graph `id` is in a stream of updates whose results a move would hold up.
+    fn is_publishing(&self, id: LayoutId) -> bool {
+        let (cluster_state, graph) = (self.cluster_state, self.cluster_state.graph(id));
+        let is_fed = graph.has_updates || graph.closed_updates_ms.is_some_and(|at_ms| self.now_ms < at_ms + FED_FOR_MS);
+        is_fed && cluster_state.is_urgent(id) && !cluster_state.is_manual && !cluster_state.has_promises()
     }
 
     /// The moves after which the graphs fit the `resized` nodes, if there are any. `options` has a list for each graph,

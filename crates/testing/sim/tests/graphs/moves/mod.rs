@@ -8,6 +8,7 @@ mod many;
 mod method_changes;
 mod methods;
 mod neighbours;
+mod pauses;
 mod quotas;
 mod readers;
 mod recovery;
