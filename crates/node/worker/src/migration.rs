@@ -133,8 +133,13 @@ impl RunningCell<'_> {
             sleep(REFUSED_PAUSE * (1 << doublings.min(REFUSED_DOUBLINGS_MAX))).await;
         }
         let source_count = shared.with_placement(migration.from, |part| part.checkpoint_replicas.len());
-        // New cells begin with different holders of each export, to share out the work.
-        let turns = &Vec::from_iter((0..source_count).map(|_| AtomicUsize::new(shared.host.id().index())));
+        // The first replica of an old cell is the first to have its export, and a result waits for that of each new one.
+        // Saved exports are all there, so new cells begin with different holders, to share out the work.
+        let place =
+            |part: &LayoutPlacement| part.copies(self.handle.sender).iter().position(|&it| it == shared.host.id());
+        let place = shared.with_placement(migration.to, place).filter(|_| migration.saved_as.is_none());
+        let turns =
+            &Vec::from_iter((0..source_count).map(|_| AtomicUsize::new(place.unwrap_or(shared.host.id().index()))));
         let mut window = Window::new(WINDOW_BYTES_MIN..=CELL_WINDOW_BYTES_MAX, shared.round_delay);
         let early_bytes = if shared.host.format() >= EarlyPart::FORMAT { window.size() } else { 0 };
         let early_bytes = early_bytes / source_count.max(1) as u64;

@@ -319,6 +319,7 @@ impl<W: Weight> Cell for ExactCell<W> {
         let (facts, mut census) = (&self.facts, Census::new(&self.measure.layout, successor.setup()));
         for side in Side::BOTH {
             for slot in facts.occupied(side) {
+                facts.prefetch_ids_after(side, slot);
                 let room = (side == Side::Right).then(|| facts.room(slot));
                 let is_fleet = room.is_some_and(|room| room.capacity != 1 || room.claims > 1);
                 let neighbours = facts.links(side, slot).map(|link| facts.id(side.other(), link.neighbour()));

@@ -126,6 +126,15 @@ impl<W: Weight> Facts<W> {
         self.sides[side].adjacency.prefetch_links(slot, 0);
     }
 
+    /// For a walk over all slots that has come to `slot`: starts fetching the ids of the next ones' neighbours.
+    #[inline]
+    pub fn prefetch_ids_after(&self, side: Side, slot: Slot) {
+        let (near, far) = (&self.sides[side], &self.sides[side.other()]);
+        let [next, later] = [4, 8].map(|ahead| (slot + ahead).min(near.ids.slots() - 1));
+        near.adjacency.prefetch_links(later, 0);
+        near.adjacency.links(next).take(4 * crate::store::BUNCH).for_each(|it| far.ids.prefetch(it.neighbour()));
+    }
+
     #[inline]
     pub fn degree_of(&self, side: Side, slot: Slot) -> usize {
         self.sides[side].adjacency.degree(slot)
@@ -197,6 +206,7 @@ impl<W: Weight> Facts<W> {
     pub fn graph_updates(&self) -> impl Iterator<Item = Update> {
         let inserts = self.occupied(Side::Left).flat_map(move |load| {
             let left = self.id(Side::Left, load);
+            self.prefetch_ids_after(Side::Left, load);
             let insert = move |it: Link<W>| Update::weighted(left, self.id(Side::Right, it.neighbour()), it.weight());
             self.links(Side::Left, load).map(insert)
         });
