@@ -87,6 +87,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [cores](cores.md) | several cells on a large node, and what that costs |
 | [large-nodes](large-nodes.md) | real charges, bounded cells, and the pure function that chooses their grid |
 | [narrow-grids](narrow-grids.md) | fewer cells than nodes, for a small graph with few updates |
+| [short-moves](short-moves.md) | where the pause of a move went, the hurried import, and why the new grid does not run beside the old one |
 
 | speed and scale | |
 |---|---|

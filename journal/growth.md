@@ -29,7 +29,7 @@ would hide is small. For 12M edges going from 3×4 cells to 7×7, in one process
 
 With all 128 nodes of that move on the three cores, which the stream alone overloads, the gap was 12.6 s and the move was over 24 s after `add`.
 
-The pause also grows with the size of a cell, so with cells of gigabytes it will be many seconds, and the second option is then the way to go.
+The pause also grows with the size of a cell, so with cells of gigabytes it is many seconds. [A later note](short-moves.md) shortens it, and measures the second option.
 
 Three choices kept the change small.
 
