@@ -105,6 +105,8 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [scale](scale.md) † | what showed only on real machines |
 | [real-size](real-size.md) | 2 billion edges on 600 nodes with the auction: the rehearsals, the misses, and what gives out next |
 | [polishing](polishing.md) | a pause before the jobs that can gain under a thousandth, and what it costs new loads |
+| [channels](channels.md) | a large node's four event loops, each with connections of its own |
+| [first-replica](first-replica.md) | on large nodes a replica stands in within milliseconds, and the slower one then sends nothing |
 
 | faults of workers | |
 |---|---|
@@ -162,7 +164,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [security](security.md) | keys and tokens within 64 MiB |
 | [backups](backups.md) | a backup is updates, and not files |
 | [undrop](undrop.md) | keeping a dropped graph for a day |
-| [second-copies](second-copies.md) | how a harmless grant is told from a change of weights that was not replicated, and why a restart is not |
+| [second-copies](second-copies.md) | how a harmless grant is told from a change of weights that was not replicated, and what is done after a restart |
 | [spare-columns](spare-columns.md) | why only a column's whole name lets it pass, and why notes still do |
 
 | testing and measuring | |

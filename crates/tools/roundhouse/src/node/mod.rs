@@ -13,12 +13,14 @@ pub mod output;
 pub mod owners;
 mod priority;
 
+use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
+use roundhouse_environment::Channel;
 use roundhouse_linux::{EventLoop, Folder, FolderError, Identity, Port, Thrift};
 use roundhouse_model::NodeId;
 use roundhouse_node::{Departure, Node, Started, kinds};
@@ -32,6 +34,10 @@ use crate::{config, local, system};
 
 /// The status of a node whose folder was swapped or moved under it. A new start might find half of a folder, or none.
 const DISPLACED_STATUS: i32 = 78;
+
+/// A node with this much memory and several cores has a loop for each [`Channel`]. When all their queues are full, those take a
+/// quarter of the sixteenth that its budget keeps back, and on a larger node less.
+const CHANNELS_FROM_BYTES: u64 = 2 << 30;
 
 /// The flags of `roundhouse node`.
 #[derive(clap::Args)]
@@ -92,6 +98,8 @@ impl Run {
         let is_standby = self.id.is_some_and(|id| plan.log_standbys().contains(&NodeId(id)));
         let is_thrifty = roles.is_only_worker() && cores == 1 && !is_standby;
         let event_loop = if is_thrifty { EventLoop::thrifty()? } else { EventLoop::prompt(cores)? };
+        let is_large = cores > 1 && memory_bytes >= CHANNELS_FROM_BYTES;
+        let event_loop = if is_large { event_loop.with_channels(cores)? } else { event_loop };
         let thrift = event_loop.thrift();
         let outcome: Result<()> = event_loop.run(async {
             let (terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -153,7 +161,7 @@ impl Run {
         let cannot_use = || format!("cannot use {}", path.display());
         let folder = folder.with_context(cannot_use)?;
         owners::claim(&path, &folder, plan.cluster().copy).with_context(cannot_use)?;
-        let (displaced, above) = (folder.until_displaced(), folder.above());
+        let (displaced, above, settings) = (folder.until_displaced(), folder.above(), std::fs::read(&self.config));
         first_start::note(&above, config);
         let folder = folder.shared_by(plan.cluster().neighbour_count(config) as u32);
         tracing::info!(address = port.address(), ?roles, "starting {identity}");
@@ -171,12 +179,13 @@ impl Run {
         if roles.log {
             old_copy::keep_note(&host, &data_dir(&above, id), sighting);
         }
+        let server = routes.zip(http).map(|(routes, http)| http.serve(routes, disk));
+        let server = host.start_on(Channel::Clients, || server.map(tokio::spawn));
         // A task, so that it also goes on during a long step. Readers keep the other roles busy even at rest.
         match heap::count(memory_bytes, cores) {
             1 => tokio::spawn(heap::look_after(host, memory_bytes, roles.is_only_worker().then_some(is_at_rest))),
             _ => tokio::spawn(heap::look_after_several(host, memory_bytes, is_at_rest)),
         };
-        let server = routes.zip(http).map(|(routes, http)| tokio::spawn(http.serve(routes, disk)));
         system::release_code();
         // Without its server a gateway would still look sound to the others, and nothing would start it again.
         let serving = async {
@@ -188,7 +197,11 @@ impl Run {
         tokio::select! {
             outcome = serving => outcome,
             _ = outgrown => start_again(),
-            () = displaced => {
+            rescued = displaced => {
+                // No node could start on the copy without the configuration.
+                if let (Some(rescued), Ok(settings), false) = (rescued, settings, self.config.exists()) {
+                    keep_beside(&rescued, &settings).unwrap_or_else(|error| tracing::error!(%error, "the configuration is lost"));
+                }
                 tracing::error!(
                     "{} was moved, removed or replaced while this node ran. It has left what is there now as it is, and stops. \
                      Start it again once its data is where it should be",
@@ -197,6 +210,17 @@ impl Run {
                 std::process::exit(DISPLACED_STATUS)
             }
         }
+    }
+}
+
+/// Writes the configuration beside a `rescued` folder, unless there is one.
+fn keep_beside(rescued: &Path, settings: &[u8]) -> io::Result<()> {
+    let path = rescued.with_file_name("config.json");
+    let mut draft = tempfile::NamedTempFile::new_in(rescued)?;
+    draft.write_all(settings).and_then(|()| draft.as_file().sync_all())?;
+    match draft.persist_noclobber(&path) {
+        Err(refusal) if !path.exists() => Err(refusal.error),
+        _ => std::fs::File::open(path.with_file_name("."))?.sync_all(),
     }
 }
 
