@@ -2,6 +2,7 @@
 
 use super::market::Market;
 use super::messages::{Answer, answers};
+use super::walks::{Fetched, Reach};
 use crate::homes::{Pending, is_needed};
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
@@ -47,7 +48,9 @@ impl<W: Weight> Market<W> {
     }
 
     /// Brings new copies up to date, and returns them. It comes first in a step, as the broadcasts in the same inbox are newer.
-    pub fn hear_answers(&mut self, side: Side, pending: &mut Pending, inbox: &Inbox) -> Vec<Slot> {
+    ///
+    /// In an import that `is_hurried`, this cell may have [announced](Self::announce) a pair of the vertex since it asked.
+    pub fn hear_answers(&mut self, side: Side, pending: &mut Pending, is_hurried: bool, inbox: &Inbox) -> Vec<Slot> {
         let mut slots = Vec::with_capacity(inbox.read(side, answers::<W>()).count());
         for home in 0..self.layout.line_len(side) as Position {
             let mut usages = inbox.from(side, home, USAGES);
@@ -58,6 +61,20 @@ impl<W: Weight> Market<W> {
                 if vertices.queues.unannounced.has(slot) {
                     continue;
                 }
+                match (is_hurried && vertices.record(slot).is(Flag::Holds), side) {
+                    // It keeps its price, or the owner in those bytes.
+                    (true, Side::Left) => {
+                        vertices.edit(slot, |record| record.set(Flag::Full, is_full == 1));
+                        vertices.uncounted(slot).set_age(is_full);
+                        continue;
+                    }
+                    // Another cell of a fleet may have announced a lower price after this one.
+                    (true, Side::Right) if price.get() < vertices.record(slot).ask() => {
+                        self.set_price(side, slot, price.get());
+                    }
+                    _ => {}
+                }
+                let vertices = &mut self.sides[side];
                 vertices.edit(slot, |record| {
                     record.set_ask(record.ask().max(price.get()));
                     record.set(Flag::Full, is_full == 1);
@@ -101,7 +118,9 @@ impl<W: Weight> Market<W> {
     /// No load may have a mate whose edge has gone, as that names a record.
     pub fn leave(&mut self, side: Side, most: usize, outbox: &mut Outbox) -> u64 {
         let (mut counts, mut lap) = (vec![0; self.layout.line_len(side)], self.sides[side].queues.idle.lap());
+        let mut fetched = Fetched::default();
         while let Some(slot) = self.sides[side].queues.idle.next(&mut lap) {
+            self.fetch_from(side, &self.sides[side].queues.idle, slot, Reach::Entry, &mut fetched);
             let (id, record) = (self.sides[side].ids.id(slot), self.sides[side].record(slot));
             if !record.is(Flag::Home) && record.is(Flag::Sure) && self.is_unused(side, slot) {
                 let home = self.layout.home_position(side, id);
@@ -121,8 +140,9 @@ impl<W: Weight> Market<W> {
     /// Unless it `is_thorough`, gaps are left for as many inserts as the job has `inserted`.
     pub fn tidy(&mut self, is_thorough: bool, inserted: u64) {
         for side in Side::BOTH {
-            let mut lap = self.sides[side].queues.idle.lap();
+            let (mut lap, mut fetched) = (self.sides[side].queues.idle.lap(), Fetched::default());
             while let Some(slot) = self.sides[side].queues.idle.next(&mut lap) {
+                self.fetch_from(side, &self.sides[side].queues.idle, slot, Reach::Entry, &mut fetched);
                 if self.is_unused(side, slot) && self.sides[side].record(slot).is(Flag::Home) {
                     self.forget(side, slot);
                 }
