@@ -40,7 +40,7 @@ const UPDATES_PER_PIECE: usize = 4096;
 /// So much of a panic's message goes to the status. The node's own messages have all of it.
 const ERROR_CHARS_MAX: usize = 200;
 /// All cells know a job's outcome, so the copies of one report it.
-const REPORTING_CELL: CellId = CellId(0);
+pub(crate) const REPORTING_CELL: CellId = CellId(0);
 
 /// A lone cell's step is taken for brief if its page is no larger than this, and its last step took no longer than that.
 const BRIEF_PAGE_BYTES: usize = 4 << 10;

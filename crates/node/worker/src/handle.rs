@@ -1,6 +1,6 @@
 //! The side of a running copy that the rest of the node sees.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -27,6 +27,8 @@ pub(crate) struct CopyHandle {
     pub(crate) sender: Sender,
     /// The checkpoint that it has started from. It has sent nothing before that.
     pub(crate) start: Batch,
+    /// Whether it has lately been asked for a message from before that.
+    pub(crate) has_fallen_short: AtomicBool,
     /// The cells that it sends to, in order.
     pub(crate) receivers: Vec<CellId>,
     pub(crate) outbox: Outbox,
@@ -75,6 +77,7 @@ impl CopyHandle {
             definition,
             sender,
             start,
+            has_fallen_short: AtomicBool::default(),
             receivers,
             outbox: Outbox::new(shared.disk()),
             inbox: Inbox::new(Stamp { after: start, stage }, shared.early_bytes.clone(), shared.disk()),

@@ -2,25 +2,29 @@
 //!
 //! That checkpoint is about to overtake a copy that starts from the stable one, which would then load and replay in vain. But a copy
 //! with a *head start* lacks the messages between the two, and others may turn out to need those. So it starts again from the stable
-//! checkpoint if it stands still before the pending one has become stable. See journal/overlapping-faults.md.
+//! checkpoint if it is asked for them and stands still, before the pending one has become stable. See journal/overlapping-faults.md.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId};
 use roundhouse_protocol::{Holding, Placement, Sender};
 use tokio::time::sleep;
 
+use crate::cell::REPORTING_CELL;
 use crate::checkpoints;
 use crate::handle::CopyHandle;
 use crate::shared::Shared;
 
 /// An older release would take the later messages of such a copy for the next ones.
 const FORMAT: FormatVersion = FormatVersion(18);
-/// How long it may stand still. No pause of the log or of one node stops it for as long.
-const PATIENCE: Duration = Duration::from_secs(3);
+/// A smaller node's cells load in a moment, and need no head start.
+const NODE_BYTES_MIN: u64 = 1_000_000_000;
+/// How long it may stand still. Its peer replica has those messages, and may only be paused.
+const PATIENCE: Duration = Duration::from_secs(4);
 
-/// The checkpoint from which a new copy of `sender` could have a head start. Small nodes' cells load in a moment, and need none.
+/// The checkpoint from which a new copy of `sender` could have a head start.
 pub(crate) fn offer(shared: &Shared, placement: &Placement, measure: LayoutId, sender: Sender) -> Option<Batch> {
     let part = &placement.measures[&measure];
     let is_plain = part.stable.batch >= part.graph.since
@@ -28,7 +32,8 @@ pub(crate) fn offer(shared: &Shared, placement: &Placement, measure: LayoutId, s
         && placement.due_conversion(measure).is_none()
         && placement.migration_from(measure).is_none();
     let has_peer_replica = matches!(sender, Sender::Cell(_)) && part.copies(sender).len() > 1;
-    part.pending.filter(|_| shared.is_large && is_plain && has_peer_replica && placement.format() >= FORMAT)
+    let is_large = || placement.nodes.iter().any(|it| it.id == shared.host.id() && it.memory_bytes >= NODE_BYTES_MIN);
+    part.pending.filter(|_| is_large() && is_plain && has_peer_replica && placement.format() >= FORMAT)
 }
 
 /// Runs the `cell` of a copy that has a head start, unless that must be given up.
@@ -39,16 +44,22 @@ pub(crate) async fn guard<T>(
     cell: impl Future<Output = T>,
 ) -> T {
     let which = Holding { measure: handle.measure, cell: id, batch: handle.start };
-    if !checkpoints::try_to_obtain(shared, which).await {
-        handle.ask_for_restart("no node has the pending checkpoint yet");
+    // Until it is published, the log may need this copy's reports of the jobs before it.
+    if !checkpoints::try_to_obtain(shared, which).await
+        || (id == REPORTING_CELL && shared.published(handle.measure).await < handle.start)
+    {
+        handle.ask_for_restart("the pending checkpoint is not ready yet");
         return std::future::pending().await;
     }
     let watch = async {
         let mut last = None;
         while shared.with_placement(handle.measure, |part| part.stable.batch < handle.start) {
             let reached = handle.readable_through();
-            let is_loading = reached.is_none() && shared.checkpoint_files.has(which);
-            if last.replace(reached) == Some(reached) && !is_loading {
+            let is_needed = match reached {
+                Some(_) => handle.has_fallen_short.swap(false, Ordering::Relaxed),
+                None => !shared.checkpoint_files.has(which),
+            };
+            if last.replace(reached) == Some(reached) && is_needed {
                 handle.ask_for_restart("it stands still, and its checkpoint is not stable");
             }
             sleep(PATIENCE).await;

@@ -116,6 +116,7 @@ impl Server {
         let Some(handle) = self.shared.handle(route.measure, route.from) else { return Resent::default() };
         let Ok(receiver) = handle.receivers.binary_search(&route.to) else { return Resent::default() };
         if start.after < handle.start {
+            handle.has_fallen_short.store(true, std::sync::atomic::Ordering::Relaxed);
             return Resent::new(Vec::new(), handle.outbox.newest());
         }
         // Before the outbox is read, so that each message is either in the answer or posted.

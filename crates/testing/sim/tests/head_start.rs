@@ -73,7 +73,6 @@ fn replicas_give_up_their_head_starts_for_a_peer_that_needs_the_earlier_messages
     replica_nodes[0].iter().for_each(|&node| restart(&mut sim, node, false));
     replica_nodes[1].iter().for_each(|&node| restart(&mut sim, node, true));
     let waited = work(&mut sim, SECOND);
-    assert!(waited < 9 * SECOND, "an update waited for {waited:?}");
-    println!("{waited:?}");
+    assert!((3 * SECOND..10 * SECOND).contains(&waited), "an update waited for {waited:?}");
     sim.finish().unwrap();
 }

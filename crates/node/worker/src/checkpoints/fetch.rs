@@ -3,17 +3,18 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::{self, StreamExt};
+use futures::stream::{self, BoxStream, Peekable, StreamExt};
 use parking_lot::Mutex;
 use roundhouse_environment::{File, is_damage};
 use roundhouse_model::{CellId, LayoutId, NodeId};
 use roundhouse_protocol::{FetchPiece, Holders, Holding, Piece, Recheck};
 use roundhouse_store::chain::Chain;
 use tokio::sync::{Semaphore, oneshot, watch};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::WriteLock;
 use super::commit::commit_gently;
@@ -31,6 +32,8 @@ const PIECE_ATTEMPTS: usize = 3;
 const PIECE_PAUSE: Duration = Duration::from_millis(1);
 const SPREAD_MAX: Duration = Duration::from_secs(3);
 const OFFER_PAUSE: Duration = Duration::from_millis(100);
+/// A source that sends nothing for this long is left, if another has the file.
+const STALL: Duration = Duration::from_millis(400);
 const HOLDERS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A file of this size is *long*: newer checkpoints may well overtake its fetch.
@@ -135,12 +138,12 @@ async fn from_any(shared: &Shared, which: Holding, sources: &[NodeId]) -> Option
     let call = FetchPiece { checkpoint: which, offset: 0, known: shared.checkpoint_files.held_before(which) };
     let others = sources.iter().copied().filter(|&node| node != shared.host.id());
     let unanswered = &watch::Sender::new(0);
-    let mut offers = stream::iter(others.collect::<Vec<_>>())
-        .map(|source| async move { (source, offer(shared, source, call, unanswered).await) })
+    let offers = stream::iter(others.collect::<Vec<_>>())
+        .map(|source| async move { Some((source, offer(shared, source, call, unanswered).await?)) })
         .buffer_unordered(PIECES_IN_FLIGHT);
+    let mut offers = offers.filter_map(std::future::ready).boxed().peekable();
     let mut begun: Option<Download> = None;
     while let Some((source, first)) = offers.next().await {
-        let Some(first) = first else { continue };
         let turns = if first.file_bytes >= HUGE_FILE_BYTES && shared.fetch_turns.is_fetching_chain(which) {
             turn.take();
             &shared.fetch_turns.huge_downloads
@@ -161,7 +164,7 @@ async fn from_any(shared: &Shared, which: Holding, sources: &[NodeId]) -> Option
                 (Download { write_lock, file, lacking: 0..first.file_bytes }, Some(first))
             }
         };
-        if !download(shared, &mut file, source, call, first).await.inspect_err(note).ok()? {
+        if !download(shared, &mut file, source, call, first, &mut offers).await.inspect_err(note).ok()? {
             begun = Some(file).filter(|it| it.lacking.start >= LONG_FILE_BYTES / 2);
         } else if is_sound(shared, which, file.file.clone(), source).await {
             return Some((file.write_lock, file.file));
@@ -202,6 +205,7 @@ async fn download(
     source: NodeId,
     call: FetchPiece,
     mut first: Option<Piece>,
+    other_offers: &mut Peekable<BoxStream<'_, (NodeId, Piece)>>,
 ) -> io::Result<bool> {
     let which = write_lock.which;
     let (mut due, pause) = (
@@ -218,7 +222,15 @@ async fn download(
         {
             window.push(Piece::BYTES_MAX, piece(shared, source, FetchPiece { offset, ..call }, PIECE_ATTEMPTS));
         }
-        let next = if first.is_some() { Some(first.take()) } else { window.next().await };
+        let other_offer = async {
+            sleep(STALL + 4 * shared.round_delay).await;
+            Pin::new(&mut *other_offers).peek().await.is_some()
+        };
+        let next = tokio::select! {
+            biased;
+            next = async { if first.is_some() { Some(first.take()) } else { window.next().await } } => next,
+            true = other_offer => return Ok(false),
+        };
         let Some(piece) = next else { return Ok(true) };
         if shared.cell_handle(which.measure, which.cell).is_none() {
             due += pause;
@@ -279,6 +291,27 @@ mod tests {
     use super::*;
     use crate::Parts;
 
+    fn worker(host: roundhouse_environment::Host) -> Shared {
+        let (log, kinds) = (LogClient::start(host.clone(), vec![NodeId(0)]), Default::default());
+        let (placement, is_at_rest) = (watch::channel(None).1, watch::channel(false).1);
+        let shared = Shared::new(Parts {
+            host,
+            log,
+            placement,
+            is_at_rest,
+            kinds,
+            round_delay: Duration::ZERO,
+            mail_bytes: 0,
+            neighbour_count: 1,
+            is_crowded: false,
+            checkpoint_files_max: usize::MAX,
+            recovery: 0,
+            is_in_step: watch::channel(true).1,
+        });
+        shared.checkpoint_files.find_existing(1).unwrap();
+        shared
+    }
+
     #[test]
     fn a_node_that_wants_many_checkpoints_at_once_has_few_pieces_on_their_way() {
         let (mut world, source, wiped) = (World::new(1), NodeId(0), NodeId(1));
@@ -298,28 +331,47 @@ mod tests {
         world.start(source, |host| host.serve(serve));
         world.start(wiped, drop);
         world.run(wiped, |host| async move {
-            let (log, kinds) = (LogClient::start(host.clone(), vec![source]), Default::default());
-            let (placement, is_at_rest) = (watch::channel(None).1, watch::channel(false).1);
-            let shared = &Shared::new(Parts {
-                host,
-                log,
-                placement,
-                is_at_rest,
-                kinds,
-                round_delay: Duration::ZERO,
-                mail_bytes: 0,
-                neighbour_count: 1,
-                is_crowded: false,
-                checkpoint_files_max: usize::MAX,
-                recovery: 0,
-                is_in_step: watch::channel(true).1,
-            });
-            shared.checkpoint_files.find_existing(1).unwrap();
+            let shared = &worker(host);
             let which = |number| Holding { measure: LayoutId(number), cell: CellId(0), batch: Batch(1) };
             let fetch = |number| async move { from_any(shared, which(number), &[source]).await.is_some() };
             futures::future::join_all((0..50).map(fetch)).await
         });
         let [_, most, all] = counts.each_ref().map(|count| count.load(Ordering::Relaxed));
         assert!(most <= 20 && all == 50 * 20, "{most} of {all} at once");
+    }
+
+    /// Node 0 pauses after so many pieces, and node 1 is late: to make the file, or to answer.
+    #[test]
+    fn a_fetch_waits_for_no_paused_source() {
+        for answered_count in [0, 5] {
+            let mut world = World::new(1);
+            let piece = || Piece { bytes: "piece".into(), file_bytes: 20 * Piece::BYTES_MAX };
+            let pausing = move |_, call: FetchPiece| async move {
+                if call.offset >= answered_count * Piece::BYTES_MAX {
+                    std::future::pending().await
+                }
+                Some(piece())
+            };
+            world.start(NodeId(0), |host| host.serve(pausing));
+            let ended_at = Arc::new(Mutex::new(None));
+            let noted = ended_at.clone();
+            world.start(NodeId(1), |host| {
+                let began = Instant::now();
+                host.serve(move |_, call: FetchPiece| {
+                    *noted.lock() = Some(began.elapsed()).filter(|_| call.offset > 0);
+                    let is_made = answered_count > 0 || began.elapsed() > Duration::from_millis(50);
+                    async move {
+                        sleep(Duration::from_millis(10)).await;
+                        is_made.then(piece)
+                    }
+                })
+            });
+            world.start(NodeId(2), drop);
+            world.run(NodeId(2), |host| async move {
+                let which = Holding { measure: LayoutId(0), cell: CellId(0), batch: Batch(1) };
+                from_any(&worker(host), which, &[NodeId(0), NodeId(1)]).await.is_some()
+            });
+            assert!(ended_at.lock().is_some_and(|at| at < Duration::from_millis(700)), "{ended_at:?}");
+        }
     }
 }
