@@ -128,6 +128,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [silent-gateways](silent-gateways.md) | why a lost zone stopped a client for seconds, and what is left when all replicas of a cell are cut off |
 | [half-dead-workers](half-dead-workers.md) | how a worker finds that its disk hangs or its link loses packets |
 | [disk-room](disk-room.md) | each disk's peak from measured sizes, and writes, moves and checkpoints that follow it |
+| [trailing-replicas](trailing-replicas.md) | a slower machine keeps its large cells, and the others rest a little for it |
 
 | faults of the log | |
 |---|---|
@@ -143,6 +144,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [histories](histories.md) | batch numbers after a restore, and how clients notice another history |
 | [folders-by-identity](folders-by-identity.md) | A node knows its folder by what it is |
 | [incarnations](incarnations.md) | how the log shuts out a node's earlier process while that still runs |
+| [quick-elections](quick-elections.md) | a dead leader's closed sockets, a shorter wait on steady machines, and needless handovers |
 
 | clients and operators | |
 |---|---|

@@ -21,8 +21,9 @@ use crate::shared::Shared;
 const FORMAT: FormatVersion = FormatVersion(18);
 /// A smaller node's cells load in a moment, and need no head start.
 const NODE_BYTES_MIN: u64 = 1_000_000_000;
-/// How long it may stand still. Its peer replica has those messages, and may only be paused.
-const PATIENCE: Duration = Duration::from_secs(4);
+/// It may stand still for so many looks at which it is needed. That outlasts an election.
+const LOOKS_MAX: u32 = 3;
+const LOOK_PAUSE: Duration = Duration::from_millis(500);
 
 /// The checkpoint from which a new copy of `sender` could have a head start.
 pub(crate) fn offer(shared: &Shared, placement: &Placement, measure: LayoutId, sender: Sender) -> Option<Batch> {
@@ -52,17 +53,19 @@ pub(crate) async fn guard<T>(
         return std::future::pending().await;
     }
     let watch = async {
-        let mut last = None;
+        let (mut last, mut needed_count) = (None, 0);
         while shared.with_placement(handle.measure, |part| part.stable.batch < handle.start) {
             let reached = handle.readable_through();
             let is_needed = match reached {
                 Some(_) => handle.has_fallen_short.swap(false, Ordering::Relaxed),
                 None => !shared.checkpoint_files.has(which),
             };
-            if last.replace(reached) == Some(reached) && is_needed {
+            needed_count =
+                if std::mem::replace(&mut last, reached) == reached { needed_count + u32::from(is_needed) } else { 0 };
+            if needed_count >= LOOKS_MAX {
                 handle.ask_for_restart("it stands still, and its checkpoint is not stable");
             }
-            sleep(PATIENCE).await;
+            sleep(LOOK_PAUSE).await;
         }
         std::future::pending().await
     };

@@ -114,8 +114,9 @@ struct Spell {
     /// By how much that has been put off, as it was loading a large cell.
     excused_ms: u64,
     seen_ms: u64,
-    /// When it was last seen loading.
+    /// When it was last seen loading, and when near. It is judged afresh from then.
     loaded_ms: u64,
+    near_ms: u64,
     /// Its best standing so far.
     best: Option<i128>,
     /// When it is judged next, and the standing that it must beat then: its best as of the last time. A slow copy leaps
@@ -252,6 +253,7 @@ impl Spell {
             excused_ms: 0,
             seen_ms: now_ms,
             loaded_ms: 0,
+            near_ms: 0,
             best: None,
             due_ms,
             bar: None,
@@ -274,9 +276,10 @@ impl Spell {
         // Any copy is near for a moment after it has started from a new checkpoint.
         self.loaded_ms = if lag.is_loading { now_ms } else { self.loaded_ms };
         if lag.is_near && lag.cell_bytes >= LARGE_CELL_BYTES && now_ms >= self.loaded_ms + LOADING_MS {
-            *self = Self::new(lag, now_ms);
+            (self.near_ms, self.due_ms, self.best, self.bar) = (now_ms, now_ms + HELPED_MS.start, None, None);
         }
-        self.best = self.best.max(Some(lag.standing).filter(|_| now_ms >= self.since_ms + LOADING_MS));
+        self.best =
+            self.best.max(Some(lag.standing).filter(|_| now_ms >= self.since_ms.max(self.near_ms) + LOADING_MS));
         if now_ms < self.due_ms {
             return false;
         }
