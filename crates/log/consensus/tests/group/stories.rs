@@ -55,8 +55,8 @@ fn a_paused_leader_is_replaced_well_within_two_seconds() {
 
 #[test]
 fn a_killed_leader_is_replaced_at_once_and_a_silent_one_in_half_a_second() {
-    let faults: [(fn(&mut World, NodeId), u64); 2] =
-        [(World::kill, 100), (|world, node| world.set_paused(node, true), 500)];
+    type Strike = fn(&mut World, NodeId);
+    let faults: [(Strike, u64); 2] = [(World::kill, 100), (|world, node| world.set_paused(node, true), 500)];
     for ((strike, gap_ms_max), size) in faults.into_iter().flat_map(|fault| [3, 4, 6].map(|size| (fault, size))) {
         let gap = |seed| {
             let mut group = Group::start(seed, size);
