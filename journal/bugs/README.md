@@ -597,6 +597,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [passing-507-after-a-checkpoint](passing-507-after-a-checkpoint.md) | Inserts got 507 while the nodes had yet to drop the last checkpoint |
 | [pending-checkpoint-holds-the-disks](pending-checkpoint-holds-the-disks.md) | A checkpoint that fitted only twice never became stable, and left the cells no space |
 | [checkpoint-remembers-the-deletes](checkpoint-remembers-the-deletes.md) | A checkpoint just after a mass deletion never fitted |
+| [heartbeat-outlives-its-log](heartbeat-outlives-its-log.md) | A heartbeat of a log that had been put aside deposed the real leader |
 
 | moves, growth and room | |
 |---|---|

@@ -15,7 +15,7 @@ use openraft::network::RPCOption;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
-use roundhouse_environment::NoAnswer;
+use roundhouse_environment::{Call, NoAnswer};
 use roundhouse_model::NodeId;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -66,6 +66,13 @@ impl Link {
         Unreachable::new(&NoAnswer(self.to))
     }
 
+    /// openraft's tasks may outlast the node's life. Their calls would then bear the stamp of the next, which may have another log.
+    async fn call<C: Call<Reply = Option<T>>, T>(&self, call: C, timeout: Duration) -> Option<T> {
+        let Peers { node, copy } = &self.peers;
+        node.life().copy.filter(|current| Arc::ptr_eq(current, copy))?;
+        node.call(self.to, call, timeout).await.ok()?
+    }
+
     fn line(&self) -> Option<Line> {
         Line::of(&self.peers.node, &self.peers.copy)
     }
@@ -95,8 +102,8 @@ impl Link {
 
     async fn send(&self, append: Append, timeout: Duration) -> Appended {
         let vote = append.0.vote;
-        let reply = self.peers.node.call(self.to, append, timeout).await;
-        let reply = reply.ok().flatten().ok_or_else(|| self.silent())?;
+        let reply = self.call(append, timeout).await;
+        let reply = reply.ok_or_else(|| self.silent())?;
         self.peers.node.heard(self.to, Some(reply.is_recovered));
         *self.answered.lock() = Some((vote, Instant::now()));
         Ok(match reply.outcome.into() {
@@ -186,8 +193,8 @@ impl Link {
 
     async fn ask_vote(&self, ask: AskVote) -> Result<VoteResponse<Types>, RPCError<Types>> {
         // The answer waits for the voter's disk, which may be slow. A late one does no harm.
-        let reply = self.peers.node.call(self.to, ask, 5 * CALL_TIMEOUT).await;
-        let reply = reply.ok().flatten().ok_or_else(|| self.silent())?;
+        let reply = self.call(ask, 5 * CALL_TIMEOUT).await;
+        let reply = reply.ok_or_else(|| self.silent())?;
         self.peers.node.heard(self.to, None);
         Ok(reply)
     }
@@ -259,8 +266,8 @@ impl RaftNetworkV2<Types> for Link {
         let timeout = transfer_timeout(cut.whole.len_bytes) + CALL_TIMEOUT;
         for offset in (0..cut.whole.len_bytes.max(1)).step_by(PIECE_BYTES) {
             let piece = self.peers.copy.read_piece(&cut, offset).await.map_err(|error| Unreachable::new(&error))?;
-            let reply = self.peers.node.call(self.to, Install { vote, piece, line: self.line() }, timeout).await;
-            if let Installed::Wholly(response) = reply.ok().flatten().ok_or_else(|| self.silent())? {
+            let reply = self.call(Install { vote, piece, line: self.line() }, timeout).await;
+            if let Installed::Wholly(response) = reply.ok_or_else(|| self.silent())? {
                 return Ok(response);
             }
         }
