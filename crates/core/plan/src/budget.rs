@@ -60,6 +60,13 @@ pub fn mail_bytes(memory_bytes: u64) -> u64 {
     ample_bytes(memory_bytes) / 4
 }
 
+/// What the cells of a worker with `memory_bytes` may keep of their past, while they are saved beside their jobs.
+///
+/// That is an eighth of the sixteenth, and half a mebibyte of the buffers that they share. Beyond it, a job waits for its checkpoint.
+pub fn frozen_bytes(memory_bytes: u64) -> u64 {
+    memory_bytes / 128
+}
+
 /// What a gateway with `memory_bytes` has for large bodies, beyond its share. Any more of them wait on the disk.
 /// It has as much again for wide streams of names.
 pub fn body_bytes(memory_bytes: u64) -> u64 {

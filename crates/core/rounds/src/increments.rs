@@ -16,6 +16,8 @@ use std::io::{self, Write};
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Bookmark, Keep};
+
 /// A cell that knows what has changed since it was last saved.
 ///
 /// [`Cell::save`](crate::Cell::save) must write its head and then [`Stripes::ALL`]. [`Measure::load_cell`](crate::Measure::load_cell)
@@ -35,6 +37,17 @@ pub trait Incremental {
 
     /// Counts everything as unchanged, as it is in a cell that has just been loaded.
     fn forget_changes(&mut self);
+
+    /// Begins an increment that is written in slices, between any later calls, and forgets the changes. The bytes will be those that
+    /// [`Incremental::save_increment`] would write now. If `keep` has too little for that, it does nothing.
+    ///
+    /// Until the last slice, the cell must begin no other increment, and forget no further changes.
+    fn freeze(&mut self, stripes: Stripes, keep: &Keep) -> Option<Bookmark>;
+
+    /// Writes and flushes the next slice, and says whether that was the last. An error ends the increment too, and does the cell no harm.
+    ///
+    /// It does about so much `work`, which is counted in bytes, or whatever takes as long as writing one.
+    fn save_slice(&mut self, bookmark: &mut Bookmark, work: usize, out: &mut dyn Write) -> io::Result<bool>;
 }
 
 /// About how many bytes a cell would write.

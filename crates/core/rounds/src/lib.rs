@@ -37,6 +37,7 @@ mod need;
 mod prices;
 mod saved;
 mod scratch;
+mod slices;
 mod stopping;
 mod view;
 
@@ -55,5 +56,6 @@ pub use need::{Need, Ramp, Slope};
 pub use prices::{Proof, Tariff, Witness, Witnesses};
 pub use saved::{Format, Loader, Saver, ensure};
 pub use scratch::{MemoryScratch, Scratch, ScratchFailed, ScratchFile};
+pub use slices::{Bookmark, Keep, Loan, Purse};
 pub use stopping::{end_if_unwanted, while_wanted};
 pub use view::{Change, Key, View};

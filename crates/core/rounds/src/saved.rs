@@ -47,6 +47,16 @@ impl<'a> Saver<'a> {
         saver.record(format).map(|()| saver)
     }
 
+    /// Goes on with a stream that has this [`Saver::checksum`] so far.
+    pub fn resume(out: &'a mut dyn Write, checksum: u32) -> Self {
+        Self { out, checksum: Hasher::new_with_initial(checksum) }
+    }
+
+    /// That of all that it has written.
+    pub fn checksum(&self) -> u32 {
+        self.checksum.clone().finalize()
+    }
+
     /// Writes one record.
     pub fn record<T: Pod>(&mut self, record: T) -> io::Result<()> {
         self.records(&[record])
@@ -71,7 +81,7 @@ impl<'a> Saver<'a> {
 
     /// Lets the loader check what it has read so far, such as sizes that it must allocate for.
     pub fn seal(&mut self) -> io::Result<()> {
-        self.record(self.checksum.clone().finalize())
+        self.record(self.checksum())
     }
 
     /// Ends the stream.

@@ -30,7 +30,7 @@ use axum::Router;
 use roundhouse_environment::Host;
 use roundhouse_model::FormatVersion;
 use roundhouse_plan::Plan;
-use roundhouse_plan::budget::mail_bytes;
+use roundhouse_plan::budget::{frozen_bytes, mail_bytes};
 use roundhouse_protocol::{Heartbeat, LogClient, Placement};
 use roundhouse_rounds::Kinds;
 use roundhouse_worker::Worker;
@@ -107,6 +107,7 @@ impl Node {
                 kinds: kinds.clone(),
                 round_delay: Duration::from_millis(cluster.round_delay_ms),
                 mail_bytes: mail_bytes(cluster.memory_bytes_of(host.id())) as usize,
+                frozen_bytes: frozen_bytes(cluster.memory_bytes_of(host.id())) as usize,
                 neighbour_count: cluster.node(host.id()).map_or(1, |node| cluster.neighbour_count(node)),
                 is_crowded: cluster.node(host.id()).is_some_and(|node| cluster.is_crowded(node)),
                 // Half of the quarter that clients cannot take.

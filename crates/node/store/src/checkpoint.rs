@@ -14,7 +14,7 @@ use std::sync::Arc;
 use roundhouse_environment::{Disk, File, FileReader, FileWriter};
 use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId};
 use roundhouse_protocol::{Holding, Provenance};
-use roundhouse_rounds::{Cell, Measure, Stripes, Tariff, Unsaved};
+use roundhouse_rounds::{Bookmark, Cell, Keep, Measure, Stripes, Tariff, Unsaved};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::{self, Chain, Joined, Link, Segment};
@@ -131,7 +131,7 @@ fn previous(results: &Results, format: FormatVersion) -> Option<(Batch, FormatVe
     (!results.has_changes_ahead()).then_some((results.through(), format))
 }
 
-/// A checkpoint that has its cell, and still lacks its history.
+/// A checkpoint that still lacks its history, and perhaps some slices of its cell.
 ///
 /// The history's results never change, so the cell can go on to its next job while they are written.
 pub struct Draft {
@@ -141,6 +141,8 @@ pub struct Draft {
     format: FormatVersion,
     link: Option<Link>,
     prices: Option<(Tariff, PriceList)>,
+    /// While its cell is frozen.
+    bookmark: Option<Bookmark>,
 }
 
 impl Draft {
@@ -152,14 +154,32 @@ impl Draft {
         history: &History,
         lineage: Lineage,
     ) -> io::Result<Self> {
+        Self::begin_with(None, file, which, cell, history, lineage)
+    }
+
+    /// The same, but with a `keep` the cell may be [frozen](roundhouse_rounds::Incremental::freeze) instead of written.
+    pub fn begin_with(
+        keep: Option<&Keep>,
+        file: Arc<dyn File>,
+        which: Holding,
+        cell: &mut dyn Cell,
+        history: &History,
+        lineage: Lineage,
+    ) -> io::Result<Self> {
+        let mut bookmark = None;
         let (results, stripes) = (history.results(), Stripes::in_turn(lineage.number, lineage.period(cell)));
         let (mut out, mut link) = (BufWriter::with_capacity(BUFFER_BYTES, Summing::new(FileWriter(file))), None);
         out.write_all(label(which).as_bytes())?;
         out.write_all(&FormatVersion::in_use().tag())?;
         if let Some(cell) = cell.incremental() {
             cell.save_head(&mut out)?;
-            let increment_start = out.get_ref().len_bytes + out.buffer().len() as u64;
-            cell.save_increment(stripes, &mut out)?;
+            // Nothing may fail once the cell is frozen.
+            out.flush()?;
+            let increment_start = out.get_ref().len_bytes;
+            bookmark = keep.and_then(|keep| cell.freeze(stripes, keep));
+            if bookmark.is_none() {
+                cell.save_increment(stripes, &mut out)?;
+            }
             let since = lineage.previous.filter(|_| stripes != Stripes::ALL).unwrap_or_default().0;
             let (number, has_whole_view) = (lineage.number, stripes.has(0) || !results.remembers(since));
             link = Some(Link {
@@ -174,7 +194,29 @@ impl Draft {
         } else {
             cell.save(&mut out)?;
         }
-        Ok(Self { out: out.into_inner()?, which, results, format: FormatVersion::in_use(), link, prices: None })
+        Ok(Self {
+            out: out.into_inner()?,
+            which,
+            results,
+            format: FormatVersion::in_use(),
+            link,
+            prices: None,
+            bookmark,
+        })
+    }
+
+    /// Whether its cell is frozen, and must be given to [`Draft::save_slice`] until that is over.
+    pub fn lacks_slices(&self) -> bool {
+        self.bookmark.is_some()
+    }
+
+    /// Writes the next slice of its `cell`, which is about so much `work`. After an error it must be dropped.
+    pub fn save_slice(&mut self, cell: &mut dyn Cell, work: usize) -> io::Result<()> {
+        let (Some(bookmark), Some(cell)) = (&mut self.bookmark, cell.incremental()) else { return Ok(()) };
+        if cell.save_slice(bookmark, work, &mut BufWriter::with_capacity(BUFFER_BYTES.min(work), &mut self.out))? {
+            self.bookmark = None;
+        }
+        Ok(())
     }
 
     /// The same with the `prices` that prove the bound of the cell's last result.
@@ -200,6 +242,7 @@ impl Draft {
 
     /// Writes the rest, and returns the file, which is not synced.
     pub fn finish(self, provenance: &Provenance) -> io::Result<Arc<dyn File>> {
+        assert!(!self.lacks_slices(), "the cell comes first");
         let (history_start, since) = (self.out.len_bytes, self.view_since());
         let mut out = BufWriter::with_capacity(BUFFER_BYTES, self.out);
         self.format.applying_to(|| self.results.save(since, &mut out))?;

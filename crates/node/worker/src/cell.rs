@@ -74,7 +74,7 @@ pub(crate) struct RunningCell<'a> {
     cell_per_change: u32,
     last_step: Duration,
     stopwatch: Stopwatch,
-    state: Arc<Mutex<State>>,
+    pub(crate) state: Arc<Mutex<State>>,
     poster: Poster<'a>,
     pub(crate) collector: Collector<'a>,
 }

@@ -44,6 +44,8 @@ pub(crate) struct CopyHandle {
     pub(crate) failure: OnceLock<String>,
     /// Held while a cell applies a page or runs a job, and while it counts for another layout. It goes in turn.
     pub(crate) turn: tokio::sync::Mutex<()>,
+    /// Held from the start of a checkpoint until its last slice.
+    pub(crate) saving: Arc<tokio::sync::Mutex<()>>,
     /// What the largest cell took at the last job.
     pub(crate) cell_bytes: AtomicU64,
     reached: AtomicU64,
@@ -84,6 +86,7 @@ impl CopyHandle {
             export: watch::Sender::new(None),
             failure: OnceLock::new(),
             turn: tokio::sync::Mutex::default(),
+            saving: Arc::default(),
             cell_bytes: AtomicU64::new(0),
             reached: AtomicU64::new(start.0),
             restart_reason: OnceLock::new(),
@@ -91,7 +94,7 @@ impl CopyHandle {
         })
     }
 
-    /// The last job that it is wholly through with, checkpoint included.
+    /// The last job that it is through with, and has begun any checkpoint of.
     pub(crate) fn reached(&self) -> Batch {
         Batch(self.reached.load(Ordering::Relaxed))
     }

@@ -23,11 +23,11 @@
 //! let (_rests, is_at_rest) = tokio::sync::watch::channel(false);
 //! let worker = world.start(NodeId(1), |host| {
 //!     let log = LogClient::start(host.clone(), vec![NodeId(0)]);
-//!     let (kinds, round_delay, mail_bytes, is_crowded) = Default::default();
+//!     let (kinds, round_delay, mail_bytes, frozen_bytes, is_crowded) = Default::default();
 //!     let (neighbour_count, checkpoint_files_max) = (1, 128);
 //!     Worker::start(Parts {
 //!         host, log, placement, is_at_rest, kinds, round_delay, mail_bytes, neighbour_count, is_crowded, checkpoint_files_max,
-//!         recovery: 0, is_in_step: tokio::sync::watch::channel(true).1,
+//!         frozen_bytes, recovery: 0, is_in_step: tokio::sync::watch::channel(true).1,
 //!     })
 //! });
 //! world.run_for(Duration::from_secs(1));
@@ -86,6 +86,8 @@ pub struct Parts {
     pub round_delay: Duration,
     /// What messages that come early may take, beyond what they may on any node.
     pub mail_bytes: usize,
+    /// What its cells may keep of their past, while they are saved beside their jobs.
+    pub frozen_bytes: usize,
     /// How many nodes run on its computer, itself included.
     pub neighbour_count: usize,
     /// Whether those are more than the computer has cores.

@@ -12,7 +12,7 @@ use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId};
 use roundhouse_protocol::{
     CellFailure, GetPublished, GetStatus, Heartbeat, Holding, LayoutPlacement, LogClient, Placement, Sender,
 };
-use roundhouse_rounds::Kinds;
+use roundhouse_rounds::{Kinds, Purse};
 use roundhouse_store::{Results, Tenant};
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
@@ -63,6 +63,8 @@ pub(crate) struct Shared {
     pub(crate) panicked: Mutex<BTreeMap<(LayoutId, Sender), Batch>>,
     pub(crate) detours: Detours,
     pub(crate) early_bytes: EarlyBytes,
+    /// For the cells that are being saved.
+    pub(crate) purse: Purse,
     /// Held by the one lone cell whose replay may fetch many pages in a call.
     pub(crate) large_fetch: tokio::sync::Mutex<()>,
     pub(crate) degradation: Degradation,
@@ -92,6 +94,7 @@ impl Shared {
             strays: Default::default(),
             is_in_step: parts.is_in_step,
             early_bytes: EarlyBytes::with_further(parts.mail_bytes),
+            purse: Purse::new(parts.frozen_bytes),
             large_fetch: Default::default(),
             degradation: Degradation::default(),
             starvation: StarvationMeter::default(),

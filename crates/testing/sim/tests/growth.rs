@@ -217,6 +217,7 @@ fn a_node_that_has_missed_a_drop_applies_no_update_that_was_given_the_room() {
             kinds,
             round_delay: Duration::ZERO,
             mail_bytes: 0,
+            frozen_bytes: 0,
             neighbour_count: 1,
             is_crowded: false,
             checkpoint_files_max: usize::MAX,

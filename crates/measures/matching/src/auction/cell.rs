@@ -6,8 +6,8 @@ use std::io::{self, Read, Write};
 use bytes::Bytes;
 use roundhouse_model::{CellId, Update};
 use roundhouse_rounds::{
-    Cell, EdgeChange, Format, Incremental, Loader, Measure, Moment, Neighbour, Proof, Saver, Step, Stripes, Tally,
-    Unsaved, View,
+    Bookmark, Cell, EdgeChange, Format, Incremental, Keep, Loader, Measure, Moment, Neighbour, Proof, Saver, Step,
+    Stripes, Tally, Unsaved, View,
 };
 
 use super::calls::Agenda;
@@ -192,5 +192,13 @@ impl<W: Weight> Incremental for AuctionCell<W> {
 
     fn forget_changes(&mut self) {
         self.state.market.forget_changes();
+    }
+
+    fn freeze(&mut self, stripes: Stripes, keep: &Keep) -> Option<Bookmark> {
+        self.state.market.freeze(stripes, keep)
+    }
+
+    fn save_slice(&mut self, bookmark: &mut Bookmark, work: usize, out: &mut dyn Write) -> io::Result<bool> {
+        self.state.market.save_slice(bookmark, work, out)
     }
 }

@@ -5,8 +5,8 @@ use std::io::{self, Read, Write};
 use bytes::Bytes;
 use roundhouse_model::{CellId, Update};
 use roundhouse_rounds::{
-    Cell, EdgeChange, Format, Incremental, Loader, Measure, Moment, Neighbour, Proof, Saver, Step, Stripes, Tally,
-    Unsaved, View, ensure,
+    Bookmark, Cell, EdgeChange, Format, Incremental, Keep, Loader, Measure, Moment, Neighbour, Proof, Saver, Step,
+    Stripes, Tally, Unsaved, View, ensure,
 };
 
 use super::block::Block;
@@ -251,5 +251,13 @@ impl<W: Weight> Incremental for BlocksCell<W> {
 
     fn forget_changes(&mut self) {
         self.state.forget_changes();
+    }
+
+    fn freeze(&mut self, stripes: Stripes, keep: &Keep) -> Option<Bookmark> {
+        self.state.freeze(stripes, keep)
+    }
+
+    fn save_slice(&mut self, bookmark: &mut Bookmark, work: usize, out: &mut dyn Write) -> io::Result<bool> {
+        self.state.save_slice(bookmark, work, out)
     }
 }

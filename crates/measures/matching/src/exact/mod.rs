@@ -8,8 +8,8 @@ use std::io::{self, Read, Write};
 use bytes::Bytes;
 use roundhouse_model::{FormatVersion, Round, Update};
 use roundhouse_rounds::{
-    Cell, Change, EdgeChange, Format, Incremental, Key, Loader, Loss, Measure, Moment, Neighbour, Outcome, Saver, Step,
-    Stripes, Tally, Tariff, Unsaved, View, Witness,
+    Bookmark, Cell, Change, EdgeChange, Format, Incremental, Keep, Key, Loader, Loss, Measure, Moment, Neighbour,
+    Outcome, Saver, Step, Stripes, Tally, Tariff, Unsaved, View, Witness,
 };
 
 use crate::applied::Applied;
@@ -348,5 +348,13 @@ impl<W: Weight> Incremental for ExactCell<W> {
 
     fn forget_changes(&mut self) {
         self.facts.forget_changes();
+    }
+
+    fn freeze(&mut self, stripes: Stripes, keep: &Keep) -> Option<Bookmark> {
+        self.facts.freeze(stripes, keep)
+    }
+
+    fn save_slice(&mut self, bookmark: &mut Bookmark, work: usize, out: &mut dyn Write) -> io::Result<bool> {
+        self.facts.save_slice(bookmark, work, out)
     }
 }

@@ -31,8 +31,8 @@ use std::io::{self, Read, Write};
 use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, FormatVersion, Op, Update};
 use roundhouse_rounds::{
-    Cell, Change, EdgeChange, Format, Incremental, Loader, Measure, Moment, Neighbour, Outcome, Proof, Saver, Step,
-    Stripes, Tally, Unsaved, View,
+    Bookmark, Cell, Change, EdgeChange, Format, Incremental, Keep, Loader, Measure, Moment, Neighbour, Outcome, Proof,
+    Saver, Step, Stripes, Tally, Unsaved, View,
 };
 
 use crate::auction::AuctionCell;
@@ -319,5 +319,13 @@ impl<W: Weight> Incremental for FilteredCell<W> {
 
     fn forget_changes(&mut self) {
         self.auction.forget_changes();
+    }
+
+    fn freeze(&mut self, stripes: Stripes, keep: &Keep) -> Option<Bookmark> {
+        self.auction.freeze(stripes, keep)
+    }
+
+    fn save_slice(&mut self, bookmark: &mut Bookmark, work: usize, out: &mut dyn Write) -> io::Result<bool> {
+        self.auction.save_slice(bookmark, work, out)
     }
 }

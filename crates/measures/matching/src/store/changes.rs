@@ -8,10 +8,12 @@ use std::io;
 use std::ops::{Deref, DerefMut, Index, IndexMut, Range};
 
 use bytemuck::{bytes_of, cast_slice, pod_read_unaligned};
-use roundhouse_rounds::{Loader, Saver, Stripes, Unsaved, ensure};
+use roundhouse_rounds::{Keep, Loader, Saver, Stripes, Unsaved, ensure};
 use smallvec::SmallVec;
 
+use super::frozen::{Freeze, Frozen, Slots};
 use super::paged::Paged;
+use super::spool::Spool;
 use super::{BUNCH, Marks, Slot};
 use crate::word::Word;
 
@@ -21,16 +23,42 @@ const BLOCK_BYTES: usize = 4096;
 const MARKS_STEP: usize = 2048;
 /// What it takes to say where a lone slot is.
 const RUN_BYTES: u64 = 1;
+/// Finding an item takes about as long as writing so many bytes.
+const ITEM_WORK: usize = 32;
 
 /// Writes small items. None may be split between two blocks.
 pub struct Packer<'a, 'b> {
-    saver: &'a mut Saver<'b>,
+    sink: Sink<'a, 'b>,
     pub block: Vec<u8>,
+    /// A block is handed on once it is so long.
+    block_bytes: usize,
+    work: usize,
+}
+
+enum Sink<'a, 'b> {
+    Saver(&'a mut Saver<'b>),
+    Pieces(&'a mut dyn FnMut(&[u8]) -> io::Result<()>),
 }
 
 impl<'a, 'b> Packer<'a, 'b> {
     pub fn new(saver: &'a mut Saver<'b>) -> Self {
-        Self { saver, block: Vec::with_capacity(2 * BLOCK_BYTES) }
+        Self::resume(saver, Vec::new())
+    }
+
+    /// Goes on with the `block` that another has left.
+    pub fn resume(saver: &'a mut Saver<'b>, mut block: Vec<u8>) -> Self {
+        block.reserve_exact(2 * BLOCK_BYTES - block.len());
+        Self { sink: Sink::Saver(saver), block, block_bytes: BLOCK_BYTES, work: 0 }
+    }
+
+    /// One that hands on each item by itself. It gathers them in an empty `block`.
+    pub fn in_pieces(take: &'a mut dyn FnMut(&[u8]) -> io::Result<()>, block: Vec<u8>) -> Self {
+        Self { sink: Sink::Pieces(take), block, block_bytes: 1, work: 0 }
+    }
+
+    /// How much it has done, as [`Incremental::save_slice`](roundhouse_rounds::Incremental::save_slice) counts that.
+    pub fn work(&self) -> usize {
+        self.work
     }
 
     #[inline]
@@ -46,15 +74,67 @@ impl<'a, 'b> Packer<'a, 'b> {
     /// Ends an item, which must be smaller than a block.
     #[inline]
     pub fn end_item(&mut self) -> io::Result<()> {
-        if self.block.len() >= BLOCK_BYTES {
-            self.saver.list(&self.block)?;
-            self.block.clear();
+        self.work += ITEM_WORK;
+        if self.block.len() >= self.block_bytes { self.hand_on() } else { Ok(()) }
+    }
+
+    pub fn finish(mut self) -> io::Result<()> {
+        if self.block.is_empty() { Ok(()) } else { self.hand_on() }
+    }
+
+    fn hand_on(&mut self) -> io::Result<()> {
+        match &mut self.sink {
+            Sink::Saver(saver) => saver.list(&self.block)?,
+            Sink::Pieces(take) => take(&self.block)?,
         }
+        self.work += self.block.len();
+        self.block.clear();
         Ok(())
     }
 
-    pub fn finish(self) -> io::Result<()> {
-        if self.block.is_empty() { Ok(()) } else { self.saver.list(&self.block) }
+    /// Has `pack` write the `runs` of an `array`, which follow one that had this `end`, and then ends their list.
+    ///
+    /// It pauses once it has done about so much work, and then returns the end of its last run.
+    #[inline]
+    pub(super) fn runs(
+        &mut self,
+        array: &impl Slots,
+        mut runs: impl Iterator<Item = Range<Slot>>,
+        mut end: Slot,
+        work_max: usize,
+        mut pack: impl FnMut(Range<Slot>, &mut Packer) -> io::Result<()>,
+    ) -> io::Result<Option<Slot>> {
+        let mut bunch = SmallVec::<[Range<Slot>; BUNCH]>::new();
+        // A frozen array may have shrunk.
+        let fetch = |run: &Range<Slot>, is_second_stage| {
+            if run.end <= array.slot_count() {
+                array.fetch(run.clone(), is_second_stage);
+            }
+        };
+        while self.work < work_max {
+            let mut slot_count = 0;
+            while slot_count < BUNCH
+                && let Some(run) = runs.next()
+            {
+                slot_count += run.len();
+                fetch(&run, false);
+                bunch.push(run);
+            }
+            if bunch.is_empty() {
+                self.number(0);
+                return self.end_item().map(|()| None);
+            }
+            bunch.iter().for_each(|run| fetch(run, true));
+            for run in bunch.drain(..) {
+                // Most runs of changes are one slot, and near the last.
+                let gap = run.start - std::mem::replace(&mut end, run.end);
+                self.number(1 + 2 * gap + u32::from(run.len() > 1));
+                (run.len() > 1).then(|| self.number(run.len() as u32));
+                pack(run, self)?;
+                self.end_item()?;
+            }
+        }
+        Ok(Some(end))
     }
 }
 
@@ -111,22 +191,38 @@ pub fn is_in(stripes: Stripes, slot: Slot) -> bool {
 
 /// The slots that have changed since the last increment. In a cell that is being loaded, those that have been read.
 #[derive(Default)]
-pub struct Changes(Marks);
+pub struct Changes {
+    pub(super) marks: Marks,
+    /// One of these is there while that increment is still being written, unless it has failed.
+    pub(super) frozen: Option<Box<Frozen>>,
+    pub(super) spilled: Option<Box<Spool>>,
+}
 
 impl Changes {
     pub fn count(&self) -> u64 {
-        self.0.count()
+        self.marks.count()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Slot> {
-        self.0.iter()
+        self.marks.iter()
+    }
+
+    #[inline]
+    pub fn has(&self, slot: Slot) -> bool {
+        self.marks.has(slot)
+    }
+
+    /// Whether `slot` must be [kept](Slots::keep) before it changes.
+    #[inline]
+    pub fn owes(&self, slot: Slot) -> bool {
+        self.frozen.as_ref().is_some_and(|frozen| frozen.wants(slot)) && !self.has(slot)
     }
 
     /// Notes a slot, and says whether that is news.
     #[inline]
     pub fn note(&mut self, slot: Slot) -> bool {
-        let is_news = !self.0.has(slot);
-        self.0.set(slot);
+        let is_news = !self.marks.has(slot);
+        self.marks.set(slot);
         is_news
     }
 
@@ -136,79 +232,35 @@ impl Changes {
         if (slot as usize).is_multiple_of(MARKS_STEP) {
             self.fit(slot + 1);
         }
-        self.0.set(slot);
+        self.marks.set(slot);
     }
 
     /// Notes that there are now `len` slots, which may all have changed.
     pub fn note_all(&mut self, len: Slot) {
-        self.0.clear_all();
+        self.marks.clear_all();
         self.fit(len);
-        (0..len).for_each(|slot| self.0.set(slot));
+        (0..len).for_each(|slot| self.marks.set(slot));
     }
 
     pub fn truncate(&mut self, old_len: Slot, len: Slot) {
-        (len..old_len).for_each(|slot| self.0.clear(slot));
+        (len..old_len).for_each(|slot| self.marks.clear(slot));
         self.fit(len);
     }
 
     /// Makes room for `len` slots. None beyond them may be noted.
     pub fn fit(&mut self, len: Slot) {
-        self.0.resize((len as usize).next_multiple_of(MARKS_STEP));
+        self.marks.resize((len as usize).next_multiple_of(MARKS_STEP));
     }
 
     pub fn forget(&mut self) {
-        self.0.clear_all();
+        self.marks.clear_all();
     }
 
-    /// No run goes beyond its group of 64.
-    fn runs(&self, len: Slot, stripes: Stripes) -> impl Iterator<Item = Range<Slot>> {
-        (0..len).step_by(64).zip(self.0.words().iter().enumerate()).flat_map(move |(first, (stripe, &changed))| {
-            let mut due = if stripes.has(stripe) { u64::MAX >> 64u32.saturating_sub(len - first) } else { changed };
-            std::iter::from_fn(move || {
-                let start = (due != 0).then(|| due.trailing_zeros())?;
-                let end = start + (due >> start).trailing_ones();
-                due &= u64::MAX.unbounded_shl(end);
-                Some(first + start..first + end)
-            })
-        })
-    }
-
-    /// Has `pack` write each run of the slots below `len` that have changed or are in `stripes`.
-    ///
-    /// They lie anywhere in a cold cell. So `prefetch` is shown a bunch of them first, and then again for a second stage.
+    /// Writes the slots of their `array` that have changed or are in `stripes`.
     #[inline]
-    pub fn save(
-        &self,
-        len: Slot,
-        stripes: Stripes,
-        packer: &mut Packer,
-        prefetch: impl Fn(Range<Slot>, bool),
-        mut pack: impl FnMut(Range<Slot>, &mut Packer) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let (mut runs, mut bunch, mut end) = (self.runs(len, stripes), SmallVec::<[Range<Slot>; BUNCH]>::new(), 0);
-        loop {
-            let mut slot_count = 0;
-            while slot_count < BUNCH
-                && let Some(run) = runs.next()
-            {
-                slot_count += run.len();
-                prefetch(run.clone(), false);
-                bunch.push(run);
-            }
-            if bunch.is_empty() {
-                break;
-            }
-            bunch.iter().for_each(|run| prefetch(run.clone(), true));
-            for run in bunch.drain(..) {
-                // Most runs of changes are one slot, and near the last.
-                let gap = run.start - std::mem::replace(&mut end, run.end);
-                packer.number(1 + 2 * gap + u32::from(run.len() > 1));
-                (run.len() > 1).then(|| packer.number(run.len() as u32));
-                pack(run, packer)?;
-            }
-        }
-        packer.number(0);
-        packer.end_item()
+    pub fn save(&self, array: &impl Slots, stripes: Stripes, packer: &mut Packer) -> io::Result<()> {
+        let runs = self.marks.runs(0..array.slot_count(), stripes);
+        packer.runs(array, runs, 0, usize::MAX, |run, packer| array.pack(run, stripes, packer)).map(drop)
     }
 
     /// Has `unpack` read each slot of one increment, and say whether that slot now has all of its contents.
@@ -226,9 +278,9 @@ impl Changes {
             let start = end.saturating_add(code / 2);
             end = start.saturating_add(if code % 2 == 1 { unpacker.number()? } else { 1 });
             for slot in start..end {
-                let is_kept = slot < len && !self.0.has(slot);
+                let is_kept = slot < len && !self.marks.has(slot);
                 if unpack(slot, is_kept, unpacker)? && is_kept {
-                    self.0.set(slot);
+                    self.marks.set(slot);
                 }
             }
         }
@@ -237,13 +289,18 @@ impl Changes {
 }
 
 /// What is saved in increments.
-pub trait Striped {
+pub trait Striped: Freeze {
     /// How many slots it has.
     fn len(&self) -> Slot;
 
     fn unsaved(&self) -> Unsaved;
 
     fn forget_changes(&mut self);
+
+    /// Does that too, and begins an increment that is saved in slices.
+    fn freeze(&mut self, stripes: Stripes, keep: &Keep) {
+        self.begin(stripes, keep);
+    }
 
     /// Makes `len` slots in an empty one, for increments to fill.
     fn begin_loading(&mut self, len: Slot);
@@ -282,25 +339,63 @@ impl<T: Word + Default> Tracked<T> {
 
     #[inline]
     pub fn edit(&mut self, at: u32) -> Edit<'_, T> {
+        self.make_room(T::BYTES);
         let value = &mut self.values[at];
         Edit { old: *value, value, changes: &mut self.changes, at }
     }
 
     /// Every value, in stretches.
     pub fn pages_mut(&mut self) -> impl Iterator<Item = &mut [T]> {
+        self.spill();
         self.changes.note_all(self.len());
         self.values.pages_mut()
     }
 
     pub fn truncate(&mut self, len: u32) {
+        (len..self.len()).for_each(|at| self.keep_if_owed(at));
         self.changes.truncate(self.len(), len);
         self.values.truncate(len);
     }
 
     /// Keeps, in order, the values that `keep` accepts.
     pub fn retain(&mut self, keep: impl FnMut(u32, T) -> bool) {
+        self.spill();
         self.values.retain(keep);
         self.changes.note_all(self.len());
+    }
+
+    #[inline]
+    fn keep_if_owed(&mut self, at: u32) {
+        if self.changes.owes(at) {
+            self.keep(at, T::BYTES);
+        }
+    }
+}
+
+impl<T: Word + Default> Slots for Tracked<T> {
+    fn slot_count(&self) -> Slot {
+        self.values.len()
+    }
+
+    #[inline]
+    fn changes(&self) -> &Changes {
+        &self.changes
+    }
+
+    #[inline]
+    fn changes_mut(&mut self) -> &mut Changes {
+        &mut self.changes
+    }
+
+    #[inline]
+    fn fetch(&self, run: Range<Slot>, _: bool) {
+        self.values.prefetch(run.start);
+    }
+
+    #[inline]
+    fn pack(&self, run: Range<Slot>, _: Stripes, packer: &mut Packer) -> io::Result<()> {
+        packer.block.extend_from_slice(cast_slice(self.values.run(run)));
+        Ok(())
     }
 }
 
@@ -331,11 +426,7 @@ impl<T: Word + Default> Striped for Tracked<T> {
     }
 
     fn save(&self, stripes: Stripes, packer: &mut Packer) -> io::Result<()> {
-        let prefetch = |run: Range<Slot>, _| self.values.prefetch(run.start);
-        self.changes.save(self.len(), stripes, packer, prefetch, |run, packer| {
-            packer.block.extend_from_slice(cast_slice(self.values.run(run)));
-            packer.end_item()
-        })
+        self.changes.save(self, stripes, packer)
     }
 
     fn load(&mut self, unpacker: &mut Unpacker) -> io::Result<()> {
@@ -359,9 +450,10 @@ impl<T> Index<u32> for Tracked<T> {
 }
 
 /// This notes the value whether it changes or not.
-impl<T> IndexMut<u32> for Tracked<T> {
+impl<T: Word + Default> IndexMut<u32> for Tracked<T> {
     #[inline]
     fn index_mut(&mut self, at: u32) -> &mut T {
+        self.keep_if_owed(at);
         self.changes.note(at);
         &mut self.values[at]
     }
@@ -394,8 +486,11 @@ impl<T: Word> DerefMut for Edit<'_, T> {
 impl<T: Word> Drop for Edit<'_, T> {
     #[inline]
     fn drop(&mut self) {
-        if bytes_of(self.value) != bytes_of(&self.old) {
-            self.changes.note(self.at);
+        if bytes_of(self.value) != bytes_of(&self.old)
+            && self.changes.note(self.at)
+            && let Some(frozen) = self.changes.frozen.as_mut().filter(|frozen| frozen.wants(self.at))
+        {
+            frozen.keep_plain(self.at, bytes_of(&self.old));
         }
     }
 }

@@ -3,8 +3,9 @@
 //! At one bit a slot it is paid for in advance, so no storm can make a queue outgrow its cell.
 
 use std::io;
+use std::ops::Range;
 
-use roundhouse_rounds::{Loader, Saver, ensure};
+use roundhouse_rounds::{Loader, Saver, Stripes, ensure};
 
 use super::Slot;
 use super::changes::{Packer, Unpacker};
@@ -111,6 +112,31 @@ impl Marks {
     /// Every marked slot, in order.
     pub fn iter(&self) -> impl Iterator<Item = Slot> {
         std::iter::successors(self.first_from(0), |slot| self.first_from(slot + 1))
+    }
+
+    /// The marked ones among some `slots`.
+    pub(super) fn within(&self, slots: Range<Slot>) -> impl Iterator<Item = Slot> {
+        self.runs_of(slots, |_| false).flatten()
+    }
+
+    /// The same and all of `stripes`, in runs. None goes beyond its group of 64.
+    pub(super) fn runs(&self, slots: Range<Slot>, stripes: Stripes) -> impl Iterator<Item = Range<Slot>> {
+        self.runs_of(slots, move |group| stripes.has(group))
+    }
+
+    #[inline]
+    fn runs_of(&self, slots: Range<Slot>, is_whole: impl Fn(usize) -> bool) -> impl Iterator<Item = Range<Slot>> {
+        (slots.start / 64..slots.end.div_ceil(64)).flat_map(move |group| {
+            let (first, group) = (64 * group, group as usize);
+            let mut due = if is_whole(group) { u64::MAX } else { self.words[group] };
+            due &= u64::MAX << slots.start.saturating_sub(first) & u64::MAX >> (first + 64).saturating_sub(slots.end);
+            std::iter::from_fn(move || {
+                let start = (due != 0).then(|| due.trailing_zeros())?;
+                let end = start + (due >> start).trailing_ones();
+                due &= u64::MAX.unbounded_shl(end);
+                Some(first + start..first + end)
+            })
+        })
     }
 
     /// Takes the marked slots as gaps that are to be closed.

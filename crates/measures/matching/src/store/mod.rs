@@ -9,6 +9,7 @@ mod changes;
 mod deadlines;
 mod expiry;
 mod fleets;
+mod frozen;
 mod ids;
 mod index;
 mod marks;
@@ -16,6 +17,7 @@ mod paged;
 mod queues;
 mod record;
 mod saved;
+mod spool;
 mod trail;
 mod vertices;
 

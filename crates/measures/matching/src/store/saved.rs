@@ -2,7 +2,7 @@
 
 use std::io::{self, Read, Write};
 
-use roundhouse_rounds::{Coverage, Format, Loader, Saver, Stripes, Unsaved, ensure};
+use roundhouse_rounds::{Bookmark, Coverage, Format, Keep, Loader, Saver, Stripes, Unsaved, ensure};
 
 use super::changes::{Packer, Striped, Unpacker};
 use super::{SLOTS_MAX, Store};
@@ -40,12 +40,24 @@ pub trait Stored {
     }
 
     fn save_increment(&self, stripes: Stripes, out: &mut dyn Write) -> io::Result<()> {
-        let mut saver = Saver::new(out, INCREMENT_FORMAT)?;
-        saver.record(stripes)?;
+        let mut saver = begin_increment(stripes, out)?;
         let mut packer = Packer::new(&mut saver);
         self.striped().try_for_each(|part| part.save(stripes, &mut packer))?;
         packer.finish()?;
         saver.finish()
+    }
+
+    /// See [`Incremental::freeze`](roundhouse_rounds::Incremental::freeze).
+    fn freeze(&mut self, stripes: Stripes, keep: &Keep) -> Option<Bookmark> {
+        let loan = keep.purse.lend(self.striped().map(|part| part.frozen_bytes()).sum())?;
+        self.striped_mut().for_each(|part| part.freeze(stripes, keep));
+        Some(Bookmark::new(stripes, loan))
+    }
+
+    /// See [`Incremental::save_slice`](roundhouse_rounds::Incremental::save_slice).
+    fn save_slice(&mut self, bookmark: &mut Bookmark, work: usize, out: &mut dyn Write) -> io::Result<bool> {
+        let saved = save_slice(self.striped_mut(), bookmark, work, out).and_then(|it| out.flush().map(|()| it));
+        saved.inspect_err(|_| self.striped_mut().for_each(|part| part.thaw()))
     }
 
     /// Reads increments, from the newest back, into a store that has its head.
@@ -62,6 +74,34 @@ pub trait Stored {
         self.forget_changes();
         Ok(())
     }
+}
+
+fn begin_increment(stripes: Stripes, out: &mut dyn Write) -> io::Result<Saver<'_>> {
+    let mut saver = Saver::new(out, INCREMENT_FORMAT)?;
+    saver.record(stripes).map(|()| saver)
+}
+
+fn save_slice<'a>(
+    parts: impl Iterator<Item = &'a mut dyn Striped>,
+    bookmark: &mut Bookmark,
+    work: usize,
+    out: &mut dyn Write,
+) -> io::Result<bool> {
+    let mut saver = match bookmark.checksum {
+        Some(checksum) => Saver::resume(out, checksum),
+        None => begin_increment(bookmark.stripes, out)?,
+    };
+    let mut packer = Packer::resume(&mut saver, std::mem::take(&mut bookmark.unwritten));
+    for part in parts.skip(bookmark.done_count) {
+        if !part.save_slice(&mut packer, work)? {
+            bookmark.unwritten = packer.block;
+            bookmark.checksum = Some(saver.checksum());
+            return Ok(false);
+        }
+        bookmark.done_count += 1;
+    }
+    packer.finish()?;
+    saver.finish().map(|()| true)
 }
 
 impl<W: Weight, M> Stored for Store<W, M> {

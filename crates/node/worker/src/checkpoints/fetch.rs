@@ -277,6 +277,7 @@ mod tests {
                 kinds,
                 round_delay: Duration::ZERO,
                 mail_bytes: 0,
+                frozen_bytes: 0,
                 neighbour_count: 1,
                 is_crowded: false,
                 checkpoint_files_max: usize::MAX,

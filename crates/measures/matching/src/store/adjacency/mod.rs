@@ -29,6 +29,7 @@ use slab::{LIST_LEN_MAX, ROOMS, Slab, slab_for};
 
 use super::Slot;
 use super::changes::Changes;
+use super::frozen::Slots;
 use super::paged::Paged;
 use crate::weight::Weight;
 
@@ -279,6 +280,7 @@ impl<W: Weight> Adjacency<W> {
 
     /// Drops the slots from `len` on, which have no links.
     pub(super) fn truncate(&mut self, len: Slot) {
+        (len..self.slots()).for_each(|slot| self.keep_if_owed(slot));
         self.changes.truncate(self.slots(), len);
         self.heads.truncate(len);
     }
@@ -397,6 +399,7 @@ impl<W: Weight> Adjacency<W> {
         lower_slot: impl Fn(Slot) -> Slot,
         lower_neighbour: impl Fn(Slot) -> Slot,
     ) {
+        self.spill();
         self.heads.retain(|slot, _| !is_vacant(slot));
         self.redirect_every_link(lower_neighbour);
         self.slabs.iter_mut().for_each(|slab| slab.renumber(&lower_slot));
@@ -451,6 +454,7 @@ impl<W: Weight> Adjacency<W> {
     /// Notes for the next checkpoint that the links of `slot` are about to change.
     #[inline]
     fn note_change(&mut self, slot: Slot) {
+        self.keep_if_owed(slot);
         self.changed_links += match (self.changes.note(slot), self.place(slot)) {
             (true, Place::Hub { at }) if self.is_mirror => (self.hubs.degree(at) / HUB_LEN_MIN) as u64 + 1,
             (true, Place::Hub { at }) => self.hubs.degree(at) as u64 + 1,

@@ -11,14 +11,15 @@ use std::io;
 use std::ops::Range;
 
 use bytemuck::{bytes_of, pod_read_unaligned};
-use roundhouse_rounds::{Stripes, Unsaved, ensure};
+use roundhouse_rounds::{Keep, Stripes, Unsaved, ensure};
 
 use super::hub::LEAF_LEN_MAX;
 use super::mirror::{pack_ranks, rank_in_order, unpack_ranks};
 use super::slab::{LIST_LEN_MAX, slab_for};
 use super::{Adjacency, Link, Place, bits};
 use crate::store::Slot;
-use crate::store::changes::{Packer, Striped, Unpacker, is_in};
+use crate::store::changes::{Changes, Packer, Striped, Unpacker, is_in};
+use crate::store::frozen::{Freeze, Slots};
 use crate::store::paged::Paged;
 use crate::weight::Weight;
 
@@ -39,6 +40,9 @@ const SORTED: usize = 0x600;
 const RANKS_PER_PATCHED_LINK: usize = 8;
 /// About what a list in bits takes for its lowest slot and weight, its widths and its longer shape.
 const FRAME_BYTES: usize = 8;
+/// No link takes more with its share of a leaf, and no vertex beside its links.
+const LINK_BYTES_MAX: usize = 10;
+const VERTEX_BYTES_MAX: usize = 32;
 
 impl<W: Weight> Striped for Adjacency<W> {
     fn unsaved(&self) -> Unsaved {
@@ -63,12 +67,15 @@ impl<W: Weight> Striped for Adjacency<W> {
         let mut changes = std::mem::take(&mut self.changes);
         // A cell that has just been loaded has all slots noted, and no unsaved link.
         if self.changed_links > 0 {
-            for slot in changes.iter() {
-                self.list_mut(slot).iter_mut().for_each(|link| link.set_unsaved(false));
-            }
+            changes.iter().for_each(|slot| self.mark_saved(slot));
         }
         changes.forget();
         self.changes = changes;
+        self.changed_links = 0;
+    }
+
+    fn freeze(&mut self, stripes: Stripes, keep: &Keep) {
+        self.begin(stripes, keep);
         self.changed_links = 0;
     }
 
@@ -78,21 +85,7 @@ impl<W: Weight> Striped for Adjacency<W> {
     }
 
     fn save(&self, stripes: Stripes, packer: &mut Packer) -> io::Result<()> {
-        let prefetch = |run: Range<Slot>, has_heads| match has_heads {
-            false => self.prefetch_head(run.start),
-            true => run.for_each(|slot| self.prefetch_links(slot, 0)),
-        };
-        self.changes.save(self.slots(), stripes, packer, prefetch, |run, packer| {
-            for slot in run {
-                match self.place(slot) {
-                    Place::Hub { at } => self.pack_hub(at, packer)?,
-                    _ if is_in(stripes, slot) => self.pack_list(self.links(slot).run.as_slice(), packer),
-                    _ => self.pack_changes(self.links(slot).run.as_slice(), packer),
-                }
-                packer.end_item()?;
-            }
-            Ok(())
-        })
+        self.changes.save(self, stripes, packer)
     }
 
     fn load(&mut self, unpacker: &mut Unpacker) -> io::Result<()> {
@@ -136,7 +129,66 @@ impl<W: Weight> Striped for Adjacency<W> {
     }
 }
 
+impl<W: Weight> Slots for Adjacency<W> {
+    fn slot_count(&self) -> Slot {
+        self.slots()
+    }
+
+    fn changes(&self) -> &Changes {
+        &self.changes
+    }
+
+    fn changes_mut(&mut self) -> &mut Changes {
+        &mut self.changes
+    }
+
+    #[inline]
+    fn fetch(&self, run: Range<Slot>, has_heads: bool) {
+        match has_heads {
+            false => self.prefetch_head(run.start),
+            true => run.for_each(|slot| self.prefetch_links(slot, 0)),
+        }
+    }
+
+    #[inline]
+    fn pack(&self, run: Range<Slot>, stripes: Stripes, packer: &mut Packer) -> io::Result<()> {
+        for slot in run {
+            match self.place(slot) {
+                Place::Hub { at } => self.pack_hub(at, packer)?,
+                _ if is_in(stripes, slot) => self.pack_list(self.links(slot).run.as_slice(), packer),
+                _ => self.pack_changes(self.links(slot).run.as_slice(), packer),
+            }
+            packer.end_item()?;
+        }
+        Ok(())
+    }
+
+    fn settle(&mut self, slots: impl Iterator<Item = Slot>) {
+        for slot in slots {
+            if slot < self.slots() && !self.changes.has(slot) {
+                self.mark_saved(slot);
+            }
+        }
+    }
+}
+
 impl<W: Weight> Adjacency<W> {
+    #[inline]
+    fn mark_saved(&mut self, slot: Slot) {
+        self.list_mut(slot).iter_mut().for_each(|link| link.set_unsaved(false));
+    }
+
+    #[inline]
+    pub(super) fn keep_if_owed(&mut self, slot: Slot) {
+        if self.changes.owes(slot) {
+            let packed_count = match self.place(slot) {
+                Place::Hub { at } if self.is_mirror => self.hubs.floors(at).count(),
+                _ => self.degree(slot),
+            };
+            self.keep(slot, VERTEX_BYTES_MAX + packed_count * LINK_BYTES_MAX);
+        }
+    }
+
     /// Gives `slot` those of `links` whose places no later increment has filled, and says whether it now has all.
     ///
     /// Where a patch has no link, the word is zero.
