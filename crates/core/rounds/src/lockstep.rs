@@ -6,7 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, LaneSet, Round, Update};
 
-use crate::{Cell, Change, Key, Measure, Moment, Need, Outcome, Step, Stripes, View, Witness, Witnesses, import_order};
+use crate::{
+    Bookmark, Cell, Change, Keep, Key, Measure, Moment, Need, Outcome, Step, Stripes, View, Witness, Witnesses,
+    import_order,
+};
 
 /// What one job came to, and what it cost.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,10 +38,24 @@ struct Seat {
     view: CheckedView,
     /// What [`Lockstep::save_increment`] has written, oldest first.
     increments: Vec<Vec<u8>>,
+    /// While the last of those is written in slices, with the work of each.
+    slices: Option<(Bookmark, usize)>,
     witnesses: Witnesses<Vec<(u64, u64)>>,
 }
 
 impl Seat {
+    fn next_stripes(&self, period: u32) -> Stripes {
+        Stripes::in_turn(self.increments.len() as u8, if self.increments.is_empty() { 1 } else { period })
+    }
+
+    fn save_slice(&mut self) {
+        let (Some((bookmark, work)), Some(saved)) = (&mut self.slices, self.increments.last_mut()) else { return };
+        let cell = self.cell.incremental().expect("the cell is frozen");
+        if cell.save_slice(bookmark, *work, saved).expect("writing to memory cannot fail") {
+            self.slices = None;
+        }
+    }
+
     fn prices(&self) -> Vec<(u64, u64)> {
         let mut prices = Vec::new();
         self.cell.prices(&mut |right, amount| prices.push((right, amount)));
@@ -78,6 +95,7 @@ impl Lockstep {
             peers: measure.peers(id),
             view: CheckedView::default(),
             increments: Vec::new(),
+            slices: None,
             witnesses: Witnesses::new(None),
         };
         Self { seats: measure.setup().grid.cells().map(seat).collect(), measure, wants_prices: None }
@@ -128,6 +146,7 @@ impl Lockstep {
         let mut at = Moment { batch, round: Round(0) };
         loop {
             (0..).zip(&inboxes).for_each(|(cell, inbox)| watch(CellId(cell), at, inbox));
+            self.seats.iter_mut().for_each(Seat::save_slice);
             let seats = self.seats.iter_mut().zip(inboxes);
             let steps: Vec<Step> = seats.map(|(seat, inbox)| seat.cell.step(at, inbox, &mut seat.view)).collect();
             if let Some(is_wanted) = self.wants_prices {
@@ -202,13 +221,32 @@ impl Lockstep {
 
     /// Has an [`Incremental`](crate::Incremental) cell save its changes, and each stripe once in `period`. Returns that increment.
     pub fn save_increment(&mut self, id: CellId, period: u32) -> Vec<u8> {
+        let stripes = self.seats[id.index()].next_stripes(period);
         let Seat { cell, increments, .. } = &mut self.seats[id.index()];
         let (cell, mut saved) = (cell.incremental().expect("the cell saves increments"), Vec::new());
-        let stripes = Stripes::in_turn(increments.len() as u8, if increments.is_empty() { 1 } else { period });
         cell.save_increment(stripes, &mut saved).expect("writing to memory cannot fail");
         cell.forget_changes();
         increments.push(saved.clone());
         saved
+    }
+
+    /// Has it begin the same in slices of so much `work`, one before each of its coming steps. Says whether `keep` had enough for that.
+    pub fn begin_slices(&mut self, id: CellId, period: u32, keep: &Keep, work: usize) -> bool {
+        let seat = &mut self.seats[id.index()];
+        let stripes = seat.next_stripes(period);
+        let bookmark = seat.cell.incremental().expect("the cell saves increments").freeze(stripes, keep);
+        seat.increments.extend(bookmark.is_some().then(Vec::new));
+        seat.slices = bookmark.map(|bookmark| (bookmark, work));
+        seat.slices.is_some()
+    }
+
+    /// Takes the slices that are left, and returns their increment.
+    pub fn finish_slices(&mut self, id: CellId) -> Vec<u8> {
+        let seat = &mut self.seats[id.index()];
+        while seat.slices.is_some() {
+            seat.save_slice();
+        }
+        seat.increments.last().cloned().unwrap_or_default()
     }
 
     /// Replaces a cell that has just saved an increment by what its increments load as.

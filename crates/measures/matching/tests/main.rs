@@ -51,6 +51,7 @@ suite! { auction, Stream, false:
     mod costs;
     mod refinement;
     mod filter;
+    mod slices;
     #[cfg(feature = "planted-bugs")] mod planted;
     #[cfg(feature = "planted-bugs")] mod bids_planted;
 }
@@ -65,6 +66,7 @@ suite! { manual_blocks, Manual, true:
 suite! { stream_blocks, Stream, true:
     mod blocks;
     mod blocks_found;
+    mod slices;
     mod expiry;
     mod ticks;
     mod weight_limit;

@@ -51,7 +51,7 @@ mod tenant;
 use std::io;
 
 pub use edges::{Found, Heaviest, UndoLog, UndoStretch, record_edge};
-pub use history::{History, Results};
+pub use history::{Chore, History, Merged, Results};
 pub use outbox::Outbox;
 pub use prices::{PriceList, SortedPrices};
 pub use runs::{Runs, RunsBuilder};

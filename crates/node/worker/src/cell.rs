@@ -133,6 +133,7 @@ pub(crate) async fn run(
         collector,
     };
     *handle.edges.state.lock() = Arc::downgrade(&copy.state);
+    let _chores = crate::chores::start(shared, handle);
     let reporter = (id == REPORTING_CELL).then(|| Reporter::start(shared.clone()));
     if let Some(conversion) = conversion {
         Box::pin(copy.convert(std::mem::replace(&mut after, first), conversion)).await?;

@@ -37,6 +37,7 @@
 
 mod cell;
 mod checkpoints;
+mod chores;
 mod conversion;
 mod degradation;
 mod detour;

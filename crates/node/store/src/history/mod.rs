@@ -2,9 +2,11 @@
 //!
 //! Each job's changes become a sorted run, and the newest runs are merged when they outweigh the one before. So there
 //! are O(log n) runs, a change is rewritten O(log n) times, and the recent changes that followers ask for sit in the
-//! small runs. Merging also forgets what lies before the horizon. Runs never change, so readers need no lock.
+//! small runs. Merging also forgets what lies before the horizon. Runs never change, so readers need no lock, and
+//! large merges are done beside the jobs.
 
 mod block;
+mod chores;
 mod fresh;
 mod index;
 mod merge;
@@ -20,8 +22,8 @@ use roundhouse_environment::Disk;
 use roundhouse_model::Batch;
 use roundhouse_rounds::{Change, View};
 
+pub use chores::{Chore, Merged};
 use fresh::Fresh;
-use merge::condense;
 pub(crate) use migration::PackedVersions;
 pub use results::Results;
 use run::Run;
@@ -74,17 +76,8 @@ impl History {
 
     /// Lets the batches before `horizon` be forgotten. After an error the history must be dropped.
     pub fn forget_before(&mut self, horizon: Batch) -> io::Result<()> {
-        let Results { runs, horizon: old_horizon, through } = &mut self.results;
-        let horizon = horizon.min(*through).max(*old_horizon);
-        *old_horizon = horizon;
-        // After a busy time, the runs that follow may never outweigh these, and so never be merged with them.
-        let expired = &runs[..runs.iter().take_while(|run| run.newest <= horizon).count()];
-        let count = |of: fn(&Run) -> u64| expired.iter().map(|run| of(run)).sum::<u64>();
-        if 3 * count(|run| run.dated_count) > count(|run| run.version_count) {
-            let condensed = Run::write(&*self.disk, |push| condense(expired, horizon, true, push))?;
-            runs.splice(..expired.len(), [Arc::new(condensed)]);
-        }
-        Ok(())
+        self.results.horizon = horizon.min(self.results.through).max(self.results.horizon);
+        self.shed()
     }
 
     /// What can be read now. It stays readable whatever happens to the history.
@@ -143,21 +136,6 @@ impl History {
         let run = Run::write(&*self.disk, |push| versions.try_for_each(|version| push(&version)))?;
         drop(versions);
         self.add_run(run)
-    }
-
-    fn add_run(&mut self, run: Run) -> io::Result<()> {
-        let Results { runs, horizon, .. } = &mut self.results;
-        runs.push(Arc::new(run));
-        let (mut first, mut merged_bytes) = (runs.len() - 1, runs[runs.len() - 1].len_bytes());
-        while first > 0 && runs[first - 1].len_bytes() <= merged_bytes + merged_bytes / 4 {
-            first -= 1;
-            merged_bytes += runs[first].len_bytes();
-        }
-        if first < runs.len() - 1 {
-            let merged = Run::write(&*self.disk, |push| condense(&runs[first..], *horizon, first == 0, push))?;
-            runs.splice(first.., [Arc::new(merged)]);
-        }
-        Ok(())
     }
 }
 
