@@ -190,6 +190,16 @@ pub trait Cell: Send {
         None
     }
 
+    /// If it is a layer around another cell, that one. [`Cell::save`] then writes [`Cell::save_layer`], and that cell's own bytes.
+    fn wrapped(&mut self) -> Option<&mut dyn Cell> {
+        None
+    }
+
+    /// Writes what it has beside the [wrapped](Cell::wrapped) cell.
+    fn save_layer(&self, _out: &mut dyn Write) -> io::Result<()> {
+        Ok(())
+    }
+
     /// The inserts and capacities that would make its share of the graph again, outside a job. Backups are made of them.
     fn edges(&self) -> Box<dyn Iterator<Item = Update> + '_>;
 

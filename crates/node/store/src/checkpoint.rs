@@ -14,7 +14,7 @@ use std::sync::Arc;
 use roundhouse_environment::{Disk, File, FileReader, FileWriter};
 use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId};
 use roundhouse_protocol::{Holding, Provenance};
-use roundhouse_rounds::{Bookmark, Cell, Keep, Measure, Stripes, Tariff, Unsaved};
+use roundhouse_rounds::{Bookmark, Cell, Incremental, Keep, Measure, Stripes, Tariff, Unsaved};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::{self, Chain, Joined, Link, Segment};
@@ -131,6 +131,16 @@ fn previous(results: &Results, format: FormatVersion) -> Option<(Batch, FormatVe
     (!results.has_changes_ahead()).then_some((results.through(), format))
 }
 
+/// The part of `cell` that can be saved in slices. Within a layer it is saved whole.
+fn freezable(cell: &mut dyn Cell) -> Option<&mut dyn Incremental> {
+    if cell.wrapped().is_some() { cell.wrapped()?.incremental() } else { cell.incremental() }
+}
+
+/// About what that part takes if it is saved whole.
+pub fn freezable_bytes(cell: &mut dyn Cell) -> u64 {
+    freezable(cell).map_or(0, |cell| cell.unsaved().whole_bytes)
+}
+
 /// A checkpoint that still lacks its history, and perhaps some slices of its cell.
 ///
 /// The history's results never change, so the cell can go on to its next job while they are written.
@@ -171,15 +181,16 @@ impl Draft {
         let (mut out, mut link) = (BufWriter::with_capacity(BUFFER_BYTES, Summing::new(FileWriter(file))), None);
         out.write_all(label(which).as_bytes())?;
         out.write_all(&FormatVersion::in_use().tag())?;
-        if let Some(cell) = cell.incremental() {
-            cell.save_head(&mut out)?;
+        let mut begin = |cell: &mut dyn Incremental, out: &mut BufWriter<Summing<_>>| {
+            cell.save_head(out)?;
             // Nothing may fail once the cell is frozen.
             out.flush()?;
             let increment_start = out.get_ref().len_bytes;
             bookmark = keep.and_then(|keep| cell.freeze(stripes, keep));
-            if bookmark.is_none() {
-                cell.save_increment(stripes, &mut out)?;
-            }
+            bookmark.is_none().then(|| cell.save_increment(stripes, out)).transpose().map(|_| increment_start)
+        };
+        if let Some(cell) = cell.incremental() {
+            let increment_start = begin(cell, &mut out)?;
             let since = lineage.previous.filter(|_| stripes != Stripes::ALL).unwrap_or_default().0;
             let (number, has_whole_view) = (lineage.number, stripes.has(0) || !results.remembers(since));
             link = Some(Link {
@@ -191,6 +202,9 @@ impl Draft {
                 stripes,
                 has_whole_view,
             });
+        } else if freezable(cell).is_some() {
+            cell.save_layer(&mut out)?;
+            begin(freezable(cell).expect("it has just said so"), &mut out)?;
         } else {
             cell.save(&mut out)?;
         }
@@ -212,7 +226,7 @@ impl Draft {
 
     /// Writes the next slice of its `cell`, which is about so much `work`. After an error it must be dropped.
     pub fn save_slice(&mut self, cell: &mut dyn Cell, work: usize) -> io::Result<()> {
-        let (Some(bookmark), Some(cell)) = (&mut self.bookmark, cell.incremental()) else { return Ok(()) };
+        let (Some(bookmark), Some(cell)) = (&mut self.bookmark, freezable(cell)) else { return Ok(()) };
         if cell.save_slice(bookmark, work, &mut BufWriter::with_capacity(BUFFER_BYTES.min(work), &mut self.out))? {
             self.bookmark = None;
         }

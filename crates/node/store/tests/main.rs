@@ -3,3 +3,4 @@
 mod export;
 mod history;
 mod outbox;
+mod slices;

@@ -417,11 +417,18 @@ impl Cell for NamedCell {
     }
 
     fn save(&self, out: &mut dyn Write) -> io::Result<()> {
+        self.save_layer(out).and_then(|()| self.inner.save(out))
+    }
+
+    fn wrapped(&mut self) -> Option<&mut dyn Cell> {
+        Some(&mut *self.inner)
+    }
+
+    fn save_layer(&self, out: &mut dyn Write) -> io::Result<()> {
         let mut saver = Saver::new(out, FORMAT)?;
         saver.small(&self.carried)?;
         self.tables.read().0.iter().try_for_each(|table| table.save(&mut saver))?;
-        saver.finish()?;
-        self.inner.save(out)
+        saver.finish()
     }
 
     /// The tables do not know their changes.

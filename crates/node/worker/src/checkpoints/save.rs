@@ -59,7 +59,7 @@ impl RunningCell<'_> {
             let begin = |write_lock: checkpoints::WriteLock| {
                 let draft =
                     Draft::begin_with(Some(&keep), write_lock.create()?, which, &mut **cell, history, *lineage)?;
-                Ok((write_lock, draft.with_prices(prover.kept()), unsaved.whole_bytes))
+                Ok((write_lock, draft.with_prices(prover.kept()), checkpoint::freezable_bytes(&mut **cell)))
             };
             let written = files.write_lock(which).map(begin).transpose();
             lineage.advance(&mut **cell, history);
