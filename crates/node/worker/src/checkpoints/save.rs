@@ -7,14 +7,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use roundhouse_environment::{Crew, Host, contain_panic};
 use roundhouse_model::CellId;
 use roundhouse_protocol::{CheckpointOrder, Holding, Job, Provenance};
 use roundhouse_rounds::Keep;
 use roundhouse_store::DiskScratch;
 use roundhouse_store::checkpoint::{self, Draft};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::cell::{RunningCell, State};
 use crate::checkpoints;
@@ -24,11 +24,12 @@ const SLICE_WORK: usize = 256 << 10;
 /// A small cell is cut into about so many, down to the second figure.
 const SMALL_SLICE_COUNT: u64 = 4;
 const SLICE_WORK_MIN: usize = 256;
-/// A slice is one more for each such time since the last, up to so many. Otherwise a cell that is never idle would hardly be saved.
-const WAIT_PER_SLICE: Duration = Duration::from_millis(4);
-const SLICES_AT_ONCE_MAX: u128 = 16;
-/// After waiting so long for a step, a slice lets other work have its thread.
-const THREAD_PATIENCE: Duration = Duration::from_millis(2);
+/// A slice is due each time that so much passes. A cell that is idle too seldom for that gets several as one.
+const SLICE_EVERY: Duration = Duration::from_millis(5);
+/// The most of those, and the most that a thread takes in a row.
+const SLICES_MAX: usize = 16;
+/// For so long a slice that is due waits on its thread for a step to end. Any other looks again after so long.
+const PATIENCE: Duration = Duration::from_millis(2);
 
 impl RunningCell<'_> {
     /// Begins a checkpoint of the cell as it is now, and has that finished beside the next jobs. A failure is mended by [`checkpoints::keep`].
@@ -85,23 +86,32 @@ impl RunningCell<'_> {
 
 /// Completes the cell in a `draft`, also if its copy is stopped meanwhile.
 async fn write_slices(host: &Host, state: Arc<Mutex<State>>, mut draft: Draft, cell_bytes: u64) -> io::Result<Draft> {
-    let least_work = ((cell_bytes / SMALL_SLICE_COUNT) as usize).clamp(SLICE_WORK_MIN, SLICE_WORK);
-    let mut since = Instant::now();
+    let part_bytes = (cell_bytes / SMALL_SLICE_COUNT) as usize;
+    let (work, row_len) =
+        (part_bytes.clamp(SLICE_WORK_MIN, SLICE_WORK), (part_bytes / SLICE_WORK).clamp(1, SLICES_MAX));
+    let (began, mut done_count) = (Instant::now(), 0);
     while draft.lacks_slices() {
-        let count = (1 + since.elapsed().as_micros() / WAIT_PER_SLICE.as_micros()).min(SLICES_AT_ONCE_MAX);
+        let due_count = ((began.elapsed().as_micros() / SLICE_EVERY.as_micros()) as usize).saturating_sub(done_count);
         let state = state.clone();
-        let slice = move || {
-            let Some(mut state) = state.try_lock_for(THREAD_PATIENCE) else { return Ok((draft, false)) };
-            let work = least_work * count as usize;
-            // A step that has panicked may have left the cell in any state.
-            contain_panic(|| draft.save_slice(&mut *state.cell, work)).map_err(io::Error::other)??;
-            io::Result::Ok((draft, true))
+        let take_row = move || {
+            let (mut taken_count, mut count) = (0, due_count.clamp(1, SLICES_MAX));
+            let mut free = if due_count > 0 { state.try_lock_for(PATIENCE) } else { state.try_lock() };
+            while let Some(mut locked) = free {
+                // A step that has panicked may have left the cell in any state.
+                contain_panic(|| draft.save_slice(&mut *locked.cell, count * work)).map_err(io::Error::other)??;
+                taken_count += std::mem::replace(&mut count, 1);
+                MutexGuard::unlock_fair(locked);
+                free = (taken_count < row_len && draft.lacks_slices()).then(|| state.try_lock()).flatten();
+            }
+            io::Result::Ok((draft, taken_count))
         };
-        let has_written;
-        (draft, has_written) = host.blocking(slice).await?;
-        if has_written {
-            since = Instant::now();
+        let taken_count;
+        (draft, taken_count) = host.blocking(take_row).await?;
+        done_count += taken_count;
+        if taken_count + due_count == 0 {
+            sleep(PATIENCE).await;
         }
     }
+    tracing::debug!(target: "stopwatch", slices = done_count, took = ?began.elapsed(), "saved");
     Ok(draft)
 }
