@@ -81,7 +81,7 @@ impl Results {
     }
 
     /// How much its runs take, in memory or on disk.
-    pub(crate) fn len_bytes(&self) -> u64 {
+    pub fn len_bytes(&self) -> u64 {
         self.runs.iter().map(|run| run.len_bytes()).sum()
     }
 

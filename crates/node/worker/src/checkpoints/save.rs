@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -12,8 +13,8 @@ use roundhouse_environment::{Crew, Host, contain_panic};
 use roundhouse_model::CellId;
 use roundhouse_protocol::{CheckpointOrder, Holding, Job, Provenance};
 use roundhouse_rounds::Keep;
-use roundhouse_store::DiskScratch;
 use roundhouse_store::checkpoint::{self, Draft};
+use roundhouse_store::{DiskScratch, Results};
 use tokio::time::{Instant, sleep};
 
 use crate::cell::{RunningCell, State};
@@ -30,8 +31,24 @@ const SLICE_EVERY: Duration = Duration::from_millis(5);
 const SLICES_MAX: usize = 16;
 /// For so long a slice that is due waits on its thread for a step to end. Any other looks again after so long.
 const PATIENCE: Duration = Duration::from_millis(2);
+/// A disk is short if it could not take a cell's memory, and its view so many times.
+const SPARE_VIEW_COUNT: u64 = 4;
 
 impl RunningCell<'_> {
+    /// What the cell needs to be frozen, unless the disk is short.
+    ///
+    /// A spill takes space, and so does a merge of runs that a checkpoint still holds. On a short disk one thing is done after another.
+    async fn keep(&self) -> Option<Keep> {
+        let (disk, mut results) = (self.shared.disk(), self.handle.results.subscribe());
+        let view_bytes = results.borrow().as_ref().map_or(0, Results::len_bytes);
+        let spare_bytes = self.handle.cell_bytes.load(Ordering::Relaxed) + SPARE_VIEW_COUNT * view_bytes;
+        if disk.space().is_none_or(|space| space.usable_bytes() >= spare_bytes) {
+            return Some(Keep { purse: self.shared.purse.clone(), scratch: Arc::new(DiskScratch::new(disk)) });
+        }
+        let _ = results.wait_for(|results| results.as_ref().and_then(Results::chore).is_none()).await;
+        None
+    }
+
     /// Begins a checkpoint of the cell as it is now, and has that finished beside the next jobs. A failure is mended by [`checkpoints::keep`].
     pub(crate) async fn write_checkpoint(&self, job: Job) {
         let which = Holding { measure: self.handle.measure, cell: self.id, batch: job.batch };
@@ -48,7 +65,7 @@ impl RunningCell<'_> {
         let is_lone = self.shared.with_placement(which.measure, |it| it.checkpoint_replicas[self.id.index()].len() < 2);
         let whole_for = self.shared.sizes_to_save_whole(which.measure);
         let saving = self.handle.saving.clone().lock_owned().await;
-        let keep = Keep { purse: self.shared.purse.clone(), scratch: Arc::new(DiskScratch::new(self.shared.disk())) };
+        let keep = self.keep().await;
         let save = move |State { cell, history, lineage, prover, .. }: &mut State| {
             lineage.number = lineage.number.wrapping_add(job.checkpoint.is_some().into());
             let unsaved = checkpoint::unsaved(&mut **cell, history);
@@ -59,7 +76,7 @@ impl RunningCell<'_> {
                 .and_then(|(batch, _)| files.period_max_after(Holding { batch, ..which }, unsaved, files_max));
             let begin = |write_lock: checkpoints::WriteLock| {
                 let draft =
-                    Draft::begin_with(Some(&keep), write_lock.create()?, which, &mut **cell, history, *lineage)?;
+                    Draft::begin_with(keep.as_ref(), write_lock.create()?, which, &mut **cell, history, *lineage)?;
                 Ok((write_lock, draft.with_prices(prover.kept()), checkpoint::freezable_bytes(&mut **cell)))
             };
             let written = files.write_lock(which).map(begin).transpose();
