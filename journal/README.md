@@ -127,6 +127,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [silent-gateways](silent-gateways.md) | why a lost zone stopped a client for seconds, and what is left when all replicas of a cell are cut off |
 | [half-dead-workers](half-dead-workers.md) | how a worker finds that its disk hangs or its link loses packets |
 | [disk-room](disk-room.md) | each disk's peak from measured sizes, and writes, moves and checkpoints that follow it |
+| [saving-in-slices](saving-in-slices.md) | a cell is frozen in a millisecond and written in slices, and large merges of its view leave the job |
 
 | faults of the log | |
 |---|---|

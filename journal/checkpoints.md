@@ -16,7 +16,7 @@ write the same bytes.
 | **Write the view later** | Chosen (8858b78). Its runs never change, so it is merged when the node's turn to sync comes, while the cell goes on. |
 | **Leave out the leading zeros and absent values of a version** | Chosen (8858b78): 20 bytes for 34. |
 | Only one twin writes, and the other fetches | Not built. If the writer dies before it has synced, its twin must replay from the last checkpoint with nobody to stand in. |
-| Write the cell later too, from a copy or a forked process | Not built: no room for the pages that the next jobs change. |
+| Write the cell later too, from a copy or a forked process | Not built: no room for the pages that the next jobs change. It was [later built](saving-in-slices.md), slot by slot. |
 | Write only what changed | Not built. The updates between two checkpoints touch nearly every page. It was [later built](increments.md), vertex by vertex. |
 
 ## The smaller versions were slower at first
