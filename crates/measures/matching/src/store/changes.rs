@@ -341,7 +341,7 @@ impl<T: Word + Default> Tracked<T> {
     #[inline]
     pub fn prefetch_to_edit(&self, at: u32) {
         self.prefetch(at);
-        crate::prefetch::prefetch_index(self.changes.0.words(), at as usize / 64);
+        crate::prefetch::prefetch_index(self.changes.marks.words(), at as usize / 64);
     }
 
     #[inline]
