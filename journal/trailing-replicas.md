@@ -4,7 +4,7 @@
 
 **Problem.** At 2 billion edges, sound machines lost all their cells eight times, for being about a third slower. No result had waited for them, and the others then had more to do.
 
-**Cause,** by reading and by a test with pretended workers. Batches were spaced out only while a replica was over 1.5 s behind. So a slower one hovered at that mark, gained nothing, and was judged for it.
+**Cause,** by reading. Batches were spaced out only while a replica was over 1.5 s behind. So a slower one hovered at that mark, gained nothing, and was judged for it.
 Until then it trailed unhelped, and results would have waited for all of that after a fault.
 
 | option | |

@@ -225,7 +225,8 @@ async fn download(
         let other_offer = async {
             sleep(STALL + 4 * shared.round_delay).await;
             let is_pending = || shared.with_placement(which.measure, |part| part.pending == Some(which.batch));
-            let is_head_start = shared.cell_handle(which.measure, which.cell).is_some_and(|it| it.start == which.batch) && is_pending();
+            let is_head_start =
+                shared.cell_handle(which.measure, which.cell).is_some_and(|it| it.start == which.batch) && is_pending();
             is_head_start || Pin::new(&mut *other_offers).peek().await.is_some()
         };
         let next = tokio::select! {
@@ -304,6 +305,7 @@ mod tests {
             kinds,
             round_delay: Duration::ZERO,
             mail_bytes: 0,
+            frozen_bytes: 0,
             neighbour_count: 1,
             is_crowded: false,
             checkpoint_files_max: usize::MAX,
@@ -333,28 +335,7 @@ mod tests {
         world.start(source, |host| host.serve(serve));
         world.start(wiped, drop);
         world.run(wiped, |host| async move {
-<<<<<<< HEAD
             let shared = &worker(host);
-=======
-            let (log, kinds) = (LogClient::start(host.clone(), vec![source]), Default::default());
-            let (placement, is_at_rest) = (watch::channel(None).1, watch::channel(false).1);
-            let shared = &Shared::new(Parts {
-                host,
-                log,
-                placement,
-                is_at_rest,
-                kinds,
-                round_delay: Duration::ZERO,
-                mail_bytes: 0,
-                frozen_bytes: 0,
-                neighbour_count: 1,
-                is_crowded: false,
-                checkpoint_files_max: usize::MAX,
-                recovery: 0,
-                is_in_step: watch::channel(true).1,
-            });
-            shared.checkpoint_files.find_existing(1).unwrap();
->>>>>>> main
             let which = |number| Holding { measure: LayoutId(number), cell: CellId(0), batch: Batch(1) };
             let fetch = |number| async move { from_any(shared, which(number), &[source]).await.is_some() };
             futures::future::join_all((0..50).map(fetch)).await
