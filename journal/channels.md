@@ -43,6 +43,29 @@ Six nodes of 4 GiB and four cores, on one machine of 32 cores at a load average 
 Two further runs between those, with channels and [racing replicas](first-replica.md), had 111; 180 and 89; 174, receipts of 16; 61 and 13; 39, and lookups of 15; 57 and 13; 39. So the machine's noise is as large as the gain in the median, and only the tails show it.
 The CPU goes with the number of results, which was a quarter to nine tenths higher. Of it, the main loop had 18%, the gateway's 17 and the cells' 6.
 
+With `--fault wipe --victim worker`, in one run each, the p99 of a receipt fell from 128 to 34 ms, and that of a lookup from 98 to 30. Those cells take 30 MB, so this is not the rebuild that was the problem.
+
+These are release builds on 32 cores that ran nothing else, in turn, three runs each. The later one also has racing replicas.
+
+    roundhouse bench planted --weighted --uneven --edges 30M --nodes 6 --memory 8GiB --up-arg=--zones=3 --rate 500k --claims --claim-tick 400ms \
+        --readers 10000 --duration 15s --settle 5s --quality-samples 0 --seed 73
+
+| | 34821be4 | 2678bfea |
+|---|---|---|
+| freshness p50, ms | 57; 57; 62 | 54; 55; 56 |
+| freshness p99 | 305; 222; 310 | 183; 197; 302 |
+| a receipt's p50 | 10.3; 11.1; 13.7 | 9.0; 9.2; 9.5 |
+| its p99 | 188; 119; 213 | 134; 149; 248 |
+| a lookup's p50 | 10.1; 10.5; 12.8 | 8.4; 8.3; 8.4 |
+| its p99 | 87; 95; 110 | 69; 97; 93 |
+| results | 328; 340; 324 | 361; 354; 349 |
+| CPU-s a million updates | 27.4; 29.2; 29.2 | 32.5; 31.6; 31.9 |
+| the median share of the bound | 0.951; 0.951; 0.952 | 0.955; 0.955; 0.955 |
+| churn a second, % | 15.8; 16.0; 15.4 | 16.5; 16.3; 16.0 |
+
+**So on calm cores the gain is small, and the worst run is no better.** A result takes 4% more CPU, and there are 7% more of them. What holds up receipts and lookups for 100 to 300 ms in both was not found.
+We suspected the look at the heap every 2 s, which takes the allocator's locks. But the cells' waits at 2 billion edges have no such period.
+
 **It costs** six threads, three of which only stand by, and up to three further connections for each pair of large nodes. The side channels have a second quota for frames, so that their backlog never costs the log one.
 That and the messages that wait between loops can take 29 MiB on a node of 2 GiB, and 69 on the largest. It comes out of the sixteenth that the budget keeps back.
 
