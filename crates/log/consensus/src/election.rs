@@ -7,17 +7,21 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use futures::future::join_all;
 use roundhouse_model::Coin;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::copy::LocalCopy;
+use crate::messages::Ping;
 use crate::node::Node;
 use crate::raft::apply::Raft;
-use crate::timing::{ABSTENTION, CAMPAIGN_PAUSE, DEFERENCE, LOYALTY, PATIENCE, RELUCTANCE};
+use crate::timing::{ABSTENTION, CALL_TIMEOUT, CAMPAIGN_PAUSE, DEFERENCE, LOYALTY, PATIENCE, RELUCTANCE};
 
 const DOUBLINGS_MAX: u64 = 3;
 /// For a moment after a leader has been [given up](crate::loyalty), the pauses before campaigns are this many times shorter.
 const HASTE: u32 = 4;
+/// No election takes this long while a majority is in touch.
+const OUTAGE: Duration = Duration::from_secs(2);
 
 /// Campaigns whenever no leader has been heard for too long, until openraft stops.
 pub(crate) async fn campaign_when_due(node: &Node, copy: &LocalCopy, raft: &Raft) {
@@ -59,10 +63,25 @@ pub(crate) async fn campaign_when_due(node: &Node, copy: &LocalCopy, raft: &Raft
                 _ => break,
             }
         }
+        if is_standby && !has_deferred(node).await {
+            continue;
+        }
         if raft.trigger().elect(true).await.is_err() {
             return;
         }
     }
+}
+
+/// Whether a standby has let the log nodes go first. After an outage all timers are due, so that counts from when they answer again.
+async fn has_deferred(node: &Node) -> bool {
+    let is_outage = || node.contacts.lock().leader_heard_at().is_some_and(|at| at.elapsed() >= OUTAGE);
+    if !is_outage() {
+        return true;
+    }
+    let others = Vec::from_iter(node.status.borrow().voters.iter().copied().filter(|&it| it != node.host.id()));
+    let answers = join_all(others.iter().map(|&voter| node.host.call(voter, &Ping, CALL_TIMEOUT))).await;
+    sleep(2 * DEFERENCE).await;
+    is_outage() && (others.is_empty() || answers.contains(&Ok(true)))
 }
 
 fn draw(coin: Coin, item: u64, range: Range<Duration>) -> Duration {

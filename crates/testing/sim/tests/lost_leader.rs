@@ -42,3 +42,17 @@ fn a_silent_leader_delays_a_result_by_seven_tenths_of_a_second() {
     let longest = [3, 5, 12].map(|node_count| waits(node_count, |world, node| world.set_paused(node, true))[11]);
     assert!(longest.iter().all(|&it| it <= Duration::from_millis(700)), "{longest:?}");
 }
+
+#[test]
+fn a_log_node_leads_after_an_outage_and_not_a_standby() {
+    side_by_side(0..24, |seed| {
+        let mut sim = Simulation::start(&Cluster::of_size(5), seed);
+        sim.await_health();
+        let (log_nodes, nodes) = (sim.machines.log_nodes(), sim.machines.nodes());
+        sim.machines.world.partition(&log_nodes, &nodes);
+        sim.run_for(Duration::from_millis(4_000 + 41 * seed));
+        sim.machines.world.heal();
+        sim.run_for(Duration::from_secs(2));
+        assert!(log_nodes.contains(&sim.await_health().leader.unwrap()));
+    });
+}
