@@ -21,7 +21,7 @@ So the gap is a third of its checkpoint's age. The limit is the load, as long as
 
 ## Measured
 
-Single runs on a shared machine at a load average of 50 to 110. All answers were right. The new programs had debug assertions, and the last two rows also have that day's changes to the auction and the event loops.
+Single runs on a shared machine at a load average of 50 or more. All answers were right. The new programs had debug assertions, and the rows with all changes also have that day's changes to the auction and the event loops.
 
 | the three or four overlaps' gaps, s | before | after |
 |---|---|---|
@@ -29,6 +29,9 @@ Single runs on a shared machine at a load average of 50 to 110. All answers were
 | the same with a third replica | | 1.6, 3.0, 1.9, 6.7 |
 | 20M edges at 200,000 a second, with all, and files in memory | 2.6, 0.7, 3.0 | 0.51, 0.50, 0.53 |
 | 50M edges, with all, and files in memory | | 0.69, 0.59, **3.2** |
+| the same, at a load average of 140 | | **2.6, 2.2, 2.3** |
+| 30M edges of `dense` on four nodes, at 300,000 a second and that load | | 0.50, 0.50, 0.50 |
+| 30M weighted edges on three nodes, likewise | | **2.7, 1.5, 1.1** |
 
 The half second is the client's own wait for a paused gateway, or an election. In the 3.2 s, the only node with a cell's pending checkpoint paused while that was fetched. A head start is now given up for that.
 
@@ -42,5 +45,6 @@ The fourth replica takes a third more disk for checkpoints, and a second fetch o
 
 ## What stands in the way
 
+On busy cores a returning node needs 1.5 s to fetch and load its cells, and then lacks 3 to 4 s of jobs, which it replays hardly faster than they ran. So the target of 1 s is met only with cores to spare.
 A checkpoint takes 1 to 2 s to become stable with files in memory, but 5 s while a node that has just returned still fetches its chains one by one, and over 10 s on a disk that others keep busy.
 Two nodes that are away at once still stop results, and with four voters also the log.

@@ -34,3 +34,7 @@ A follower now wakes ten more times a second. What is left after a kill is mostl
 
 In one load of 2 billion edges the lead moved 14 times, each time to a node that seemed nearer. The leader's links were full, so whoever led seemed far. A leader that a survey has chosen now stays for 15 minutes, unless it is frail.
 Remembering each link's best time would have hidden a real change of distance. This was tested only in the simulation.
+
+## A standby after an outage
+
+When a partition healed, all timers were due, and a standby won now and then although it should defer. After 2 s without a leader it now pings first, and gives the log nodes 0.3 s from their answers.
