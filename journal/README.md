@@ -52,6 +52,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [ticks](ticks.md) | lists and groups of claims, `decline`, open edges, and why a load has no pair |
 | [conditions](conditions.md) | how a renewal and `if_unclaimed` are judged at their place in the log, and how a read tells an offer from a booking |
 | [scaling](scaling.md) | an auction with shrinking steps beside the exact solver's searches, and when each has its turn |
+| [auction-short-jobs](auction-short-jobs.md) | skimming hubs, capping a large cell's effort, and work that a wide graph does not need |
 
 | betweenness | |
 |---|---|
@@ -107,6 +108,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [polishing](polishing.md) | a pause before the jobs that can gain under a thousandth, and what it costs new loads |
 | [channels](channels.md) | a large node's four event loops, each with connections of its own |
 | [first-replica](first-replica.md) | on large nodes a replica stands in within milliseconds, and the slower one then sends nothing |
+| [auction-misses](auction-misses.md) | hints for the second-level cache, long stretches of lookups, and laps that skip empty lines |
 
 | faults of workers | |
 |---|---|

@@ -67,3 +67,11 @@ On large nodes the claims **miss** theirs, but they took 1.1 to 1.7 s beside fou
 
 Held requests still race when room comes free. All go into the log, and those that lose get 429 at once. With four writers on small nodes that was half of the requests.
 To let losers go one at a time was not built, as the room was used all the same.
+
+## Storms on a slow network
+
+At 150 ms a round, two thirds of a calm job are travel. The window took that for work, and so held only twice a calm job's updates. A storm of 400,000 did not fit beside the stream, which then waited a further job.
+Worse, one long job, as at a checkpoint, cut the window to less than that job's own updates, just when most were waiting. On a busy machine receipts then took 6 s, while no job took over 2.3.
+
+So a job that ends in time now counts without its travel, which doubles the window there, and a window falls to a job's own updates only after two long jobs in a row. On a fast network only the second rule matters.
+It lets one more long job through when the cells have really become slower. The tests in `intake.rs` show both. Their gain on real nodes was not measured apart.

@@ -51,6 +51,7 @@ suite! { auction, Stream, false:
     mod moves;
     mod costs;
     mod refinement;
+    mod short_jobs;
     mod filter;
     #[cfg(feature = "planted-bugs")] mod planted;
     #[cfg(feature = "planted-bugs")] mod bids_planted;

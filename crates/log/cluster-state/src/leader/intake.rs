@@ -7,6 +7,7 @@
 //! This only delays requests that the cluster state would take, so the leader decides it without the log. See journal/intake.md.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use roundhouse_model::LayoutId;
 use roundhouse_protocol::{Finished, Request};
@@ -49,12 +50,14 @@ pub enum Passage {
     Crowded,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Gate {
     /// The windows for the two [`JOB_MS`]. A job's time is not in proportion to its updates, so each is learned by itself.
     windows: [u64; 2],
     /// What the latest job has spent on waiting for messages.
     travel_ms: u64,
+    /// What the job before it has taken in all.
+    last_busy_ms: u64,
     /// When the graph was last sent a claim.
     claimed_ms: Option<u64>,
     /// The bulk writes that are waiting or on their way into the log, by their numbers.
@@ -152,16 +155,10 @@ impl Intake {
         let gate = self.gate(state, measure, CELL_FIRST_WINDOW);
         gate.travel_ms = travel_ms;
         for pace in [FOR_CLAIMS, USUAL] {
-            let (job_ms, window) = (gate.job_ms(pace), &mut gate.windows[pace]);
             let most = least.max(DIAGONAL_WINDOW_MAX[pace] * u64::from(grid.diagonal_count()));
-            let fitting = updates * job_ms / busy_ms;
-            // A small job is mostly overhead, so it can show only that more would fit. Each job moves a window half of the way.
-            if fitting > *window {
-                *window = window.midpoint(fitting).min(most);
-            } else if busy_ms > job_ms && updates > least {
-                *window = updates.min(*window).midpoint(fitting).max(least);
-            }
+            gate.learn(pace, updates, busy_ms, least..=most);
         }
+        gate.last_busy_ms = busy_ms;
     }
 
     fn gate(&mut self, state: &ClusterState, measure: LayoutId, cell_window: u64) -> &mut Gate {
@@ -170,10 +167,7 @@ impl Intake {
         }
         self.gates.entry(measure).or_insert_with(|| Gate {
             windows: [cell_window * state.layout_state(measure).policy.grid.cell_count() as u64; 2],
-            travel_ms: 0,
-            claimed_ms: None,
-            line: BTreeMap::new(),
-            promised_updates: 0,
+            ..Gate::default()
         })
     }
 }
@@ -181,6 +175,22 @@ impl Intake {
 impl Gate {
     fn job_ms(&self, pace: usize) -> u64 {
         JOB_MS[pace].max(JOB_PER_TRAVEL * self.travel_ms)
+    }
+
+    /// Moves a window half of the way to what would fit a job, by one that has taken `busy_ms` for so many `updates`.
+    fn learn(&mut self, pace: usize, updates: u64, busy_ms: u64, range: RangeInclusive<u64>) {
+        let (job_ms, window) = (self.job_ms(pace), &mut self.windows[pace]);
+        // More updates do not make messages travel longer. So a calm stream on a slow network leaves room for a storm.
+        let fixed_ms = if busy_ms < job_ms { self.travel_ms.min(busy_ms * 3 / 4) } else { 0 };
+        let fitting = updates * (job_ms - fixed_ms) / (busy_ms - fixed_ms);
+        // A small job is mostly overhead, so it can show only that more would fit.
+        if fitting > *window {
+            *window = window.midpoint(fitting).min(*range.end());
+        } else if busy_ms > job_ms && updates > *range.start() {
+            // One long job may have met a checkpoint or a storm. The next must take all that has come meanwhile, or that waits for two.
+            let from = if self.last_busy_ms > job_ms { updates.min(*window) } else { *window };
+            *window = from.midpoint(fitting).max(*range.start());
+        }
     }
 
     /// How many updates the open batch may have.
@@ -212,4 +222,32 @@ fn running_updates(state: &ClusterState, measure: LayoutId) -> u64 {
     let (graph, layout_state) = (state.graph(measure), state.layout_state(measure));
     let saved = layout_state.in_flight.front().map(|it| layout_state.saved_through(graph, it.job.batch));
     saved.map_or(0, |saved| saved.updates.saturating_sub(graph.published.updates))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The usual window after some jobs at 150 ms a round, each with its thousands of updates and its milliseconds.
+    fn window_after(jobs: &[(u64, u64)]) -> u64 {
+        let mut gate = Gate { windows: [200_000; 2], travel_ms: 300, ..Gate::default() };
+        for &(thousands, busy_ms) in jobs {
+            gate.learn(USUAL, 1000 * thousands, busy_ms, 200_000..=3_000_000);
+            gate.last_busy_ms = busy_ms;
+        }
+        gate.windows[USUAL]
+    }
+
+    const CALM: [(u64, u64); 10] = [(225, 450); 10];
+
+    #[test]
+    fn a_calm_stream_on_a_slow_network_leaves_room_for_a_storm_in_the_same_job() {
+        assert!((225_000 + 500_000..1_000_000).contains(&window_after(&CALM)));
+    }
+
+    #[test]
+    fn one_long_job_does_not_hold_the_stream_up_and_two_do() {
+        let after = |count| window_after(&[&CALM[..], &[(225, 1000); 2][..count]].concat());
+        assert!(after(1) >= 500_000 && after(2) <= 225_000, "{:?}", [after(1), after(2)]);
+    }
 }

@@ -58,7 +58,7 @@ impl<W: Weight> Market<W> {
         let (mut best, carriers) = (Best { edges: SmallVec::new(), rest: 0 }, &self.sides[Side::Right]);
         let is_spared = |carrier| carriers.queues.pinned.has(carrier) && !carriers.record(carrier).is(Flag::Fleet);
         let fetch = |carrier| carriers.prefetch_record(carrier);
-        self.sides[Side::Left].adjacency.links(load).walk(fetch, |link| {
+        self.choices_of(Side::Left, load, rules.coin).walk(fetch, |link| {
             if let Some((worth, rank)) = self.appraise(load, link, rules, 0)
                 && !is_spared(link.neighbour())
             {

@@ -65,6 +65,7 @@ impl<W: Weight> Market<W> {
     /// The same, with a raise of so much at `least`.
     pub fn cover_edges_from(&mut self, side: Side, slot: Slot, least: u64) -> Option<Link<W>> {
         let (record, mut most, mut neediest) = (self.sides[side].record(slot), least, Link::default());
+        let ample = self.is_skimmed(side, slot).then(|| self.ample_raise(side, slot));
         let (near, far) = side.split(&mut self.sides);
         near.queues.raised.clear(slot);
         if record.is(Flag::Booked) {
@@ -72,7 +73,9 @@ impl<W: Weight> Market<W> {
         }
         let (links, scale) = (near.adjacency.links(slot), self.method.scale);
         let lack = |link: Link<W>, other| uncovered(link.weight(), other, scale).saturating_sub(record.ask());
-        if record.is(Flag::Fleet) {
+        if let Some(ample) = ample {
+            most = most.max(ample);
+        } else if record.is(Flag::Fleet) {
             links.for_each(|link| {
                 let other = far.record(link.neighbour());
                 if let raise @ 1.. = lack(link, other).saturating_sub(most) {
@@ -92,7 +95,10 @@ impl<W: Weight> Market<W> {
         if Money::at_least(most) != { record.raise } {
             near.edit(slot, |record| record.raise = Money::at_least(most));
         }
-        (most > 0).then_some(neediest).inspect(|_| near.queues.raised.set(slot)).filter(|_| !record.is(Flag::Fleet))
+        (most > 0)
+            .then_some(neediest)
+            .inspect(|_| near.queues.raised.set(slot))
+            .filter(|_| !record.is(Flag::Fleet) && ample.is_none())
     }
 
     /// The raise of a carrier that costs the bound less than the raises of its loads, which it makes needless.
@@ -162,7 +168,8 @@ impl<W: Weight> Market<W> {
                 && let Some(slot) = self.sides[side].queues.raised.next(&mut lap)
             {
                 self.fetch_from(side, &self.sides[side].queues.raised, slot, Reach::Neighbours, &mut fetched);
-                left = left.saturating_sub(4 + self.sides[side].adjacency.degree(slot));
+                let looks = if self.is_skimmed(side, slot) { 0 } else { self.sides[side].adjacency.degree(slot) };
+                left = left.saturating_sub(4 + looks);
                 let neediest = self.cover_edges(side, slot);
                 self.attend_link(side, slot, neediest);
             }

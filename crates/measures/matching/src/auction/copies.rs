@@ -2,13 +2,14 @@
 
 use super::market::Market;
 use super::messages::{Answer, answers};
+use super::ration::keeps_jobs_short;
 use super::walks::{Fetched, Reach};
 use crate::homes::{Pending, is_needed};
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::messages::{LEAVES, USAGES};
 use crate::money::Money;
-use crate::store::{Flag, Slot};
+use crate::store::{Flag, Slot, Vertices};
 use crate::weight::Weight;
 
 impl<W: Weight> Market<W> {
@@ -150,8 +151,17 @@ impl<W: Weight> Market<W> {
         }
         match is_thorough {
             true if self.sides.iter().any(|side| side.vacancies() > 0) => self.compact(false),
+            _ if keeps_jobs_short() && self.would_compact_in_vain(inserted) => {}
             _ => self.compact_if_sparse(inserted, false),
         }
+    }
+
+    /// Whether the gaps are so few that a job like this one, which has `inserted` so many edges, would fill them again. Or else
+    /// whether far more are about to come, as when a hub has left.
+    fn would_compact_in_vain(&self, inserted: u64) -> bool {
+        let sum = |count: fn(&Vertices<W>) -> u64| self.sides.iter().map(count).sum::<u64>();
+        let (gaps, slots) = (sum(Vertices::vacancies), sum(|side| side.ids.slots().into()));
+        gaps <= (4 * inserted).min(slots / 128) || sum(|side| side.queues.idle.count()) > (gaps / 4).max(slots / 64)
     }
 
     /// Whether an idle record can go now. One that is needed again leaves the queue.

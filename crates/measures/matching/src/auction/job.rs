@@ -20,8 +20,9 @@ use roundhouse_model::{Round, Since};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
+use super::hubs;
 use super::proof::{Basis, bounds};
-use super::ration::{Ration, effort};
+use super::ration::{Ration, effort, effort_max, jobs_per_try, keeps_jobs_short};
 use super::refinement::Refinement;
 use super::rules::Mode;
 use super::scale::{Heat, Scale};
@@ -310,6 +311,13 @@ impl Job {
             self.shown = (counts.untold == 0).then_some(sums.pairs);
         }
         takes
+    }
+
+    /// See [`hubs`].
+    pub fn skims_hubs(&self, measure: &Matching, carried: &Carried) -> bool {
+        let is_usual = measure.batching == Batching::Stream && self.mode == Mode::Open && self.haste == 0;
+        let has_better_to_do = !carried.is_quiet() || carried.gap > carried.pairs.weight / hubs::WEIGHT_SHARE * 2;
+        is_usual && !self.lacks_proof && has_better_to_do && keeps_jobs_short()
     }
 
     /// Whether a graph is being gathered that needs all of the working memory, so that nothing else may be sent.
@@ -646,6 +654,8 @@ impl Job {
         let is_wide = |gap| gap > pairs.weight / WIDE_GAP_SHARE;
         // Nor do they see anything of a long chain of evictions before its end.
         let is_searching = counts.work > 0 && is_wide(gap);
+        let cells = measure.setup.grid.cell_count();
+        let [cell_items, cell_updates] = [totals.items(), counts.updates].map(|count| count / cells as u64);
         let idle_jobs = match has_progress {
             _ if (gap == 0 && counts.updates == 0) || self.purpose == Purpose::Pass => IDLE_JOBS_MAX,
             _ if self.has_solution => IDLE_JOBS_MAX,
@@ -655,7 +665,7 @@ impl Job {
             }
             // A wide gap may hide work that the review of raises has not come to yet.
             _ if counts.work == 0 && (gap <= pairs.weight / 32 || quiet_jobs > 8) => IDLE_JOBS_MAX,
-            _ => carried.idle_jobs + 1,
+            _ => carried.idle_jobs + u32::from(quiet_jobs.is_multiple_of(jobs_per_try(cell_items, quiet_jobs))),
         };
         // Lists of work outlive the job, so the memory that they were sized for is kept until they are done.
         let items_max = carried.items + self.inserted * measure.setup.grid.cell_count() as u64;
@@ -677,7 +687,6 @@ impl Job {
             self.purpose == Purpose::Pass && passes_left == 0 && quiet_jobs < HOT_JOBS_MAX && is_wide(unexplained);
         let (idle_jobs, quiet_jobs) = if has_stalled { (0, SECOND_LOOK_JOB) } else { (idle_jobs, quiet_jobs) };
         let is_rough = (self.selection.is_some() && passes_left > 0) || matches!(self.purpose, Purpose::Trading(_));
-        let cells = measure.setup.grid.cell_count();
         let is_thrifty =
             !W::IS_STORED && (quiet_jobs < RATIONED_JOBS || Ration::holds_at_rest(pairs.count, gap, cells));
         let has_prices = match self.basis {
@@ -692,8 +701,9 @@ impl Job {
         let changes = [counts.updates, totals.items().saturating_sub(carried.items)];
         let refinement =
             if may_refine { carried.refinement.after(pairs, gap, changes, cells as u64) } else { Default::default() };
-        let usual = effort(totals.items() / cells as u64, counts.updates / cells as u64, quiet_jobs);
+        let usual = effort(cell_items, cell_updates, quiet_jobs);
         let effort = if counts.updates > 0 { refinement.of_effort(usual, pairs.weight, gap) } else { usual };
+        let effort = effort.min(effort_max(cell_items, cell_updates, quiet_jobs));
         let is_same = counts.updates == 0 && pairs.digest == carried.pairs.digest;
         *carried = Carried {
             is_steady: if self.has_solution { self.is_steady } else { carried.is_steady && is_same },

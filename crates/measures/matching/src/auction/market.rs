@@ -40,6 +40,9 @@ pub struct Auction {
     pub has_cut_capacity: bool,
     /// Whether searches were rationed in the last exchange.
     pub is_rationed: bool,
+    /// See [`hubs`](super::hubs). It never holds between two jobs.
+    #[serde(skip)]
+    pub skims_hubs: bool,
 }
 
 /// What updates put in the queues.

@@ -45,6 +45,7 @@
 //!   A large graph that is near its bound takes finer steps, which tighten that (`refinement`).
 //! - **Steady.** Readers see the auction's pairs only if the batch has changed something, or the weight has risen (`publish`).
 //! - **Thrifty.** Long searches take turns, so that jobs stay short, and near the bound churn follows the updates (`ration`).
+//!   A stream's jobs look at only a few of a hub's edges (`hubs`).
 //! - **Bounded.** Everything that is sent has a quota, and every queue is one bit a vertex.
 //! - **Repeatable.** Every choice is a hash of the seed, the batch and the item.
 
@@ -59,6 +60,7 @@ mod early;
 mod fill;
 mod fleets;
 mod hidden;
+mod hubs;
 mod job;
 mod judge;
 mod market;

@@ -126,7 +126,7 @@ impl<W: Weight> Market<W> {
         };
         let (mut best, mut guess) = ((0, 0, 0, taken), 0);
         let fetch = |carrier| carriers.prefetch_record(carrier);
-        loads.adjacency.links(load).walk(fetch, |link| {
+        self.choices_of(Side::Left, load, rules.coin).walk(fetch, |link| {
             let carrier = carriers.record(link.neighbour());
             if let Some((worth, rank)) = self.appraise(load, link, rules, best.0) {
                 best = best.max((rank, worth, link.weight(), if carrier.is(Flag::Full) { taken } else { OPEN }));
@@ -185,9 +185,9 @@ impl<W: Weight> Market<W> {
 
     /// Up to `most` loads of this cell that would pay most for a place of `carrier`, the keenest first.
     pub fn suitors(&self, carrier: Slot, most: usize, rules: &Rules) -> Vec<Suitor> {
-        let ([loads, carriers], mut keenest) = (&self.sides, Shortlist::new(most));
+        let (loads, mut keenest) = (&self.sides[Side::Left], Shortlist::new(most));
         let (fetch, rules, mut least) = (|load| self.fetch_suitor(load), *rules, 1);
-        carriers.adjacency.links(carrier).walk(fetch, |link| {
+        self.choices_of(Side::Right, carrier, rules.coin).walk(fetch, |link| {
             let (slot, weight, load) = (link.neighbour(), link.weight(), loads.record(link.neighbour()));
             // It must gain something by coming, or among equal loads none would.
             let pays = rules.scale.value(weight).saturating_sub(load.ask() + rules.step(weight) / 2);

@@ -4,6 +4,7 @@
 //! does not fit waits in a queue of one bit a vertex. An inbox then has at most a fixed share of the working memory. An outbox has as much,
 //! since broadcasts are copied for every peer that also gets something of its own, and the judging of bids ends before the outbox is filled.
 
+use super::ration::keeps_jobs_short;
 use super::totals::Totals;
 use crate::layout::{Layout, Side};
 use crate::mail::Outbox;
@@ -54,6 +55,18 @@ impl Quotas {
     /// So many `percent` of the allowance.
     pub fn share(&self, side: Side, percent: usize) -> usize {
         self.allowance[side] * percent / 100
+    }
+
+    /// The bytes of the joins to one home, in a step that has sent it `answer_bytes`.
+    ///
+    /// Joins that a job's first step has no room for cost it two more exchanges, as when a hub arrives. So if it `is_first`,
+    /// they also have the room of the answers, and the next step's answers have theirs.
+    pub fn joins(&self, side: Side, is_first: bool, answer_bytes: usize) -> usize {
+        match keeps_jobs_short() {
+            true if is_first => self.share(side, 32),
+            true => self.share(side, 34).saturating_sub(answer_bytes).min(self.share(side, 15)),
+            false => self.share(side, 15),
+        }
     }
 
     /// What is left of it.

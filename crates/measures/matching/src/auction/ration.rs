@@ -6,6 +6,7 @@
 //!
 //! With or without weights, a large cell has more searches than a short job has time for. Its *effort* caps them, as updates wait meanwhile.
 
+use roundhouse_model::FormatVersion;
 use serde::{Deserialize, Serialize};
 
 use super::market::{Market, PATIENT_AGE};
@@ -31,12 +32,47 @@ const EFFORT_MIN: u64 = 1024;
 const CACHED_ITEMS_MAX: u64 = 12_000_000;
 const SLOWDOWN_MAX: u64 = 4;
 
+/// A cell of more items has less than [`EFFORT_MIN`] for a job, beside what its updates earn.
+const BRIEF_ITEMS: u64 = 6_000_000;
+/// In a rest it has so many times as much, as only the next update waits for it.
+const REST_FACTOR: u64 = 8;
+/// So many jobs that have only that may count as one. See [`jobs_per_try`].
+const JOBS_PER_TRY_MAX: u64 = 8;
+/// With fewer edges than this for each pair, falls of prices are passed on from edge to edge. See [`Market::is_narrow`].
+const NARROW_EDGES_PER_PAIR: u64 = 6;
+
+/// Whether jobs are kept short by the rules of journal/auction-short-jobs.md.
+pub fn keeps_jobs_short() -> bool {
+    FormatVersion::in_use() >= FormatVersion(18)
+}
+
 /// How many pairs a cell's searches should undo in one job, and how many vertices with pairs it may call in one step.
 ///
 /// It grows with the cell's `updates`, and with the `quiet_jobs` since the last one. It shrinks with the cell's `items`.
 pub fn effort(items: u64, updates: u64, quiet_jobs: u32) -> u64 {
     let usual = EFFORT_MIN * (4 + u64::from(quiet_jobs)) / 4 + updates / 4;
     usual * CACHED_ITEMS_MAX / items.clamp(CACHED_ITEMS_MAX, SLOWDOWN_MAX * CACHED_ITEMS_MAX)
+}
+
+/// The most effort that keeps a job of such a cell short. What one job is spared, the next can do the sooner.
+pub fn effort_max(items: u64, updates: u64, quiet_jobs: u32) -> u64 {
+    let fixed = EFFORT_MIN * BRIEF_ITEMS / items.clamp(1, 2 * SLOWDOWN_MAX * BRIEF_ITEMS);
+    let for_updates = effort(items, updates, 0) - effort(items, 0, 0);
+    match updates {
+        _ if !keeps_jobs_short() => u64::MAX,
+        0 => fixed * (4 + u64::from(quiet_jobs)).min(4 * REST_FACTOR) / 4,
+        _ => fixed + for_updates,
+    }
+}
+
+/// How many jobs of a rest do the work of one that [`effort_max`] does not hold back. A grid gives up after so much work in vain.
+pub fn jobs_per_try(items: u64, quiet_jobs: u32) -> u32 {
+    (effort(items, 0, quiet_jobs) / effort_max(items, 0, quiet_jobs)).clamp(1, JOBS_PER_TRY_MAX) as u32
+}
+
+/// Whether a stream's jobs should sweep a graph that has so many `edges` and `pairs`.
+pub fn needs_sweeps<W: Weight>(edges: u64, pairs: u64) -> bool {
+    W::IS_STORED || edges >= NARROW_EDGES_PER_PAIR * pairs || !keeps_jobs_short()
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -98,5 +134,29 @@ impl<W: Weight> Market<W> {
                 most -= 1;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn granted(items: u64, updates: u64, quiet_jobs: u32) -> u64 {
+        effort(items, updates, quiet_jobs).min(effort_max(items, updates, quiet_jobs))
+    }
+
+    #[test]
+    fn a_large_cells_effort_stops_growing_in_a_rest_and_falls_back_with_its_first_update() {
+        assert_eq!([0, 4, 28, 1000].map(|quiet_jobs| granted(48_000_000, 0, quiet_jobs)), [128, 256, 1024, 1024]);
+        assert_eq!([0, 1000].map(|quiet_jobs| granted(48_000_000, 1600, quiet_jobs)), [228; 2]);
+        assert_eq!([0, 60, 1000].map(|quiet_jobs| jobs_per_try(48_000_000, quiet_jobs)), [2, 4, 8]);
+    }
+
+    #[test]
+    fn small_cells_and_old_formats_keep_their_effort() {
+        assert_eq!(granted(1_000_000, 4000, 4), effort(1_000_000, 4000, 4));
+        assert_eq!((granted(0, 0, 100), jobs_per_try(0, 100)), (effort(0, 0, 100), 1));
+        let old = FormatVersion(17).applying_to(|| (granted(48_000_000, 0, 1000), jobs_per_try(48_000_000, 1000)));
+        assert_eq!(old, (effort(48_000_000, 0, 1000), 1));
     }
 }

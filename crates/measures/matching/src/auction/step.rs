@@ -13,7 +13,7 @@ use super::market::Market;
 use super::messages::{Call, Notice, Surplus};
 use super::publish::{Former, Told};
 use super::quotas::Quotas;
-use super::ration::effort;
+use super::ration::{effort, effort_max, needs_sweeps};
 use super::rules::{Mode, Rules};
 use super::swaps::Leading;
 use super::totals::{self, Counts, Heard, Totals};
@@ -122,6 +122,7 @@ impl<W: Weight> Progress<W> {
             self.job.show(filled.sums.pairs);
             (order, *totals) = (None, filled);
         }
+        state.market.method.skims_hubs = self.job.skims_hubs(&state.measure, &state.carried);
         let working_bytes = state.measure.budget.working_bytes(state.carried.items, self.job.inserted);
         let (quotas, outbox) = (Quotas::new(&state.market.layout, working_bytes), Outbox::new(inbox.peers));
         #[cfg(feature = "planted-bugs")]
@@ -148,6 +149,7 @@ impl<W: Weight> Progress<W> {
             }
             let State { measure, market, claims, carried, .. } = turn.state;
             claims.show_refusals(view);
+            market.method.skims_hubs = false;
             market.sides[Side::Right].dissolve_fleets();
             let stored_bytes = totals::stored_bytes_max(&market.layout, &turn.inbox);
             return Step::Done(turn.progress.job.finish::<W>(measure, totals, stored_bytes, carried));
@@ -373,10 +375,16 @@ impl<W: Weight> Turn<'_, W> {
             _ => {}
         }
         let growth = Side::BOTH.map(|side| {
+            let sent_bytes = outbox.fullest(side);
             market.answer(side, &std::mem::take(&mut self.joined[side]), outbox);
+            // The answer about a fleet is three times as long.
+            let is_first = self.at.round.0 == 0
+                && self.progress.job.phase == Phase::Trading
+                && market.sides[side].fleets().count() == 0;
+            let bytes = quotas.joins(side, is_first, outbox.fullest(side) - sent_bytes);
             let pending = &mut self.progress.joins[side];
             let before = Vec::from_iter(pending.counts());
-            homes::join(market, side, quotas.share(side, 15) / u64::BYTES, pending, outbox);
+            homes::join(market, side, bytes / u64::BYTES, pending, outbox);
             let unanswered = pending.counts().sum::<u64>();
             self.counts.work += unanswered;
             self.counts.first_chances += unanswered;
@@ -429,8 +437,9 @@ impl<W: Weight> Turn<'_, W> {
         let (State { market, agenda, applied, carried, measure, .. }, outbox) = (&mut *self.state, &mut self.outbox);
         let is_paced =
             measure.batching == Batching::Stream && rules.mode == Mode::Open && !self.progress.job.lacks_proof;
-        let effort =
-            if is_paced { effort(market.sums.edges.count, applied.updates, carried.quiet_jobs) } else { u64::MAX };
+        let [usual, most] =
+            [effort, effort_max].map(|of| of(market.sums.edges.count, applied.updates, carried.quiet_jobs));
+        let effort = if is_paced { usual.min(most) } else { u64::MAX };
         if self.progress.job.lacks_proof {
             market.cover_crowds();
         }
@@ -448,7 +457,9 @@ impl<W: Weight> Turn<'_, W> {
             for side in Side::BOTH {
                 // Sweeps would double a storm's traffic, and so the time that updates wait, and keep free loads from their turn.
                 let spared = if carried.is_quiet() { 0 } else { quotas.calls[side] * 3 / 4 };
-                market.sweep(side, &mut agenda.sweep[side], calls[side].saturating_sub(spared).min(effort as usize));
+                let is_needed = !rules.is_patient || needs_sweeps::<W>(carried.items, carried.pairs.count);
+                let most = if is_needed { calls[side].saturating_sub(spared).min(effort as usize) } else { 0 };
+                market.sweep(side, &mut agenda.sweep[side], most);
             }
         }
         market.method.is_rationed = rules.ration.is_some();

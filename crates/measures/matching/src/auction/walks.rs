@@ -13,6 +13,8 @@ use crate::weight::Weight;
 const BUNCH: usize = 16;
 /// In a walk, each of those stages is so many vertices ahead of the next.
 const LEAD: usize = 4;
+/// To search more links for a pair would take longer than to wait for it.
+const DEGREE_MAX: usize = 256;
 
 /// How much of a vertex's surroundings a visit needs.
 #[derive(Clone, Copy, PartialEq)]
@@ -55,6 +57,7 @@ impl<W: Weight> Market<W> {
         let (near, far) = (&self.sides[side], &self.sides[side.other()]);
         match reach {
             Reach::Record | Reach::Links | Reach::Entry => {}
+            Reach::Partner | Reach::Pairs if near.adjacency.degree(slot) > DEGREE_MAX => {}
             Reach::Partner => self.partner(side, slot).into_iter().for_each(|link| far.prefetch(link.neighbour())),
             Reach::Neighbours => far.prefetch_records(near.adjacency.links(slot)),
             Reach::Suitors => near.adjacency.links(slot).fetch_first(|load| self.fetch_suitor(load)),

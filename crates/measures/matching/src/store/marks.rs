@@ -8,10 +8,16 @@ use roundhouse_rounds::{Loader, Saver, ensure};
 
 use super::Slot;
 use super::changes::{Packer, Unpacker};
+use crate::lists::bits;
+
+/// The words of one cache line.
+const LINE_WORDS: usize = 8;
 
 #[derive(Default)]
 pub struct Marks {
     words: Vec<u64>,
+    /// A bit for each line of words that may have a mark, so that a lap of a large cell need not read the others. Laps clear them.
+    lines: Vec<u64>,
     count: u32,
     /// Where the next lap begins, so that work which is cut short takes turns.
     cursor: Slot,
@@ -55,6 +61,9 @@ impl Marks {
         self.words.reserve_exact(len.saturating_sub(self.words.len()));
         self.words.resize(len, 0);
         self.words.shrink_to_fit();
+        let len = len.div_ceil(64 * LINE_WORDS);
+        self.lines.reserve_exact(len.saturating_sub(self.lines.len()));
+        self.lines.resize(len, 0);
     }
 
     #[inline]
@@ -67,6 +76,8 @@ impl Marks {
     pub fn set(&mut self, slot: Slot) {
         self.count += u32::from(!self.has(slot));
         self.words[slot as usize / 64] |= 1 << (slot % 64);
+        let line = slot as usize / 64 / LINE_WORDS;
+        self.lines[line / 64] |= 1 << (line % 64);
     }
 
     #[inline]
@@ -79,7 +90,11 @@ impl Marks {
 
     pub fn clear_all(&mut self) {
         if std::mem::take(&mut self.count) > 0 {
-            self.words.fill(0);
+            for (at, lines) in self.lines.iter_mut().enumerate() {
+                for line in bits(std::mem::take(lines)) {
+                    self.words.iter_mut().skip((64 * at + line) * LINE_WORDS).take(LINE_WORDS).for_each(|it| *it = 0);
+                }
+            }
         }
     }
 
@@ -102,9 +117,9 @@ impl Marks {
     /// The next marked slot of `lap`.
     #[inline]
     pub fn next(&mut self, lap: &mut Lap) -> Option<Slot> {
-        let mut found = self.first_from(self.cursor);
+        let mut found = self.sweep_from(self.cursor);
         if found.is_none() && !lap.wrapped {
-            (found, lap.wrapped) = (self.first_from(0), true);
+            (found, lap.wrapped) = (self.sweep_from(0), true);
         }
         let slot = found.filter(|&slot| !lap.wrapped || slot < lap.start)?;
         self.cursor = slot + 1;
@@ -141,9 +156,26 @@ impl Marks {
         let mut word = self.words.get(at)? & (u64::MAX << (from % 64));
         while word == 0 {
             at += 1;
+            if at.is_multiple_of(LINE_WORDS) {
+                at = first_bit_from(&self.lines, at / LINE_WORDS)? * LINE_WORDS;
+            }
             word = *self.words.get(at)?;
         }
         Some(at as Slot * 64 + word.trailing_zeros())
+    }
+
+    /// The same, and it notes that the lines which it has passed are empty.
+    #[inline]
+    fn sweep_from(&mut self, from: Slot) -> Option<Slot> {
+        let found = self.first_from(from);
+        let mut line = (from as usize).div_ceil(64 * LINE_WORDS);
+        let end = found.map_or(64 * self.lines.len(), |slot| slot as usize / 64 / LINE_WORDS);
+        while line < end {
+            let count = (end - line).min(64 - line % 64);
+            self.lines[line / 64] &= !(u64::MAX >> (64 - count) << (line % 64));
+            line += count;
+        }
+        found
     }
 
     /// The marks of 64 slots in each.
@@ -173,6 +205,7 @@ impl Marks {
     pub fn load(&mut self, loader: &mut Loader) -> io::Result<()> {
         (self.count, self.cursor) = (loader.record()?, loader.record()?);
         if !self.is_sparse() {
+            self.lines.fill(u64::MAX);
             return loader.fill(&mut self.words);
         }
         let (mut unpacker, mut slot) = (Unpacker::new(loader), 0u32);
@@ -182,5 +215,53 @@ impl Marks {
             self.set(slot);
         }
         Ok(())
+    }
+}
+
+#[inline]
+fn first_bit_from(words: &[u64], from: usize) -> Option<usize> {
+    let mut at = from / 64;
+    let mut word = words.get(at)? & (u64::MAX << (from % 64));
+    while word == 0 {
+        at += 1;
+        word = *words.get(at)?;
+    }
+    Some(64 * at + word.trailing_zeros() as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use roundhouse_model::Coin;
+
+    use super::*;
+
+    #[test]
+    fn laps_find_every_mark_whatever_lines_they_have_passed() {
+        const SLOTS: u64 = 100_000;
+        let (mut marks, mut model) = (Marks::default(), BTreeSet::new());
+        marks.resize(SLOTS as usize);
+        for turn in 0..400 {
+            let coin = Coin::new(turn);
+            for slot in (0..1 << (turn % 9)).map(|item| coin.below(item, SLOTS) as Slot) {
+                marks.set(slot);
+                model.insert(slot);
+            }
+            assert!(marks.iter().eq(model.iter().copied()));
+            let (start, mut lap) = (marks.cursor, marks.lap());
+            let due = Vec::from_iter(model.range(start..).chain(model.range(..start)).copied());
+            for &slot in due.iter().take(coin.below(SLOTS, 300) as usize) {
+                assert_eq!(marks.next(&mut lap), Some(slot));
+                if coin.below(slot.into(), 4) > 0 {
+                    marks.clear(slot);
+                    model.remove(&slot);
+                }
+            }
+            if turn % 50 == 49 {
+                marks.clear_all();
+                model.clear();
+            }
+        }
     }
 }

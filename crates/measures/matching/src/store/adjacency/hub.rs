@@ -106,6 +106,14 @@ impl<W: Weight> Hubs<W> {
         Leaves { of: self, leaves: self.hubs[hub].leaves.iter() }
     }
 
+    /// Up to `count` of them in a row, from where `luck` says.
+    pub fn some_leaves(&self, hub: usize, count: usize, luck: u64) -> Leaves<'_, W> {
+        let leaves = &self.hubs[hub].leaves;
+        let end = (luck % (leaves.len() + count - 1) as u64) as usize + 1;
+        let start = end.saturating_sub(count).min(leaves.len().saturating_sub(count));
+        Leaves { of: self, leaves: leaves[start..leaves.len().min(start + count)].iter() }
+    }
+
     #[inline]
     pub fn no_leaves(&self) -> Leaves<'_, W> {
         Leaves { of: self, leaves: [].iter() }

@@ -212,6 +212,14 @@ impl<W: Weight> Adjacency<W> {
         Links { run: run.iter(), leaves: self.hubs.no_leaves() }
     }
 
+    /// The same, but of a hub only those in so many leaves, which `luck` chooses.
+    pub fn some_links(&self, slot: Slot, leaf_count: usize, luck: u64) -> Links<'_, W> {
+        match self.place(slot) {
+            Place::Hub { at } => Links { run: [].iter(), leaves: self.hubs.some_leaves(at, leaf_count, luck) },
+            _ => self.links(slot),
+        }
+    }
+
     /// How many links `slot` has.
     #[inline]
     pub fn degree(&self, slot: Slot) -> usize {
