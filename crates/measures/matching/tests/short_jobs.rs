@@ -33,7 +33,10 @@ fn a_skimmed_hub_that_is_free_finds_its_only_free_neighbour_in_a_stream() {
         };
         let light = |(left, right)| Update::weighted(left, right, 10);
         let (count, mut trickle) = (24_000, (0..).map(|id| light((2 * id, 2 * id + 1))));
-        run(&Vec::from_iter((0..count).flat_map(|i| [Update::weighted(i, i, 100), light(edge(i))])));
+        // Each of the hub's neighbours has two far heavier edges, so the hub stays free.
+        let heavy = (0..2 * count).map(|i| if edge(0).0 == HUB { (i, i % count) } else { (i % count, i) });
+        let heavy = heavy.map(|(left, right)| Update::weighted(left, right, 100));
+        run(&Vec::from_iter(heavy.chain((0..count).map(edge).map(light))));
         for (left, right) in (1_000_000..1_000_008).map(edge) {
             assert_eq!(trickle.by_ref().take(4).map(|update| run(&[update])).last(), Some(count));
             run(&[light((left, right))]);
