@@ -53,6 +53,7 @@ suite! { auction, Stream, false:
     mod refinement;
     mod short_jobs;
     mod filter;
+    mod slices;
     #[cfg(feature = "planted-bugs")] mod planted;
     #[cfg(feature = "planted-bugs")] mod bids_planted;
 }
@@ -67,6 +68,7 @@ suite! { manual_blocks, Manual, true:
 suite! { stream_blocks, Stream, true:
     mod blocks;
     mod blocks_found;
+    mod slices;
     mod expiry;
     mod ticks;
     mod weight_limit;
