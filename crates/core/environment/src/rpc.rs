@@ -211,6 +211,14 @@ impl Host {
         self.0.rpc.waiting.lock().retain(|&(to, _), _| to != node);
     }
 
+    /// Returns when the network next [says so](Host::lost) of `node`. It waits as a call does that is never sent.
+    pub async fn until_lost(&self, node: NodeId) {
+        let (key, (sender, receiver)) = ((node, self.fresh_number()), oneshot::channel::<()>());
+        self.0.rpc.waiting.lock().insert(key, (Channel::Main, Box::new(|_| drop(sender))));
+        let _waiting = Waiting(&self.0.rpc, key);
+        let _dropped = receiver.await;
+    }
+
     /// The same for the calls of one `channel`.
     pub fn lost_on(&self, channel: Channel, node: NodeId) {
         self.0.rpc.waiting.lock().retain(|&(to, _), &mut (by, _)| (to, by) != (node, channel));

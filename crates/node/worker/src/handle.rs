@@ -1,6 +1,6 @@
 //! The side of a running copy that the rest of the node sees.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -25,6 +25,10 @@ pub(crate) struct CopyHandle {
     /// The measure that is built from that.
     pub(crate) definition: Arc<dyn Measure>,
     pub(crate) sender: Sender,
+    /// The checkpoint that it has started from. It has sent nothing before that.
+    pub(crate) start: Batch,
+    /// Whether it has lately been asked for a message from before that.
+    pub(crate) has_fallen_short: AtomicBool,
     /// The cells that it sends to, in order.
     pub(crate) receivers: Vec<CellId>,
     pub(crate) outbox: Outbox,
@@ -54,15 +58,16 @@ pub(crate) struct CopyHandle {
 }
 
 impl CopyHandle {
-    /// A copy that starts from the stable checkpoint of `part`. `None` if this program lacks its kind of measure.
+    /// A copy that starts from the checkpoint of `part` at `start`. `None` if this program lacks its kind of measure.
     pub(crate) fn new(
         shared: &Shared,
         measure: LayoutId,
         sender: Sender,
         part: &LayoutPlacement,
+        start: Batch,
         is_converted: bool,
     ) -> Option<Self> {
-        let (definition, start) = (part.graph.measure(&shared.kinds)?, part.stable.batch);
+        let definition = part.graph.measure(&shared.kinds)?;
         let receivers = match sender {
             Sender::Relay(diagonal) => definition.setup().grid.cells_on(diagonal).collect(),
             Sender::Cell(cell) => definition.peers(cell),
@@ -73,6 +78,8 @@ impl CopyHandle {
             graph: part.graph.clone(),
             definition,
             sender,
+            start,
+            has_fallen_short: AtomicBool::default(),
             receivers,
             outbox: Outbox::new(shared.disk()),
             inbox: Inbox::new(Stamp { after: start, stage }, shared.early_bytes.clone(), shared.disk()),

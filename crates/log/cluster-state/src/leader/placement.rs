@@ -9,6 +9,7 @@ mod lines;
 mod planner;
 pub(super) mod repacking;
 pub(super) mod replicas;
+pub(super) mod spare_keeper;
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
