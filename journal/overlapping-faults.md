@@ -21,7 +21,18 @@ So the gap is a third of its checkpoint's age. The limit is the load, as long as
 
 ## Measured
 
-Single runs on a shared machine at a load average of 50 or more. All answers were right. The new programs had debug assertions, and the rows with all changes also have that day's changes to the auction and the event loops.
+On a quiet machine of 32 cores, afe359b5 and 778d70a8 took turns, for 26 s each with the seeds 21 to 23. The later one also has that day's changes to the auction, to saving and to the event loops.
+
+| | before | after |
+|---|---|---|
+| longest gap, s | 9.5, 7.2, 3.1 | 0.82, **1.05**, 0.82 |
+| freshness p99, s | 9.9, 7.2, 3.3 | 0.78, 0.93, 0.73 |
+| proved share of the median result | 0.942, 0.941, 0.928 | 0.942, 0.941, 0.942 |
+| churn, % a second, with twice as many results | 7.3, 7.0, 7.5 | 9.7, 9.0, 9.7 |
+| CPU-s a million updates | 32, 29, 36 | 34, 31, 34 |
+| disk before the stream, GiB | 3.1, 3.2, 2.6 | 4.0, 4.3, 4.2 |
+
+The rest are single runs on a shared machine at a load average of 50 or more. All answers were right. The new programs had debug assertions, and the rows with all changes also have that day's changes to the auction and the event loops.
 
 | the three or four overlaps' gaps, s | before | after |
 |---|---|---|
