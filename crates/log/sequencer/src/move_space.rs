@@ -15,18 +15,22 @@ const JOB_WAIT_MS: u32 = 10_000;
 
 /// What each old cell would export for `plan`, if the disks can take that.
 ///
-/// To measure it holds a cell up for as long as the export does. So the cells are asked only if the most that it can be would not fit.
+/// To measure it holds a cell up for as long as the export does. So the cells are asked only if the disks cannot spare the most that it can be.
 pub(crate) async fn weigh(log_node: &LogNode, plan: &MigrationPlan) -> FromLeader<Result<Vec<u64>, Hindrance>> {
+    let can_measure = log_node.host.format() >= MeasureExport::FORMAT;
     let fitting = |measured: Option<Vec<u64>>| {
+        let is_final = measured.is_some() || !can_measure;
         log_node.lead(|cluster_state, tenure| {
             let survey = Survey::new(cluster_state, &tenure.roll, tenure.now_ms());
             cluster_state.is_graph(plan.from).then_some(()).ok_or(Hindrance::NoNodes)?;
             let export_bytes = measured.unwrap_or_else(|| survey.export_bytes_max(plan.from));
-            survey.disks_hinder_move(plan, &export_bytes).map_or(Ok(export_bytes), Err)
+            let is_final = is_final || survey.can_spare_disks_for(plan, &export_bytes);
+            let hindrance = survey.disks_hinder_move(plan, &export_bytes).or((!is_final).then_some(Hindrance::NotYet));
+            hindrance.map_or(Ok(export_bytes), Err)
         })
     };
     let mut found = fitting(None)?;
-    if found.is_err() && log_node.host.format() >= MeasureExport::FORMAT {
+    if found.is_err() && can_measure {
         let Some(measured) = measure(log_node, plan).await else { return Ok(Err(Hindrance::NotYet)) };
         found = fitting(Some(measured))?;
     }

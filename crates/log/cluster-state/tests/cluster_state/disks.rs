@@ -296,3 +296,17 @@ fn no_checkpoint_is_ordered_while_what_the_cells_remember_of_deletes_would_not_f
         assert_eq!(crew.roll.disks.heed(Closing::default()).saving.contains(&MATCHING), is_put_off);
     }
 }
+
+#[test]
+fn a_move_that_merely_fits_would_stop_inserts_and_one_that_can_be_spared_does_not() {
+    for (free_mib, can_spare) in [(4_000, false), (7_000, true)] {
+        let mut crew = crew_of_one_cell([free_mib; 3]);
+        let (plan, now_ms) = (onto_one_cell(&crew.bench, MATCHING, GIB), crew.bench.now_ms);
+        assert_eq!(hindrance(&crew), None);
+        let survey = Survey::new(&crew.bench.cluster_state, &crew.roll, now_ms);
+        assert_eq!(survey.can_spare_disks_for(&plan, &[400 * MIB]), can_spare);
+        assert_eq!(crew.bench.commit(Command::MigrationPlan(Box::new(plan.clone()))), Answer::Noted);
+        crew.roll.note_move(&crew.bench.cluster_state, &plan, &[400 * MIB], now_ms);
+        assert_eq!(Survey::new(&crew.bench.cluster_state, &crew.roll, now_ms).lacks_disk_space(), !can_spare);
+    }
+}

@@ -244,6 +244,17 @@ impl Survey<'_> {
             .then_some(Hindrance::NotYet)
     }
 
+    /// Whether inserts would go on if the space of such a move were kept from them until its end.
+    pub fn can_spare_disks_for(&self, plan: &MigrationPlan, export_bytes: &[u64]) -> bool {
+        let added = self.added_by_move(plan, export_bytes);
+        self.peaks().iter().all(|peak| {
+            let added_bytes = peak.nodes.iter().filter_map(|node| added.get(node)).sum::<u64>();
+            // The backlog grows meanwhile, as nothing is freed.
+            added_bytes == 0
+                || peak.left_bytes(Tier::Inserts, 2 * (peak.growth_bytes(Tier::Inserts) + added_bytes)) >= 0
+        })
+    }
+
     /// Whether a checkpoint of `measure` is pending, or would be ordered before a move that is proposed now.
     fn is_about_to_save(&self, measure: LayoutId) -> bool {
         let (cluster_state, graph) = (self.cluster_state, self.cluster_state.graph(measure));
