@@ -1,7 +1,8 @@
 //! P7: inserts are refused before they can overflow a node, and deletes never are.
 
-use roundhouse_cluster_state::{Assignment, Command, Move, Task};
+use roundhouse_cluster_state::{Answer, Assignment, Command, Move, Task};
 use roundhouse_model::{CellId, Grid, NodeId};
+use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::Request;
 
@@ -148,5 +149,17 @@ fn a_graph_takes_no_more_edges_than_its_measure_can_count_whatever_room_there_is
         assert_eq!([inserts(1), delete(BETWEENNESS)].map(|request| bench.status(request)), [507, 200]);
         publish(&mut bench, 1);
         assert_eq!(bench.status(inserts(1)), 200);
+    }
+}
+
+#[test]
+fn a_moving_graphs_inserts_leave_room_for_those_of_a_small_neighbour() {
+    for request_bytes in [MIB / 4, MIB, 3 * MIB] {
+        let mut bench = crate::migration::bench(MIB, false);
+        bench.commit(Command::Upgrade(roundhouse_model::FormatVersion::NEWEST));
+        assert_eq!(crate::migration::migration_plan(&mut bench, MIB), Answer::Noted);
+        let mut statuses = std::iter::repeat_with(|| bench.status(insert(crate::migration::NEW, request_bytes)));
+        assert_eq!(statuses.find(|&status| status != 200), Some(429));
+        assert_eq!(bench.status(insert(BETWEENNESS, 10_000)), 200, "{request_bytes}");
     }
 }
