@@ -676,6 +676,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [warning-advises-useless-memory](warning-advises-useless-memory.md) | The status advised more memory where that gave a sparse graph no more room |
 | [worker-lost-during-a-move](worker-lost-during-a-move.md) | One of nine workers was lost as a move began, and a graph that had fitted on three stopped for good |
 | [many-matchings-load-slowly](many-matchings-load-slowly.md) | Many middling matchings loaded over 20 times slower than in 0.3.0. **Fixed in part** |
+| [move-stops-the-neighbours-inserts](move-stops-the-neighbours-inserts.md) | One graph's move stopped the inserts of all others. **Fixed in part** |
 
 | memory | |
 |---|---|

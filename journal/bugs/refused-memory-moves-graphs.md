@@ -8,6 +8,8 @@
 
 **Fix.** The leader counts every graph's options, tries out all moves on a copy of the ledger, and makes the first only if the nodes fit after the last.
 
+It still failed after its moves in one run of eight. The nodes had not yet given back the room of the last move, so the leader planned one more, and refused once there was none left to plan. That room now counts as free in the trial.
+
 **Cost.** Each graph is counted for each smaller grid until one is too small, before anything moves.
 
-**Test.** `a_lowering_of_memory_that_is_refused_moves_no_graph` in `crates/sim/tests/moves/room.rs`.
+**Test.** `a_lowering_of_memory_that_is_refused_moves_no_graph` in the simulation, and `room_that_is_about_to_come_back_calls_for_no_move_to_fit_less_memory` in the cluster state.

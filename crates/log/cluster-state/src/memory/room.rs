@@ -14,7 +14,7 @@
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
-use roundhouse_model::{LayoutId, NodeId};
+use roundhouse_model::{FormatVersion, LayoutId, NodeId};
 use roundhouse_protocol::{Durations, Request};
 
 use crate::graphs::layout_state::LayoutState;
@@ -27,6 +27,8 @@ use crate::{ClusterState, Command, NewGraph, Obstacle, Precedence, Task};
 const CROWDING_EXCUSE_MS: u64 = 60_000;
 /// After a move for the sake of balance, the excuse ends with the moves. This is time enough for the next to begin.
 const BALANCE_EXCUSE_MS: u64 = 5_000;
+/// From this format on, another graph's inserts may take of the margin and the spare room what a move will give back.
+const MOVES_LEND_ROOM: FormatVersion = FormatVersion(18);
 
 /// Once `member` has given out more than this, `request` is refused however small it is.
 ///
@@ -145,8 +147,19 @@ impl ClusterState {
         if after_bytes <= before_bytes {
             return 0;
         }
-        let excess_bytes = after_bytes.saturating_sub(quota_bytes - self.reserve_of(quota_bytes, request));
-        excess_bytes.max(before_bytes.saturating_sub(taken_bytes_max(request, member)))
+        let reserve_bytes = self.reserve_of(quota_bytes, request);
+        let lent_bytes = self.after_others_move(request, &around[0]).map_or(0, |it| after_bytes - it.on(member));
+        // A quarter of the reserve stays for the offers even so.
+        let reserve_bytes = reserve_bytes.saturating_sub(lent_bytes).max(reserve_bytes / 4);
+        let excess_bytes = after_bytes.saturating_sub(quota_bytes - reserve_bytes);
+        excess_bytes.max(before_bytes.saturating_sub(lent_bytes).saturating_sub(taken_bytes_max(request, member)))
+    }
+
+    /// `reservations` without the layout that another graph than that of `request` is leaving, if one is.
+    fn after_others_move(&self, request: &Request, reservations: &Reservations) -> Option<Reservations> {
+        let migrations = self.placement().migrations.iter().filter(|_| self.format() >= MOVES_LEND_ROOM);
+        let mut others = migrations.filter(|it| it.to != request.measure && !self.layout_state(it.to).is_halted);
+        Some(reservations.clone().with(others.next()?.from, 0))
     }
 
     /// What `members` lack for it in spare room.
@@ -165,7 +178,8 @@ impl ClusterState {
         }
         let has_reserve = |id| id == request.measure || self.has_format_16();
         let reserve_bytes = |id, bytes| if has_reserve(id) { self.reserve_of(bytes, request) } else { 0 };
-        self.spare_shortage(members, &after.clone().grown_by(reserve_bytes))
+        let lasting = self.after_others_move(request, after).unwrap_or_else(|| after.clone());
+        self.spare_shortage(members, &lasting.grown_by(reserve_bytes))
     }
 
     /// Has inserts get 429 and not 507 for a while, on the nodes that a move has just left with more than their share

@@ -1,10 +1,11 @@
 //! P7: inserts are refused before they can overflow a node, and deletes never are.
 
+use roundhouse_cluster_state::leader::{Roll, Survey};
 use roundhouse_cluster_state::{Answer, Assignment, Command, Move, Task};
 use roundhouse_model::{CellId, Grid, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
-use roundhouse_protocol::Request;
+use roundhouse_protocol::{DropGraph, NodeEntry, Request};
 
 use crate::bench::{Bench, delete, from, insert, report};
 
@@ -153,13 +154,35 @@ fn a_graph_takes_no_more_edges_than_its_measure_can_count_whatever_room_there_is
 }
 
 #[test]
-fn a_moving_graphs_inserts_leave_room_for_those_of_a_small_neighbour() {
-    for request_bytes in [MIB / 4, MIB, 3 * MIB] {
-        let mut bench = crate::migration::bench(MIB, false);
+fn a_move_that_fills_a_node_leaves_room_for_a_neighbours_inserts_but_lets_none_overflow_it() {
+    for keeps_spare_room in [false, true] {
+        let mut bench = crate::migration::bench(4 * MIB, false);
         bench.commit(Command::Upgrade(roundhouse_model::FormatVersion::NEWEST));
+        bench.commit(Command::KeepSpareRoom(keeps_spare_room));
         assert_eq!(crate::migration::migration_plan(&mut bench, MIB), Answer::Noted);
-        let mut statuses = std::iter::repeat_with(|| bench.status(insert(crate::migration::NEW, request_bytes)));
-        assert_eq!(statuses.find(|&status| status != 200), Some(429));
-        assert_eq!(bench.status(insert(BETWEENNESS, 10_000)), 200, "{request_bytes}");
+        let mut count_until_refused = |request: Request| {
+            let count = (0..).take_while(|_| bench.status(request.clone()) == 200).count();
+            assert!(bench.status(request) == 429 && bench.cluster_state.fullness() <= 1.0);
+            count
+        };
+        assert!(count_until_refused(insert(crate::migration::NEW, 10_000)) > 0);
+        assert!(count_until_refused(insert(BETWEENNESS, 10_000)) > 10, "{keeps_spare_room}");
     }
+}
+
+#[test]
+fn room_that_is_about_to_come_back_calls_for_no_move_to_fit_less_memory() {
+    let mut bench = crate::migration::bench(12 * MIB, false);
+    let smaller = |bench: &Bench| {
+        let node = NodeEntry { memory_bytes: 32 * MIB, ..bench.plan.entry(NodeId(1)).unwrap() };
+        [(node.id, node.memory_bytes, bench.plan.budget_for(&node))]
+    };
+    let moves = |bench: &Bench| {
+        let roll = Roll::new(1, None, 0);
+        Survey::new(&bench.cluster_state, &roll, bench.now_ms).moves_to_fit(&smaller(bench), &[]).map(|it| it.len())
+    };
+    assert_eq!(moves(&bench), None);
+    bench.commit(Command::Drop(DropGraph { name: "compat".into(), ..DropGraph::default() }));
+    assert!(!bench.cluster_state.can_resize(&smaller(&bench)));
+    assert_eq!(moves(&bench), Some(0));
 }

@@ -116,6 +116,8 @@ impl Survey<'_> {
         moves: impl Iterator<Item = &'c Candidate>,
     ) -> Option<Vec<MigrationPlan>> {
         let (mut trial, mut migration_plans) = (self.cluster_state.without_producers(), Vec::new());
+        // The room of earlier moves is about to come back, and no further move is needed for that.
+        trial.placement_state.members.values_mut().for_each(|member| member.dropped.clear());
         let mut waiting = Vec::from_iter(moves);
         while !trial.can_resize(resized) {
             // One that cannot be placed yet may be once another has made room.
