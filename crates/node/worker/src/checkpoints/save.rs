@@ -1,15 +1,55 @@
 //! Taking a checkpoint from a running cell.
+//!
+//! A cell that can be frozen stops only for its head. The rest is written in slices, whenever no step has the cell. That is mostly while it
+//! waits for its peers or its next batch. See journal/saving-in-slices.md.
 
-use roundhouse_environment::Crew;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use roundhouse_environment::{Crew, Host, contain_panic};
 use roundhouse_model::CellId;
 use roundhouse_protocol::{CheckpointOrder, Holding, Job, Provenance};
-use roundhouse_store::checkpoint;
+use roundhouse_rounds::Keep;
+use roundhouse_store::checkpoint::{self, Draft};
+use roundhouse_store::{DiskScratch, Results};
+use tokio::time::{Instant, sleep};
 
 use crate::cell::{RunningCell, State};
 use crate::checkpoints;
 
+/// About a millisecond, which is how long a step may have to wait for a slice.
+const SLICE_WORK: usize = 256 << 10;
+/// A small cell is cut into about so many, down to the second figure.
+const SMALL_SLICE_COUNT: u64 = 4;
+const SLICE_WORK_MIN: usize = 256;
+/// A slice is due each time that so much passes. A cell that is idle too seldom for that gets several as one.
+const SLICE_EVERY: Duration = Duration::from_millis(5);
+/// The most of those, and the most that a thread takes in a row.
+const SLICES_MAX: usize = 16;
+/// For so long a slice that is due waits on its thread for a step to end. Any other looks again after so long.
+const PATIENCE: Duration = Duration::from_millis(2);
+/// A disk is short if it could not take a cell's memory, and its view so many times.
+const SPARE_VIEW_COUNT: u64 = 4;
+
 impl RunningCell<'_> {
-    /// Writes the cell to the page cache now, and the rest later. A failure is mended by [`checkpoints::keep`].
+    /// What the cell needs to be frozen, unless the disk is short.
+    ///
+    /// A spill takes space, and so does a merge of runs that a checkpoint still holds. On a short disk one thing is done after another.
+    async fn keep(&self) -> Option<Keep> {
+        let (disk, mut results) = (self.shared.disk(), self.handle.results.subscribe());
+        let view_bytes = results.borrow().as_ref().map_or(0, Results::len_bytes);
+        let spare_bytes = self.handle.cell_bytes.load(Ordering::Relaxed) + SPARE_VIEW_COUNT * view_bytes;
+        if disk.space().is_none_or(|space| space.usable_bytes() >= spare_bytes) {
+            return Some(Keep { purse: self.shared.purse.clone(), scratch: Arc::new(DiskScratch::new(disk)) });
+        }
+        let _ = results.wait_for(|results| results.as_ref().and_then(Results::chore).is_none()).await;
+        None
+    }
+
+    /// Begins a checkpoint of the cell as it is now, and has that finished beside the next jobs. A failure is mended by [`checkpoints::keep`].
     pub(crate) async fn write_checkpoint(&self, job: Job) {
         let which = Holding { measure: self.handle.measure, cell: self.id, batch: job.batch };
         let known = match job.checkpoint {
@@ -24,6 +64,8 @@ impl RunningCell<'_> {
         // Damage to a lone copy of a chain would spoil all checkpoints that build on it before it is found.
         let is_lone = self.shared.with_placement(which.measure, |it| it.checkpoint_replicas[self.id.index()].len() < 2);
         let whole_for = self.shared.sizes_to_save_whole(which.measure);
+        let saving = self.handle.saving.clone().lock_owned().await;
+        let keep = self.keep().await;
         let save = move |State { cell, history, lineage, prover, .. }: &mut State| {
             lineage.number = lineage.number.wrapping_add(job.checkpoint.is_some().into());
             let unsaved = checkpoint::unsaved(&mut **cell, history);
@@ -33,24 +75,60 @@ impl RunningCell<'_> {
                 .previous
                 .and_then(|(batch, _)| files.period_max_after(Holding { batch, ..which }, unsaved, files_max));
             let begin = |write_lock: checkpoints::WriteLock| {
-                let draft = checkpoint::Draft::begin(write_lock.create()?, which, &mut **cell, history, *lineage)?;
-                Ok((write_lock, draft.with_prices(prover.kept())))
+                let draft =
+                    Draft::begin_with(keep.as_ref(), write_lock.create()?, which, &mut **cell, history, *lineage)?;
+                Ok((write_lock, draft.with_prices(prover.kept()), checkpoint::freezable_bytes(&mut **cell)))
             };
             let written = files.write_lock(which).map(begin).transpose();
             lineage.advance(&mut **cell, history);
             lineage.previous.take_if(|_| is_whole);
             written
         };
-        match self.compute_on(Crew::Step, "checkpoint", save).await {
+        let begun = self.compute_on(Crew::Step, "checkpoint", save).await;
+        let (shared, state, position) = (self.shared.clone(), self.state.clone(), self.closed_at);
+        match begun {
             Ok(None) => {}
-            Ok(Some((write_lock, draft))) => drop(tokio::spawn(checkpoints::finish_in_turn(
-                self.shared.clone(),
-                write_lock,
-                draft,
-                known,
-                self.closed_at,
-            ))),
+            Ok(Some((write_lock, draft, cell_bytes))) => drop(tokio::spawn(async move {
+                let written = write_slices(&shared.host, state, draft, cell_bytes).await;
+                drop(saving);
+                match written {
+                    Ok(draft) => checkpoints::finish_in_turn(shared, write_lock, draft, known, position).await,
+                    Err(error) => shared.degradation.note_disk_error("writing a checkpoint", &error),
+                }
+            })),
             Err(error) => self.shared.degradation.note_disk_error("writing a checkpoint", &error),
         }
     }
+}
+
+/// Completes the cell in a `draft`, also if its copy is stopped meanwhile.
+async fn write_slices(host: &Host, state: Arc<Mutex<State>>, mut draft: Draft, cell_bytes: u64) -> io::Result<Draft> {
+    let part_bytes = (cell_bytes / SMALL_SLICE_COUNT) as usize;
+    let (work, row_len) =
+        (part_bytes.clamp(SLICE_WORK_MIN, SLICE_WORK), (part_bytes / SLICE_WORK).clamp(1, SLICES_MAX));
+    let (began, mut done_count) = (Instant::now(), 0);
+    while draft.lacks_slices() {
+        let due_count = ((began.elapsed().as_micros() / SLICE_EVERY.as_micros()) as usize).saturating_sub(done_count);
+        let state = state.clone();
+        let take_row = move || {
+            let (mut taken_count, mut count) = (0, due_count.clamp(1, SLICES_MAX));
+            let mut free = if due_count > 0 { state.try_lock_for(PATIENCE) } else { state.try_lock() };
+            while let Some(mut locked) = free {
+                // A step that has panicked may have left the cell in any state.
+                contain_panic(|| draft.save_slice(&mut *locked.cell, count * work)).map_err(io::Error::other)??;
+                taken_count += std::mem::replace(&mut count, 1);
+                MutexGuard::unlock_fair(locked);
+                free = (taken_count < row_len && draft.lacks_slices()).then(|| state.try_lock()).flatten();
+            }
+            io::Result::Ok((draft, taken_count))
+        };
+        let taken_count;
+        (draft, taken_count) = host.blocking(take_row).await?;
+        done_count += taken_count;
+        if taken_count + due_count == 0 {
+            sleep(PATIENCE).await;
+        }
+    }
+    tracing::debug!(target: "stopwatch", slices = done_count, took = ?began.elapsed(), "saved");
+    Ok(draft)
 }
