@@ -142,9 +142,11 @@ fn saved_batches(story: &mut Story, layout: LayoutId) -> [BTreeSet<u64>; 3] {
 #[test]
 fn a_layout_that_is_being_left_keeps_no_checkpoint_that_has_been_replaced() {
     let (spread_from_bytes, checkpoint_every_bytes) = (Some(64 << 10), Some(1));
-    let cluster = Cluster { spread_from_bytes, checkpoint_every_bytes, round_delay_ms: 1_000, ..Cluster::of_size(3) };
+    let cluster = Cluster { spread_from_bytes, checkpoint_every_bytes, round_delay_ms: 100, ..Cluster::of_size(3) };
     let mut story = story(&cluster, 1, |_| 1 << 30);
     let first = story.layout().0;
+    assert!(story.write(&edges(0..10, 10)));
+    story.await_that("it has a checkpoint", |story| story.layout().1.has_checkpoint());
     story.add_workers(6);
     for start in (0..).step_by(200) {
         assert!(story.write(&edges(start..start + 200, 10)));
@@ -153,11 +155,15 @@ fn a_layout_that_is_being_left_keeps_no_checkpoint_that_has_been_replaced() {
             break;
         }
     }
-    story.await_that("it is imported", |story| story.migration().is_some_and(|it| it.is_imported));
-    let stable = story.sim.machines.layouts.placement().unwrap().measures[&first].stable.batch.0;
-    let saved = saved_batches(&mut story, first);
-    assert!(saved.iter().any(|batches| batches.contains(&stable)), "{saved:?} lack {stable}");
-    assert!(saved.iter().flatten().all(|&batch| batch >= stable), "{saved:?} beside {stable}");
+    // The move then takes long, as its cells must go to other nodes.
+    (3..9).for_each(|node| story.sim.machines.world.disk(NodeId(node)).set_size(1));
+    let old = |story: &Story| story.sim.machines.layouts.placement().unwrap().measures[&first].clone();
+    assert!(old(&story).pending.is_some() && old(&story).has_checkpoint());
+    story.await_that("its last checkpoint is stable", |story| old(story).pending.is_none());
+    let stable = old(&story).stable.batch.0;
+    story.sim.run_for(3 * SECOND);
+    assert!(story.migration().is_some());
+    assert_eq!(saved_batches(&mut story, first), [(); 3].map(|()| [stable].into()));
 }
 
 #[test]
