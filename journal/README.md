@@ -52,6 +52,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [ticks](ticks.md) | lists and groups of claims, `decline`, open edges, and why a load has no pair |
 | [conditions](conditions.md) | how a renewal and `if_unclaimed` are judged at their place in the log, and how a read tells an offer from a booking |
 | [scaling](scaling.md) | an auction with shrinking steps beside the exact solver's searches, and when each has its turn |
+| [auction-short-jobs](auction-short-jobs.md) | skimming hubs, capping a large cell's effort, and work that a wide graph does not need |
 
 | betweenness | |
 |---|---|
@@ -107,6 +108,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [polishing](polishing.md) | a pause before the jobs that can gain under a thousandth, and what it costs new loads |
 | [channels](channels.md) | a large node's four event loops, each with connections of its own |
 | [first-replica](first-replica.md) | on large nodes a replica stands in within milliseconds, and the slower one then sends nothing |
+| [auction-misses](auction-misses.md) | hints for the second-level cache, long stretches of lookups, and laps that skip empty lines |
 
 | faults of workers | |
 |---|---|
@@ -129,6 +131,8 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [half-dead-workers](half-dead-workers.md) | how a worker finds that its disk hangs or its link loses packets |
 | [disk-room](disk-room.md) | each disk's peak from measured sizes, and writes, moves and checkpoints that follow it |
 | [saving-in-slices](saving-in-slices.md) | a cell is frozen in a millisecond and written in slices, and large merges of its view leave the job |
+| [overlapping-faults](overlapping-faults.md) | fresh checkpoints while a node is away, a head start from the pending one, and why not a third replica |
+| [trailing-replicas](trailing-replicas.md) | a slower machine keeps its large cells, and the others rest a little for it |
 
 | faults of the log | |
 |---|---|
@@ -144,6 +148,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [histories](histories.md) | batch numbers after a restore, and how clients notice another history |
 | [folders-by-identity](folders-by-identity.md) | A node knows its folder by what it is |
 | [incarnations](incarnations.md) | how the log shuts out a node's earlier process while that still runs |
+| [quick-elections](quick-elections.md) | a dead leader's closed sockets, a shorter wait on steady machines, and needless handovers |
 
 | clients and operators | |
 |---|---|

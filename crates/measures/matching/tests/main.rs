@@ -51,6 +51,7 @@ suite! { auction, Stream, false:
     mod moves;
     mod costs;
     mod refinement;
+    mod short_jobs;
     mod filter;
     mod slices;
     #[cfg(feature = "planted-bugs")] mod planted;
