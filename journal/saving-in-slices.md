@@ -45,13 +45,17 @@ The laps are the stopwatch's, so each row is one change's own gain. These are si
 
 The last row is the price. Its long waits were all in jobs without updates, whose steps follow each other with no gap. In the stream the longest near a checkpoint was 11 ms.
 The 250 to 350 slices of a checkpoint took 0.55 to 0.8 s there, which it becomes stable later by. The limit for the stop is the head, which is what remains.
-With the small cells, freshness did not change: p99 was 129 and 131 ms.
+With the large cells the longest gap fell from 555 to 356 ms, and freshness p99 from 549 to 462, though the first run came sooner after the load. With the small cells p99 was 129 and 131 ms.
+
+On 16 nodes of 64 MiB that were nine tenths full of `wide`, the median stop fell from 11 ms to 0.8 and the longest from 54 to 12. The peak of memory was 58.7 and 58.6 MiB, and that of the disks 1,353 and 1,306 MiB.
 
 ## What failed
 
 - **Slices that grew with the time since the last one.** That was never run at size. The slowest cell of a job never waits, so it would have had the largest slices just before each of its steps. They now grow only once the whole save is overdue.
 - **Disks of a few times a checkpoint's size.** One case of the test that fills them stuck, with a checkpoint that never fitted. It passed with the purse empty, and failed with the merges put back, so the slices had done it.
   That case ran out of space twice before this change too, and got out. A disk that could not take the cell's memory and four times its view now gets one thing after another, as before.
+- **Slices for empty cells.** They cost each such graph one more turn of a thread. That changed the simulation's draws, and an expected failure of betweenness then took 28.31 s to recover where it allows four jobs, or 28.27.
+  Seven other seeds took 1.2 to 3.4 jobs. Nearly empty cells are now written at once, but that test's margin is still a matter of chance.
 
 ## What is left
 

@@ -74,10 +74,13 @@ impl RunningCell<'_> {
             lineage.period_max = lineage
                 .previous
                 .and_then(|(batch, _)| files.period_max_after(Holding { batch, ..which }, unsaved, files_max));
+            let cell_bytes = checkpoint::freezable_bytes(&mut **cell);
+            // The one slice of a nearly empty cell would take less than finding a thread for it.
+            let keep = keep.filter(|_| cell_bytes > SLICE_WORK_MIN as u64);
             let begin = |write_lock: checkpoints::WriteLock| {
                 let draft =
                     Draft::begin_with(keep.as_ref(), write_lock.create()?, which, &mut **cell, history, *lineage)?;
-                Ok((write_lock, draft.with_prices(prover.kept()), checkpoint::freezable_bytes(&mut **cell)))
+                Ok((write_lock, draft.with_prices(prover.kept()), cell_bytes))
             };
             let written = files.write_lock(which).map(begin).transpose();
             lineage.advance(&mut **cell, history);
