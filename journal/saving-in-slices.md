@@ -54,8 +54,9 @@ On 16 nodes of 64 MiB that were nine tenths full of `wide`, the median stop fell
 - **Slices that grew with the time since the last one.** That was never run at size. The slowest cell of a job never waits, so it would have had the largest slices just before each of its steps. They now grow only once the whole save is overdue.
 - **Disks of a few times a checkpoint's size.** One case of the test that fills them stuck, with a checkpoint that never fitted. It passed with the purse empty, and failed with the merges put back, so the slices had done it.
   That case ran out of space twice before this change too, and got out. A disk that could not take the cell's memory and four times its view now gets one thing after another, as before.
-- **Slices for empty cells.** They cost each such graph one more turn of a thread. That changed the simulation's draws, and an expected failure of betweenness then took 28.31 s to recover where it allows four jobs, or 28.27.
-  Seven other seeds took 1.2 to 3.4 jobs. Nearly empty cells are now written at once, but that test's margin is still a matter of chance.
+- **Slices for empty cells** cost each such graph one more turn of a thread, so those are written at once.
+- **A test with no margin.** The further turns of threads changed the simulation's draws, and an expected failure of betweenness then took 28.31 s to recover where it allows four jobs, or 28.27.
+  Seven other seeds took 1.2 to 3.4 jobs. In this one the first job had no stable checkpoint yet, so two jobs were replayed after a restart of all nodes.
 
 ## What is left
 
