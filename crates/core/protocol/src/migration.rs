@@ -1,6 +1,6 @@
 //! A graph on its way from one layout to the next.
 
-use roundhouse_model::{Batch, FormatVersion, LayoutId};
+use roundhouse_model::{Batch, FormatVersion, LayoutId, Since};
 use roundhouse_rounds::{Forecast, Layout};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,9 @@ pub struct Migration {
     pub saved_as: Option<Batch>,
     /// Whether the new cells have finished their first job.
     pub is_imported: bool,
+    /// The room that each of them has until then. It is 0 in an older format.
+    #[serde(with = "Since::<18>")]
+    pub cell_bytes: u64,
 }
 
 impl Placement {

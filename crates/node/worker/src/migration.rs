@@ -29,6 +29,10 @@ use crate::shared::Shared;
 const LISTS_AT_ONCE: usize = 256;
 /// So much is on its way at once, however fast the network is.
 const WINDOW_BYTES_MIN: u64 = 4 * export::PART_BYTES_MIN;
+/// No more is on its way or waiting, however much room the cell has.
+const WINDOW_BYTES_MAX: u64 = 16 << 20;
+/// Parts that have come early leave so much to the others, which may have to be applied before them.
+const LATER_BYTES_MIN: u64 = 2 << 20;
 /// The holder of an export gets about so many calls for its first parts, from all new cells together. It refuses what is far beyond.
 const EARLY_CALLS_MAX: usize = 160;
 const PART_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -140,7 +144,12 @@ impl RunningCell<'_> {
         let place = shared.with_placement(migration.to, place).filter(|_| migration.saved_as.is_none());
         let turns =
             &Vec::from_iter((0..source_count).map(|_| AtomicUsize::new(place.unwrap_or(shared.host.id().index()))));
-        let mut window = Window::new(WINDOW_BYTES_MIN..=CELL_WINDOW_BYTES_MAX, shared.round_delay);
+        // Parts wait in the room that the cell has yet to fill.
+        let room_bytes = |[left_bytes, all_bytes]: [u64; 2]| {
+            let bytes = u128::from(migration.cell_bytes / 2) * u128::from(left_bytes) / u128::from(all_bytes.max(1));
+            (bytes as u64).clamp(CELL_WINDOW_BYTES_MAX, WINDOW_BYTES_MAX)
+        };
+        let mut window = Window::new(WINDOW_BYTES_MIN..=room_bytes([1, 1]) - LATER_BYTES_MIN, shared.round_delay);
         let early_bytes = if shared.host.format() >= EarlyPart::FORMAT { window.size() } else { 0 };
         let early_bytes = early_bytes / source_count.max(1) as u64;
         let early_count = (early_bytes.div_ceil(export::PART_BYTES_MIN) as usize)
@@ -153,8 +162,11 @@ impl RunningCell<'_> {
         let mut parts = VecDeque::from_iter(opened.collect::<Vec<_>>().await.into_iter().flatten());
         let mut held_bytes: u64 = parts.iter().filter(|it| it.1.is_some()).map(|it| part_bytes(it.0)).sum();
         let mut calls = VecDeque::from_iter(parts.iter().filter(|it| it.1.is_none()).map(|it| it.0));
+        let [mut left_bytes, all_bytes] = [parts.iter().map(|it| part_bytes(it.0)).sum(); 2];
         while let Some((call, early)) = parts.pop_front() {
-            window.sizes = WINDOW_BYTES_MIN..=CELL_WINDOW_BYTES_MAX.saturating_sub(held_bytes);
+            let free_bytes = room_bytes([left_bytes, all_bytes]).saturating_sub(held_bytes);
+            window.sizes = WINDOW_BYTES_MIN..=free_bytes.max(LATER_BYTES_MIN);
+            left_bytes -= part_bytes(call);
             while let Some(&call) = calls.front().filter(|&&call| window.has_room(part_bytes(call))) {
                 calls.pop_front();
                 window.push(part_bytes(call), fetch(shared, call, turns));

@@ -67,7 +67,7 @@ mod tests {
         let mut former_ids = vec![MATCHING];
         for [from, to] in [[0, 2], [0, 3], [3, 4]].map(|ids| ids.map(LayoutId)) {
             layouts.graphs.insert(to, Arc::new(GraphEntry { former_ids: former_ids.clone(), ..first.clone() }));
-            layouts.migrations.insert(to, Migration { from, to, saved_as: None, is_imported: false });
+            layouts.migrations.insert(to, Migration { from, to, saved_as: None, is_imported: false, cell_bytes: 0 });
             former_ids.push(to);
         }
         assert_eq!(Vec::from_iter(layouts.of_compat().map(|graph| graph.former_ids.len())), [2, 3]);

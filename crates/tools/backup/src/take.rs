@@ -205,7 +205,7 @@ mod tests {
         let mut placement = Plan::new(&Cluster::of_size(3)).unwrap().first_placement(2);
         let [from, to] = [1, 2].map(LayoutId);
         placement.measures.insert(to, placement.measures[&from].clone());
-        placement.migrations.push(Migration { from, to, saved_as: None, is_imported: false });
+        placement.migrations.push(Migration { from, to, saved_as: None, is_imported: false, cell_bytes: 0 });
         let chosen = Vec::from_iter(ids.iter().map(|id| (*id, &placement.measures[id])));
         ensure_steady(&chosen, &placement, &[(to, status_of_routes(is_halted))].into(), None)
     }

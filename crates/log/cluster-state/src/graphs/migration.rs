@@ -156,7 +156,8 @@ impl ClusterState {
         let saved_as = (!fits_beside || !has_import).then_some(self.open_batch);
         let old_part = self.placement_state.edit(from);
         old_part.pending = saved_as.or(old_part.pending);
-        self.placement_state.edit_migrations().push(Migration { from, to, saved_as, is_imported: false });
+        let cell_bytes = if self.format() >= FormatVersion(18) { need.reservation_bytes(0) } else { 0 };
+        self.placement_state.edit_migrations().push(Migration { from, to, saved_as, is_imported: false, cell_bytes });
         // With nothing to export, the migration ends here: a node stops the old cells and then starts the new ones.
         if !has_import {
             self.remove_layout_state(from);

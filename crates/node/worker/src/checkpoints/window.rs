@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep_until};
 
 /// The speed that a window is sized for. Beyond the least size, calls go out no faster, so that their answers fit the sender's queue.
 const BYTES_PER_MS: u64 = 40_000;
-/// What a cell that is waiting for its contents may have on their way. That comes out of the room which it does not use yet.
+/// What any cell that is waiting for its contents may have on their way. That comes out of the room which it does not use yet.
 pub(crate) const CELL_WINDOW_BYTES_MAX: u64 = 4 << 20;
 
 pub(crate) struct Window<'a, T> {
