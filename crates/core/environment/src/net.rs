@@ -32,6 +32,11 @@ pub trait Net: Send + Sync {
         self.send(to, frame);
     }
 
+    /// Whether so many of the frames on `channel` are still leaving that a burst of large ones would soon be dropped.
+    fn is_backed_up(&self, _channel: Channel) -> bool {
+        false
+    }
+
     /// Notes the `host:port` that `node` listens on.
     fn learn(&self, node: NodeId, address: &str);
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roundhouse_environment::{Call, FRAME_BYTES_MAX, Host, NoAnswer};
+use roundhouse_environment::{Call, Channel, FRAME_BYTES_MAX, Host, NoAnswer};
 use roundhouse_keys::{Keys, NodeTls};
 use roundhouse_linux::{Folder, Identity, Port, start};
 use roundhouse_model::NodeId;
@@ -144,6 +144,20 @@ async fn a_node_connects_from_its_own_address() {
     a.net().learn(NodeId(1), port.address());
     a.net().send(NodeId(1), &Bytes::new());
     assert_eq!(port.into_listener().accept().await.unwrap().1.ip().to_string(), "127.0.0.4");
+}
+
+#[tokio::test]
+async fn a_sender_is_backed_up_before_its_frames_are_dropped_and_not_for_long_by_a_silent_peer() {
+    let ((a, _), silent) = (node(1, 0, "127.0.0.1:0").await, Port::bind("127.0.0.1:0").await.unwrap());
+    a.net().learn(NodeId(1), silent.address());
+    let frames: Vec<Bytes> = (0..100).map(|_| vec![0; 120_000].into()).collect();
+    let sent = frames.iter().take_while(|_| !a.net().is_backed_up(Channel::Bulk));
+    // A frame that was dropped is held by no queue. This test itself may be held up for so long that the queue stalls.
+    let began = std::time::Instant::now();
+    let is_all_held = sent.inspect(|frame| a.net().send(NodeId(1), frame)).all(|frame| !frame.is_unique());
+    assert!(!frames[0].is_unique() && (is_all_held || began.elapsed() > Duration::from_millis(200)));
+    sleep(Duration::from_millis(300)).await;
+    assert!(!a.net().is_backed_up(Channel::Bulk));
 }
 
 #[tokio::test]

@@ -94,6 +94,14 @@ impl Net for Tcp {
         }
     }
 
+    fn is_backed_up(&self, channel: Channel) -> bool {
+        // Nodes that take no side connections get all on the main ones.
+        [Channel::Main, channel]
+            .iter()
+            .filter_map(|&it| self.0.ends.get(it as usize))
+            .any(|end| end.peers.lock().are_backed_up())
+    }
+
     fn learn(&self, node: NodeId, address: &str) {
         self.0.ends.iter().for_each(|end| end.peers.lock().learn(node, address));
     }

@@ -36,6 +36,11 @@ impl Pools {
         let pool = |bytes| Pool { room: Arc::new(Semaphore::new(bytes)), share_bytes: bytes / 4 * 3 };
         Self([pool(quota_bytes / 6), pool(quota_bytes / 6 * 5)])
     }
+
+    /// Whether the large frames of these `queues` take half of their pool.
+    pub(super) fn are_half_taken_by<'a>(&self, queues: impl Iterator<Item = &'a Queue>) -> bool {
+        queues.map(|queue| queue.held_bytes[1]).sum::<usize>() >= self.0[1].share_bytes / 3 * 2
+    }
 }
 
 /// Which cap kept a frame out.

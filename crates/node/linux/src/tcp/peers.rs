@@ -164,6 +164,12 @@ impl Peers {
         Ok(())
     }
 
+    /// Whether the queues that move hold half of the memory for large frames. The others give theirs up when it is needed.
+    pub(super) fn are_backed_up(&mut self) -> bool {
+        let links = self.peers.values_mut().flat_map(Peer::slots).flatten();
+        self.pools.are_half_taken_by(links.map(|link| &link.queue).filter(|queue| !queue.is_stalled()))
+    }
+
     /// Ends the connections whose queues have not moved for a while.
     pub(super) fn give_up_stalled(&mut self) {
         let slots = self.peers.values_mut().flat_map(Peer::slots);

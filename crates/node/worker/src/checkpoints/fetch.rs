@@ -19,7 +19,7 @@ use super::WriteLock;
 use super::commit::commit_gently;
 use super::crowding::Crowding;
 use super::strays::is_stray;
-use super::window::{CELL_WINDOW_BYTES_MAX, Window};
+use super::window::{CELL_WINDOW_BYTES_MAX, Outflow, Window};
 use crate::shared::Shared;
 
 /// The pieces that are asked for at once: the first of each source's, or those of one file on a fast network.
@@ -48,12 +48,21 @@ pub(crate) struct FetchTurns {
     /// The cells whose stable checkpoints are being fetched or synced.
     chains: Mutex<BTreeSet<(LayoutId, CellId)>>,
     pub(super) crowding: Crowding,
+    /// For the parts that other nodes fetch from this one.
+    pub(crate) outflow: Outflow,
 }
 
 impl Default for FetchTurns {
     fn default() -> Self {
         let [fetches, downloads, huge_downloads] = [6, 2, 2].map(Semaphore::new);
-        Self { fetches, downloads, huge_downloads, chains: Mutex::default(), crowding: Crowding::default() }
+        Self {
+            fetches,
+            downloads,
+            huge_downloads,
+            chains: Mutex::default(),
+            crowding: Crowding::default(),
+            outflow: Outflow::default(),
+        }
     }
 }
 

@@ -5,12 +5,18 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::{FuturesOrdered, StreamExt};
-use tokio::time::{Instant, sleep_until};
+use roundhouse_environment::{Channel, Host};
+use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// The speed that a window is sized for. Beyond the least size, calls go out no faster, so that their answers fit the sender's queue.
 const BYTES_PER_MS: u64 = 40_000;
 /// What any cell that is waiting for its contents may have on their way. That comes out of the room which it does not use yet.
 pub(crate) const CELL_WINDOW_BYTES_MAX: u64 = 4 << 20;
+const TURN_WAIT_MAX: Duration = Duration::from_secs(1);
+/// Other traffic may keep the queues full for good.
+const DRAIN_WAIT_MAX: Duration = Duration::from_millis(50);
+const DRAIN_PAUSE: Duration = Duration::from_millis(1);
 
 pub(crate) struct Window<'a, T> {
     /// Each ends with its bytes, and the time that it took.
@@ -60,6 +66,25 @@ impl<'a, T: 'a> Window<'a, T> {
         let (answer, bytes, took) = self.calls.next().await?;
         (self.bytes, self.quickest) = (self.bytes - bytes, Some(took.min(self.quickest.unwrap_or(took))));
         Some(answer)
+    }
+}
+
+/// The sending end of many windows. All calls that have waited for an export are due at once, and a full queue would drop their answers.
+#[derive(Default)]
+pub(crate) struct Outflow(Mutex<()>);
+
+impl Outflow {
+    /// The turn to make an answer, once the network has room for it. There is none if the asker is about to give up.
+    pub(crate) async fn turn(&self, host: &Host) -> Option<MutexGuard<'_, ()>> {
+        let drained = async {
+            let turn = self.0.lock().await;
+            let deadline = Instant::now() + DRAIN_WAIT_MAX;
+            while host.net().is_backed_up(Channel::Bulk) && Instant::now() < deadline {
+                sleep(DRAIN_PAUSE).await;
+            }
+            turn
+        };
+        timeout(TURN_WAIT_MAX, drained).await.ok()
     }
 }
 
