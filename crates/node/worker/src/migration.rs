@@ -163,6 +163,7 @@ impl RunningCell<'_> {
         let mut held_bytes: u64 = parts.iter().filter(|it| it.1.is_some()).map(|it| part_bytes(it.0)).sum();
         let mut calls = VecDeque::from_iter(parts.iter().filter(|it| it.1.is_none()).map(|it| it.0));
         let [mut left_bytes, all_bytes] = [parts.iter().map(|it| part_bytes(it.0)).sum(); 2];
+        let (opening, early_bytes) = (began.elapsed(), held_bytes);
         while let Some((call, early)) = parts.pop_front() {
             let free_bytes = room_bytes([left_bytes, all_bytes]).saturating_sub(held_bytes);
             window.sizes = WINDOW_BYTES_MIN..=free_bytes.max(LATER_BYTES_MIN);
@@ -184,7 +185,8 @@ impl RunningCell<'_> {
             }
             self.compute(move |state| take(&part, state)).await?;
         }
-        tracing::info!(measure = %migration.to, cell = %self.id, took = ?began.elapsed(), "imported");
+        let took = began.elapsed();
+        tracing::info!(measure = %migration.to, cell = %self.id, ?took, ?opening, all_bytes, early_bytes, "imported");
         Ok(())
     }
 }
