@@ -33,8 +33,8 @@ const WINDOW_BYTES_MIN: u64 = 4 * export::PART_BYTES_MIN;
 const WINDOW_BYTES_MAX: u64 = 16 << 20;
 /// Parts that have come early leave so much to the others, which may have to be applied before them.
 const LATER_BYTES_MIN: u64 = 2 << 20;
-/// The holder of an export gets about so many calls for its first parts, from all new cells together. It refuses what is far beyond.
-const EARLY_CALLS_MAX: usize = 160;
+/// The holder of an export gets about so many calls for its first parts, from all new cells together. That is half of the reads that may wait there.
+const EARLY_CALLS_MAX: usize = 512;
 const PART_TIMEOUT: Duration = Duration::from_millis(1500);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// An import that the log has refused is tried again after this long, and twice as long each further time, up to some minutes.

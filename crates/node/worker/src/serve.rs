@@ -163,6 +163,7 @@ impl Server {
             }
             None => self.shared.checkpoint_files.open(export).ok()?,
         };
+        let _turn = self.shared.fetch_turns.outflow.turn(&self.shared.host).await?;
         let part = self.bulk(move || roundhouse_store::export::read_part(&*file, export, to, start)).await?;
         match (&part, handle) {
             (Ok(_), _) => {}
