@@ -172,6 +172,7 @@ impl RunningCell<'_> {
                 calls.pop_front();
                 window.push(part_bytes(call), fetch(shared, call, turns));
             }
+            window.stir().await;
             held_bytes -= if early.is_some() { part_bytes(call) } else { 0 };
             let part = match early {
                 Some(part) => part,

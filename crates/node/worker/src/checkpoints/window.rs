@@ -1,6 +1,9 @@
 //! The calls of one transfer that are on their way together: enough that no piece waits a round trip for the one before.
 
+use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::ops::RangeInclusive;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -21,6 +24,7 @@ const DRAIN_PAUSE: Duration = Duration::from_millis(1);
 pub(crate) struct Window<'a, T> {
     /// Each ends with its bytes, and the time that it took.
     calls: FuturesOrdered<BoxFuture<'a, (T, u64, Duration)>>,
+    ended: VecDeque<(T, u64, Duration)>,
     bytes: u64,
     /// The bounds of its size.
     pub(crate) sizes: RangeInclusive<u64>,
@@ -33,7 +37,8 @@ pub(crate) struct Window<'a, T> {
 impl<'a, T: 'a> Window<'a, T> {
     /// Until a call has ended, it goes by the `round_delay` that each is held for, both ways.
     pub(crate) fn new(sizes: RangeInclusive<u64>, round_delay: Duration) -> Self {
-        Self { calls: FuturesOrdered::new(), bytes: 0, sizes, round_delay, quickest: None, next_due: Instant::now() }
+        let (calls, ended) = Default::default();
+        Self { calls, ended, bytes: 0, sizes, round_delay, quickest: None, next_due: Instant::now() }
     }
 
     pub(crate) fn size(&self) -> u64 {
@@ -42,7 +47,7 @@ impl<'a, T: 'a> Window<'a, T> {
     }
 
     pub(crate) fn has_room(&self, bytes: u64) -> bool {
-        self.calls.is_empty() || self.bytes + bytes <= self.size()
+        self.bytes == 0 || self.bytes + bytes <= self.size()
     }
 
     /// Begins a `call` whose answer has about so many `bytes`.
@@ -61,9 +66,20 @@ impl<'a, T: 'a> Window<'a, T> {
         }));
     }
 
+    /// Lets the calls go on, for a caller that has other work and does not wait for them yet.
+    pub(crate) async fn stir(&mut self) {
+        while let Poll::Ready(Some(ended)) = poll_fn(|it| Poll::Ready(self.calls.poll_next_unpin(it))).await {
+            self.ended.push_back(ended);
+        }
+    }
+
     /// The answer to the oldest call.
     pub(crate) async fn next(&mut self) -> Option<T> {
-        let (answer, bytes, took) = self.calls.next().await?;
+        self.stir().await;
+        let (answer, bytes, took) = match self.ended.pop_front() {
+            Some(ended) => ended,
+            None => self.calls.next().await?,
+        };
         (self.bytes, self.quickest) = (self.bytes - bytes, Some(took.min(self.quickest.unwrap_or(took))));
         Some(answer)
     }
