@@ -9,6 +9,7 @@ mod changes;
 mod deadlines;
 mod expiry;
 mod fleets;
+mod frozen;
 mod ids;
 mod index;
 mod lookups;
@@ -17,6 +18,7 @@ mod paged;
 mod queues;
 mod record;
 mod saved;
+mod spool;
 mod trail;
 mod vertices;
 
