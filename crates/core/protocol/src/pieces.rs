@@ -67,16 +67,18 @@ pub struct PartStart {
     pub early: Option<EarlyPart>,
 }
 
-/// One of the first parts of an export, by its number. The answer has no slices unless there is such a part.
+/// A run of up to [`EarlyPart::RUN`] of the first parts of an export, by its number. The answer has no slices unless there is such a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EarlyPart {
-    /// Its place in the list.
+    /// How many runs the list has before it.
     pub number: u32,
-    /// Nor has it any if the parts up to this one have more than so much.
+    /// Nor has it any if the parts up to its end have more than so much.
     pub bytes_max: u64,
 }
 
 impl EarlyPart {
+    /// The holder answers all new cells in turn, so each answer has several parts.
+    pub const RUN: usize = 3;
     /// The first format that has it.
     pub const FORMAT: FormatVersion = FormatVersion(18);
 }

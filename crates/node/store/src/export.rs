@@ -157,17 +157,17 @@ pub fn read_part(file: &dyn File, which: Holding, to: CellId, start: Option<Part
     let checksum = checksum(file)?;
     let mut part = ExportPart { checksum, ..ExportPart::default() };
     let list = |count_max| list_parts(file, which, (to, checksum), count_max);
-    let start = match start {
+    let (mut next, wanted_bytes) = match start {
         None => return Ok(ExportPart { starts: list(usize::MAX)?, ..part }),
         Some(PartStart { early: Some(EarlyPart { number, bytes_max }), .. }) => {
-            let starts = list((number as usize).saturating_add(1))?;
-            let bytes = starts.iter().map(|it| u64::from(it.bytes)).sum::<u64>();
-            starts.get(number as usize).copied().filter(|_| bytes <= bytes_max)
+            let starts = list((number as usize).saturating_add(1).saturating_mul(EarlyPart::RUN))?;
+            let run = starts.chunks(EarlyPart::RUN).nth(number as usize).filter(|_| bytes_of(&starts) <= bytes_max);
+            (run.map(|run| run[0].offset), run.map_or(0, bytes_of))
         }
-        start => start.filter(|start| start.checksum == checksum),
+        Some(start) => (Some(start.offset).filter(|_| start.checksum == checksum), PART_BYTES_MIN),
     };
-    let (mut next, mut part_bytes) = (start.map(|start| start.offset), 0);
-    while let Some(at) = next.filter(|_| part_bytes < PART_BYTES_MIN)
+    let mut part_bytes = 0;
+    while let Some(at) = next.filter(|_| part_bytes < wanted_bytes)
         && let Some(Stripe { offset, own, end }) = Stripe::read(file, at, to)?
     {
         if own.0 > 0 {
@@ -176,6 +176,11 @@ pub fn read_part(file: &dyn File, which: Holding, to: CellId, start: Option<Part
         (next, part_bytes) = (Some(end), part_bytes + u64::from(own.0));
     }
     Ok(part)
+}
+
+/// The size of some listed parts.
+pub fn bytes_of(starts: &[PartStart]) -> u64 {
+    starts.iter().map(|it| u64::from(it.bytes)).sum()
 }
 
 /// Up to so many of the parts for the cell `to`, of a file that has this `checksum`.

@@ -82,23 +82,23 @@ fn new_cells_have_the_edges_and_the_past_and_entering_the_result_again_changes_n
 }
 
 #[test]
-fn an_early_part_is_the_listed_one_unless_it_is_beyond_the_list_or_the_askers_room() {
+fn early_parts_are_the_listed_ones_unless_they_are_beyond_the_list_or_the_askers_room() {
     let disk = SimDisk::new(0).mount();
     let (mut old, history) = old_cell(&disk);
-    old.apply(&Vec::from_iter((0..60_000).map(|id| Update::insert(1 << 40 | id, id))));
+    old.apply(&Vec::from_iter((0..90_000).map(|id| Update::insert(1 << 40 | id, id))));
     let file = export::write(disk.scratch().unwrap(), EXPORT, &*old, &history, None, &matching(1, 2)).unwrap();
     let slices = |start| export::read_part(&*file, EXPORT, CellId(1), Some(start)).unwrap().slices;
     let early =
         |number, bytes_max| slices(PartStart { early: Some(EarlyPart { number, bytes_max }), ..PartStart::default() });
     let (starts, mut bytes) = (export::read_part(&*file, EXPORT, CellId(1), None).unwrap().starts, 0);
-    for (number, &start) in (0..).zip(&starts) {
-        bytes += u64::from(start.bytes);
-        assert_eq!(slices(start).concat().len(), start.bytes as usize);
-        assert!(early(number, bytes) == slices(start) && early(number, bytes - 1).is_empty(), "part {number}");
+    for (number, run) in (0..).zip(starts.chunks(EarlyPart::RUN)) {
+        let listed = Vec::from_iter(run.iter().copied().flat_map(slices));
+        bytes += export::bytes_of(run);
+        assert_eq!(listed.concat().len() as u64, export::bytes_of(run));
+        assert!(early(number, bytes) == listed && early(number, bytes - 1).is_empty(), "run {number}");
     }
-    assert!(
-        starts.len() > 2 && early(starts.len() as u32, u64::MAX).is_empty() && early(u32::MAX, u64::MAX).is_empty()
-    );
+    let run_count = starts.len().div_ceil(EarlyPart::RUN) as u32;
+    assert!(run_count > 1 && early(run_count, u64::MAX).is_empty() && early(u32::MAX, u64::MAX).is_empty());
 }
 
 #[test]

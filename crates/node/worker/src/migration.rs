@@ -152,7 +152,7 @@ impl RunningCell<'_> {
         let mut window = Window::new(WINDOW_BYTES_MIN..=room_bytes([1, 1]) - LATER_BYTES_MIN, shared.round_delay);
         let early_bytes = if shared.host.format() >= EarlyPart::FORMAT { window.size() } else { 0 };
         let early_bytes = early_bytes / source_count.max(1) as u64;
-        let early_count = (early_bytes.div_ceil(export::PART_BYTES_MIN) as usize)
+        let early_count = (early_bytes.div_ceil(EarlyPart::RUN as u64 * export::PART_BYTES_MIN) as usize)
             .min((EARLY_CALLS_MAX / self.handle.definition.setup().grid.cell_count()).saturating_sub(1));
         let open = |source| {
             let call = FetchExport { export: export_of(migration, source), to: self.id, start: None };
@@ -194,7 +194,7 @@ impl RunningCell<'_> {
 
 /// The calls for all parts of the export that `list` asks about, each with its answer if that has come early.
 ///
-/// Up to so many parts, of so many bytes in all, are asked for together with the list. All then wait at the holder while it writes.
+/// Up to so many runs of parts, of so many bytes in all, are asked for together with the list. All then wait at the holder while it writes.
 async fn open_export(
     shared: &Arc<Shared>,
     list: FetchExport,
@@ -205,12 +205,17 @@ async fn open_export(
     let starts = [None].into_iter().chain((0..early_count as u32).map(early).map(Some));
     let mut answers =
         join_all(starts.map(|start| fetch(shared, FetchExport { start, ..list }, turns))).await.into_iter();
-    let with_answer = |start: PartStart, answer: Option<ExportPart>| {
-        let answer = answer.filter(|it| it.checksum == start.checksum && !it.slices.is_empty());
-        (FetchExport { start: Some(start), ..list }, answer)
-    };
-    let starts = answers.next().expect("the list comes first").starts;
-    starts.into_iter().map(|start| with_answer(start, answers.next())).collect()
+    let (starts, mut parts) = (answers.next().expect("the list comes first").starts, Vec::new());
+    let call = |start| FetchExport { start: Some(start), ..list };
+    for run in starts.chunks(EarlyPart::RUN) {
+        match answers.next().filter(|it| it.checksum == run[0].checksum && !it.slices.is_empty()) {
+            Some(answer) => {
+                parts.push((call(PartStart { bytes: export::bytes_of(run) as u32, ..run[0] }), Some(answer)))
+            }
+            None => parts.extend(run.iter().map(|&start| (call(start), None))),
+        }
+    }
+    parts
 }
 
 /// The size of the part that `call` asks for, or the most that it can be if the list is of an older format.

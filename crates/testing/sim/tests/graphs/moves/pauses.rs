@@ -69,7 +69,8 @@ fn results_pause_for_under_a_second_when_a_graph_leaves_the_exact_method() {
         story.layout().0 > first && story.migration().is_none()
     });
     assert!(story.layout().1.replica_nodes.len() > 1 && is_beside);
-    assert!(longest < SECOND, "{longest:?}");
+    println!("the longest gap was {longest:?}");
+    assert!(longest < SECOND);
     story.stream_for(10 * SECOND);
     story.publish();
     let mut nodes = story.layout().1.replica_nodes.concat();
