@@ -25,12 +25,19 @@ Times on real clusters are from four cores of a busy machine. Before is a releas
 - **The disks.** The twelve new replicas were placed only if each could have most of a node. Eleven workers were free, so the move went by way of the disks.
   A busy graph's new cells now need only the room that they will take at once, if a roomy placement exists once the old ones have gone. Balance spreads them then, which costs a copy of each cell that shared a node.
 - **Calls are held both ways.** A list, three parts, and then sixteen at a time were four round trips of 300 ms. The first parts are now asked for by number, together with the list, and wait at the holder while it writes.
-  A window sized by the round trip serves the rest, and checkpoints too. It takes its memory from the room of the cell that waits for it. On a fast network it is as small as it was.
+  A window sized by the round trip serves the rest, and checkpoints too. It takes its memory from the room of the cell that waits for it: up to half of what an import has yet to fill, and 4 MiB for a checkpoint. On a fast network it is as small as it was.
 - **The page.** A relay posts no page of a published batch, and the import's batch is published. Each new cell asked for it.
 - **The import's job** joined, waited for the answers, announced, told the homes, and waited for totals with a bound that nobody reads. A home hears joins before announcements and answers last, so a pair can go with the joins of its ends.
   The job then ends at its first cut. That cut counts every join as a new record, so its figure for memory may be above the forecast. The log keeps the forecast, and gives the cells another job.
   A graph at rest would keep that looser figure or get a result that nobody asked for, so only a graph in a stream is hurried, and none under manual batches.
 - **The first job** changed the scale, which costs two exchanges. The import's last step does that now.
+
+## What failed
+
+- **Answering all early calls at once.** That is 14 MB for a queue of 2.5 MB. Loopback takes it. With 500 Mbit/s for all nodes together and packets of 1,500 bytes, frames were dropped, each cost a timeout, and the gap was 2.9 s.
+  The holder now waits while its queues are half full: 1.4 s, of which the bytes take 0.45.
+- **One part for each early call.** The holder answers one call at a time, and nearly half were for parts beyond the end. The simulation's gap was 1,024 ms. With three parts in each it is 835.
+- **A fixed 4 MiB for an import.** Early parts of later exports then squeezed the window for the first. 4M weighted edges that went from 2×2 to 3×3 cells at 150 ms had a gap of 2.5 to 2.7 s, and 2.2 s with the cell's own room.
 
 ## Prices leave the exact method too
 
@@ -75,4 +82,5 @@ That was more than could be built and fault-tested in the time.
 
 - **Large cells.** 8M edges that left the exact method on three nodes of 2 GiB had no result for 6.6 s: 1.8 s to export, 2.9 s to apply, 1.2 s for the import's job and 0.7 s for the first one. The count before it stops the cell for 0.8 s.
 - **Many vertices.** Joins and announcements have quotas, so 180,000 pairs take five exchanges on 2×3 cells, where they took nine.
+- **Larger exports on small nodes.** Those 4M edges are 8 MB for each new cell, which is one round trip more, and four cores for fourteen nodes apply them.
 - **A full cluster** still goes by way of the disks.
