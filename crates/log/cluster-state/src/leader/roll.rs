@@ -8,13 +8,14 @@ use roundhouse_protocol::{Beacon, Bulletin, DatedHeartbeat, Heartbeat, Heartbeat
 use super::demand::Demands;
 use super::placement::repacking::Repacking;
 use super::placement::replicas::Replicas;
+use super::placement::spare_keeper::FEW_NODES_MAX;
 use super::rosters::Rosters;
 use super::stragglers::Stragglers;
 use super::{DiskWatch, Survey};
 use crate::ClusterState;
 
 /// A node that has not been heard for this long is not counted on. Health must tell of a fault within two seconds.
-const SILENT_MS: u64 = 1_200;
+pub(super) const SILENT_MS: u64 = 1_200;
 /// A heartbeat proves nothing once the beacon that it quotes is this old. It allows for the beacon's way down as well.
 const PROOF_AGE_MS_MAX: u64 = 1_800;
 /// A node is degraded once it has said so for this long. One that was cut off from all the others, or had no leader to
@@ -24,8 +25,8 @@ const DEGRADED_AFTER_MS: u64 = 2_000;
 const DEAF_AFTER_MS: u64 = 5_000;
 /// A silence between two heartbeats adds no more than this to those times.
 const UNWELL_STEP_MS_MAX: u64 = 500;
-/// No follower campaigns until its leader has been silent for this long.
-const ELECTION_MS_MIN: u64 = 550;
+/// A leader that has lost an election has died, or has been silent for about this long.
+const ELECTION_MS: u64 = 550;
 /// The cluster is at rest once no job, no placement and no heartbeat has brought anything new for this long.
 const REST_AFTER_MS: u64 = 5_000;
 /// A smaller cluster never rests. It has little to save, and may have no replicas to cover for a failure that is seen late.
@@ -285,10 +286,18 @@ impl Roll {
         now_ms >= self.since_ms + SILENT_MS
     }
 
+    /// Looks at which replicas are away. It is cheap, and meant to be called often.
+    pub fn review_absences(&mut self, cluster_state: &ClusterState, now_ms: u64) {
+        let is_few = cluster_state.placement().nodes.len() <= FEW_NODES_MAX;
+        let awaiting = is_few.then(|| Survey::new(cluster_state, self, now_ms).awaiting_replicas());
+        self.stragglers.awaiting = awaiting.unwrap_or_default();
+    }
+
     /// Looks at who is behind, and whether they gain. It is meant to be called about twice a second.
     pub fn review_stragglers(&mut self, cluster_state: &ClusterState, now_ms: u64) {
         let survey = Survey::new(cluster_state, self, now_ms);
         let (lags, starved, redoing) = (survey.lags(), survey.starved(), survey.redoing());
+        self.stragglers.rests_percent = survey.rests_percent();
         self.stragglers.review_starved(&starved, cluster_state.placement_state.members.len(), now_ms);
         self.stragglers.review(&lags, cluster_state.placement_state.members.len(), now_ms);
         self.stopping.retain(|_, &mut (_, until_ms)| now_ms < until_ms);
@@ -329,7 +338,7 @@ impl Roll {
 
     /// The last leader's silence began before the election. Its cells should not wait for the same silence twice.
     pub(super) fn silence_ms(&self, node: NodeId, now_ms: u64) -> u64 {
-        let earlier_ms = if self.predecessor == Some(node) { ELECTION_MS_MIN } else { 0 };
+        let earlier_ms = if self.predecessor == Some(node) { ELECTION_MS } else { 0 };
         match self.heard(node) {
             Some(heard) => heard.silence_ms(now_ms),
             None => now_ms.saturating_sub(self.since_ms) + earlier_ms,
