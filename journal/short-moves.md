@@ -23,7 +23,7 @@ Times on real clusters are from four cores of a busy machine. Before is a releas
 **The limit** of this design is one held message and four exchanges, which is 750 ms, and the export and the apply on top.
 
 - **The disks.** The twelve new replicas were placed only if each could have most of a node. Eleven workers were free, so the move went by way of the disks.
-  A busy graph's new cells now need only the room that they will take at once, if a roomy placement exists once the old ones have gone. Balance spreads them then, which costs a copy of each cell that shared a node.
+  A busy graph's new cells now need only the room that they will take at once, if a roomy placement exists once the old ones have gone and half of the cluster's room is free. Balance spreads them then, which costs a copy of each cell that shared a node.
 - **Calls are held both ways.** A list, three parts, and then sixteen at a time were four round trips of 300 ms. The first parts are now asked for by number, together with the list, and wait at the holder while it writes.
   A window sized by the round trip serves the rest, and checkpoints too. It takes its memory from the room of the cell that waits for it: up to half of what an import has yet to fill, and 4 MiB for a checkpoint. On a fast network it is as small as it was.
 - **The page.** A relay posts no page of a published batch, and the import's batch is published. Each new cell asked for it.
@@ -37,6 +37,7 @@ Times on real clusters are from four cores of a busy machine. Before is a releas
 - **Answering all early calls at once.** That is 14 MB for a queue of 2.5 MB. Loopback takes it. With 500 Mbit/s for all nodes together and packets of 1,500 bytes, frames were dropped, each cost a timeout, and the gap was 2.9 s.
   The holder now waits while its queues are half full: 1.4 s, of which the bytes take 0.45.
 - **One part for each early call.** The holder answers one call at a time, and nearly half were for parts beyond the end. The simulation's gap was 1,024 ms. With three parts in each it is 835.
+- **Sharing nodes in any cluster.** Five nearly full nodes then took 3% fewer edges than a test of refilling asks for, after balance had spread the cells. Whether the sharing caused that is not proved, as each change of timing gives that test other moves.
 - **A fixed 4 MiB for an import.** Early parts of later exports then squeezed the window for the first. 4M weighted edges that went from 2×2 to 3×3 cells at 150 ms had a gap of 2.5 to 2.7 s, and 2.2 s with the cell's own room.
 
 ## Prices leave the exact method too

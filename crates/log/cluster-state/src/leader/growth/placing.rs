@@ -49,7 +49,7 @@ impl Survey<'_> {
         // Results would wait for the disks. So the new cells rather share nodes until the old ones have gone, and balance then spreads them.
         let huddled = || {
             let (members, old_bytes) = (&cluster_state.placement_state.members, cluster_state.reservations().of(from));
-            (is_busy && roomy.is_some())
+            (is_busy && self.is_half_empty() && roomy.is_some())
                 .then(|| place(members, old_bytes, need_bytes + need_bytes / HEADROOM_PARTS, None))?
         };
         let placement = (Some(&resized).filter(|_| !candidate.budgets.is_empty()))
@@ -62,6 +62,13 @@ impl Survey<'_> {
         let has_hurried_import = is_busy && cluster_state.format() >= HURRIED_IMPORTS;
         let layout = Layout { has_hurried_import, ..candidate.migration_plan.layout };
         Some(MigrationPlan { placement, layout, ..candidate.migration_plan })
+    }
+
+    /// Whether half of all room is free. In a fuller cluster, balance may not find places as good as those that a move can choose.
+    fn is_half_empty(&self) -> bool {
+        let (members, reservations) = (&self.cluster_state.placement_state.members, self.cluster_state.reservations());
+        let taken_bytes: u64 = members.values().map(|member| reservations.on(member)).fold(0, u64::saturating_add);
+        taken_bytes <= members.values().map(Member::quota_bytes).sum::<u64>() / 2
     }
 
     /// Whether the graph `id` is in a stream of updates whose results a move would hold up.
