@@ -37,7 +37,7 @@ Times on real clusters are from four cores of a busy machine. Before is a releas
 - **Answering all early calls at once.** That is 14 MB for a queue of 2.5 MB. Loopback takes it. With 500 Mbit/s for all nodes together and packets of 1,500 bytes, frames were dropped, each cost a timeout, and the gap was 2.9 s.
   The holder now waits while its queues are half full: 1.4 s, of which the bytes take 0.45.
 - **One part for each early call.** The holder answers one call at a time, and nearly half were for parts beyond the end. The simulation's gap was 1,024 ms. With three parts in each it is 835.
-- **Sharing nodes in any cluster.** Five nearly full nodes then took 3% fewer edges than a test of refilling asks for, after balance had spread the cells. Whether the sharing caused that is not proved, as each change of timing gives that test other moves.
+- **Sharing nodes in any cluster.** Five nearly full nodes then took 1.5% fewer edges of one graph than a test of refilling asks for, after balance had spread the cells. Whether the sharing caused that is not proved, as each change of timing gives that test other moves.
 - **A fixed 4 MiB for an import.** Early parts of later exports then squeezed the window for the first. 4M weighted edges that went from 2×2 to 3×3 cells at 150 ms had a gap of 2.5 to 2.7 s, and 2.2 s with the cell's own room.
 
 ## Prices leave the exact method too
