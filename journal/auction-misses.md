@@ -37,5 +37,5 @@ A queue is one bit a vertex, and a step makes some twenty laps. With 3M vertices
 
 ## What stands in the way
 
-The profile is flat. Every cell of a line still looks up every call, which is a seventh of the steps on `wide`. A filter of a byte a vertex might halve that, but would change the charges for memory.
+**With 128 nodes on 32 busy cores, [none of this showed](auction-short-jobs.md#on-real-nodes).** The profile is flat. Every cell of a line still looks up every call, which is a seventh of the steps on `wide`. A filter of a byte a vertex might halve that, but would change the charges for memory.
 The first read of a list of links waits for the page tables, also after its hint.

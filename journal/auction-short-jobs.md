@@ -35,6 +35,25 @@ Shorter jobs are more jobs. These have 30M priced edges in one cell, 30 jobs aft
 
 A grid rests after 24 jobs without progress. Capped jobs do less, so up to eight of them count as one.
 
+## On real nodes
+
+**The storms gained nothing.** These are release builds on 32 quiet cores, in turns, of afe359b5 alone and with only these changes, [the cheaper misses](auction-misses.md) and [the intake's](intake.md#storms-on-a-slow-network). Every result was correct.
+
+    roundhouse bench planted --degree 25 --edges 50M --nodes 128 --rate 500k --duration 17s --settle 5s --quality-samples 0 --round-delay 150ms --seed 23 --storm-every 5s --storm-pairs 400k
+
+| | before | after |
+|---|--:|--:|
+| freshness p99, ms | 1,902; 1,758; 1,790 | 1,839; 1,649; 1,799 |
+| a receipt's p99, ms | 422; 380; 446 | 388; 302; 308 |
+| CPU-s for a million updates | 33.2; 31.7; 32.3 | 32.0; 31.9; 32.5 |
+| median proved share | 0.949; 0.955; 0.951 | 0.950; 0.956; 0.951 |
+| the load, s | 38.2; 37.6; 38.3 | **40.4; 38.5; 39.5** |
+
+In one process the same storm had taken 23% less CPU. Why that is lost with all cores busy is not known. The memory that they share is a guess, as better hints fetch no fewer lines.
+
+`wide` was run only at a twelfth of its size, once each, on four busy cores and with other changes of the runtime. Its steps took 10.2 CPU-s for 13.3, but all CPU was the same, and the p99 was 1.26 s for 1.06.
+The median proved share was 0.986 for 0.987. **So nothing shows yet that `wide-delay` meets its target.** Cells of 55M edges were not run either.
+
 ## What did not help
 
 | change | result |

@@ -74,4 +74,4 @@ At 150 ms a round, two thirds of a calm job are travel. The window took that for
 Worse, one long job, as at a checkpoint, cut the window to less than that job's own updates, just when most were waiting. On a busy machine receipts then took 6 s, while no job took over 2.3.
 
 So a job that ends in time now counts without its travel, which doubles the window there, and a window falls to a job's own updates only after two long jobs in a row. On a fast network only the second rule matters.
-It lets one more long job through when the cells have really become slower. The tests in `intake.rs` show both. Their gain on real nodes was not measured apart.
+It lets one more long job through when the cells have really become slower. The tests in `intake.rs` show both. In [storms on quiet cores](auction-short-jobs.md#on-real-nodes) a receipt's p99 fell by a fifth, and the freshness did not move.

@@ -13,3 +13,5 @@ In `Lockstep`, with 4×4 cells of the same size and three such graphs, one with 
 Each job took two exchanges. On 128 nodes that is 27 s of CPU, or 0.86 s on 32 cores. With three rounds of 150 ms it explains the gaps above.
 
 **Cause.** Not found. No step did work without a bound, and the gap did not come again.
+
+Such storms still have a freshness p99 of 1.8 s. [A later note](../auction-short-jobs.md#what-stands-in-the-way) says what that is made of.
