@@ -20,6 +20,8 @@ Times on real clusters are from four cores of a busy machine. Before is a releas
 | **the gap** | **9,200** | **980** | |
 | the next gap | 1,540 | 320 | nine seconds of updates were a bulk load |
 
+That is the best run. With load averages of 100 to 400, others had 1.1 and 1.2 s. The simulation, in which computing takes almost no time, has 839 ms.
+
 **The limit** of this design is one held message and four exchanges, which is 750 ms, and the export and the apply on top.
 
 - **The disks.** The twelve new replicas were placed only if each could have most of a node. Eleven workers were free, so the move went by way of the disks.
@@ -81,7 +83,7 @@ That was more than could be built and fault-tested in the time.
 
 ## What still stands in the way
 
-- **Large cells.** 8M edges that left the exact method on three nodes of 2 GiB had no result for 6.6 s: 1.8 s to export, 2.9 s to apply, 1.2 s for the import's job and 0.7 s for the first one. The count before it stops the cell for 0.8 s.
+- **Large cells.** 8M edges that left the exact method on three nodes of 2 GiB had no result for 6.6 s before, and 3.3 s now: 0.8 s to export, 1.8 s to apply, 0.5 s for the import's job and 0.2 s for the first one. The count before it stopped the cell for 0.8 s.
 - **Many vertices.** Joins and announcements have quotas, so 180,000 pairs take five exchanges on 2×3 cells, where they took nine.
 - **Larger exports on small nodes.** Those 4M edges are 8 MB for each new cell, which is one round trip more, and four cores for fourteen nodes apply them.
 - **A full cluster** still goes by way of the disks.
