@@ -1,20 +1,30 @@
 //! The calls of one transfer that are on their way together: enough that no piece waits a round trip for the one before.
 
+use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::ops::RangeInclusive;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::{FuturesOrdered, StreamExt};
-use tokio::time::{Instant, sleep_until};
+use roundhouse_environment::{Channel, Host};
+use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// The speed that a window is sized for. Beyond the least size, calls go out no faster, so that their answers fit the sender's queue.
 const BYTES_PER_MS: u64 = 40_000;
-/// What a cell that is waiting for its contents may have on their way. That comes out of the room which it does not use yet.
+/// What any cell that is waiting for its contents may have on their way. That comes out of the room which it does not use yet.
 pub(crate) const CELL_WINDOW_BYTES_MAX: u64 = 4 << 20;
+const TURN_WAIT_MAX: Duration = Duration::from_secs(1);
+/// Other traffic may keep the queues full for good.
+const DRAIN_WAIT_MAX: Duration = Duration::from_millis(50);
+const DRAIN_PAUSE: Duration = Duration::from_millis(1);
 
 pub(crate) struct Window<'a, T> {
     /// Each ends with its bytes, and the time that it took.
     calls: FuturesOrdered<BoxFuture<'a, (T, u64, Duration)>>,
+    ended: VecDeque<(T, u64, Duration)>,
     bytes: u64,
     /// The bounds of its size.
     pub(crate) sizes: RangeInclusive<u64>,
@@ -27,7 +37,8 @@ pub(crate) struct Window<'a, T> {
 impl<'a, T: 'a> Window<'a, T> {
     /// Until a call has ended, it goes by the `round_delay` that each is held for, both ways.
     pub(crate) fn new(sizes: RangeInclusive<u64>, round_delay: Duration) -> Self {
-        Self { calls: FuturesOrdered::new(), bytes: 0, sizes, round_delay, quickest: None, next_due: Instant::now() }
+        let (calls, ended) = Default::default();
+        Self { calls, ended, bytes: 0, sizes, round_delay, quickest: None, next_due: Instant::now() }
     }
 
     pub(crate) fn size(&self) -> u64 {
@@ -36,7 +47,7 @@ impl<'a, T: 'a> Window<'a, T> {
     }
 
     pub(crate) fn has_room(&self, bytes: u64) -> bool {
-        self.calls.is_empty() || self.bytes + bytes <= self.size()
+        self.bytes == 0 || self.bytes + bytes <= self.size()
     }
 
     /// Begins a `call` whose answer has about so many `bytes`.
@@ -55,11 +66,41 @@ impl<'a, T: 'a> Window<'a, T> {
         }));
     }
 
+    /// Lets the calls go on, for a caller that has other work and does not wait for them yet.
+    pub(crate) async fn stir(&mut self) {
+        while let Poll::Ready(Some(ended)) = poll_fn(|it| Poll::Ready(self.calls.poll_next_unpin(it))).await {
+            self.ended.push_back(ended);
+        }
+    }
+
     /// The answer to the oldest call.
     pub(crate) async fn next(&mut self) -> Option<T> {
-        let (answer, bytes, took) = self.calls.next().await?;
+        self.stir().await;
+        let (answer, bytes, took) = match self.ended.pop_front() {
+            Some(ended) => ended,
+            None => self.calls.next().await?,
+        };
         (self.bytes, self.quickest) = (self.bytes - bytes, Some(took.min(self.quickest.unwrap_or(took))));
         Some(answer)
+    }
+}
+
+/// The sending end of many windows. All calls that have waited for an export are due at once, and a full queue would drop their answers.
+#[derive(Default)]
+pub(crate) struct Outflow(Mutex<()>);
+
+impl Outflow {
+    /// The turn to make an answer, once the network has room for it. There is none if the asker is about to give up.
+    pub(crate) async fn turn(&self, host: &Host) -> Option<MutexGuard<'_, ()>> {
+        let drained = async {
+            let turn = self.0.lock().await;
+            let deadline = Instant::now() + DRAIN_WAIT_MAX;
+            while host.net().is_backed_up(Channel::Bulk) && Instant::now() < deadline {
+                sleep(DRAIN_PAUSE).await;
+            }
+            turn
+        };
+        timeout(TURN_WAIT_MAX, drained).await.ok()
     }
 }
 
