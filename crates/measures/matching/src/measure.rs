@@ -10,7 +10,6 @@ use crate::auction::AuctionCell;
 use crate::blocks::BlocksCell;
 use crate::charged::Charged;
 use crate::exact::ExactCell;
-use crate::filter::FilteredCell;
 use crate::store::Contents;
 use crate::{Matching, Side, Summary, Table, forecast, probe};
 
@@ -158,8 +157,6 @@ impl Measure for Matching {
             false if self.blocks.is_some() => Box::new(BlocksCell::<()>::new(self.clone(), cell)),
             true if self.exact.is_some() => Box::new(ExactCell::<u32>::new(self.clone())),
             false if self.exact.is_some() => Box::new(ExactCell::<()>::new(self.clone())),
-            true if self.filter.is_some() => Box::new(FilteredCell::<u32>::new(self.clone(), cell)),
-            false if self.filter.is_some() => Box::new(FilteredCell::<()>::new(self.clone(), cell)),
             true => Box::new(AuctionCell::<u32>::new(self.clone(), cell)),
             false => Box::new(AuctionCell::<()>::new(self.clone(), cell)),
         }
@@ -171,8 +168,6 @@ impl Measure for Matching {
             false if self.blocks.is_some() => Box::new(BlocksCell::<()>::load(self.clone(), cell, saved)?),
             true if self.exact.is_some() => Box::new(ExactCell::<u32>::load(self.clone(), saved)?),
             false if self.exact.is_some() => Box::new(ExactCell::<()>::load(self.clone(), saved)?),
-            true if self.filter.is_some() => Box::new(FilteredCell::<u32>::load(self.clone(), cell, saved)?),
-            false if self.filter.is_some() => Box::new(FilteredCell::<()>::load(self.clone(), cell, saved)?),
             true => Box::new(AuctionCell::<u32>::load(self.clone(), cell, saved)?),
             false => Box::new(AuctionCell::<()>::load(self.clone(), cell, saved)?),
         })

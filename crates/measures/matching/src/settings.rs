@@ -44,19 +44,11 @@ pub struct Blocks {
     pub switch_cost: Option<u32>,
 }
 
-/// How a filter hides the auction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// How a filter stands between the auction and its readers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Filter {
-    /// The auction goes by so many percent of the switch cost. Less finds more weight, and leaves more differences standing.
-    pub percent: u8,
-    /// Of the undone pairs that have stopped changing, a job looks at about so many, and at the chains that a change has touched.
-    pub awake_max: u64,
-}
-
-impl Default for Filter {
-    fn default() -> Self {
-        Self { percent: 100, awake_max: 16_384 }
-    }
+    /// That of the graph's definition. Without one, the filter chooses.
+    pub switch_cost: Option<u32>,
 }
 
 /// The matching of one graph.
@@ -152,12 +144,6 @@ impl Matching {
     #[must_use]
     pub fn filtered(self, filter: Filter) -> Self {
         Self { filter: Some(filter), ..self }
-    }
-
-    /// The measure of the auction behind the filter.
-    pub(crate) fn hidden(&self) -> Self {
-        let percent = self.filter.map_or(100, |it| it.percent.min(100));
-        Self { switch_cost: (u64::from(self.switch_cost) * u64::from(percent) / 100) as u32, ..self.clone() }
     }
 
     fn budgeted(mut self) -> Self {

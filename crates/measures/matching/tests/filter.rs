@@ -12,12 +12,9 @@ use roundhouse_rounds::{JobReport, Setup};
 use roundhouse_workload::reference::Switch;
 
 const SHAPES: [(u16, u16); 6] = [(1, 1), (1, 3), (2, 2), (3, 5), (4, 1), (4, 4)];
-const SLEEPY: Filter = Filter { percent: 0, awake_max: 20 };
 
 fn filtered(setup: Setup, is_weighted: bool, switch_cost: u32) -> Checked {
-    let [percent, cap] = [0, 1].map(|what| Coin::new(setup.seed).with(103).below(what, 3) as usize);
-    let filter = Filter { percent: [0, 50, 100][percent], awake_max: [2, 30, u64::MAX][cap] };
-    Checked::with_weights(setup, is_weighted).filtered(switch_cost, filter)
+    Checked::with_weights(setup, is_weighted).filtered(switch_cost)
 }
 
 fn switch_cost(report: &JobReport) -> u64 {
@@ -42,9 +39,9 @@ fn p4_p9_and_p10_hold_after_every_batch_of_any_updates() {
 
 #[test]
 fn a_stream_with_fleets_and_claims_keeps_its_switch_cost_and_mostly_two_exchanges() {
-    side_by_side((0..6).flat_map(|seed| [(seed, u64::MAX), (seed, 30)]), |(seed, awake_max): (u64, u64)| {
+    side_by_side(0..6, |seed: u64| {
         let (plain, coin) = (Checked::with_weights(setup(seed, SHAPES[seed as usize], ROOMY), true), Coin::new(seed));
-        let mut grid = plain.filtered(25, Filter { percent: (seed % 3 * 50) as u8, awake_max });
+        let mut grid = plain.filtered(25);
         grid.run(&[edges(0..12_000), Vec::from_iter((0..100).map(|id| Update::capacity(id, 4)))].concat());
         let mut short_count = 0;
         for batch in 0..40 {
@@ -63,8 +60,7 @@ fn a_stream_with_fleets_and_claims_keeps_its_switch_cost_and_mostly_two_exchange
             assert_eq!(switch_cost(&report), 25);
             short_count += u32::from(report.exchanges == 2);
         }
-        // So low a cap costs weight, and is here for the promises.
-        assert!(awake_max == 30 || grid.quality() > 0.95, "seed {seed}: {}", grid.quality());
+        assert!(grid.quality() > 0.95, "seed {seed}: {}", grid.quality());
         assert!(short_count >= 20, "seed {seed}: {short_count}");
     });
 }
@@ -84,7 +80,7 @@ fn p4_holds_after_storms_and_lowers_the_switch_cost_only_when_it_must() {
 #[test]
 fn withheld_differences_survive_a_reload_and_do_not_move_to_another_grid() {
     let [mut calm, mut crashing] =
-        [0; 2].map(|_| Checked::with_weights(setup(3, (2, 2), 1 << 20), true).filtered(50, SLEEPY));
+        [0; 2].map(|_| Checked::with_weights(setup(3, (2, 2), 1 << 20), true).filtered(50));
     let mut plain = Checked::with_weights(setup(3, (2, 2), 1 << 20), true);
     for batch in 0..12 {
         let updates = edges(if batch == 0 { 0..12_000 } else { 12_000 + 300 * batch..12_300 + 300 * batch });
@@ -106,20 +102,24 @@ fn withheld_differences_survive_a_reload_and_do_not_move_to_another_grid() {
 }
 
 #[test]
-fn sleeping_differences_are_not_sent_to_every_cell() {
-    let [sleepy, awake] = [SLEEPY, Filter { awake_max: u64::MAX, ..SLEEPY }].map(|filter| {
-        let mut grid = Checked::with_weights(setup(1, (2, 3), ROOMY), true).filtered(100, filter);
+fn differences_that_stand_cost_next_to_no_messages() {
+    let [(filtered, shown), (plain, hidden)] = [true, false].map(|is_filtered| {
+        let grid = Checked::with_costs(setup(1, (2, 3), ROOMY), None, 0);
+        let filter = Filter { switch_cost: Some(100) };
+        let mut grid = if is_filtered { grid.with_measure(|it| it.filtered(filter)) } else { grid };
         grid.run(&edges(0..12_000));
         (0..20).for_each(|batch| drop(grid.run(&edges(12_000 + 200 * batch..12_200 + 200 * batch))));
-        (0..40).map(|batch| grid.run(&edges(20_000 + batch..20_001 + batch)).sent_bytes).sum::<u64>()
+        let bytes = (0..80).map(|batch| grid.run(&edges(20_000 + batch..20_001 + batch)).sent_bytes);
+        (bytes.skip(40).sum::<u64>(), grid.pairs)
     });
-    assert!(sleepy < awake * 4 / 5, "{sleepy} bytes against {awake}");
+    assert!(hidden.difference(&shown).count() > 200, "little stands");
+    assert!(filtered < plain * 3 / 2, "{filtered} bytes against {plain}");
 }
 
 #[test]
 fn it_leaves_format_17_to_the_auction_and_then_begins_from_the_last_result() {
     let mut plain = Checked::with_costs(setup(3, (2, 2), 1 << 20), None, 50);
-    let mut grid = Checked::with_weights(setup(3, (2, 2), 1 << 20), true).filtered(50, Filter::default());
+    let mut grid = Checked::with_weights(setup(3, (2, 2), 1 << 20), true).filtered(50);
     let batch = |number: u64| edges(if number == 0 { 0..12_000 } else { 12_000 + 300 * number..12_300 + 300 * number });
     FormatVersion(17).applying_to(|| {
         for updates in (0..5).map(batch) {
@@ -164,9 +164,7 @@ fn by_default_a_large_graph_undoes_no_pair_at_a_loss() {
     }
 }
 
-/// Expected to fail: see journal/filter.md.
 #[test]
-#[should_panic = "Moment { batch"]
 fn a_filtered_cell_keeps_to_its_room_when_every_pair_is_outbid() {
     let run = |mut grid: Weighed| {
         lighter_bidders(20_000).iter().for_each(|updates| _ = grid.run(updates));

@@ -327,7 +327,7 @@ fn main() -> Result<()> {
     let measure = Matching::new(setup)
         .weighted(workload.is_weighted())
         .with_costs(workload.unmatched_cost(), flags.switch_cost.unwrap_or(0));
-    let measure = if flags.filter { measure.filtered(Filter::default()) } else { measure };
+    let measure = if flags.filter { measure.filtered(Filter { switch_cost: flags.switch_cost }) } else { measure };
     let exact = Exact { switch_cost: flags.switch_cost, looks_per_job: flags.looks, ..Exact::default() };
     let measure =
         if flags.blocks { measure.solved_in_blocks(Blocks { switch_cost: flags.switch_cost }) } else { measure };

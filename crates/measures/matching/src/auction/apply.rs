@@ -102,6 +102,7 @@ impl<W: Weight> Market<W> {
         if let Some(link) = old {
             self.count_edge(ids, link.weight(), false);
             self.edit_links(slots, |link| link.weight = weight);
+            self.stir(slots);
         } else {
             Side::BOTH
                 .into_iter()
@@ -127,6 +128,7 @@ impl<W: Weight> Market<W> {
     fn note_deleted(&mut self, slots: [Slot; 2], ids: [u64; 2], link: Link<W>, report: &mut impl FnMut(EdgeChange)) {
         self.count_edge(ids, link.weight(), false);
         report(EdgeChange { src: ids[0], dst: ids[1], old: link.weight(), new: 0 });
+        self.stir(slots);
         if link.is_paired() {
             self.forget_claim_terms(slots[Side::Left], ids);
             self.pair_deleted(slots, link.weight());

@@ -122,8 +122,8 @@ impl<W: Weight> Market<W> {
             }
         }
         heads.into_iter().for_each(|head| outbox.broadcast(Side::Right, bids::<W>(), head));
-        self.trail.iter_mut().for_each(|trail| trail.bidders.extend(&names));
-        names.into_iter().for_each(|id| outbox.broadcast(Side::Right, NAMED_BIDDERS, id));
+        names.iter().for_each(|&id| outbox.broadcast(Side::Right, NAMED_BIDDERS, id));
+        naming.loads = names;
         loads
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
-use roundhouse_model::{CellId, Update};
+use roundhouse_model::{CellId, Op, Update};
 use roundhouse_rounds::{
     Cell, EdgeChange, Format, Incremental, Loader, Measure, Moment, Neighbour, Proof, Saver, Step, Stripes, Tally,
     Unsaved, View,
@@ -19,6 +19,7 @@ use super::step::Progress;
 use crate::applied::Applied;
 use crate::claims::Claims;
 use crate::facts::Timed;
+use crate::filter::{self, Kept};
 use crate::forecast::Census;
 use crate::mail::{Inbox, Peers};
 use crate::probe::Probe;
@@ -36,6 +37,10 @@ pub struct State<W> {
     pub carried: Carried,
     pub applied: Applied,
     pub proving: Proving,
+    /// From the first job that is filtered.
+    pub filter: Option<Box<Kept>>,
+    /// For the filter, the capacities that the coming job's updates have replaced.
+    pub capacities: Vec<(u64, u32)>,
 }
 
 pub struct AuctionCell<W> {
@@ -50,9 +55,9 @@ impl<W: Weight> AuctionCell<W> {
     pub fn new(measure: Matching, id: CellId) -> Self {
         let (mut market, peers) = (Market::new(measure.layout, id), Peers::of(&measure.layout, id));
         market.unmatched_cost = measure.unmatched_cost;
-        let (agenda, claims, carried, applied, proving) = Default::default();
+        let (agenda, claims, carried, applied, proving, filter, capacities) = Default::default();
         Self {
-            state: State { measure, market, agenda, claims, carried, applied, proving },
+            state: State { measure, market, agenda, claims, carried, applied, proving, filter, capacities },
             peers,
             job: None,
             tight: BTreeSet::new(),
@@ -60,8 +65,14 @@ impl<W: Weight> AuctionCell<W> {
     }
 
     pub fn load(measure: Matching, id: CellId, saved: &mut dyn Read) -> io::Result<Self> {
-        let (mut cell, mut loader) = (Self::new(measure, id), Loader::new(saved, FORMAT)?);
-        let state = &mut cell.state;
+        let (mut cell, mut format) = (Self::new(measure, id), Format::default());
+        saved.read_exact(&mut format)?;
+        let (state, saved) = (&mut cell.state, &mut format.chain(saved));
+        if format == filter::FORMAT {
+            state.filter = Some(Box::new(Kept::load(saved)?));
+            state.market.sides[Side::Left].keep_standing();
+        }
+        let mut loader = Loader::new(saved, FORMAT)?;
         (state.carried, state.market.method) = loader.small()?;
         (state.agenda, state.claims) = (Agenda::load(&mut loader)?, Claims::load(&mut loader)?);
         state.market.load_head(&mut loader)?;
@@ -79,8 +90,11 @@ impl<W: Weight> Cell for AuctionCell<W> {
     }
 
     fn apply_and_report(&mut self, updates: &[Update], report: &mut dyn FnMut(EdgeChange)) {
-        let State { market, claims, applied, proving, .. } = &mut self.state;
+        let State { measure, market, claims, applied, proving, capacities, .. } = &mut self.state;
         proving.solution = Vec::new();
+        for update in updates.iter().filter(|it| it.op == Op::Capacity && measure.filter.is_some()) {
+            crate::lists::push(capacities, (update.src, market.capacity(update.src).unwrap_or(1)));
+        }
         market.apply(updates, &mut self.tight, &mut applied.counting(report));
         applied.count(updates, std::mem::take(&mut market.expiry.ran_out));
         updates.iter().filter(|it| it.op.is_judged()).for_each(|it| claims.note(&market.layout, market.here, it));
@@ -129,6 +143,7 @@ impl<W: Weight> Cell for AuctionCell<W> {
         (proving.basis, proving.is_done) = (job.job.basis, matches!(step, Step::Done(_)));
         proving.is_kept = if proving.is_done { carried.has_prices } else { job.job.keeps_prices };
         if let Step::Done(outcome) = &mut step {
+            job.describe_filtered(&self.state, outcome);
             outcome.refused_groups = self.state.claims.groups.finish(&mut self.state.market.expiry.claims);
             self.state.market.settle_claim_terms();
             self.state.market.expiry.deadlines.show(view);
@@ -178,6 +193,7 @@ impl<W: Weight> Incremental for AuctionCell<W> {
     }
 
     fn save_head(&self, out: &mut dyn Write) -> io::Result<()> {
+        self.state.filter.iter().try_for_each(|kept| kept.save(out))?;
         let (state, mut saver) = (&self.state, Saver::new(out, FORMAT)?);
         saver.small(&(state.carried, state.market.method))?;
         state.agenda.save(&mut saver)?;

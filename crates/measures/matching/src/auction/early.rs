@@ -15,7 +15,7 @@ use crate::claims::Claims;
 use crate::layout::{Position, Side};
 use crate::lists::push;
 use crate::mail::{Inbox, Outbox};
-use crate::store::{Pair, Sum};
+use crate::store::Sum;
 use crate::summary::digest_term;
 use crate::weight::Weight;
 use crate::word::Word;
@@ -27,6 +27,8 @@ pub struct Naming {
     left: usize,
     /// How many more should guess that a storm has vacated the other cells' carriers too, as the proof of 2+ε needs their wins.
     pub guesses: u64,
+    /// The loads that have been named.
+    pub loads: Vec<u64>,
     /// The loads and the carriers that the batch's claims name, in order. A grant would come between them and any other pair.
     claimed: [Vec<u64>; 2],
 }
@@ -36,7 +38,7 @@ impl Naming {
         let mut claimed = claims.named().clone();
         claimed.iter_mut().for_each(|ids| ids.sort_unstable());
         let bytes = quotas.share(Side::Left, 10).min(quotas.share(Side::Right, 10));
-        Self { left: bytes / PairChange::<W>::BYTES, guesses: 0, claimed }
+        Self { left: bytes / PairChange::<W>::BYTES, guesses: 0, loads: Vec::new(), claimed }
     }
 
     pub fn is_claimed(&self, side: Side, id: u64) -> bool {
@@ -58,17 +60,25 @@ pub struct Early<W> {
     column: Amendment,
     /// Those of its own edges.
     own: Vec<PairChange<W>>,
+    /// Behind a filter, all of the column's in their place.
+    all: Vec<PairChange<W>>,
 }
 
 impl<W: Weight> Early<W> {
     /// Draws them from the messages alone, so that all cells of the column agree.
-    pub fn of(market: &mut Market<W>, judging: &Judging, surplus: &[(Position, Surplus<W>)], inbox: &Inbox) -> Self {
-        let (mut pairs, mut excess, mut own) = (Sum::default(), 0, Vec::new());
+    pub fn of(
+        market: &Market<W>,
+        is_filtered: bool,
+        judging: &Judging,
+        surplus: &[(Position, Surplus<W>)],
+        inbox: &Inbox,
+    ) -> Self {
+        let (mut pairs, mut excess, mut own, mut all) = (Sum::default(), 0, Vec::new(), Vec::new());
         let mut note = |sender, [left, right]: [u64; 2], weight, has_begun: bool| {
             pairs.note(weight, digest_term(left, right), has_begun);
-            market.trail.iter_mut().for_each(|trail| trail.early.push((Pair { left, right, weight }, has_begun)));
-            if sender == market.here[Side::Right] {
-                push(&mut own, PairChange { left, right, weight: W::new(weight), has_begun: has_begun.into() });
+            if is_filtered || sender == market.here[Side::Right] {
+                let change = PairChange { left, right, weight: W::new(weight), has_begun: has_begun.into() };
+                push(if is_filtered { &mut all } else { &mut own }, change);
             }
         };
         for ((sender, left), win) in inbox.with_senders(Side::Right, NAMED_BIDDERS).zip(judging.spare_wins()) {
@@ -84,7 +94,12 @@ impl<W: Weight> Early<W> {
                 }
             }
         }
-        Self { column: Amendment { pairs, excess }, own }
+        Self { column: Amendment { pairs, excess }, own, all }
+    }
+
+    /// Hands the column's over to the filter.
+    pub fn take_column(&mut self) -> Vec<PairChange<W>> {
+        std::mem::take(&mut self.all)
     }
 
     /// Tells the row the column's sums, and the homes this cell's changes.

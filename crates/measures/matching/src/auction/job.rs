@@ -111,6 +111,11 @@ impl Carried {
         self.quiet_jobs > 0
     }
 
+    /// Whether the last result is of another graph than these `totals`.
+    pub fn has_other_graph(&self, totals: &Totals) -> bool {
+        totals.graph_digest() != self.graph_digest
+    }
+
     /// Whether the coming job may be the last for a long time, and is not just in a gap of a stream.
     fn may_rest(&self) -> bool {
         (self.quiet_jobs >= REST_JOBS && self.items < SLOW_REST_ITEMS)
@@ -159,7 +164,7 @@ fn fits<W: Weight>(measure: &Matching, items: u64, is_small: bool, working_bytes
 }
 
 /// Whether the solver alone chooses the pairs of a graph with these `totals`, if it fits.
-fn is_small(totals: &Totals) -> bool {
+pub fn is_small(totals: &Totals) -> bool {
     totals.sums.edges.count <= SMALL_EDGES_MAX
 }
 
@@ -215,7 +220,7 @@ pub struct Job {
     shown: Option<Sum>,
     /// Whether they have taken any cut of this job.
     has_taken: bool,
-    bound: u64,
+    pub bound: u64,
     pub basis: Basis,
     /// Whether the prices of all its cuts are kept. That takes a pass over the carriers, which a busy stream is spared.
     pub keeps_prices: bool,
@@ -225,7 +230,7 @@ pub struct Job {
     fullest: Option<(u64, u32)>,
     has_gathered: bool,
     /// Whether the pairs are a small graph's exact solution.
-    has_solution: bool,
+    pub has_solution: bool,
     pub is_steady: bool,
     has_swapped: bool,
     has_retreated: bool,
@@ -291,7 +296,7 @@ impl Job {
         let (counts, sums) = (totals.counts, totals.sums);
         assert_eq!(counts.balance, [0; 2], "the matching would be invalid: cells hold places that no line gave out");
         self.inserted = totals.inserted;
-        self.is_forced |= self.has_grants || counts.forced > 0 || totals.graph_digest() != carried.graph_digest;
+        self.is_forced |= self.has_grants || counts.forced > 0 || carried.has_other_graph(totals);
         let earlier = (counts.updates == 0 && (carried.has_prices || !self.keeps_prices)).then_some(carried.bound);
         let bounds = earlier.map(|it| (it, Basis::Earlier)).into_iter().chain(bounds::<W>(Round(step - 2), totals));
         bounds.for_each(|bound| self.prove(bound, false));
@@ -457,7 +462,19 @@ impl Job {
         }
     }
 
-    fn enter(&mut self, phase: Phase, step: u32, order: Order) -> Order {
+    /// Has the auction return to the published pairs, and then only fill the places that those leave spare.
+    pub fn retreat(&mut self, step: u32, measure: &Matching) -> Order {
+        self.fills = self.fills.max((measure.batching == Batching::Manual).into());
+        self.enter(Phase::Retreating, step, Order::DropUnpublished)
+    }
+
+    /// Has the homes told of all changes from `step` on, before the job may end.
+    pub fn tell_again(&mut self, step: u32) -> Order {
+        (self.phase, self.since, self.first_cut) = (Phase::Telling, step, step);
+        Order::None
+    }
+
+    pub fn enter(&mut self, phase: Phase, step: u32, order: Order) -> Order {
         if phase != self.phase {
             (self.phase, self.since) = (phase, step);
             self.is_filled &= phase == Phase::Telling;
@@ -549,7 +566,7 @@ impl Job {
         self.waits_for_room(measure, totals).then_some(Order::None)
     }
 
-    fn is_resting(&self, totals: &Totals, carried: &Carried) -> bool {
+    pub fn is_resting(&self, totals: &Totals, carried: &Carried) -> bool {
         totals.counts.updates == 0 && (self.mode == Mode::Closing || carried.quiet_jobs >= REST_JOBS)
     }
 
@@ -734,7 +751,7 @@ impl Job {
 }
 
 /// Whoever loads a graph reads the result of the last batch, and would find much of it unmatched if its job ended with the proof.
-fn is_bulk_load(totals: &Totals, carried: &Carried) -> bool {
+pub fn is_bulk_load(totals: &Totals, carried: &Carried) -> bool {
     totals.items() > carried.items + carried.items / BULK_SHARE && totals.counts.imported == 0
 }
 

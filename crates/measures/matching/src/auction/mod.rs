@@ -57,8 +57,8 @@ mod claims;
 mod copies;
 mod early;
 mod fill;
+mod filtered;
 mod fleets;
-mod hidden;
 mod job;
 mod judge;
 mod market;
@@ -84,3 +84,6 @@ mod walks;
 mod whole;
 
 pub use cell::AuctionCell;
+pub use market::Market;
+pub use messages::{PairChange, Request};
+pub use quotas::Quotas;

@@ -88,20 +88,23 @@ fn changes_max<W: Weight>(side: Side, quotas: &Quotas) -> usize {
 }
 
 impl<W: Weight> Market<W> {
-    fn published(&self, load: Slot) -> Pair {
+    pub fn published(&self, load: Slot) -> Pair {
         self.mate(load).map(|carrier| (carrier, { self.mates[load].weight }.get()))
     }
 
-    fn current(&self, load: Slot) -> Pair {
+    pub fn current(&self, load: Slot) -> Pair {
         self.pair_of(load).map(|link| (link.neighbour(), link.weight()))
     }
 
     pub fn set_published(&mut self, load: Slot, pair: Pair) {
-        let old = self.trail.is_some().then(|| self.mated(load));
-        self.trail.iter_mut().for_each(|trail| trail.shown.extend(old));
         let mut mate = self.mates.edit(load);
         mate.set_slot(pair.map(|(carrier, _)| carrier));
         mate.weight = W::new(pair.map_or(0, |(_, weight)| weight));
+    }
+
+    /// Fetches what it takes to compare the pairs of the next few changed loads, from `load` on.
+    pub fn fetch_changed(&self, load: Slot, fetched: &mut Fetched) {
+        self.fetch_from(Side::Left, &self.sides[Side::Left].queues.changed, load, Reach::Links, fetched);
     }
 
     /// Whether updates have taken the edge of a published pair, or changed its weight.
@@ -131,7 +134,7 @@ impl<W: Weight> Market<W> {
             (Told { is_complete: true, ..Told::default() }, self.sides[Side::Left].queues.changed.lap());
         let mut fetched = Fetched::default();
         while let Some(load) = self.sides[Side::Left].queues.changed.next(&mut lap) {
-            self.fetch_from(Side::Left, &self.sides[Side::Left].queues.changed, load, Reach::Links, &mut fetched);
+            self.fetch_changed(load, &mut fetched);
             let (old, new, queues) = (self.published(load), self.current(load), &mut self.sides[Side::Left].queues);
             // The end of a claim is yet to be sent, and needs the mate.
             if queues.released.has(load) || queues.unannounced.has(load) {

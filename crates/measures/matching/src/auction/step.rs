@@ -20,6 +20,7 @@ use super::totals::{self, Counts, Heard, Totals};
 use super::verdicts::{self, Verdicts};
 use super::whole::{self, Solution};
 use crate::Batching;
+use crate::filter::Course;
 use crate::homes::{self, Pending};
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
@@ -31,8 +32,11 @@ use crate::word::Word;
 pub struct Progress<W> {
     pub job: Job,
     joins: [Pending; 2],
-    verdicts: Verdicts,
-    early: Early<W>,
+    pub(super) verdicts: Verdicts,
+    pub(super) early: Early<W>,
+    /// The filter's part, until it has stood aside; and whether it does so in this step.
+    pub(super) course: Option<Course<W>>,
+    pub(super) stands_aside: bool,
     /// The loads that it has just bid for, in order.
     bids: Vec<Slot>,
     leading: Leading,
@@ -44,7 +48,7 @@ pub struct Progress<W> {
     /// Whether it knows by itself that the published pairs must change.
     is_forced: bool,
     /// Whether a load may have a mate whose edge has gone.
-    may_dangle: bool,
+    pub(super) may_dangle: bool,
     peak_stored_bytes: u64,
 }
 
@@ -58,17 +62,24 @@ struct Turn<'a, W> {
     naming: Naming,
     /// The joins that this home has heard from each line.
     joined: [Vec<(Position, Slot)>; 2],
+    /// Whether the inbox has a graph that needs all of the working memory.
+    was_gathering: bool,
     /// The figures that only this step knows.
     counts: Counts,
 }
 
 impl<W: Weight> Progress<W> {
     pub fn new(state: &mut State<W>) -> Self {
+        let course = state.begin_filtering();
         let State { measure, market, carried, applied, proving, .. } = state;
+        let mut job = Job::new::<W>(measure, carried, applied.inserted);
+        job.is_forced = course.is_some();
         *proving = Default::default();
         let may_dangle = market.has_broken_pair();
         Self {
-            job: Job::new::<W>(measure, carried, applied.inserted),
+            job,
+            course,
+            stands_aside: false,
             joins: Side::BOTH.map(|side| Pending::new(market.layout.line_len(side))),
             verdicts: Verdicts::default(),
             early: Early::default(),
@@ -92,6 +103,8 @@ impl<W: Weight> Progress<W> {
         let fill = if self.job.hears_fill(step) { Fill::of(&inbox) } else { Fill::default() };
         totals.counts.ungathered += u64::from(fill.is_partial);
         let mut order = Some(if step == 0 { self.job.first_order(&state.carried) } else { Order::None });
+        let (is_filtered, sent_under) = (self.course.is_some(), self.quotas(state));
+        self.course.iter_mut().for_each(|course| course.hear(&mut state.market, &sent_under, &inbox, view));
         if step == 2 {
             self.verdicts = Verdicts::of(&inbox, &state.market, &mut state.claims);
             self.job.has_grants = self.verdicts.has_grants();
@@ -102,7 +115,11 @@ impl<W: Weight> Progress<W> {
                 state.market.note_published(told);
                 Market::<W>::show(&inbox, view);
             }
-            order = self.job.advance::<W>(step, &state.measure, totals, &state.carried);
+            order = match self.course.as_ref().is_some_and(|course| course.is_draining) {
+                true => None,
+                false => self.job.advance::<W>(step, &state.measure, totals, &state.carried),
+            };
+            self.stands_aside |= totals.counts.imported > 0;
         }
         if step == 2
             && self.job.shows(totals)
@@ -117,24 +134,26 @@ impl<W: Weight> Progress<W> {
         }
         let mut filled = *totals;
         filled.sums.pairs = fill.added_to(totals.sums.pairs);
-        if self.job.ends_with_fill(step, &state.measure, &filled) && self.job.shows(totals) {
+        if !is_filtered && self.job.ends_with_fill(step, &state.measure, &filled) && self.job.shows(totals) {
             fill.changes().for_each(|change| state.market.publish_directly(change, view));
             self.job.show(filled.sums.pairs);
             (order, *totals) = (None, filled);
         }
-        let working_bytes = state.measure.budget.working_bytes(state.carried.items, self.job.inserted);
-        let (quotas, outbox) = (Quotas::new(&state.market.layout, working_bytes), Outbox::new(inbox.peers));
+        let (quotas, outbox) = (self.quotas(state), Outbox::new(inbox.peers));
+        if step >= 2 {
+            order = self.filter_order(state, (at, &quotas), (order, totals), &inbox, view);
+        }
         #[cfg(feature = "planted-bugs")]
         let quotas = quotas.scrambled(crate::planted::line_coins(last_rules.coin, state.market.here));
         let (naming, joined, counts) = Default::default();
-        let mut turn = Turn { progress: self, state, at, inbox, outbox, quotas, naming, joined, counts };
+        let mut turn = Turn { progress: self, state, at, inbox, outbox, quotas, naming, joined, was_gathering, counts };
         if step == 0 {
             turn.begin(&last_rules, view);
         } else {
-            if order.is_some() && !was_gathering && !turn.progress.job.is_gathering_alone() {
+            if order.is_some() && !is_filtered && !was_gathering && !turn.progress.job.is_gathering_alone() {
                 turn.tell();
             }
-            turn.hear(&last_rules, order.is_none(), view);
+            turn.hear(&last_rules, order.is_none() && !is_filtered, view);
             if was_swapping {
                 turn.state.market.hear_swaps(&turn.inbox);
             }
@@ -149,6 +168,10 @@ impl<W: Weight> Progress<W> {
         };
         turn.obey(order, totals);
         turn.send(heard)
+    }
+
+    fn quotas(&self, state: &State<W>) -> Quotas {
+        Quotas::new(&state.market.layout, state.measure.budget.working_bytes(state.carried.items, self.job.inserted))
     }
 
     fn rules(&self, state: &State<W>, at: Moment) -> Rules {
@@ -213,7 +236,7 @@ impl<W: Weight> Turn<'_, W> {
             (self.at.round.0 == 1, Judging::of::<W>(market.layout.line_len(Side::Right), rules, inbox));
         market.hear_bids(&judging, &std::mem::take(&mut progress.bids), is_first, agenda, rules);
         if is_first {
-            progress.early = Early::of(market, &judging, &surplus, inbox);
+            progress.early = Early::of(market, progress.course.is_some(), &judging, &surplus, inbox);
         }
         drop((judging, surplus));
         market.hear_announcements(inbox);
@@ -319,6 +342,8 @@ impl<W: Weight> Turn<'_, W> {
         if self.progress.job.phase == Phase::Filling {
             self.send_vacancies();
         }
+        let known = (&self.naming.loads[..], self.was_gathering);
+        self.progress.send_filtered(self.state, (step, &self.quotas), known, &self.inbox, &mut self.outbox);
         let State { market, measure, .. } = &mut *self.state;
         if !self.progress.may_dangle && !self.progress.job.is_gathering_alone() {
             for side in Side::BOTH {
@@ -463,7 +488,8 @@ impl<W: Weight> Turn<'_, W> {
     fn totals(&mut self) -> Totals {
         let (progress, State { market, agenda, applied, measure, carried, .. }) =
             (&mut *self.progress, &mut *self.state);
-        progress.tells_all = !progress.job.is_gathering_alone() && market.has_room_to_tell(&self.quotas);
+        progress.tells_all =
+            !progress.job.is_gathering_alone() && (progress.course.is_some() || market.has_room_to_tell(&self.quotas));
         let undone = std::mem::take(&mut market.method.undone);
         let [loads, carriers] = &market.sides;
         let sum = |count: fn(&Queues) -> u64| count(&loads.queues) + count(&carriers.queues);

@@ -134,6 +134,10 @@ impl Verdicts {
         verdicts
     }
 
+    pub fn granted(&self) -> &[Request] {
+        &self.granted
+    }
+
     pub fn has_grants(&self) -> bool {
         !self.granted.is_empty()
     }
@@ -164,8 +168,6 @@ impl Verdicts {
     ///
     /// If the job `ends_now`, the published pairs are those of the first cut, and they take the grants too.
     pub fn carry_out<W: Weight>(&self, market: &mut Market<W>, ends_now: bool, view: &mut dyn View) {
-        let grants = || self.granted.iter().map(|it| ([it.pair.left, it.pair.right], it.is_pair == 1));
-        market.trail.iter_mut().for_each(|trail| trail.grants.extend(grants()));
         self.granted.iter().for_each(|&request| market.grant(request, view));
         market.sides.iter_mut().for_each(|side| side.queues.pinned.clear_all());
         self.changes().filter(|_| ends_now).for_each(|change| market.publish_directly(change, view));

@@ -1,159 +1,217 @@
-//! Which differences readers get. Every cell decides that alike, from the departures and handovers of the whole grid.
+//! Which differences readers get. Every cell decides that alike, from the moves and handovers of the whole grid.
 //!
-//! They form paths and rings, in which old and new pairs take turns and each is in the way of its neighbours. Of each, readers get
+//! They form paths and rings, in which undone and made pairs take turns and each is in the way of its neighbours. Of each, readers get
 //! the heaviest pairs that fit, where an old one counts the switch cost more. Any connected part of that change could be left
 //! out, so it gains that much. This also publishes the beginning of an unfinished chain, if that pays by itself.
 
 use roundhouse_model::Coin;
 
-use super::messages::{Departure, Difference, GONE, Handover, MADE, Nap, Sleep, UNDONE};
-use crate::store::{Pair, Sum};
+use super::index::Index;
+use super::messages::{BLOCKED, CLAIMED, Difference, HANDOVERS, MOVES, Move, SEEN, UNDONE};
+use crate::layout::Side;
+use crate::mail::Inbox;
+use crate::store::Sum;
 
 const NONE: u32 = u32::MAX;
-/// What a claim adds to a pair's value, what the loss of its place takes off, and what holds one that sleeps as it is.
-/// All are beyond any sum of weights.
-const CLAIMED: i128 = 1 << 94;
-const EVICTED: i128 = 1 << 95;
-const FIXED: i128 = 1 << 96;
+/// What a claim adds to a pair's value. It is beyond any sum of weights.
+const CLAIM_VALUE: i128 = 1 << 100;
+/// A chain whose last load is still searching falls asleep in one pass of so many.
+const LINGERING_PASSES: u64 = 4;
 
-struct Link {
-    departure: Departure,
-    /// Who takes its place, or that nobody can keep it.
-    handover: Option<Handover>,
-    /// The link whose place its load takes.
+/// One load of a chain.
+#[derive(Clone, Copy)]
+pub struct Link {
+    pub load: Move,
+    /// The link whose place it takes.
     next: u32,
-    has_previous: bool,
+    pub has_previous: bool,
+    /// Whether its undone pair and its made one stay hidden.
+    pub is_withheld: [bool; 2],
+    /// Whether what is withheld stays awake, and whether what sleeps at the chain's ends is woken.
+    pub stays_awake: bool,
+    pub is_probed: bool,
 }
 
-pub struct Chains(Vec<Link>);
+impl Link {
+    pub fn has_next(&self) -> bool {
+        self.next != NONE
+    }
+}
 
-/// The differences that are awake and stay hidden.
 #[derive(Default)]
-pub struct Withheld {
-    /// In order.
-    pub naps: Vec<Nap>,
-    /// The sleeps of the chains that they touch, which end with this job, in order.
-    pub woken: Vec<Sleep>,
-    /// What that adds to the auction's pairs.
-    pub sum: Sum,
+pub struct Chains {
+    pub links: Vec<Link>,
+    index: Index,
+    /// The first link of each, and whether it is a ring.
+    starts: Vec<(u32, bool)>,
+    /// How many moves or handovers have come, whichever is more.
+    pub joint_count: usize,
 }
 
 /// How chains are judged.
-pub struct Terms<'a> {
-    pub switch_cost: u32,
-    /// In order.
-    pub grants: &'a [([u64; 2], bool)],
-    /// A chain that has not changed is looked at once in so many jobs, on average.
-    pub period: u8,
-    pub coin: Coin,
+#[derive(Clone, Copy)]
+pub struct Terms {
+    pub switch_cost_hundredths: u64,
+    /// Whether a change that gains just that is published.
+    pub takes_ties: bool,
 }
 
-impl Terms<'_> {
-    fn value(&self, it: Difference) -> i128 {
-        let is_claimed = self.grants.binary_search_by_key(&it.ends(), |grant| grant.0).is_ok();
-        let fixed = FIXED * i128::from(it.sleep > 0);
-        // The lowest bits break ties in favour of old pairs.
-        let bonus = if it.kind == UNDONE { (i128::from(self.switch_cost) << 28) + 1 + fixed } else { -fixed };
-        (i128::from(it.pair.weight) << 28) + bonus + CLAIMED * i128::from(is_claimed)
-    }
-
-    /// A chain stays awake if it is still changing, or touches one that sleeps.
-    fn sleep(&self, chain: &[Difference]) -> Sleep {
-        if self.period == 1 || chain.iter().any(|it| it.is_old == 0 || it.sleep > 0) {
-            return 0;
+impl Terms {
+    fn value(self, it: Difference) -> i128 {
+        let weight = 100 * i128::from(it.pair.weight);
+        // The lowest bits break ties.
+        match it.flags {
+            _ if it.is(UNDONE) => {
+                ((weight + i128::from(self.switch_cost_hundredths)) << 28) + if self.takes_ties { -1 } else { 1 }
+            }
+            _ if it.is(BLOCKED) => -1,
+            _ => (weight << 28) + CLAIM_VALUE * i128::from(it.is(CLAIMED)),
         }
-        let luck = self.coin.toss(chain[0].pair.left);
-        let jobs = (luck >> 32) as u32 % (2 * u32::from(self.period) - 1);
-        if jobs == 0 { 0 } else { ((luck as u32) << 8) | jobs }
     }
+}
+
+/// The differences that stay hidden.
+#[derive(Default)]
+pub struct Withheld {
+    /// What that adds to the auction's pairs.
+    pub sum: Sum,
+    pub has_claim: bool,
+}
+
+/// The chains that may go on beyond what a pass has seen of them.
+#[derive(Default)]
+pub struct Growing {
+    /// The links of the longest that stays awake.
+    pub longest: usize,
+    /// Whether any has had to fall asleep.
+    pub is_put_off: bool,
 }
 
 impl Chains {
-    /// Also adds the `early` changes to `sum`, which has the differences that are awake.
-    pub fn new(mut departures: Vec<Departure>, early: &[Difference], handovers: &[Handover], sum: &mut Sum) -> Self {
-        departures.sort_by_key(|it| it.pair.left);
-        let mut loads = Vec::from_iter(departures.iter().map(|it| it.pair.left));
-        let alone = |pair, sleep: Sleep| Departure {
-            pair,
-            sleeps: [sleep, 0],
-            is_old: u8::from(sleep > 0),
-            ..Departure::default()
+    pub fn hear(inbox: &Inbox) -> Self {
+        let (moves, handovers) = (|| inbox.read(Side::Right, MOVES), || inbox.read(Side::Left, HANDOVERS));
+        let counts = [moves().count(), handovers().count()];
+        let (mut links, mut index) = (Vec::<Link>::with_capacity(counts[0]), Index::new(counts[0] + counts[1]));
+        let mut place = |links: &mut Vec<Link>, load: Move| {
+            let at = index.find_or_add(load.left, links.len(), |at| links[at].load.left);
+            if at == links.len() {
+                let (has_previous, is_withheld, stays_awake, is_probed) = Default::default();
+                crate::lists::push(links, Link { load, next: NONE, has_previous, is_withheld, stays_awake, is_probed });
+            }
+            at
         };
-        for &change @ Difference { pair, kind, mut sleep, .. } in early {
-            match (loads.binary_search(&{ pair.left }).ok().map(|at| &mut departures[at]), kind) {
-                (Some(it), MADE) if it.pair.right == pair.right => (it.pair.weight, sleep) = (0, it.sleeps[0]),
-                (Some(it), MADE) => (it.to, it.to_weight, it.sleeps[1], it.is_old) = (pair.right, pair.weight, 0, 0),
-                (Some(it), _) => it.to_weight = 0,
-                (None, MADE | GONE) => {}
-                (None, _) => departures.push(alone(pair, 0)),
+        moves().for_each(|load| _ = place(&mut links, load));
+        handovers().for_each(|handover| {
+            let at = place(&mut links, Move::of(Difference::default(), handover.made));
+            links[at].load.flags[1] |= handover.made.flags;
+            if !handover.made.is(BLOCKED) {
+                let next = place(&mut links, Move { left: handover.leaver, ..Move::default() });
+                assert!({ links[next].load.weights }[0] > 0, "a row has not told of a load that leaves");
+                (links[at].next, links[next].has_previous) = (next as u32, true);
             }
-            // What it cancels was not counted if it slept.
-            (sleep == 0).then(|| change.add_to(sum));
-        }
-        // A row does not tell of a pair that sleeps. Its weight does not matter.
-        let untold = handovers.iter().filter(|it| it.sleeps[0] > 0 && loads.binary_search(&{ it.leaver }).is_err());
-        departures.extend(untold.map(|it| alone(Pair { left: it.leaver, right: it.right, weight: 1 }, it.sleeps[0])));
-        departures.retain(|it| it.pair.weight > 0);
-        departures.sort_by_key(|it| it.pair.left);
-        loads = departures.iter().map(|it| it.pair.left).collect();
-        let unlinked = |departure| Link { departure, handover: None, next: NONE, has_previous: false };
-        let mut links = Vec::from_iter(departures.into_iter().map(unlinked));
-        for &handover in handovers {
-            let at = loads.binary_search(&{ handover.leaver }).expect("its row has told of the departure");
-            links[at].handover = Some(handover);
-            let previous = loads.binary_search(&{ handover.comer }).ok();
-            if let Some(previous) = previous.filter(|&it| handover.weight > 0 && links[it].departure.to_weight > 0) {
-                (links[previous].next, links[at].has_previous) = (at as u32, true);
-            }
-        }
-        Self(links)
-    }
-
-    pub fn withheld(&self, terms: &Terms) -> Withheld {
-        let (mut withheld, mut is_seen) = (Withheld::default(), vec![false; self.0.len()]);
-        let (mut chain, mut values, mut path) = (Vec::new(), Vec::new(), Path::default());
+        });
+        let mut chains = Self { links, index, starts: Vec::new(), joint_count: counts[0].max(counts[1]) };
+        let mut is_seen = vec![false; chains.links.len()];
         // Paths are walked from their starts. What is left then are rings.
         for is_ring in [false, true] {
-            for (start, first) in self.0.iter().enumerate() {
-                if is_seen[start] || (first.has_previous && !is_ring) {
-                    continue;
+            for start in 0..chains.links.len() {
+                if !is_seen[start] && (is_ring || !chains.links[start].has_previous) {
+                    chains.walk(start as u32).for_each(|at| is_seen[at] = true);
+                    crate::lists::push(&mut chains.starts, (start as u32, is_ring));
                 }
-                chain.clear();
-                values.clear();
-                let mut add = |difference, is_evicted: bool| {
-                    values.push(terms.value(difference) - EVICTED * i128::from(is_evicted));
-                    chain.push(difference);
-                };
-                if let Some(Handover { comer, right, weight: weight @ 1.., sleeps, .. }) =
-                    first.handover.filter(|_| !is_ring)
-                {
-                    let pair = Pair { left: comer, right, weight };
-                    add(Difference { pair, kind: MADE, sleep: sleeps[1], is_old: 1 }, false);
-                }
-                let mut at = start;
-                while let Some(link) = self.0.get(at).filter(|_| !std::mem::replace(&mut is_seen[at], true)) {
-                    let Departure { pair, to, to_weight, sleeps, is_old } = link.departure;
-                    let is_evicted = link.handover.is_some_and(|it| it.weight == 0);
-                    add(Difference { pair, kind: UNDONE, sleep: sleeps[0], is_old }, is_evicted);
-                    let pair = Pair { left: pair.left, right: to, weight: to_weight };
-                    (to_weight > 0).then(|| add(Difference { pair, kind: MADE, sleep: sleeps[1], is_old }, false));
-                    at = link.next as usize;
-                }
-                let sleep = terms.sleep(&chain);
-                if chain.iter().any(|it| it.sleep == 0) {
-                    withheld.woken.extend(chain.iter().map(|it| it.sleep).filter(|&it| it > 0));
-                }
-                for (it, &is_chosen) in chain.iter().zip(path.choose(&values, is_ring)) {
-                    if it.sleep == 0 && is_chosen == (it.kind == UNDONE) {
-                        withheld.naps.push(Nap { ends: it.ends(), sleep });
-                        Difference::new(it.pair, UNDONE + MADE - it.kind).add_to(&mut withheld.sum);
+            }
+        }
+        chains
+    }
+
+    fn walk(&self, start: u32) -> impl Iterator<Item = usize> {
+        let next = move |&at: &usize| Some(self.links[at].next).filter(|&it| it != NONE && it != start);
+        std::iter::successors(Some(start as usize), move |at| next(at).map(|it| it as usize))
+    }
+
+    pub fn link(&self, left: u64) -> Option<&Link> {
+        self.index.find(left, |at| self.links[at].load.left).map(|at| &self.links[at])
+    }
+
+    /// Of a difference that was sent to be judged.
+    pub fn withholds(&self, difference: Difference) -> bool {
+        self.link(difference.pair.left).is_some_and(|link| link.is_withheld[usize::from(!difference.is(UNDONE))])
+    }
+
+    /// Decides which differences are withheld.
+    pub fn judge(&mut self, terms: Terms) -> Withheld {
+        let (mut withheld, mut path) = (Withheld::default(), Path::default());
+        let (mut places, mut values) = (Vec::new(), Vec::new());
+        for &(start, is_ring) in &self.starts {
+            places.clear();
+            values.clear();
+            for at in self.walk(start) {
+                for half in [0, 1] {
+                    let difference = self.links[at].load.difference(half);
+                    if difference.pair.exists() {
+                        places.push((at as u32, half as u8));
+                        values.push(terms.value(difference));
                     }
                 }
             }
+            for (&(at, half), &is_chosen) in places.iter().zip(path.choose(&values, is_ring)) {
+                let (link, half) = (&mut self.links[at as usize], usize::from(half));
+                link.is_withheld[half] = is_chosen == (half == 0);
+                if link.is_withheld[half] {
+                    let difference = link.load.difference(half);
+                    difference.pair.add_to(&mut withheld.sum, half == 0);
+                    withheld.has_claim |= difference.is(CLAIMED);
+                }
+            }
         }
-        withheld.naps.sort_unstable_by_key(|it| it.ends);
-        withheld.woken.sort_unstable();
         withheld
+    }
+
+    /// Decides which stay awake, of which there is `room` for so many links. In a pass that `is_whole`, no chain can go on.
+    ///
+    /// Claims come first, and then the chains that have begun to grow. With a `lingering` coin, unfinished ones may get the rest.
+    pub fn keep_awake(&mut self, mut room: usize, is_whole: bool, lingering: Option<Coin>) -> Growing {
+        let (mut growing, mut ranked) = (Growing::default(), [const { Vec::new() }; 4]);
+        for &(start, is_ring) in &self.starts {
+            let (mut any, mut all, mut withheld_count, mut last) = (0, u8::MAX, 0, 0);
+            for at in self.walk(start) {
+                let link = &self.links[at];
+                for difference in [0, 1].map(|half| link.load.difference(half)) {
+                    if difference.pair.exists() {
+                        (any, all) = (any | difference.flags, all & difference.flags);
+                    }
+                }
+                (withheld_count, last) = (withheld_count + u32::from(link.is_withheld != [false; 2]), at);
+            }
+            let last = self.links[last];
+            let lingers = |coin: Coin| {
+                last.is_withheld[0] && { last.load.weights }[1] == 0 && coin.below(last.load.left, LINGERING_PASSES) > 0
+            };
+            let rank = match any & BLOCKED != 0 || !(is_whole || is_ring || all & SEEN != 0) {
+                true if any & CLAIMED != 0 => 0,
+                true => 2 - usize::from(any & SEEN != 0),
+                false if lingering.is_some_and(lingers) => 3,
+                false => continue,
+            };
+            crate::lists::push(&mut ranked[rank], (start, withheld_count));
+        }
+        for (rank, chains) in ranked.into_iter().enumerate() {
+            for (start, withheld_count) in chains {
+                // What is woken at its ends needs room too.
+                let needed = if withheld_count == 0 { 0 } else { withheld_count as usize + usize::from(rank < 3) };
+                let Some(rest) = room.checked_sub(needed) else {
+                    growing.is_put_off |= rank < 3;
+                    continue;
+                };
+                room = rest;
+                growing.longest = growing.longest.max(if rank < 3 { withheld_count as usize } else { 0 });
+                let mut at = start;
+                while let Some(link) = self.links.get_mut(at as usize).filter(|it| !it.is_probed) {
+                    (link.is_probed, link.stays_awake, at) = (true, link.is_withheld != [false; 2], link.next);
+                }
+            }
+        }
+        growing
     }
 }
 

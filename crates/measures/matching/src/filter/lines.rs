@@ -1,61 +1,101 @@
 //! What one line knows after the first exchange: a row where its loads go, and a column who takes whose place.
 
-use super::messages::{Departure, Difference, Handover, MADE, UNDONE};
+use super::index::Index;
+use super::messages::{BLOCKED, DIFFERENCES, DOZING, Difference, Handover, INERT, Move, PROBED, SUMS, Sums, UNDONE};
+use super::sleep::Sleepers;
+use crate::layout::Side;
+use crate::lists::{collect, push};
+use crate::mail::Inbox;
 
-/// The departures among a row's differences, in order of loads. One that sleeps whole is left out, unless it is among the `bidders`.
-pub fn departures(row: &[Difference], bidders: &[u64]) -> Vec<Departure> {
-    let mut row = Vec::from_iter(row.iter().copied().filter(|it| it.kind >= UNDONE));
-    row.sort_by_key(|it| (it.pair.left, it.kind));
-    let departure = |same: &[Difference]| {
-        let (from, to) = (same[0], same.get(1).copied().unwrap_or_default());
-        let is_needed = || same.iter().any(|it| it.sleep == 0) || bidders.binary_search(&{ from.pair.left }).is_ok();
-        (from.kind == UNDONE && is_needed()).then(|| Departure {
-            pair: from.pair,
-            to: to.pair.right,
-            to_weight: to.pair.weight,
-            sleeps: [from.sleep, to.sleep],
-            is_old: same.iter().all(|it| it.is_old == 1).into(),
-        })
-    };
-    row.chunk_by(|a, b| a.pair.left == b.pair.left).filter_map(departure).collect()
+pub struct Line<'a> {
+    side: Side,
+    inbox: &'a Inbox<'a>,
+    sleepers: &'a Sleepers,
+    /// Those of its cells.
+    pub sums: Sums,
+    undone: Vec<Difference>,
+    /// By the end on this side.
+    index: Index,
 }
 
-/// Adds `early` changes to some differences. One that restores what readers have cancels a difference.
-pub fn amend(differences: &mut Vec<Difference>, early: impl Iterator<Item = Difference>) {
-    let key = |it: &Difference| (it.pair.left, it.pair.right);
-    let mut early = Vec::from_iter(early.map(|it| (it, true)));
-    if early.is_empty() {
-        return;
+impl<'a> Line<'a> {
+    pub fn hear(side: Side, inbox: &'a Inbox, sleepers: &'a Sleepers) -> Self {
+        let undone = collect(|| inbox.read(side, DIFFERENCES).filter(|it| it.is(UNDONE)));
+        let (sums, index) =
+            (inbox.read(side, SUMS).fold(Sums::default(), Sums::plus), Index::of(&undone, |it| it.pair.ends()[side]));
+        Self { side, inbox, sleepers, sums, undone, index }
     }
-    early.sort_unstable_by_key(|it| key(&it.0));
-    differences.retain(|it| match early.binary_search_by_key(&key(it), |it| key(&it.0)) {
-        Ok(at) if it.kind >= UNDONE => !std::mem::take(&mut early[at].1),
-        _ => true,
-    });
-    differences.extend(early.into_iter().filter(|it| it.1).map(|it| it.0));
-}
 
-/// Gives the places that a column's loads leave to those that come. The `shrunk` carriers, in order, lose the places left over.
-///
-/// The auction's pairs fit, so those that come beyond those that leave have spare places. They are the heaviest.
-pub fn handovers(column: &[Difference], shrunk: &[u64]) -> Vec<Handover> {
-    let mut column = Vec::from_iter(column.iter().copied().filter(|it| it.kind >= UNDONE));
-    column.sort_unstable_by_key(|it| (it.pair.right, it.kind, it.pair.weight, it.pair.left));
-    let mut handovers = Vec::new();
-    for same in column.chunk_by(|a, b| a.pair.right == b.pair.right) {
-        let (leaving, coming) = same.split_at(same.partition_point(|it| it.kind != MADE));
-        let (unwanted, wanted) = leaving.split_at(leaving.len().saturating_sub(coming.len()));
-        if !unwanted.is_empty() && shrunk.binary_search(&{ same[0].pair.right }).is_ok() {
-            handovers.extend(unwanted.iter().map(|it| Handover { leaver: it.pair.left, ..Handover::default() }));
+    fn undone_at(&self, id: u64) -> Option<usize> {
+        self.index.find(id, |at| self.undone[at].pair.ends()[self.side])
+    }
+
+    /// The made pairs that are to be judged.
+    fn made(&self) -> impl Iterator<Item = Difference> {
+        self.inbox.read(self.side, DIFFERENCES).filter(|it| !it.is(UNDONE | INERT))
+    }
+
+    /// Whether the line has heard of all undone pairs of a vertex.
+    fn knows_all(&self, id: u64, is_probed: bool) -> bool {
+        self.sums.blind == 0 && (is_probed || self.sums.sleeping == 0 || !self.sleepers.may_hold(self.side, id))
+    }
+
+    /// Whether a vertex surely has no undone pair.
+    pub fn is_clear(&self, id: u64) -> bool {
+        self.undone_at(id).is_none() && self.knows_all(id, false)
+    }
+
+    /// The ends of the undone pairs that fall asleep unjudged.
+    pub fn dozing(&self) -> Vec<u64> {
+        collect(|| self.undone.iter().filter(|it| it.is(DOZING)).map(|it| it.pair.ends()[self.side]))
+    }
+
+    /// Visits a row's moves. A made pair whose load is free needs none.
+    pub fn moves(&self, mut visit: impl FnMut(Move)) {
+        let mut has_moved = vec![false; self.undone.len()];
+        for made in self.made() {
+            match self.undone_at(made.pair.left) {
+                Some(at) if !self.undone[at].is(INERT) => {
+                    has_moved[at] = true;
+                    visit(Move::of(self.undone[at], made));
+                }
+                None if self.knows_all(made.pair.left, made.is(PROBED[Side::Left])) => {}
+                _ => visit(Move::of(Difference::default(), blocked(made))),
+            }
         }
-        let awake = wanted.iter().zip(coming).filter(|(leaver, comer)| leaver.sleep == 0 || comer.sleep == 0);
-        handovers.extend(awake.map(|(leaver, comer)| Handover {
-            leaver: leaver.pair.left,
-            comer: comer.pair.left,
-            right: comer.pair.right,
-            weight: comer.pair.weight,
-            sleeps: [leaver.sleep, comer.sleep],
-        }));
+        let stranded = self.undone.iter().zip(has_moved).filter(|&(it, has_moved)| !has_moved && !it.is(INERT));
+        stranded.for_each(|(&it, _)| visit(Move::of(it, Difference::default())));
     }
-    handovers
+
+    /// Visits a column's handovers. The auction's pairs fit, so loads that come beyond all those that leave have spare places.
+    pub fn handovers(&self, mut visit: impl FnMut(Handover)) {
+        // Each with the place of its carrier's first undone pair.
+        let mut met = Vec::new();
+        for made in self.made() {
+            match self.undone_at(made.pair.right) {
+                Some(first) => push(&mut met, (first as u32, made)),
+                None if self.knows_all(made.pair.right, made.is(PROBED[Side::Right])) => {}
+                None => visit(Handover { made: blocked(made), leaver: 0 }),
+            }
+        }
+        met.reserve_exact(self.undone.len());
+        met.extend(self.undone.iter().filter_map(|&it| Some((self.undone_at(it.pair.right)? as u32, it))));
+        met.sort_unstable_by_key(|&(first, it)| (first, it.flags & (UNDONE | INERT), it.pair.weight, it.pair.left));
+        for same in met.chunk_by(|one, other| one.0 == other.0) {
+            let (coming, leaving) = same.split_at(same.partition_point(|it| !it.1.is(UNDONE)));
+            let is_probed = || coming.iter().any(|it| it.1.is(PROBED[Side::Right]));
+            let has_spare = coming.len() > leaving.len() && self.knows_all(same[0].1.pair.right, is_probed());
+            for (at, &(_, made)) in coming.iter().enumerate() {
+                match leaving.get(at) {
+                    Some((_, undone)) if !undone.is(INERT) => visit(Handover { made, leaver: undone.pair.left }),
+                    None if has_spare => {}
+                    _ => visit(Handover { made: blocked(made), leaver: 0 }),
+                }
+            }
+        }
+    }
+}
+
+fn blocked(made: Difference) -> Difference {
+    Difference { flags: made.flags | BLOCKED, ..made }
 }

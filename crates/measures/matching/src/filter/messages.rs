@@ -1,103 +1,152 @@
-//! What the filter's cells say to each other. Its records follow the auction's in the same messages.
+//! What the filter's cells say to each other, in the auction's messages.
 
+use crate::auction::PairChange;
 use crate::mail::Topic;
-use crate::store::{Pair, Sum};
+use crate::store::Sum;
 use crate::summary::digest_term;
 use crate::word::packed;
 
-/// To both lines: how the sender's hidden pairs differ from those that readers have.
+/// To both lines: how the auction's pairs in the sender differ from the readers'.
 pub const DIFFERENCES: Topic<Difference> = Topic::new(20);
-/// To the column: this carrier may have fewer places than readers have pairs of it.
-pub const SHRUNK: Topic<u64> = Topic::new(21);
-/// A cell's to its row, and the row's to the column.
-pub const SUMS: Topic<Sums> = Topic::new(22);
-/// From a row to the column, in order of loads.
-pub const DEPARTURES: Topic<Departure> = Topic::new(23);
+/// A cell's to both lines. Then the row's to the column, and what only the column has found to the row.
+pub const SUMS: Topic<Sums> = Topic::new(21);
+/// From a row to the column.
+pub const MOVES: Topic<Move> = Topic::new(22);
 /// From a column to the row.
-pub const HANDOVERS: Topic<Handover> = Topic::new(24);
-/// The same for the auction's early changes, which are [`MADE`], [`UNDONE`], or [`GONE`] if readers never had that pair.
-pub const EARLY: Topic<Difference> = Topic::new(25);
+pub const HANDOVERS: Topic<Handover> = Topic::new(23);
+/// To the column: this carrier had more claims than places, and one has ended.
+pub const SHRUNK: Topic<u64> = Topic::new(24);
+/// To a line: this vertex has lost a pair that was in the way of others.
+pub const FREED: Topic<u64> = Topic::new(25);
+/// Along the row and then the column: readers have this pair, and a claim names one of its ends.
+pub const HELD: Topic<Pair> = Topic::new(26);
+/// To the column: this bidder has just lost the pair that readers had.
+pub const FREE_BIDDERS: Topic<u64> = Topic::new(27);
+/// To both lines: of this bidder only the row can tell that. Then from the row to the column: readers may have a pair of it.
+pub const DOUBTFUL_BIDDERS: Topic<u64> = Topic::new(28);
+/// From a column to the row: such a bidder has won a spare place.
+pub const DOUBTFUL_WINS: Topic<Pair> = Topic::new(29);
 
-/// To the row: this load may be in an early change.
-pub const BIDDERS: Topic<u64> = Topic::new(26);
+/// To a home: a pair's edge has gone or has another weight. It takes that at once.
+pub const fn broken<W>() -> Topic<PairChange<W>> {
+    Topic::new(30)
+}
 
-/// 0 for a difference that is awake. Otherwise the low byte is for how many jobs it stays as it is, with this one, and the rest
-/// is a hash that names its chain.
-pub type Sleep = u32;
+/// To a home: a change that needs no judging. It takes that if the pass is published.
+pub const fn shortcuts<W>() -> Topic<PairChange<W>> {
+    Topic::new(31)
+}
 
-/// What is left of a sleep after a job.
-pub fn shortened(sleep: Sleep) -> Sleep {
-    if sleep as u8 > 1 { sleep - 1 } else { 0 }
+packed! {
+    /// There is none if the weight is 0.
+    Pair { left: u64, right: u64, weight: u32 }
+}
+
+impl Pair {
+    pub fn ends(self) -> [u64; 2] {
+        [self.left, self.right]
+    }
+
+    pub fn exists(self) -> bool {
+        self.weight > 0
+    }
+
+    pub fn add_to(self, sum: &mut Sum, has_begun: bool) {
+        sum.note(self.weight, digest_term(self.left, self.right), has_begun);
+    }
+}
+
+packed! {
+    Difference { pair: Pair, flags: u8 }
+}
+
+/// Only readers have it. Without this flag it is *made*: only the auction has it.
+pub const UNDONE: u8 = 1;
+/// It stays as it is in this pass, and is sent only because it may be in the way.
+pub const INERT: u8 = 2;
+/// It is inert, and sleeps after this pass.
+pub const DOZING: u8 = 4;
+/// It was judged in the last pass, and all that touched its chain has been woken since.
+pub const SEEN: u8 = 8;
+/// Nothing sleeps at that end of a made pair.
+pub const PROBED: [u8; 2] = [16, 32];
+pub const CLAIMED: u8 = 64;
+/// A made pair needs the place of one that is not being judged, or may need it.
+pub const BLOCKED: u8 = 128;
+
+impl Difference {
+    pub fn is(self, flag: u8) -> bool {
+        self.flags & flag != 0
+    }
+}
+
+packed! {
+    /// A load's undone pair and its made one, of which one may have a weight of 0.
+    Move { left: u64, rights: [u64; 2], weights: [u32; 2], flags: [u8; 2] }
+}
+
+impl Move {
+    pub fn of(undone: Difference, made: Difference) -> Self {
+        let ([from, to], flags) = ([undone.pair, made.pair], [undone.flags, made.flags]);
+        let left = if from.exists() { from.left } else { to.left };
+        Self { left, rights: [from.right, to.right], weights: [from.weight, to.weight], flags }
+    }
+
+    /// The undone one is at 0.
+    pub fn difference(self, at: usize) -> Difference {
+        let pair = Pair { left: self.left, right: { self.rights }[at], weight: { self.weights }[at] };
+        Difference { pair, flags: self.flags[at] }
+    }
+}
+
+packed! {
+    /// A made pair takes the place of this load's undone one, unless it is [`BLOCKED`].
+    Handover { made: Difference, leaver: u64 }
 }
 
 packed! {
     Sums {
-        /// What the differences that are awake would add to the readers' pairs.
-        awake: Sum,
-        /// How many pairs the auction has undone, and how many differences sleep.
-        undone: u64,
-        sleeping: u64,
+        /// What the job's broken pairs add to the readers' pairs, and what this pass would if nothing were withheld.
+        broken: Sum,
+        change: Sum,
+        /// Changes that the result must have, and that are not in this pass.
+        owed: u32,
+        /// Those that are in it: claims among the differences, and pairs that have lost their places.
+        claimed: u32,
+        evicted: u32,
+        /// Loads whose differences have to wait for another pass.
+        backlog: u32,
+        /// Cells that have left an undone pair among those.
+        blind: u32,
+        /// Loads that sleep, those of them that the current lap has not come to, and those that fall asleep unjudged.
+        sleeping: u32,
+        stale: u32,
+        put_off: u32,
+        /// Cells whose updates have been more than new edges.
+        revised: u32,
+        /// Lines that have had more to tell than they may, or cells that have broken pairs yet to tell. The pass is then void.
+        overflows: u32,
     }
 }
 
 impl Sums {
+    /// Counts a pair that the pass begins or ends.
+    pub fn add(&mut self, pair: Pair, has_begun: bool) {
+        let mut change = self.change;
+        pair.add_to(&mut change, has_begun);
+        self.change = change;
+    }
+
     pub fn plus(self, other: Self) -> Self {
-        let (undone, sleeping) = (self.undone + other.undone, self.sleeping + other.sleeping);
-        Self { awake: { self.awake }.plus(other.awake), undone, sleeping }
+        macro_rules! added {
+            ($($count:ident)*) => {
+                Self {
+                    broken: { self.broken }.plus(other.broken),
+                    change: { self.change }.plus(other.change),
+                    $($count: self.$count.saturating_add(other.$count),)*
+                }
+            };
+        }
+        added!(owed claimed evicted backlog blind sleeping stale put_off revised overflows)
     }
-}
-
-packed! {
-    Difference {
-        pair: Pair,
-        kind: u8,
-        sleep: Sleep,
-        /// Whether the last job withheld it.
-        is_old: u8,
-    }
-}
-
-/// The kinds of [`Difference`], in the order in which a view takes them. Readers have a pair whose edge has gone, or has
-/// another weight; this is that other weight; only readers have a pair; and only the auction has it.
-pub const GONE: u8 = 0;
-pub const REWEIGHED: u8 = 1;
-pub const UNDONE: u8 = 2;
-pub const MADE: u8 = 3;
-
-impl Difference {
-    pub fn new(pair: Pair, kind: u8) -> Self {
-        Self { pair, kind, ..Self::default() }
-    }
-
-    pub fn ends(&self) -> [u64; 2] {
-        [self.pair.left, self.pair.right]
-    }
-
-    pub fn has_begun(self) -> bool {
-        matches!(self.kind, REWEIGHED | MADE)
-    }
-
-    pub fn add_to(self, sum: &mut Sum) {
-        sum.note(self.pair.weight, digest_term(self.pair.left, self.pair.right), self.has_begun());
-    }
-}
-
-packed! {
-    /// A pair that the auction has undone, and the carrier that its load has there, unless that weight is 0.
-    Departure { pair: Pair, to: u64, to_weight: u32, sleeps: [Sleep; 2], is_old: u8 }
-}
-
-packed! {
-    /// The place that the load `leaver` gives up goes to the load `comer`. If the weight is 0, that place is no more.
-    Handover { leaver: u64, comer: u64, right: u64, weight: u32, sleeps: [Sleep; 2] }
-}
-
-packed! {
-    /// A withheld difference, and its sleep in the next job.
-    Nap { ends: [u64; 2], sleep: Sleep }
-}
-
-/// That of a difference, in an ordered list.
-pub fn sleep_in(naps: &[Nap], ends: [u64; 2]) -> Option<Sleep> {
-    naps.binary_search_by_key(&ends, |it| it.ends).ok().map(|at| naps[at].sleep)
 }

@@ -1,323 +1,378 @@
-//! The auction behind a filter, so that readers see only changes that pay their switch cost (P10).
+//! What readers get of the auction's pairs: only changes that pay their switch cost (P10).
 //!
-//! It gains P10, less churn and a little weight. It is off because its memory is not charged, and every cell hears of every pair
-//! that the auction undoes. Turn it on only to measure or test it. See journal/filter.md.
+//! It is off by default: see journal/filter.md for what it gains, what it costs, and what is left to do.
 //!
-//! The cell of an edge knows where the auction's pairs *differ* from the readers'. A *pass* takes two exchanges:
+//! A load's *mate* is the pair that readers have, and the auction's is a flag on the edge. So a *difference* between the two takes
+//! no memory, and may *stand* for as long as it does not pay. A *pass* judges the differences of one cut, and rides on the auction's messages:
 //!
-//! | exchange | along | what travels |
-//! |---|---|---|
-//! | 1 | both lines | each cell's differences |
-//! | 2 | the column | the row's *departures*: each undone pair, with the carrier that its load has now (`lines`) |
-//! | 2 | the row | the column's *handovers*: which load takes the place of each undone pair |
+//! | step | along | what travels | |
+//! |---|---|---|---|
+//! | even | both lines | the differences that have changed or are awake | `survey` |
+//! | odd | the column | the row's *moves*: each undone pair, with the carrier that its load has now | `lines` |
+//! | odd | the row | the column's *handovers*: which load takes the place of each undone pair | `lines` |
+//! | even | | all cells withhold the same differences, and the homes show the others | `chains`, `pass` |
 //!
-//! All cells then withhold the same pairs (`chains`). A new pair that touches no undone one never leaves its lines, and is published.
+//! A new pair that touches no undone one never leaves its lines. One between two places that the batch has just vacated in its
+//! own cell goes only to its homes, as do the pairs that the batch has broken (`updates`).
 //!
-//! If many differences stand, those that have stopped changing *sleep* for some jobs. They stay as they are, and go beyond their
-//! lines only if they are in the way of one that is awake. Their whole chain then wakes in the next job.
+//! # What holds
 //!
-//! A job's first pass rides on the auction's first two exchanges, and compares its first cut. If the auction takes longer, or that
-//! cut lacks a granted claim, a second pass follows the auction's end, in which nothing sleeps. That also comes before a rest,
-//! or if P4 needs what sleeps. The switch cost is then halved for as long as P4 needs that.
+//! - **Steady.** A pass is published only when the auction would end its job at that cut, and any connected part of it pays.
+//! - **Bounded.** A pass may leave any difference out, which then stays as it is. So everything that it carries has a limit (`limits`).
+//! - **Cheap.** A chain that has stopped changing falls asleep, until a change touches it (`sleep`).
+//! - **Within 2+ε.** If one pass is not enough, the auction stands still while further ones follow. All lead towards the same pairs,
+//!   so none takes another's change back, and their gains add up. The switch cost falls if they must go further.
+//! - **At rest,** and after a manual batch, the auction returns to the readers' pairs, and fills the places that those leave spare.
 
 mod chains;
+mod index;
+mod limits;
 mod lines;
 mod messages;
 mod pass;
+mod sleep;
+mod survey;
+mod updates;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
 
-use bytes::Bytes;
-use roundhouse_model::{Batch, CellId, FormatVersion, Op, Update};
-use roundhouse_rounds::{
-    Cell, Change, EdgeChange, Format, Incremental, Loader, Measure, Moment, Neighbour, Outcome, Proof, Saver, Step,
-    Stripes, Tally, Unsaved, View,
-};
+use roundhouse_model::{Coin, FormatVersion};
+use roundhouse_rounds::{Format, Loader, Saver, View};
 
-use crate::auction::AuctionCell;
-use crate::mail::{Inbox, Outbox, Peers};
-use crate::store::{Pair, Sum, Trail};
+use crate::auction::{Market, PairChange, Quotas, Request};
+use crate::layout::Side;
+use crate::mail::{Inbox, Outbox};
+use crate::store::Sum;
+use crate::switch_cost::ChosenSwitchCost;
 use crate::weight::Weight;
-use crate::{Exactness, Matching, Side, Summary, Table};
+use crate::{Batching, Matching};
 use chains::Terms;
-use messages::{Nap, SHRUNK, sleep_in};
-use pass::{Pass, Subject};
+use limits::Limits;
+use messages::{SHRUNK, Sums};
+use pass::{Findings, Pass};
+use sleep::Sleepers;
+use survey::Survey;
+use updates::Effects;
 
-const FORMAT: Format = *b"filter01";
+pub const FORMAT: Format = *b"filter02";
 /// Jobs of earlier formats publish the auction's own pairs.
-const FILTERED_FROM: FormatVersion = FormatVersion(18);
-/// Twice this must fit a byte.
-const PERIOD_MAX: u64 = 128;
+pub const FILTERED_FROM: FormatVersion = FormatVersion(18);
+/// The differences have no more to give after so many passes without progress.
+const BARREN_MAX: u8 = 24;
+/// The lap under way and a whole one.
+const HURRIED_LAPS: u8 = 2;
 
-pub struct FilteredCell<W> {
-    measure: Matching,
-    id: CellId,
-    peers: Peers,
-    auction: AuctionCell<W>,
-    /// The readers' pairs in all cells, once a job has been filtered.
-    pairs: Option<Sum>,
-    /// This cell's differences, in order.
-    naps: Vec<Nap>,
-    job: Job,
-}
-
+/// What every cell keeps from one job to the next. All but the sleepers is the same in all of them.
 #[derive(Default)]
-struct Job {
-    /// What the capacities that its updates set were before it.
-    capacities: BTreeMap<u64, u32>,
+pub struct Kept {
+    sleepers: Sleepers,
+    switch_cost: ChosenSwitchCost,
+    /// How often the number of made pairs in a pass is halved, as many have been blocked.
+    caution: u8,
+    /// For so many more laps the sleepers are judged again, as some may pay.
+    hurried_laps: u8,
+    /// Passes since the last that has published anything.
+    barren: u8,
+}
+
+impl Kept {
+    pub fn save(&self, out: &mut dyn Write) -> io::Result<()> {
+        let mut saver = Saver::new(out, FORMAT)?;
+        saver.record(self.switch_cost)?;
+        saver.record([self.caution, self.hurried_laps, self.barren])?;
+        self.sleepers.save(&mut saver)?;
+        saver.finish()
+    }
+
+    pub fn load(saved: &mut dyn Read) -> io::Result<Self> {
+        let mut loader = Loader::new(saved, FORMAT)?;
+        let (switch_cost, [caution, hurried_laps, barren]) = (loader.record()?, loader.record()?);
+        let sleepers = Sleepers::load(&mut loader)?;
+        loader.finish().map(|()| Self { sleepers, switch_cost, caution, hurried_laps, barren })
+    }
+}
+
+/// What all cells know of the cut at which the auction would end its job.
+pub struct Ending<'a> {
+    pub measure: &'a Matching,
+    pub coin: Coin,
+    /// The auction's pairs.
+    pub pairs: Sum,
+    /// The claims that are granted and not yet among those.
+    pub grants: &'a [Request],
+    pub bound: u64,
+    /// Whether the auction has stood still since that cut.
+    pub is_still: bool,
+    pub has_changed_graph: bool,
+    pub has_claims: bool,
+    /// Whether the graph goes without a switch cost of the engine's choosing, as it is small or has been left alone.
+    pub needs_no_switch_cost: bool,
+    /// Whether the result should not leave pairs to later jobs.
+    pub is_bulk_load: bool,
+    /// Whether the auction has nothing more to do.
+    pub is_over: bool,
+}
+
+/// What comes of that.
+pub enum Verdict {
+    /// Readers have these pairs, and the job ends.
+    Publish(Sum),
+    /// The job goes on until the next pass ends.
+    Wait,
+    /// The same, and the auction stands still.
+    Stop,
+    /// The auction returns to the readers' pairs.
+    Retreat,
+    /// Readers get the auction's pairs as they are, as P4 or a claim needs a chain that no pass can hold.
+    StandAside,
+}
+
+/// One cell's part in filtering one job.
+pub struct Course<W> {
+    effects: Effects,
+    /// See [`Effects::new`].
     overbooked: Vec<u64>,
-    /// The vertices that its claims name.
-    named: [BTreeSet<u64>; 2],
-    has_imports: bool,
-    pass: Option<Pass>,
-    /// The auction's, once that has ended.
-    outcome: Option<Outcome>,
+    pass: Option<Pass<W>>,
+    /// The readers' pairs, but for those that the job has broken.
+    pairs: Sum,
+    is_revised: bool,
+    /// In hundredths, once a pass has ended.
+    switch_cost: Option<u64>,
+    has_waited: bool,
+    has_retreated: bool,
+    /// Whether passes have been published, so that the auction must stand still.
+    pub is_draining: bool,
+    /// The fewest loads that have had to wait for another pass, and the longest chain that has stayed awake.
+    records: (u32, usize),
 }
 
-/// A view that takes all but the auction's pairs.
-struct WithoutPairs<'a>(&'a mut dyn View);
-
-impl View for WithoutPairs<'_> {
-    fn record(&mut self, change: Change) {
-        if change.key.table > Table::PairsByRight as u8 {
-            self.0.record(change);
+impl<W: Weight> Course<W> {
+    /// That of a job whose last result has these `pairs`. See [`Effects::new`] and [`ChosenSwitchCost`] for the rest.
+    pub fn new(
+        market: &mut Market<W>,
+        pairs: Sum,
+        capacities: Vec<(u64, u32)>,
+        named: &[Vec<u64>; 2],
+        is_revised: bool,
+    ) -> Self {
+        let (effects, overbooked) = Effects::new(market, capacities, named);
+        let (pass, switch_cost, has_waited, has_retreated, is_draining) = Default::default();
+        let records = (u32::MAX, 0);
+        Self {
+            effects,
+            overbooked,
+            pass,
+            pairs,
+            is_revised,
+            switch_cost,
+            has_waited,
+            has_retreated,
+            is_draining,
+            records,
         }
     }
 
-    fn clear(&mut self, table: u8) {
-        self.0.clear(table);
-    }
-}
-
-impl<W: Weight> FilteredCell<W> {
-    pub fn new(measure: Matching, id: CellId) -> Self {
-        Self::around(AuctionCell::new(measure.hidden(), id), Vec::new(), measure, id)
+    pub fn switch_cost_hundredths(&self) -> u64 {
+        self.switch_cost.unwrap_or(0)
     }
 
-    fn around(mut auction: AuctionCell<W>, shown: Vec<Pair>, measure: Matching, id: CellId) -> Self {
-        auction.set_trail(Some(shown));
-        let (peers, (pairs, naps, job)) = (Peers::of(&measure.layout, id), Default::default());
-        Self { measure, id, peers, auction, pairs, naps, job }
+    /// Hears what every exchange may bring.
+    pub fn hear(&mut self, market: &mut Market<W>, quotas: &Quotas, inbox: &Inbox, view: &mut dyn View) {
+        self.effects.hear(market, &Limits::new::<W>(&market.layout, quotas), inbox, view);
     }
 
-    /// Until a job has been filtered, a checkpoint is just the auction's.
-    pub fn load(measure: Matching, id: CellId, saved: &mut dyn Read) -> io::Result<Self> {
-        let mut format = Format::default();
-        saved.read_exact(&mut format)?;
-        let (saved, mut own) = (&mut format.chain(saved), (None, Vec::new(), Vec::new()));
-        if format == FORMAT {
-            let mut loader = Loader::new(saved, FORMAT)?;
-            own = (Some(loader.record()?), loader.list()?, loader.list()?);
-            loader.finish()?;
-        }
-        let ((pairs, shown, naps), auction) = (own, AuctionCell::load(measure.hidden(), id, saved)?);
-        Ok(Self { pairs, naps, ..Self::around(auction, shown, measure, id) })
+    /// Tells the homes of broken pairs. Returns whether there are no more.
+    pub fn tell_broken(&mut self, market: &mut Market<W>, quotas: &Quotas, outbox: &mut Outbox) -> bool {
+        self.effects.tell_broken(market, &Limits::new::<W>(&market.layout, quotas), outbox)
     }
 
-    fn step_unfiltered(&mut self, at: Moment, messages: Vec<Bytes>, view: &mut dyn View) -> Step {
-        self.auction.set_trail(None);
-        let step = self.auction.step(at, messages, view);
-        self.auction.set_trail(Some(Vec::new()));
-        self.job = Job::default();
-        step
+    /// Begins a pass on the cut of this `step`, unless the cell `has_broken` pairs yet to tell. The `bidders` may be in early changes.
+    pub fn survey(
+        &mut self,
+        (market, kept): (&mut Market<W>, &Kept),
+        step: u32,
+        has_broken: bool,
+        bidders: &[u64],
+        quotas: &Quotas,
+        outbox: &mut Outbox,
+    ) {
+        let limits = Limits::new::<W>(&market.layout, quotas);
+        let overbooked = std::mem::take(&mut self.overbooked);
+        overbooked.iter().for_each(|&right| outbox.broadcast(Side::Right, SHRUNK, right));
+        self.effects.tell_held(market, outbox);
+        let sums = Sums {
+            broken: self.effects.broken,
+            owed: u32::from(has_broken || !overbooked.is_empty()),
+            overflows: has_broken.into(),
+            blind: has_broken.into(),
+            revised: self.is_revised.into(),
+            ..Sums::default()
+        };
+        let offered = Survey::new(market, &self.effects, &limits, step, sums).run(kept, bidders, outbox);
+        (self.pass, self.effects.named) = (Some(Pass::new(step, offered)), Default::default());
     }
 
-    /// The carriers of this column whose capacities the batch has lowered.
-    fn lowered(&self) -> Vec<u64> {
-        let is_lowered = |&(&right, &old): &(&u64, &u32)| self.auction.capacity(right).unwrap_or(1) < old;
-        self.job.capacities.iter().filter(is_lowered).map(|it| *it.0).collect()
+    /// Takes the pass through its second step, if one has begun. The column has made these `early` changes.
+    pub fn cross(
+        &mut self,
+        (market, kept): (&Market<W>, &Kept),
+        mut early: Vec<PairChange<W>>,
+        quotas: &Quotas,
+        inbox: &Inbox,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(pass) = &mut self.pass {
+            early.retain(|it| it.has_begun == 1 || self.effects.has_shrunk(it.right));
+            pass.cross(market, &kept.sleepers, &early, &Limits::new::<W>(&market.layout, quotas), inbox, outbox);
+        }
     }
 
-    /// Publishes what a pass has found, unless only the auction's own result will do.
-    fn finish(&mut self, pass: Pass, batch: Batch, messages: Vec<Bytes>, view: &mut dyn View) -> Option<Outcome> {
-        let (findings, outcome) = (Pass::findings(&Inbox::new(&self.peers, messages)), self.job.outcome.as_ref()?);
-        let summary = Summary::decode(&outcome.summary).expect("the auction has made it");
-        let (grants, sums) = (&self.auction.trail().grants, findings.sums);
-        let (hidden, awake_max) = (self.pairs?.plus(sums.awake), self.measure.filter?.awake_max);
-        let is_good = |pairs: Sum| self.measure.is_near_enough(pairs.weight, summary.upper_bound);
-        let period = sums.undone.div_ceil(awake_max.max(1)).clamp(1, PERIOD_MAX) as u8;
-        let mut terms =
-            Terms { switch_cost: self.measure.switch_cost, grants, period, coin: self.measure.job_coin(batch) };
-        let mut withheld = findings.chains.withheld(&terms);
-        #[cfg(feature = "planted-bugs")]
-        if crate::planted::is_planted(crate::planted::Bug::SwitchCostIgnored) {
-            withheld = findings.chains.withheld(&Terms { switch_cost: 0, ..terms });
-        }
-        while terms.switch_cost > 0 && sums.sleeping == 0 && is_good(hidden) && !is_good(hidden.plus(withheld.sum)) {
-            terms.switch_cost /= 2;
-            withheld = findings.chains.withheld(&terms);
-        }
-        let (pairs, switch_cost) = (hidden.plus(withheld.sum), terms.switch_cost);
-        let is_shown = |&(ends, is_in_cut): &([u64; 2], bool)| sleep_in(&withheld.naps, ends).is_some() != is_in_cut;
-        let would_rest_asleep = sums.sleeping > 0 && !outcome.unfinished;
-        match pass.subject {
-            Subject::FirstCut if !is_good(pairs) || !grants.iter().all(is_shown) || would_rest_asleep => return None,
-            Subject::FirstCut => {}
-            Subject::Result => assert_eq!(hidden.digest, summary.matching_digest, "a difference has been missed"),
-        }
-        let layout = &self.measure.layout;
-        let (mut shown, naps) = pass.publish(&findings, &withheld, layout, layout.positions(self.id), view);
-        let trail = self.auction.trail_mut();
-        shown.append(&mut trail.shown);
-        shown.sort_by_key(|it| it.left);
-        shown.dedup_by_key(|it| it.left);
-        (*trail, self.naps) = (Trail { shown, ..Trail::default() }, naps);
-        self.pairs = Some(pairs);
-        let summary = Summary { size: pairs.count, weight: pairs.weight, matching_digest: pairs.digest, ..summary };
-        let is_exact = switch_cost == 0 && summary.weight == summary.upper_bound;
-        let exactness = Exactness { switch_cost_hundredths: 100 * u64::from(switch_cost), is_exact };
-        Some(Outcome { summary: exactness.encode_after(&summary), ..std::mem::take(&mut self.job).outcome? })
-    }
-}
-
-impl<W: Weight> Cell for FilteredCell<W> {
-    fn apply(&mut self, updates: &[Update]) {
-        self.apply_and_report(updates, &mut |_| {});
+    /// Forgets the pass under way.
+    pub fn give_up(&mut self, market: &mut Market<W>) {
+        self.pass.take().into_iter().for_each(|pass| pass.give_up(market));
     }
 
-    fn apply_and_report(&mut self, updates: &[Update], report: &mut dyn FnMut(EdgeChange)) {
-        for update in updates {
-            self.job.has_imports |= matches!(update.op, Op::Pair | Op::ClaimedPair);
-            if update.op == Op::Claim {
-                self.job.named.iter_mut().zip([update.src, update.dst]).for_each(|(named, id)| _ = named.insert(id));
-            } else if update.op == Op::Capacity {
-                self.job.capacities.entry(update.src).or_insert(self.auction.capacity(update.src).unwrap_or(1));
-            }
-        }
-        self.auction.apply_and_report(updates, report);
+    /// Leaves all differences to the auction.
+    pub fn hand_back(&mut self, market: &mut Market<W>, kept: &mut Kept) {
+        self.give_up(market);
+        kept.sleepers.wake_all(market);
+        (kept.hurried_laps, self.is_draining, self.effects.vacated) = Default::default();
     }
 
-    fn step(&mut self, at: Moment, messages: Vec<Bytes>, view: &mut dyn View) -> Step {
-        if FormatVersion::in_use() < FILTERED_FROM {
-            return self.step_unfiltered(at, messages, view);
+    /// Decides whether the job ends in `step`, and publishes the pass that ends then if it may.
+    pub fn conclude(
+        &mut self,
+        (market, kept): (&mut Market<W>, &mut Kept),
+        step: u32,
+        ending: &Ending,
+        quotas: &Quotas,
+        inbox: &Inbox,
+        view: &mut dyn View,
+    ) -> Verdict {
+        if self.pass.as_ref().is_none_or(|pass| pass.cut + 2 != step) {
+            return if std::mem::replace(&mut self.has_waited, true) { Verdict::Stop } else { Verdict::Wait };
         }
-        let (step, mut of_auction) = (at.round.0, Vec::new());
-        if step == 0 {
-            self.pairs.get_or_insert(self.auction.pairs());
-            self.job.overbooked = self.auction.overbooked().collect();
-        }
-        if self.job.outcome.is_none() {
-            match self.auction.step(at, messages.clone(), &mut WithoutPairs(view)) {
-                Step::Send(messages) => of_auction = messages,
-                Step::Done(outcome) => self.job.outcome = Some(outcome),
-            }
-        }
-        if let Some(pass) = self.job.pass.take_if(|it| step == it.since + 2)
-            && self.job.outcome.is_some()
-            && let Some(outcome) = self.finish(pass, at.batch, messages.clone(), view)
-        {
-            return Step::Done(outcome);
-        }
-        let (lowered, mut outbox) = (self.lowered(), Outbox::new(&self.peers));
-        if let Some(pass) = &mut self.job.pass {
-            let early = std::mem::take(&mut self.auction.trail_mut().early);
-            pass.cross(&early, &lowered, &Inbox::new(&self.peers, messages), &mut outbox);
-        } else if step == 0 || self.job.outcome.is_some() {
-            let subject = if step == 0 { Subject::FirstCut } else { Subject::Result };
-            let [lefts, rights] = &self.job.named;
-            let is_woken = |[left, right]: [u64; 2]| {
-                step > 0 || lefts.contains(&left) || rights.contains(&right) || lowered.binary_search(&right).is_ok()
+        let (limits, mut findings) = (Limits::new::<W>(&market.layout, quotas), Findings::hear(inbox, ending.grants));
+        let (sums, is_void, measure) = (findings.sums, findings.is_void(), ending.measure);
+        let is_manual = measure.batching == Batching::Manual;
+        kept.follow_load(&findings, &limits);
+        let before = self.pairs.plus(sums.broken);
+        let is_whole = !is_void && sums.sleeping + sums.put_off + sums.backlog + sums.owed == 0;
+        let is_near = |pairs: Sum| measure.is_near_enough(pairs.weight, ending.bound);
+        let mut switch_cost = *self.switch_cost.get_or_insert_with(|| kept.choose_switch_cost(ending, &sums, before));
+        let mut takes_ties = true;
+        let (withheld, after) = loop {
+            let terms = Terms { switch_cost_hundredths: switch_cost, takes_ties: takes_ties && switch_cost == 0 };
+            #[cfg(feature = "planted-bugs")]
+            let terms = match crate::planted::is_planted(crate::planted::Bug::SwitchCostIgnored) {
+                true => Terms { switch_cost_hundredths: 0, ..terms },
+                false => terms,
             };
-            let sleep_of = |ends| sleep_in(&self.naps, ends).map(|sleep| if is_woken(ends) { 0 } else { sleep });
-            self.job.pass =
-                Some(Pass::begin(subject, step, &mut self.auction, self.job.has_imports, sleep_of, &mut outbox));
-            self.job.overbooked.iter().for_each(|&right| outbox.broadcast(Side::Right, SHRUNK, right));
+            let withheld = findings.chains.judge(terms);
+            let after = before.plus(sums.change).plus(withheld.sum);
+            if terms.takes_ties && !ending.has_changed_graph && after.weight <= before.weight {
+                takes_ties = false;
+            } else if switch_cost > 0 && is_whole && !is_near(after) {
+                switch_cost = switch_cost / 200 * 100;
+            } else {
+                break (withheld, after);
+            }
+        };
+        let lingering = ending.has_changed_graph.then_some(ending.coin).filter(|_| !ending.is_still);
+        let growing = findings.chains.keep_awake(limits.all_judged() * 2 / 3, is_whole, lingering);
+        let is_owing = sums.owed > 0 || withheld.has_claim;
+        let is_put_off = growing.is_put_off || sums.put_off > 0;
+        let has_more = is_void || is_put_off || sums.backlog > 0 || growing.longest > 0;
+        let has_progress = after.digest != before.digest
+            || (is_void && sums.owed > 0)
+            || (ending.is_still && (sums.backlog < self.records.0 || growing.longest > self.records.1));
+        let barren = if has_progress { 0 } else { kept.barren.saturating_add(1) };
+        let is_exhausted = barren >= BARREN_MAX || (!has_more && (is_whole || kept.hurried_laps == 0));
+        let is_astray = after.digest != ending.pairs.digest;
+        let is_good = !is_owing && is_near(after);
+        let is_enough = is_good
+            && match is_manual {
+                true => !is_astray,
+                false => !ending.is_bulk_load || is_exhausted || (!is_void && sums.backlog == 0),
+            };
+        let may_retreat = is_good && is_astray && is_exhausted && !self.has_retreated;
+        if may_retreat && ending.is_over && !is_manual && after.digest == before.digest && !self.is_draining {
+            return self.retreat(market, kept);
         }
-        let joined = |(at, own): (usize, Bytes)| match of_auction.get(at) {
-            Some(first) if own.is_empty() => first.clone(),
-            Some(first) => [&first[..], &own[..]].concat().into(),
-            None => own,
-        };
-        Step::Send(outbox.finish().into_iter().enumerate().map(joined).collect())
+        if !is_enough && !ending.is_still {
+            return Verdict::Stop;
+        }
+        self.switch_cost = Some(switch_cost);
+        let pass = self.pass.take().expect("it has just ended");
+        if is_void {
+            pass.give_up(market);
+        } else {
+            pass.publish(market, &findings, inbox, view);
+            let freed = std::mem::take(&mut self.effects.freed);
+            pass.settle(market, &mut kept.sleepers, &findings, freed, after.count, &limits);
+            kept.follow_laps(market, &sums, is_whole && !is_put_off, is_put_off);
+            (self.pairs, self.effects.vacated) = (self.pairs.plus(sums.change).plus(withheld.sum), Vec::new());
+            self.records = (self.records.0.min(sums.backlog), self.records.1.max(growing.longest));
+        }
+        (kept.barren, self.is_draining) = (barren, true);
+        match is_exhausted {
+            _ if is_enough => Verdict::Publish(after),
+            _ if may_retreat => self.retreat(market, kept),
+            true if is_good => Verdict::Publish(after),
+            true if switch_cost > 0 && !is_owing => {
+                self.switch_cost = Some(switch_cost / 400 * 100);
+                (kept.hurried_laps, kept.barren) = (HURRIED_LAPS, 0);
+                Verdict::Stop
+            }
+            _ if barren >= BARREN_MAX => Verdict::StandAside,
+            _ => {
+                kept.hurried_laps = kept.hurried_laps.max(u8::from(is_exhausted));
+                Verdict::Stop
+            }
+        }
     }
 
-    fn results(&self) -> Box<dyn Iterator<Item = Update> + '_> {
-        let shown = &self.auction.trail().shown;
-        let differs = |it: &&Pair| !pass::is_same(**it, self.auction.look_up(**it).0[0]);
-        let is_hidden = move |it: &Update| {
-            let at = shown.binary_search_by_key(&it.src, |it| it.left);
-            it.op == Op::Pair && at.is_ok_and(|at| differs(&&shown[at]))
-        };
-        let kept =
-            shown.iter().filter(move |it| it.weight > 0 && differs(it)).map(|it| Update::pair(it.left, it.right));
-        Box::new(self.auction.results().filter(move |it| !is_hidden(it)).chain(kept))
-    }
-
-    fn save(&self, out: &mut dyn Write) -> io::Result<()> {
-        self.save_head(out).and_then(|()| self.save_increment(Stripes::ALL, out))
-    }
-
-    fn incremental(&mut self) -> Option<&mut dyn Incremental> {
-        Some(self)
-    }
-
-    fn neighbours(&self, side: roundhouse_rounds::Side, vertex: u64, visit: &mut dyn FnMut(Neighbour)) {
-        self.auction.neighbours(side, vertex, visit);
-    }
-
-    fn has_vertex(&self, side: roundhouse_rounds::Side, vertex: u64) -> bool {
-        self.auction.has_vertex(side, vertex)
-    }
-
-    fn price(&self, side: roundhouse_rounds::Side, vertex: u64) -> Option<f64> {
-        self.auction.price(side, vertex)
-    }
-
-    fn proof(&self) -> Proof {
-        self.auction.proof()
-    }
-
-    fn prices(&self, visit: &mut dyn FnMut(u64, u64)) {
-        self.auction.prices(visit);
-    }
-
-    fn capacity(&self, right: u64) -> Option<u32> {
-        self.auction.capacity(right)
-    }
-
-    fn tally(&self, tally: Tally, vertex: u64) -> i64 {
-        self.auction.tally(tally, vertex)
-    }
-
-    fn weigh(&self) -> Bytes {
-        self.auction.weigh()
-    }
-
-    fn edges(&self) -> Box<dyn Iterator<Item = Update> + '_> {
-        self.auction.edges()
-    }
-
-    fn forecast(&self, successor: &dyn Measure) -> Vec<u64> {
-        self.auction.forecast(successor)
+    fn retreat(&mut self, market: &mut Market<W>, kept: &mut Kept) -> Verdict {
+        self.hand_back(market, kept);
+        (self.has_retreated, self.records, kept.barren) = (true, (u32::MAX, 0), 0);
+        Verdict::Retreat
     }
 }
 
-impl<W: Weight> Incremental for FilteredCell<W> {
-    fn unsaved(&self) -> Unsaved {
-        self.auction.unsaved()
-    }
-
-    fn loaded_bytes(&self) -> u64 {
-        self.auction.loaded_bytes()
-    }
-
-    fn save_head(&self, out: &mut dyn Write) -> io::Result<()> {
-        if let Some(pairs) = self.pairs {
-            let mut saver = Saver::new(out, FORMAT)?;
-            saver.record(pairs)?;
-            saver.list(&self.auction.trail().shown)?;
-            saver.list(&self.naps)?;
-            saver.finish()?;
+impl Kept {
+    /// The switch cost of a job, in hundredths. Without weights the engine chooses none, so that few differences stand.
+    fn choose_switch_cost(&mut self, ending: &Ending, sums: &Sums, pairs: Sum) -> u64 {
+        let (measure, old) = (ending.measure, self.switch_cost.cost());
+        if let Some(switch_cost) = measure.filter.and_then(|it| it.switch_cost) {
+            return 100 * u64::from(switch_cost);
         }
-        self.auction.save_head(out)
+        let needs_none = ending.needs_no_switch_cost || !measure.is_weighted;
+        self.switch_cost.follow_stream(measure, sums.revised > 0 || ending.has_claims, needs_none, pairs);
+        if self.switch_cost.cost() < old {
+            (self.hurried_laps, self.barren) = (HURRIED_LAPS, 0);
+        }
+        self.switch_cost.cost() as u64
     }
 
-    fn save_increment(&self, stripes: Stripes, out: &mut dyn Write) -> io::Result<()> {
-        self.auction.save_increment(stripes, out)
+    /// Has the next passes take fewer made pairs if this one was too full, and more if it had room.
+    fn follow_load(&mut self, findings: &Findings, limits: &Limits) {
+        self.caution = match findings.chains.joint_count {
+            _ if findings.is_void() && findings.sums.blind == 0 => Limits::CAUTION_MAX,
+            _ if findings.is_void() => (self.caution + 2).min(Limits::CAUTION_MAX),
+            count if count > limits.all_judged() * 5 / 4 => (self.caution + 1).min(Limits::CAUTION_MAX),
+            count if count < limits.all_judged() => self.caution.saturating_sub(1),
+            _ => self.caution,
+        };
     }
 
-    fn forget_changes(&mut self) {
-        self.auction.forget_changes();
+    /// Ends the lap if a pass with these `sums` was its last.
+    fn follow_laps<W: Weight>(&mut self, market: &mut Market<W>, sums: &Sums, has_judged_all: bool, is_put_off: bool) {
+        if sums.stale == 0 {
+            self.sleepers.turn(market);
+            self.hurried_laps = self.hurried_laps.saturating_sub(1);
+        }
+        if has_judged_all || is_put_off {
+            self.hurried_laps = if is_put_off { HURRIED_LAPS } else { 0 };
+        }
     }
 }

@@ -1,189 +1,305 @@
-//! One cell's part in comparing the auction's pairs with the readers', which takes two exchanges.
+//! A pass after its survey: the lines cross what they have heard, all cells judge that, and each publishes its part.
 
-use roundhouse_rounds::{Change, Key, View};
+use roundhouse_rounds::View;
 
-use super::chains::{Chains, Withheld};
-use super::lines;
+use super::chains::{Chains, Link};
+use super::index::Index;
+use super::limits::Limits;
+use super::lines::Line;
 use super::messages::{
-    BIDDERS, DEPARTURES, DIFFERENCES, Difference, EARLY, GONE, HANDOVERS, MADE, Nap, REWEIGHED, SHRUNK, SUMS, Sleep,
-    Sums, UNDONE, shortened, sleep_in,
+    DIFFERENCES, DOUBTFUL_BIDDERS, DOUBTFUL_WINS, DOZING, Difference, FREE_BIDDERS, HANDOVERS, HELD, INERT, MOVES,
+    PROBED, Pair, SEEN, SUMS, Sums, UNDONE, shortcuts,
 };
-use crate::Table;
-use crate::auction::AuctionCell;
-use crate::layout::{Layout, Position, Side};
+use super::sleep::Sleepers;
+use super::survey::Offered;
+use crate::auction::{Market, PairChange, Request};
+use crate::layout::Side;
+use crate::lists::{collect, push};
 use crate::mail::{Inbox, Outbox};
-use crate::store::Pair;
+use crate::store::{Flag, Sum};
 use crate::weight::Weight;
 
-/// Which of the auction's pairs a pass compares.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Subject {
-    /// Those of a job's first cut, with the early changes.
-    FirstCut,
-    /// Those of its result.
-    Result,
-}
-
-pub struct Pass {
-    pub subject: Subject,
-    /// The step in which it began.
-    pub since: u32,
-    /// The differences of this cell's row and of its column.
-    lines: [Vec<Difference>; 2],
-    /// The loads here that have a difference, or whose mates are not what readers have, in order.
-    shown: Vec<Pair>,
+pub struct Pass<W> {
+    /// The step of its survey.
+    pub cut: u32,
+    offered: Offered<W>,
+    /// The differences to be judged whose home this is, on each side.
+    at_home: [Vec<Difference>; 2],
+    /// The ends of the lines' undone pairs that fall asleep unjudged.
+    dozing: [Vec<u64>; 2],
 }
 
 /// What all cells know when a pass ends.
 pub struct Findings {
     pub chains: Chains,
     pub sums: Sums,
-    early: Vec<Difference>,
+    /// The further changes that all know of: early wins, and what the grants do. Ends come before the beginnings that need them.
+    known: Vec<(Pair, bool)>,
 }
 
-impl Pass {
-    /// Tells both lines of this cell's differences. If it `is_blank`, readers have none of its pairs.
-    ///
-    /// `sleep_of` gives that of a difference which the last job withheld.
-    pub fn begin<W: Weight>(
-        subject: Subject,
-        since: u32,
-        auction: &mut AuctionCell<W>,
-        is_blank: bool,
-        sleep_of: impl Fn([u64; 2]) -> Option<Sleep>,
+/// A set of ids that lasts for one step.
+struct IdSet(Vec<u64>, Index);
+
+impl IdSet {
+    fn new(ids: Vec<u64>) -> Self {
+        let index = Index::of(&ids, |&id| id);
+        Self(ids, index)
+    }
+
+    fn has(&self, id: u64) -> bool {
+        self.1.find(id, |at| self.0[at]).is_some()
+    }
+}
+
+impl<W: Weight> Market<W> {
+    fn is_in_line(&self, side: Side, id: u64) -> bool {
+        self.layout.line(side, id) == self.here[side.other()]
+    }
+}
+
+impl<W: Weight> Pass<W> {
+    pub fn new(cut: u32, offered: Offered<W>) -> Self {
+        Self { cut, offered, at_home: Default::default(), dozing: Default::default() }
+    }
+
+    /// Hears both lines, and tells each what the other has that touches an undone pair. The column has made these `early` changes.
+    pub fn cross(
+        &mut self,
+        market: &Market<W>,
+        sleepers: &Sleepers,
+        early: &[PairChange<W>],
+        limits: &Limits,
+        inbox: &Inbox,
         outbox: &mut Outbox,
-    ) -> Self {
-        let mut shown = std::mem::take(&mut auction.trail_mut().shown);
-        if subject == Subject::FirstCut {
-            shown.extend(auction.unsettled_mates());
-        }
-        shown.sort_by_key(|it| it.left);
-        shown.dedup_by_key(|it| it.left);
-        let (mut sums, mut sum) = <(Sums, _)>::default();
-        shown.retain_mut(|old| {
-            old.weight *= u32::from(!is_blank);
-            let ([mate, working], weight) = auction.look_up(*old);
-            let new = if subject == Subject::FirstCut { working } else { mate };
-            let mut tell = |pair: Pair, kind| {
-                if pair.weight > 0 {
-                    let old = (kind >= UNDONE).then(|| sleep_of([pair.left, pair.right])).flatten();
-                    let difference = Difference { pair, kind, sleep: old.unwrap_or(0), is_old: old.is_some().into() };
-                    (difference.sleep == 0).then(|| difference.add_to(&mut sum));
-                    sums.undone += u64::from(kind == UNDONE);
-                    sums.sleeping += u64::from(difference.sleep > 0);
-                    Side::BOTH.into_iter().for_each(|side| outbox.broadcast(side, DIFFERENCES, difference));
-                }
+    ) {
+        for side in Side::BOTH {
+            let (line, mut room, mut overflows) = (Line::hear(side, inbox, sleepers), limits.joints(side), false);
+            let mut has_room = || {
+                room.checked_sub(1)
+                    .map(|rest| room = rest)
+                    .or_else(|| {
+                        overflows = true;
+                        None
+                    })
+                    .is_some()
             };
-            let standing = Pair { weight, ..*old };
-            if weight != old.weight {
-                tell(*old, GONE);
-                tell(standing, REWEIGHED);
+            let mut sums = Sums::default();
+            if side == Side::Left {
+                line.moves(|it| _ = has_room().then(|| outbox.broadcast(Side::Right, MOVES, it)));
+                let doubted = inbox.read(side, DOUBTFUL_BIDDERS).filter(|&left| !line.is_clear(left));
+                doubted.for_each(|left| outbox.broadcast(Side::Right, DOUBTFUL_BIDDERS, left));
+                inbox.read(side, HELD).for_each(|pair| outbox.broadcast(Side::Right, HELD, pair));
+                sums = line.sums;
+            } else {
+                line.handovers(|it| _ = has_room().then(|| outbox.broadcast(Side::Left, HANDOVERS, it)));
+                self.take_early(market, &line, early, &mut sums, inbox, outbox);
             }
-            if !is_same(standing, new) {
-                tell(standing, UNDONE);
-                tell(new, MADE);
+            sums.overflows += u32::from(overflows);
+            outbox.broadcast(side.other(), SUMS, sums);
+            self.dozing[side] = line.dozing();
+            let is_home =
+                |it: &Difference| market.layout.home_position(side, it.pair.ends()[side]) == market.here[side];
+            let at_home = inbox.read(side, DIFFERENCES).filter(|it| !it.is(INERT) && is_home(it));
+            at_home.for_each(|it| push(&mut self.at_home[side], it));
+        }
+        market.tell_homes(shortcuts(), &self.offered.shortcuts, outbox);
+    }
+
+    /// Takes the early changes that the `column` can judge alone, and tells the row of the wins that it cannot.
+    fn take_early(
+        &mut self,
+        market: &Market<W>,
+        column: &Line,
+        early: &[PairChange<W>],
+        sums: &mut Sums,
+        inbox: &Inbox,
+        outbox: &mut Outbox,
+    ) {
+        if early.is_empty() {
+            return;
+        }
+        let [free, doubtful] =
+            [FREE_BIDDERS, DOUBTFUL_BIDDERS].map(|topic| IdSet::new(collect(|| inbox.read(Side::Right, topic))));
+        let made = || inbox.read(Side::Right, DIFFERENCES).filter(|it| it.is(INERT) && !it.is(UNDONE));
+        let unshown = IdSet::new(collect(|| made().map(|it| it.pair.left)));
+        for &change in early {
+            let pair = Pair { left: change.left, right: change.right, weight: { change.weight }.get() };
+            let has_begun = change.has_begun == 1;
+            if has_begun && !column.is_clear(pair.right) {
+                continue;
             }
-            !(weight == old.weight && is_same(*old, new) && is_same(*old, mate))
-        });
-        outbox.broadcast(Side::Left, SUMS, Sums { awake: sum, ..sums });
-        auction.trail_mut().bidders.drain(..).for_each(|load| outbox.broadcast(Side::Left, BIDDERS, load));
-        auction.trail_mut().shown.clone_from(&shown);
-        Self { subject, since, lines: Default::default(), shown }
-    }
-
-    /// Hears both lines, and tells each what the other has that touches an undone pair.
-    pub fn cross(&mut self, early: &[(Pair, bool)], lowered: &[u64], inbox: &Inbox, outbox: &mut Outbox) {
-        self.lines = Side::BOTH.map(|side| Vec::from_iter(inbox.read(side, DIFFERENCES)));
-        let [row, column] = &mut self.lines;
-        outbox.broadcast(Side::Right, SUMS, inbox.read(Side::Left, SUMS).fold(Sums::default(), Sums::plus));
-        let mut bidders = Vec::from_iter(inbox.read(Side::Left, BIDDERS));
-        bidders.sort_unstable();
-        lines::departures(row, &bidders).into_iter().for_each(|it| outbox.broadcast(Side::Right, DEPARTURES, it));
-
-        let early = early.iter().map(|&(pair, has_begun)| Difference::new(pair, if has_begun { MADE } else { UNDONE }));
-        let mut made = Vec::new();
-        if early.clone().any(|it| it.kind == UNDONE) {
-            made.extend(column.iter().filter(|it| it.kind == MADE).map(|it| Nap { ends: it.ends(), sleep: it.sleep }));
-            made.sort_unstable_by_key(|it| it.ends);
+            if has_begun && doubtful.has(pair.left) {
+                outbox.broadcast(Side::Left, DOUBTFUL_WINS, pair);
+            } else if if has_begun { free.has(pair.left) } else { !unshown.has(pair.left) } {
+                sums.add(pair, has_begun);
+                sums.evicted += u32::from(!has_begun);
+                if market.is_in_line(Side::Left, pair.left) {
+                    push(&mut self.offered.shortcuts, change);
+                }
+            }
         }
-        for it in early.clone() {
-            // The end of a pair that readers never had is no departure.
-            let unseen = sleep_in(&made, it.ends()).map(|sleep| Difference { kind: GONE, sleep, ..it });
-            outbox.broadcast(Side::Left, EARLY, unseen.unwrap_or(it));
+    }
+
+    /// Puts its loads back into the queue of changes, as nothing of it is published.
+    pub fn give_up(self, market: &mut Market<W>) {
+        let loads = &mut market.sides[Side::Left];
+        for (load, _) in self.offered.loads.iter().filter(|&&(_, has_changed)| has_changed) {
+            loads.ids.find(load.left).into_iter().for_each(|slot| loads.queues.changed.set(slot));
         }
-        lines::amend(column, early);
-        let mut shrunk = Vec::from_iter(inbox.read(Side::Right, SHRUNK).chain(lowered.iter().copied()));
-        shrunk.sort_unstable();
-        lines::handovers(column, &shrunk).into_iter().for_each(|it| outbox.broadcast(Side::Left, HANDOVERS, it));
     }
 
-    /// Hears the second exchange.
-    pub fn findings(inbox: &Inbox) -> Findings {
-        let early = Vec::from_iter(inbox.read(Side::Left, EARLY));
-        let sums = inbox.read(Side::Right, SUMS).fold(Sums::default(), Sums::plus);
-        let (departures, mut awake) = (inbox.read(Side::Right, DEPARTURES).collect(), sums.awake);
-        let chains = Chains::new(departures, &early, &Vec::from_iter(inbox.read(Side::Left, HANDOVERS)), &mut awake);
-        Findings { chains, sums: Sums { awake, ..sums }, early }
+    /// Shows what is not withheld at its homes, and notes it in the mates.
+    pub fn publish(&self, market: &mut Market<W>, findings: &Findings, inbox: &Inbox, view: &mut dyn View) {
+        let chains = &findings.chains;
+        for side in Side::BOTH {
+            inbox.read(side, shortcuts::<W>()).for_each(|change| change.show(side, view));
+            let shown = self.at_home[side].iter().filter(|&&it| !chains.withholds(it));
+            shown.for_each(|it| it.pair.change::<W>(!it.is(UNDONE)).show(side, view));
+        }
+        self.offered.shortcuts.iter().for_each(|&change| market.note_change(change));
+        for &(own, _) in &self.offered.loads {
+            // A load that has lost its last edge has no record, and then no pair in either matching.
+            let Some(load) = market.sides[Side::Left].ids.find(own.left) else { continue };
+            let mut stands = own.flags[0] & DOZING != 0;
+            let is_withheld = chains.link(own.left).map_or([false; 2], |link| link.is_withheld);
+            for half in [0, 1].into_iter().filter(|_| own.flags[0] & DOZING == 0) {
+                let pair = own.difference(half).pair;
+                if pair.exists() && is_withheld[half] {
+                    stands = true;
+                } else if pair.exists() {
+                    let carrier = || market.sides[Side::Right].ids.find(pair.right).expect("it has an edge here");
+                    market.set_published(load, (half == 1).then(|| (carrier(), pair.weight)));
+                }
+            }
+            market.set_standing(load, stands);
+        }
+        findings.known.iter().for_each(|&(pair, has_begun)| market.publish_directly(pair.change(has_begun), view));
     }
 
-    /// Shows the differences that are awake and not `withheld` at their homes.
+    /// Lets the withheld differences sleep or keeps them awake, and wakes what may be in their way or has been `freed`.
     ///
-    /// Returns what readers then have of the loads that it concerns here, and the differences that are left here.
-    pub fn publish(
-        mut self,
+    /// Readers have so many `pairs`.
+    pub fn settle(
+        self,
+        market: &mut Market<W>,
+        sleepers: &mut Sleepers,
         findings: &Findings,
-        withheld: &Withheld,
-        layout: &Layout,
-        here: [Position; 2],
-        view: &mut dyn View,
-    ) -> (Vec<Pair>, Vec<Nap>) {
-        let is_in_line = |side: Side, it: &Difference| layout.line(side, end(side, it)) == here[side.other()];
-        let early = findings.early.iter().filter(|it| is_in_line(Side::Left, it));
-        lines::amend(&mut self.lines[Side::Left], early.map(|&it| Difference { kind: it.kind.max(UNDONE), ..it }));
-        let (mut others, mut naps) = (Vec::new(), Vec::new());
-        for (side, line) in Side::BOTH.into_iter().zip(&self.lines) {
-            let is_home = |it: &Difference| layout.home_position(side, end(side, it)) == here[side];
-            let is_own = |it: &Difference| side == Side::Left && is_in_line(Side::Right, it);
-            let mut taken = Vec::new();
-            for it in line.iter().filter(|it| is_home(it) || is_own(it)) {
-                let just_withheld = || (it.kind >= UNDONE).then(|| sleep_in(&withheld.naps, it.ends())).flatten();
-                let rest = || if withheld.woken.binary_search(&{ it.sleep }).is_ok() { 0 } else { shortened(it.sleep) };
-                match (it.sleep > 0).then(rest).or_else(just_withheld) {
-                    Some(sleep) => naps.extend(is_own(it).then(|| Nap { ends: it.ends(), sleep })),
-                    None => taken.push(it),
-                }
+        mut freed: [Vec<u64>; 2],
+        pairs: u64,
+        limits: &Limits,
+    ) {
+        let chains = &findings.chains;
+        sleepers.awake.clear();
+        for side in Side::BOTH {
+            let pairs = pairs / market.layout.line_len(side.other()) as u64;
+            let asleep = chains.links.iter().filter(|it| it.is_withheld[0] && !it.stays_awake);
+            let ends =
+                asleep.map(|it| it.load.difference(0).pair.ends()[side]).filter(|&id| market.is_in_line(side, id));
+            ends.chain(self.dozing[side].iter().copied()).for_each(|id| sleepers.hold(side, id, pairs, limits));
+        }
+        let mut judged = Vec::new();
+        for &(own, _) in self.offered.loads.iter().filter(|it| it.0.flags[0] & DOZING == 0) {
+            let Some(link) = chains.link(own.left) else { continue };
+            let Some(load) = market.sides[Side::Left].ids.find(own.left).filter(|&it| market.stands(it)) else {
+                continue;
+            };
+            push(&mut judged, own.left);
+            if link.stays_awake {
+                sleepers.wake(market, load, PROBED[0] | PROBED[1], limits);
+            } else if market.has_claim(load) {
+                sleepers.wake(market, load, 0, limits);
             }
-            taken.sort_by_key(|it| it.kind);
-            for it in taken {
-                is_home(it).then(|| show(side, *it, view));
-                if is_own(it) {
-                    let pair = Pair { weight: it.pair.weight * u32::from(it.has_begun()), ..it.pair };
-                    match self.shown.binary_search_by_key(&{ pair.left }, |it| it.left) {
-                        Ok(at) => self.shown[at] = pair,
-                        Err(_) => others.push(pair),
-                    }
+        }
+        if market.sides[Side::Left].queues.standing.iter().any(|marks| marks.count() > 0) {
+            for link in chains.links.iter().filter(|it| it.is_probed) {
+                open_ends(link, market, |side, id| push(&mut freed[side], id));
+            }
+            for (pair, _) in findings.known.iter().filter(|&&(_, has_begun)| !has_begun) {
+                Side::BOTH.into_iter().for_each(|side| push(&mut freed[side], pair.ends()[side]));
+            }
+            for (side, mut ids) in Side::BOTH.into_iter().zip(freed) {
+                ids.sort_unstable();
+                ids.dedup();
+                for id in ids {
+                    market.sides[side].ids.find(id).inspect(|&slot| sleepers.probe(market, side, slot, limits));
                 }
             }
         }
-        self.shown.extend(others);
-        naps.sort_by_key(|it| it.ends);
-        (self.shown, naps)
+        sleepers.sort();
+        let judged = IdSet::new(judged);
+        sleepers.awake.iter_mut().filter(|it| judged.has(it.left)).for_each(|it| it.flags |= SEEN);
     }
 }
 
-fn end(side: Side, difference: &Difference) -> u64 {
-    difference.ends()[side]
+/// Visits the vertices of a link, in this cell's lines, at which more may stand than the pass has seen.
+fn open_ends<W: Weight>(link: &Link, market: &Market<W>, mut visit: impl FnMut(Side, u64)) {
+    let [undone, made] = [0, 1].map(|half| link.load.difference(half).pair);
+    let is_waiting = made.exists() && link.is_withheld[1];
+    if (!made.exists() || (is_waiting && !undone.exists())) && market.is_in_line(Side::Left, undone.left) {
+        visit(Side::Left, undone.left);
+    }
+    if undone.exists() && !link.has_previous && market.is_in_line(Side::Right, undone.right) {
+        visit(Side::Right, undone.right);
+    }
+    if is_waiting && market.is_in_line(Side::Right, made.right) {
+        let carriers = &market.sides[Side::Right];
+        if !link.has_next() || carriers.ids.find(made.right).is_some_and(|it| carriers.record(it).is(Flag::Fleet)) {
+            visit(Side::Right, made.right);
+        }
+    }
 }
 
-pub fn is_same(one: Pair, other: Pair) -> bool {
-    one.weight == other.weight && (one.weight == 0 || one.right == other.right)
-}
+impl Findings {
+    /// Hears the second exchange of a pass, whose cut does not have these `grants` yet.
+    pub fn hear(inbox: &Inbox, grants: &[Request]) -> Self {
+        let all = Side::BOTH.into_iter().flat_map(|side| inbox.read(side, SUMS));
+        let mut findings =
+            Self { chains: Chains::default(), sums: all.fold(Sums::default(), Sums::plus), known: Vec::new() };
+        if findings.is_void() {
+            findings.sums.owed += findings.sums.claimed + findings.sums.evicted;
+            findings.sums.change = Sum::default();
+        } else {
+            findings.chains = Chains::hear(inbox);
+            let doubted = IdSet::new(collect(|| inbox.read(Side::Right, DOUBTFUL_BIDDERS)));
+            let wins = || inbox.read(Side::Left, DOUBTFUL_WINS).filter(|it| !doubted.has(it.left));
+            findings.known = collect(|| wins().map(|pair| (pair, true)));
+        }
+        findings.grant(grants, inbox);
+        findings.known.iter().for_each(|&(pair, has_begun)| findings.sums.add(pair, has_begun));
+        findings
+    }
 
-/// Writes a difference into the view of the home of its end on `side`.
-fn show(side: Side, difference: Difference, view: &mut dyn View) {
-    let Pair { left, right, weight } = difference.pair;
-    let (table, value) = [(Table::PairsByLeft, weight.into()), (Table::PairsByRight, 0)][side];
-    let ([id, second], has_begun) = (side.arrange(left, right), difference.has_begun());
-    let (old, new) = ((!has_begun).then_some(value), has_begun.then_some(value));
-    view.record(Change { key: Key { table: table as u8, id, second }, old, new });
+    pub fn is_void(&self) -> bool {
+        self.sums.overflows > 0
+    }
+
+    /// Gives readers the granted pairs that they lack, in the place of those that they hold at either end.
+    fn grant(&mut self, grants: &[Request], inbox: &Inbox) {
+        if grants.is_empty() {
+            return;
+        }
+        let mut held = collect(|| inbox.read(Side::Right, HELD));
+        let indexes = Side::BOTH.map(|side| Index::of(&held, |it| it.ends()[side]));
+        let mut begun = Vec::new();
+        for request in grants {
+            let pair = Pair { left: request.pair.left, right: request.pair.right, weight: request.pair.weight };
+            let places = Side::BOTH.map(|side| indexes[side].find(pair.ends()[side], |at| held[at].ends()[side]));
+            if places[Side::Left].is_some_and(|at| { held[at].right } == { pair.right }) {
+                continue;
+            }
+            // Only a later pass can tell whether readers leave a fleet a place.
+            if request.is_fleet == 1 || self.is_void() {
+                self.sums.owed += 1;
+                continue;
+            }
+            for at in places.into_iter().flatten() {
+                if held[at].exists() {
+                    push(&mut self.known, (held[at], false));
+                    held[at].weight = 0;
+                }
+            }
+            push(&mut begun, (pair, true));
+        }
+        self.known.extend(begun);
+    }
 }

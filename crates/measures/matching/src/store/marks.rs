@@ -96,6 +96,11 @@ impl Marks {
         Lap { start: self.cursor, wrapped: false }
     }
 
+    /// Has the next lap begin at `slot`.
+    pub fn go_on_from(&mut self, slot: Slot) {
+        self.cursor = slot;
+    }
+
     /// The next marked slot of `lap`.
     #[inline]
     pub fn next(&mut self, lap: &mut Lap) -> Option<Slot> {

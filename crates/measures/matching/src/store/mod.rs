@@ -16,7 +16,6 @@ mod paged;
 mod queues;
 mod record;
 mod saved;
-mod trail;
 mod vertices;
 
 use roundhouse_model::{CellId, Update};
@@ -34,7 +33,6 @@ pub use marks::{Gaps, Marks};
 pub use queues::Queues;
 pub use record::{AGE_MAX, Flag, Mate, Record, Usage};
 pub use saved::Stored;
-pub use trail::{Pair, Trail};
 pub use vertices::Vertices;
 
 use crate::layout::{Layout, Position, Side};
@@ -117,8 +115,6 @@ pub struct Store<W, M> {
     pub method: M,
     pub mates: Tracked<Mate<W>>,
     pub expiry: Expiry,
-    /// If a filter hides the pairs.
-    pub trail: Option<Trail>,
 }
 
 impl<W: Weight, M> Store<W, M> {
@@ -137,7 +133,6 @@ impl<W: Weight, M> Store<W, M> {
             method: M::default(),
             mates: Tracked::default(),
             expiry: Expiry::default(),
-            trail: None,
         }
     }
 

@@ -8,15 +8,17 @@ macro_rules! queues {
         #[derive(Default)]
         pub struct Queues {
             $($(#[$doc])* pub $queue: Marks,)*
+            /// Behind a filter, the loads whose differences stand. They are of its current lap, or of the last.
+            pub standing: Vec<Marks>,
         }
 
         impl Queues {
             pub fn all(&self) -> impl Iterator<Item = &Marks> {
-                [$(&self.$queue),*].into_iter()
+                [$(&self.$queue),*].into_iter().chain(&self.standing)
             }
 
             pub fn all_mut(&mut self) -> impl Iterator<Item = &mut Marks> {
-                [$(&mut self.$queue),*].into_iter()
+                [$(&mut self.$queue),*].into_iter().chain(&mut self.standing)
             }
         }
     };

@@ -246,6 +246,12 @@ impl<W: Weight> Vertices<W> {
         slot
     }
 
+    /// Makes the marks of a filter. A checkpoint that has those is loaded only after this.
+    pub fn keep_standing(&mut self) {
+        self.queues.standing.resize_with(2, Marks::default);
+        self.fit_marks();
+    }
+
     fn fit_marks(&mut self) {
         let slots = (self.ids.slots() as usize).next_multiple_of(MARKS_STEP);
         self.queues.all_mut().chain([&mut self.vacant]).for_each(|marks| marks.resize(slots));

@@ -25,6 +25,7 @@ pub fn setup(seed: u64, (rows, columns): (u16, u16), cell_bytes_max: u64) -> Set
 /// The measure, with the batching that this suite tests.
 pub fn matching(setup: Setup) -> Matching {
     let matching = Matching::new(setup).with_batching(super::BATCHING);
+    let matching = if std::env::var("FILTER").is_ok() { matching.filtered(Filter::default()) } else { matching };
     if super::HAS_BLOCKS { matching.solved_in_blocks(Blocks::default()) } else { matching }
 }
 
@@ -98,6 +99,7 @@ impl Checked {
     pub fn with_costs(setup: Setup, unmatched_cost: Option<u32>, switch_cost: u32) -> Self {
         let plain = Self::with_weights(setup, true);
         let measure = plain.measure.with_costs(unmatched_cost, switch_cost);
+        let measure = if std::env::var("FILTER").is_ok() { measure.filtered(Filter { switch_cost: Some(switch_cost) }) } else { measure };
         let blocks = Blocks { switch_cost: Some(switch_cost) };
         let measure = if super::HAS_BLOCKS { measure.solved_in_blocks(blocks) } else { measure };
         let graph = plain.graph.with_costs(unmatched_cost);
@@ -110,10 +112,15 @@ impl Checked {
         Self { grid: Lockstep::new(Arc::new(measure.clone())), measure, ..self }
     }
 
-    /// The same new grid with a filter.
-    pub fn filtered(self, switch_cost: u32, filter: Filter) -> Self {
-        let measure = self.measure.with_costs(None, switch_cost).filtered(filter);
+    /// The same new grid with another measure.
+    pub fn with_measure(self, change: impl FnOnce(Matching) -> Matching) -> Self {
+        let measure = change(self.measure);
         Self { grid: Lockstep::new(Arc::new(measure.clone())), measure, ..self }
+    }
+
+    /// The same new grid with a filter.
+    pub fn filtered(self, switch_cost: u32) -> Self {
+        self.with_measure(|it| it.with_costs(None, switch_cost).filtered(Filter { switch_cost: Some(switch_cost) }))
     }
 
     /// Runs one job, and checks all that is promised of its result.

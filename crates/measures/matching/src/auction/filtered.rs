@@ -1,0 +1,126 @@
+//! Where a step of the auction meets the [filter](crate::filter).
+//!
+//! Behind it, a job goes on as if the views took every cut, and tells the homes nothing. The filter has the last word on its end.
+
+use roundhouse_model::FormatVersion;
+use roundhouse_rounds::{Moment, Outcome, View};
+
+use super::cell::State;
+use super::job::{Order, Phase, is_bulk_load};
+use super::quotas::Quotas;
+use super::rules::Mode;
+use super::step::Progress;
+use super::totals::Totals;
+use crate::filter::{Course, Ending, FILTERED_FROM, Verdict};
+use crate::layout::Side;
+use crate::mail::{Inbox, Outbox};
+use crate::weight::Weight;
+use crate::{Batching, Exactness, Summary};
+
+impl<W: Weight> State<W> {
+    /// The filter's part in the coming job, if it has any.
+    pub(super) fn begin_filtering(&mut self) -> Option<Course<W>> {
+        let capacities = std::mem::take(&mut self.capacities);
+        self.measure.filter.filter(|_| FormatVersion::in_use() >= FILTERED_FROM)?;
+        if self.filter.is_none() {
+            self.filter = Some(Box::default());
+            self.market.sides[Side::Left].keep_standing();
+        }
+        let is_revised = self.applied.revisions() > 0;
+        Some(Course::new(&mut self.market, self.carried.pairs, capacities, self.claims.named(), is_revised))
+    }
+}
+
+impl<W: Weight> Progress<W> {
+    /// Gives the filter its say on the `order` of a step, which is none if the job would end at the cut with these `totals`.
+    pub(super) fn filter_order(
+        &mut self,
+        state: &mut State<W>,
+        (at, quotas): (Moment, &Quotas),
+        (order, totals): (Option<Order>, &Totals),
+        inbox: &Inbox,
+        view: &mut dyn View,
+    ) -> Option<Order> {
+        let (State { measure, market, carried, filter, .. }, step, job) = (state, at.round.0, &mut self.job);
+        let (Some(course), Some(kept)) = (&mut self.course, filter) else { return order };
+        let verdict = order.is_none().then(|| {
+            let has_updates = totals.counts.updates > 0;
+            let ending = Ending {
+                measure,
+                coin: measure.job_coin(at.batch),
+                pairs: totals.sums.pairs,
+                grants: if step == 2 { self.verdicts.granted() } else { &[] },
+                bound: job.bound,
+                is_still: job.phase == Phase::Telling && job.since + 2 <= step,
+                has_changed_graph: carried.has_other_graph(totals),
+                has_claims: totals.sums.claims.count > 0,
+                needs_no_switch_cost: super::job::is_small(totals)
+                    || job.is_resting(totals, carried)
+                    || (measure.batching == Batching::Manual && !has_updates),
+                is_bulk_load: is_bulk_load(totals, carried),
+                is_over: totals.counts.work == 0 && job.mode == Mode::Closing,
+            };
+            course.conclude((market, kept), step, &ending, quotas, inbox, view)
+        });
+        if step.is_multiple_of(2) {
+            course.give_up(market);
+        }
+        match verdict {
+            None => order,
+            Some(Verdict::Publish(pairs)) => {
+                job.show(pairs);
+                None
+            }
+            Some(Verdict::Wait) => Some(Order::None),
+            Some(Verdict::Stop) => Some(job.enter(Phase::Telling, step, Order::None)),
+            Some(Verdict::Retreat) => Some(job.retreat(step, measure)),
+            Some(Verdict::StandAside) => {
+                self.stands_aside = true;
+                Some(job.tell_again(step))
+            }
+        }
+    }
+
+    /// Sends the filter's part of a step, after which the cell's pairs stay as they are. A gather that `has_come` leaves it no room.
+    ///
+    /// The `bidders` may be in early changes.
+    pub(super) fn send_filtered(
+        &mut self,
+        state: &mut State<W>,
+        (step, quotas): (u32, &Quotas),
+        (bidders, has_come): (&[u64], bool),
+        inbox: &Inbox,
+        outbox: &mut Outbox,
+    ) {
+        let (Some(course), Some(kept), market) = (&mut self.course, &mut state.filter, &mut state.market) else {
+            return;
+        };
+        // A small graph's exact solution keeps P10 by itself, and pairs from another grid stay as they are.
+        if self.stands_aside || self.job.has_solution {
+            course.hand_back(market, kept);
+            self.course = None;
+            return;
+        }
+        if has_come || self.job.is_gathering_alone() {
+            return course.give_up(market);
+        }
+        if self.may_dangle {
+            self.may_dangle = !course.tell_broken(market, quotas, outbox);
+        }
+        if !step.is_multiple_of(2) {
+            course.cross((market, kept), self.early.take_column(), quotas, inbox, outbox);
+        } else if !matches!(self.job.phase, Phase::Retreating | Phase::Announcing | Phase::Filling) {
+            course.survey((market, kept), step, self.may_dangle, bidders, quotas, outbox);
+        }
+    }
+
+    /// Adds the filter's switch cost to an `outcome`, unless that has a solution's.
+    pub(super) fn describe_filtered(&self, state: &State<W>, outcome: &mut Outcome) {
+        if state.filter.is_some() && Exactness::decode(&outcome.summary).is_none() {
+            let summary = Summary::decode(&outcome.summary).expect("the job has just made it");
+            let switch_cost_hundredths = self.course.as_ref().map_or(0, Course::switch_cost_hundredths);
+            let is_exact = switch_cost_hundredths == 0 && summary.weight == summary.upper_bound;
+            outcome.summary = Exactness { switch_cost_hundredths, is_exact }.encode_after(&summary);
+        }
+    }
+}

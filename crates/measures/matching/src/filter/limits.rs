@@ -1,0 +1,58 @@
+//! How much one pass may carry. All of it is a share of the cell's working memory.
+
+use super::messages::Difference;
+use crate::auction::{PairChange, Quotas};
+use crate::layout::{Layout, Side};
+use crate::weight::Weight;
+use crate::word::Word;
+
+/// What the working memory has for each undone pair that all cells judge: its move, its handover and its link, and half as much again.
+const BYTES_PER_JUDGED: usize = 300;
+/// A shorter list would cut too many chains.
+const JUDGED_MIN: usize = 8;
+/// The four sets of sleeping vertices have this part of the working memory each, at most.
+const SET_SHARE: usize = 48;
+
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// The undone pairs of one cell that a pass judges.
+    pub judged: usize,
+    /// The differences that a cell tells its lines.
+    pub told: usize,
+    /// The changes that a cell tells one home of each line.
+    pub at_home: [usize; 2],
+    /// The words of one set of sleeping vertices.
+    pub set_words: usize,
+    lens: [usize; 2],
+}
+
+impl Limits {
+    pub fn new<W: Weight>(layout: &Layout, quotas: &Quotas) -> Self {
+        let told = Side::BOTH.map(|side| quotas.share(side, 50)).into_iter().min().unwrap_or(0) / Difference::BYTES;
+        let judged = (quotas.working_bytes / BYTES_PER_JUDGED / layout.grid.cell_count()).min(told / 2).max(JUDGED_MIN);
+        Self {
+            judged,
+            told: told.max(2 * judged),
+            at_home: Side::BOTH.map(|side| (quotas.share(side, 40) / PairChange::<W>::BYTES).max(2)),
+            set_words: quotas.working_bytes / SET_SHARE / 8,
+            lens: Side::BOTH.map(|side| layout.line_len(side)),
+        }
+    }
+
+    /// The made pairs that a cell tells its lines. Each may be blocked, and only a `caution` of [`Self::CAUTION_MAX`] is sure to fit.
+    pub fn made(&self, caution: u8) -> usize {
+        if caution < Self::CAUTION_MAX { (self.told >> caution).max(self.judged) } else { self.judged / 2 }
+    }
+
+    pub const CAUTION_MAX: u8 = 5;
+
+    /// The moves of a row, or the handovers of a column.
+    pub fn joints(&self, side: Side) -> usize {
+        (self.judged + self.judged / 2) * self.lens[side]
+    }
+
+    /// The undone pairs of all cells that a pass judges.
+    pub fn all_judged(&self) -> usize {
+        self.judged * self.lens[0] * self.lens[1]
+    }
+}

@@ -1,0 +1,150 @@
+//! The differences that stand: one mark on each load, in the cell of its edges. One that *sleeps* costs no message.
+//!
+//! A line must know that a sleeping pair may be in the way of a new one. So each of its cells has the same set of hashes of their
+//! ends. A made pair that meets one is blocked, its ends are *probed*, and the next pass has all that slept there.
+//!
+//! Nothing is taken out of a set. In each *lap* the cells name all their sleepers again, for a new one.
+
+use std::io;
+
+use roundhouse_model::mix;
+use roundhouse_rounds::{Loader, Saver};
+
+use super::limits::Limits;
+use super::messages::PROBED;
+use crate::auction::Market;
+use crate::layout::Side;
+use crate::lists::push;
+use crate::store::Slot;
+use crate::weight::Weight;
+use crate::word::packed;
+
+/// The marks and sets of this lap, and of the last.
+pub const CURRENT: usize = 0;
+pub const STALE: usize = 1;
+/// A set has so many bits for each pair of its line, if there is room.
+const BITS_PER_PAIR: u64 = 8;
+
+packed! {
+    /// A load whose differences the next pass judges, and the flags that they have if they stay as they are.
+    Awake { left: u64, flags: u8 }
+}
+
+#[derive(Default)]
+pub struct Sleepers {
+    /// For each lap and side.
+    sets: [[Vec<u64>; 2]; 2],
+    /// In order.
+    pub awake: Vec<Awake>,
+}
+
+/// The word of an id in a set of `len` words, and its two bits there.
+fn bits_of(id: u64, len: usize) -> (usize, u64) {
+    let hash = mix(id);
+    ((((hash >> 32) * len as u64) >> 32) as usize, (1 << (hash % 64)) | (1 << (hash / 64 % 64)))
+}
+
+impl Sleepers {
+    /// Whether a vertex of this cell's line may have an undone pair that sleeps.
+    pub fn may_hold(&self, side: Side, id: u64) -> bool {
+        self.sets.iter().map(|lap| &lap[side]).filter(|set| !set.is_empty()).any(|set| {
+            let (word, bits) = bits_of(id, set.len());
+            set[word] & bits == bits
+        })
+    }
+
+    /// Notes that it has, as all cells of that line must. That has about so many `pairs`.
+    pub fn hold(&mut self, side: Side, id: u64, pairs: u64, limits: &Limits) {
+        let set = &mut self.sets[CURRENT][side];
+        if set.is_empty() {
+            *set = vec![0; ((pairs * BITS_PER_PAIR / 64) as usize).min(limits.set_words) + 8];
+        }
+        let (word, bits) = bits_of(id, set.len());
+        set[word] |= bits;
+    }
+
+    /// Begins the next lap, once no cell has a stale load.
+    pub fn turn<W: Weight>(&mut self, market: &mut Market<W>) {
+        self.sets[STALE] = std::mem::take(&mut self.sets[CURRENT]);
+        market.sides[Side::Left].queues.standing.swap(CURRENT, STALE);
+    }
+
+    /// Has the next pass judge a load. Beyond the room of that list, it takes its turn with those that have changed.
+    pub fn wake<W: Weight>(&mut self, market: &mut Market<W>, load: Slot, flags: u8, limits: &Limits) {
+        let loads = &mut market.sides[Side::Left];
+        match self.awake.len() < 2 * limits.told {
+            true => push(&mut self.awake, Awake { left: loads.ids.id(load), flags }),
+            false => loads.queues.changed.set(load),
+        }
+    }
+
+    /// Wakes all that stands at a vertex.
+    pub fn probe<W: Weight>(&mut self, market: &mut Market<W>, side: Side, slot: Slot, limits: &Limits) {
+        for (load, is_made) in market.standing_at(side, slot) {
+            self.wake(market, load, if is_made { PROBED[side] } else { 0 }, limits);
+        }
+    }
+
+    /// Makes one entry of all that the same load has.
+    pub fn sort(&mut self) {
+        self.awake.sort_unstable_by_key(|it| it.left);
+        self.awake.dedup_by(|later, first| {
+            first.flags |= if { later.left } == { first.left } { later.flags } else { 0 };
+            ({ later.left }) == { first.left }
+        });
+        self.awake.shrink_to_fit();
+    }
+
+    /// Hands all differences back to the auction's queue, as every cell must in the same step.
+    pub fn wake_all<W: Weight>(&mut self, market: &mut Market<W>) {
+        let queues = &mut market.sides[Side::Left].queues;
+        queues.standing.iter_mut().for_each(|marks| queues.changed.take_all(marks));
+        *self = Self::default();
+    }
+
+    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
+        self.sets.iter().flatten().try_for_each(|set| saver.list(set))?;
+        saver.list(&self.awake)
+    }
+
+    pub fn load(loader: &mut Loader) -> io::Result<Self> {
+        let sets = [[loader.list()?, loader.list()?], [loader.list()?, loader.list()?]];
+        Ok(Self { sets, awake: loader.list()? })
+    }
+}
+
+impl<W: Weight> Market<W> {
+    #[inline]
+    pub fn stands(&self, load: Slot) -> bool {
+        self.sides[Side::Left].queues.standing.iter().any(|marks| marks.has(load))
+    }
+
+    /// Notes that an edge has gone or has another weight. Readers may have it although the auction has not.
+    #[inline]
+    pub fn stir(&mut self, [load, carrier]: [Slot; 2]) {
+        if self.stands(load) && self.mate(load) == Some(carrier) {
+            self.sides[Side::Left].queues.changed.set(load);
+        }
+    }
+
+    /// The loads whose differences stand at a vertex, and whether a made pair may be among those.
+    pub(super) fn standing_at(&self, side: Side, slot: Slot) -> impl Iterator<Item = (Slot, bool)> + use<W> {
+        let mut loads = smallvec::SmallVec::<[_; 4]>::new();
+        match side {
+            Side::Left => loads.extend(self.stands(slot).then_some((slot, true))),
+            Side::Right => {
+                let links = self.sides[side].adjacency.links(slot).filter(|it| self.stands(it.neighbour()));
+                let differing = links.filter(|it| it.is_paired() != (self.mate(it.neighbour()) == Some(slot)));
+                loads.extend(differing.map(|it| (it.neighbour(), it.is_paired())));
+            }
+        }
+        loads.into_iter()
+    }
+
+    /// Sets or clears a load's mark, which is then of the current lap.
+    pub(super) fn set_standing(&mut self, load: Slot, stands: bool) {
+        let marks = &mut self.sides[Side::Left].queues.standing;
+        marks[STALE].clear(load);
+        if stands { marks[CURRENT].set(load) } else { marks[CURRENT].clear(load) }
+    }
+}
