@@ -44,3 +44,17 @@ impl Index {
         self.0[bucket] as usize
     }
 }
+
+/// A set of ids that lasts for one step.
+pub struct IdSet(Vec<u64>, Index);
+
+impl IdSet {
+    pub fn new(ids: Vec<u64>) -> Self {
+        let index = Index::of(&ids, |&id| id);
+        Self(ids, index)
+    }
+
+    pub fn has(&self, id: u64) -> bool {
+        self.1.find(id, |at| self.0[at]).is_some()
+    }
+}

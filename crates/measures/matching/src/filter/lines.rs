@@ -1,7 +1,7 @@
 //! What one line knows after the first exchange: a row where its loads go, and a column who takes whose place.
 
 use super::index::Index;
-use super::messages::{BLOCKED, DIFFERENCES, DOZING, Difference, Handover, INERT, Move, PROBED, SUMS, Sums, UNDONE};
+use super::messages::{BLOCKED, CROWDS, DIFFERENCES, DOZING, Difference, Handover, INERT, Move, PROBED, SUMS, Sums, UNDONE};
 use super::sleep::Sleepers;
 use crate::layout::Side;
 use crate::lists::{collect, push};
@@ -69,26 +69,34 @@ impl<'a> Line<'a> {
 
     /// Visits a column's handovers. The auction's pairs fit, so loads that come beyond all those that leave have spare places.
     pub fn handovers(&self, mut visit: impl FnMut(Handover)) {
-        // Each with the place of its carrier's first undone pair.
+        let crowds = collect(|| self.inbox.read(self.side, CROWDS));
+        let crowded = Index::of(&crowds, |it| it.right);
+        let crowd_at = |right| crowded.find(right, |at| crowds[at].right);
+        let mut surpluses = vec![0; crowds.len()];
+        crowds.iter().for_each(|it| surpluses[crowd_at(it.right).expect("it is listed")] += i64::from(it.surplus));
+        // Each with a number for its carrier.
+        let number_of = |right| self.undone_at(right).or_else(|| Some(self.undone.len() + crowd_at(right)?));
         let mut met = Vec::new();
         for made in self.made() {
-            match self.undone_at(made.pair.right) {
-                Some(first) => push(&mut met, (first as u32, made)),
+            match number_of(made.pair.right) {
+                Some(number) => push(&mut met, (number as u32, made)),
                 None if self.knows_all(made.pair.right, made.is(PROBED[Side::Right])) => {}
                 None => visit(Handover { made: blocked(made), leaver: 0 }),
             }
         }
         met.reserve_exact(self.undone.len());
-        met.extend(self.undone.iter().filter_map(|&it| Some((self.undone_at(it.pair.right)? as u32, it))));
-        met.sort_unstable_by_key(|&(first, it)| (first, it.flags & (UNDONE | INERT), it.pair.weight, it.pair.left));
+        met.extend(self.undone.iter().filter_map(|&it| Some((number_of(it.pair.right)? as u32, it))));
+        met.sort_unstable_by_key(|&(number, it)| (number, it.flags & (UNDONE | INERT), it.pair.weight, it.pair.left));
         for same in met.chunk_by(|one, other| one.0 == other.0) {
             let (coming, leaving) = same.split_at(same.partition_point(|it| !it.1.is(UNDONE)));
-            let is_probed = || coming.iter().any(|it| it.1.is(PROBED[Side::Right]));
-            let has_spare = coming.len() > leaving.len() && self.knows_all(same[0].1.pair.right, is_probed());
+            let (right, crowd) = (same[0].1.pair.right, crowd_at(same[0].1.pair.right));
+            let taken_count = leaving.len() as i64 + crowd.map_or(0, |at| surpluses[at]);
+            let is_probed = || crowd.is_some() || coming.iter().any(|it| it.1.is(PROBED[Side::Right]));
+            let is_known = coming.len() as i64 > taken_count && self.knows_all(right, is_probed());
             for (at, &(_, made)) in coming.iter().enumerate() {
                 match leaving.get(at) {
+                    _ if is_known && at as i64 >= taken_count => {}
                     Some((_, undone)) if !undone.is(INERT) => visit(Handover { made, leaver: undone.pair.left }),
-                    None if has_spare => {}
                     _ => visit(Handover { made: blocked(made), leaver: 0 }),
                 }
             }

@@ -27,6 +27,9 @@ pub const DOUBTFUL_BIDDERS: Topic<u64> = Topic::new(28);
 /// From a column to the row: such a bidder has won a spare place.
 pub const DOUBTFUL_WINS: Topic<Pair> = Topic::new(29);
 
+/// To the column: more sleeps at this carrier than a probe wakes.
+pub const CROWDS: Topic<Crowd> = Topic::new(19);
+
 /// To a home: a pair's edge has gone or has another weight. It takes that at once.
 pub const fn broken<W>() -> Topic<PairChange<W>> {
     Topic::new(30)
@@ -105,6 +108,11 @@ packed! {
 }
 
 packed! {
+    /// How many more undone pairs than made ones sleep at a carrier in one cell.
+    Crowd { right: u64, surplus: i32 }
+}
+
+packed! {
     Sums {
         /// What the job's broken pairs add to the readers' pairs, and what this pass would if nothing were withheld.
         broken: Sum,
@@ -124,8 +132,9 @@ packed! {
         put_off: u32,
         /// Cells whose updates have been more than new edges.
         revised: u32,
-        /// Lines that have had more to tell than they may, or cells that have broken pairs yet to tell. The pass is then void.
+        /// Lines that have had more to tell than they may, and cells that have broken pairs yet to tell. Any makes the pass void.
         overflows: u32,
+        unready: u32,
     }
 }
 
@@ -147,6 +156,6 @@ impl Sums {
                 }
             };
         }
-        added!(owed claimed evicted backlog blind sleeping stale put_off revised overflows)
+        added!(owed claimed evicted backlog blind sleeping stale put_off revised overflows unready)
     }
 }

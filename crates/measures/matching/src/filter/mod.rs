@@ -203,7 +203,7 @@ impl<W: Weight> Course<W> {
         let sums = Sums {
             broken: self.effects.broken,
             owed: u32::from(has_broken || !overbooked.is_empty()),
-            overflows: has_broken.into(),
+            unready: has_broken.into(),
             blind: has_broken.into(),
             revised: self.is_revised.into(),
             ..Sums::default()
@@ -284,7 +284,7 @@ impl<W: Weight> Course<W> {
         let is_put_off = growing.is_put_off || sums.put_off > 0;
         let has_more = is_void || is_put_off || sums.backlog > 0 || growing.longest > 0;
         let has_progress = after.digest != before.digest
-            || (is_void && sums.owed > 0)
+            || is_void
             || (ending.is_still && (sums.backlog < self.records.0 || growing.longest > self.records.1));
         let barren = if has_progress { 0 } else { kept.barren.saturating_add(1) };
         let is_exhausted = barren >= BARREN_MAX || (!has_more && (is_whole || kept.hurried_laps == 0));
@@ -357,7 +357,7 @@ impl Kept {
     /// Has the next passes take fewer made pairs if this one was too full, and more if it had room.
     fn follow_load(&mut self, findings: &Findings, limits: &Limits) {
         self.caution = match findings.chains.joint_count {
-            _ if findings.is_void() && findings.sums.blind == 0 => Limits::CAUTION_MAX,
+            _ if findings.sums.unready > 0 => self.caution,
             _ if findings.is_void() => (self.caution + 2).min(Limits::CAUTION_MAX),
             count if count > limits.all_judged() * 5 / 4 => (self.caution + 1).min(Limits::CAUTION_MAX),
             count if count < limits.all_judged() => self.caution.saturating_sub(1),

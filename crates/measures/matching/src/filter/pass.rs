@@ -3,7 +3,7 @@
 use roundhouse_rounds::View;
 
 use super::chains::{Chains, Link};
-use super::index::Index;
+use super::index::{IdSet, Index};
 use super::limits::Limits;
 use super::lines::Line;
 use super::messages::{
@@ -35,20 +35,6 @@ pub struct Findings {
     pub sums: Sums,
     /// The further changes that all know of: early wins, and what the grants do. Ends come before the beginnings that need them.
     known: Vec<(Pair, bool)>,
-}
-
-/// A set of ids that lasts for one step.
-struct IdSet(Vec<u64>, Index);
-
-impl IdSet {
-    fn new(ids: Vec<u64>) -> Self {
-        let index = Index::of(&ids, |&id| id);
-        Self(ids, index)
-    }
-
-    fn has(&self, id: u64) -> bool {
-        self.1.find(id, |at| self.0[at]).is_some()
-    }
 }
 
 impl<W: Weight> Market<W> {
@@ -189,7 +175,7 @@ impl<W: Weight> Pass<W> {
         limits: &Limits,
     ) {
         let chains = &findings.chains;
-        sleepers.awake.clear();
+        (sleepers.awake, sleepers.crowded) = Default::default();
         for side in Side::BOTH {
             let pairs = pairs / market.layout.line_len(side.other()) as u64;
             let asleep = chains.links.iter().filter(|it| it.is_withheld[0] && !it.stays_awake);
@@ -270,7 +256,7 @@ impl Findings {
     }
 
     pub fn is_void(&self) -> bool {
-        self.sums.overflows > 0
+        self.sums.overflows + self.sums.unready > 0
     }
 
     /// Gives readers the granted pairs that they lack, in the place of those that they hold at either end.

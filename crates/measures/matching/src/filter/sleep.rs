@@ -36,6 +36,8 @@ pub struct Sleepers {
     sets: [[Vec<u64>; 2]; 2],
     /// In order.
     pub awake: Vec<Awake>,
+    /// The carriers at which a probe has left loads asleep. The next pass counts those.
+    pub crowded: Vec<u64>,
 }
 
 /// The word of an id in a set of `len` words, and its two bits there.
@@ -78,10 +80,17 @@ impl Sleepers {
         }
     }
 
-    /// Wakes all that stands at a vertex.
+    /// Wakes all that stands at a vertex, or as much as one carrier may take of a pass.
     pub fn probe<W: Weight>(&mut self, market: &mut Market<W>, side: Side, slot: Slot, limits: &Limits) {
+        let mut counts = [0; 2];
         for (load, is_made) in market.standing_at(side, slot) {
-            self.wake(market, load, if is_made { PROBED[side] } else { 0 }, limits);
+            counts[usize::from(is_made)] += 1;
+            if counts[usize::from(is_made)] <= limits.judged / 2 {
+                self.wake(market, load, if is_made { PROBED[side] } else { 0 }, limits);
+            }
+        }
+        if counts.into_iter().any(|count| count > limits.judged / 2) {
+            push(&mut self.crowded, market.sides[side].ids.id(slot));
         }
     }
 
@@ -104,12 +113,13 @@ impl Sleepers {
 
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
         self.sets.iter().flatten().try_for_each(|set| saver.list(set))?;
-        saver.list(&self.awake)
+        saver.list(&self.awake)?;
+        saver.list(&self.crowded)
     }
 
     pub fn load(loader: &mut Loader) -> io::Result<Self> {
         let sets = [[loader.list()?, loader.list()?], [loader.list()?, loader.list()?]];
-        Ok(Self { sets, awake: loader.list()? })
+        Ok(Self { sets, awake: loader.list()?, crowded: loader.list()? })
     }
 }
 

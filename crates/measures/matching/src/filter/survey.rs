@@ -1,9 +1,10 @@
 //! A pass's first step: one cell finds its differences, and tells its lines of as many as the limits allow.
 
 use super::Kept;
+use super::index::IdSet;
 use super::limits::Limits;
 use super::messages::{
-    CLAIMED, DIFFERENCES, DOUBTFUL_BIDDERS, DOZING, Difference, FREE_BIDDERS, INERT, Move, PROBED, Pair, SEEN, SUMS,
+    CLAIMED, CROWDS, Crowd, DIFFERENCES, DOUBTFUL_BIDDERS, DOZING, Difference, FREE_BIDDERS, INERT, Move, PROBED, Pair, SEEN, SUMS,
     Sums, UNDONE,
 };
 use super::sleep::{CURRENT, STALE};
@@ -85,7 +86,7 @@ impl<'a, W: Weight> Survey<'a, W> {
     /// The `bidders` may be in early changes.
     pub fn run(mut self, kept: &Kept, bidders: &[u64], outbox: &mut Outbox) -> Offered<W> {
         self.made = self.limits.made(kept.caution);
-        if self.sums.overflows == 0 {
+        if self.sums.unready == 0 {
             for awake in &kept.sleepers.awake {
                 if let Some(load) =
                     self.market.sides[Side::Left].ids.find(awake.left).filter(|&it| self.market.stands(it))
@@ -109,6 +110,7 @@ impl<'a, W: Weight> Survey<'a, W> {
             looked_at.into_iter().for_each(|load| changed.set(load));
             first_unsent.into_iter().for_each(|load| changed.go_on_from(load));
             self.follow_lap(kept);
+            self.count_crowds(&kept.sleepers.crowded, outbox);
         }
         let standing = &self.market.sides[Side::Left].queues.standing;
         self.sums.sleeping = (standing[CURRENT].count() + standing[STALE].count()) as u32 - self.awake[0];
@@ -125,17 +127,37 @@ impl<'a, W: Weight> Survey<'a, W> {
         self.offered
     }
 
+    fn offered_loads(&self) -> IdSet {
+        IdSet::new(self.offered.loads.iter().map(|it| it.0.left).collect())
+    }
+
+    /// Tells the column what still sleeps at the `crowded` carriers.
+    fn count_crowds(&self, crowded: &[u64], outbox: &mut Outbox) {
+        if crowded.is_empty() {
+            return;
+        }
+        let ([loads, carriers], taken) = (&self.market.sides, self.offered_loads());
+        for (right, carrier) in crowded.iter().filter_map(|&right| Some((right, carriers.ids.find(right)?))) {
+            // A made pair that has changed may have gone straight to its homes.
+            let is_counted = |&(load, is_made): &(Slot, bool)| {
+                !taken.has(loads.ids.id(load)) && !(is_made && loads.queues.changed.has(load))
+            };
+            let asleep = self.market.standing_at(Side::Right, carrier).filter(is_counted);
+            let surplus = asleep.map(|(_, is_made)| if is_made { -1 } else { 1 }).sum();
+            outbox.broadcast(Side::Right, CROWDS, Crowd { right, surplus });
+        }
+    }
+
     fn follow_lap(&mut self, kept: &Kept) {
         if self.market.sides[Side::Left].queues.standing[STALE].count() == u64::from(self.awake[1]) {
             return;
         }
-        let mut taken = Vec::from_iter(self.offered.loads.iter().map(|it| it.0.left));
-        taken.sort_unstable();
+        let taken = self.offered_loads();
         // Those that are judged again leave room for what their chains will wake.
         let is_judged = kept.hurried_laps > 0;
         let mut count = match is_judged {
             true => self.judged.saturating_sub(self.limits.judged / 2).max(1),
-            false => taken.len() / 2 + LAP_PACE_MIN,
+            false => self.offered.loads.len() / 2 + LAP_PACE_MIN,
         };
         let mut lap = self.market.sides[Side::Left].queues.standing[STALE].lap();
         while count > 0
@@ -143,7 +165,7 @@ impl<'a, W: Weight> Survey<'a, W> {
             && let Some(load) = self.market.sides[Side::Left].queues.standing[STALE].next(&mut lap)
         {
             let loads = &self.market.sides[Side::Left];
-            if !loads.queues.changed.has(load) && taken.binary_search(&loads.ids.id(load)).is_err() {
+            if !loads.queues.changed.has(load) && !taken.has(loads.ids.id(load)) {
                 self.look_at(load, Cause::Lap { is_judged });
                 count -= 1;
             }

@@ -196,8 +196,7 @@ impl Effects {
         for side in Side::BOTH {
             inbox.read(side, broken::<W>()).for_each(|change| change.show(side, view));
             let room = (2 * limits.told).saturating_sub(self.freed[side].len());
-            let known = inbox.read(side, FREED).filter(|&id| market.sides[side].ids.find(id).is_some());
-            known.take(room).for_each(|id| push(&mut self.freed[side], id));
+            inbox.read(side, FREED).take(room).for_each(|id| push(&mut self.freed[side], id));
         }
         self.shrink(market, inbox.read(Side::Right, SHRUNK));
     }
