@@ -43,6 +43,8 @@ impl<W: Weight> Progress<W> {
     ) -> Option<Order> {
         let (State { measure, market, carried, filter, .. }, step, job) = (state, at.round.0, &mut self.job);
         let (Some(course), Some(kept)) = (&mut self.course, filter) else { return order };
+        // A small graph's solution goes by the mates.
+        self.may_rush = !super::job::is_small(totals);
         let verdict = order.is_none().then(|| {
             let has_updates = totals.counts.updates > 0;
             let ending = Ending {
@@ -68,6 +70,7 @@ impl<W: Weight> Progress<W> {
         match verdict {
             None => order,
             Some(Verdict::Publish(pairs)) => {
+                course.end(market);
                 job.show(pairs);
                 None
             }
@@ -97,12 +100,13 @@ impl<W: Weight> Progress<W> {
         };
         // A small graph's exact solution keeps P10 by itself, and pairs from another grid stay as they are.
         if self.stands_aside || self.job.has_solution {
+            course.pause(market, outbox);
             course.hand_back(market, kept);
             self.course = None;
             return;
         }
         if has_come || self.job.is_gathering_alone() {
-            return course.give_up(market);
+            return course.pause(market, outbox);
         }
         if self.may_dangle {
             self.may_dangle = !course.tell_broken(market, quotas, outbox);
@@ -110,7 +114,9 @@ impl<W: Weight> Progress<W> {
         if !step.is_multiple_of(2) {
             course.cross((market, kept), self.early.take_column(), quotas, inbox, outbox);
         } else if !matches!(self.job.phase, Phase::Retreating | Phase::Announcing | Phase::Filling) {
-            course.survey((market, kept), step, self.may_dangle, bidders, quotas, outbox);
+            course.survey((market, kept), step, (self.may_dangle, self.may_rush), bidders, quotas, outbox);
+        } else {
+            course.pause(market, outbox);
         }
     }
 

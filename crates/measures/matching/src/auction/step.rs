@@ -37,6 +37,7 @@ pub struct Progress<W> {
     /// The filter's part, until it has stood aside; and whether it does so in this step.
     pub(super) course: Option<Course<W>>,
     pub(super) stands_aside: bool,
+    pub(super) may_rush: bool,
     /// The loads that it has just bid for, in order.
     bids: Vec<Slot>,
     leading: Leading,
@@ -80,6 +81,7 @@ impl<W: Weight> Progress<W> {
             job,
             course,
             stands_aside: false,
+            may_rush: false,
             joins: Side::BOTH.map(|side| Pending::new(market.layout.line_len(side))),
             verdicts: Verdicts::default(),
             early: Early::default(),

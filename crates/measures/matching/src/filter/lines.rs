@@ -1,7 +1,9 @@
 //! What one line knows after the first exchange: a row where its loads go, and a column who takes whose place.
 
-use super::index::Index;
-use super::messages::{BLOCKED, CROWDS, DIFFERENCES, DOZING, Difference, Handover, INERT, Move, PROBED, SUMS, Sums, UNDONE};
+use super::index::{IdSet, Index};
+use super::messages::{
+    BLOCKED, CROWDS, DIFFERENCES, DOZING, Difference, Handover, INERT, Move, PROBED, SUMS, Sums, UNDONE,
+};
 use super::sleep::Sleepers;
 use crate::layout::Side;
 use crate::lists::{collect, push};
@@ -16,6 +18,20 @@ pub struct Line<'a> {
     undone: Vec<Difference>,
     /// By the end on this side.
     index: Index,
+}
+
+/// Which vertices of a line had no undone pair in a cut.
+pub struct Clearance {
+    side: Side,
+    /// Unless the line has not heard of all that are awake.
+    undone: Option<IdSet>,
+    has_sleepers: bool,
+}
+
+impl Clearance {
+    pub fn is_clear(&self, id: u64, sleepers: &Sleepers) -> bool {
+        self.undone.as_ref().is_some_and(|it| !it.has(id)) && !(self.has_sleepers && sleepers.may_hold(self.side, id))
+    }
 }
 
 impl<'a> Line<'a> {
@@ -43,6 +59,17 @@ impl<'a> Line<'a> {
     /// Whether a vertex surely has no undone pair.
     pub fn is_clear(&self, id: u64) -> bool {
         self.undone_at(id).is_none() && self.knows_all(id, false)
+    }
+
+    /// The same knowledge, for use after this step.
+    pub fn into_clearance(self) -> Clearance {
+        let Sums { blind, owed, evicted, sleeping, .. } = self.sums;
+        let undone = IdSet::from_parts(self.undone.iter().map(|it| it.pair.ends()[self.side]).collect(), self.index);
+        Clearance {
+            side: self.side,
+            undone: (blind + owed + evicted == 0).then_some(undone),
+            has_sleepers: sleeping > 0,
+        }
     }
 
     /// The ends of the undone pairs that fall asleep unjudged.

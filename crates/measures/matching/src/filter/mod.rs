@@ -30,6 +30,7 @@ mod limits;
 mod lines;
 mod messages;
 mod pass;
+mod rush;
 mod sleep;
 mod survey;
 mod updates;
@@ -50,6 +51,7 @@ use chains::Terms;
 use limits::Limits;
 use messages::{SHRUNK, Sums};
 use pass::{Findings, Pass};
+use rush::Rush;
 use sleep::Sleepers;
 use survey::Survey;
 use updates::Effects;
@@ -133,6 +135,7 @@ pub struct Course<W> {
     /// See [`Effects::new`].
     overbooked: Vec<u64>,
     pass: Option<Pass<W>>,
+    rush: Rush<W>,
     /// The readers' pairs, but for those that the job has broken.
     pairs: Sum,
     is_revised: bool,
@@ -156,12 +159,13 @@ impl<W: Weight> Course<W> {
         is_revised: bool,
     ) -> Self {
         let (effects, overbooked) = Effects::new(market, capacities, named);
-        let (pass, switch_cost, has_waited, has_retreated, is_draining) = Default::default();
+        let (pass, rush, switch_cost, has_waited, has_retreated, is_draining) = Default::default();
         let records = (u32::MAX, 0);
         Self {
             effects,
             overbooked,
             pass,
+            rush,
             pairs,
             is_revised,
             switch_cost,
@@ -191,12 +195,15 @@ impl<W: Weight> Course<W> {
         &mut self,
         (market, kept): (&mut Market<W>, &Kept),
         step: u32,
-        has_broken: bool,
+        (has_broken, may_rush): (bool, bool),
         bidders: &[u64],
         quotas: &Quotas,
         outbox: &mut Outbox,
     ) {
         let limits = Limits::new::<W>(&market.layout, quotas);
+        self.rush.clearances.take_if(|_| !may_rush || has_broken);
+        let has_broken =
+            !self.rush.send(market, &kept.sleepers, &mut self.effects.broken, &limits, outbox) || has_broken;
         let overbooked = std::mem::take(&mut self.overbooked);
         overbooked.iter().for_each(|&right| outbox.broadcast(Side::Right, SHRUNK, right));
         self.effects.tell_held(market, outbox);
@@ -208,8 +215,9 @@ impl<W: Weight> Course<W> {
             revised: self.is_revised.into(),
             ..Sums::default()
         };
-        let offered = Survey::new(market, &self.effects, &limits, step, sums).run(kept, bidders, outbox);
-        (self.pass, self.effects.named) = (Some(Pass::new(step, offered)), Default::default());
+        let offered = Survey::new(market, &self.effects, &limits, step, sums, outbox).run(kept, bidders);
+        self.pass = Some(Pass::new(step, offered));
+        (self.effects.named, self.effects.vacated) = Default::default();
     }
 
     /// Takes the pass through its second step, if one has begun. The column has made these `early` changes.
@@ -221,9 +229,11 @@ impl<W: Weight> Course<W> {
         inbox: &Inbox,
         outbox: &mut Outbox,
     ) {
+        self.rush.send_rest(market, outbox);
         if let Some(pass) = &mut self.pass {
             early.retain(|it| it.has_begun == 1 || self.effects.has_shrunk(it.right));
-            pass.cross(market, &kept.sleepers, &early, &Limits::new::<W>(&market.layout, quotas), inbox, outbox);
+            let limits = Limits::new::<W>(&market.layout, quotas);
+            self.rush.clearances = Some(pass.cross(market, &kept.sleepers, &early, &limits, inbox, outbox));
         }
     }
 
@@ -232,11 +242,20 @@ impl<W: Weight> Course<W> {
         self.pass.take().into_iter().for_each(|pass| pass.give_up(market));
     }
 
+    /// The same in a step in which no pass may begin or go on.
+    pub fn pause(&mut self, market: &mut Market<W>, outbox: &mut Outbox) {
+        self.rush.send_rest(market, outbox);
+        self.rush.clearances = None;
+        self.give_up(market);
+        market.unready();
+    }
+
     /// Leaves all differences to the auction.
     pub fn hand_back(&mut self, market: &mut Market<W>, kept: &mut Kept) {
         self.give_up(market);
+        market.end_rush();
         kept.sleepers.wake_all(market);
-        (kept.hurried_laps, self.is_draining, self.effects.vacated) = Default::default();
+        (kept.hurried_laps, self.is_draining, self.rush.clearances) = Default::default();
     }
 
     /// Decides whether the job ends in `step`, and publishes the pass that ends then if it may.
@@ -311,7 +330,7 @@ impl<W: Weight> Course<W> {
             let freed = std::mem::take(&mut self.effects.freed);
             pass.settle(market, &mut kept.sleepers, &findings, freed, after.count, &limits);
             kept.follow_laps(market, &sums, is_whole && !is_put_off, is_put_off);
-            (self.pairs, self.effects.vacated) = (self.pairs.plus(sums.change).plus(withheld.sum), Vec::new());
+            self.pairs = self.pairs.plus(sums.change).plus(withheld.sum);
             self.records = (self.records.0.min(sums.backlog), self.records.1.max(growing.longest));
         }
         (kept.barren, self.is_draining) = (barren, true);
@@ -330,6 +349,11 @@ impl<W: Weight> Course<W> {
                 Verdict::Stop
             }
         }
+    }
+
+    /// Tidies up after the job.
+    pub fn end(&mut self, market: &mut Market<W>) {
+        market.end_rush();
     }
 
     fn retreat(&mut self, market: &mut Market<W>, kept: &mut Kept) -> Verdict {

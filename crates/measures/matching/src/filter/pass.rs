@@ -5,7 +5,7 @@ use roundhouse_rounds::View;
 use super::chains::{Chains, Link};
 use super::index::{IdSet, Index};
 use super::limits::Limits;
-use super::lines::Line;
+use super::lines::{Clearance, Line};
 use super::messages::{
     DIFFERENCES, DOUBTFUL_BIDDERS, DOUBTFUL_WINS, DOZING, Difference, FREE_BIDDERS, HANDOVERS, HELD, INERT, MOVES,
     PROBED, Pair, SEEN, SUMS, Sums, UNDONE, shortcuts,
@@ -57,8 +57,8 @@ impl<W: Weight> Pass<W> {
         limits: &Limits,
         inbox: &Inbox,
         outbox: &mut Outbox,
-    ) {
-        for side in Side::BOTH {
+    ) -> [Clearance; 2] {
+        let clearances = Side::BOTH.map(|side| {
             let (line, mut room, mut overflows) = (Line::hear(side, inbox, sleepers), limits.joints(side), false);
             let mut has_room = || {
                 room.checked_sub(1)
@@ -87,8 +87,10 @@ impl<W: Weight> Pass<W> {
                 |it: &Difference| market.layout.home_position(side, it.pair.ends()[side]) == market.here[side];
             let at_home = inbox.read(side, DIFFERENCES).filter(|it| !it.is(INERT) && is_home(it));
             at_home.for_each(|it| push(&mut self.at_home[side], it));
-        }
+            line.into_clearance()
+        });
         market.tell_homes(shortcuts(), &self.offered.shortcuts, outbox);
+        clearances
     }
 
     /// Takes the early changes that the `column` can judge alone, and tells the row of the wins that it cannot.
@@ -126,11 +128,15 @@ impl<W: Weight> Pass<W> {
         }
     }
 
-    /// Puts its loads back into the queue of changes, as nothing of it is published.
+    /// Puts its loads back into the queue of changes or among the ready ones, as nothing of it is published.
     pub fn give_up(self, market: &mut Market<W>) {
-        let loads = &mut market.sides[Side::Left];
-        for (load, _) in self.offered.loads.iter().filter(|&&(_, has_changed)| has_changed) {
-            loads.ids.find(load.left).into_iter().for_each(|slot| loads.queues.changed.set(slot));
+        let changed = self.offered.loads.iter().filter(|&&(_, has_changed)| has_changed);
+        for left in changed.map(|it| it.0.left).chain(self.offered.shortcuts.iter().map(|it| it.left)) {
+            let Some(load) = market.sides[Side::Left].ids.find(left) else { continue };
+            match market.mate(load).is_none() {
+                true => market.set_ready(load),
+                false => market.sides[Side::Left].queues.changed.set(load),
+            }
         }
     }
 

@@ -4,8 +4,8 @@ use super::Kept;
 use super::index::IdSet;
 use super::limits::Limits;
 use super::messages::{
-    CLAIMED, CROWDS, Crowd, DIFFERENCES, DOUBTFUL_BIDDERS, DOZING, Difference, FREE_BIDDERS, INERT, Move, PROBED, Pair, SEEN, SUMS,
-    Sums, UNDONE,
+    CLAIMED, CROWDS, Crowd, DIFFERENCES, DOUBTFUL_BIDDERS, DOZING, Difference, FREE_BIDDERS, INERT, Move, PROBED, Pair,
+    SEEN, SUMS, Sums, UNDONE,
 };
 use super::sleep::{CURRENT, STALE};
 use super::updates::{Effects, Homes, Vacancies};
@@ -37,7 +37,7 @@ enum Cause {
     Lap { is_judged: bool },
 }
 
-pub struct Survey<'a, W> {
+pub struct Survey<'a, 'b, W> {
     market: &'a mut Market<W>,
     effects: &'a Effects,
     limits: &'a Limits,
@@ -52,16 +52,24 @@ pub struct Survey<'a, W> {
     awake: [u32; 2],
     /// The loads that are to be back in the queue of changes when the survey ends.
     waiting: Vec<Slot>,
-    differences: Vec<Difference>,
+    outbox: &'a mut Outbox<'b>,
     sums: Sums,
     offered: Offered<W>,
 }
 
-impl<'a, W: Weight> Survey<'a, W> {
+impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
     /// `sums` has what the cell knows beforehand.
-    pub fn new(market: &'a mut Market<W>, effects: &'a Effects, limits: &'a Limits, cut: u32, sums: Sums) -> Self {
-        let (vacancies, homes) = (Vacancies::new(&effects.vacated), Homes::new(market, limits));
-        let (made, awake, waiting, differences, offered) = Default::default();
+    pub fn new(
+        market: &'a mut Market<W>,
+        effects: &'a Effects,
+        limits: &'a Limits,
+        cut: u32,
+        sums: Sums,
+        outbox: &'a mut Outbox<'b>,
+    ) -> Self {
+        let (vacancies, homes) =
+            (Vacancies::new(effects.vacated.as_deref().unwrap_or_default()), Homes::new(market, limits));
+        let (made, awake, waiting, offered) = Default::default();
         let (is_first_cut, judged, told) = (cut == 0, limits.judged, limits.told);
         Self {
             market,
@@ -75,7 +83,7 @@ impl<'a, W: Weight> Survey<'a, W> {
             told,
             awake,
             waiting,
-            differences,
+            outbox,
             sums,
             offered,
         }
@@ -84,7 +92,7 @@ impl<'a, W: Weight> Survey<'a, W> {
     /// Looks at the loads that are awake, then at those that have changed, and then at the lap's next ones.
     ///
     /// The `bidders` may be in early changes.
-    pub fn run(mut self, kept: &Kept, bidders: &[u64], outbox: &mut Outbox) -> Offered<W> {
+    pub fn run(mut self, kept: &Kept, bidders: &[u64]) -> Offered<W> {
         self.made = self.limits.made(kept.caution);
         if self.sums.unready == 0 {
             for awake in &kept.sleepers.awake {
@@ -110,15 +118,13 @@ impl<'a, W: Weight> Survey<'a, W> {
             looked_at.into_iter().for_each(|load| changed.set(load));
             first_unsent.into_iter().for_each(|load| changed.go_on_from(load));
             self.follow_lap(kept);
-            self.count_crowds(&kept.sleepers.crowded, outbox);
+            self.count_crowds(&kept.sleepers.crowded);
         }
         let standing = &self.market.sides[Side::Left].queues.standing;
         self.sums.sleeping = (standing[CURRENT].count() + standing[STALE].count()) as u32 - self.awake[0];
         self.sums.stale = standing[STALE].count() as u32 - self.awake[1];
-        for side in Side::BOTH {
-            self.differences.iter().for_each(|&it| outbox.broadcast(side, DIFFERENCES, it));
-            outbox.broadcast(side, SUMS, self.sums);
-        }
+        let outbox = self.outbox;
+        Side::BOTH.into_iter().for_each(|side| outbox.broadcast(side, SUMS, self.sums));
         let (free, doubtful): (Vec<u64>, Vec<u64>) = bidders.iter().partition(|&&it| self.vacancies.has_load(it));
         free.into_iter().for_each(|left| outbox.broadcast(Side::Right, FREE_BIDDERS, left));
         for side in Side::BOTH {
@@ -132,7 +138,7 @@ impl<'a, W: Weight> Survey<'a, W> {
     }
 
     /// Tells the column what still sleeps at the `crowded` carriers.
-    fn count_crowds(&self, crowded: &[u64], outbox: &mut Outbox) {
+    fn count_crowds(&mut self, crowded: &[u64]) {
         if crowded.is_empty() {
             return;
         }
@@ -140,11 +146,14 @@ impl<'a, W: Weight> Survey<'a, W> {
         for (right, carrier) in crowded.iter().filter_map(|&right| Some((right, carriers.ids.find(right)?))) {
             // A made pair that has changed may have gone straight to its homes.
             let is_counted = |&(load, is_made): &(Slot, bool)| {
-                !taken.has(loads.ids.id(load)) && !(is_made && loads.queues.changed.has(load))
+                !taken.has(loads.ids.id(load))
+                    && !(is_made
+                        && (loads.queues.changed.has(load)
+                            || self.is_first_cut && self.vacancies.has_load(loads.ids.id(load))))
             };
             let asleep = self.market.standing_at(Side::Right, carrier).filter(is_counted);
             let surplus = asleep.map(|(_, is_made)| if is_made { -1 } else { 1 }).sum();
-            outbox.broadcast(Side::Right, CROWDS, Crowd { right, surplus });
+            self.outbox.broadcast(Side::Right, CROWDS, Crowd { right, surplus });
         }
     }
 
@@ -165,7 +174,7 @@ impl<'a, W: Weight> Survey<'a, W> {
             && let Some(load) = self.market.sides[Side::Left].queues.standing[STALE].next(&mut lap)
         {
             let loads = &self.market.sides[Side::Left];
-            if !loads.queues.changed.has(load) && !taken.has(loads.ids.id(load)) {
+            if !loads.queues.changed.has(load) && !self.market.is_ready(load) && !taken.has(loads.ids.id(load)) {
                 self.look_at(load, Cause::Lap { is_judged });
                 count -= 1;
             }
@@ -199,7 +208,8 @@ impl<'a, W: Weight> Survey<'a, W> {
         let (mut undone, made) = (market.pair_by_ids(load, old), market.pair_by_ids(load, new));
         let is_claimed = made.exists() && market.has_claim(load);
         let is_named = |pair: Pair| self.is_first_cut && pair.exists() && self.effects.is_named(market, pair);
-        let [has_lost_place, may_lose_place] = [undone, made].map(|it| it.exists() && self.effects.has_shrunk(it.right));
+        let [has_lost_place, may_lose_place] =
+            [undone, made].map(|it| it.exists() && self.effects.has_shrunk(it.right));
         // The early changes of such a carrier may end the made pair, which the column must then know of.
         let is_awaited = may_lose_place && self.is_first_cut;
         // The last job's grants may have overfilled a fleet, whose made pairs then have no sure place.
@@ -220,8 +230,7 @@ impl<'a, W: Weight> Survey<'a, W> {
         if made.exists() && !is_pinned && !may_lose_place && self.vacancies.take(made, || homes.take(market, made, 1)) {
             self.sums.claimed += u32::from(is_claimed);
             self.take_shortcut(made, true);
-            // It is looked at once more, whether or not the pass is published.
-            return false;
+            return true;
         }
         let [undone_count, made_count] = [undone, made].map(|it| usize::from(it.exists()));
         let fits = self.judged >= undone_count && self.made >= made_count && self.told >= undone_count + made_count;
@@ -234,6 +243,11 @@ impl<'a, W: Weight> Survey<'a, W> {
             _ => INERT,
         };
         let is_judged = flags & INERT == 0;
+        if !(is_judged || is_pinned || old.is_some() || is_claimed) && flags & DOZING == 0 {
+            self.sums.backlog += 1;
+            self.market.set_ready(load);
+            return true;
+        }
         let tells_made = made.exists() && (is_judged || is_awaited);
         let Some(told) = self.told.checked_sub(undone_count + usize::from(tells_made)) else {
             self.sums.backlog += 1;
@@ -249,7 +263,7 @@ impl<'a, W: Weight> Survey<'a, W> {
         };
         for (it, is_told) in [(undone, undone.pair.exists()), (made, tells_made)] {
             if is_told {
-                push(&mut self.differences, it);
+                Side::BOTH.into_iter().for_each(|side| self.outbox.broadcast(side, DIFFERENCES, it));
                 is_judged.then(|| self.sums.add(it.pair, !it.is(UNDONE)));
             }
         }

@@ -16,8 +16,8 @@ use crate::weight::Weight;
 pub struct Effects {
     /// What the broken pairs that this cell has told of add to the readers' pairs.
     pub broken: Sum,
-    /// The ends of those that it told of first and whose edges have gone, until a pass has been published.
-    pub vacated: Vec<[u64; 2]>,
+    /// The ends of those whose edges have gone, until the first pass has begun.
+    pub vacated: Option<Vec<[u64; 2]>>,
     /// The vertices of its lines that have lost an undone pair so.
     pub freed: [Vec<u64>; 2],
     /// The carriers that may have fewer places than readers have pairs of them, in order.
@@ -92,7 +92,7 @@ impl Effects {
         mut capacities: Vec<(u64, u32)>,
         named: &[Vec<u64>; 2],
     ) -> (Self, Vec<u64>) {
-        let mut effects = Self { named: named.clone(), ..Self::default() };
+        let mut effects = Self { named: named.clone(), vacated: Some(Vec::new()), ..Self::default() };
         for ids in &mut effects.named {
             ids.sort_unstable();
             ids.dedup();
@@ -154,8 +154,8 @@ impl Effects {
 
     /// Tells the homes of pairs whose edges have gone or have other weights, as far as the `limits` go. Returns whether that was all.
     pub fn tell_broken<W: Weight>(&mut self, market: &mut Market<W>, limits: &Limits, outbox: &mut Outbox) -> bool {
-        let (mut homes, mut changes, mut freed) = (Homes::new(market, limits), Vec::new(), Vec::new());
-        let (is_first, mut is_all, mut from) = (self.vacated.is_empty(), true, 0);
+        let (mut homes, mut freed) = (Homes::new(market, limits), Vec::new());
+        let (mut is_all, mut from) = (true, 0);
         let mut fetched = Default::default();
         while let Some(load) = market.sides[Side::Left].queues.changed.first_from(from) {
             from = load + 1;
@@ -173,18 +173,17 @@ impl Effects {
             for (pair, has_begun) in [(pair, false), (Pair { weight: new.unwrap_or(0), ..pair }, true)] {
                 if pair.exists() {
                     pair.add_to(&mut self.broken, has_begun);
-                    push(&mut changes, pair.change(has_begun));
+                    market.tell_homes(broken(), &[pair.change(has_begun)], outbox);
                 }
             }
             market.set_published(load, new.map(|weight| (carrier, weight)));
-            if new.is_none() && is_first {
-                push(&mut self.vacated, pair.ends());
+            if let Some(vacated) = self.vacated.as_mut().filter(|_| new.is_none()) {
+                push(vacated, pair.ends());
             }
             if new.is_none() && market.stands(load) && freed.len() < limits.told / 4 {
                 push(&mut freed, pair.ends());
             }
         }
-        market.tell_homes(broken(), &changes, outbox);
         for side in Side::BOTH {
             freed.iter().for_each(|ends| outbox.broadcast(side, FREED, ends[side]));
         }

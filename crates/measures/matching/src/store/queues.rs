@@ -10,6 +10,8 @@ macro_rules! queues {
             $($(#[$doc])* pub $queue: Marks,)*
             /// Behind a filter, the loads whose differences stand. They are of its current lap, or of the last.
             pub standing: Vec<Marks>,
+            /// Within a long job, those that `filter::rush` is concerned with.
+            pub rushed: Vec<Marks>,
         }
 
         impl Queues {
@@ -18,7 +20,7 @@ macro_rules! queues {
             }
 
             pub fn all_mut(&mut self) -> impl Iterator<Item = &mut Marks> {
-                [$(&mut self.$queue),*].into_iter().chain(&mut self.standing)
+                [$(&mut self.$queue),*].into_iter().chain(&mut self.standing).chain(&mut self.rushed)
             }
         }
     };

@@ -252,6 +252,14 @@ impl<W: Weight> Vertices<W> {
         self.fit_marks();
     }
 
+    /// Makes those that it needs only within a job.
+    pub fn keep_rushed(&mut self) {
+        if self.queues.rushed.is_empty() {
+            self.queues.rushed.resize_with(2, Marks::default);
+            self.fit_marks();
+        }
+    }
+
     fn fit_marks(&mut self) {
         let slots = (self.ids.slots() as usize).next_multiple_of(MARKS_STEP);
         self.queues.all_mut().chain([&mut self.vacant]).for_each(|marks| marks.resize(slots));

@@ -1,0 +1,120 @@
+//! New pairs of a long job, which are too many for its passes.
+//!
+//! Such a pair is *ready* if it was in the cut of the last pass, and is *rushed* to its homes if that pass's lines had no undone pair
+//! at either end. The job is not over, so it may yet go again. It is then taken back as if readers had never had it, which they have not.
+
+use super::limits::Limits;
+use super::lines::Clearance;
+use super::messages::broken;
+use super::sleep::Sleepers;
+use super::updates::Homes;
+use crate::auction::{Market, PairChange};
+use crate::layout::Side;
+use crate::lists::push;
+use crate::mail::Outbox;
+use crate::store::{Slot, Sum};
+use crate::weight::Weight;
+
+const READY: usize = 0;
+const RUSHED: usize = 1;
+
+#[derive(Default)]
+pub struct Rush<W> {
+    /// What the last pass's row and column have found.
+    pub clearances: Option<[Clearance; 2]>,
+    /// The pairs that the homes are told of in the next exchange.
+    untold: Vec<PairChange<W>>,
+}
+
+impl<W: Weight> Market<W> {
+    /// Notes that a load, which is out of the queue of changes, has only a made pair in the cut of the pass under way.
+    pub(super) fn set_ready(&mut self, load: Slot) {
+        self.sides[Side::Left].keep_rushed();
+        self.sides[Side::Left].queues.rushed[READY].set(load);
+    }
+
+    pub(super) fn is_ready(&self, load: Slot) -> bool {
+        self.sides[Side::Left].queues.rushed.get(READY).is_some_and(|ready| ready.has(load))
+    }
+
+    /// Puts the ready loads back into the queue of changes.
+    pub(super) fn unready(&mut self) {
+        let queues = &mut self.sides[Side::Left].queues;
+        queues.rushed.get_mut(READY).into_iter().for_each(|ready| queues.changed.take_all(ready));
+    }
+
+    /// Has the rushed pairs count as any others that readers have.
+    pub(super) fn end_rush(&mut self) {
+        self.unready();
+        self.sides[Side::Left].queues.rushed = Vec::new();
+    }
+}
+
+impl<W: Weight> Rush<W> {
+    /// Takes back the pairs that have gone, and rushes as many as two exchanges can tell. Adds both to `sum`.
+    ///
+    /// Returns whether there are no more to take back.
+    pub fn send(
+        &mut self,
+        market: &mut Market<W>,
+        sleepers: &Sleepers,
+        sum: &mut Sum,
+        limits: &Limits,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let clearances = self.clearances.take();
+        if market.sides[Side::Left].queues.rushed.is_empty() {
+            return true;
+        }
+        let ([mut now, mut next], mut is_all, mut from) = ([(); 2].map(|()| Homes::new(market, limits)), true, 0);
+        while let Some(load) = market.sides[Side::Left].queues.changed.first_from(from) {
+            from = load + 1;
+            if market.sides[Side::Left].queues.rushed[RUSHED].has(load)
+                && market.published(load) != market.current(load)
+            {
+                let pair = market.shown_pair(load);
+                if now.take(market, pair, 1) {
+                    market.tell_homes(broken(), &[pair.change(false)], outbox);
+                    pair.add_to(sum, false);
+                    market.set_published(load, None);
+                    market.sides[Side::Left].queues.rushed[RUSHED].clear(load);
+                } else {
+                    is_all = false;
+                }
+            }
+        }
+        let mut refusals = 0;
+        while let Some(lines) = &clearances
+            && refusals < limits.told
+            && let Some(load) = market.sides[Side::Left].queues.rushed[READY].pop()
+        {
+            let made = market.current(load).filter(|_| !market.sides[Side::Left].queues.changed.has(load));
+            let pair = market.pair_by_ids(load, made);
+            let is_clear = |side: Side| lines[side].is_clear(pair.ends()[side], sleepers);
+            if !pair.exists() || !Side::BOTH.into_iter().all(is_clear) {
+                market.sides[Side::Left].queues.changed.set(load);
+                continue;
+            }
+            if now.take(market, pair, 1) {
+                market.tell_homes(broken(), &[pair.change(true)], outbox);
+            } else if next.take(market, pair, 1) {
+                push(&mut self.untold, pair.change(true));
+            } else {
+                market.sides[Side::Left].queues.changed.set(load);
+                refusals += 1;
+                continue;
+            }
+            pair.add_to(sum, true);
+            market.set_published(load, made);
+            market.set_standing(load, false);
+            market.sides[Side::Left].queues.rushed[RUSHED].set(load);
+        }
+        market.unready();
+        is_all
+    }
+
+    /// Tells the homes of the rest.
+    pub fn send_rest(&mut self, market: &Market<W>, outbox: &mut Outbox) {
+        market.tell_homes(broken(), &std::mem::take(&mut self.untold), outbox);
+    }
+}
