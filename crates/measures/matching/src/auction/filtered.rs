@@ -6,16 +6,23 @@ use roundhouse_model::FormatVersion;
 use roundhouse_rounds::{Moment, Outcome, View};
 
 use super::cell::State;
-use super::job::{Order, Phase, is_bulk_load};
+use super::job::{Carried, Order, Phase, is_bulk_load};
 use super::quotas::Quotas;
 use super::rules::Mode;
 use super::step::Progress;
 use super::totals::Totals;
-use crate::filter::{Course, Ending, FILTERED_FROM, Verdict};
+use crate::filter::{Course, Ending, FILTERED_FROM, Limits, Verdict};
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
 use crate::weight::Weight;
-use crate::{Batching, Exactness, Summary};
+use crate::{Batching, Exactness, Matching, Summary};
+
+fn limits<W: Weight>(measure: &Matching, carried: &Carried, inserted: u64) -> Limits {
+    Limits::new::<W>(
+        &measure.layout,
+        Quotas::beside_filter(&measure.layout, measure.budget.working_bytes(carried.items, inserted)),
+    )
+}
 
 impl<W: Weight> State<W> {
     /// The filter's part in the coming job, if it has any.
@@ -27,7 +34,14 @@ impl<W: Weight> State<W> {
             self.market.sides[Side::Left].keep_standing();
         }
         let is_revised = self.applied.revisions() > 0;
-        Some(Course::new(&mut self.market, self.carried.pairs, capacities, self.claims.named(), is_revised))
+        Some(Course::new(
+            &mut self.market,
+            limits::<W>(&self.measure, &self.carried, 0),
+            self.carried.pairs,
+            capacities,
+            self.claims.named(),
+            is_revised,
+        ))
     }
 }
 
@@ -36,13 +50,15 @@ impl<W: Weight> Progress<W> {
     pub(super) fn filter_order(
         &mut self,
         state: &mut State<W>,
-        (at, quotas): (Moment, &Quotas),
+        at: Moment,
         (order, totals): (Option<Order>, &Totals),
         inbox: &Inbox,
         view: &mut dyn View,
     ) -> Option<Order> {
         let (State { measure, market, carried, filter, .. }, step, job) = (state, at.round.0, &mut self.job);
         let (Some(course), Some(kept)) = (&mut self.course, filter) else { return order };
+        // From now on all cells know by how much the job's inserts may add to the working memory.
+        course.limits = limits::<W>(measure, carried, job.inserted);
         // A small graph's solution goes by the mates.
         self.may_rush = !super::job::is_small(totals);
         let verdict = order.is_none().then(|| {
@@ -62,7 +78,7 @@ impl<W: Weight> Progress<W> {
                 is_bulk_load: is_bulk_load(totals, carried),
                 is_over: totals.counts.work == 0 && job.mode == Mode::Closing,
             };
-            course.conclude((market, kept), step, &ending, quotas, inbox, view)
+            course.conclude((market, kept), step, &ending, inbox, view)
         });
         if step.is_multiple_of(2) {
             course.give_up(market);
@@ -90,7 +106,7 @@ impl<W: Weight> Progress<W> {
     pub(super) fn send_filtered(
         &mut self,
         state: &mut State<W>,
-        (step, quotas): (u32, &Quotas),
+        step: u32,
         (bidders, has_come): (&[u64], bool),
         inbox: &Inbox,
         outbox: &mut Outbox,
@@ -109,12 +125,12 @@ impl<W: Weight> Progress<W> {
             return course.pause(market, outbox);
         }
         if self.may_dangle {
-            self.may_dangle = !course.tell_broken(market, quotas, outbox);
+            self.may_dangle = !course.tell_broken(market, outbox);
         }
         if !step.is_multiple_of(2) {
-            course.cross((market, kept), self.early.take_column(), quotas, inbox, outbox);
+            course.cross((market, kept), self.early.take_column(), inbox, outbox);
         } else if !matches!(self.job.phase, Phase::Retreating | Phase::Announcing | Phase::Filling) {
-            course.survey((market, kept), step, (self.may_dangle, self.may_rush), bidders, quotas, outbox);
+            course.survey((market, kept), step, (self.may_dangle, self.may_rush), bidders, outbox);
         } else {
             course.pause(market, outbox);
         }

@@ -42,6 +42,11 @@ impl Quotas {
         }
     }
 
+    /// The same beside a filter, whose lists take an eighth of the memory while the auction trades.
+    pub fn beside_filter(layout: &Layout, working_bytes: u64) -> Self {
+        Self { working_bytes: working_bytes as usize, ..Self::new(layout, working_bytes - working_bytes / 8) }
+    }
+
     /// The same, with the calls and the bids cut as the `coins` of the row and the column say.
     #[cfg(feature = "planted-bugs")]
     pub fn scrambled(self, coins: Option<[roundhouse_model::Coin; 2]>) -> Self {

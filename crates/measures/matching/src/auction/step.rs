@@ -105,8 +105,8 @@ impl<W: Weight> Progress<W> {
         let fill = if self.job.hears_fill(step) { Fill::of(&inbox) } else { Fill::default() };
         totals.counts.ungathered += u64::from(fill.is_partial);
         let mut order = Some(if step == 0 { self.job.first_order(&state.carried) } else { Order::None });
-        let (is_filtered, sent_under) = (self.course.is_some(), self.quotas(state));
-        self.course.iter_mut().for_each(|course| course.hear(&mut state.market, &sent_under, &inbox, view));
+        let is_filtered = self.course.is_some();
+        self.course.iter_mut().for_each(|course| course.hear(&mut state.market, &inbox, view));
         if step == 2 {
             self.verdicts = Verdicts::of(&inbox, &state.market, &mut state.claims);
             self.job.has_grants = self.verdicts.has_grants();
@@ -143,7 +143,7 @@ impl<W: Weight> Progress<W> {
         }
         let (quotas, outbox) = (self.quotas(state), Outbox::new(inbox.peers));
         if step >= 2 {
-            order = self.filter_order(state, (at, &quotas), (order, totals), &inbox, view);
+            order = self.filter_order(state, at, (order, totals), &inbox, view);
         }
         #[cfg(feature = "planted-bugs")]
         let quotas = quotas.scrambled(crate::planted::line_coins(last_rules.coin, state.market.here));
@@ -173,7 +173,8 @@ impl<W: Weight> Progress<W> {
     }
 
     fn quotas(&self, state: &State<W>) -> Quotas {
-        Quotas::new(&state.market.layout, state.measure.budget.working_bytes(state.carried.items, self.job.inserted))
+        let working_bytes = state.measure.budget.working_bytes(state.carried.items, self.job.inserted);
+        (if self.course.is_some() { Quotas::beside_filter } else { Quotas::new })(&state.market.layout, working_bytes)
     }
 
     fn rules(&self, state: &State<W>, at: Moment) -> Rules {
@@ -345,7 +346,7 @@ impl<W: Weight> Turn<'_, W> {
             self.send_vacancies();
         }
         let known = (&self.naming.loads[..], self.was_gathering);
-        self.progress.send_filtered(self.state, (step, &self.quotas), known, &self.inbox, &mut self.outbox);
+        self.progress.send_filtered(self.state, step, known, &self.inbox, &mut self.outbox);
         let State { market, measure, .. } = &mut *self.state;
         if !self.progress.may_dangle && !self.progress.job.is_gathering_alone() {
             for side in Side::BOTH {

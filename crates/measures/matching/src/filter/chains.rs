@@ -30,6 +30,8 @@ pub struct Link {
     /// Whether what is withheld stays awake, and whether what sleeps at the chain's ends is woken.
     pub stays_awake: bool,
     pub is_probed: bool,
+    /// Whether that would be so if there were room.
+    pub is_put_off: bool,
 }
 
 impl Link {
@@ -95,8 +97,11 @@ impl Chains {
         let mut place = |links: &mut Vec<Link>, load: Move| {
             let at = index.find_or_add(load.left, links.len(), |at| links[at].load.left);
             if at == links.len() {
-                let (has_previous, is_withheld, stays_awake, is_probed) = Default::default();
-                crate::lists::push(links, Link { load, next: NONE, has_previous, is_withheld, stays_awake, is_probed });
+                let (has_previous, is_withheld, stays_awake, is_probed, is_put_off) = Default::default();
+                crate::lists::push(
+                    links,
+                    Link { load, next: NONE, has_previous, is_withheld, stays_awake, is_probed, is_put_off },
+                );
             }
             at
         };
@@ -199,15 +204,16 @@ impl Chains {
             for (start, withheld_count) in chains {
                 // What is woken at its ends needs room too.
                 let needed = if withheld_count == 0 { 0 } else { withheld_count as usize + usize::from(rank < 3) };
-                let Some(rest) = room.checked_sub(needed) else {
-                    growing.is_put_off |= rank < 3;
-                    continue;
-                };
-                room = rest;
-                growing.longest = growing.longest.max(if rank < 3 { withheld_count as usize } else { 0 });
+                let has_room = room.checked_sub(needed).map(|rest| room = rest).is_some();
+                if rank < 3 {
+                    growing.is_put_off |= !has_room;
+                    growing.longest = growing.longest.max(if has_room { withheld_count as usize } else { 0 });
+                }
                 let mut at = start;
-                while let Some(link) = self.links.get_mut(at as usize).filter(|it| !it.is_probed) {
-                    (link.is_probed, link.stays_awake, at) = (true, link.is_withheld != [false; 2], link.next);
+                while let Some(link) = self.links.get_mut(at as usize).filter(|_| has_room || rank < 3) {
+                    (link.is_probed, link.is_put_off) = (has_room, !has_room);
+                    link.stays_awake = has_room && link.is_withheld != [false; 2];
+                    at = if link.next == start { NONE } else { link.next };
                 }
             }
         }

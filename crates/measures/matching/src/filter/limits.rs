@@ -3,6 +3,7 @@
 use super::messages::Difference;
 use crate::auction::{PairChange, Quotas};
 use crate::layout::{Layout, Side};
+use crate::mail::Outbox;
 use crate::weight::Weight;
 use crate::word::Word;
 
@@ -23,11 +24,12 @@ pub struct Limits {
     pub at_home: [usize; 2],
     /// The words of one set of sleeping vertices.
     pub set_words: usize,
+    quotas: Quotas,
     lens: [usize; 2],
 }
 
 impl Limits {
-    pub fn new<W: Weight>(layout: &Layout, quotas: &Quotas) -> Self {
+    pub fn new<W: Weight>(layout: &Layout, quotas: Quotas) -> Self {
         let told = Side::BOTH.map(|side| quotas.share(side, 50)).into_iter().min().unwrap_or(0) / Difference::BYTES;
         let judged = (quotas.working_bytes / BYTES_PER_JUDGED / layout.grid.cell_count()).min(told / 2).max(JUDGED_MIN);
         Self {
@@ -35,8 +37,15 @@ impl Limits {
             told: told.max(2 * judged),
             at_home: Side::BOTH.map(|side| (quotas.share(side, 40) / PairChange::<W>::BYTES).max(2)),
             set_words: quotas.working_bytes / SET_SHARE / 8,
+            quotas,
             lens: Side::BOTH.map(|side| layout.line_len(side)),
         }
+    }
+
+    /// The differences that a cell may add to an `outbox`.
+    pub fn told_beside(&self, outbox: &Outbox) -> usize {
+        let bytes = Side::BOTH.map(|side| self.quotas.rest(side, outbox)).into_iter().min().unwrap_or(0);
+        (bytes / Difference::BYTES).clamp((self.told / 4).max(2 * JUDGED_MIN), self.told)
     }
 
     /// The made pairs that a cell tells its lines. Each may be blocked, and only a `caution` of [`Self::CAUTION_MAX`] is sure to fit.

@@ -126,7 +126,10 @@ packed! {
         backlog: u32,
         /// Cells that have left an undone pair among those.
         blind: u32,
-        /// Loads that sleep, those of them that the current lap has not come to, and those that fall asleep unjudged.
+        /// Loads that stand and are not judged, and cells whose sweeps go on.
+        unjudged: u32,
+        sweeping: u32,
+        /// Loads that may have an undone pair and are not named, those of them that the lap has not come to, and those that fall asleep unjudged.
         sleeping: u32,
         stale: u32,
         put_off: u32,
@@ -156,6 +159,6 @@ impl Sums {
                 }
             };
         }
-        added!(owed claimed evicted backlog blind sleeping stale put_off revised overflows unready)
+        added!(owed claimed evicted backlog blind unjudged sweeping sleeping stale put_off revised overflows unready)
     }
 }

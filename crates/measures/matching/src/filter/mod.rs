@@ -40,7 +40,7 @@ use std::io::{self, Read, Write};
 use roundhouse_model::{Coin, FormatVersion};
 use roundhouse_rounds::{Format, Loader, Saver, View};
 
-use crate::auction::{Market, PairChange, Quotas, Request};
+use crate::auction::{Market, PairChange, Request};
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
 use crate::store::Sum;
@@ -48,7 +48,7 @@ use crate::switch_cost::ChosenSwitchCost;
 use crate::weight::Weight;
 use crate::{Batching, Matching};
 use chains::Terms;
-use limits::Limits;
+pub use limits::Limits;
 use messages::{SHRUNK, Sums};
 use pass::{Findings, Pass};
 use rush::Rush;
@@ -61,8 +61,8 @@ pub const FORMAT: Format = *b"filter02";
 pub const FILTERED_FROM: FormatVersion = FormatVersion(18);
 /// The differences have no more to give after so many passes without progress.
 const BARREN_MAX: u8 = 24;
-/// The lap under way and a whole one.
-const HURRIED_LAPS: u8 = 2;
+/// A bulk load leaves its backlog to later jobs after so many passes beside its last.
+const BULK_PASSES_MAX: u32 = 1;
 
 /// What every cell keeps from one job to the next. All but the sleepers is the same in all of them.
 #[derive(Default)]
@@ -71,8 +71,6 @@ pub struct Kept {
     switch_cost: ChosenSwitchCost,
     /// How often the number of made pairs in a pass is halved, as many have been blocked.
     caution: u8,
-    /// For so many more laps the sleepers are judged again, as some may pay.
-    hurried_laps: u8,
     /// Passes since the last that has published anything.
     barren: u8,
 }
@@ -81,16 +79,16 @@ impl Kept {
     pub fn save(&self, out: &mut dyn Write) -> io::Result<()> {
         let mut saver = Saver::new(out, FORMAT)?;
         saver.record(self.switch_cost)?;
-        saver.record([self.caution, self.hurried_laps, self.barren])?;
+        saver.record([self.caution, self.barren])?;
         self.sleepers.save(&mut saver)?;
         saver.finish()
     }
 
     pub fn load(saved: &mut dyn Read) -> io::Result<Self> {
         let mut loader = Loader::new(saved, FORMAT)?;
-        let (switch_cost, [caution, hurried_laps, barren]) = (loader.record()?, loader.record()?);
+        let (switch_cost, [caution, barren]) = (loader.record()?, loader.record()?);
         let sleepers = Sleepers::load(&mut loader)?;
-        loader.finish().map(|()| Self { sleepers, switch_cost, caution, hurried_laps, barren })
+        loader.finish().map(|()| Self { sleepers, switch_cost, caution, barren })
     }
 }
 
@@ -131,6 +129,8 @@ pub enum Verdict {
 
 /// One cell's part in filtering one job.
 pub struct Course<W> {
+    /// All cells must have the same.
+    pub limits: Limits,
     effects: Effects,
     /// See [`Effects::new`].
     overbooked: Vec<u64>,
@@ -143,6 +143,9 @@ pub struct Course<W> {
     switch_cost: Option<u64>,
     has_waited: bool,
     has_retreated: bool,
+    /// Whether sleepers may have come to pay, and no sweep has begun for that.
+    has_cheapened: bool,
+    published_count: u32,
     /// Whether passes have been published, so that the auction must stand still.
     pub is_draining: bool,
     /// The fewest loads that have had to wait for another pass, and the longest chain that has stayed awake.
@@ -153,15 +156,18 @@ impl<W: Weight> Course<W> {
     /// That of a job whose last result has these `pairs`. See [`Effects::new`] and [`ChosenSwitchCost`] for the rest.
     pub fn new(
         market: &mut Market<W>,
+        limits: Limits,
         pairs: Sum,
         capacities: Vec<(u64, u32)>,
         named: &[Vec<u64>; 2],
         is_revised: bool,
     ) -> Self {
         let (effects, overbooked) = Effects::new(market, capacities, named);
-        let (pass, rush, switch_cost, has_waited, has_retreated, is_draining) = Default::default();
+        let (pass, rush, switch_cost, has_waited, has_retreated, has_cheapened, published_count, is_draining) =
+            Default::default();
         let records = (u32::MAX, 0);
         Self {
+            limits,
             effects,
             overbooked,
             pass,
@@ -171,6 +177,8 @@ impl<W: Weight> Course<W> {
             switch_cost,
             has_waited,
             has_retreated,
+            has_cheapened,
+            published_count,
             is_draining,
             records,
         }
@@ -181,13 +189,13 @@ impl<W: Weight> Course<W> {
     }
 
     /// Hears what every exchange may bring.
-    pub fn hear(&mut self, market: &mut Market<W>, quotas: &Quotas, inbox: &Inbox, view: &mut dyn View) {
-        self.effects.hear(market, &Limits::new::<W>(&market.layout, quotas), inbox, view);
+    pub fn hear(&mut self, market: &mut Market<W>, inbox: &Inbox, view: &mut dyn View) {
+        self.effects.hear(market, &self.limits, inbox, view);
     }
 
     /// Tells the homes of broken pairs. Returns whether there are no more.
-    pub fn tell_broken(&mut self, market: &mut Market<W>, quotas: &Quotas, outbox: &mut Outbox) -> bool {
-        self.effects.tell_broken(market, &Limits::new::<W>(&market.layout, quotas), outbox)
+    pub fn tell_broken(&mut self, market: &mut Market<W>, outbox: &mut Outbox) -> bool {
+        self.effects.tell_broken(market, &self.limits, outbox)
     }
 
     /// Begins a pass on the cut of this `step`, unless the cell `has_broken` pairs yet to tell. The `bidders` may be in early changes.
@@ -197,10 +205,9 @@ impl<W: Weight> Course<W> {
         step: u32,
         (has_broken, may_rush): (bool, bool),
         bidders: &[u64],
-        quotas: &Quotas,
         outbox: &mut Outbox,
     ) {
-        let limits = Limits::new::<W>(&market.layout, quotas);
+        let limits = self.limits;
         self.rush.clearances.take_if(|_| !may_rush || has_broken);
         let has_broken =
             !self.rush.send(market, &kept.sleepers, &mut self.effects.broken, &limits, outbox) || has_broken;
@@ -215,7 +222,8 @@ impl<W: Weight> Course<W> {
             revised: self.is_revised.into(),
             ..Sums::default()
         };
-        let offered = Survey::new(market, &self.effects, &limits, step, sums, outbox).run(kept, bidders);
+        let is_pressed = kept.caution > 0 || step > 0;
+        let offered = Survey::new(market, &self.effects, &limits, step, sums, outbox).run(kept, is_pressed, bidders);
         self.pass = Some(Pass::new(step, offered));
         (self.effects.named, self.effects.vacated) = Default::default();
     }
@@ -225,14 +233,13 @@ impl<W: Weight> Course<W> {
         &mut self,
         (market, kept): (&Market<W>, &Kept),
         mut early: Vec<PairChange<W>>,
-        quotas: &Quotas,
         inbox: &Inbox,
         outbox: &mut Outbox,
     ) {
         self.rush.send_rest(market, outbox);
         if let Some(pass) = &mut self.pass {
             early.retain(|it| it.has_begun == 1 || self.effects.has_shrunk(it.right));
-            let limits = Limits::new::<W>(&market.layout, quotas);
+            let limits = self.limits;
             self.rush.clearances = Some(pass.cross(market, &kept.sleepers, &early, &limits, inbox, outbox));
         }
     }
@@ -255,7 +262,7 @@ impl<W: Weight> Course<W> {
         self.give_up(market);
         market.end_rush();
         kept.sleepers.wake_all(market);
-        (kept.hurried_laps, self.is_draining, self.rush.clearances) = Default::default();
+        (self.is_draining, self.rush.clearances) = Default::default();
     }
 
     /// Decides whether the job ends in `step`, and publishes the pass that ends then if it may.
@@ -264,21 +271,22 @@ impl<W: Weight> Course<W> {
         (market, kept): (&mut Market<W>, &mut Kept),
         step: u32,
         ending: &Ending,
-        quotas: &Quotas,
         inbox: &Inbox,
         view: &mut dyn View,
     ) -> Verdict {
         if self.pass.as_ref().is_none_or(|pass| pass.cut + 2 != step) {
             return if std::mem::replace(&mut self.has_waited, true) { Verdict::Stop } else { Verdict::Wait };
         }
-        let (limits, mut findings) = (Limits::new::<W>(&market.layout, quotas), Findings::hear(inbox, ending.grants));
+        let (limits, mut findings) = (self.limits, Findings::hear(inbox, ending.grants));
         let (sums, is_void, measure) = (findings.sums, findings.is_void(), ending.measure);
         let is_manual = measure.batching == Batching::Manual;
         kept.follow_load(&findings, &limits);
         let before = self.pairs.plus(sums.broken);
-        let is_whole = !is_void && sums.sleeping + sums.put_off + sums.backlog + sums.owed == 0;
+        let is_whole = !is_void && sums.unjudged + sums.put_off + sums.backlog + sums.owed == 0;
         let is_near = |pairs: Sum| measure.is_near_enough(pairs.weight, ending.bound);
+        let old_cost = kept.switch_cost.cost();
         let mut switch_cost = *self.switch_cost.get_or_insert_with(|| kept.choose_switch_cost(ending, &sums, before));
+        self.has_cheapened |= kept.switch_cost.cost() < old_cost;
         let mut takes_ties = true;
         let (withheld, after) = loop {
             let terms = Terms { switch_cost_hundredths: switch_cost, takes_ties: takes_ties && switch_cost == 0 };
@@ -298,7 +306,9 @@ impl<W: Weight> Course<W> {
             }
         };
         let lingering = ending.has_changed_graph.then_some(ending.coin).filter(|_| !ending.is_still);
-        let growing = findings.chains.keep_awake(limits.all_judged() * 2 / 3, is_whole, lingering);
+        // A blind line blocks all chains that end in it, until its backlog has fallen asleep.
+        let room = limits.all_judged() * 2 / if sums.blind > 0 { 24 } else { 3 };
+        let growing = findings.chains.keep_awake(room, is_whole, lingering);
         let is_owing = sums.owed > 0 || withheld.has_claim;
         let is_put_off = growing.is_put_off || sums.put_off > 0;
         let has_more = is_void || is_put_off || sums.backlog > 0 || growing.longest > 0;
@@ -306,13 +316,19 @@ impl<W: Weight> Course<W> {
             || is_void
             || (ending.is_still && (sums.backlog < self.records.0 || growing.longest > self.records.1));
         let barren = if has_progress { 0 } else { kept.barren.saturating_add(1) };
-        let is_exhausted = barren >= BARREN_MAX || (!has_more && (is_whole || kept.hurried_laps == 0));
+        let is_exhausted =
+            barren >= BARREN_MAX || (!has_more && (is_whole || sums.sweeping == 0 && !self.has_cheapened));
         let is_astray = after.digest != ending.pairs.digest;
         let is_good = !is_owing && is_near(after);
         let is_enough = is_good
             && match is_manual {
                 true => !is_astray,
-                false => !ending.is_bulk_load || is_exhausted || (!is_void && sums.backlog == 0),
+                false => {
+                    !ending.is_bulk_load
+                        || is_exhausted
+                        || self.published_count >= BULK_PASSES_MAX
+                        || (!is_void && sums.backlog == 0)
+                }
             };
         let may_retreat = is_good && is_astray && is_exhausted && !self.has_retreated;
         if may_retreat && ending.is_over && !is_manual && after.digest == before.digest && !self.is_draining {
@@ -328,24 +344,29 @@ impl<W: Weight> Course<W> {
         } else {
             pass.publish(market, &findings, inbox, view);
             let freed = std::mem::take(&mut self.effects.freed);
-            pass.settle(market, &mut kept.sleepers, &findings, freed, after.count, &limits);
-            kept.follow_laps(market, &sums, is_whole && !is_put_off, is_put_off);
+            pass.settle(market, &mut kept.sleepers, &findings, freed, after.count.max(ending.pairs.count), &limits);
+            if sums.stale == 0 {
+                kept.sleepers.turn(market);
+            }
+            if std::mem::take(&mut self.has_cheapened) || is_put_off {
+                kept.sleepers.sweep_again();
+            }
             self.pairs = self.pairs.plus(sums.change).plus(withheld.sum);
             self.records = (self.records.0.min(sums.backlog), self.records.1.max(growing.longest));
         }
-        (kept.barren, self.is_draining) = (barren, true);
+        (kept.barren, self.is_draining, self.published_count) = (barren, true, self.published_count + 1);
         match is_exhausted {
             _ if is_enough => Verdict::Publish(after),
             _ if may_retreat => self.retreat(market, kept),
             true if is_good => Verdict::Publish(after),
             true if switch_cost > 0 && !is_owing => {
                 self.switch_cost = Some(switch_cost / 400 * 100);
-                (kept.hurried_laps, kept.barren) = (HURRIED_LAPS, 0);
+                (self.has_cheapened, kept.barren) = (true, 0);
                 Verdict::Stop
             }
             _ if barren >= BARREN_MAX => Verdict::StandAside,
             _ => {
-                kept.hurried_laps = kept.hurried_laps.max(u8::from(is_exhausted));
+                self.has_cheapened |= is_exhausted;
                 Verdict::Stop
             }
         }
@@ -366,15 +387,12 @@ impl<W: Weight> Course<W> {
 impl Kept {
     /// The switch cost of a job, in hundredths. Without weights the engine chooses none, so that few differences stand.
     fn choose_switch_cost(&mut self, ending: &Ending, sums: &Sums, pairs: Sum) -> u64 {
-        let (measure, old) = (ending.measure, self.switch_cost.cost());
+        let measure = ending.measure;
         if let Some(switch_cost) = measure.filter.and_then(|it| it.switch_cost) {
             return 100 * u64::from(switch_cost);
         }
         let needs_none = ending.needs_no_switch_cost || !measure.is_weighted;
         self.switch_cost.follow_stream(measure, sums.revised > 0 || ending.has_claims, needs_none, pairs);
-        if self.switch_cost.cost() < old {
-            (self.hurried_laps, self.barren) = (HURRIED_LAPS, 0);
-        }
         self.switch_cost.cost() as u64
     }
 
@@ -382,21 +400,10 @@ impl Kept {
     fn follow_load(&mut self, findings: &Findings, limits: &Limits) {
         self.caution = match findings.chains.joint_count {
             _ if findings.sums.unready > 0 => self.caution,
-            _ if findings.is_void() => (self.caution + 2).min(Limits::CAUTION_MAX),
+            _ if findings.is_void() => (self.caution + 3).min(Limits::CAUTION_MAX),
             count if count > limits.all_judged() * 5 / 4 => (self.caution + 1).min(Limits::CAUTION_MAX),
             count if count < limits.all_judged() => self.caution.saturating_sub(1),
             _ => self.caution,
         };
-    }
-
-    /// Ends the lap if a pass with these `sums` was its last.
-    fn follow_laps<W: Weight>(&mut self, market: &mut Market<W>, sums: &Sums, has_judged_all: bool, is_put_off: bool) {
-        if sums.stale == 0 {
-            self.sleepers.turn(market);
-            self.hurried_laps = self.hurried_laps.saturating_sub(1);
-        }
-        if has_judged_all || is_put_off {
-            self.hurried_laps = if is_put_off { HURRIED_LAPS } else { 0 };
-        }
     }
 }

@@ -181,7 +181,7 @@ impl<W: Weight> Pass<W> {
         limits: &Limits,
     ) {
         let chains = &findings.chains;
-        (sleepers.awake, sleepers.crowded) = Default::default();
+        (sleepers.awake, sleepers.crowded, sleepers.sweep) = (Vec::new(), Vec::new(), self.offered.sweep);
         for side in Side::BOTH {
             let pairs = pairs / market.layout.line_len(side.other()) as u64;
             let asleep = chains.links.iter().filter(|it| it.is_withheld[0] && !it.stays_awake);
@@ -200,6 +200,8 @@ impl<W: Weight> Pass<W> {
                 sleepers.wake(market, load, PROBED[0] | PROBED[1], limits);
             } else if market.has_claim(load) {
                 sleepers.wake(market, load, 0, limits);
+            } else if link.is_put_off && market.mate(load).is_none() {
+                market.sides[Side::Left].queues.changed.set(load);
             }
         }
         if market.sides[Side::Left].queues.standing.iter().any(|marks| marks.count() > 0) {

@@ -23,15 +23,21 @@ use crate::word::packed;
 pub const CURRENT: usize = 0;
 pub const STALE: usize = 1;
 /// A set has so many bits for each pair of its line, if there is room.
-const BITS_PER_PAIR: u64 = 8;
+const BITS_PER_PAIR: u64 = 16;
 
 packed! {
     /// A load whose differences the next pass judges, and the flags that they have if they stay as they are.
     Awake { left: u64, flags: u8 }
 }
 
+packed! {
+    /// A walk through a cell's sleepers that has each judged again, as some may pay. It goes to the last slot so many times.
+    Sweep { from: Slot, laps: u8 }
+}
+
 #[derive(Default)]
 pub struct Sleepers {
+    pub sweep: Sweep,
     /// For each lap and side.
     sets: [[Vec<u64>; 2]; 2],
     /// In order.
@@ -63,6 +69,11 @@ impl Sleepers {
         }
         let (word, bits) = bits_of(id, set.len());
         set[word] |= bits;
+    }
+
+    /// Has all sleepers judged once more.
+    pub fn sweep_again(&mut self) {
+        self.sweep.laps = 1 + u8::from(self.sweep.from > 0);
     }
 
     /// Begins the next lap, once no cell has a stale load.
@@ -113,13 +124,14 @@ impl Sleepers {
 
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
         self.sets.iter().flatten().try_for_each(|set| saver.list(set))?;
+        saver.record(self.sweep)?;
         saver.list(&self.awake)?;
         saver.list(&self.crowded)
     }
 
     pub fn load(loader: &mut Loader) -> io::Result<Self> {
         let sets = [[loader.list()?, loader.list()?], [loader.list()?, loader.list()?]];
-        Ok(Self { sets, awake: loader.list()?, crowded: loader.list()? })
+        Ok(Self { sets, sweep: loader.record()?, awake: loader.list()?, crowded: loader.list()? })
     }
 }
 

@@ -7,16 +7,16 @@ use super::messages::{
     CLAIMED, CROWDS, Crowd, DIFFERENCES, DOUBTFUL_BIDDERS, DOZING, Difference, FREE_BIDDERS, INERT, Move, PROBED, Pair,
     SEEN, SUMS, Sums, UNDONE,
 };
-use super::sleep::{CURRENT, STALE};
+use super::sleep::{STALE, Sweep};
 use super::updates::{Effects, Homes, Vacancies};
 use crate::auction::{Market, PairChange};
 use crate::layout::Side;
 use crate::lists::push;
 use crate::mail::Outbox;
-use crate::store::Slot;
+use crate::store::{Marks, Slot};
 use crate::weight::Weight;
 
-/// A lap comes to so many sleepers in each pass, beyond one for each load that is judged.
+/// A lap comes to so many sleepers in each pass, and to more if many loads have changed.
 const LAP_PACE_MIN: usize = 4;
 
 /// What a cell has put into a pass.
@@ -26,6 +26,8 @@ pub struct Offered<W> {
     pub loads: Vec<(Move, bool)>,
     /// The changes that only the homes need hear of.
     pub shortcuts: Vec<PairChange<W>>,
+    /// Where the sweep goes on from.
+    pub sweep: Sweep,
 }
 
 /// Why a load is looked at.
@@ -33,8 +35,8 @@ pub struct Offered<W> {
 enum Cause {
     /// It is awake with these flags, or has changed.
     Due(u8),
-    /// The lap has come to it, and it is to be judged again or only named again.
-    Lap { is_judged: bool },
+    /// The lap has come to it, and it is only named again.
+    Lap,
 }
 
 pub struct Survey<'a, 'b, W> {
@@ -48,8 +50,10 @@ pub struct Survey<'a, 'b, W> {
     judged: usize,
     made: usize,
     told: usize,
-    /// The loads that stand and have been looked at, and those of them that are stale.
-    awake: [u32; 2],
+    /// The loads that stand and are judged, those that are judged or named, and those of the latter that are stale.
+    offered_counts: [u32; 3],
+    /// The sleepers that have been found to have no undone pair.
+    harmless: u32,
     /// The loads that are to be back in the queue of changes when the survey ends.
     waiting: Vec<Slot>,
     outbox: &'a mut Outbox<'b>,
@@ -69,8 +73,8 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
     ) -> Self {
         let (vacancies, homes) =
             (Vacancies::new(effects.vacated.as_deref().unwrap_or_default()), Homes::new(market, limits));
-        let (made, awake, waiting, offered) = Default::default();
-        let (is_first_cut, judged, told) = (cut == 0, limits.judged, limits.told);
+        let (made, offered_counts, harmless, waiting, offered) = Default::default();
+        let (is_first_cut, judged, told) = (cut == 0, limits.judged, limits.told_beside(outbox));
         Self {
             market,
             effects,
@@ -81,7 +85,8 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
             judged,
             made,
             told,
-            awake,
+            offered_counts,
+            harmless,
             waiting,
             outbox,
             sums,
@@ -89,11 +94,12 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
         }
     }
 
-    /// Looks at the loads that are awake, then at those that have changed, and then at the lap's next ones.
+    /// Looks at the loads that are awake, at the next ones of the sweep and the lap, and at those that have changed.
     ///
     /// The `bidders` may be in early changes.
-    pub fn run(mut self, kept: &Kept, bidders: &[u64]) -> Offered<W> {
+    pub fn run(mut self, kept: &Kept, is_pressed: bool, bidders: &[u64]) -> Offered<W> {
         self.made = self.limits.made(kept.caution);
+        self.offered.sweep = kept.sleepers.sweep;
         if self.sums.unready == 0 {
             for awake in &kept.sleepers.awake {
                 if let Some(load) =
@@ -103,6 +109,10 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
                     self.look_at(load, Cause::Due(if has_changed { 0 } else { awake.flags }));
                 }
             }
+            if kept.sleepers.sweep.laps > 0 {
+                self.follow_sweep(kept.sleepers.sweep);
+            }
+            self.follow_lap(is_pressed);
             let looked_at = std::mem::take(&mut self.waiting);
             let (mut lap, mut fetched) = (self.market.sides[Side::Left].queues.changed.lap(), Default::default());
             let mut first_unsent = None;
@@ -117,12 +127,14 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
             let changed = &mut self.market.sides[Side::Left].queues.changed;
             looked_at.into_iter().for_each(|load| changed.set(load));
             first_unsent.into_iter().for_each(|load| changed.go_on_from(load));
-            self.follow_lap(kept);
             self.count_crowds(&kept.sleepers.crowded);
         }
         let standing = &self.market.sides[Side::Left].queues.standing;
-        self.sums.sleeping = (standing[CURRENT].count() + standing[STALE].count()) as u32 - self.awake[0];
-        self.sums.stale = standing[STALE].count() as u32 - self.awake[1];
+        let ([judged, named, stale], count) =
+            (self.offered_counts, standing.iter().map(Marks::count).sum::<u64>() as u32);
+        (self.sums.unjudged, self.sums.sleeping) = (count - judged, count - named - self.harmless);
+        (self.sums.stale, self.sums.sweeping) =
+            (standing[STALE].count() as u32 - stale, self.offered.sweep.laps.into());
         let outbox = self.outbox;
         Side::BOTH.into_iter().for_each(|side| outbox.broadcast(side, SUMS, self.sums));
         let (free, doubtful): (Vec<u64>, Vec<u64>) = bidders.iter().partition(|&&it| self.vacancies.has_load(it));
@@ -134,7 +146,9 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
     }
 
     fn offered_loads(&self) -> IdSet {
-        IdSet::new(self.offered.loads.iter().map(|it| it.0.left).collect())
+        let waiting = self.waiting.iter().map(|&load| self.market.sides[Side::Left].ids.id(load));
+        let shortcuts = self.offered.shortcuts.iter().map(|it| it.left);
+        IdSet::new(self.offered.loads.iter().map(|it| it.0.left).chain(waiting).chain(shortcuts).collect())
     }
 
     /// Tells the column what still sleeps at the `crowded` carriers.
@@ -144,12 +158,8 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
         }
         let ([loads, carriers], taken) = (&self.market.sides, self.offered_loads());
         for (right, carrier) in crowded.iter().filter_map(|&right| Some((right, carriers.ids.find(right)?))) {
-            // A made pair that has changed may have gone straight to its homes.
             let is_counted = |&(load, is_made): &(Slot, bool)| {
-                !taken.has(loads.ids.id(load))
-                    && !(is_made
-                        && (loads.queues.changed.has(load)
-                            || self.is_first_cut && self.vacancies.has_load(loads.ids.id(load))))
+                !taken.has(loads.ids.id(load)) && !(is_made && loads.queues.changed.has(load))
             };
             let asleep = self.market.standing_at(Side::Right, carrier).filter(is_counted);
             let surplus = asleep.map(|(_, is_made)| if is_made { -1 } else { 1 }).sum();
@@ -157,29 +167,47 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
         }
     }
 
-    fn follow_lap(&mut self, kept: &Kept) {
-        if self.market.sides[Side::Left].queues.standing[STALE].count() == u64::from(self.awake[1]) {
-            return;
+    /// Has some sleepers judged again, from where the `sweep` has come to. They leave room for what has changed.
+    fn follow_sweep(&mut self, mut sweep: Sweep) {
+        let is_busy = self.market.sides[Side::Left].queues.changed.count() > self.limits.judged as u64 / 2;
+        let (taken, mut count) = (self.offered_loads(), (self.judged / if is_busy { 8 } else { 2 }).max(1));
+        while count > 0 && sweep.laps > 0 {
+            let standing = &self.market.sides[Side::Left].queues.standing;
+            match standing.iter().filter_map(|marks| marks.first_from(sweep.from)).min() {
+                Some(load) if self.is_asleep(load, &taken) => {
+                    self.look_at(load, Cause::Due(0));
+                    (sweep.from, count) = (load + 1, count - 1);
+                }
+                Some(load) => sweep.from = load + 1,
+                None => (sweep, count) = (Sweep { from: 0, laps: sweep.laps - 1 }, 0),
+            }
         }
-        let taken = self.offered_loads();
-        // Those that are judged again leave room for what their chains will wake.
-        let is_judged = kept.hurried_laps > 0;
-        let mut count = match is_judged {
-            true => self.judged.saturating_sub(self.limits.judged / 2).max(1),
-            false => self.offered.loads.len() / 2 + LAP_PACE_MIN,
-        };
-        let mut lap = self.market.sides[Side::Left].queues.standing[STALE].lap();
+        self.offered.sweep = sweep;
+    }
+
+    fn is_asleep(&self, load: Slot, taken: &IdSet) -> bool {
+        let loads = &self.market.sides[Side::Left];
+        !(loads.queues.changed.has(load) || self.market.is_ready(load) || taken.has(loads.ids.id(load)))
+    }
+
+    /// Names some stale sleepers again. If the sets may be blocking many pairs for nothing, the lap `is_pressed`.
+    fn follow_lap(&mut self, is_pressed: bool) {
+        let (queues, taken) = (&self.market.sides[Side::Left].queues, self.offered_loads());
+        let pace = LAP_PACE_MIN + (self.offered.loads.len() + queues.changed.count() as usize) / 8;
+        let mut count = if is_pressed { self.told / 2 } else { pace.min(self.told / 4) };
+        let mut lap = queues.standing[STALE].lap();
         while count > 0
-            && self.told > 1
             && let Some(load) = self.market.sides[Side::Left].queues.standing[STALE].next(&mut lap)
         {
-            let loads = &self.market.sides[Side::Left];
-            if !loads.queues.changed.has(load) && !self.market.is_ready(load) && !taken.has(loads.ids.id(load)) {
-                self.look_at(load, Cause::Lap { is_judged });
+            if self.market.mate(load).is_none() && self.is_asleep(load, &taken) {
+                // It is in nobody's way.
+                self.market.set_standing(load, true);
+                self.harmless += 1;
+            } else if self.is_asleep(load, &taken) {
+                self.look_at(load, Cause::Lap);
                 count -= 1;
             }
         }
-        self.waiting.drain(..).for_each(|load| self.market.sides[Side::Left].queues.changed.set(load));
     }
 
     /// Takes a load out of the queue of changes, and puts it into the pass or among those `waiting`. Returns whether it is done with.
@@ -190,6 +218,10 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
         let is_done = self.offer(load, cause, has_changed);
         if !is_done {
             self.waiting.push(load);
+        }
+        // Each pass now hears of its undone pair, or knows that it has not.
+        if !is_done || self.market.is_ready(load) {
+            self.market.set_standing(load, false);
         }
         is_done
     }
@@ -235,10 +267,9 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
         let [undone_count, made_count] = [undone, made].map(|it| usize::from(it.exists()));
         let fits = self.judged >= undone_count && self.made >= made_count && self.told >= undone_count + made_count;
         let flags = match cause {
-            Cause::Lap { is_judged: false } => INERT | DOZING,
+            Cause::Lap => INERT | DOZING,
             _ if is_pinned => INERT,
             Cause::Due(flags) if fits => flags,
-            Cause::Lap { .. } if fits => 0,
             _ if undone.exists() && !is_claimed && !has_lost_place => INERT | DOZING,
             _ => INERT,
         };
@@ -275,11 +306,14 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
             self.sums.owed += u32::from(is_claimed);
             return false;
         } else {
-            self.sums.put_off += u32::from(cause != Cause::Lap { is_judged: false });
+            if cause != Cause::Lap {
+                // Other cells are likely to put pairs off too, which will block the made ones here.
+                (self.sums.put_off, self.made) = (self.sums.put_off + 1, self.made.min(self.limits.judged / 4));
+            }
         }
         let standing = &self.market.sides[Side::Left].queues.standing;
-        self.awake[0] += u32::from(is_judged && self.market.stands(load));
-        self.awake[1] += u32::from(standing[STALE].has(load));
+        let is_counted = [is_judged && self.market.stands(load), self.market.stands(load), standing[STALE].has(load)];
+        self.offered_counts.iter_mut().zip(is_counted).for_each(|(count, it)| *count += u32::from(it));
         push(&mut self.offered.loads, (Move::of(undone, made), has_changed));
         true
     }
