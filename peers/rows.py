@@ -6,7 +6,8 @@
     peers/rows.py                                          # lists the rows and their commands
 
 ROUNDHOUSE names the program, which is target/release/roundhouse by default. To measure an older version under
-today's benchmark, name its program in NODES_FROM. A wrong answer fails the row, and the script then exits with 1.
+today's benchmark, name its program in NODES_FROM. Those nodes also take `--filter`.
+A wrong answer fails the row, and the script then exits with 1.
 """
 
 import json
@@ -27,6 +28,7 @@ Report = dict[str, Any]
 
 PROGRAM = os.environ.get("ROUNDHOUSE", str(Path(__file__).parent.parent / "target/release/roundhouse"))
 FULL_SIZE = "--edges 50M --nodes 128 --memory 64MiB --rate 500k --duration 25s --settle 15s --quality-samples 1"
+CLUSTER_FLAGS = ("--nodes", "--memory", "--round-delay", "--filter")
 DELAY = "--round-delay 150ms"
 FLAT_OUT = "--memory 8GiB --nice 19 --duration 4s --lead 10s --settle 3s --quality-samples 0"
 CITY = "--edges 250k --nodes 3 --memory 1GiB --rate 50k --duration 10s --settle 5s --quality-samples 3"
@@ -100,7 +102,7 @@ def cluster_for(flags: Flags) -> Iterator[Flags]:
     if not program:
         yield flags
         return
-    of_cluster: Flags = {flag: flags[flag] for flag in ("--nodes", "--memory", "--round-delay") if flag in flags}
+    of_cluster: Flags = {flag: flags[flag] for flag in CLUSTER_FLAGS if flag in flags}
     others = {flag: values for flag, values in flags.items() if flag not in of_cluster}
     with tempfile.TemporaryDirectory() as folder:
         try:

@@ -33,6 +33,11 @@ impl<W: Weight> State<W> {
             self.filter = Some(Box::default());
             self.market.sides[Side::Left].keep_standing();
         }
+        // Without a pair to undo, the auction may publish what it likes. That is so in every import.
+        if self.carried.pairs.count == 0 {
+            self.filter.iter_mut().for_each(|kept| kept.hand_back(&mut self.market));
+            return None;
+        }
         let is_revised = self.applied.revisions() > 0;
         Some(Course::new(
             &mut self.market,
@@ -114,7 +119,7 @@ impl<W: Weight> Progress<W> {
         let (Some(course), Some(kept), market) = (&mut self.course, &mut state.filter, &mut state.market) else {
             return;
         };
-        // A small graph's exact solution keeps P10 by itself, and pairs from another grid stay as they are.
+        // A small graph's exact solution keeps P10 by itself.
         if self.stands_aside || self.job.has_solution {
             course.pause(market, outbox);
             course.hand_back(market, kept);
@@ -140,7 +145,13 @@ impl<W: Weight> Progress<W> {
     pub(super) fn describe_filtered(&self, state: &State<W>, outcome: &mut Outcome) {
         if state.filter.is_some() && Exactness::decode(&outcome.summary).is_none() {
             let summary = Summary::decode(&outcome.summary).expect("the job has just made it");
-            let switch_cost_hundredths = self.course.as_ref().map_or(0, Course::switch_cost_hundredths);
+            let own = state
+                .measure
+                .filter
+                .and_then(|it| it.switch_cost)
+                .filter(|_| !self.stands_aside && !self.job.has_solution);
+            let switch_cost_hundredths =
+                self.course.as_ref().map_or(100 * u64::from(own.unwrap_or(0)), Course::switch_cost_hundredths);
             let is_exact = switch_cost_hundredths == 0 && summary.weight == summary.upper_bound;
             outcome.summary = Exactness { switch_cost_hundredths, is_exact }.encode_after(&summary);
         }

@@ -76,6 +76,11 @@ pub struct Kept {
 }
 
 impl Kept {
+    /// Leaves all differences to the auction, as every cell must in the same step.
+    pub fn hand_back<W: Weight>(&mut self, market: &mut Market<W>) {
+        self.sleepers.wake_all(market);
+    }
+
     pub fn save(&self, out: &mut dyn Write) -> io::Result<()> {
         let mut saver = Saver::new(out, FORMAT)?;
         saver.record(self.switch_cost)?;
@@ -261,7 +266,7 @@ impl<W: Weight> Course<W> {
     pub fn hand_back(&mut self, market: &mut Market<W>, kept: &mut Kept) {
         self.give_up(market);
         market.end_rush();
-        kept.sleepers.wake_all(market);
+        kept.hand_back(market);
         (self.is_draining, self.rush.clearances) = Default::default();
     }
 
