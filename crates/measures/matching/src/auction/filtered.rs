@@ -18,10 +18,8 @@ use crate::weight::Weight;
 use crate::{Batching, Exactness, Matching, Summary};
 
 fn limits<W: Weight>(measure: &Matching, carried: &Carried, inserted: u64) -> Limits {
-    Limits::new::<W>(
-        &measure.layout,
-        Quotas::beside_filter(&measure.layout, measure.budget.working_bytes(carried.items, inserted)),
-    )
+    let quotas = Quotas::beside_filter(&measure.layout, measure.budget.working_bytes(carried.items, inserted));
+    Limits::new::<W>(&measure.layout, quotas, carried.pairs.count)
 }
 
 impl<W: Weight> State<W> {

@@ -42,9 +42,9 @@ impl Quotas {
         }
     }
 
-    /// The same beside a filter, whose lists take an eighth of the memory while the auction trades.
+    /// The same beside a filter, whose lists take a sixth of the memory while the auction trades.
     pub fn beside_filter(layout: &Layout, working_bytes: u64) -> Self {
-        Self { working_bytes: working_bytes as usize, ..Self::new(layout, working_bytes - working_bytes / 8) }
+        Self { working_bytes: working_bytes as usize, ..Self::new(layout, working_bytes - working_bytes / 6) }
     }
 
     /// The same, with the calls and the bids cut as the `coins` of the row and the column say.

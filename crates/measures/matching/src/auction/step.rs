@@ -106,7 +106,9 @@ impl<W: Weight> Progress<W> {
         totals.counts.ungathered += u64::from(fill.is_partial);
         let mut order = Some(if step == 0 { self.job.first_order(&state.carried) } else { Order::None });
         let is_filtered = self.course.is_some();
-        self.course.iter_mut().for_each(|course| course.hear(&mut state.market, &inbox, view));
+        if let (Some(course), Some(kept)) = (&mut self.course, &mut state.filter) {
+            course.hear((&mut state.market, kept), &inbox, view);
+        }
         if step == 2 {
             self.verdicts = Verdicts::of(&inbox, &state.market, &mut state.claims);
             self.job.has_grants = self.verdicts.has_grants();
@@ -190,7 +192,7 @@ impl<W: Weight> Progress<W> {
             haste: self.job.haste,
             heat: state.carried.heat.doublings(),
             refinement,
-            switch_cost: if self.job.haste == 0 { state.measure.switch_cost } else { 0 },
+            switch_cost: if self.job.haste == 0 { if self.course.is_some() { (state.measure.switch_cost as u64 * *crate::filter::KNOB2 as u64 / 100) as u32 } else { state.measure.switch_cost } } else { 0 },
             is_patient: state.measure.batching == Batching::Stream && !state.carried.is_quiet() && self.job.haste == 0,
             is_quiet: state.carried.is_quiet(),
             is_searching: state.carried.is_searching(),

@@ -190,7 +190,7 @@ impl Chains {
             }
             let last = self.links[last];
             let lingers = |coin: Coin| {
-                last.is_withheld[0] && { last.load.weights }[1] == 0 && coin.below(last.load.left, LINGERING_PASSES) > 0
+                last.is_withheld[0] && { last.load.weights }[1] == 0 && coin.below(last.load.left, *crate::filter::KNOB1) > 0
             };
             let rank = match any & BLOCKED != 0 || !(is_whole || is_ring || all & SEEN != 0) {
                 true if any & CLAIMED != 0 => 0,

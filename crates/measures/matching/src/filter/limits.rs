@@ -13,6 +13,9 @@ const BYTES_PER_JUDGED: usize = 300;
 const JUDGED_MIN: usize = 8;
 /// The four sets of sleeping vertices have this part of the working memory each, at most.
 const SET_SHARE: usize = 48;
+/// Otherwise a set has so many bits for each pair of its line.
+const BITS_PER_PAIR: usize = 16;
+const SET_WORDS_MIN: usize = 64;
 
 #[derive(Clone, Copy)]
 pub struct Limits {
@@ -20,23 +23,30 @@ pub struct Limits {
     pub judged: usize,
     /// The differences that a cell tells its lines.
     pub told: usize,
+    /// The sleepers that it names to them.
+    pub named: usize,
     /// The changes that a cell tells one home of each line.
     pub at_home: [usize; 2],
-    /// The words of one set of sleeping vertices.
-    pub set_words: usize,
+    /// The words of one set of sleeping vertices, on each side.
+    pub set_words: [usize; 2],
     quotas: Quotas,
     lens: [usize; 2],
 }
 
 impl Limits {
-    pub fn new<W: Weight>(layout: &Layout, quotas: Quotas) -> Self {
-        let told = Side::BOTH.map(|side| quotas.share(side, 50)).into_iter().min().unwrap_or(0) / Difference::BYTES;
+    /// Those of a graph that has about so many `pairs`.
+    pub fn new<W: Weight>(layout: &Layout, quotas: Quotas, pairs: u64) -> Self {
+        let told = Side::BOTH.map(|side| quotas.share(side, 40)).into_iter().min().unwrap_or(0) / Difference::BYTES;
         let judged = (quotas.working_bytes / BYTES_PER_JUDGED / layout.grid.cell_count()).min(told / 2).max(JUDGED_MIN);
         Self {
             judged,
             told: told.max(2 * judged),
+            named: (told * 3 / 2).max(4 * judged),
             at_home: Side::BOTH.map(|side| (quotas.share(side, 40) / PairChange::<W>::BYTES).max(2)),
-            set_words: quotas.working_bytes / SET_SHARE / 8,
+            set_words: Side::BOTH.map(|side| {
+ let wanted = pairs as usize * BITS_PER_PAIR / 64 / layout.line_len(side.other());
+ wanted.max(SET_WORDS_MIN).min(quotas.working_bytes / SET_SHARE / 8)
+}),
             quotas,
             lens: Side::BOTH.map(|side| layout.line_len(side)),
         }

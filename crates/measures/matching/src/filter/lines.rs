@@ -2,9 +2,9 @@
 
 use super::index::{IdSet, Index};
 use super::messages::{
-    BLOCKED, CROWDS, DIFFERENCES, DOZING, Difference, Handover, INERT, Move, PROBED, SUMS, Sums, UNDONE,
+    BLOCKED, CROWDS, DIFFERENCES, DOZING, Difference, Handover, INERT, Move, PROBED, SLEEPING, SUMS, Sums, UNDONE,
 };
-use super::sleep::Sleepers;
+use super::sleep::{Sleepers, hash_of};
 use crate::layout::Side;
 use crate::lists::{collect, push};
 use crate::mail::Inbox;
@@ -18,19 +18,40 @@ pub struct Line<'a> {
     undone: Vec<Difference>,
     /// By the end on this side.
     index: Index,
+    doubts: Doubts,
+}
+
+/// What a line knows of the undone pairs that it has not heard of one by one.
+struct Doubts {
+    side: Side,
+    is_blind: bool,
+    /// Whether there are sleepers beyond those that have just been named.
+    has_sleepers: bool,
+    /// The hashes of the vertices that have just been named so.
+    dozing: IdSet,
+    sleeping: IdSet,
+}
+
+impl Doubts {
+    fn spare(&self, id: u64, is_probed: bool, sleepers: &Sleepers) -> bool {
+        let hash = hash_of(id);
+        let may_sleep = || match self.has_sleepers {
+            true => sleepers.may_hold(self.side, hash),
+            false => self.sleeping.has(hash.into()),
+        };
+        !self.is_blind && !self.dozing.has(hash.into()) && (is_probed || !may_sleep())
+    }
 }
 
 /// Which vertices of a line had no undone pair in a cut.
 pub struct Clearance {
-    side: Side,
-    /// Unless the line has not heard of all that are awake.
-    undone: Option<IdSet>,
-    has_sleepers: bool,
+    undone: IdSet,
+    doubts: Doubts,
 }
 
 impl Clearance {
     pub fn is_clear(&self, id: u64, sleepers: &Sleepers) -> bool {
-        self.undone.as_ref().is_some_and(|it| !it.has(id)) && !(self.has_sleepers && sleepers.may_hold(self.side, id))
+        !self.undone.has(id) && self.doubts.spare(id, false, sleepers)
     }
 }
 
@@ -39,7 +60,9 @@ impl<'a> Line<'a> {
         let undone = collect(|| inbox.read(side, DIFFERENCES).filter(|it| it.is(UNDONE)));
         let (sums, index) =
             (inbox.read(side, SUMS).fold(Sums::default(), Sums::plus), Index::of(&undone, |it| it.pair.ends()[side]));
-        Self { side, inbox, sleepers, sums, undone, index }
+        let [dozing, sleeping] = [DOZING, SLEEPING].map(|topic| IdSet::new(collect(|| inbox.read(side, topic).map(u64::from))));
+        let doubts = Doubts { side, is_blind: sums.blind > 0, has_sleepers: sums.sleeping > 0, dozing, sleeping };
+        Self { side, inbox, sleepers, sums, undone, index, doubts }
     }
 
     fn undone_at(&self, id: u64) -> Option<usize> {
@@ -53,7 +76,7 @@ impl<'a> Line<'a> {
 
     /// Whether the line has heard of all undone pairs of a vertex.
     fn knows_all(&self, id: u64, is_probed: bool) -> bool {
-        self.sums.blind == 0 && (is_probed || self.sums.sleeping == 0 || !self.sleepers.may_hold(self.side, id))
+        self.doubts.spare(id, is_probed, self.sleepers)
     }
 
     /// Whether a vertex surely has no undone pair.
@@ -61,20 +84,11 @@ impl<'a> Line<'a> {
         self.undone_at(id).is_none() && self.knows_all(id, false)
     }
 
-    /// The same knowledge, for use after this step.
+    /// The same knowledge, for use after this step. Pairs that have lost their places go only if the pass is published.
     pub fn into_clearance(self) -> Clearance {
-        let Sums { blind, owed, evicted, sleeping, .. } = self.sums;
         let undone = IdSet::from_parts(self.undone.iter().map(|it| it.pair.ends()[self.side]).collect(), self.index);
-        Clearance {
-            side: self.side,
-            undone: (blind + owed + evicted == 0).then_some(undone),
-            has_sleepers: sleeping > 0,
-        }
-    }
-
-    /// The ends of the undone pairs that fall asleep unjudged.
-    pub fn dozing(&self) -> Vec<u64> {
-        collect(|| self.undone.iter().filter(|it| it.is(DOZING)).map(|it| it.pair.ends()[self.side]))
+        let is_blind = self.doubts.is_blind || self.sums.owed + self.sums.evicted > 0;
+        Clearance { undone, doubts: Doubts { is_blind, ..self.doubts } }
     }
 
     /// Visits a row's moves. A made pair whose load is free needs none.

@@ -27,6 +27,9 @@ pub const DOUBTFUL_BIDDERS: Topic<u64> = Topic::new(28);
 /// From a column to the row: such a bidder has won a spare place.
 pub const DOUBTFUL_WINS: Topic<Pair> = Topic::new(29);
 
+/// To a line, by its hash: this vertex has an undone pair that falls asleep unjudged, or one that sleeps and is named for a new lap.
+pub const DOZING: Topic<u32> = Topic::new(17);
+pub const SLEEPING: Topic<u32> = Topic::new(18);
 /// To the column: more sleeps at this carrier than a probe wakes.
 pub const CROWDS: Topic<Crowd> = Topic::new(19);
 
@@ -67,8 +70,6 @@ packed! {
 pub const UNDONE: u8 = 1;
 /// It stays as it is in this pass, and is sent only because it may be in the way.
 pub const INERT: u8 = 2;
-/// It is inert, and sleeps after this pass.
-pub const DOZING: u8 = 4;
 /// It was judged in the last pass, and all that touched its chain has been woken since.
 pub const SEEN: u8 = 8;
 /// Nothing sleeps at that end of a made pair.

@@ -194,7 +194,8 @@ impl<W: Weight> Course<W> {
     }
 
     /// Hears what every exchange may bring.
-    pub fn hear(&mut self, market: &mut Market<W>, inbox: &Inbox, view: &mut dyn View) {
+    pub fn hear(&mut self, (market, kept): (&mut Market<W>, &mut Kept), inbox: &Inbox, view: &mut dyn View) {
+        kept.sleepers.hear(&self.limits, inbox);
         self.effects.hear(market, &self.limits, inbox, view);
     }
 
@@ -215,7 +216,7 @@ impl<W: Weight> Course<W> {
         let limits = self.limits;
         self.rush.clearances.take_if(|_| !may_rush || has_broken);
         let has_broken =
-            !self.rush.send(market, &kept.sleepers, &mut self.effects.broken, &limits, outbox) || has_broken;
+            !self.rush.send(market, &kept.sleepers, &mut self.effects, &limits, outbox) || has_broken;
         let overbooked = std::mem::take(&mut self.overbooked);
         overbooked.iter().for_each(|&right| outbox.broadcast(Side::Right, SHRUNK, right));
         self.effects.tell_held(market, outbox);
@@ -349,7 +350,7 @@ impl<W: Weight> Course<W> {
         } else {
             pass.publish(market, &findings, inbox, view);
             let freed = std::mem::take(&mut self.effects.freed);
-            pass.settle(market, &mut kept.sleepers, &findings, freed, after.count.max(ending.pairs.count), &limits);
+            pass.settle(market, &mut kept.sleepers, &findings, freed, &limits);
             if sums.stale == 0 {
                 kept.sleepers.turn(market);
             }
@@ -412,3 +413,5 @@ impl Kept {
         };
     }
 }
+pub static KNOB1: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("K1").map_or(4, |it| it.parse().unwrap())); // TRACE
+pub static KNOB2: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("K2").map_or(100, |it| it.parse().unwrap())); // TRACE

@@ -7,10 +7,10 @@ use super::index::{IdSet, Index};
 use super::limits::Limits;
 use super::lines::{Clearance, Line};
 use super::messages::{
-    DIFFERENCES, DOUBTFUL_BIDDERS, DOUBTFUL_WINS, DOZING, Difference, FREE_BIDDERS, HANDOVERS, HELD, INERT, MOVES,
+    DIFFERENCES, DOUBTFUL_BIDDERS, DOUBTFUL_WINS, Difference, FREE_BIDDERS, HANDOVERS, HELD, INERT, MOVES,
     PROBED, Pair, SEEN, SUMS, Sums, UNDONE, shortcuts,
 };
-use super::sleep::Sleepers;
+use super::sleep::{Sleepers, hash_of};
 use super::survey::Offered;
 use crate::auction::{Market, PairChange, Request};
 use crate::layout::Side;
@@ -25,8 +25,6 @@ pub struct Pass<W> {
     offered: Offered<W>,
     /// The differences to be judged whose home this is, on each side.
     at_home: [Vec<Difference>; 2],
-    /// The ends of the lines' undone pairs that fall asleep unjudged.
-    dozing: [Vec<u64>; 2],
 }
 
 /// What all cells know when a pass ends.
@@ -45,7 +43,7 @@ impl<W: Weight> Market<W> {
 
 impl<W: Weight> Pass<W> {
     pub fn new(cut: u32, offered: Offered<W>) -> Self {
-        Self { cut, offered, at_home: Default::default(), dozing: Default::default() }
+        Self { cut, offered, at_home: Default::default() }
     }
 
     /// Hears both lines, and tells each what the other has that touches an undone pair. The column has made these `early` changes.
@@ -82,7 +80,6 @@ impl<W: Weight> Pass<W> {
             }
             sums.overflows += u32::from(overflows);
             outbox.broadcast(side.other(), SUMS, sums);
-            self.dozing[side] = line.dozing();
             let is_home =
                 |it: &Difference| market.layout.home_position(side, it.pair.ends()[side]) == market.here[side];
             let at_home = inbox.read(side, DIFFERENCES).filter(|it| !it.is(INERT) && is_home(it));
@@ -152,9 +149,9 @@ impl<W: Weight> Pass<W> {
         for &(own, _) in &self.offered.loads {
             // A load that has lost its last edge has no record, and then no pair in either matching.
             let Some(load) = market.sides[Side::Left].ids.find(own.left) else { continue };
-            let mut stands = own.flags[0] & DOZING != 0;
+            let mut stands = false;
             let is_withheld = chains.link(own.left).map_or([false; 2], |link| link.is_withheld);
-            for half in [0, 1].into_iter().filter(|_| own.flags[0] & DOZING == 0) {
+            for half in [0, 1] {
                 let pair = own.difference(half).pair;
                 if pair.exists() && is_withheld[half] {
                     stands = true;
@@ -169,28 +166,24 @@ impl<W: Weight> Pass<W> {
     }
 
     /// Lets the withheld differences sleep or keeps them awake, and wakes what may be in their way or has been `freed`.
-    ///
-    /// Readers have so many `pairs`.
     pub fn settle(
         self,
         market: &mut Market<W>,
         sleepers: &mut Sleepers,
         findings: &Findings,
         mut freed: [Vec<u64>; 2],
-        pairs: u64,
         limits: &Limits,
     ) {
         let chains = &findings.chains;
         (sleepers.awake, sleepers.crowded, sleepers.sweep) = (Vec::new(), Vec::new(), self.offered.sweep);
         for side in Side::BOTH {
-            let pairs = pairs / market.layout.line_len(side.other()) as u64;
             let asleep = chains.links.iter().filter(|it| it.is_withheld[0] && !it.stays_awake);
             let ends =
                 asleep.map(|it| it.load.difference(0).pair.ends()[side]).filter(|&id| market.is_in_line(side, id));
-            ends.chain(self.dozing[side].iter().copied()).for_each(|id| sleepers.hold(side, id, pairs, limits));
+            ends.for_each(|id| sleepers.hold(side, hash_of(id), limits));
         }
         let mut judged = Vec::new();
-        for &(own, _) in self.offered.loads.iter().filter(|it| it.0.flags[0] & DOZING == 0) {
+        for &(own, _) in &self.offered.loads {
             let Some(link) = chains.link(own.left) else { continue };
             let Some(load) = market.sides[Side::Left].ids.find(own.left).filter(|&it| market.stands(it)) else {
                 continue;

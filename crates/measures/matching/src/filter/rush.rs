@@ -5,14 +5,14 @@
 
 use super::limits::Limits;
 use super::lines::Clearance;
-use super::messages::broken;
+use super::messages::{Pair, broken};
 use super::sleep::Sleepers;
-use super::updates::Homes;
+use super::updates::{Effects, Homes};
 use crate::auction::{Market, PairChange};
 use crate::layout::Side;
 use crate::lists::push;
 use crate::mail::Outbox;
-use crate::store::{Slot, Sum};
+use crate::store::Slot;
 use crate::weight::Weight;
 
 const READY: usize = 0;
@@ -51,30 +51,33 @@ impl<W: Weight> Market<W> {
 }
 
 impl<W: Weight> Rush<W> {
-    /// Takes back the pairs that have gone, and rushes as many as two exchanges can tell. Adds both to `sum`.
+    /// Takes back the pairs that have gone, ends those that have lost their places, and rushes as many as two exchanges can tell.
     ///
-    /// Returns whether there are no more to take back.
+    /// Returns whether there are no more to take back or to end.
     pub fn send(
         &mut self,
         market: &mut Market<W>,
         sleepers: &Sleepers,
-        sum: &mut Sum,
+        effects: &mut Effects,
         limits: &Limits,
         outbox: &mut Outbox,
     ) -> bool {
-        let clearances = self.clearances.take();
-        if market.sides[Side::Left].queues.rushed.is_empty() {
+        let (clearances, sum) = (self.clearances.take(), &mut effects.broken);
+        let may_evict = clearances.is_some() && !effects.shrunk.is_empty();
+        if may_evict {
+            market.sides[Side::Left].keep_rushed();
+        } else if market.sides[Side::Left].queues.rushed.is_empty() {
             return true;
         }
         let ([mut now, mut next], mut is_all, mut from) = ([(); 2].map(|()| Homes::new(market, limits)), true, 0);
         while let Some(load) = market.sides[Side::Left].queues.changed.first_from(from) {
             from = load + 1;
-            if market.sides[Side::Left].queues.rushed[RUSHED].has(load)
-                && market.published(load) != market.current(load)
-            {
+            let is_rushed = market.sides[Side::Left].queues.rushed[RUSHED].has(load);
+            let has_shrunk = |pair: Pair| pair.exists() && effects.shrunk.binary_search(&{ pair.right }).is_ok();
+            let may_go = is_rushed || (may_evict && has_shrunk(market.shown_pair(load)) && !market.is_mate_in_use(load));
+            if may_go && market.published(load) != market.current(load) {
                 let pair = market.shown_pair(load);
-                if now.take(market, pair, 1) {
-                    market.tell_homes(broken(), &[pair.change(false)], outbox);
+                if self.tell(market, pair, false, [&mut now, &mut next], outbox) {
                     pair.add_to(sum, false);
                     market.set_published(load, None);
                     market.sides[Side::Left].queues.rushed[RUSHED].clear(load);
@@ -95,11 +98,7 @@ impl<W: Weight> Rush<W> {
                 market.sides[Side::Left].queues.changed.set(load);
                 continue;
             }
-            if now.take(market, pair, 1) {
-                market.tell_homes(broken(), &[pair.change(true)], outbox);
-            } else if next.take(market, pair, 1) {
-                push(&mut self.untold, pair.change(true));
-            } else {
+            if !self.tell(market, pair, true, [&mut now, &mut next], outbox) {
                 market.sides[Side::Left].queues.changed.set(load);
                 refusals += 1;
                 continue;
@@ -111,6 +110,15 @@ impl<W: Weight> Rush<W> {
         }
         market.unready();
         is_all
+    }
+
+    /// Tells the homes of a change in this exchange or the next, if either has room.
+    fn tell(&mut self, market: &Market<W>, pair: Pair, has_begun: bool, [now, next]: [&mut Homes; 2], outbox: &mut Outbox) -> bool {
+        if now.take(market, pair, 1) {
+            market.tell_homes(broken(), &[pair.change(has_begun)], outbox);
+            return true;
+        }
+        next.take(market, pair, 1).then(|| push(&mut self.untold, pair.change(has_begun))).is_some()
     }
 
     /// Tells the homes of the rest.

@@ -11,10 +11,11 @@ use roundhouse_model::mix;
 use roundhouse_rounds::{Loader, Saver};
 
 use super::limits::Limits;
-use super::messages::PROBED;
+use super::messages::{DOZING, PROBED, SLEEPING};
 use crate::auction::Market;
 use crate::layout::Side;
 use crate::lists::push;
+use crate::mail::Inbox;
 use crate::store::Slot;
 use crate::weight::Weight;
 use crate::word::packed;
@@ -22,8 +23,6 @@ use crate::word::packed;
 /// The marks and sets of this lap, and of the last.
 pub const CURRENT: usize = 0;
 pub const STALE: usize = 1;
-/// A set has so many bits for each pair of its line, if there is room.
-const BITS_PER_PAIR: u64 = 16;
 
 packed! {
     /// A load whose differences the next pass judges, and the flags that they have if they stay as they are.
@@ -46,29 +45,43 @@ pub struct Sleepers {
     pub crowded: Vec<u64>,
 }
 
-/// The word of an id in a set of `len` words, and its two bits there.
-fn bits_of(id: u64, len: usize) -> (usize, u64) {
-    let hash = mix(id);
-    ((((hash >> 32) * len as u64) >> 32) as usize, (1 << (hash % 64)) | (1 << (hash / 64 % 64)))
+pub fn hash_of(id: u64) -> u32 {
+    (mix(id) >> 32) as u32
+}
+
+/// The word of a hash in a set of `len` words, and its two bits there.
+fn bits_of(hash: u32, len: usize) -> (usize, u64) {
+    (((u64::from(hash) * len as u64) >> 32) as usize, (1 << (hash % 64)) | (1 << (hash / 64 % 64)))
 }
 
 impl Sleepers {
     /// Whether a vertex of this cell's line may have an undone pair that sleeps.
-    pub fn may_hold(&self, side: Side, id: u64) -> bool {
+    pub fn may_hold(&self, side: Side, hash: u32) -> bool {
         self.sets.iter().map(|lap| &lap[side]).filter(|set| !set.is_empty()).any(|set| {
-            let (word, bits) = bits_of(id, set.len());
+            let (word, bits) = bits_of(hash, set.len());
             set[word] & bits == bits
         })
     }
 
-    /// Notes that it has, as all cells of that line must. That has about so many `pairs`.
-    pub fn hold(&mut self, side: Side, id: u64, pairs: u64, limits: &Limits) {
+    /// Notes that it has, as all cells of that line must.
+    pub fn hold(&mut self, side: Side, hash: u32, limits: &Limits) {
         let set = &mut self.sets[CURRENT][side];
         if set.is_empty() {
-            *set = vec![0; ((pairs * BITS_PER_PAIR / 64) as usize).min(limits.set_words) + 8];
+            *set = vec![0; limits.set_words[side]];
         }
-        let (word, bits) = bits_of(id, set.len());
+        let (word, bits) = bits_of(hash, set.len());
         set[word] |= bits;
+    }
+
+    /// Hears of the lines' sleepers. Any that has just fallen asleep may be at a vertex that was probed.
+    pub fn hear(&mut self, limits: &Limits, inbox: &Inbox) {
+        for side in Side::BOTH {
+            inbox.read(side, DOZING).chain(inbox.read(side, SLEEPING)).for_each(|hash| self.hold(side, hash, limits));
+            if inbox.read(side, DOZING).next().is_some() {
+                self.awake.iter_mut().for_each(|it| it.flags &= !PROBED[side]);
+                self.crowded.retain(|_| side == Side::Left);
+            }
+        }
     }
 
     /// Has all sleepers judged once more.

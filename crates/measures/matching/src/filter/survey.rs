@@ -4,10 +4,10 @@ use super::Kept;
 use super::index::IdSet;
 use super::limits::Limits;
 use super::messages::{
-    CLAIMED, CROWDS, Crowd, DIFFERENCES, DOUBTFUL_BIDDERS, DOZING, Difference, FREE_BIDDERS, INERT, Move, PROBED, Pair,
-    SEEN, SUMS, Sums, UNDONE,
+    CLAIMED, CROWDS, Crowd, DIFFERENCES, DOUBTFUL_BIDDERS, DOZING, Difference, FREE_BIDDERS, INERT, Move, Pair,
+    SEEN, SLEEPING, SUMS, Sums, UNDONE,
 };
-use super::sleep::{STALE, Sweep};
+use super::sleep::{STALE, Sweep, hash_of};
 use super::updates::{Effects, Homes, Vacancies};
 use crate::auction::{Market, PairChange};
 use crate::layout::Side;
@@ -22,21 +22,12 @@ const LAP_PACE_MIN: usize = 4;
 /// What a cell has put into a pass.
 #[derive(Default)]
 pub struct Offered<W> {
-    /// The loads that are judged or doze, and whether each was in the queue of changes. They are out of that meanwhile.
+    /// The loads that are judged, and whether each was in the queue of changes. They are out of that meanwhile.
     pub loads: Vec<(Move, bool)>,
     /// The changes that only the homes need hear of.
     pub shortcuts: Vec<PairChange<W>>,
     /// Where the sweep goes on from.
     pub sweep: Sweep,
-}
-
-/// Why a load is looked at.
-#[derive(Clone, Copy, PartialEq)]
-enum Cause {
-    /// It is awake with these flags, or has changed.
-    Due(u8),
-    /// The lap has come to it, and it is only named again.
-    Lap,
 }
 
 pub struct Survey<'a, 'b, W> {
@@ -50,10 +41,12 @@ pub struct Survey<'a, 'b, W> {
     judged: usize,
     made: usize,
     told: usize,
-    /// The loads that stand and are judged, those that are judged or named, and those of the latter that are stale.
-    offered_counts: [u32; 3],
-    /// The sleepers that have been found to have no undone pair.
-    harmless: u32,
+    /// The loads that stand and are judged, and those of them that are stale.
+    judged_counts: [u32; 2],
+    /// The sleepers that the lap has come to.
+    lap_count: u32,
+    /// The hashes of the ends of undone pairs that doze, and of those that sleep on.
+    names: [Vec<[u32; 2]>; 2],
     /// The loads that are to be back in the queue of changes when the survey ends.
     waiting: Vec<Slot>,
     outbox: &'a mut Outbox<'b>,
@@ -73,7 +66,7 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
     ) -> Self {
         let (vacancies, homes) =
             (Vacancies::new(effects.vacated.as_deref().unwrap_or_default()), Homes::new(market, limits));
-        let (made, offered_counts, harmless, waiting, offered) = Default::default();
+        let (made, judged_counts, lap_count, names, waiting, offered) = Default::default();
         let (is_first_cut, judged, told) = (cut == 0, limits.judged, limits.told_beside(outbox));
         Self {
             market,
@@ -85,8 +78,9 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
             judged,
             made,
             told,
-            offered_counts,
-            harmless,
+            judged_counts,
+            lap_count,
+            names,
             waiting,
             outbox,
             sums,
@@ -106,7 +100,7 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
                     self.market.sides[Side::Left].ids.find(awake.left).filter(|&it| self.market.stands(it))
                 {
                     let has_changed = self.market.sides[Side::Left].queues.changed.has(load);
-                    self.look_at(load, Cause::Due(if has_changed { 0 } else { awake.flags }));
+                    self.look_at(load, if has_changed { 0 } else { awake.flags });
                 }
             }
             if kept.sleepers.sweep.laps > 0 {
@@ -118,7 +112,7 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
             let mut first_unsent = None;
             while let Some(load) = self.market.sides[Side::Left].queues.changed.next(&mut lap) {
                 self.market.fetch_changed(load, &mut fetched);
-                if !self.look_at(load, Cause::Due(0)) {
+                if !self.look_at(load, 0) {
                     first_unsent.get_or_insert(load);
                 }
                 // It stays in the queue, and this lap does not come to it again.
@@ -130,12 +124,17 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
             self.count_crowds(&kept.sleepers.crowded);
         }
         let standing = &self.market.sides[Side::Left].queues.standing;
-        let ([judged, named, stale], count) =
-            (self.offered_counts, standing.iter().map(Marks::count).sum::<u64>() as u32);
-        (self.sums.unjudged, self.sums.sleeping) = (count - judged, count - named - self.harmless);
+        let ([judged, stale], count) =
+            (self.judged_counts, standing.iter().map(Marks::count).sum::<u64>() as u32);
+        (self.sums.unjudged, self.sums.sleeping) = (count - judged, (count - judged).saturating_sub(self.lap_count + self.sums.put_off));
         (self.sums.stale, self.sums.sweeping) =
             (standing[STALE].count() as u32 - stale, self.offered.sweep.laps.into());
         let outbox = self.outbox;
+        for side in Side::BOTH {
+            for (topic, names) in [DOZING, SLEEPING].into_iter().zip(&self.names) {
+                names.iter().for_each(|hashes| outbox.broadcast(side, topic, hashes[side]));
+            }
+        }
         Side::BOTH.into_iter().for_each(|side| outbox.broadcast(side, SUMS, self.sums));
         let (free, doubtful): (Vec<u64>, Vec<u64>) = bidders.iter().partition(|&&it| self.vacancies.has_load(it));
         free.into_iter().for_each(|left| outbox.broadcast(Side::Right, FREE_BIDDERS, left));
@@ -174,8 +173,9 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
         while count > 0 && sweep.laps > 0 {
             let standing = &self.market.sides[Side::Left].queues.standing;
             match standing.iter().filter_map(|marks| marks.first_from(sweep.from)).min() {
+                Some(_) if self.sums.put_off > 0 => break,
                 Some(load) if self.is_asleep(load, &taken) => {
-                    self.look_at(load, Cause::Due(0));
+                    self.look_at(load, 0);
                     (sweep.from, count) = (load + 1, count - 1);
                 }
                 Some(load) => sweep.from = load + 1,
@@ -194,28 +194,25 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
     fn follow_lap(&mut self, is_pressed: bool) {
         let (queues, taken) = (&self.market.sides[Side::Left].queues, self.offered_loads());
         let pace = LAP_PACE_MIN + (self.offered.loads.len() + queues.changed.count() as usize) / 8;
-        let mut count = if is_pressed { self.told / 2 } else { pace.min(self.told / 4) };
+        let mut count = if is_pressed { self.limits.named / 2 } else { pace.min(self.limits.named / 4) };
         let mut lap = queues.standing[STALE].lap();
         while count > 0
             && let Some(load) = self.market.sides[Side::Left].queues.standing[STALE].next(&mut lap)
         {
-            if self.market.mate(load).is_none() && self.is_asleep(load, &taken) {
-                // It is in nobody's way.
+            let undone = self.market.shown_pair(load);
+            if self.is_asleep(load, &taken) && (!undone.exists() || self.name(undone, false)) {
                 self.market.set_standing(load, true);
-                self.harmless += 1;
-            } else if self.is_asleep(load, &taken) {
-                self.look_at(load, Cause::Lap);
-                count -= 1;
+                (self.lap_count, count) = (self.lap_count + 1, count - usize::from(undone.exists()));
             }
         }
     }
 
     /// Takes a load out of the queue of changes, and puts it into the pass or among those `waiting`. Returns whether it is done with.
-    fn look_at(&mut self, load: Slot, cause: Cause) -> bool {
+    fn look_at(&mut self, load: Slot, flags: u8) -> bool {
         let changed = &mut self.market.sides[Side::Left].queues.changed;
         let has_changed = changed.has(load);
         changed.clear(load);
-        let is_done = self.offer(load, cause, has_changed);
+        let is_done = self.offer(load, flags, has_changed);
         if !is_done {
             self.waiting.push(load);
         }
@@ -226,7 +223,7 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
         is_done
     }
 
-    fn offer(&mut self, load: Slot, cause: Cause, has_changed: bool) -> bool {
+    fn offer(&mut self, load: Slot, flags: u8, has_changed: bool) -> bool {
         let market = &*self.market;
         let (old, new) = (market.published(load), market.current(load));
         if market.is_mate_in_use(load) {
@@ -266,18 +263,18 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
         }
         let [undone_count, made_count] = [undone, made].map(|it| usize::from(it.exists()));
         let fits = self.judged >= undone_count && self.made >= made_count && self.told >= undone_count + made_count;
-        let flags = match cause {
-            Cause::Lap => INERT | DOZING,
-            _ if is_pinned => INERT,
-            Cause::Due(flags) if fits => flags,
-            _ if undone.exists() && !is_claimed && !has_lost_place => INERT | DOZING,
-            _ => INERT,
-        };
-        let is_judged = flags & INERT == 0;
-        if !(is_judged || is_pinned || old.is_some() || is_claimed) && flags & DOZING == 0 {
-            self.sums.backlog += 1;
-            self.market.set_ready(load);
-            return true;
+        let is_judged = fits && !is_pinned;
+        if !(is_judged || is_pinned || is_claimed || has_lost_place) {
+            if !undone.exists() {
+                self.sums.backlog += 1;
+                self.market.set_ready(load);
+                return true;
+            } else if self.name(undone, true) {
+                // Other cells are likely to put pairs off too, which will block the made ones here.
+                (self.sums.put_off, self.made) = (self.sums.put_off + 1, self.made.min(self.limits.judged / 4));
+                self.market.set_standing(load, true);
+                return true;
+            }
         }
         let tells_made = made.exists() && (is_judged || is_awaited);
         let Some(told) = self.told.checked_sub(undone_count + usize::from(tells_made)) else {
@@ -287,35 +284,32 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
             return false;
         };
         self.told = told;
-        let undone = Difference { pair: undone, flags: UNDONE | (flags & (INERT | DOZING | SEEN)) };
-        let made = Difference {
-            pair: made,
-            flags: (flags & (INERT | SEEN | PROBED[0] | PROBED[1])) | (CLAIMED * u8::from(is_claimed)),
-        };
+        let flags = if is_judged { flags } else { INERT };
+        let undone = Difference { pair: undone, flags: UNDONE | (flags & (INERT | SEEN)) };
+        let made = Difference { pair: made, flags: flags | (CLAIMED * u8::from(is_claimed)) };
         for (it, is_told) in [(undone, undone.pair.exists()), (made, tells_made)] {
             if is_told {
                 Side::BOTH.into_iter().for_each(|side| self.outbox.broadcast(side, DIFFERENCES, it));
                 is_judged.then(|| self.sums.add(it.pair, !it.is(UNDONE)));
             }
         }
-        if is_judged {
-            (self.judged, self.made) = (self.judged - undone_count, self.made - made_count);
-            self.sums.claimed += u32::from(is_claimed);
-        } else if flags & DOZING == 0 {
+        if !is_judged {
             self.sums.backlog += 1;
             self.sums.owed += u32::from(is_claimed);
             return false;
-        } else {
-            if cause != Cause::Lap {
-                // Other cells are likely to put pairs off too, which will block the made ones here.
-                (self.sums.put_off, self.made) = (self.sums.put_off + 1, self.made.min(self.limits.judged / 4));
-            }
         }
-        let standing = &self.market.sides[Side::Left].queues.standing;
-        let is_counted = [is_judged && self.market.stands(load), self.market.stands(load), standing[STALE].has(load)];
-        self.offered_counts.iter_mut().zip(is_counted).for_each(|(count, it)| *count += u32::from(it));
+        (self.judged, self.made) = (self.judged - undone_count, self.made - made_count);
+        self.sums.claimed += u32::from(is_claimed);
+        let is_counted = [self.market.stands(load), self.market.sides[Side::Left].queues.standing[STALE].has(load)];
+        self.judged_counts.iter_mut().zip(is_counted).for_each(|(count, it)| *count += u32::from(it));
         push(&mut self.offered.loads, (Move::of(undone, made), has_changed));
         true
+    }
+
+    /// Names the ends of an undone pair that sleeps, if there is room.
+    fn name(&mut self, undone: Pair, is_new: bool) -> bool {
+        let has_room = self.names.iter().map(Vec::len).sum::<usize>() < self.limits.named;
+        has_room.then(|| push(&mut self.names[usize::from(!is_new)], undone.ends().map(hash_of))).is_some()
     }
 
     fn take_shortcut(&mut self, pair: Pair, has_begun: bool) {
