@@ -60,7 +60,6 @@ fn a_stream_with_fleets_and_claims_keeps_its_switch_cost_and_mostly_two_exchange
             assert_eq!(switch_cost(&report), 25);
             short_count += u32::from(report.exchanges == 2);
         }
-        eprintln!("Q {seed} {} {short_count}", grid.quality()); // TRACE
         assert!(grid.quality() > 0.95, "seed {seed}: {}", grid.quality());
         assert!(short_count >= 20, "seed {seed}: {short_count}");
     });

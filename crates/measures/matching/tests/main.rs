@@ -4,13 +4,21 @@
 #[path = "../../../testing/sim/tests/cases/mod.rs"]
 mod cases;
 
+/// What serves the graphs of a suite.
+enum Method {
+    Auction,
+    Filter,
+    Blocks,
+}
+
 /// Declares a module in which the named files test one way of batching.
 macro_rules! suite {
-    ($suite:ident, $batching:ident, $has_blocks:literal: $($(#[$attribute:meta])* mod $file:ident;)*) => {
+    ($suite:ident, $batching:ident, $method:ident: $($(#[$attribute:meta])* mod $file:ident;)*) => {
         #[path = "."]
         mod $suite {
             const BATCHING: roundhouse_matching::Batching = roundhouse_matching::Batching::$batching;
-            const HAS_BLOCKS: bool = $has_blocks;
+            const HAS_BLOCKS: bool = matches!(crate::Method::$method, crate::Method::Blocks);
+            const HAS_FILTER: bool = matches!(crate::Method::$method, crate::Method::Filter);
             #[allow(dead_code, reason = "no one suite need use all of it")]
             mod common;
             $($(#[$attribute])* mod $file;)*
@@ -18,7 +26,7 @@ macro_rules! suite {
     };
 }
 
-suite! { manual_auction, Manual, false:
+suite! { manual_auction, Manual, Auction:
     mod promises;
     mod ending;
     mod exact;
@@ -36,7 +44,7 @@ suite! { manual_auction, Manual, false:
     #[cfg(feature = "planted-bugs")] mod bids_planted;
 }
 
-suite! { auction, Stream, false:
+suite! { auction, Stream, Auction:
     mod promises;
     mod ending;
     mod exact;
@@ -56,14 +64,29 @@ suite! { auction, Stream, false:
     #[cfg(feature = "planted-bugs")] mod bids_planted;
 }
 
-suite! { manual_blocks, Manual, true:
+suite! { manual_filtered, Manual, Filter:
+    mod expiry;
+    mod room;
+    mod ticks;
+    mod weight_limit;
+}
+
+suite! { filtered, Stream, Filter:
+    mod promises;
+    mod expiry;
+    mod room;
+    mod ticks;
+    mod weight_limit;
+}
+
+suite! { manual_blocks, Manual, Blocks:
     mod blocks;
     mod expiry;
     mod ticks;
     mod weight_limit;
 }
 
-suite! { stream_blocks, Stream, true:
+suite! { stream_blocks, Stream, Blocks:
     mod blocks;
     mod blocks_found;
     mod expiry;

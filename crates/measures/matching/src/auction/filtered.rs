@@ -3,7 +3,7 @@
 //! Behind it, a job goes on as if the views took every cut, and tells the homes nothing. The filter has the last word on its end.
 
 use roundhouse_model::FormatVersion;
-use roundhouse_rounds::{Moment, Outcome, View};
+use roundhouse_rounds::{Outcome, View};
 
 use super::cell::State;
 use super::job::{Carried, Order, Phase, is_bulk_load};
@@ -53,12 +53,12 @@ impl<W: Weight> Progress<W> {
     pub(super) fn filter_order(
         &mut self,
         state: &mut State<W>,
-        at: Moment,
+        step: u32,
         (order, totals): (Option<Order>, &Totals),
         inbox: &Inbox,
         view: &mut dyn View,
     ) -> Option<Order> {
-        let (State { measure, market, carried, filter, .. }, step, job) = (state, at.round.0, &mut self.job);
+        let (State { measure, market, carried, filter, .. }, job) = (state, &mut self.job);
         let (Some(course), Some(kept)) = (&mut self.course, filter) else { return order };
         // From now on all cells know by how much the job's inserts may add to the working memory.
         course.limits = limits::<W>(measure, carried, job.inserted);
@@ -68,7 +68,6 @@ impl<W: Weight> Progress<W> {
             let has_updates = totals.counts.updates > 0;
             let ending = Ending {
                 measure,
-                coin: measure.job_coin(at.batch),
                 pairs: totals.sums.pairs,
                 grants: if step == 2 { self.verdicts.granted() } else { &[] },
                 bound: job.bound,

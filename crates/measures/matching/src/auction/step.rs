@@ -144,7 +144,7 @@ impl<W: Weight> Progress<W> {
         }
         let (quotas, outbox) = (self.quotas(state), Outbox::new(inbox.peers));
         if step >= 2 {
-            order = self.filter_order(state, at, (order, totals), &inbox, view);
+            order = self.filter_order(state, step, (order, totals), &inbox, view);
         }
         #[cfg(feature = "planted-bugs")]
         let quotas = quotas.scrambled(crate::planted::line_coins(last_rules.coin, state.market.here));
@@ -192,7 +192,7 @@ impl<W: Weight> Progress<W> {
             haste: self.job.haste,
             heat: state.carried.heat.doublings(),
             refinement,
-            switch_cost: if self.job.haste == 0 { if self.course.is_some() { (state.measure.switch_cost as u64 * *crate::filter::KNOB2 as u64 / 100) as u32 } else { state.measure.switch_cost } } else { 0 },
+            switch_cost: if self.job.haste == 0 { state.measure.switch_cost } else { 0 },
             is_patient: state.measure.batching == Batching::Stream && !state.carried.is_quiet() && self.job.haste == 0,
             is_quiet: state.carried.is_quiet(),
             is_searching: state.carried.is_searching(),

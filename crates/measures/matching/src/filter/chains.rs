@@ -4,10 +4,8 @@
 //! the heaviest pairs that fit, where an old one counts the switch cost more. Any connected part of that change could be left
 //! out, so it gains that much. This also publishes the beginning of an unfinished chain, if that pays by itself.
 
-use roundhouse_model::Coin;
-
 use super::index::Index;
-use super::messages::{BLOCKED, CLAIMED, Difference, HANDOVERS, MOVES, Move, SEEN, UNDONE};
+use super::messages::{BLOCKED, CLAIMED, Difference, HANDOVERS, MOVES, Move, Pair, SEEN, UNDONE};
 use crate::layout::Side;
 use crate::mail::Inbox;
 use crate::store::Sum;
@@ -15,8 +13,8 @@ use crate::store::Sum;
 const NONE: u32 = u32::MAX;
 /// What a claim adds to a pair's value. It is beyond any sum of weights.
 const CLAIM_VALUE: i128 = 1 << 100;
-/// A chain whose last load is still searching falls asleep in one pass of so many.
-const LINGERING_PASSES: u64 = 4;
+/// So many links may stay awake for each that is new, although their chains are complete. A touch then costs those no pass.
+const LINGERING_PER_NEW: usize = 2;
 
 /// One load of a chain.
 #[derive(Clone, Copy)]
@@ -138,6 +136,13 @@ impl Chains {
         self.index.find(left, |at| self.links[at].load.left).map(|at| &self.links[at])
     }
 
+    /// Makes an early `win` the made pair of its load, if that is the last of a chain.
+    pub fn extend(&mut self, win: Pair) -> bool {
+        let at = self.index.find(win.left, |at| self.links[at].load.left);
+        let last = at.map(|at| &mut self.links[at].load).filter(|load| !load.difference(1).pair.exists());
+        last.map(|load| *load = Move::of(load.difference(0), Difference { pair: win, flags: 0 })).is_some()
+    }
+
     /// Of a difference that was sent to be judged.
     pub fn withholds(&self, difference: Difference) -> bool {
         self.link(difference.pair.left).is_some_and(|link| link.is_withheld[usize::from(!difference.is(UNDONE))])
@@ -174,9 +179,9 @@ impl Chains {
 
     /// Decides which stay awake, of which there is `room` for so many links. In a pass that `is_whole`, no chain can go on.
     ///
-    /// Claims come first, and then the chains that have begun to grow. With a `lingering` coin, unfinished ones may get the rest.
-    pub fn keep_awake(&mut self, mut room: usize, is_whole: bool, lingering: Option<Coin>) -> Growing {
-        let (mut growing, mut ranked) = (Growing::default(), [const { Vec::new() }; 4]);
+    /// Claims come first, and then the chains that have begun to grow. If others `may_linger`, unfinished ones are next.
+    pub fn keep_awake(&mut self, mut room: usize, is_whole: bool, may_linger: bool) -> Growing {
+        let (mut growing, mut ranked) = (Growing::default(), [const { Vec::new() }; 5]);
         for &(start, is_ring) in &self.starts {
             let (mut any, mut all, mut withheld_count, mut last) = (0, u8::MAX, 0, 0);
             for at in self.walk(start) {
@@ -189,18 +194,20 @@ impl Chains {
                 (withheld_count, last) = (withheld_count + u32::from(link.is_withheld != [false; 2]), at);
             }
             let last = self.links[last];
-            let lingers = |coin: Coin| {
-                last.is_withheld[0] && { last.load.weights }[1] == 0 && coin.below(last.load.left, *crate::filter::KNOB1) > 0
-            };
+            let is_searching = last.is_withheld[0] && { last.load.weights }[1] == 0;
             let rank = match any & BLOCKED != 0 || !(is_whole || is_ring || all & SEEN != 0) {
                 true if any & CLAIMED != 0 => 0,
                 true => 2 - usize::from(any & SEEN != 0),
-                false if lingering.is_some_and(lingers) => 3,
+                false if withheld_count > 0 && may_linger => 4 - usize::from(is_searching),
                 false => continue,
             };
             crate::lists::push(&mut ranked[rank], (start, withheld_count));
         }
         for (rank, chains) in ranked.into_iter().enumerate() {
+            if rank == 3 {
+                let is_new = |it: &&Link| (it.load.flags[0] | it.load.flags[1]) & SEEN == 0;
+                room = room.min(LINGERING_PER_NEW * self.links.iter().filter(is_new).count());
+            }
             for (start, withheld_count) in chains {
                 // What is woken at its ends needs room too.
                 let needed = if withheld_count == 0 { 0 } else { withheld_count as usize + usize::from(rank < 3) };

@@ -44,9 +44,9 @@ impl Limits {
             named: (told * 3 / 2).max(4 * judged),
             at_home: Side::BOTH.map(|side| (quotas.share(side, 40) / PairChange::<W>::BYTES).max(2)),
             set_words: Side::BOTH.map(|side| {
- let wanted = pairs as usize * BITS_PER_PAIR / 64 / layout.line_len(side.other());
- wanted.max(SET_WORDS_MIN).min(quotas.working_bytes / SET_SHARE / 8)
-}),
+                let wanted = pairs as usize * BITS_PER_PAIR / 64 / layout.line_len(side.other());
+                wanted.max(SET_WORDS_MIN).min(quotas.working_bytes / SET_SHARE / 8)
+            }),
             quotas,
             lens: Side::BOTH.map(|side| layout.line_len(side)),
         }

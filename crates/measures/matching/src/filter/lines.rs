@@ -60,7 +60,8 @@ impl<'a> Line<'a> {
         let undone = collect(|| inbox.read(side, DIFFERENCES).filter(|it| it.is(UNDONE)));
         let (sums, index) =
             (inbox.read(side, SUMS).fold(Sums::default(), Sums::plus), Index::of(&undone, |it| it.pair.ends()[side]));
-        let [dozing, sleeping] = [DOZING, SLEEPING].map(|topic| IdSet::new(collect(|| inbox.read(side, topic).map(u64::from))));
+        let [dozing, sleeping] =
+            [DOZING, SLEEPING].map(|topic| IdSet::new(collect(|| inbox.read(side, topic).map(u64::from))));
         let doubts = Doubts { side, is_blind: sums.blind > 0, has_sleepers: sums.sleeping > 0, dozing, sleeping };
         Self { side, inbox, sleepers, sums, undone, index, doubts }
     }

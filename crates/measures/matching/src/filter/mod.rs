@@ -37,7 +37,7 @@ mod updates;
 
 use std::io::{self, Read, Write};
 
-use roundhouse_model::{Coin, FormatVersion};
+use roundhouse_model::FormatVersion;
 use roundhouse_rounds::{Format, Loader, Saver, View};
 
 use crate::auction::{Market, PairChange, Request};
@@ -100,7 +100,6 @@ impl Kept {
 /// What all cells know of the cut at which the auction would end its job.
 pub struct Ending<'a> {
     pub measure: &'a Matching,
-    pub coin: Coin,
     /// The auction's pairs.
     pub pairs: Sum,
     /// The claims that are granted and not yet among those.
@@ -215,8 +214,7 @@ impl<W: Weight> Course<W> {
     ) {
         let limits = self.limits;
         self.rush.clearances.take_if(|_| !may_rush || has_broken);
-        let has_broken =
-            !self.rush.send(market, &kept.sleepers, &mut self.effects, &limits, outbox) || has_broken;
+        let has_broken = !self.rush.send(market, &kept.sleepers, &mut self.effects, &limits, outbox) || has_broken;
         let overbooked = std::mem::take(&mut self.overbooked);
         overbooked.iter().for_each(|&right| outbox.broadcast(Side::Right, SHRUNK, right));
         self.effects.tell_held(market, outbox);
@@ -311,10 +309,10 @@ impl<W: Weight> Course<W> {
                 break (withheld, after);
             }
         };
-        let lingering = ending.has_changed_graph.then_some(ending.coin).filter(|_| !ending.is_still);
+        let may_linger = ending.has_changed_graph && !ending.is_still;
         // A blind line blocks all chains that end in it, until its backlog has fallen asleep.
         let room = limits.all_judged() * 2 / if sums.blind > 0 { 24 } else { 3 };
-        let growing = findings.chains.keep_awake(room, is_whole, lingering);
+        let growing = findings.chains.keep_awake(room, is_whole, may_linger);
         let is_owing = sums.owed > 0 || withheld.has_claim;
         let is_put_off = growing.is_put_off || sums.put_off > 0;
         let has_more = is_void || is_put_off || sums.backlog > 0 || growing.longest > 0;
@@ -413,5 +411,3 @@ impl Kept {
         };
     }
 }
-pub static KNOB1: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("K1").map_or(4, |it| it.parse().unwrap())); // TRACE
-pub static KNOB2: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("K2").map_or(100, |it| it.parse().unwrap())); // TRACE

@@ -7,8 +7,8 @@ use super::index::{IdSet, Index};
 use super::limits::Limits;
 use super::lines::{Clearance, Line};
 use super::messages::{
-    DIFFERENCES, DOUBTFUL_BIDDERS, DOUBTFUL_WINS, Difference, FREE_BIDDERS, HANDOVERS, HELD, INERT, MOVES,
-    PROBED, Pair, SEEN, SUMS, Sums, UNDONE, shortcuts,
+    DIFFERENCES, DOUBTFUL_BIDDERS, DOUBTFUL_WINS, Difference, FREE_BIDDERS, HANDOVERS, HELD, INERT, MOVES, PROBED,
+    Pair, SEEN, SUMS, Sums, UNDONE, shortcuts,
 };
 use super::sleep::{Sleepers, hash_of};
 use super::survey::Offered;
@@ -162,7 +162,13 @@ impl<W: Weight> Pass<W> {
             }
             market.set_standing(load, stands);
         }
-        findings.known.iter().for_each(|&(pair, has_begun)| market.publish_directly(pair.change(has_begun), view));
+        let is_shown =
+            |&&(pair, has_begun): &&(Pair, bool)| !(has_begun && chains.withholds(Difference { pair, flags: 0 }));
+        findings
+            .known
+            .iter()
+            .filter(is_shown)
+            .for_each(|&(pair, has_begun)| market.publish_directly(pair.change(has_begun), view));
     }
 
     /// Lets the withheld differences sleep or keeps them awake, and wakes what may be in their way or has been `freed`.
@@ -248,8 +254,11 @@ impl Findings {
         } else {
             findings.chains = Chains::hear(inbox);
             let doubted = IdSet::new(collect(|| inbox.read(Side::Right, DOUBTFUL_BIDDERS)));
-            let wins = || inbox.read(Side::Left, DOUBTFUL_WINS).filter(|it| !doubted.has(it.left));
-            findings.known = collect(|| wins().map(|pair| (pair, true)));
+            for win in inbox.read(Side::Left, DOUBTFUL_WINS) {
+                if findings.chains.extend(win) || !doubted.has(win.left) {
+                    push(&mut findings.known, (win, true));
+                }
+            }
         }
         findings.grant(grants, inbox);
         findings.known.iter().for_each(|&(pair, has_begun)| findings.sums.add(pair, has_begun));

@@ -74,7 +74,8 @@ impl<W: Weight> Rush<W> {
             from = load + 1;
             let is_rushed = market.sides[Side::Left].queues.rushed[RUSHED].has(load);
             let has_shrunk = |pair: Pair| pair.exists() && effects.shrunk.binary_search(&{ pair.right }).is_ok();
-            let may_go = is_rushed || (may_evict && has_shrunk(market.shown_pair(load)) && !market.is_mate_in_use(load));
+            let may_go =
+                is_rushed || (may_evict && has_shrunk(market.shown_pair(load)) && !market.is_mate_in_use(load));
             if may_go && market.published(load) != market.current(load) {
                 let pair = market.shown_pair(load);
                 if self.tell(market, pair, false, [&mut now, &mut next], outbox) {
@@ -113,7 +114,14 @@ impl<W: Weight> Rush<W> {
     }
 
     /// Tells the homes of a change in this exchange or the next, if either has room.
-    fn tell(&mut self, market: &Market<W>, pair: Pair, has_begun: bool, [now, next]: [&mut Homes; 2], outbox: &mut Outbox) -> bool {
+    fn tell(
+        &mut self,
+        market: &Market<W>,
+        pair: Pair,
+        has_begun: bool,
+        [now, next]: [&mut Homes; 2],
+        outbox: &mut Outbox,
+    ) -> bool {
         if now.take(market, pair, 1) {
             market.tell_homes(broken(), &[pair.change(has_begun)], outbox);
             return true;

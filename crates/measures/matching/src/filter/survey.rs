@@ -4,8 +4,8 @@ use super::Kept;
 use super::index::IdSet;
 use super::limits::Limits;
 use super::messages::{
-    CLAIMED, CROWDS, Crowd, DIFFERENCES, DOUBTFUL_BIDDERS, DOZING, Difference, FREE_BIDDERS, INERT, Move, Pair,
-    SEEN, SLEEPING, SUMS, Sums, UNDONE,
+    CLAIMED, CROWDS, Crowd, DIFFERENCES, DOUBTFUL_BIDDERS, DOZING, Difference, FREE_BIDDERS, INERT, Move, Pair, SEEN,
+    SLEEPING, SUMS, Sums, UNDONE,
 };
 use super::sleep::{STALE, Sweep, hash_of};
 use super::updates::{Effects, Homes, Vacancies};
@@ -124,9 +124,9 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
             self.count_crowds(&kept.sleepers.crowded);
         }
         let standing = &self.market.sides[Side::Left].queues.standing;
-        let ([judged, stale], count) =
-            (self.judged_counts, standing.iter().map(Marks::count).sum::<u64>() as u32);
-        (self.sums.unjudged, self.sums.sleeping) = (count - judged, (count - judged).saturating_sub(self.lap_count + self.sums.put_off));
+        let ([judged, stale], count) = (self.judged_counts, standing.iter().map(Marks::count).sum::<u64>() as u32);
+        (self.sums.unjudged, self.sums.sleeping) =
+            (count - judged, (count - judged).saturating_sub(self.lap_count + self.sums.put_off));
         (self.sums.stale, self.sums.sweeping) =
             (standing[STALE].count() as u32 - stale, self.offered.sweep.laps.into());
         let outbox = self.outbox;
