@@ -104,7 +104,7 @@ impl<W: Weight> Market<W> {
 
     /// Fetches what it takes to compare the pairs of the next few changed loads, from `load` on.
     pub fn fetch_changed(&self, load: Slot, fetched: &mut Fetched) {
-        self.fetch_from(Side::Left, &self.sides[Side::Left].queues.changed, load, Reach::Links, fetched);
+        self.fetch_from(Side::Left, &self.sides[Side::Left].queues.changed, load, Reach::Pairs, fetched);
     }
 
     /// Whether updates have taken the edge of a published pair, or changed its weight.
