@@ -41,9 +41,11 @@ fn p4_p9_and_p10_hold_after_every_batch_of_any_updates() {
 fn a_stream_with_fleets_and_claims_keeps_its_switch_cost_and_mostly_two_exchanges() {
     side_by_side(0..6, |seed: u64| {
         let (plain, coin) = (Checked::with_weights(setup(seed, SHAPES[seed as usize], ROOMY), true), Coin::new(seed));
-        let mut grid = plain.filtered(25);
+        // The auction itself goes by none of the switch cost, by half or by all.
+        let filter = Filter { switch_cost: Some(25) };
+        let mut grid = plain.with_measure(|it| it.with_costs(None, 25 * (seed % 3) as u32 / 2).filtered(filter));
         grid.run(&[edges(0..12_000), Vec::from_iter((0..100).map(|id| Update::capacity(id, 4)))].concat());
-        let mut short_count = 0;
+        let (mut short_count, mut qualities) = (0, Vec::new());
         for batch in 0..40 {
             let (coin, mut updates) = (coin.with(batch), edges(12_000 + 100 * batch..12_100 + 100 * batch));
             updates.extend((0..3).map(|at| Update::capacity(coin.below(at, 100), coin.below(9 + at, 6) as u32)));
@@ -58,9 +60,12 @@ fn a_stream_with_fleets_and_claims_keeps_its_switch_cost_and_mostly_two_exchange
             }
             let report = grid.run(&updates);
             assert_eq!(switch_cost(&report), 25);
+            qualities.push(grid.quality());
             short_count += u32::from(report.exchanges == 2);
         }
-        assert!(grid.quality() > 0.95, "seed {seed}: {}", grid.quality());
+        // One result differs from the next by up to a hundredth.
+        let quality = qualities[20..].iter().sum::<f64>() / 20.0;
+        assert!(quality > 0.95, "seed {seed}: {quality}");
         assert!(short_count >= 20, "seed {seed}: {short_count}");
     });
 }
@@ -173,4 +178,73 @@ fn a_filtered_cell_keeps_to_its_room_when_every_pair_is_outbid() {
     let plain = || Weighed::with_weights(2, 2, 2 << 20, true);
     assert!(std::panic::catch_unwind(|| run(plain())).is_ok(), "the auction alone passes its room");
     run(Weighed::of(plain().measure.filtered(Filter::default())));
+}
+
+/// Batches that outbid all pairs, in chains of `len` loads. Every other chain gains less than the switch cost.
+fn outbidding(count: u64, len: u64) -> [Vec<Update>; 4] {
+    let shifted = |by: u64, weight: fn(u64) -> u32| {
+        Vec::from_iter((0..count).map(|i| Update::weighted(i, i / len * len + (i + by) % len, weight(i / len))))
+    };
+    let rivals = (0..count).map(|i| Update::weighted(count + i, i, 100_000 + (mix(i) % 1000) as u32));
+    [shifted(0, |_| 1000), shifted(1, |chain| [1050, 5000][chain as usize % 2]), shifted(2, |_| 20_000), rivals.collect()]
+}
+
+#[test]
+fn batches_that_outbid_every_pair_keep_p10_and_the_switch_cost_in_small_cells() {
+    side_by_side([((1, 3), 3), ((2, 2), 10), ((4, 4), 5)], |(shape, len)| {
+        let mut grid = filtered(setup(1, shape, 2 << 20), true, 100);
+        for updates in outbidding(9_000, len) {
+            assert_eq!(switch_cost(&grid.run(&updates)), 100, "{shape:?}");
+            grid.rest();
+            assert!(grid.quality() > 0.98, "{shape:?}: {}", grid.quality());
+        }
+    });
+}
+
+#[test]
+fn batches_that_outbid_every_pair_stay_within_the_room_of_any_grid() {
+    let grids = [(1, 1, 6 << 20), (1, 3, 3 << 20), (2, 2, 2 << 20), (5, 5, 1 << 20)];
+    side_by_side(grids.into_iter().flat_map(|grid| [(grid, 3), (grid, 40)]), |((rows, columns, bytes), len)| {
+        let measure = Weighed::with_weights(rows, columns, bytes, true).measure;
+        let mut grid = Weighed::of(measure.with_costs(None, 100).filtered(Filter { switch_cost: Some(100) }));
+        for updates in outbidding(24_000, len) {
+            grid.run(&updates);
+            (0..12).for_each(|_| _ = grid.run(&[]));
+        }
+    });
+}
+
+/// A fleet at which more stands than a pass can carry must not keep its new loads waiting.
+#[test]
+fn a_crowded_fleet_takes_new_loads_while_its_differences_stand() {
+    let mut grid = Checked::with_costs(setup(1, (2, 2), 1 << 20), None, 0)
+        .with_measure(|it| it.filtered(Filter { switch_cost: Some(500) }));
+    let bids = |loads: std::ops::Range<u64>, weight| Vec::from_iter(loads.map(|load| Update::weighted(load, 0, weight)));
+    grid.run(&[vec![Update::capacity(0, 6000)], bids(0..6000, 1000)].concat());
+    grid.run(&bids(6000..12_000, 1400));
+    (0..40).for_each(|job| _ = grid.run(&[Update::weighted(1 << 40, 1, 1 + job)]));
+    assert_eq!(grid.summary.weight, 6_000_040, "no bid pays");
+    grid.run(&[vec![Update::capacity(0, 6010)], vec![Update::weighted(1 << 41, 2, 1)]].concat());
+    (0..12).for_each(|job| _ = grid.run(&[Update::weighted(1 << 40, 1, 1 + job)]));
+    assert_eq!(grid.summary.size, 6012);
+}
+
+#[test]
+fn without_a_switch_cost_of_its_own_a_live_graph_has_three_percent_and_none_at_rest() {
+    let mut grid = Checked::with_weights(setup(1, (2, 2), ROOMY), true).with_measure(|it| it.filtered(Filter::default()));
+    assert_eq!(switch_cost(&grid.run(&edges(0..12_000))), 0);
+    let &(left, right) = grid.pairs.first().unwrap();
+    let (mean, live) = (grid.summary.weight / grid.summary.size, grid.run(&[Update::delete(left, right)]));
+    assert!(switch_cost(&live).abs_diff(3 * mean / 100) <= 1, "{} of {mean}", switch_cost(&live));
+    grid.rest();
+    assert_eq!(switch_cost(&grid.run(&[])), 0);
+}
+
+#[test]
+fn a_ring_that_is_longer_than_a_pass_keeps_the_switch_cost() {
+    let (mut grid, count) = (filtered(setup(1, (2, 2), 1 << 20), true, 5), 9000);
+    grid.run(&Vec::from_iter((0..count).map(|i| Update::weighted(i, i, 1000))));
+    let claim = Update::claim(0, 1, 7);
+    let report = grid.run(&Vec::from_iter((0..count).map(|i| Update::weighted(i, (i + 1) % count, 2150)).chain([claim])));
+    assert_eq!(switch_cost(&report), 5);
 }

@@ -143,7 +143,7 @@ impl<W: Weight> Cell for AuctionCell<W> {
         (proving.basis, proving.is_done) = (job.job.basis, matches!(step, Step::Done(_)));
         proving.is_kept = if proving.is_done { carried.has_prices } else { job.job.keeps_prices };
         if let Step::Done(outcome) = &mut step {
-            job.describe_filtered(&self.state, outcome);
+            job.end_filtering(&mut self.state, outcome);
             outcome.refused_groups = self.state.claims.groups.finish(&mut self.state.market.expiry.claims);
             self.state.market.settle_claim_terms();
             self.state.market.expiry.deadlines.show(view);

@@ -27,13 +27,10 @@ impl<W: Weight> State<W> {
     pub(super) fn begin_filtering(&mut self) -> Option<Course<W>> {
         let capacities = std::mem::take(&mut self.capacities);
         self.measure.filter.filter(|_| FormatVersion::in_use() >= FILTERED_FROM)?;
-        if self.filter.is_none() {
-            self.filter = Some(Box::default());
-            self.market.sides[Side::Left].keep_standing();
-        }
+        let kept = self.filter.get_or_insert_default();
         // Without a pair to undo, the auction may publish what it likes. That is so in every import.
         if self.carried.pairs.count == 0 {
-            self.filter.iter_mut().for_each(|kept| kept.hand_back(&mut self.market));
+            kept.hand_back(&mut self.market);
             return None;
         }
         let is_revised = self.applied.revisions() > 0;
@@ -124,7 +121,8 @@ impl<W: Weight> Progress<W> {
             return;
         }
         if has_come || self.job.is_gathering_alone() {
-            return course.pause(market, outbox);
+            course.pause(market, outbox);
+            return kept.hand_back(market);
         }
         if self.may_dangle {
             self.may_dangle = !course.tell_broken(market, outbox);
@@ -139,8 +137,12 @@ impl<W: Weight> Progress<W> {
     }
 
     /// Adds the filter's switch cost to an `outcome`, unless that has a solution's.
-    pub(super) fn describe_filtered(&self, state: &State<W>, outcome: &mut Outcome) {
-        if state.filter.is_some() && Exactness::decode(&outcome.summary).is_none() {
+    pub(super) fn end_filtering(&self, state: &mut State<W>, outcome: &mut Outcome) {
+        if state.filter.is_none() {
+            return;
+        }
+        state.market.sides[Side::Left].keep_standing();
+        if Exactness::decode(&outcome.summary).is_none() {
             let summary = Summary::decode(&outcome.summary).expect("the job has just made it");
             let own = state
                 .measure
@@ -148,7 +150,7 @@ impl<W: Weight> Progress<W> {
                 .and_then(|it| it.switch_cost)
                 .filter(|_| !self.stands_aside && !self.job.has_solution);
             let switch_cost_hundredths =
-                self.course.as_ref().map_or(100 * u64::from(own.unwrap_or(0)), Course::switch_cost_hundredths);
+                self.course.as_deref().map_or(100 * u64::from(own.unwrap_or(0)), Course::switch_cost_hundredths);
             let is_exact = switch_cost_hundredths == 0 && summary.weight == summary.upper_bound;
             outcome.summary = Exactness { switch_cost_hundredths, is_exact }.encode_after(&summary);
         }

@@ -35,7 +35,7 @@ pub struct Progress<W> {
     pub(super) verdicts: Verdicts,
     pub(super) early: Early<W>,
     /// The filter's part, until it has stood aside; and whether it does so in this step.
-    pub(super) course: Option<Course<W>>,
+    pub(super) course: Option<Box<Course<W>>>,
     pub(super) stands_aside: bool,
     pub(super) may_rush: bool,
     /// The loads that it has just bid for, in order.
@@ -71,7 +71,7 @@ struct Turn<'a, W> {
 
 impl<W: Weight> Progress<W> {
     pub fn new(state: &mut State<W>) -> Self {
-        let course = state.begin_filtering();
+        let course = state.begin_filtering().map(Box::new);
         let State { measure, market, carried, applied, proving, .. } = state;
         let mut job = Job::new::<W>(measure, carried, applied.inserted);
         job.is_forced = course.is_some();

@@ -14,7 +14,7 @@ const NONE: u32 = u32::MAX;
 /// What a claim adds to a pair's value. It is beyond any sum of weights.
 const CLAIM_VALUE: i128 = 1 << 100;
 /// So many links may stay awake for each that is new, although their chains are complete. A touch then costs those no pass.
-const LINGERING_PER_NEW: usize = 2;
+const LINGERING_PER_NEW: usize = 3;
 
 /// One load of a chain.
 #[derive(Clone, Copy)]

@@ -7,8 +7,8 @@ use crate::mail::Outbox;
 use crate::weight::Weight;
 use crate::word::Word;
 
-/// What the working memory has for each undone pair that all cells judge: its move, its handover and its link, and half as much again.
-const BYTES_PER_JUDGED: usize = 300;
+/// What the working memory has for each undone pair that all cells judge. Its move, its handover and its link take 125.
+const BYTES_PER_JUDGED: usize = 400;
 /// A shorter list would cut too many chains.
 const JUDGED_MIN: usize = 8;
 /// The four sets of sleeping vertices have this part of the working memory each, at most.

@@ -30,7 +30,7 @@ pub const DOUBTFUL_WINS: Topic<Pair> = Topic::new(29);
 /// To a line, by its hash: this vertex has an undone pair that falls asleep unjudged, or one that sleeps and is named for a new lap.
 pub const DOZING: Topic<u32> = Topic::new(17);
 pub const SLEEPING: Topic<u32> = Topic::new(18);
-/// To the column: more sleeps at this carrier than a probe wakes.
+/// To the column: what the pass leaves out at a crowded carrier.
 pub const CROWDS: Topic<Crowd> = Topic::new(19);
 
 /// To a home: a pair's edge has gone or has another weight. It takes that at once.
@@ -109,7 +109,7 @@ packed! {
 }
 
 packed! {
-    /// How many more undone pairs than made ones sleep at a carrier in one cell.
+    /// How many more undone pairs than made ones are left out at a carrier in one cell.
     Crowd { right: u64, surplus: i32 }
 }
 

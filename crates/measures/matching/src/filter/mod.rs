@@ -213,6 +213,7 @@ impl<W: Weight> Course<W> {
         outbox: &mut Outbox,
     ) {
         let limits = self.limits;
+        market.sides[Side::Left].keep_standing();
         self.rush.clearances.take_if(|_| !may_rush || has_broken);
         let has_broken = !self.rush.send(market, &kept.sleepers, &mut self.effects, &limits, outbox) || has_broken;
         let overbooked = std::mem::take(&mut self.overbooked);

@@ -16,13 +16,15 @@ use crate::auction::Market;
 use crate::layout::Side;
 use crate::lists::push;
 use crate::mail::Inbox;
-use crate::store::Slot;
+use crate::store::{Flag, Slot};
 use crate::weight::Weight;
 use crate::word::packed;
 
 /// The marks and sets of this lap, and of the last.
 pub const CURRENT: usize = 0;
 pub const STALE: usize = 1;
+/// A carrier at which more than so many differences stand is *crowded*.
+const CROWD_MIN: usize = 8;
 
 packed! {
     /// A load whose differences the next pass judges, and the flags that they have if they stay as they are.
@@ -41,7 +43,7 @@ pub struct Sleepers {
     sets: [[Vec<u64>; 2]; 2],
     /// In order.
     pub awake: Vec<Awake>,
-    /// The carriers at which a probe has left loads asleep. The next pass counts those.
+    /// The carriers at which a probe has found many loads, in order. The next pass counts those that it does not judge.
     pub crowded: Vec<u64>,
 }
 
@@ -106,14 +108,15 @@ impl Sleepers {
 
     /// Wakes all that stands at a vertex, or as much as one carrier may take of a pass.
     pub fn probe<W: Weight>(&mut self, market: &mut Market<W>, side: Side, slot: Slot, limits: &Limits) {
-        let mut counts = [0; 2];
+        let (mut counts, mut woken) = ([0; 2], smallvec::SmallVec::<[_; 4]>::new());
         for (load, is_made) in market.standing_at(side, slot) {
             counts[usize::from(is_made)] += 1;
             if counts[usize::from(is_made)] <= limits.judged / 2 {
-                self.wake(market, load, if is_made { PROBED[side] } else { 0 }, limits);
+                woken.push((load, if is_made { PROBED[side] } else { 0 }));
             }
         }
-        if counts.into_iter().any(|count| count > limits.judged / 2) {
+        woken.into_iter().for_each(|(load, flags)| self.wake(market, load, flags, limits));
+        if counts.into_iter().sum::<usize>() > CROWD_MIN.min(limits.judged / 2) {
             push(&mut self.crowded, market.sides[side].ids.id(slot));
         }
     }
@@ -128,10 +131,10 @@ impl Sleepers {
         self.awake.shrink_to_fit();
     }
 
-    /// Hands all differences back to the auction's queue, as every cell must in the same step.
+    /// Hands all differences back to the auction's queue, as every cell must in the same step. That frees all memory.
     pub fn wake_all<W: Weight>(&mut self, market: &mut Market<W>) {
         let queues = &mut market.sides[Side::Left].queues;
-        queues.standing.iter_mut().for_each(|marks| queues.changed.take_all(marks));
+        std::mem::take(&mut queues.standing).iter_mut().for_each(|marks| queues.changed.take_all(marks));
         *self = Self::default();
     }
 
@@ -163,17 +166,21 @@ impl<W: Weight> Market<W> {
     }
 
     /// The loads whose differences stand at a vertex, and whether a made pair may be among those.
-    pub(super) fn standing_at(&self, side: Side, slot: Slot) -> impl Iterator<Item = (Slot, bool)> + use<W> {
-        let mut loads = smallvec::SmallVec::<[_; 4]>::new();
-        match side {
-            Side::Left => loads.extend(self.stands(slot).then_some((slot, true))),
-            Side::Right => {
-                let links = self.sides[side].adjacency.links(slot).filter(|it| self.stands(it.neighbour()));
-                let differing = links.filter(|it| it.is_paired() != (self.mate(it.neighbour()) == Some(slot)));
-                loads.extend(differing.map(|it| (it.neighbour(), it.is_paired())));
-            }
-        }
-        loads.into_iter()
+    pub(super) fn standing_at(&self, side: Side, slot: Slot) -> impl Iterator<Item = (Slot, bool)> {
+        let of_carrier = (side == Side::Right).then(|| self.differing_at(slot, |load| self.stands(load)));
+        of_carrier.into_iter().flatten().chain((side == Side::Left && self.stands(slot)).then_some((slot, true)))
+    }
+
+    /// The loads that have a difference at a carrier, among those that `may_differ`, and whether it is a made pair.
+    pub(super) fn differing_at(
+        &self,
+        carrier: Slot,
+        may_differ: impl Fn(Slot) -> bool,
+    ) -> impl Iterator<Item = (Slot, bool)> {
+        let links = self.sides[Side::Right].adjacency.links(carrier).filter(move |it| may_differ(it.neighbour()));
+        let is_reserved = |load| self.sides[Side::Left].record(load).is(Flag::Reserved);
+        let loads = links.map(move |it| (it.neighbour(), it.is_paired() && !is_reserved(it.neighbour())));
+        loads.filter(move |&(load, is_paired)| is_paired != (self.mate(load) == Some(carrier)))
     }
 
     /// Sets or clears a load's mark, which is then of the current lap.

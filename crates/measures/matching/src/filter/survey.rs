@@ -4,8 +4,8 @@ use super::Kept;
 use super::index::IdSet;
 use super::limits::Limits;
 use super::messages::{
-    CLAIMED, CROWDS, Crowd, DIFFERENCES, DOUBTFUL_BIDDERS, DOZING, Difference, FREE_BIDDERS, INERT, Move, Pair, SEEN,
-    SLEEPING, SUMS, Sums, UNDONE,
+    CLAIMED, CROWDS, Crowd, DIFFERENCES, DOUBTFUL_BIDDERS, DOZING, Difference, FREE_BIDDERS, FREED, INERT, Move, Pair,
+    SEEN, SLEEPING, SUMS, Sums, UNDONE,
 };
 use super::sleep::{STALE, Sweep, hash_of};
 use super::updates::{Effects, Homes, Vacancies};
@@ -13,7 +13,7 @@ use crate::auction::{Market, PairChange};
 use crate::layout::Side;
 use crate::lists::push;
 use crate::mail::Outbox;
-use crate::store::{Marks, Slot};
+use crate::store::{Flag, Marks, Slot};
 use crate::weight::Weight;
 
 /// A lap comes to so many sleepers in each pass, and to more if many loads have changed.
@@ -45,8 +45,9 @@ pub struct Survey<'a, 'b, W> {
     judged_counts: [u32; 2],
     /// The sleepers that the lap has come to.
     lap_count: u32,
-    /// The hashes of the ends of undone pairs that doze, and of those that sleep on.
-    names: [Vec<[u32; 2]>; 2],
+    /// On each side, the hashes of the ends of undone pairs that doze, and of those that sleep on.
+    names: [[Vec<u32>; 2]; 2],
+    crowded: &'a [u64],
     /// The loads that are to be back in the queue of changes when the survey ends.
     waiting: Vec<Slot>,
     outbox: &'a mut Outbox<'b>,
@@ -66,7 +67,7 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
     ) -> Self {
         let (vacancies, homes) =
             (Vacancies::new(effects.vacated.as_deref().unwrap_or_default()), Homes::new(market, limits));
-        let (made, judged_counts, lap_count, names, waiting, offered) = Default::default();
+        let (made, judged_counts, lap_count, names, crowded, waiting, offered) = Default::default();
         let (is_first_cut, judged, told) = (cut == 0, limits.judged, limits.told_beside(outbox));
         Self {
             market,
@@ -81,6 +82,7 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
             judged_counts,
             lap_count,
             names,
+            crowded,
             waiting,
             outbox,
             sums,
@@ -91,8 +93,8 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
     /// Looks at the loads that are awake, at the next ones of the sweep and the lap, and at those that have changed.
     ///
     /// The `bidders` may be in early changes.
-    pub fn run(mut self, kept: &Kept, is_pressed: bool, bidders: &[u64]) -> Offered<W> {
-        self.made = self.limits.made(kept.caution);
+    pub fn run(mut self, kept: &'a Kept, is_pressed: bool, bidders: &[u64]) -> Offered<W> {
+        (self.made, self.crowded) = (self.limits.made(kept.caution), &kept.sleepers.crowded);
         self.offered.sweep = kept.sleepers.sweep;
         if self.sums.unready == 0 {
             for awake in &kept.sleepers.awake {
@@ -121,7 +123,7 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
             let changed = &mut self.market.sides[Side::Left].queues.changed;
             looked_at.into_iter().for_each(|load| changed.set(load));
             first_unsent.into_iter().for_each(|load| changed.go_on_from(load));
-            self.count_crowds(&kept.sleepers.crowded);
+            self.count_crowds();
         }
         let standing = &self.market.sides[Side::Left].queues.standing;
         let ([judged, stale], count) = (self.judged_counts, standing.iter().map(Marks::count).sum::<u64>() as u32);
@@ -131,8 +133,8 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
             (standing[STALE].count() as u32 - stale, self.offered.sweep.laps.into());
         let outbox = self.outbox;
         for side in Side::BOTH {
-            for (topic, names) in [DOZING, SLEEPING].into_iter().zip(&self.names) {
-                names.iter().for_each(|hashes| outbox.broadcast(side, topic, hashes[side]));
+            for (topic, names) in [DOZING, SLEEPING].into_iter().zip(&self.names[side]) {
+                names.iter().for_each(|&hash| outbox.broadcast(side, topic, hash));
             }
         }
         Side::BOTH.into_iter().for_each(|side| outbox.broadcast(side, SUMS, self.sums));
@@ -150,17 +152,16 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
         IdSet::new(self.offered.loads.iter().map(|it| it.0.left).chain(waiting).chain(shortcuts).collect())
     }
 
-    /// Tells the column what still sleeps at the `crowded` carriers.
-    fn count_crowds(&mut self, crowded: &[u64]) {
-        if crowded.is_empty() {
+    /// Tells the column what the pass leaves out at the crowded carriers.
+    fn count_crowds(&mut self) {
+        if self.crowded.is_empty() {
             return;
         }
         let ([loads, carriers], taken) = (&self.market.sides, self.offered_loads());
-        for (right, carrier) in crowded.iter().filter_map(|&right| Some((right, carriers.ids.find(right)?))) {
-            let is_counted = |&(load, is_made): &(Slot, bool)| {
-                !taken.has(loads.ids.id(load)) && !(is_made && loads.queues.changed.has(load))
-            };
-            let asleep = self.market.standing_at(Side::Right, carrier).filter(is_counted);
+        for (right, carrier) in self.crowded.iter().filter_map(|&right| Some((right, carriers.ids.find(right)?))) {
+            let may_differ =
+                |load| self.market.stands(load) || loads.queues.changed.has(load) || self.market.is_ready(load);
+            let asleep = self.market.differing_at(carrier, may_differ).filter(|it| !taken.has(loads.ids.id(it.0)));
             let surplus = asleep.map(|(_, is_made)| if is_made { -1 } else { 1 }).sum();
             self.outbox.broadcast(Side::Right, CROWDS, Crowd { right, surplus });
         }
@@ -231,6 +232,12 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
             return false;
         }
         if old == new {
+            // A made pair that has waited for its place in a fleet must have another now.
+            let fleet = old.filter(|&(carrier, _)| market.sides[Side::Right].record(carrier).is(Flag::Fleet));
+            if let Some((carrier, _)) = fleet.filter(|_| market.stands(load) && self.told > 0) {
+                self.outbox.broadcast(Side::Right, FREED, market.sides[Side::Right].ids.id(carrier));
+                self.told -= 1;
+            }
             self.market.set_standing(load, false);
             return true;
         }
@@ -240,7 +247,7 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
         let [has_lost_place, may_lose_place] =
             [undone, made].map(|it| it.exists() && self.effects.has_shrunk(it.right));
         // The early changes of such a carrier may end the made pair, which the column must then know of.
-        let is_awaited = may_lose_place && self.is_first_cut;
+        let is_awaited = may_lose_place && self.is_first_cut && !new.is_some_and(|it| market.surely_fits(it.0));
         // The last job's grants may have overfilled a fleet, whose made pairs then have no sure place.
         let is_overfull = new.is_some_and(|(carrier, _)| market.sides[Side::Right].usage(carrier).spare() < 0);
         let is_pinned = is_named(undone) || is_named(made) || is_awaited || is_overfull;
@@ -308,8 +315,15 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
 
     /// Names the ends of an undone pair that sleeps, if there is room.
     fn name(&mut self, undone: Pair, is_new: bool) -> bool {
-        let has_room = self.names.iter().map(Vec::len).sum::<usize>() < self.limits.named;
-        has_room.then(|| push(&mut self.names[usize::from(!is_new)], undone.ends().map(hash_of))).is_some()
+        if self.names[Side::Left].iter().map(Vec::len).sum::<usize>() == self.limits.named {
+            return false;
+        }
+        // The column hears how many sleep at a crowded carrier, and this one is among them.
+        let are_new = [is_new, is_new && self.crowded.binary_search(&{ undone.right }).is_err()];
+        for side in Side::BOTH {
+            push(&mut self.names[side][usize::from(!are_new[side])], hash_of(undone.ends()[side]));
+        }
+        true
     }
 
     fn take_shortcut(&mut self, pair: Pair, has_begun: bool) {

@@ -74,6 +74,12 @@ impl<W: Weight> Market<W> {
         }
     }
 
+    /// Whether the auction's pairs of a carrier are known to fit it.
+    pub(super) fn surely_fits(&self, carrier: Slot) -> bool {
+        let carriers = &self.sides[Side::Right];
+        carriers.record(carrier).is(Flag::Sure) && carriers.usage(carrier).spare() >= 0
+    }
+
     /// The carriers that had more claims than places, of which the batch has ended one here.
     fn overbooked(&self) -> impl Iterator<Item = u64> {
         let carriers = &self.sides[Side::Right];
@@ -112,9 +118,10 @@ impl Effects {
         for right in rights {
             let Some(carrier) = market.sides[Side::Right].ids.find(right) else { continue };
             push(&mut self.shrunk, right);
-            for (load, _) in market.standing_at(Side::Right, carrier) {
-                market.sides[Side::Left].queues.changed.set(load);
-            }
+            // A large fleet's list would not fit the working memory.
+            let mut changed = std::mem::take(&mut market.sides[Side::Left].queues.changed);
+            market.standing_at(Side::Right, carrier).for_each(|(load, _)| changed.set(load));
+            market.sides[Side::Left].queues.changed = changed;
         }
         if self.shrunk.len() > count {
             self.shrunk.sort_unstable();

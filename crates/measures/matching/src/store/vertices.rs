@@ -248,8 +248,10 @@ impl<W: Weight> Vertices<W> {
 
     /// Makes the marks of a filter. A checkpoint that has those is loaded only after this.
     pub fn keep_standing(&mut self) {
-        self.queues.standing.resize_with(2, Marks::default);
-        self.fit_marks();
+        if self.queues.standing.is_empty() {
+            self.queues.standing.resize_with(2, Marks::default);
+            self.fit_marks();
+        }
     }
 
     /// Makes those that it needs only within a job.

@@ -25,7 +25,7 @@ pub fn setup(seed: u64, (rows, columns): (u16, u16), cell_bytes_max: u64) -> Set
 /// The measure, with the batching that this suite tests.
 pub fn matching(setup: Setup) -> Matching {
     let matching = Matching::new(setup).with_batching(super::BATCHING);
-    let matching = if super::HAS_FILTER || std::env::var("FILTER").is_ok() { matching.filtered(Filter::default()) } else { matching };
+    let matching = if super::HAS_FILTER { matching.filtered(Filter::default()) } else { matching };
     if super::HAS_BLOCKS { matching.solved_in_blocks(Blocks::default()) } else { matching }
 }
 
@@ -99,7 +99,7 @@ impl Checked {
     pub fn with_costs(setup: Setup, unmatched_cost: Option<u32>, switch_cost: u32) -> Self {
         let plain = Self::with_weights(setup, true);
         let measure = plain.measure.with_costs(unmatched_cost, switch_cost);
-        let measure = if super::HAS_FILTER || std::env::var("FILTER").is_ok() { measure.filtered(Filter { switch_cost: Some(switch_cost) }) } else { measure };
+        let measure = if super::HAS_FILTER { measure.filtered(Filter { switch_cost: Some(switch_cost) }) } else { measure };
         let blocks = Blocks { switch_cost: Some(switch_cost) };
         let measure = if super::HAS_BLOCKS { measure.solved_in_blocks(blocks) } else { measure };
         let graph = plain.graph.with_costs(unmatched_cost);
