@@ -60,6 +60,7 @@ suite! { auction, Stream, Auction:
     mod costs;
     mod refinement;
     mod filter;
+    mod slices;
     #[cfg(feature = "planted-bugs")] mod planted;
     #[cfg(feature = "planted-bugs")] mod bids_planted;
 }
@@ -89,6 +90,7 @@ suite! { manual_blocks, Manual, Blocks:
 suite! { stream_blocks, Stream, Blocks:
     mod blocks;
     mod blocks_found;
+    mod slices;
     mod expiry;
     mod ticks;
     mod weight_limit;

@@ -1,6 +1,6 @@
 //! What readers get of the auction's pairs: only changes that pay their switch cost (P10).
 //!
-//! It is off by default: see journal/filter.md for what it gains, what it costs, and what is left to do.
+//! Only graphs that have a `switch_cost` get it by default, as great changes take more rounds behind it. See journal/filter.md.
 //!
 //! A load's *mate* is the pair that readers have, and the auction's is a flag on the edge. So a *difference* between the two takes
 //! no memory, and may *stand* for as long as it does not pay. A *pass* judges the differences of one cut, and rides on the auction's messages:
