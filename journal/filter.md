@@ -1,35 +1,101 @@
 # A filter before the auction's results
 
-> Area: the matching. Status: current. Summary: the way to P10 at any size, which is still off
+> Area: the matching. Status: current. Summary: P10 at any size, in bounded memory; the default only for graphs that have a `switch_cost`
 
 ## The problem
 
 The auction publishes chains of evictions half done. In [the gate](market-gate.md), 42 to 80% of its changes with weights gain less than the switch cost S a pair, which breaks P10.
-One cure is another method, [blocks](blocks.md). In the other, the auction goes on unseen, and readers get only what pays.
+One cure is another method, [blocks](blocks.md), which failed its gate. In the other, the auction goes on unseen, and readers get only what pays.
 
-**The filter first lost to blocks,** and was kept only in commit 2343297c. Blocks then failed their gate, so it [has been restored](#restored), as `up --filter` and `study --filter`. On the six markets, blocks had more weight in all twelve runs and less churn in nine, on another seed.
-The filter mostly takes less CPU than they do, but a storm and the proof stay the auction's.
-
-**It keeps P10 in the auction's two rounds, with less churn and mostly more weight. It does not do so in the auction's CPU or room,** and it does nothing for the proof or for a storm's first result.
+[The first filter](#the-first-filter), last whole in commit afe359b5, wrapped the auction and kept the readers' pairs in lists of its own. It sent all that stood along both lines in every job, and capped nothing.
+On 128 real nodes, the row `weighted-delay` took 66 s of CPU a million updates with it and 31.5 without. The machine had a load of 50 to 100 then, so neither run kept up, and their freshness says nothing.
 
 ## The design
 
-`matching/src/filter/mod.rs` has the exchanges. To hear of pairs when a job ends would cost two more exchanges, and to send all differences to all cells needs a cap. This is a third way.
+`matching/src/filter/mod.rs` has the exchanges and the reasons why each promise holds. The choice among a chain's pairs is the first filter's. The rest is new.
 
-- **It compares the job's first cut, and not its result.** The cell of an edge knows that in the first step, so the filter's records ride on the auction's two exchanges.
-  One hook in `set_published` serves all six paths that publish. Three more note the early changes, their bidders and the grants.
-- **Only what touches an undone pair reaches all cells.** The row joins each undone pair to its load's new one, and the column to the one that takes its place. Each then tells the other line.
-  A new pair between two free places stays in its own lines, so a storm's or a load's new pairs are not gathered, apart from the early ones.
-- **It publishes the best part of a chain.** Old and new pairs alternate along a path or a ring, and a linear pass picks the heaviest that fit, where an old one counts S more.
-  Any connected part of that change could be left out, so each pays. That also holds if a pair was deleted and put back within the batch, whether or not it then owes S.
-  The beginning of an unfinished chain is published if it pays, and an evicted load otherwise keeps its place. That is why readers mostly have more weight than the auction itself.
-- **A fleet's places are handed over one by one,** so a fleet does not join chains. If it has lost places, the pairs that leave with no successor must go.
-- **A claim** makes its pair outweigh all others. That takes no further round if the pair is in the first cut or readers have it.
-- **A second pass** of two more exchanges compares the auction's result, if the auction took more than two, or the first cut lacks a granted claim.
-- **P4.** With an S of 0 the chosen pairs weigh at least the auction's. So S is halved until the bound is proved, and the result reports it.
-- **The state** is what readers have of each load that differs, in the cell of that edge: 20 bytes, and 20 for each differing pair. No other pair is stored twice.
+| what | why |
+|---|---|
+| A load's mate is the readers' pair. | The auction had two pairs for each load already. So a difference takes two marks and no list, and checkpoints, exports and a small graph's solver see the readers' pairs with no further code. |
+| A pass may leave out any difference. | That makes a quota safe. What is left out stays as it is, and blocks the made pairs that touch it. |
+| Sleepers are hashes in a set that each line's cells share. | They cost no message. A hit blocks a new pair for one pass, which probes its ends. So a false hit delays, and never decides. |
+| A pass rides on every second cut, and is published only with the job's end. | An ordinary job keeps its two rounds. One that the auction would end in an odd round takes one more. |
+| Further passes see an auction that stands still. | They lead to the same pairs, so none takes another's change back. |
+| Free pairs of a long job are rushed, and taken back if need be. | A line's broadcast carries a fifth to a tenth of what the homes can be told one by one. |
+| At rest and after a manual batch, the auction returns to the readers' pairs. | It then fills the places that a withheld chain has left spare. |
+| A small graph's solution, and a job that begins with no pair, pass unfiltered. | Both keep P10 by themselves, and every import is such a job. |
+| Without weights the default S is 0, and ties are published. | Nearly all of such a graph's chains are ties. With weights it is the exact method's 3%, which falls to 0 in the 17th job without an update. |
 
-## Beside the auction
+The auction's quotas are a sixth smaller behind the filter, and no charge has risen. So a full cluster opens, and three nodes of 64 MiB hold what they did.
+The suites `filtered` and `manual_filtered` hold the cells to their room by the allocator, and two tests outbid every pair.
+
+### Simpler ways that were weighed and not built
+
+- **Publishing only swaps within one line** needs no chains, but has a greedy rule's quality of 0.94 to 0.96.
+- **Rationing evictions** until all undone pairs fit a pass. A twelfth of all pairs stand in a live market, which at 2 billion edges is fifty passes' worth.
+- **Drawing the auction back** after every chain. It has moved on by two exchanges when a chain is judged, and its prices would have to go back too.
+- **A flag in each record** for "readers have it paired" would spare the broadcast of new pairs. Every join would have to carry it, and a storm's guesses are made before any cell could clear it.
+
+## What it costs
+
+`study FAMILY --edges 1000000 --grid 2x2 --gate=method --gate-delays-ms 150`, with and without `--filter`. Each is one run in the dev profile on a busy machine, where equal runs differ by a third in CPU.
+Entries are the auction's and then the filter's. Every job of both took two rounds, and no change of the filter's undercut S.
+
+| family | quality | proved | churn, % a second | µs an update |
+|---|--:|--:|--:|--:|
+| `city` | 0.9914, 0.9961 | 0.992, 0.996 | 9.2, 2.4 | 1.3, 2.0 |
+| `dense` | 0.9686, 0.9676 | 0.961, 0.959 | 6.8, 7.1 | 0.9, 1.3 |
+| `market-bookings` | 0.9720, 0.9747 | 0.912, 0.913 | 4.5, 3.2 | 0.9, 1.4 |
+| `market-fleets` | 0.9494, 0.9477 | 0.755, 0.769 | 11.3, 9.2 | 5.6, 6.9 |
+| `market-freight` | 0.9791, 0.9772 | 0.900, 0.907 | 5.3, 4.0 | 1.1, 1.2 |
+| `market-highways` | 0.9697, 0.9595 | 0.846, 0.838 | 7.8, 3.4 | 2.9, 6.8 |
+| `market-rush` | 0.9763, 0.9783 | 0.914, 0.917 | 4.1, 2.6 | 1.1, 1.9 |
+| `market-shortage` | 0.9648, 0.9794 | 0.933, 0.948 | 11.8, 5.3 | 3.3, 4.5 |
+| `tenders` | 0.9316, 0.9376 | 0.738, 0.733 | 9.1, 7.1 | 3.0, 4.0 |
+| `weighted-dense` | 0.9397, 0.9496 | 0.814, 0.835 | 12.5, 8.7 | 1.6, 1.7 |
+
+Half of the pairs of `market-highways` stand, which is more than its passes can judge. It loses a hundredth of its weight by that, where the first filter gained.
+
+On 3×3 cells, storms on `dense` with 7M edges and a stream on `wide` with 2.3M kept their two rounds. Their steps took 1.07 to 1.12 times the auction's CPU, and sent 1.6 to 1.8 times its bytes.
+
+ROWS
+
+## What went wrong on the way
+
+Figures are the exchanges of the worst storm in `deleting_pairs_again_and_again_takes_fewer_exchanges_on_larger_grids` on 9×9 tiny cells, where the test allows the auction 18.
+
+- **All new pairs went along their lines,** and only once the auction had ended: 42. Rushing them did not help by itself: 46.
+- **The wrong guess was the quotas.** It was the sets. A load had put nearly every vertex into them, and the lap that renews them also judged each sleeper again, a few in a pass.
+  Apart from that *sweep*, the lap still never ended, as some stale loads waited in the backlog: 86. With their marks cleared, the test's limits held.
+- **A line was blind** while any cell had an undone pair that it had not named. At 21 bytes a pair that lasted for 16 exchanges after a storm, and at 4 bytes a hash the test of short jobs passes.
+- **A fleet with more sleepers than a pass** would have blocked its column for good. Cells now count what they leave out there.
+- **Chains that slept at once** lost 0.002 of the weight on `weighted-dense`. They now linger, three links for each new one. Letting the auction go by less of S gained nothing that showed through the noise.
+- **The limits differed between cells** in a job's first two steps, as the working memory follows a cell's own inserts until then. They now go by the last job's.
+
+## What keeps it from being the default everywhere
+
+With the filter under all of the auction's tests, no promise broke. Limits on rounds did. Some figures are from before the last of the cures above.
+
+| case | the auction's limit | the filter | what it would take |
+|---|--:|--:|---|
+| 12,000 bids outbid one fleet's pairs, in cells of 2 MiB | 28 exchanges | 132 | A cell judges only its share of a pass. It should get the shares that others leave, or judge a swap within itself. |
+| the same for thousands of small fleets, or for all lone pairs | under 30 | 36 to 146 | the same |
+| a calm manual batch | 7 | 10 | The fill's pairs could be known to all, as a grant's are. The return to the readers' pairs adds six or more when a chain stands. |
+| a manual batch on `weighted-dense`, with the default S | 0.98 of the optimum | 0.978 | |
+| `tenders` under a trickle, with the default S | 0.985 | 0.954 | Nothing: the switch cost keeps pairs that the test expects to change. |
+
+Other limits:
+
+- A claim on a fleet's pair that readers lack takes at least two more rounds.
+- If P4 or a claim needs a chain that 24 passes have brought no nearer, the filter stands aside, and the result has an S of 0 and may undo pairs at a loss. No test has been found that gets there.
+- The marks take a quarter of a byte a load, and as much again in a long job, and a capacity's update 16 bytes until its job begins. These come out of the working memory, which stops growing at 20 MiB. A full cell of gigabytes of lone edges can thus be 1.5% over its charge.
+- All cells still judge the same chains: up to a 400th of the working memory in pairs, which is 18,000 on nodes of 64 MiB.
+
+## The first filter
+
+It compared the first cut of each job, and paid a second pass for every longer one.
+
+### Beside the auction
 
 `study FAMILY --edges 1000000 --grid 2x2 --gate=method`, with and without `--filter`. Each is one run of seed 1 in the dev profile, with 50,000 updates a second. The machine was busy, and equal runs differed by up to half in CPU.
 Entries are the auction's and then the filter's. Every job of both took two rounds. **The filter's undercut share was 0 in every run.** The last column is the mean and greatest percent of the readers' pairs that stood undone.
@@ -74,7 +140,7 @@ The tables have only the first 8 s of a stream. After 120 s of 10,000 updates a 
 **Storms** that delete every pair, at 1M edges on 4×4 cells, took two rounds with the filter too. The worst result had 0.57 of the optimum on `weighted-dense` and 0.61 on `dense`, against the auction's 0.58 and 0.60.
 The third result had about 6% more weight than the auction's on `weighted-dense`, and 0.3 to 3% more on `dense`. The longest job of a load took two rounds more.
 
-## What was tried
+### What was tried
 
 **The switch cost of the hidden auction.** A freer auction finds more weight, and leaves more standing. The default is all of S, for the least churn and CPU. Entries are quality, churn and percent standing, at 150 ms and with nothing asleep.
 
@@ -97,36 +163,3 @@ The wrong guess was that few changes would meet one. On `tenders` the difference
 So the cap is soft. What is gathered follows the auction's evictions of the last few jobs, and was 4,000 to 5,500 pairs with a cap of 250. A hard cap must slow the auction.
 Sleep saves little CPU on 2×2 cells, where most goes into the cell's own differences and its lines'. At 10M edges on 7×7, a cap of 4,000 took 6.4 µs down to 5.4 under the first design.
 The profile is flat: binary searches, sorts and lookups of edges, none over 6%.
-
-## What it leaves out
-
-- **Nothing caps the differences that stand,** beyond one for each load and cell. Their cell looks them up and sends them along both lines in every job, so that cost follows jobs and not updates. A cluster with short jobs would pay more than these tables show.
-  Lines that keep them from job to job would mend that. Drawing the auction back to the readers' pairs was not tried.
-- **Its memory is not charged, and its messages have no quota.** A second pass wakes everything, and after a bulk load sends all new pairs along their lines at once.
-- Every cell repeats the same choice, so more cells do not make it faster. Giving each chain an owner would take more exchanges.
-- Readers may have a free load beside a spare place, at rest and under manual batches, if a withheld chain ends there.
-- A claim on a pair that is neither published nor in the first cut costs two more rounds. So does every manual batch, and every change of a graph that is solved whole.
-- S is the definition's or 0, with no default formula. A result is called exact only with an S of 0 and no gap to its bound.
-
-## Restored
-
-The code of 2343297c applied to the auction of 0.4.0 without a conflict in its hooks. Three things are new.
-
-- **It begins in place.** Jobs of format 17 pass through it, with the auction's own messages and checkpoints. The first job of format 18 starts from the last result, with no differences. So making it the default will move no graph.
-  A field of the layout was the other choice. That would allow new charges, but a full cluster cannot move its graphs.
-- **It saves increments.** Its differences go whole into each checkpoint's head, at 40 bytes each.
-- **Both checkers judge every filtered result by P10,** and a planted bug that ignores the switch cost is caught.
-
-| first runs | outcome |
-|---|---|
-| the simulation with `--filter`: 25 plain seeds, 25 with dispatchers, 8 with ticks, 8 with tenants, 4 with growth | all pass |
-| the checker's `chaos --nodes 4 --seconds 25 --loads 2500 --spread-from 65536 --rides --followers`, once each, on three busy cores | the auction made 93 changes for a loss in 140 consecutive results, and the filter none in 115 |
-| the same runs | subscribers followed 673 batches of the auction, and 306 of the filter. These graphs are solved whole, which always costs a second pass |
-
-**It stays off, as it breaks two other promises.** Each has a test that is expected to fail.
-
-- P7: cells with 2 MB of room took 2.8 MB while 40,000 lone pairs were loaded, where the auction alone keeps to its room. Every new pair goes along both lines at once.
-- Under manual batches, a withheld chain can leave a free load beside a spare place.
-
-One idea for the quota has not been tried. Several passes in one job are safe if all move the readers towards the same pairs of the auction: no pass then takes another's change back, so parts only merge, and their gains add up.
-That covers deleted pairs and pairs between free places, which need only their lines. A chain that is longer than one pass can carry still has to be gathered through the disk, if P4 needs it.

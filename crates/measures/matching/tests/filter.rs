@@ -154,7 +154,7 @@ mod planted {
     }
 }
 
-/// Expected to fail, as the filter is not yet the default: see docs/known-issues.md.
+/// Expected to fail, as only graphs with a `switch_cost` have the filter by default: see docs/known-issues.md.
 #[test]
 #[should_panic = "at a loss"]
 fn by_default_a_large_graph_undoes_no_pair_at_a_loss() {

@@ -38,6 +38,8 @@ pub struct Progress<W> {
     pub(super) course: Option<Box<Course<W>>>,
     pub(super) stands_aside: bool,
     pub(super) may_rush: bool,
+    /// Whether it knows that the job brings pairs from another grid.
+    is_import: bool,
     /// The loads that it has just bid for, in order.
     bids: Vec<Slot>,
     leading: Leading,
@@ -82,6 +84,7 @@ impl<W: Weight> Progress<W> {
             course,
             stands_aside: false,
             may_rush: false,
+            is_import: applied.imported > 0,
             joins: Side::BOTH.map(|side| Pending::new(market.layout.line_len(side))),
             verdicts: Verdicts::default(),
             early: Early::default(),
@@ -114,6 +117,7 @@ impl<W: Weight> Progress<W> {
             self.job.has_grants = self.verdicts.has_grants();
         }
         if step >= 2 {
+            self.is_import |= totals.counts.imported > 0;
             if self.job.takes::<W>(step, totals, &state.carried) {
                 self.former.note(&state.market, &told);
                 state.market.note_published(told);
@@ -180,7 +184,8 @@ impl<W: Weight> Progress<W> {
 
     fn quotas(&self, state: &State<W>) -> Quotas {
         let working_bytes = state.measure.budget.working_bytes(state.carried.items, self.job.inserted);
-        (if self.course.is_some() { Quotas::beside_filter } else { Quotas::new })(&state.market.layout, working_bytes)
+        let is_beside = state.filter.is_some() && !self.is_import;
+        (if is_beside { Quotas::beside_filter } else { Quotas::new })(&state.market.layout, working_bytes)
     }
 
     fn rules(&self, state: &State<W>, at: Moment) -> Rules {
