@@ -1,6 +1,6 @@
 # A large graph undoes pairs for far less than its switch cost
 
-> Area: the matching. Status: fixed. Summary: The auction undoes pairs for far less than its switch cost
+> Area: the matching. Status: open. Summary: The auction undoes pairs for far less than its switch cost
 
 **Found by** a tester of the fixes.
 
@@ -9,6 +9,6 @@
 
 **Cause.** By reading: each bid pays the switch cost at the prices of its moment, and those prices are only estimates. Nothing compares a whole result's gain with the pairs that it undoes.
 
-**Fix.** From format 18 on, a graph that has a `switch_cost` is behind [the filter](../filter.md).
+**Why it stays.** No fix was built. Holding a result back would need a count of its undone pairs in the totals. The next update would then force it out all the same, so the auction would have to retreat as well.
 
-**Test.** `a_large_graph_gains_about_the_switch_cost_for_each_pair_that_it_undoes` fails without the filter.
+**Test.** `a_large_graph_gains_about_the_switch_cost_for_each_pair_that_it_undoes` is expected to fail.

@@ -104,9 +104,9 @@ pub struct Cluster {
     // small nodes lose quality after great changes. Turn them on where steady pairs matter most. See journal/blocks.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub blocks: bool,
-    /// Whether the auction's results pass the filter for P10 in all graphs, and not only in those that have a `switch_cost`.
-    // It keeps P10 at any size and undoes fewer pairs. It is off because great changes and manual batches take more rounds
-    // behind it. Turn it on where steady pairs matter more than those. See journal/filter.md.
+    /// Whether the auction's results pass a filter, which withholds the changes that do not pay their switch cost.
+    // It keeps P10 at any size and undoes fewer pairs. It is off because readers lose much weight if the auction undoes more
+    // pairs than it can judge. Turn it on only to measure or test it. See journal/filter.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub filter: bool,
     /// The matching's grid, in place of the one that suits the number of nodes.

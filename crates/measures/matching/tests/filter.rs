@@ -84,8 +84,7 @@ fn p4_holds_after_storms_and_lowers_the_switch_cost_only_when_it_must() {
 
 #[test]
 fn withheld_differences_survive_a_reload_and_do_not_move_to_another_grid() {
-    let [mut calm, mut crashing] =
-        [0; 2].map(|_| Checked::with_weights(setup(3, (2, 2), 1 << 20), true).filtered(50));
+    let [mut calm, mut crashing] = [0; 2].map(|_| Checked::with_weights(setup(3, (2, 2), 1 << 20), true).filtered(50));
     let mut plain = Checked::with_weights(setup(3, (2, 2), 1 << 20), true);
     for batch in 0..12 {
         let updates = edges(if batch == 0 { 0..12_000 } else { 12_000 + 300 * batch..12_300 + 300 * batch });
@@ -154,7 +153,7 @@ mod planted {
     }
 }
 
-/// Expected to fail, as only graphs with a `switch_cost` have the filter by default: see docs/known-issues.md.
+/// Expected to fail, as the filter is not yet the default: see docs/known-issues.md.
 #[test]
 #[should_panic = "at a loss"]
 fn by_default_a_large_graph_undoes_no_pair_at_a_loss() {
@@ -186,7 +185,12 @@ fn outbidding(count: u64, len: u64) -> [Vec<Update>; 4] {
         Vec::from_iter((0..count).map(|i| Update::weighted(i, i / len * len + (i + by) % len, weight(i / len))))
     };
     let rivals = (0..count).map(|i| Update::weighted(count + i, i, 100_000 + (mix(i) % 1000) as u32));
-    [shifted(0, |_| 1000), shifted(1, |chain| [1050, 5000][chain as usize % 2]), shifted(2, |_| 20_000), rivals.collect()]
+    [
+        shifted(0, |_| 1000),
+        shifted(1, |chain| [1050, 5000][chain as usize % 2]),
+        shifted(2, |_| 20_000),
+        rivals.collect(),
+    ]
 }
 
 #[test]
@@ -219,7 +223,8 @@ fn batches_that_outbid_every_pair_stay_within_the_room_of_any_grid() {
 fn a_crowded_fleet_takes_new_loads_while_its_differences_stand() {
     let mut grid = Checked::with_costs(setup(1, (2, 2), 1 << 20), None, 0)
         .with_measure(|it| it.filtered(Filter { switch_cost: Some(500) }));
-    let bids = |loads: std::ops::Range<u64>, weight| Vec::from_iter(loads.map(|load| Update::weighted(load, 0, weight)));
+    let bids =
+        |loads: std::ops::Range<u64>, weight| Vec::from_iter(loads.map(|load| Update::weighted(load, 0, weight)));
     grid.run(&[vec![Update::capacity(0, 6000)], bids(0..6000, 1000)].concat());
     grid.run(&bids(6000..12_000, 1400));
     (0..40).for_each(|job| _ = grid.run(&[Update::weighted(1 << 40, 1, 1 + job)]));
@@ -231,7 +236,8 @@ fn a_crowded_fleet_takes_new_loads_while_its_differences_stand() {
 
 #[test]
 fn without_a_switch_cost_of_its_own_a_live_graph_has_three_percent_and_none_at_rest() {
-    let mut grid = Checked::with_weights(setup(1, (2, 2), ROOMY), true).with_measure(|it| it.filtered(Filter::default()));
+    let mut grid =
+        Checked::with_weights(setup(1, (2, 2), ROOMY), true).with_measure(|it| it.filtered(Filter::default()));
     assert_eq!(switch_cost(&grid.run(&edges(0..12_000))), 0);
     let &(left, right) = grid.pairs.first().unwrap();
     let (mean, live) = (grid.summary.weight / grid.summary.size, grid.run(&[Update::delete(left, right)]));
@@ -245,6 +251,7 @@ fn a_ring_that_is_longer_than_a_pass_keeps_the_switch_cost() {
     let (mut grid, count) = (filtered(setup(1, (2, 2), 1 << 20), true, 5), 9000);
     grid.run(&Vec::from_iter((0..count).map(|i| Update::weighted(i, i, 1000))));
     let claim = Update::claim(0, 1, 7);
-    let report = grid.run(&Vec::from_iter((0..count).map(|i| Update::weighted(i, (i + 1) % count, 2150)).chain([claim])));
+    let report =
+        grid.run(&Vec::from_iter((0..count).map(|i| Update::weighted(i, (i + 1) % count, 2150)).chain([claim])));
     assert_eq!(switch_cost(&report), 5);
 }

@@ -1,6 +1,6 @@
 //! What readers get of the auction's pairs: only changes that pay their switch cost (P10).
 //!
-//! Only graphs that have a `switch_cost` get it by default, as great changes take more rounds behind it. See journal/filter.md.
+//! It gains P10 and less churn. It is off because it falls behind on large grids: turn it on only to measure or test it. See journal/filter.md.
 //!
 //! A load's *mate* is the pair that readers have, and the auction's is a flag on the edge. So a *difference* between the two takes
 //! no memory, and may *stand* for as long as it does not pay. A *pass* judges the differences of one cut, and rides on the auction's messages:

@@ -99,7 +99,8 @@ impl Checked {
     pub fn with_costs(setup: Setup, unmatched_cost: Option<u32>, switch_cost: u32) -> Self {
         let plain = Self::with_weights(setup, true);
         let measure = plain.measure.with_costs(unmatched_cost, switch_cost);
-        let measure = if super::HAS_FILTER { measure.filtered(Filter { switch_cost: Some(switch_cost) }) } else { measure };
+        let measure =
+            if super::HAS_FILTER { measure.filtered(Filter { switch_cost: Some(switch_cost) }) } else { measure };
         let blocks = Blocks { switch_cost: Some(switch_cost) };
         let measure = if super::HAS_BLOCKS { measure.solved_in_blocks(blocks) } else { measure };
         let graph = plain.graph.with_costs(unmatched_cost);

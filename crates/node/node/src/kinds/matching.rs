@@ -72,9 +72,7 @@ impl Kind for MatchingKind {
             Method::Distributed if layout.has_blocks => {
                 matching.solved_in_blocks(Blocks { switch_cost: definition.switch_cost })
             }
-            Method::Distributed if self.has_filter || definition.switch_cost.is_some() => {
-                matching.filtered(Filter { switch_cost: definition.switch_cost })
-            }
+            Method::Distributed if self.has_filter => matching.filtered(Filter { switch_cost: definition.switch_cost }),
             Method::Distributed => matching,
             Method::Exact => matching.solved_exactly(Exact { switch_cost: definition.switch_cost, ..Exact::default() }),
         };

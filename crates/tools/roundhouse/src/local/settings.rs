@@ -39,7 +39,7 @@ pub struct Settings {
     /// Solves large matchings in blocks, which keep pairs steadier than the auction and take more CPU. It cannot be changed later.
     #[arg(long)]
     pub blocks: bool,
-    /// Keeps P10 also in large graphs that have no `switch_cost`. It cannot be changed later.
+    /// Puts the unfinished filter before the auction's results. It cannot be changed later.
     #[arg(long, hide = true, conflicts_with = "blocks")]
     pub filter: bool,
     /// On how many nodes each cell of a matching runs, from 1 to 3 [default: 2 from eight nodes up, and from three of 1 GB while there is room].
