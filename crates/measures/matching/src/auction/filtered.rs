@@ -61,7 +61,6 @@ impl<W: Weight> Progress<W> {
         course.limits = limits::<W>(measure, carried, job.inserted);
         // A small graph's solution goes by the mates.
         self.may_rush = !super::job::is_small(totals);
-        course.follow(kept, step, inbox);
         let verdict = order.is_none().then(|| {
             let has_updates = totals.counts.updates > 0;
             let ending = Ending {

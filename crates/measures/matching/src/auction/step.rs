@@ -191,9 +191,8 @@ impl<W: Weight> Progress<W> {
     fn rules(&self, state: &State<W>, at: Moment) -> Rules {
         let coin = state.measure.job_coin(at.batch).with(at.round.0.into());
         let refinement = if self.job.haste == 0 { state.carried.refinement } else { Default::default() };
-        let is_held_back = !self.job.lacks_proof && state.filter.as_ref().is_some_and(|it| it.is_behind);
         Rules {
-            mode: if is_held_back { Mode::Closing } else { self.job.mode },
+            mode: self.job.mode,
             scale: state.market.method.scale,
             haste: self.job.haste,
             heat: state.carried.heat.doublings(),

@@ -73,30 +73,27 @@ pub struct Kept {
     caution: u8,
     /// Passes since the last that has published anything.
     barren: u8,
-    /// Whether the last pass could not judge all that it should have. The auction then undoes no pair that P4 can do without.
-    pub is_behind: bool,
 }
 
 impl Kept {
     /// Leaves all differences to the auction, as every cell must in the same step.
     pub fn hand_back<W: Weight>(&mut self, market: &mut Market<W>) {
         self.sleepers.wake_all(market);
-        self.is_behind = false;
     }
 
     pub fn save(&self, out: &mut dyn Write) -> io::Result<()> {
         let mut saver = Saver::new(out, FORMAT)?;
         saver.record(self.switch_cost)?;
-        saver.record([self.caution, self.barren, self.is_behind.into()])?;
+        saver.record([self.caution, self.barren])?;
         self.sleepers.save(&mut saver)?;
         saver.finish()
     }
 
     pub fn load(saved: &mut dyn Read) -> io::Result<Self> {
         let mut loader = Loader::new(saved, FORMAT)?;
-        let (switch_cost, [caution, barren, is_behind]) = (loader.record()?, loader.record()?);
+        let (switch_cost, [caution, barren]) = (loader.record()?, loader.record()?);
         let sleepers = Sleepers::load(&mut loader)?;
-        loader.finish().map(|()| Self { sleepers, switch_cost, caution, barren, is_behind: is_behind == 1 })
+        loader.finish().map(|()| Self { sleepers, switch_cost, caution, barren })
     }
 }
 
@@ -252,14 +249,6 @@ impl<W: Weight> Course<W> {
         }
     }
 
-    /// Notes whether the pass that ends in `step` is behind, which matters also if it is not published.
-    pub fn follow(&self, kept: &mut Kept, step: u32, inbox: &Inbox) {
-        if self.pass.as_ref().is_some_and(|pass| pass.cut + 2 == step) {
-            let sums = Findings::sums_in(inbox);
-            kept.is_behind = sums.put_off + sums.overflows + sums.sweeping > 0;
-        }
-    }
-
     /// Forgets the pass under way.
     pub fn give_up(&mut self, market: &mut Market<W>) {
         self.pass.take().into_iter().for_each(|pass| pass.give_up(market));
@@ -366,7 +355,6 @@ impl<W: Weight> Course<W> {
             }
             if std::mem::take(&mut self.has_cheapened) || is_put_off {
                 kept.sleepers.sweep_again();
-                kept.is_behind |= is_put_off;
             }
             self.pairs = self.pairs.plus(sums.change).plus(withheld.sum);
             self.records = (self.records.0.min(sums.backlog), self.records.1.max(growing.longest));

@@ -245,7 +245,9 @@ fn open_ends<W: Weight>(link: &Link, market: &Market<W>, mut visit: impl FnMut(S
 impl Findings {
     /// Hears the second exchange of a pass, whose cut does not have these `grants` yet.
     pub fn hear(inbox: &Inbox, grants: &[Request]) -> Self {
-        let mut findings = Self { chains: Chains::default(), sums: Self::sums_in(inbox), known: Vec::new() };
+        let all = Side::BOTH.into_iter().flat_map(|side| inbox.read(side, SUMS));
+        let mut findings =
+            Self { chains: Chains::default(), sums: all.fold(Sums::default(), Sums::plus), known: Vec::new() };
         if findings.is_void() {
             findings.sums.owed += findings.sums.claimed + findings.sums.evicted;
             findings.sums.change = Sum::default();
@@ -261,11 +263,6 @@ impl Findings {
         findings.grant(grants, inbox);
         findings.known.iter().for_each(|&(pair, has_begun)| findings.sums.add(pair, has_begun));
         findings
-    }
-
-    /// Those of all cells, in the second exchange of a pass.
-    pub fn sums_in(inbox: &Inbox) -> Sums {
-        Side::BOTH.into_iter().flat_map(|side| inbox.read(side, SUMS)).fold(Sums::default(), Sums::plus)
     }
 
     pub fn is_void(&self) -> bool {
