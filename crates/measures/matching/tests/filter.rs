@@ -6,9 +6,10 @@ use std::sync::Arc;
 use super::common::weighed::Weighed;
 use super::common::{Checked, ROOMY, TINY, lighter_bidders, setup};
 use crate::cases::side_by_side;
-use roundhouse_matching::{Exactness, Filter, Table};
+use roundhouse_matching::{Exactness, Filter, Summary, Table};
 use roundhouse_model::{Batch, Coin, FormatVersion, Update, mix};
 use roundhouse_rounds::{JobReport, Setup};
+use roundhouse_workload::Workload;
 use roundhouse_workload::reference::Switch;
 
 const SHAPES: [(u16, u16); 6] = [(1, 1), (1, 3), (2, 2), (3, 5), (4, 1), (4, 4)];
@@ -254,4 +255,18 @@ fn a_ring_that_is_longer_than_a_pass_keeps_the_switch_cost() {
     let report =
         grid.run(&Vec::from_iter((0..count).map(|i| Update::weighted(i, (i + 1) % count, 2150)).chain([claim])));
     assert_eq!(switch_cost(&report), 5);
+}
+
+/// Expected to fail, as the passes of a wide grid of small cells cannot keep up with the auction: see journal/filter.md.
+#[test]
+#[should_panic = "readers have fallen behind"]
+fn readers_keep_up_with_an_auction_that_undoes_more_pairs_than_a_pass_can_judge() {
+    let [filtered, plain] = [true, false].map(|is_filtered| {
+        let plain = Checked::with_weights(setup(1, (6, 6), 1 << 20), true);
+        let mut grid = if is_filtered { plain.filtered(30) } else { plain }.grid;
+        let mut workload = Workload::named("weighted-dense", 1_500_000, 1).unwrap();
+        let reports = (1..=40).map(|batch| grid.run(Batch(batch), &workload.load(50_000)));
+        Summary::decode(&reports.last().unwrap().outcome.summary).unwrap().weight
+    });
+    assert!(filtered >= plain - plain / 50, "readers have fallen behind: {filtered} against {plain}");
 }
