@@ -59,6 +59,7 @@ suite! { auction, Stream, Auction:
     mod moves;
     mod costs;
     mod refinement;
+    mod short_jobs;
     mod filter;
     mod slices;
     #[cfg(feature = "planted-bugs")] mod planted;

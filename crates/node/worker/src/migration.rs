@@ -29,8 +29,12 @@ use crate::shared::Shared;
 const LISTS_AT_ONCE: usize = 256;
 /// So much is on its way at once, however fast the network is.
 const WINDOW_BYTES_MIN: u64 = 4 * export::PART_BYTES_MIN;
-/// The holder of an export gets about so many calls for its first parts, from all new cells together. It refuses what is far beyond.
-const EARLY_CALLS_MAX: usize = 160;
+/// No more is on its way or waiting, however much room the cell has.
+const WINDOW_BYTES_MAX: u64 = 16 << 20;
+/// Parts that have come early leave so much to the others, which may have to be applied before them.
+const LATER_BYTES_MIN: u64 = 2 << 20;
+/// The holder of an export gets about so many calls for its first parts, from all new cells together. That is half of the reads that may wait there.
+const EARLY_CALLS_MAX: usize = 512;
 const PART_TIMEOUT: Duration = Duration::from_millis(1500);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// An import that the log has refused is tried again after this long, and twice as long each further time, up to some minutes.
@@ -140,10 +144,15 @@ impl RunningCell<'_> {
         let place = shared.with_placement(migration.to, place).filter(|_| migration.saved_as.is_none());
         let turns =
             &Vec::from_iter((0..source_count).map(|_| AtomicUsize::new(place.unwrap_or(shared.host.id().index()))));
-        let mut window = Window::new(WINDOW_BYTES_MIN..=CELL_WINDOW_BYTES_MAX, shared.round_delay);
+        // Parts wait in the room that the cell has yet to fill.
+        let room_bytes = |[left_bytes, all_bytes]: [u64; 2]| {
+            let bytes = u128::from(migration.cell_bytes / 2) * u128::from(left_bytes) / u128::from(all_bytes.max(1));
+            (bytes as u64).clamp(CELL_WINDOW_BYTES_MAX, WINDOW_BYTES_MAX)
+        };
+        let mut window = Window::new(WINDOW_BYTES_MIN..=room_bytes([1, 1]) - LATER_BYTES_MIN, shared.round_delay);
         let early_bytes = if shared.host.format() >= EarlyPart::FORMAT { window.size() } else { 0 };
         let early_bytes = early_bytes / source_count.max(1) as u64;
-        let early_count = (early_bytes.div_ceil(export::PART_BYTES_MIN) as usize)
+        let early_count = (early_bytes.div_ceil(EarlyPart::RUN as u64 * export::PART_BYTES_MIN) as usize)
             .min((EARLY_CALLS_MAX / self.handle.definition.setup().grid.cell_count()).saturating_sub(1));
         let open = |source| {
             let call = FetchExport { export: export_of(migration, source), to: self.id, start: None };
@@ -153,12 +162,17 @@ impl RunningCell<'_> {
         let mut parts = VecDeque::from_iter(opened.collect::<Vec<_>>().await.into_iter().flatten());
         let mut held_bytes: u64 = parts.iter().filter(|it| it.1.is_some()).map(|it| part_bytes(it.0)).sum();
         let mut calls = VecDeque::from_iter(parts.iter().filter(|it| it.1.is_none()).map(|it| it.0));
+        let [mut left_bytes, all_bytes] = [parts.iter().map(|it| part_bytes(it.0)).sum(); 2];
+        let (opening, early_bytes) = (began.elapsed(), held_bytes);
         while let Some((call, early)) = parts.pop_front() {
-            window.sizes = WINDOW_BYTES_MIN..=CELL_WINDOW_BYTES_MAX.saturating_sub(held_bytes);
+            let free_bytes = room_bytes([left_bytes, all_bytes]).saturating_sub(held_bytes);
+            window.sizes = WINDOW_BYTES_MIN..=free_bytes.max(LATER_BYTES_MIN);
+            left_bytes -= part_bytes(call);
             while let Some(&call) = calls.front().filter(|&&call| window.has_room(part_bytes(call))) {
                 calls.pop_front();
                 window.push(part_bytes(call), fetch(shared, call, turns));
             }
+            window.stir().await;
             held_bytes -= if early.is_some() { part_bytes(call) } else { 0 };
             let part = match early {
                 Some(part) => part,
@@ -172,14 +186,15 @@ impl RunningCell<'_> {
             }
             self.compute(move |state| take(&part, state)).await?;
         }
-        tracing::info!(measure = %migration.to, cell = %self.id, took = ?began.elapsed(), "imported");
+        let took = began.elapsed();
+        tracing::info!(measure = %migration.to, cell = %self.id, ?took, ?opening, all_bytes, early_bytes, "imported");
         Ok(())
     }
 }
 
 /// The calls for all parts of the export that `list` asks about, each with its answer if that has come early.
 ///
-/// Up to so many parts, of so many bytes in all, are asked for together with the list. All then wait at the holder while it writes.
+/// Up to so many runs of parts, of so many bytes in all, are asked for together with the list. All then wait at the holder while it writes.
 async fn open_export(
     shared: &Arc<Shared>,
     list: FetchExport,
@@ -190,12 +205,17 @@ async fn open_export(
     let starts = [None].into_iter().chain((0..early_count as u32).map(early).map(Some));
     let mut answers =
         join_all(starts.map(|start| fetch(shared, FetchExport { start, ..list }, turns))).await.into_iter();
-    let with_answer = |start: PartStart, answer: Option<ExportPart>| {
-        let answer = answer.filter(|it| it.checksum == start.checksum && !it.slices.is_empty());
-        (FetchExport { start: Some(start), ..list }, answer)
-    };
-    let starts = answers.next().expect("the list comes first").starts;
-    starts.into_iter().map(|start| with_answer(start, answers.next())).collect()
+    let (starts, mut parts) = (answers.next().expect("the list comes first").starts, Vec::new());
+    let call = |start| FetchExport { start: Some(start), ..list };
+    for run in starts.chunks(EarlyPart::RUN) {
+        match answers.next().filter(|it| it.checksum == run[0].checksum && !it.slices.is_empty()) {
+            Some(answer) => {
+                parts.push((call(PartStart { bytes: export::bytes_of(run) as u32, ..run[0] }), Some(answer)))
+            }
+            None => parts.extend(run.iter().map(|&start| (call(start), None))),
+        }
+    }
+    parts
 }
 
 /// The size of the part that `call` asks for, or the most that it can be if the list is of an older format.
