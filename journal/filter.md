@@ -1,6 +1,6 @@
 # A filter before the auction's results
 
-> Area: the matching. Status: current. Summary: P10 at any size, in bounded memory; the default only for graphs that have a `switch_cost`
+> Area: the matching. Status: current. Summary: P10 in bounded memory, which is still off, as it falls behind on large grids
 
 ## The problem
 
@@ -58,7 +58,32 @@ Half of the pairs of `market-highways` stand, which is more than its passes can 
 
 On 3×3 cells, storms on `dense` with 7M edges and a stream on `wide` with 2.3M kept their two rounds. Their steps took 1.07 to 1.12 times the auction's CPU, and sent 1.6 to 1.8 times its bytes.
 
-ROWS
+At full size, with `NODES_FROM=PROGRAM peers/rows.py ROW --filter`, on a machine with a load of 50 to 140, where freshness says nothing. The first two lines are of a release build, and the others of the dev profile.
+
+| row | peak, MiB | CPU s a million updates | most rounds | proved, least and median |
+|---|--:|--:|--:|--:|
+| `weighted-delay` without a filter | 57 | 31.5 | 3 | 0.886, 0.899 |
+| with the first filter | 59 | 66.0 | 3 | 0.907, 0.919 |
+| with this one | 59 | 38.4 | 5 | **0.677, 0.702** |
+| `storm` with this one | 48 | 20.7 | 9 | **0.546, 0.790** |
+
+## It falls behind on large grids
+
+**This is why it is off,** also for graphs that have a `switch_cost`. The runs on few cells hid it, as there a pass holds all that stands. On 8×8 cells it holds a twenty-fifth of the pairs.
+
+    study weighted-dense --edges 3000000 --grid 8x8 --cell-mib 3 --rate 30000 --gate=method --gate-delays-ms 150 --filter
+
+That shows it within a minute: a quality of 0.78, where the auction has 0.98. During the load the auction undoes more pairs than a pass can judge. The two matchings then drift apart, and their differences join into long chains.
+A chain that sleeps wakes by one pair at each end in a pass, and holds its room meanwhile. Half of each pass was blocked, and it gained 0.1% while updates took more. It does not recover.
+
+**Holding the auction back failed** (commit abe92e8f). While a pass had put anything off, the auction made no evictions. Quality was 0.87, but the bound loosened to twice the weight, and jobs took up to 44 rounds.
+A backlog of 5,000 loads took over a hundred passes of 1,500 links to drain.
+
+So a bounded pass must judge *whole* chains. None of these has been tried:
+
+1. **Wake a chain at once.** The first filter named each sleeping chain by a hash. A byte beside the mate would let a probe and a sweep take whole chains.
+2. **Let a pass take more exchanges when it is behind,** and gather all differences through the disk. The first filter's one pass over all of them had more weight than the auction at this size.
+3. **Give each row a part of the chains** in two further exchanges, so that a pass grows with the grid.
 
 ## What went wrong on the way
 
@@ -72,7 +97,7 @@ Figures are the exchanges of the worst storm in `deleting_pairs_again_and_again_
 - **Chains that slept at once** lost 0.002 of the weight on `weighted-dense`. They now linger, three links for each new one. Letting the auction go by less of S gained nothing that showed through the noise.
 - **The limits differed between cells** in a job's first two steps, as the working memory follows a cell's own inserts until then. They now go by the last job's.
 
-## What keeps it from being the default everywhere
+## What else keeps it from being the default
 
 With the filter under all of the auction's tests, no promise broke. Limits on rounds did. Some figures are from before the last of the cures above.
 
@@ -87,7 +112,7 @@ With the filter under all of the auction's tests, no promise broke. Limits on ro
 Other limits:
 
 - A claim on a fleet's pair that readers lack takes at least two more rounds.
-- If P4 or a claim needs a chain that 24 passes have brought no nearer, the filter stands aside, and the result has an S of 0 and may undo pairs at a loss. No test has been found that gets there.
+- If P4 or a claim needs a chain that 24 passes have brought no nearer, the filter stands aside, and the result has an S of 0 and may undo pairs at a loss. No test has been found that gets there, and that way was tested only by forcing it.
 - The marks take a quarter of a byte a load, and as much again in a long job, and a capacity's update 16 bytes until its job begins. These come out of the working memory, which stops growing at 20 MiB. A full cell of gigabytes of lone edges can thus be 1.5% over its charge.
 - All cells still judge the same chains: up to a 400th of the working memory in pairs, which is 18,000 on nodes of 64 MiB.
 
