@@ -27,7 +27,7 @@ On 128 real nodes, the row `weighted-delay` took 66 s of CPU a million updates w
 | Without weights the default S is 0, and ties are published. | Nearly all of such a graph's chains are ties. With weights it is the exact method's 3%, which falls to 0 in the 17th job without an update. |
 
 The auction's quotas are a sixth smaller behind the filter, and no charge has risen. So a full cluster opens, and three nodes of 64 MiB hold what they did.
-The suites `filtered` and `manual_filtered` hold the cells to their room by the allocator, and two tests outbid every pair.
+Two tests hold the cells to their room by the allocator while every pair is outbid. The tests of `room` passed behind it too, until [the one below](#what-else-keeps-it-from-being-the-default).
 
 ### Simpler ways that were weighed and not built
 
@@ -99,7 +99,10 @@ Figures are the exchanges of the worst storm in `deleting_pairs_again_and_again_
 
 ## What else keeps it from being the default
 
-With the filter under all of the auction's tests, no promise broke. Limits on rounds did. Some figures are from before the last of the cures above.
+The files `room` and `promises` are not yet in the suite `filtered`, as one test of each fails there, and neither has been looked into.
+In `no_shape_outgrows_its_room`, a grid that has been emptied rests without all of its room back. In `p4_and_p9_hold_with_weights_capacities_and_claims`, seed 84 rests at 0.932 of the optimum.
+
+With the filter under most of the auction's tests, no result was wrong. Limits on rounds did. Some figures are from before the last of the cures above.
 
 | case | the auction's limit | the filter | what it would take |
 |---|--:|--:|---|
