@@ -215,6 +215,7 @@ fn a_dropped_graphs_offer_counts_from_the_close_of_its_manual_batch_however_late
     for (open_s, closed_s) in [(55, 30), (89, 30), (300, 0), (300, 30)] {
         let cluster = Cluster { manual_batches: true, ..Cluster::of_size(3) };
         let mut story = Story { sim: Simulation::start(&cluster, 1), is_manual: true };
+        story.sim.hold_batch_open();
         story.sim.await_health();
         story.create_with("insert,1,40,5");
         story.publish("compat", "insert,1,40");
