@@ -105,8 +105,8 @@ pub struct Cluster {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub blocks: bool,
     /// Whether the auction's results pass a filter, which withholds the changes that do not pay their switch cost.
-    // It keeps P10 at any size and undoes fewer pairs. It is off because its memory is not charged, so a great change can take a node
-    // over its cap. Turn it on only to measure or test it. See journal/filter.md.
+    // It keeps P10 at any size and undoes fewer pairs. It is off because readers lose much weight if the auction undoes more
+    // pairs than it can judge. Turn it on only to measure or test it. See journal/filter.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub filter: bool,
     /// The matching's grid, in place of the one that suits the number of nodes.

@@ -6,18 +6,16 @@ use std::sync::Arc;
 use super::common::weighed::Weighed;
 use super::common::{Checked, ROOMY, TINY, lighter_bidders, setup};
 use crate::cases::side_by_side;
-use roundhouse_matching::{Exactness, Filter, Table};
+use roundhouse_matching::{Exactness, Filter, Summary, Table};
 use roundhouse_model::{Batch, Coin, FormatVersion, Update, mix};
 use roundhouse_rounds::{JobReport, Setup};
+use roundhouse_workload::Workload;
 use roundhouse_workload::reference::Switch;
 
 const SHAPES: [(u16, u16); 6] = [(1, 1), (1, 3), (2, 2), (3, 5), (4, 1), (4, 4)];
-const SLEEPY: Filter = Filter { percent: 0, awake_max: 20 };
 
 fn filtered(setup: Setup, is_weighted: bool, switch_cost: u32) -> Checked {
-    let [percent, cap] = [0, 1].map(|what| Coin::new(setup.seed).with(103).below(what, 3) as usize);
-    let filter = Filter { percent: [0, 50, 100][percent], awake_max: [2, 30, u64::MAX][cap] };
-    Checked::with_weights(setup, is_weighted).filtered(switch_cost, filter)
+    Checked::with_weights(setup, is_weighted).filtered(switch_cost)
 }
 
 fn switch_cost(report: &JobReport) -> u64 {
@@ -42,11 +40,13 @@ fn p4_p9_and_p10_hold_after_every_batch_of_any_updates() {
 
 #[test]
 fn a_stream_with_fleets_and_claims_keeps_its_switch_cost_and_mostly_two_exchanges() {
-    side_by_side((0..6).flat_map(|seed| [(seed, u64::MAX), (seed, 30)]), |(seed, awake_max): (u64, u64)| {
+    side_by_side(0..6, |seed: u64| {
         let (plain, coin) = (Checked::with_weights(setup(seed, SHAPES[seed as usize], ROOMY), true), Coin::new(seed));
-        let mut grid = plain.filtered(25, Filter { percent: (seed % 3 * 50) as u8, awake_max });
+        // The auction itself goes by none of the switch cost, by half or by all.
+        let filter = Filter { switch_cost: Some(25) };
+        let mut grid = plain.with_measure(|it| it.with_costs(None, 25 * (seed % 3) as u32 / 2).filtered(filter));
         grid.run(&[edges(0..12_000), Vec::from_iter((0..100).map(|id| Update::capacity(id, 4)))].concat());
-        let mut short_count = 0;
+        let (mut short_count, mut qualities) = (0, Vec::new());
         for batch in 0..40 {
             let (coin, mut updates) = (coin.with(batch), edges(12_000 + 100 * batch..12_100 + 100 * batch));
             updates.extend((0..3).map(|at| Update::capacity(coin.below(at, 100), coin.below(9 + at, 6) as u32)));
@@ -61,10 +61,12 @@ fn a_stream_with_fleets_and_claims_keeps_its_switch_cost_and_mostly_two_exchange
             }
             let report = grid.run(&updates);
             assert_eq!(switch_cost(&report), 25);
+            qualities.push(grid.quality());
             short_count += u32::from(report.exchanges == 2);
         }
-        // So low a cap costs weight, and is here for the promises.
-        assert!(awake_max == 30 || grid.quality() > 0.95, "seed {seed}: {}", grid.quality());
+        // One result differs from the next by up to a hundredth.
+        let quality = qualities[20..].iter().sum::<f64>() / 20.0;
+        assert!(quality > 0.95, "seed {seed}: {quality}");
         assert!(short_count >= 20, "seed {seed}: {short_count}");
     });
 }
@@ -83,8 +85,7 @@ fn p4_holds_after_storms_and_lowers_the_switch_cost_only_when_it_must() {
 
 #[test]
 fn withheld_differences_survive_a_reload_and_do_not_move_to_another_grid() {
-    let [mut calm, mut crashing] =
-        [0; 2].map(|_| Checked::with_weights(setup(3, (2, 2), 1 << 20), true).filtered(50, SLEEPY));
+    let [mut calm, mut crashing] = [0; 2].map(|_| Checked::with_weights(setup(3, (2, 2), 1 << 20), true).filtered(50));
     let mut plain = Checked::with_weights(setup(3, (2, 2), 1 << 20), true);
     for batch in 0..12 {
         let updates = edges(if batch == 0 { 0..12_000 } else { 12_000 + 300 * batch..12_300 + 300 * batch });
@@ -106,20 +107,24 @@ fn withheld_differences_survive_a_reload_and_do_not_move_to_another_grid() {
 }
 
 #[test]
-fn sleeping_differences_are_not_sent_to_every_cell() {
-    let [sleepy, awake] = [SLEEPY, Filter { awake_max: u64::MAX, ..SLEEPY }].map(|filter| {
-        let mut grid = Checked::with_weights(setup(1, (2, 3), ROOMY), true).filtered(100, filter);
+fn differences_that_stand_cost_next_to_no_messages() {
+    let [(filtered, shown), (plain, hidden)] = [true, false].map(|is_filtered| {
+        let grid = Checked::with_costs(setup(1, (2, 3), ROOMY), None, 0);
+        let filter = Filter { switch_cost: Some(100) };
+        let mut grid = if is_filtered { grid.with_measure(|it| it.filtered(filter)) } else { grid };
         grid.run(&edges(0..12_000));
         (0..20).for_each(|batch| drop(grid.run(&edges(12_000 + 200 * batch..12_200 + 200 * batch))));
-        (0..40).map(|batch| grid.run(&edges(20_000 + batch..20_001 + batch)).sent_bytes).sum::<u64>()
+        let bytes = (0..80).map(|batch| grid.run(&edges(20_000 + batch..20_001 + batch)).sent_bytes);
+        (bytes.skip(40).sum::<u64>(), grid.pairs)
     });
-    assert!(sleepy < awake * 4 / 5, "{sleepy} bytes against {awake}");
+    assert!(hidden.difference(&shown).count() > 200, "little stands");
+    assert!(filtered < plain * 3 / 2, "{filtered} bytes against {plain}");
 }
 
 #[test]
 fn it_leaves_format_17_to_the_auction_and_then_begins_from_the_last_result() {
     let mut plain = Checked::with_costs(setup(3, (2, 2), 1 << 20), None, 50);
-    let mut grid = Checked::with_weights(setup(3, (2, 2), 1 << 20), true).filtered(50, Filter::default());
+    let mut grid = Checked::with_weights(setup(3, (2, 2), 1 << 20), true).filtered(50);
     let batch = |number: u64| edges(if number == 0 { 0..12_000 } else { 12_000 + 300 * number..12_300 + 300 * number });
     FormatVersion(17).applying_to(|| {
         for updates in (0..5).map(batch) {
@@ -164,9 +169,7 @@ fn by_default_a_large_graph_undoes_no_pair_at_a_loss() {
     }
 }
 
-/// Expected to fail: see journal/filter.md.
 #[test]
-#[should_panic = "Moment { batch"]
 fn a_filtered_cell_keeps_to_its_room_when_every_pair_is_outbid() {
     let run = |mut grid: Weighed| {
         lighter_bidders(20_000).iter().for_each(|updates| _ = grid.run(updates));
@@ -175,4 +178,95 @@ fn a_filtered_cell_keeps_to_its_room_when_every_pair_is_outbid() {
     let plain = || Weighed::with_weights(2, 2, 2 << 20, true);
     assert!(std::panic::catch_unwind(|| run(plain())).is_ok(), "the auction alone passes its room");
     run(Weighed::of(plain().measure.filtered(Filter::default())));
+}
+
+/// Batches that outbid all pairs, in chains of `len` loads. Every other chain gains less than the switch cost.
+fn outbidding(count: u64, len: u64) -> [Vec<Update>; 4] {
+    let shifted = |by: u64, weight: fn(u64) -> u32| {
+        Vec::from_iter((0..count).map(|i| Update::weighted(i, i / len * len + (i + by) % len, weight(i / len))))
+    };
+    let rivals = (0..count).map(|i| Update::weighted(count + i, i, 100_000 + (mix(i) % 1000) as u32));
+    [
+        shifted(0, |_| 1000),
+        shifted(1, |chain| [1050, 5000][chain as usize % 2]),
+        shifted(2, |_| 20_000),
+        rivals.collect(),
+    ]
+}
+
+#[test]
+fn batches_that_outbid_every_pair_keep_p10_and_the_switch_cost_in_small_cells() {
+    side_by_side([((1, 3), 3), ((2, 2), 10), ((4, 4), 5)], |(shape, len)| {
+        let mut grid = filtered(setup(1, shape, 2 << 20), true, 100);
+        for updates in outbidding(9_000, len) {
+            assert_eq!(switch_cost(&grid.run(&updates)), 100, "{shape:?}");
+            grid.rest();
+            assert!(grid.quality() > 0.98, "{shape:?}: {}", grid.quality());
+        }
+    });
+}
+
+#[test]
+fn batches_that_outbid_every_pair_stay_within_the_room_of_any_grid() {
+    let grids = [(1, 1, 6 << 20), (1, 3, 3 << 20), (2, 2, 2 << 20), (5, 5, 1 << 20)];
+    side_by_side(grids.into_iter().flat_map(|grid| [(grid, 3), (grid, 40)]), |((rows, columns, bytes), len)| {
+        let measure = Weighed::with_weights(rows, columns, bytes, true).measure;
+        let mut grid = Weighed::of(measure.with_costs(None, 100).filtered(Filter { switch_cost: Some(100) }));
+        for updates in outbidding(24_000, len) {
+            grid.run(&updates);
+            (0..12).for_each(|_| _ = grid.run(&[]));
+        }
+    });
+}
+
+/// A fleet at which more stands than a pass can carry must not keep its new loads waiting.
+#[test]
+fn a_crowded_fleet_takes_new_loads_while_its_differences_stand() {
+    let mut grid = Checked::with_costs(setup(1, (2, 2), 1 << 20), None, 0)
+        .with_measure(|it| it.filtered(Filter { switch_cost: Some(500) }));
+    let bids =
+        |loads: std::ops::Range<u64>, weight| Vec::from_iter(loads.map(|load| Update::weighted(load, 0, weight)));
+    grid.run(&[vec![Update::capacity(0, 6000)], bids(0..6000, 1000)].concat());
+    grid.run(&bids(6000..12_000, 1400));
+    (0..40).for_each(|job| _ = grid.run(&[Update::weighted(1 << 40, 1, 1 + job)]));
+    assert_eq!(grid.summary.weight, 6_000_040, "no bid pays");
+    grid.run(&[vec![Update::capacity(0, 6010)], vec![Update::weighted(1 << 41, 2, 1)]].concat());
+    (0..12).for_each(|job| _ = grid.run(&[Update::weighted(1 << 40, 1, 1 + job)]));
+    assert_eq!(grid.summary.size, 6012);
+}
+
+#[test]
+fn without_a_switch_cost_of_its_own_a_live_graph_has_three_percent_and_none_at_rest() {
+    let mut grid =
+        Checked::with_weights(setup(1, (2, 2), ROOMY), true).with_measure(|it| it.filtered(Filter::default()));
+    assert_eq!(switch_cost(&grid.run(&edges(0..12_000))), 0);
+    let &(left, right) = grid.pairs.first().unwrap();
+    let (mean, live) = (grid.summary.weight / grid.summary.size, grid.run(&[Update::delete(left, right)]));
+    assert!(switch_cost(&live).abs_diff(3 * mean / 100) <= 1, "{} of {mean}", switch_cost(&live));
+    grid.rest();
+    assert_eq!(switch_cost(&grid.run(&[])), 0);
+}
+
+#[test]
+fn a_ring_that_is_longer_than_a_pass_keeps_the_switch_cost() {
+    let (mut grid, count) = (filtered(setup(1, (2, 2), 1 << 20), true, 5), 9000);
+    grid.run(&Vec::from_iter((0..count).map(|i| Update::weighted(i, i, 1000))));
+    let claim = Update::claim(0, 1, 7);
+    let report =
+        grid.run(&Vec::from_iter((0..count).map(|i| Update::weighted(i, (i + 1) % count, 2150)).chain([claim])));
+    assert_eq!(switch_cost(&report), 5);
+}
+
+/// Expected to fail, as the passes of a wide grid of small cells cannot keep up with the auction: see journal/filter.md.
+#[test]
+#[should_panic = "readers have fallen behind"]
+fn readers_keep_up_with_an_auction_that_undoes_more_pairs_than_a_pass_can_judge() {
+    let [filtered, plain] = [true, false].map(|is_filtered| {
+        let plain = Checked::with_weights(setup(1, (6, 6), 1 << 20), true);
+        let mut grid = if is_filtered { plain.filtered(30) } else { plain }.grid;
+        let mut workload = Workload::named("weighted-dense", 1_500_000, 1).unwrap();
+        let reports = (1..=40).map(|batch| grid.run(Batch(batch), &workload.load(50_000)));
+        Summary::decode(&reports.last().unwrap().outcome.summary).unwrap().weight
+    });
+    assert!(filtered >= plain - plain / 50, "readers have fallen behind: {filtered} against {plain}");
 }

@@ -58,8 +58,8 @@ mod claims;
 mod copies;
 mod early;
 mod fill;
+mod filtered;
 mod fleets;
-mod hidden;
 mod hubs;
 mod job;
 mod judge;
@@ -86,3 +86,6 @@ mod walks;
 mod whole;
 
 pub use cell::AuctionCell;
+pub use market::Market;
+pub use messages::{PairChange, Request};
+pub use quotas::Quotas;

@@ -20,6 +20,7 @@ use super::totals::{self, Counts, Heard, Totals};
 use super::verdicts::{self, Verdicts};
 use super::whole::{self, Solution};
 use crate::Batching;
+use crate::filter::Course;
 use crate::homes::{self, Pending};
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
@@ -31,8 +32,14 @@ use crate::word::Word;
 pub struct Progress<W> {
     pub job: Job,
     joins: [Pending; 2],
-    verdicts: Verdicts,
-    early: Early<W>,
+    pub(super) verdicts: Verdicts,
+    pub(super) early: Early<W>,
+    /// The filter's part, until it has stood aside; and whether it does so in this step.
+    pub(super) course: Option<Box<Course<W>>>,
+    pub(super) stands_aside: bool,
+    pub(super) may_rush: bool,
+    /// Whether it knows that the job brings pairs from another grid.
+    is_import: bool,
     /// The loads that it has just bid for, in order.
     bids: Vec<Slot>,
     leading: Leading,
@@ -44,7 +51,7 @@ pub struct Progress<W> {
     /// Whether it knows by itself that the published pairs must change.
     is_forced: bool,
     /// Whether a load may have a mate whose edge has gone.
-    may_dangle: bool,
+    pub(super) may_dangle: bool,
     peak_stored_bytes: u64,
 }
 
@@ -58,17 +65,26 @@ struct Turn<'a, W> {
     naming: Naming,
     /// The joins that this home has heard from each line.
     joined: [Vec<(Position, Slot)>; 2],
+    /// Whether the inbox has a graph that needs all of the working memory.
+    was_gathering: bool,
     /// The figures that only this step knows.
     counts: Counts,
 }
 
 impl<W: Weight> Progress<W> {
     pub fn new(state: &mut State<W>) -> Self {
+        let course = state.begin_filtering().map(Box::new);
         let State { measure, market, carried, applied, proving, .. } = state;
+        let mut job = Job::new::<W>(measure, carried, applied.inserted);
+        job.is_forced = course.is_some();
         *proving = Default::default();
         let may_dangle = market.has_broken_pair();
         Self {
-            job: Job::new::<W>(measure, carried, applied.inserted),
+            job,
+            course,
+            stands_aside: false,
+            may_rush: false,
+            is_import: applied.imported > 0,
             joins: Side::BOTH.map(|side| Pending::new(market.layout.line_len(side))),
             verdicts: Verdicts::default(),
             early: Early::default(),
@@ -92,17 +108,25 @@ impl<W: Weight> Progress<W> {
         let fill = if self.job.hears_fill(step) { Fill::of(&inbox) } else { Fill::default() };
         totals.counts.ungathered += u64::from(fill.is_partial);
         let mut order = Some(if step == 0 { self.job.first_order(&state.carried) } else { Order::None });
+        let is_filtered = self.course.is_some();
+        if let (Some(course), Some(kept)) = (&mut self.course, &mut state.filter) {
+            course.hear((&mut state.market, kept), &inbox, view);
+        }
         if step == 2 {
             self.verdicts = Verdicts::of(&inbox, &state.market, &mut state.claims);
             self.job.has_grants = self.verdicts.has_grants();
         }
         if step >= 2 {
+            self.is_import |= totals.counts.imported > 0;
             if self.job.takes::<W>(step, totals, &state.carried) {
                 self.former.note(&state.market, &told);
                 state.market.note_published(told);
                 Market::<W>::show(&inbox, view);
             }
-            order = self.job.advance::<W>(step, &state.measure, totals, &state.carried);
+            order = match self.course.as_ref().is_some_and(|course| course.is_draining) {
+                true => None,
+                false => self.job.advance::<W>(step, &state.measure, totals, &state.carried),
+            };
         }
         if step == 2
             && self.job.shows(totals)
@@ -117,25 +141,27 @@ impl<W: Weight> Progress<W> {
         }
         let mut filled = *totals;
         filled.sums.pairs = fill.added_to(totals.sums.pairs);
-        if self.job.ends_with_fill(step, &state.measure, &filled) && self.job.shows(totals) {
+        if !is_filtered && self.job.ends_with_fill(step, &state.measure, &filled) && self.job.shows(totals) {
             fill.changes().for_each(|change| state.market.publish_directly(change, view));
             self.job.show(filled.sums.pairs);
             (order, *totals) = (None, filled);
         }
+        let (quotas, outbox) = (self.quotas(state), Outbox::new(inbox.peers));
+        if step >= 2 {
+            order = self.filter_order(state, step, (order, totals), &inbox, view);
+        }
         state.market.method.skims_hubs = self.job.skims_hubs(&state.measure, &state.carried);
-        let working_bytes = state.measure.budget.working_bytes(state.carried.items, self.job.inserted);
-        let (quotas, outbox) = (Quotas::new(&state.market.layout, working_bytes), Outbox::new(inbox.peers));
         #[cfg(feature = "planted-bugs")]
         let quotas = quotas.scrambled(crate::planted::line_coins(last_rules.coin, state.market.here));
         let (naming, joined, counts) = Default::default();
-        let mut turn = Turn { progress: self, state, at, inbox, outbox, quotas, naming, joined, counts };
+        let mut turn = Turn { progress: self, state, at, inbox, outbox, quotas, naming, joined, was_gathering, counts };
         if step == 0 {
             turn.begin(&last_rules, view);
         } else {
-            if order.is_some() && !was_gathering && !turn.progress.job.is_gathering_alone() {
+            if order.is_some() && !is_filtered && !was_gathering && !turn.progress.job.is_gathering_alone() {
                 turn.tell();
             }
-            turn.hear(&last_rules, order.is_none(), view);
+            turn.hear(&last_rules, order.is_none() && !is_filtered, view);
             if was_swapping {
                 turn.state.market.hear_swaps(&turn.inbox);
             }
@@ -156,6 +182,12 @@ impl<W: Weight> Progress<W> {
         };
         turn.obey(order, totals);
         turn.send(heard)
+    }
+
+    fn quotas(&self, state: &State<W>) -> Quotas {
+        let working_bytes = state.measure.budget.working_bytes(state.carried.items, self.job.inserted);
+        let is_beside = state.filter.is_some() && !self.is_import;
+        (if is_beside { Quotas::beside_filter } else { Quotas::new })(&state.market.layout, working_bytes)
     }
 
     fn rules(&self, state: &State<W>, at: Moment) -> Rules {
@@ -221,7 +253,7 @@ impl<W: Weight> Turn<'_, W> {
             (self.at.round.0 == 1, Judging::of::<W>(market.layout.line_len(Side::Right), rules, inbox));
         market.hear_bids(&judging, &std::mem::take(&mut progress.bids), is_first, agenda, rules);
         if is_first {
-            progress.early = Early::of(market, &judging, &surplus, inbox);
+            progress.early = Early::of(market, progress.course.is_some(), &judging, &surplus, inbox);
         }
         drop((judging, surplus));
         market.hear_announcements(inbox);
@@ -328,6 +360,8 @@ impl<W: Weight> Turn<'_, W> {
         if self.progress.job.phase == Phase::Filling {
             self.send_vacancies();
         }
+        let known = (&self.naming.loads[..], self.was_gathering);
+        self.progress.send_filtered(self.state, step, known, &self.inbox, &mut self.outbox);
         let State { market, measure, .. } = &mut *self.state;
         if !self.progress.may_dangle && !self.progress.job.is_gathering_alone() {
             for side in Side::BOTH {
@@ -484,7 +518,8 @@ impl<W: Weight> Turn<'_, W> {
     fn totals(&mut self) -> Totals {
         let (progress, State { market, agenda, applied, measure, carried, .. }) =
             (&mut *self.progress, &mut *self.state);
-        progress.tells_all = !progress.job.is_gathering_alone() && market.has_room_to_tell(&self.quotas);
+        progress.tells_all =
+            !progress.job.is_gathering_alone() && (progress.course.is_some() || market.has_room_to_tell(&self.quotas));
         let undone = std::mem::take(&mut market.method.undone);
         let [loads, carriers] = &market.sides;
         let sum = |count: fn(&Queues) -> u64| count(&loads.queues) + count(&carriers.queues);

@@ -1,0 +1,77 @@
+//! How much one pass may carry. All of it is a share of the cell's working memory.
+
+use super::messages::Difference;
+use crate::auction::{PairChange, Quotas};
+use crate::layout::{Layout, Side};
+use crate::mail::Outbox;
+use crate::weight::Weight;
+use crate::word::Word;
+
+/// What the working memory has for each undone pair that all cells judge. Its move, its handover and its link take 125.
+const BYTES_PER_JUDGED: usize = 400;
+/// A shorter list would cut too many chains.
+const JUDGED_MIN: usize = 8;
+/// The four sets of sleeping vertices have this part of the working memory each, at most.
+const SET_SHARE: usize = 48;
+/// Otherwise a set has so many bits for each pair of its line.
+const BITS_PER_PAIR: usize = 16;
+const SET_WORDS_MIN: usize = 64;
+
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// The undone pairs of one cell that a pass judges.
+    pub judged: usize,
+    /// The differences that a cell tells its lines.
+    pub told: usize,
+    /// The sleepers that it names to them.
+    pub named: usize,
+    /// The changes that a cell tells one home of each line.
+    pub at_home: [usize; 2],
+    /// The words of one set of sleeping vertices, on each side.
+    pub set_words: [usize; 2],
+    quotas: Quotas,
+    lens: [usize; 2],
+}
+
+impl Limits {
+    /// Those of a graph that has about so many `pairs`.
+    pub fn new<W: Weight>(layout: &Layout, quotas: Quotas, pairs: u64) -> Self {
+        let told = Side::BOTH.map(|side| quotas.share(side, 40)).into_iter().min().unwrap_or(0) / Difference::BYTES;
+        let judged = (quotas.working_bytes / BYTES_PER_JUDGED / layout.grid.cell_count()).min(told / 2).max(JUDGED_MIN);
+        Self {
+            judged,
+            told: told.max(2 * judged),
+            named: (told * 3 / 2).max(4 * judged),
+            at_home: Side::BOTH.map(|side| (quotas.share(side, 40) / PairChange::<W>::BYTES).max(2)),
+            set_words: Side::BOTH.map(|side| {
+                let wanted = pairs as usize * BITS_PER_PAIR / 64 / layout.line_len(side.other());
+                wanted.max(SET_WORDS_MIN).min(quotas.working_bytes / SET_SHARE / 8)
+            }),
+            quotas,
+            lens: Side::BOTH.map(|side| layout.line_len(side)),
+        }
+    }
+
+    /// The differences that a cell may add to an `outbox`.
+    pub fn told_beside(&self, outbox: &Outbox) -> usize {
+        let bytes = Side::BOTH.map(|side| self.quotas.rest(side, outbox)).into_iter().min().unwrap_or(0);
+        (bytes / Difference::BYTES).clamp((self.told / 4).max(2 * JUDGED_MIN), self.told)
+    }
+
+    /// The made pairs that a cell tells its lines. Each may be blocked, and only a `caution` of [`Self::CAUTION_MAX`] is sure to fit.
+    pub fn made(&self, caution: u8) -> usize {
+        if caution < Self::CAUTION_MAX { (self.told >> caution).max(self.judged) } else { self.judged / 2 }
+    }
+
+    pub const CAUTION_MAX: u8 = 5;
+
+    /// The moves of a row, or the handovers of a column.
+    pub fn joints(&self, side: Side) -> usize {
+        (self.judged + self.judged / 2) * self.lens[side]
+    }
+
+    /// The undone pairs of all cells that a pass judges.
+    pub fn all_judged(&self) -> usize {
+        self.judged * self.lens[0] * self.lens[1]
+    }
+}
