@@ -11,7 +11,7 @@ use roundhouse_rounds::{
 };
 
 use super::calls::Agenda;
-use super::job::Carried;
+use super::carried::Carried;
 use super::market::Market;
 use super::proof::Proving;
 use super::rules::UNIT;

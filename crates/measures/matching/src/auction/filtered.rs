@@ -5,8 +5,9 @@
 use roundhouse_model::FormatVersion;
 use roundhouse_rounds::{Outcome, View};
 
+use super::carried::Carried;
 use super::cell::State;
-use super::job::{Carried, Order, Phase, is_bulk_load};
+use super::job::{Order, Phase, is_bulk_load};
 use super::quotas::Quotas;
 use super::rules::Mode;
 use super::step::Progress;

@@ -16,16 +16,18 @@
 //! | places to come back in a retreat | that begins with no bid under way, and each exchange gives a quota back |
 //! | idle records to go | they have no bids, and every phase gives their places back. The job does not wait once nothing moves |
 
-use roundhouse_model::{Round, Since};
+use roundhouse_model::Round;
 use roundhouse_rounds::Outcome;
-use serde::{Deserialize, Serialize};
 
+use super::carried::{
+    Carried, IDLE_JOBS_MAX, LATER_LOOK_JOBS, REST_JOBS, SECOND_LOOK_JOB, SMALL_EDGES_MAX, SOLVING_CELLS_MAX,
+    WIDE_GAP_SHARE, fits,
+};
 use super::hubs;
 use super::proof::{Basis, bounds};
 use super::ration::{Ration, effort, effort_max, jobs_per_try, keeps_jobs_short};
-use super::refinement::Refinement;
 use super::rules::Mode;
-use super::scale::{Heat, Scale};
+use super::scale::Scale;
 use super::standstill::Standstill;
 use super::totals::Totals;
 use super::whole::{self, Purpose, Selection};
@@ -34,27 +36,12 @@ use crate::store::Sum;
 use crate::weight::Weight;
 use crate::{Batching, Matching, Summary};
 
-/// A graph of up to so many edges is solved whole after every change, which takes about a millisecond.
-pub const SMALL_EDGES_MAX: u64 = 8192;
-/// Every cell solves a gathered graph, so on a larger grid only a small graph is worth that.
-const SOLVING_CELLS_MAX: usize = 16;
 /// How often a graph that does not change is solved on a selection of its edges, if each time gains weight.
 const PASSES_MAX: u32 = 12;
 /// After so many jobs without an update, searches go on unrationed.
 const RATIONED_JOBS: u32 = 4;
-/// So many jobs without an update are no mere gap in a stream.
-const REST_JOBS: u32 = 16;
-/// A graph of so many items takes hundreds to come to rest, and to copy its prices in each would double their time.
-const SLOW_REST_ITEMS: u64 = 16_000_000;
-/// After so many jobs with no update and no progress, evictions stop so that the grid can rest.
-const IDLE_JOBS_MAX: u32 = 24;
 /// Up to so many more do not count, while prices have far to go.
 const HOT_JOBS_MAX: u32 = 500;
-/// A gap between the bound and the weight is wide if it is over a sixteenth of the weight.
-const WIDE_GAP_SHARE: u64 = 16;
-/// In this job of a rest, a wide gap has every vertex called; and again every so many.
-const SECOND_LOOK_JOB: u32 = 7;
-const LATER_LOOK_JOBS: u32 = 32;
 /// A job that is not proved by this cut doubles the auction's step, and again at each further one, up to a quarter of the weight.
 const HASTE_FROM_CUT: u32 = 4;
 const HASTE_MAX: u32 = 3;
@@ -71,84 +58,6 @@ const BULK_CUT_MAX: u32 = 7;
 const STALL_TO_CALL_ALL: u32 = 5;
 const STALL_MAX: u32 = 24;
 
-/// What every cell keeps from one job to the next.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Carried {
-    /// The edges and capacities that the working memory is sized for.
-    pub items: u64,
-    /// The last result.
-    pub pairs: Sum,
-    graph_digest: u64,
-    bound: u64,
-    /// Updates since the graph was last gathered whole.
-    unsolved: u64,
-    /// How often it may still be solved on a selection of its edges.
-    passes_left: u32,
-    /// Whether the last solution was not the best of the whole graph, or may not have been on another grid, and a rest could better it.
-    is_rough: bool,
-    /// Jobs since the last update.
-    pub quiet_jobs: u32,
-    /// Jobs since the last update, or the last progress.
-    idle_jobs: u32,
-    /// The gap between the bound and the weight at that time.
-    gap: u64,
-    pub heat: Heat,
-    pub ration: Option<Ration>,
-    /// How many of the items are capacities.
-    #[serde(with = "Since::<16>")]
-    capacities: u64,
-    /// Whether the prices that prove `bound` were kept. The grid does not rest until they are.
-    #[serde(with = "Since::<17>")]
-    pub has_prices: bool,
-    #[serde(with = "Since::<17>")]
-    pub refinement: Refinement,
-    #[serde(with = "Since::<18>")]
-    is_steady: bool,
-}
-
-impl Carried {
-    /// Whether the last job had no updates.
-    pub fn is_quiet(&self) -> bool {
-        self.quiet_jobs > 0
-    }
-
-    /// Whether the last result is of another graph than these `totals`.
-    pub fn has_other_graph(&self, totals: &Totals) -> bool {
-        totals.graph_digest() != self.graph_digest
-    }
-
-    /// Whether the coming job may be the last for a long time, and is not just in a gap of a stream.
-    fn may_rest(&self) -> bool {
-        (self.quiet_jobs >= REST_JOBS && self.items < SLOW_REST_ITEMS)
-            || (self.is_quiet() && self.idle_jobs >= IDLE_JOBS_MAX)
-    }
-
-    /// Whether the weight is so far from the bound that prices may hide a gain.
-    fn has_wide_gap(&self) -> bool {
-        self.gap > self.pairs.weight / WIDE_GAP_SHARE
-    }
-
-    /// Whether the gap is still wide after some jobs without an update.
-    pub fn is_searching(&self) -> bool {
-        self.quiet_jobs >= SECOND_LOOK_JOB && self.has_wide_gap()
-    }
-
-    /// Whether the graph should be solved whole before the grid rests.
-    fn is_solve_due<W: Weight>(&self, measure: &Matching) -> bool {
-        let (gap, weight) = (self.bound - self.pairs.weight, self.pairs.weight);
-        let has_changed =
-            gap > 0 && (self.is_rough || self.unsolved > if gap > weight / 64 { 0 } else { self.items / 512 });
-        has_changed
-            && (self.passes_left > 0
-                || fits::<W>(
-                    measure,
-                    self.items,
-                    self.items <= SMALL_EDGES_MAX,
-                    measure.budget.working_bytes(self.items, 0),
-                ))
-    }
-}
-
 /// The edges to solve a graph on, if it has costs and does not fit whole. Other graphs gain too little for the pause.
 fn selection<W: Weight>(measure: &Matching, totals: &Totals, carried: &Carried, is_resting: bool) -> Option<Selection> {
     let items_max = whole::edges_max::<W>(measure.budget.working_bytes(carried.items, 0), 0);
@@ -156,12 +65,6 @@ fn selection<W: Weight>(measure: &Matching, totals: &Totals, carried: &Carried, 
         && totals.gathered_items() > items_max
         && measure.setup.grid.cell_count() <= SOLVING_CELLS_MAX;
     Selection::of(totals, items_max, is_resting).filter(|_| is_for_it)
-}
-
-/// Whether a graph of so many `items` can be solved whole.
-fn fits<W: Weight>(measure: &Matching, items: u64, is_small: bool, working_bytes: u64) -> bool {
-    items <= whole::edges_max::<W>(working_bytes, 0)
-        && (is_small || measure.setup.grid.cell_count() <= SOLVING_CELLS_MAX)
 }
 
 /// Whether the solver alone chooses the pairs of a graph with these `totals`, if it fits.

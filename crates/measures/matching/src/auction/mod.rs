@@ -53,6 +53,7 @@ mod apply;
 mod bids;
 mod bound;
 mod calls;
+mod carried;
 mod cell;
 mod claims;
 mod copies;

@@ -3,11 +3,12 @@
 use roundhouse_rounds::{Moment, Step, View};
 
 use super::calls::Agenda;
+use super::carried::SMALL_EDGES_MAX;
 use super::cell::State;
 use super::early::{self, Early, Naming};
 use super::fill::{self, Fill};
 use super::fleets;
-use super::job::{BULK_SHARE, Job, Order, Phase, SMALL_EDGES_MAX, small_edges_max};
+use super::job::{BULK_SHARE, Job, Order, Phase, small_edges_max};
 use super::judge::Judging;
 use super::market::Market;
 use super::messages::{Call, Notice, Surplus};
