@@ -38,36 +38,50 @@ fn p4_p9_and_p10_hold_after_every_batch_of_any_updates() {
     });
 }
 
+/// Returns the quality of each result.
+fn stream_with_fleets_and_claims(seed: u64) -> Vec<f64> {
+    let (plain, coin) = (Checked::with_weights(setup(seed, SHAPES[seed as usize], ROOMY), true), Coin::new(seed));
+    // The auction itself goes by none of the switch cost, by half or by all.
+    let filter = Filter { switch_cost: Some(25) };
+    let mut grid = plain.with_measure(|it| it.with_costs(None, 25 * (seed % 3) as u32 / 2).filtered(filter));
+    grid.run(&[edges(0..12_000), Vec::from_iter((0..100).map(|id| Update::capacity(id, 4)))].concat());
+    let (mut short_count, mut qualities) = (0, Vec::new());
+    for batch in 0..40 {
+        let (coin, mut updates) = (coin.with(batch), edges(12_000 + 100 * batch..12_100 + 100 * batch));
+        updates.extend((0..3).map(|at| Update::capacity(coin.below(at, 100), coin.below(9 + at, 6) as u32)));
+        for &(left, right) in &grid.pairs {
+            match coin.with(1).below(left, 400) {
+                0..4 => updates.push(Update::delete(left, right)),
+                4 => updates.extend([Update::delete(left, right), Update::weighted(left, right, 700)]),
+                5 => updates.push(Update::weighted(left, right, 600)),
+                6 => updates.push(Update::claim(left, right, 7)),
+                _ => {}
+            }
+        }
+        let report = grid.run(&updates);
+        assert_eq!(switch_cost(&report), 25);
+        qualities.push(grid.quality());
+        short_count += u32::from(report.exchanges == 2);
+    }
+    assert!(short_count >= 20, "seed {seed}: {short_count}");
+    qualities
+}
+
 #[test]
 fn a_stream_with_fleets_and_claims_keeps_its_switch_cost_and_mostly_two_exchanges() {
     side_by_side(0..6, |seed: u64| {
-        let (plain, coin) = (Checked::with_weights(setup(seed, SHAPES[seed as usize], ROOMY), true), Coin::new(seed));
-        // The auction itself goes by none of the switch cost, by half or by all.
-        let filter = Filter { switch_cost: Some(25) };
-        let mut grid = plain.with_measure(|it| it.with_costs(None, 25 * (seed % 3) as u32 / 2).filtered(filter));
-        grid.run(&[edges(0..12_000), Vec::from_iter((0..100).map(|id| Update::capacity(id, 4)))].concat());
-        let (mut short_count, mut qualities) = (0, Vec::new());
-        for batch in 0..40 {
-            let (coin, mut updates) = (coin.with(batch), edges(12_000 + 100 * batch..12_100 + 100 * batch));
-            updates.extend((0..3).map(|at| Update::capacity(coin.below(at, 100), coin.below(9 + at, 6) as u32)));
-            for &(left, right) in &grid.pairs {
-                match coin.with(1).below(left, 400) {
-                    0..4 => updates.push(Update::delete(left, right)),
-                    4 => updates.extend([Update::delete(left, right), Update::weighted(left, right, 700)]),
-                    5 => updates.push(Update::weighted(left, right, 600)),
-                    6 => updates.push(Update::claim(left, right, 7)),
-                    _ => {}
-                }
-            }
-            let report = grid.run(&updates);
-            assert_eq!(switch_cost(&report), 25);
-            qualities.push(grid.quality());
-            short_count += u32::from(report.exchanges == 2);
-        }
-        // One result differs from the next by up to a hundredth.
-        let quality = qualities[20..].iter().sum::<f64>() / 20.0;
+        let quality = stream_with_fleets_and_claims(seed)[20..].iter().sum::<f64>() / 20.0;
         assert!(quality > 0.95, "seed {seed}: {quality}");
-        assert!(short_count >= 20, "seed {seed}: {short_count}");
+    });
+}
+
+/// Expected to fail, as bounded passes cost weight: see journal/filter.md.
+#[test]
+#[should_panic = "the last result is poor"]
+fn a_stream_with_fleets_and_claims_ends_near_the_best() {
+    side_by_side(0..6, |seed: u64| {
+        let quality = stream_with_fleets_and_claims(seed)[39];
+        assert!(quality > 0.95, "the last result is poor with seed {seed}: {quality}");
     });
 }
 
