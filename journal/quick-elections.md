@@ -11,7 +11,7 @@ and the rest went to finding the new leader and to the update's own way. The lim
 |---|---|
 | Shorter timeouts for all | Not built. A starved machine would elect all the time, and an election fails the writes that have no producer. |
 | Campaign as soon as the connection ends | Connections also end when a proxy or a certificate changes. |
-| **Ping when it ends, and give the leader up if that fails** | Chosen. It costs the 25 ms before a redial. |
+| **Ping when it ends, and give the leader up if that fails** | Chosen. It takes [two pings](bugs/reset-ousts-a-live-leader.md), and each costs the 25 ms before a redial. |
 | **Give up a silent leader after 400 ms, if no heartbeat and no timer has been 75 ms late for 30 s** | Chosen. Otherwise the timeout is 550 to 650 ms, as before. 300 ms would oust a leader under a CPU quota before the survey that names it. |
 
 openraft refuses all votes for 500 ms after a leader's last word. Only a transfer lifts that, and then for the rest of the term. So a follower tells its own openraft that the leader has handed over, and

@@ -598,6 +598,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [pending-checkpoint-holds-the-disks](pending-checkpoint-holds-the-disks.md) | A checkpoint that fitted only twice never became stable, and left the cells no space |
 | [checkpoint-remembers-the-deletes](checkpoint-remembers-the-deletes.md) | A checkpoint just after a mass deletion never fitted |
 | [heartbeat-outlives-its-log](heartbeat-outlives-its-log.md) | A heartbeat of a log that had been put aside deposed the real leader |
+| [reset-ousts-a-live-leader](reset-ousts-a-live-leader.md) | A reset of its connections ousted a live leader |
 
 | moves, growth and room | |
 |---|---|

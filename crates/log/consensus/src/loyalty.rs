@@ -6,9 +6,10 @@
 
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use openraft::raft::TransferLeaderRequest;
 use roundhouse_model::NodeId;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::copy::LocalCopy;
 use crate::messages::Ping;
@@ -68,7 +69,7 @@ pub(crate) async fn watch_leaders(node: &Node, copy: &LocalCopy, raft: &Raft) ->
         let (pause, began_at) = (left.map_or(LOOK_PAUSE, |left| left.min(LOOK_PAUSE)), Instant::now());
         let has_gone = tokio::select! {
             biased;
-            () = node.host.until_lost(leader) => node.host.call(leader, &Ping, LOYALTY).await != Ok(true),
+            () = node.host.until_lost(leader) => !takes_calls(node, leader).await,
             () = sleep(pause) => {
                 let loyalty = &mut node.contacts.lock().loyalty;
                 loyalty.note_delay(began_at.elapsed().saturating_sub(pause));
@@ -84,4 +85,10 @@ pub(crate) async fn watch_leaders(node: &Node, copy: &LocalCopy, raft: &Raft) ->
             node.loyalty_ended.notify_one();
         }
     }
+}
+
+/// Whether `leader` still answers. Two nodes may have two connections, and the first ping may be lost with the second of them.
+async fn takes_calls(node: &Node, leader: NodeId) -> bool {
+    let ping = || node.host.call(leader, &Ping, LOYALTY);
+    timeout(LOYALTY, ping().or_else(|_| ping())).await == Ok(Ok(true))
 }

@@ -114,6 +114,21 @@ fn followers_that_lose_their_connections_to_a_live_leader_stay_loyal() {
 }
 
 #[test]
+fn followers_stay_loyal_if_both_their_connections_to_a_live_leader_are_reset() {
+    let mut group = Group::start(5, 3);
+    let leader = group.wait_for_health();
+    let (term, followers) = (group.status(leader).term, group.others(leader));
+    for _ in 0..20 {
+        // The second one takes the ping with it.
+        for pause in [Duration::from_micros(1), SECOND + Duration::from_millis(7)] {
+            followers.iter().for_each(|&node| group.world.enter(node, |host| host.lost(leader)));
+            group.run_for(pause);
+        }
+    }
+    assert_eq!((group.wait_for_health(), group.status(leader).term), (leader, term));
+}
+
+#[test]
 fn a_slow_lossy_network_starts_no_election() {
     let mut group = Group::start(2, 3);
     group.world.set_weather(Weather { loss: 0.02, ..FAR });
