@@ -458,7 +458,8 @@ fn checkpoint_awaited_ms(cluster_state: &ClusterState, measure: LayoutId, redone
     let (ran_ms, published_ms) = (graph.typical(|timing| timing.ran_ms), graph.results.newest_ms());
     let ended_ms = redone_ms.clamp(published_ms, published_ms + layout_state.policy.overdue_ms);
     let is_long = ran_ms >= checkpoint_every_work_ms(layout_state.needs.settled_bytes(), layout_state.policy);
-    if is_long { ended_ms + ran_ms.min(CHECKPOINT_WAIT_MS_MAX) } else { 0 }
+    // The wait can save only a job's work, and not the time for which its nodes were down.
+    if is_long { ended_ms + graph.typical(|timing| timing.busy_ms).min(CHECKPOINT_WAIT_MS_MAX) } else { 0 }
 }
 
 /// Whether `measure` should get a job that has to queue, as that is better than to turn requests away.

@@ -356,7 +356,7 @@ fn a_long_job_waits_a_while_for_the_last_checkpoint_so_that_it_has_one_too() {
         bench.commit(Command::Publish(report(MATCHING, batch, 0)));
         bench.commit(Command::Stabilize(MATCHING, batch));
         bench.pass_ms(12_000);
-        bench.commit(Command::Publish(report(BETWEENNESS, batch, 0)));
+        bench.commit(Command::Publish(Finished { busy_ms: 12_000, ..report(BETWEENNESS, batch, 0) }));
         bench.save(delete(BETWEENNESS)).unwrap();
         // Nothing says beforehand that the first job will be long.
         assert_eq!(joins(&bench), job == 0);
@@ -369,6 +369,27 @@ fn a_long_job_waits_a_while_for_the_last_checkpoint_so_that_it_has_one_too() {
     }
 }
 
+#[test]
+fn jobs_that_only_an_outage_has_made_long_wait_for_no_checkpoint() {
+    let mut bench = Bench::new(Cluster::of_size(1));
+    for is_last in [false, false, true] {
+        bench.save(delete(BETWEENNESS)).unwrap();
+        let batch = bench.try_close(false).unwrap();
+        bench.commit(Command::Publish(report(MATCHING, batch, 0)));
+        bench.commit(Command::Stabilize(MATCHING, batch));
+        bench.pass_ms(40_000);
+        bench.commit(Command::Publish(Finished { busy_ms: 100, ..report(BETWEENNESS, batch, 0) }));
+        if !is_last {
+            bench.commit(Command::Stabilize(BETWEENNESS, batch));
+        }
+    }
+    bench.save(delete(BETWEENNESS)).unwrap();
+    bench.pass_ms(100);
+    assert!(bench.cluster_state.placement().measures[&BETWEENNESS].pending.is_some());
+    let turn = Pace::default().turn(&bench.cluster_state, bench.now_ms);
+    assert!(matches!(turn, Turn::Close(closing) if closing.joining.contains(&BETWEENNESS)));
+}
+
 /// How long after a job of 40 s the next one closes, if the checkpoint stays pending and a cell takes `redo_ms` to do that
 /// job again. Its node restarts so often meanwhile.
 fn wait_after_a_lost_job_ms(redo_ms: u64, restarts: u64) -> u64 {
@@ -379,7 +400,7 @@ fn wait_after_a_lost_job_ms(redo_ms: u64, restarts: u64) -> u64 {
         crew.bench.commit(Command::Publish(report(MATCHING, batch, 0)));
         crew.bench.commit(Command::Stabilize(MATCHING, batch));
         crew.bench.pass_ms(40_000);
-        crew.bench.commit(Command::Publish(report(BETWEENNESS, batch, 0)));
+        crew.bench.commit(Command::Publish(Finished { busy_ms: 40_000, ..report(BETWEENNESS, batch, 0) }));
         if !is_last {
             crew.bench.commit(Command::Stabilize(BETWEENNESS, batch));
         }
