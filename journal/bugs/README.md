@@ -334,6 +334,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [streets-lose-or-keep-a-direction](streets-lose-or-keep-a-direction.md) | Tables of streets lost directions, or kept those that they ruled out |
 | [upgrade-cuts-the-follower-off](upgrade-cuts-the-follower-off.md) | A rolling upgrade cut off a follower that still ran 0.4.0 |
 | [what-if-stays-with-a-paused-gateway](what-if-stays-with-a-paused-gateway.md) | A what-if waited out its patience on a paused gateway |
+| [numbered-street-is-overlooked](numbered-street-is-overlooked.md) | Python overlooked a closed way if numbers went into a graph with text ids |
 
 | betweenness, and graphs that fail | |
 |---|---|

@@ -241,6 +241,13 @@ def test_a_street_that_no_result_shows_yet_is_not_overlooked(client: Client) -> 
         client.insert("g", {"src": ["Bonn"], "dst": ["Kiel"], "oneway": [True]}, one_way="oneway")
 
 
+def test_a_numbered_street_of_a_graph_with_text_ids_is_not_overlooked(client: Client) -> None:
+    client.create_graph("g", "betweenness", directed=True, ids="text")
+    client.insert("g", {"src": [1], "dst": [2], "oneway": [False]}, one_way="oneway")
+    with pytest.raises(ValueError, match="has an edge from 2 to 1"):
+        client.insert("g", {"src": [1], "dst": [2], "oneway": [True]}, one_way="oneway")
+
+
 def test_stored_zeros_that_are_no_weights_change_nothing(client: Client) -> None:
     bids = scipy.sparse.csr_array([[9, 2], [3, 8]])
     low = bids.copy()

@@ -114,8 +114,9 @@ def ensure_none_saved(closed: pa.Table, state: Callable[[], Any], edges_from: Ca
 
     def ensure_none_from(src: Vertex, ends: list[Vertex]) -> None:
         edges = edges_from(src)
-        listed_ends = {dst for _, dst, _ in edges}
-        for dst in (dst for dst in ends if dst in listed_ends or len(listed_ends) < edges.degree):
+        # A graph with text ids takes numbers, and lists them as text.
+        listed_ends = {str(dst) for _, dst, _ in edges}
+        for dst in (dst for dst in map(str, ends) if dst in listed_ends or len(listed_ends) < edges.degree):
             has = "has" if dst in listed_ends else "may have"
             raise ValueError(f"the graph {has} an edge from {src} to {dst}, which a row rules out. {_ADVICE}")
 
