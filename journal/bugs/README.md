@@ -193,6 +193,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [second-topic-has-too-small-segments](second-topic-has-too-small-segments.md) | To-kafka wrote nothing if the brokers found its second topic's settings invalid |
 | [tombstone-deletes-the-reverse-edge](tombstone-deletes-the-reverse-edge.md) | A tombstone deleted the reverse edge on a topic whose keys had dst first. **Fixed in part** |
 | [traded-ends-leave-a-weight](traded-ends-leave-a-weight.md) | From-postgres kept an old weight after the two ends had traded names for one update |
+| [upgraded-feed-forgets-its-rejects](upgraded-feed-forgets-its-rejects.md) | After an upgrade, from-postgres left the edges of mended rows out |
 
 | backups, the commands and Python | |
 |---|---|

@@ -15,6 +15,6 @@ They cannot if the last changes were deletes or were made under a savepoint, or 
 
 **Cost.** A request for each `src`, eight at a time, during which the changes wait.
 
-**What is left.** Rows are still inserted if the graph cannot tell: if a row has ever been rejected, if no result shows the graph's last updates in 30 s, or if their `src` has over 10,000 edges.
+**What is left.** Rows are still inserted if the graph cannot tell: if a row has ever been rejected, or [may have been](upgraded-feed-forgets-its-rejects.md), if no result shows the graph's last updates in 30 s, or if their `src` has over 10,000 edges.
 
 **Test.** `test_a_restart_of_the_server_brings_no_edge_back_that_a_client_has_deleted` in `python/tests/packaged/test_postgres_copies.py`. Its case with a rejected row is expected to fail.

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from conftest import Cluster, eventually
-from services import Connect, Postgres, edit_position
+from services import Connect, Postgres, edit_position, save_with_position, saved_position
 from services import connect as connect
 from test_postgres import EDGES, await_table, feeding
 from test_postgres import postgres as postgres
@@ -87,6 +87,35 @@ def test_a_restart_of_the_server_brings_no_edge_back_that_a_client_has_deleted(
     if "copied again" in connector.output:
         raise LookupError(connector.output)
     assert not client.claim(1, 1, owner=7, graph="berlin").granted
+
+
+def test_a_row_that_an_earlier_release_rejected_gets_its_edge_if_no_slot_sees_it_mended(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, tmp_path: Path
+) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{WEIGHTED}; INSERT INTO edges VALUES (1, 1, 0)")
+    words = feeding(postgres, "--graph", "berlin", "--rejects", str(tmp_path / "rejects"))
+    connector = connect(cluster, *words)
+    await_slot(postgres)
+    postgres.sql("INSERT INTO edges VALUES (2, 2, 2)")
+    postgres.back_up()
+    postgres.sql(filler(1_000_000))
+    await_slot(postgres)
+    connector.kill()
+
+    def forget_rejects() -> bool:
+        version, position = saved_position(cluster, "berlin", "roundhouse_berlin")
+        position.pop("has_rejected", None)
+        return save_with_position(cluster, "berlin", "roundhouse_berlin", version, position)
+
+    eventually("a position as 0.4.0 saved it", forget_rejects)
+    postgres.go_back()
+    postgres.sql("UPDATE edges SET weight = 6 WHERE src = 1")
+    new_slot = "SELECT pg_create_logical_replication_slot('roundhouse_berlin', 'pgoutput')"
+    for statement in [filler(100_000), new_slot, filler(3_000_000)]:
+        postgres.sql(statement)
+    connect(cluster, *words)
+    await_weights(client, postgres)
 
 
 @pytest.mark.parametrize("upkeep", ["VACUUM FULL edges", "REVOKE SELECT ON edges FROM feed"])

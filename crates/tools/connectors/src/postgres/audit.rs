@@ -258,7 +258,8 @@ impl Reader {
                 position.audited_lsn = found.lsn;
             }
             if doubts.has_new_weights || found.has_misread_weight || found.has_unexplained_row {
-                let has_its_rows = !doubts.has_new_weights && !found.has_misread_weight && !position.has_rejected;
+                let may_have_rejected = position.has_rejected.unwrap_or(self.rejects.has_file());
+                let has_its_rows = !doubts.has_new_weights && !found.has_misread_weight && !may_have_rejected;
                 position.is_for_weights =
                     has_its_rows && (position.snapshot == Snapshot::Done || position.is_for_weights);
                 let remedy = if position.is_for_weights { "compared with the graph" } else { "copied again" };

@@ -36,9 +36,9 @@ pub struct Position {
     /// Whether the copy that is due or under way is [only for the weights](super::weights).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_for_weights: bool,
-    /// Whether a row has ever been rejected, so that the graph may lack its edge for that reason.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_rejected: bool,
+    /// Whether a row has ever been rejected, so that the graph may lack its edge for that reason. Release 0.4.0 did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_rejected: Option<bool>,
     /// Every transaction that committed before this place in the WAL is saved, or left to the snapshot.
     pub lsn: u64,
     /// For a transaction of which a part is saved: the place of its commit, and how many changes that part has.
@@ -413,7 +413,7 @@ impl<'a> Changes<'a> {
                 Ok(update) => insert = Some(update),
                 Err(why) => {
                     rejects.reject(&place(), &why, self.table.describe(&new))?;
-                    self.position.has_rejected = true;
+                    self.position.has_rejected = Some(true);
                 }
             }
         }

@@ -76,7 +76,7 @@ pub(super) struct Reader {
     pub table: Table,
     pub slot: String,
     publication: String,
-    rejects: Rejects,
+    pub rejects: Rejects,
     pub metrics: Metrics,
     /// Whether the stream has had a change of a partition that is gone, and no audit has followed.
     pub has_lost_part: bool,
@@ -215,7 +215,7 @@ impl Reader {
             origin,
             snapshot: Snapshot::After(None),
             is_for_weights: false,
-            has_rejected: false,
+            has_rejected: Some(false),
             lsn,
             part: None,
             signs: Signs::default(),
@@ -414,7 +414,7 @@ impl Reader {
                         position.snapshot = last.as_ref().map_or(position.snapshot.clone(), after);
                         break Err(error);
                     }
-                    position.has_rejected = true;
+                    position.has_rejected = Some(true);
                     // If only its weight is bad, an earlier copy may have had a good one.
                     group.extend(self.table.update(Op::Delete, &row, &mut position.signs.clone()));
                 }

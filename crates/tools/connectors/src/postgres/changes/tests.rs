@@ -78,7 +78,7 @@ fn first() -> Position {
         origin: Origin::default(),
         snapshot: Snapshot::Done,
         is_for_weights: false,
-        has_rejected: false,
+        has_rejected: Some(false),
         lsn: 0,
         part: None,
         signs: Signs::default(),
