@@ -309,7 +309,8 @@ impl ClusterState {
 
     /// The entry that notes a refusal for want of room, unless it would change nothing.
     pub fn note_of_refusal(&self) -> Option<Command> {
-        (self.refused_percent != Some(self.settled_percent())).then_some(Command::NoteFull)
+        (self.refused_percent != Some(self.settled_percent()) || self.has_grown_since_full())
+            .then_some(Command::NoteFull)
     }
 
     /// How many hundredths full the cluster is, without the room that comes back by itself.

@@ -12,6 +12,8 @@ use crate::ClusterState;
 
 /// With spare room, a cluster can be full at a little under half.
 const FILLED_PERCENT_MIN: u32 = 40;
+/// A graph is noted again once it has grown by one part in so many, which is well below the growth that lets it spread.
+const GROWTH_PARTS: u64 = 32;
 
 /// The cluster as it was when an insert last found no room.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,6 +32,12 @@ impl ClusterState {
             let cell_bytes = self.graphs().map(|id| (id, self.layout_state(id).needs.settled_bytes())).collect();
             self.when_full = WhenFull { quota_bytes: self.workers_quota_bytes(), cell_bytes };
         }
+    }
+
+    /// Whether a graph is larger than was noted. One on roomier nodes goes on growing while the fullest node stays as it is.
+    pub(crate) fn has_grown_since_full(&self) -> bool {
+        let noted_bytes = |id| self.when_full.cell_bytes.get(&id).map_or(0, |bytes| bytes + bytes / GROWTH_PARTS);
+        self.has_format_16() && self.graphs().any(|id| self.layout_state(id).needs.settled_bytes() > noted_bytes(id))
     }
 
     /// What a cell of `measure` needed then, unless the cluster now has more room or fewer graphs.
