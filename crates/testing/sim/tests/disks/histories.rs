@@ -178,6 +178,30 @@ fn replaced_nodes_that_boot_again_found_no_second_log_with_a_wiped_one() {
     sim.finish().unwrap();
 }
 
+/// Expected to fail: see journal/bugs/all-founders-return.md.
+#[test]
+#[should_panic = "the log has been put aside"]
+fn nodes_with_a_stale_configuration_keep_their_log_if_all_founders_boot_again_empty() {
+    let mut sim = Simulation::start(&Cluster::of_size(3), 1);
+    let (first_plan, retired) = (sim.machines.plan.clone(), [0, 1, 2].map(NodeId));
+    publish(&mut sim, 0..2);
+    for node in retired {
+        sim.begin(Change::ReplaceLogNode(node));
+        sim.run_for(30 * SECOND);
+        sim.await_health();
+    }
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    for node in retired {
+        sim.machines.world.disk(node).wipe();
+        sim.machines.start_retired(node, first_plan.clone());
+    }
+    sim.run_for(10 * SECOND);
+    sim.machines.start(NodeId(3));
+    sim.run_for(10 * SECOND);
+    let DiskCopy(files) = sim.machines.world.disk(NodeId(3)).copy();
+    assert!(!files.keys().any(|name| name.contains("quarantine")), "the log has been put aside");
+}
+
 /// Log nodes 0 and 1 come back from old copies, and node 2 has been down since those were made. Returns the last batch
 /// that was published, and the disks that the two had then.
 fn put_back_most(sim: &mut Simulation, is_all_stopped: bool) -> (u64, [(NodeId, DiskCopy); 2]) {
