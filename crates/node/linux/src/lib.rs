@@ -77,12 +77,17 @@ pub fn start(identity: Identity, folder: Folder, port: Port, network_bytes: usiz
 
 /// The process's resident memory, or 0 if the system does not say.
 pub fn resident_bytes() -> u64 {
+    resident_and_file_bytes().0
+}
+
+/// The same, and the part of it that is mapped from files, such as the program's.
+pub fn resident_and_file_bytes() -> (u64, u64) {
     // Opening it costs more than all else that a heartbeat does.
     static SIZES: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
     let mut line = [0; 64];
     let length = SIZES.as_ref().and_then(|sizes| sizes.read_at(&mut line, 0).ok()).unwrap_or(0);
-    let pages = str::from_utf8(&line[..length]).ok().and_then(|sizes| sizes.split(' ').nth(1)?.parse().ok());
-    pages.unwrap_or(0) * rustix::param::page_size() as u64
+    let pages = |field| str::from_utf8(&line[..length]).ok()?.split(' ').nth(field)?.parse::<u64>().ok();
+    [1, 2].map(|field| pages(field).unwrap_or(0) * rustix::param::page_size() as u64).into()
 }
 
 fn thread_times() -> ThreadTimes {
