@@ -102,6 +102,8 @@ Figures are the exchanges of the worst storm in `deleting_pairs_again_and_again_
 The files `room` and `promises` are not yet in the suite `filtered`, as one test of each fails there, and neither has been looked into.
 In `no_shape_outgrows_its_room`, a grid that has been emptied rests without all of its room back. In `p4_and_p9_hold_with_weights_capacities_and_claims`, seed 84 rests at 0.932 of the optimum.
 
+Under manual batches, `weight_limit` may hang with the filter, and is not in that suite either. One seed of a stream with fleets ends at 0.948, where the first filter kept 0.95, and has a test that is expected to fail.
+
 With the filter under most of the auction's tests, no result was wrong. Limits on rounds did. Some figures are from before the last of the cures above.
 
 | case | the auction's limit | the filter | what it would take |

@@ -56,7 +56,7 @@ On 16 nodes of 64 MiB that were nine tenths full of `wide`, the median stop fell
   That case ran out of space twice before this change too, and got out. A disk that could not take the cell's memory and four times its view now gets one thing after another, as before.
 - **Slices for empty cells** cost each such graph one more turn of a thread, so those are written at once.
 - **A test with no margin.** The further turns of threads changed the simulation's draws, and an expected failure of betweenness then took 28.31 s to recover where it allows four jobs, or 28.27.
-  Seven other seeds took 1.2 to 3.4 jobs. In this one the first job had no stable checkpoint yet, so two jobs were replayed after a restart of all nodes.
+  No seed has a stable checkpoint when its kills begin. [The leader's wait for one](bugs/outage-lengthens-the-wait-for-a-checkpoint.md) was what took the time.
 
 ## What is left
 

@@ -2,12 +2,12 @@
 
 > Area: testing and measuring. Status: current. Summary: the main job at full size, phase by phase, beside the hardware's limit
 
-**A typical update takes 4.5 times the hardware's limit, the slowest 1% take 14 times, and the load twice.** Cells mostly wait for the slowest of their peers, and the slowest 1% wait for a checkpoint.
+**At best, a typical update takes three times the hardware's limit, and the slowest 1% five times.** Cells mostly wait for the slowest of their peers. One starved machine undoes the whole gain, and a stream just after the load misses its target.
 
 The graph is `planted --weighted --uneven` with 2 billion edges, under 500,000 updates, 2,500 claims and 5,000 lookups a second. It ran on twelve virtual machines of 8 cores and 32 GiB, in three zones.
 Their traffic passes through tunnels on their own cores, and their hosts withheld 2 to 47% of each one's CPU. Every column is one run. [priced-target.md](priced-target.md) has the runs with faults.
 
-## The table
+## Release 0.4.0
 
 The stream is 90 s of 1e32623c, and the load is of 7345c974. [The benchmark's guide](../docs/benchmarking.md#where-the-time-goes) has the commands.
 
@@ -104,12 +104,64 @@ The limits are the same. Each column is one run of 60 s, in which every answer w
 A job's steps took about 45 ms of CPU in each cell, and applying its updates 1.5. A checkpoint took 150 to 700 ms of CPU, nearly all of it to encode the edges.
 In a third run the leader was killed for 20 s. That gave a gap of 842 ms. The run's p99 of 1,243 ms came from two later stalls, while the returned node's cells were rebuilt: each had loaded a checkpoint for 5 s, was overtaken by the next, and loaded again.
 
+## After the work on speed
+
+This is 2a20347b, with [sliced saves](saving-in-slices.md), [channels](channels.md), [racing replicas](first-replica.md), [shorter jobs](auction-short-jobs.md) and [quicker elections](quick-elections.md). Those notes have each change's own gain.
+It had a new seed and twelve other machines. **They were worse ones:** the hosts withheld 35 to 64% of the CPU of three, which lost their cells during the load. That took 762 s.
+So these runs are no fair pair with the last, and all five are listed in their order. Every answer was correct.
+
+| | freshness p50; p99, ms | longest gap, ms | least of the optimum |
+|---|--:|--:|--:|
+| 40 s after the load, with the cells on nine machines | 274; **2,883** | 712 | 0.987 |
+| after a minute's rest. The nine disks were half full, and [inserts waited for a checkpoint](bugs/inserts-wait-for-a-long-checkpoint.md) | 276; **14,249** | 504 | 0.995 |
+| with the three nodes restarted, one of which still lacked 63% of its CPU | 333; **715** | 665 | 0.996 |
+| with that machine replaced | 108; **218** | 163 | 0.997 |
+| the same, and the leader is killed for 20 s | 206; 684 | 500 | 0.997 |
+
+The table is of the fourth run.
+
+| | all 1,127 jobs | their slowest 1% |
+|---|--:|--:|
+| **it took; the limit, ms** | 108; 36 | 218; 46 |
+| a receipt; a claim; a lookup | 21; 143; 26 | 58; 267; 81 |
+| **ms from the close until half; 90%; all machines** | | |
+| have the batch, and have ended the last job | 12; 56; 59 | 47; 120; 133 |
+| step 1 | 18; 63; 68 | 60; 131; 148 |
+| exchange 1 | 27; 74; 79 | 75; 147; 171 |
+| step 2 | 37; 85; 94 | 113; 170; 185 |
+| exchange 2 | 46; 94; 101 | 124; 180; 215 |
+| step 3, and the view | 52; 101; 110 | 137; 201; 229 |
+| published | 63 | 148 |
+| **the cells' time, up to the 90%** | | |
+| the method's steps; applying updates | 29%; 2% | 28%; 1% |
+| checkpoints; outboxes and views; blocked | 0%; 1%; 5% | 0%; 1%; 7% |
+| waiting for peers; the batch; a core, a thread or the loop | **46%**; 8%; 9% | **50%**; 1%; 10% |
+| of 96 cores: programs; kernel and network; withheld; idle | 26; 15; 11; 42 | |
+| MB a second sent; written | 710; 501 | |
+| **why the last were last** | | |
+| a slower machine: blocked, or without a core or a thread | **45%** | **44%** |
+| more work: steps and updates; checkpoints and views | 12%; 1% | 11%; 1% |
+| waiting for others: the log's commits; the event loop | 34%; 8% | 40%; 4% |
+
+A checkpoint stopped the median cell for 2 to 3 ms in every run, against 216 to 303 before. A job's steps took 13 ms here, but also 14 in the old program's last run, when its pairs were as near the best.
+
+## On separate small machines
+
+Each node had 64 MiB and a machine of one core, and the log's nodes two. Messages were held for 150 ms. Each row is one run of 2a20347b, with every answer correct.
+
+| | nodes | freshness p50; p99, ms | longest gap, ms | proved, least |
+|---|--:|--:|--:|--:|
+| `wide`, 50M edges, whose hub leaves | 400 | 775; 1,083 | 493 | 0.977 |
+| `planted --degree 25`, 50M edges, with 400,000 pairs deleted every 5 s | 128 | 1,013; **1,865** | 670 | 0.813 |
+
+So the hub's row is within its 1.5 s once nodes have cores of their own. **We had guessed the same of the storms, and were wrong:** they take as long as on one machine. The limit of both is 750 ms.
+
 ## What stands in the way
 
 | | the measurement | what it would take |
 |---|---|---|
-| A checkpoint stops both replicas of every cell. | Five in 90 s took 290 to 460 ms each. All four of the later stretches with a freshness of over 450 ms held one. In the other seconds, the worst update mostly took 170 to 300 ms. | Saving beside the next job, from a snapshot. Or only one replica saves, and a checkpoint can be given up if that one dies. We let frequent checkpoints go on beside a replica that is a little behind, but they stayed 17 to 26 s apart, and we did not find all the reasons. |
-| Every exchange waits for the slowest peer. | 44% of the cells' time, while 40 cores were idle and the hosts withheld 15. | Taking each message from whichever replica is first, which doubles the traffic. Now a replica stands in only after 25 ms. |
-| A node has one event loop for its log, its gateway and all its cells' messages. | A commit takes 9 ms, against 4. While a lost machine's cells were rebuilt, one node's cells waited 85 ms a job for their loop, and the others' mostly under 2. | A loop for each role. Nodes that are only gateways, or only hold the log, may avoid it, which was not tried. |
-| Jobs without updates grow to 0.8 s. | The first second of a stream after such a rest had a freshness of 1.3 s. | A cap on their effort, and a rule for resting that counts work and not jobs. |
-| The load searches for pairs as it goes. | The steps take twelve times as long as applying the edges. | [Putting that off](auction-effort.md#what-did-not-help) left the loader's last result poor. |
+| Results go at the pace of a starved machine that keeps its cells. | With one machine at 37% of its CPU, the median result came 200 ms after its close, and 63 without it. | Letting its replicas leap from checkpoint to checkpoint. How much of this is [the new pacing](trailing-replicas.md) was not measured. |
+| Every exchange waits for the slowest peer. | 46% of the cells' time, with 42 cores idle. [A replay of the logs](first-replica.md#what-it-could-gain) says that the choice of replica can gain a sixth at most. | Fewer bytes in the auction's broadcasts, or steps that begin before all messages are in. |
+| The auction's effort grows with a job's updates. | Soon after the load, steps take 42 ms a job and applying the updates 2. That is as before. | A cap by time, which the log would have to decide. The pairs would improve more slowly. |
+| A stream's first seconds wait for the jobs before it. | After the load, receipts took up to 3.4 s, and the backlog lasted 8 s. | The same cap, for a load's last jobs. |
+| A storm holds the stream up. | On separate machines, updates in a storm's second took up to 2 s, and others about 1.1. No gap passed 0.7 s. | Not known. The gateways and the relays, with one core each, were not profiled. |
