@@ -53,6 +53,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [small-auction-hides-its-switch-cost](small-auction-hides-its-switch-cost.md) | The auction kept to the switch cost of a graph that it solved whole, and did not say so. **Fixed in part** |
 | [switch-cost-is-lowered-without-need](switch-cost-is-lowered-without-need.md) | The exact method went by a bound that had the switch cost in it |
 | [tied-fleets-take-quadratic-time](tied-fleets-take-quadratic-time.md) | The exact solver visited every load of a fleet for each load that it moved |
+| [free-pairs-wait-at-rest](free-pairs-wait-at-rest.md) | With costs, loads stay beside free carriers for hundreds of results. **Open** |
 
 | connectors and the chart | |
 |---|---|
@@ -382,6 +383,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [last-open-edge-halts-betweenness](last-open-edge-halts-betweenness.md) | A graph of over 4,096 vertices stopped for good when its last open edge went |
 | [lone-vertices-make-a-job-quadratic](lone-vertices-make-a-job-quadratic.md) | Vertices without open edges made a job of betweenness quadratic |
 | [small-what-if-is-sampled](small-what-if-is-sampled.md) | A what-if between two graphs of 4,096 vertices was sampled |
+| [outage-lengthens-the-wait-for-a-checkpoint](outage-lengthens-the-wait-for-a-checkpoint.md) | After an outage, betweenness waited 15 s for a checkpoint that saved nothing |
 
 | the gateway and keys | |
 |---|---|
@@ -601,6 +603,8 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [checkpoint-remembers-the-deletes](checkpoint-remembers-the-deletes.md) | A checkpoint just after a mass deletion never fitted |
 | [heartbeat-outlives-its-log](heartbeat-outlives-its-log.md) | A heartbeat of a log that had been put aside deposed the real leader |
 | [reset-ousts-a-live-leader](reset-ousts-a-live-leader.md) | A reset of its connections ousted a live leader |
+| [all-founders-return](all-founders-return.md) | Founders that all boot again empty can displace the log. **Open** |
+| [inserts-wait-for-a-long-checkpoint](inserts-wait-for-a-long-checkpoint.md) | On half-full disks, a stream waited 14 s. **Open** |
 
 | moves, growth and room | |
 |---|---|
@@ -681,6 +685,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [worker-lost-during-a-move](worker-lost-during-a-move.md) | One of nine workers was lost as a move began, and a graph that had fitted on three stopped for good |
 | [many-matchings-load-slowly](many-matchings-load-slowly.md) | Many middling matchings loaded over 20 times slower than in 0.3.0. **Fixed in part** |
 | [move-stops-the-neighbours-inserts](move-stops-the-neighbours-inserts.md) | One graph's move stopped the inserts of all others. **Fixed in part** |
+| [full-cluster-is-noted-too-early](full-cluster-is-noted-too-early.md) | A graph spread into the room that deleted edges needed again |
 
 | memory | |
 |---|---|
@@ -706,6 +711,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [temporary-files-unchecked](temporary-files-unchecked.md) | A byte that changed in a gateway's temporary file would have been saved as another edge |
 | [unopened-message-released-twice](unopened-message-released-twice.md) | A message that no cell opened gave its room back twice |
 | [what-if-passes-the-cap](what-if-passes-the-cap.md) | A long what-if, or a malformed list of claims, took a small node over its cap. **Fixed in part** |
+| [code-outruns-the-last-margin](code-outruns-the-last-margin.md) | A node of 24 MiB passed its cap with a heap of 8. **Open** |
 
 | requests and claims | |
 |---|---|

@@ -1,6 +1,6 @@
 # A graph spread into the room that deleted edges needed again
 
-> Area: memory. Status: fixed.
+> Area: moves, growth and room. Status: fixed.
 
 **Found by** `what_fits_five_nodes_depends_on_neither_restarts_nor_deletes`, when other changes had given it other moves.
 

@@ -1,6 +1,6 @@
 # After an outage, betweenness waited 15 s for a checkpoint that saved nothing
 
-> Area: betweenness. Status: fixed.
+> Area: betweenness, and graphs that fail. Status: fixed.
 
 **Found by** `betweenness_has_a_result_although_no_worker_lives_for_a_whole_job`, which missed its limit.
 
