@@ -101,6 +101,7 @@ Figures are the exchanges of the worst storm in `deleting_pairs_again_and_again_
 
 The files `room` and `promises` are not yet in the suite `filtered`, as one test of each fails there, and neither has been looked into.
 In `no_shape_outgrows_its_room`, a grid that has been emptied rests without all of its room back. In `p4_and_p9_hold_with_weights_capacities_and_claims`, seed 84 rests at 0.932 of the optimum.
+Under manual batches, the test in `weight_limit` had not ended after 40 s behind the filter, and may hang.
 
 With the filter under most of the auction's tests, no result was wrong. Limits on rounds did. Some figures are from before the last of the cures above.
 

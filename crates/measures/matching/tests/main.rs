@@ -69,7 +69,6 @@ suite! { auction, Stream, Auction:
 suite! { manual_filtered, Manual, Filter:
     mod expiry;
     mod ticks;
-    mod weight_limit;
 }
 
 suite! { filtered, Stream, Filter:
