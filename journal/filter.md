@@ -103,7 +103,7 @@ The files `room` and `promises` are not yet in the suite `filtered`, as one test
 In `no_shape_outgrows_its_room`, a grid that has been emptied rests without all of its room back. In `p4_and_p9_hold_with_weights_capacities_and_claims`, seed 84 rests at 0.932 of the optimum.
 Under manual batches, the test in `weight_limit` had not ended after 40 s behind the filter, and may hang.
 
-Under manual batches, `weight_limit` may hang with the filter, and is not in that suite either. One seed of a stream with fleets ends at 0.948, where the first filter kept 0.95, and has a test that is expected to fail.
+One seed of a stream with fleets ends at 0.948, where the first filter kept 0.95, and has a test that is expected to fail.
 
 With the filter under most of the auction's tests, no result was wrong. Limits on rounds did. Some figures are from before the last of the cures above.
 
