@@ -605,6 +605,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [reset-ousts-a-live-leader](reset-ousts-a-live-leader.md) | A reset of its connections ousted a live leader |
 | [all-founders-return](all-founders-return.md) | Founders that all boot again empty can displace the log. **Open** |
 | [inserts-wait-for-a-long-checkpoint](inserts-wait-for-a-long-checkpoint.md) | On half-full disks, a stream waited 14 s. **Open** |
+| [slices-ignore-the-format](slices-ignore-the-format.md) | A checkpoint's slices were written in the wrong format during an upgrade |
 
 | moves, growth and room | |
 |---|---|

@@ -67,7 +67,7 @@ pub(crate) struct RunningCell<'a> {
     /// Whether it has applied any page since its last job.
     has_pages: bool,
     /// That of its latest job. All copies must compute and write the same, whichever program runs them.
-    format: FormatVersion,
+    pub(crate) format: FormatVersion,
     /// The entry that has closed its latest job, if that runs in a format with timelines.
     pub(crate) closed_at: Option<Position>,
     /// As of its latest job. See [`Finished::cell_per_change`].

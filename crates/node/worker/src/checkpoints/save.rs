@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use roundhouse_environment::{Crew, Host, contain_panic};
-use roundhouse_model::CellId;
+use roundhouse_model::{CellId, FormatVersion};
 use roundhouse_protocol::{CheckpointOrder, Holding, Job, Provenance};
 use roundhouse_rounds::Keep;
 use roundhouse_store::checkpoint::{self, Draft};
@@ -89,10 +89,11 @@ impl RunningCell<'_> {
         };
         let begun = self.compute_on(Crew::Step, "checkpoint", save).await;
         let (shared, state, position) = (self.shared.clone(), self.state.clone(), self.closed_at);
+        let format = self.format.max(FormatVersion::OLDEST);
         match begun {
             Ok(None) => {}
             Ok(Some((write_lock, draft, cell_bytes))) => drop(tokio::spawn(async move {
-                let written = write_slices(&shared.host, state, draft, cell_bytes).await;
+                let written = write_slices(&shared.host, state, draft, cell_bytes, format).await;
                 drop(saving);
                 match written {
                     Ok(draft) => checkpoints::finish_in_turn(shared, write_lock, draft, known, position).await,
@@ -104,8 +105,14 @@ impl RunningCell<'_> {
     }
 }
 
-/// Completes the cell in a `draft`, also if its copy is stopped meanwhile.
-async fn write_slices(host: &Host, state: Arc<Mutex<State>>, mut draft: Draft, cell_bytes: u64) -> io::Result<Draft> {
+/// Completes the cell in a `draft`, also if its copy is stopped meanwhile. It is written in the `format` of the job that it follows.
+async fn write_slices(
+    host: &Host,
+    state: Arc<Mutex<State>>,
+    mut draft: Draft,
+    cell_bytes: u64,
+    format: FormatVersion,
+) -> io::Result<Draft> {
     let part_bytes = (cell_bytes / SMALL_SLICE_COUNT) as usize;
     let (work, row_len) =
         (part_bytes.clamp(SLICE_WORK_MIN, SLICE_WORK), (part_bytes / SLICE_WORK).clamp(1, SLICES_MAX));
@@ -126,7 +133,7 @@ async fn write_slices(host: &Host, state: Arc<Mutex<State>>, mut draft: Draft, c
             io::Result::Ok((draft, taken_count))
         };
         let taken_count;
-        (draft, taken_count) = host.blocking(take_row).await?;
+        (draft, taken_count) = host.blocking(move || format.applying_to(take_row)).await?;
         done_count += taken_count;
         if taken_count + due_count == 0 {
             sleep(PATIENCE).await;
