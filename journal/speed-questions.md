@@ -32,3 +32,12 @@ These are 0.4.0 and f6365bed in turn, on 32 quiet cores, with seeds 41 to 43. Ev
 | [740,000 edges leave the exact method](short-moves.md): longest gap, s | 9.3 / 8.5 / 8.5 | 1.0 / 1.0 / 1.0 |
 
 The last row has one seed, and is rounded, so it does not show on which side of 1 s the gap is.
+
+The hub's row ran later in the same way, with seeds 51 to 53: `peers/rows.py wide-delay --quality-samples 0 --settle 15s`. It misses its 1.5 s, and the brief's 2 s.
+
+| | 0.4.0 | f6365bed |
+|---|--:|--:|
+| freshness p99, ms | 2,730 / 2,905 / 2,048 | 2,157 / 2,215 / 2,264 |
+| longest gap, ms | 1,240 / 1,928 / 1,011 | 1,042 / 1,537 / 1,142 |
+| CPU-s for a million updates | 45.5 / 44.8 / 44.7 | 46.7 / 41.3 / 43.8 |
+| peak memory, MiB | 59 / 58 / 59 | 59 / 59 / 60 |
