@@ -310,3 +310,28 @@ fn a_move_that_merely_fits_would_stop_inserts_and_one_that_can_be_spared_does_no
         assert_eq!(Survey::new(&crew.bench.cluster_state, &crew.roll, now_ms).lacks_disk_space(), !can_spare);
     }
 }
+
+#[test]
+fn temporary_files_that_grow_without_updates_bring_a_checkpoint_while_inserts_still_have_room() {
+    let mut crew = crew_of_one_cell([9_000; 3]);
+    crew.bench.save(delete(MATCHING)).unwrap();
+    crew.bench.run(false, [GIB, 0]);
+    crew.run_ms(3_000);
+    let is_wanted_with = |crew: &mut Crew, temporary_mib: u64| {
+        crew.files = Some(FileSizes { saved_bytes: 400 * MIB, temporary_bytes: temporary_mib * MIB });
+        crew.free_bytes.values_mut().for_each(|bytes| *bytes = (9_000 - temporary_mib) * MIB);
+        for _ in 0..10 {
+            crew.run_ms(100);
+            crew.roll.review_disks(&crew.bench.cluster_state, crew.bench.now_ms);
+        }
+        assert!(!Survey::new(&crew.bench.cluster_state, &crew.roll, crew.bench.now_ms).lacks_disk_space());
+        crew.roll.disks.wants_checkpoint(MATCHING)
+    };
+    assert_eq!([0, 1_000, 2_000].map(|mib| is_wanted_with(&mut crew, mib)), [false, false, true]);
+
+    // If that frees nothing, the next one comes at half of what is left.
+    let closing = crew.roll.disks.heed(Closing { joining: vec![MATCHING], ..Closing::default() });
+    let Answer::Closed(Ok(batch)) = crew.bench.commit(Command::Close(closing)) else { panic!() };
+    crew.bench.commit(Command::Publish(report(MATCHING, batch, GIB)));
+    assert_eq!([2_000, 2_100, 2_500].map(|mib| is_wanted_with(&mut crew, mib)), [false, false, true]);
+}

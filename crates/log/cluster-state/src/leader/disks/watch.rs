@@ -48,6 +48,8 @@ pub struct DiskWatch {
     /// When a write or a move last lacked room.
     pressed_ms: Option<u64>,
     refused: Option<Refused>,
+    /// The most room that each [`Tier`] has had since the disks last brought a checkpoint about.
+    ample_bytes: [i64; 3],
     tidyings: BTreeMap<LayoutId, Tidying>,
     wanted: Vec<LayoutId>,
     /// The graphs whose checkpoints would not fit yet. One that is ordered is never given up, and never gets smaller.
@@ -239,15 +241,22 @@ impl DiskWatch {
     }
 
     fn choose_checkpoints(&mut self, state: &ClusterState, now_ms: u64) {
-        self.wanted.clear();
+        let asked = std::mem::take(&mut self.wanted);
         let must_forget_first = self.room.is_some_and(|room| room.must_forget_first) && can_put_checkpoints_off(state);
         self.put_off = state.graphs().filter(|&id| must_forget_first && !has_expired(state, id)).collect();
         let Some(room) = self.room else { return };
         let is_short = room.bytes[Tier::Inserts as usize] < 0 || self.refused.is_some();
-        // A checkpoint that begins once half of the room is spoken for may end before any write has to wait.
+        let is_ordered = |measure: &LayoutId| {
+            state.is_graph(*measure) && state.layout_state(*measure).wear.since != self.tidyings[measure].ordered
+        };
+        let is_answered = asked.iter().any(is_ordered);
+        for (ample_bytes, settled_bytes) in self.ample_bytes.iter_mut().zip(room.settled_bytes) {
+            *ample_bytes = if is_answered { settled_bytes } else { settled_bytes.max(*ample_bytes) };
+        }
+        // A checkpoint that begins once half of the room is taken or spoken for may end before any write has to wait.
         let is_filling = [Tier::Deletes, Tier::Inserts].into_iter().any(|tier| {
-            let (bytes, settled_bytes) = (room.bytes[tier as usize], room.settled_bytes[tier as usize]);
-            bytes < settled_bytes / 2 && settled_bytes > (room.per_logged * TRICKLE_BYTES) as i64
+            let (bytes, ample_bytes) = (room.bytes[tier as usize], self.ample_bytes[tier as usize]);
+            bytes < ample_bytes / 2 && ample_bytes > (room.per_logged * TRICKLE_BYTES) as i64
         });
         let is_pressed = self.is_pressed() || is_filling;
         if !is_short && !is_pressed {
