@@ -4,6 +4,7 @@
 //! as safe as any. openraft's own trigger is not used: it leaves a leader unable to write for good if its successor fails.
 //! Here the leader then just goes on.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -73,8 +74,11 @@ pub(crate) async fn hand_over(node: &Node, copy: &LocalCopy, successor: NodeId, 
         node.contacts.lock().handed_over_at = Some(Instant::now());
     }
     let attempt = async {
-        // The proposals under way end first, so that none has an unknown outcome.
-        let _alone = node.appending.write().await;
+        // The proposals under way end first, so that none has an unknown outcome. But they may be waiting for the bad disk.
+        // The lock is fair, so no new one begins while this waits for it.
+        let mut alone = pin!(node.appending.write());
+        let patience = if frailty == Some(Frailty::Disk) { LOOK_PAUSE } else { CALL_TIMEOUT };
+        let _alone = timeout(patience, &mut alone).await;
         let vote = Some(copy.vote()).filter(|vote| vote.leader_id.node_id == node.host.id().0)?;
         let request = TransferLeaderRequest::new(vote, successor.0, Some(copy.outline(|outline| outline.last())));
         node.call(successor, TakeLead(request, frailty), CALL_TIMEOUT).await.ok()??;

@@ -167,6 +167,21 @@ fn results_wait_under_two_seconds_for_a_worker_whose_writes_all_hang() {
 }
 
 #[test]
+fn results_wait_under_four_seconds_for_a_leader_whose_disk_hangs_at_any_point_between_two_checkpoints() {
+    side_by_side(0..12, |case| {
+        let (node_count, twins) = [(3, false), (5, false), (9, true)][case % 3];
+        let mut sim = start(node_count, twins);
+        work(&mut sim, SECOND / 2 * (case as u32 / 3));
+        let victim = crate::stalls::status(&mut sim).leader.unwrap();
+        sim.machines.world.disk(victim).set_trouble(Some([Trouble::WritesHang, Trouble::SyncsHang][case % 2]));
+        let longest = work(&mut sim, 20 * SECOND);
+        assert!(longest < 4 * SECOND, "case {case}: {longest:?}");
+        sim.machines.world.disk(victim).set_trouble(None);
+        sim.finish().unwrap();
+    });
+}
+
+#[test]
 fn a_worker_whose_writes_all_hang_does_not_keep_the_log_from_being_cut() {
     side_by_side([false, true], |twins| {
         let mut sim = start(9, twins);
