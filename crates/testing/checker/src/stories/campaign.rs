@@ -142,6 +142,8 @@ const CAMPAIGN: &[&str] = &[
     "forced-behind --nodes 5 --seconds 15 -- --checkpoint-every 4KiB",
     "grow --nodes 3 --seconds 40 --loads 60000 --spread-from 20000 -- --memory 4GiB --cores 4",
     "chaos --nodes 9 --seconds 50 --side 120000 --spread-from 20000 -- --memory 4GiB --cores 4",
+    "own-disks --nodes 3 -- --memory 512MiB",
+    "own-disks --nodes 5 -- --memory 2GiB",
 ];
 
 /// The runs of the whole campaign. Each has its own seed, made from this one, and clients that subscribe and speak Arrow.

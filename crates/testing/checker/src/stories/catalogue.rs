@@ -110,6 +110,8 @@ pub enum Story {
     Offers,
     /// The disks of one node, of most and of all are full for a while.
     FullDisks,
+    /// A graph fills small disks, a node is lost, all edges are deleted, and the disks are filled again.
+    OwnDisks,
     /// Again and again, some nodes or all lose what they had not synced.
     PowerCuts,
     /// The syncs of one node, of most and of all fail for a while.
@@ -179,6 +181,7 @@ impl Story {
             Story::FailedReads => Alone(disks::failed_reads),
             Story::HungSyncs => UnderLoad(disks::hung_syncs),
             Story::FullDisks => UnderLoad(disks::full_disks),
+            Story::OwnDisks => UnderLoad(room::own_disks),
             Story::PowerCuts => UnderLoad(disks::power_cuts),
             Story::FailedSyncs => UnderLoad(disks::failed_syncs),
             Story::Upgrade => UnderLoad(upgrade::upgrade),

@@ -68,7 +68,7 @@ pub fn power_cuts(stage: &mut Stage) -> Result<()> {
     })
 }
 
-fn shrink_disks(stage: &mut Stage) -> Result<()> {
+pub fn shrink_disks(stage: &mut Stage) -> Result<()> {
     let all = Vec::from_iter(0..stage.cluster.layout().nodes);
     stage.perform(&[Kill(all.clone()), Step::ShrinkDisks, Start(all), AwaitHealthy])
 }

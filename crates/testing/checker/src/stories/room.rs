@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
-use super::Stage;
+use super::{Stage, disks};
 use crate::clients::{Caller, vertex};
 use crate::nemesis::plan;
 use crate::record::{At, Call, Change, Goal, Named, Step, View};
@@ -75,6 +75,35 @@ pub fn outgrown(stage: &mut Stage) -> Result<()> {
     look(&mut caller, &graph)?;
     stage.perform(&[Step::AwaitHealthy, Step::Starve(24 * 1024), Step::AwaitHealthy])?;
     look(&mut caller, &graph)?;
+    caller.administer(&graph, &Call::Drop).context("no drop")?;
+    Ok(())
+}
+
+/// A graph fills small disks before it fills the memory, and a node is lost. With no operator, the others have to take claims
+/// and the delete of every edge, and then at least half as many edges again.
+pub fn own_disks(stage: &mut Stage) -> Result<()> {
+    disks::shrink_disks(stage)?;
+    let (mut caller, graph) = (Caller::impatient(stage.session, &mut stage.rng), weighted("large"));
+    let first = fill_new(&mut caller, &graph, LONE_EDGES)?;
+    ensure!(first < LINES_MAX, "the disks took all {first} edges");
+    let (gateways, lost) = (stage.cluster.gateways(), stage.rng.usize(..stage.cluster.layout().nodes));
+    stage.perform(&[Step::AwaitHealthy, Step::Kill(vec![lost])])?;
+    stage.session.set_gateways(gateways.iter().filter(|gateway| gateway.node != lost).cloned().collect());
+    book(stage, &graph, LONE_EDGES);
+    for start in (0..first).step_by(LINES_A_WRITE as usize) {
+        let deletes = (start..start + LINES_A_WRITE).map(|id| Line::Edges(Update::Delete(vertex(id), vertex(id))));
+        caller.write(&graph, deletes.collect()).context("a delete was refused")?;
+    }
+    look(&mut caller, &graph)?;
+    let mut lines = first;
+    let has_room = stage.session.insist(Goal::RoomAgain, ROOM_PATIENCE, || {
+        lines = fill(&mut caller, &graph, LONE_EDGES, lines);
+        lines - first >= first / 2
+    });
+    ensure!(has_room, "the disks took {first} edges, and then only {}", lines - first);
+    look(&mut caller, &graph)?;
+    stage.perform(&[Step::Start(vec![lost]), Step::AwaitHealthy])?;
+    stage.session.set_gateways(gateways);
     caller.administer(&graph, &Call::Drop).context("no drop")?;
     Ok(())
 }
