@@ -90,8 +90,10 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
         let mut measures = survey.measures();
         log_node.correct_waits(cluster_state, &mut measures);
         let no_spare_room = cluster_state.spare_room_warning().filter(|_| log_node.plan.cluster().keeps_spare_room());
+        let of_workers = survey.problems();
+        let of_workers = growth::too_small(tenure).filter(|_| !of_workers.is_empty()).into_iter().chain(of_workers);
         Status {
-            problems: tenure.contradiction.clone().into_iter().chain(log_problems).chain(survey.problems()).collect(),
+            problems: tenure.contradiction.clone().into_iter().chain(log_problems).chain(of_workers).collect(),
             warnings: survey
                 .warnings(&log_node.kinds)
                 .into_iter()

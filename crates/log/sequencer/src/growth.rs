@@ -234,13 +234,31 @@ pub(crate) async fn resize(log_node: &LogNode, nodes: &[NodeEntry]) -> FromLeade
         let (moves, is_refused) = earlier.map(|it| (it.moves, it.is_refused)).unwrap_or_default();
         // Once the operator has been told that the graphs do not fit, no graph may move for this change.
         tenure.growth.resizing = (!is_refused).then(|| Resizing { nodes: nodes.to_vec(), asked_ms, moves, is_refused });
-        (cluster_state.can_resize(&resized), is_refused)
+        let can_resize = cluster_state.can_resize(&resized);
+        if let [node] = nodes
+            && !can_resize
+        {
+            tenure.growth.too_small.insert(node.id, asked_ms);
+        }
+        (can_resize, is_refused)
     })?;
     if can_resize {
         let is_done = log_node.propose(Command::Resize(resized)).await? == Answer::Noted;
         return Ok(Ok(if is_done { Progress::Done } else { Progress::Moving(1) }));
     }
     Ok(if is_refused { Err(AdminError::TooLittleMemory) } else { Ok(Progress::Moving(1)) })
+}
+
+/// The nodes that wait for a change of memory which the graphs do not allow, in words for an operator.
+pub(crate) fn too_small(tenure: &Tenure) -> Option<String> {
+    let asking = tenure.growth.too_small.iter().filter(|&(_, asked_ms)| tenure.now_ms() < asked_ms + RESIZING_MS);
+    let nodes = Vec::from_iter(asking.map(|(node, _)| node.0));
+    (!nodes.is_empty()).then(|| {
+        format!(
+            "nodes {nodes:?} have less memory than their cells need, and run none until others have taken them: start \
+             them with their former memory, and then delete edges, drop a graph or add nodes"
+        )
+    })
 }
 
 fn resized(log_node: &LogNode, nodes: &[NodeEntry]) -> Vec<Resized> {

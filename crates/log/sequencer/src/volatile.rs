@@ -51,6 +51,8 @@ pub(crate) struct Growth {
     /// A graph whose updates get 429 just now, so that its cells catch up and can count them all.
     pub held: Option<LayoutId>,
     pub resizing: Option<Resizing>,
+    /// When each node last asked by itself for less memory than its cells need. It runs none meanwhile.
+    pub too_small: BTreeMap<NodeId, u64>,
     /// A graph that is being counted for a split.
     pub splitting: Option<LayoutId>,
     pub searches: Searches,

@@ -477,6 +477,25 @@ fn a_lowering_of_memory_that_is_refused_moves_no_graph() {
 }
 
 #[test]
+fn the_status_names_the_nodes_that_have_restarted_with_too_little_memory() {
+    let cluster = Cluster { quota_bytes_max: None, ..small(3, 1) };
+    let mut story = Story::new(&cluster, 1, "matching");
+    story.fill(lone_edges().take(300_000));
+    let mut first_problem_with = |memory_bytes| {
+        let machines = &mut story.sim.machines;
+        machines.nodes().into_iter().for_each(|node| machines.world.kill(node));
+        machines.plan = Plan::new(&Cluster { memory_bytes, ..cluster.clone() }).unwrap().into();
+        machines.start_all();
+        story.sim.run_for(20 * SECOND);
+        crate::stalls::status(&mut story.sim).problems.into_iter().next()
+    };
+    let problem = first_problem_with(24 * MIB).unwrap();
+    assert!(problem.starts_with("nodes [0, 1, 2] have less memory than their cells need"), "{problem}");
+    assert_eq!(first_problem_with(cluster.memory_bytes), None);
+    story.publish();
+}
+
+#[test]
 fn equal_clusters_move_to_equal_layouts_whatever_the_timing_and_others_do_not() {
     let moved = |[seed, timing]: [u64; 2]| {
         let mut story = Story::new(&Cluster { spread_from_bytes: Some(4096), ..small(3, seed) }, timing, "matching");
