@@ -604,8 +604,9 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [heartbeat-outlives-its-log](heartbeat-outlives-its-log.md) | A heartbeat of a log that had been put aside deposed the real leader |
 | [reset-ousts-a-live-leader](reset-ousts-a-live-leader.md) | A reset of its connections ousted a live leader |
 | [all-founders-return](all-founders-return.md) | Founders that all boot again empty can displace the log. **Open** |
-| [inserts-wait-for-a-long-checkpoint](inserts-wait-for-a-long-checkpoint.md) | On half-full disks, a stream waited 14 s. **Open** |
+| [inserts-wait-for-a-long-checkpoint](inserts-wait-for-a-long-checkpoint.md) | On half-full disks, a stream waited 14 s |
 | [slices-ignore-the-format](slices-ignore-the-format.md) | A checkpoint's slices were written in the wrong format during an upgrade |
+| [hung-leader-waits-for-its-proposals](hung-leader-waits-for-its-proposals.md) | A leader whose disk hung kept the lead for 15 s |
 
 | moves, growth and room | |
 |---|---|
@@ -713,6 +714,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [unopened-message-released-twice](unopened-message-released-twice.md) | A message that no cell opened gave its room back twice |
 | [what-if-passes-the-cap](what-if-passes-the-cap.md) | A long what-if, or a malformed list of claims, took a small node over its cap. **Fixed in part** |
 | [code-outruns-the-last-margin](code-outruns-the-last-margin.md) | A node of 24 MiB passed its cap with a heap of 8. **Open** |
+| [status-hides-too-little-memory](status-hides-too-little-memory.md) | The status did not say that nodes had too little memory |
 
 | requests and claims | |
 |---|---|
