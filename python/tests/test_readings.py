@@ -14,6 +14,7 @@ import pandas
 import pytest
 import scipy.sparse
 from conftest import Cluster, Start, eventually
+from proxy import proxied
 from scipy.optimize import linear_sum_assignment
 
 from roundhouse import Client
@@ -260,6 +261,58 @@ def test_stored_zeros_that_are_no_weights_change_nothing(client: Client) -> None
     assert edges_of(client, "bids", set("01")) == "0>0:7 0>1:2 1>0:3 1>1:7"
     client.delete("bids", low)
     assert edges_of(client, "bids", set("01")) == "0>0:7 1>1:7"
+
+
+@pytest.mark.parametrize("kind", ["bsr", "dia", "coo", "csr", "csc", "dok", "lil"])
+def test_no_sparse_format_turns_its_padding_into_edges_without_a_cost(client: Client, kind: str) -> None:
+    costs = scipy.sparse.coo_array([[5, 9, 0, 0], [7, 0, 0, 0], [0, 0, 5, 9], [0, 0, 7, 0]])
+    given = costs.tobsr(blocksize=(2, 2)) if kind == "bsr" else costs.asformat(kind)
+    client.create_graph("g", "matching", objective="min_cost")
+    if kind in ("bsr", "dia"):
+        for call in (partial(client.insert, "g"), partial(client.delete, "g")):
+            with pytest.raises(ValueError, match="eliminate_zeros"):
+                call(given)
+        with pytest.raises(ValueError, match="eliminate_zeros"):
+            client.insert("new", given, create="matching", objective="min_cost")
+        assert "new" not in client.graphs()
+        (given := given.tocsr()).eliminate_zeros()
+    result = client.matching(graph="g", after=client.insert("g", given))
+    assert (result.edges, result.cost) == (6, 32)
+
+
+def test_blocks_and_diagonals_without_padding_are_costs(client: Client) -> None:
+    costs = scipy.sparse.coo_array(([0, 3], ([0, 1], [0, 1])))
+    client.insert("g", costs.tobsr(blocksize=(1, 1)), create="matching", objective="min_cost")
+    client.insert("g", scipy.sparse.dia_array(([[0, 4]], [1]), shape=(2, 2)))
+    assert edges_of(client, "g", set("01")) == "0>0:0 0>1:4 1>1:3"
+
+
+def test_two_equal_shipments_are_not_taken_for_one(client: Client) -> None:
+    client.create_graph("g", "betweenness", demand=True)
+    client.insert("g", [(1, 3)])
+    with pytest.raises(ValueError, match="repeats='sum'"):
+        client.set_demand("g", [(1, 3, 24), (1, 3, 24)])
+    assert client.betweenness(graph="g", after=client.set_demand("g", [(1, 3, 24)] * 2, repeats="sum")).cost == 48
+
+
+@pytest.mark.parametrize("kind", ["one_way", "reverse_weight", "closed_ways", "network", "names"])
+def test_rows_that_go_both_ways_are_still_one_request(cluster: Cluster, kind: str) -> None:
+    def count(method: str, path: str, _body: bytes, status: int | None) -> None:
+        writes.extend([path] * (method == "POST" and status == 200))
+
+    writes: list[str] = []
+    ends = {"src": range(0, 40_000, 2), "dst": range(1, 40_000, 2)}
+    rows = pandas.DataFrame(ends).assign(length=2.5, back=3.5, oneway=kind == "closed_ways")
+    cluster.client().create_graph("g", "betweenness", directed=True, decimals=1, ids="text" if kind == "names" else "numbers")
+    with proxied(cluster.nodes[0]["http"], count) as url, Client([url]) as client:
+        if kind == "network":
+            client.insert("g", networkx.path_graph(20_001))
+        elif kind == "reverse_weight":
+            client.insert("g", rows.drop(columns="oneway"), weight="length", reverse_weight="back")
+        else:
+            rows = rows[:19_000] if kind == "names" else rows
+            client.insert("g", rows.drop(columns="back"), one_way="oneway", closed_ways="delete")
+    assert len(writes) == 1 and cluster.status()["saved_updates"]["g"] == 2 * len(rows)
 
 
 def test_a_zero_that_a_sparse_array_stores_removes_its_pair(client: Client) -> None:

@@ -597,7 +597,6 @@ def test_other_calls_on_a_missing_graph_end_behind_such_a_proxy_too() -> None:
         client.drop_graph("compta")
 
 
-@pytest.mark.xfail(strict=True, raises=Unavailable, reason="See docs/known-issues.md.")
 def test_a_read_of_a_batch_that_is_gone_ends_although_a_proxy_has_a_page_of_its_own_for_that(cluster: Cluster) -> None:
     def refuse(_method: str, path: str, _body: bytes, status: int | None) -> tuple[int, bytes] | None:
         if status is None or status not in (404, 410):
@@ -610,12 +609,11 @@ def test_a_read_of_a_batch_that_is_gone_ends_although_a_proxy_has_a_page_of_its_
     # A graph has no batch from before it was created.
     earlier = direct.matching(after=direct.insert("compat", [(1, 2)])).batch
     direct.create_graph("late")
-    with proxied(cluster.nodes[0]["http"], refuse) as url, Client([url]) as client, pytest.raises(Refused):
-        client._gateways.patience_s = 3
-        try:
-            client.matching(graph="late", batch=earlier)
-        finally:
-            assert replaced, "the gateway has not refused the read"
+    with proxied(cluster.nodes[0]["http"], refuse) as url, Client([url]) as client, pytest.raises(Refused) as hidden:
+        client.matching(graph="late", batch=earlier)
+    with pytest.raises(Refused) as plain:
+        direct.matching(graph="late", batch=earlier)
+    assert len(replaced) == 1 and (hidden.value.status, hidden.value.code) == (plain.value.status, plain.value.code)
 
 
 def test_a_clock_that_is_set_back_makes_no_write_younger(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -62,7 +62,7 @@ def test_resume_says_that_a_write_was_interrupted_before_it_was_sent(cluster: Cl
 def test_cells_are_not_counted_as_a_matrixs_rows() -> None:
     cells = numpy.arange(1, 9).reshape(2, 4)
     for rows in read_matrix(cells, False), read_edges("insert", scipy.sparse.coo_array(cells), None, None, None):
-        updates, are_callers_rows = edge_updates(rows, lambda: Definition("matching", True))
+        updates, are_callers_rows, _ = edge_updates(rows, lambda: Definition("matching", True))
         assert (len(updates), are_callers_rows) == (8, False)
 
 

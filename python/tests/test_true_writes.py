@@ -39,7 +39,7 @@ def test_a_write_of_no_rows_has_the_last_receipt(client: Client) -> None:
 
 def test_merged_rows_are_not_counted_as_the_callers() -> None:
     rows = read_edges("insert", scipy.sparse.coo_array(([8, 3], ([0, 0], [1, 1]))), None, None, None, "min")
-    updates, are_callers_rows = edge_updates(rows, lambda: Definition("matching", True))
+    updates, are_callers_rows, _ = edge_updates(rows, lambda: Definition("matching", True))
     assert (updates["weight"].to_pylist(), are_callers_rows) == ([3], False)
 
 
@@ -48,7 +48,7 @@ def test_rows_that_are_counted_as_the_callers_are_in_their_order(rule: Any) -> N
     chance, count = numpy.random.default_rng(1), 40_000
     table = {"src": numpy.arange(count), "dst": chance.integers(0, 5000, count), "weight": chance.integers(1, 9, count)}
     rows = read_edges("insert", table, None, None, None, rule)
-    updates, are_callers_rows = edge_updates(rows, lambda: Definition("matching", True))
+    updates, are_callers_rows, _ = edge_updates(rows, lambda: Definition("matching", True))
     assert are_callers_rows and updates["src"].to_pylist() == list(range(count))
 
 

@@ -698,7 +698,7 @@ class Client:
         self, updates: Updates, k: int = 100, *, graph: Graph = "routes", ignore: Ignored = False, **at: Unpack[At]
     ) -> WhatIf:
         """What up to 1,000 updates, given as for `apply`, would do to the edges' scores. It takes no `batch`."""
-        table, _ = edge_updates(read_mixed(updates, ignore), lambda: Definition._of(self._state(graph)))
+        table = edge_updates(read_mixed(updates, ignore), lambda: Definition._of(self._state(graph))).table
         bodies, _ = bodies_of(table)
         _, body, ids = self._read(graph, "betweenness/what-if", at, {"k": k}, body=bodies[0] if bodies else b"")
         return WhatIf._of(with_exact_costs(body), ids)
@@ -853,8 +853,8 @@ class Client:
             with self._producer.owing(partial(self._send_rows, graph, rows)):
                 ensure_none_saved(closed, partial(self._state, graph), edges_from)
 
-        updates, are_callers_rows = edge_updates(rows, definition, has_claims, look_up)
-        return self._producer.send(graph, updates, state.get("id"), are_callers_rows=are_callers_rows)
+        updates, are_callers_rows, count = edge_updates(rows, definition, has_claims, look_up)
+        return self._producer.send(graph, updates, state.get("id"), are_callers_rows=are_callers_rows, row_count=count)
 
     def _read(
         self,

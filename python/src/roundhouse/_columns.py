@@ -78,6 +78,15 @@ def summed(matrix: Any) -> Any:
     return matrix
 
 
+def may_have_padding(matrix: Any) -> bool:
+    """Whether a sparse array stores whole blocks or diagonals, and has a 0 within those."""
+    kind = getattr(matrix, "format", None)
+    if matrix.dtype == bool or kind not in ("bsr", "dia") or (kind == "bsr" and matrix.blocksize == (1, 1)):
+        return False
+    # DIA's own conversion drops its zeros.
+    return bool(matrix.nnz > matrix.tocoo().data.astype(bool).sum())
+
+
 def is_symmetric(matrix: Any) -> bool:
     """Whether a square sparse array equals its transpose. SciPy's `!=` takes memory for each row, even an empty one."""
     matrix = summed(matrix)

@@ -66,6 +66,9 @@ _FOREIGN = "unknown"
 """The code of a refusal that is not in a gateway's form, and so is that of a proxy in between."""
 _PAGES_MAX = 3
 """After so many of a proxy's 404s, a call asks whether its graph exists, unless it may have changed something."""
+_AVOID_404 = {"Roundhouse-Avoid-404": "true"}
+"""It has a gateway send its 404 and 410 as 400, for which a proxy is unlikely to have a page of its own too."""
+_AVOIDED_STATUSES = {"not_found": 404, "no_source": 404, "gone": 410}
 _REMEMBERED_S = 3600
 """A cluster remembers a producer for at least this long."""
 _TICKETS_PER_RECOVERY = 10**12
@@ -259,6 +262,7 @@ class Gateways:
                 if not is_signed and refusal.status in (404, 410):
                     # A proxy may use a gateway's codes.
                     refusal = Refused(refusal.status, _FOREIGN, refusal.message)
+                    headers = {**(headers or {}), **_AVOID_404}
             except HTTPError as error:
                 # An attempt that had only a remnant of the time says less than the one before it.
                 is_cut_short = failures > 1 and left_s < timeout_s and time.monotonic() >= deadline
@@ -388,5 +392,7 @@ def _refusal(status: int, body: bytes) -> tuple[Refused, bool]:
     with suppress(ValueError, LookupError, TypeError):
         error = json.loads(body)["error"]
         if error["code"] in _CODES:
-            return Refused(status, error["code"], error["message"]), error.get("from") == "roundhouse"
+            if (is_signed := error.get("from") == "roundhouse") and status == 400:
+                status = _AVOIDED_STATUSES.get(error["code"], status)
+            return Refused(status, error["code"], error["message"]), is_signed
     return Refused(status, _FOREIGN, body.decode(errors="replace")), False

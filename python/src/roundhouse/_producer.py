@@ -186,6 +186,7 @@ class Producer:
         takes_over: bool = False,
         then: Callable[..., Receipt] | None = None,
         are_callers_rows: bool = True,
+        row_count: int | None = None,
     ) -> Receipt:
         """Saves the updates in order, and returns the last request's receipt. `graph_id` rules out a namesake.
 
@@ -193,7 +194,7 @@ class Producer:
         If it is broken off, `resume` hands the receipt to `then`, which without one begins anew.
         """
         graph_path(graph)  # A bad name must not leave a write to be resumed.
-        bodies, rows = bodies_of(updates)
+        bodies, rows = bodies_of(updates, row_count)
         with self.turn, self._alone():
             self._begin(graph)
             if not bodies:

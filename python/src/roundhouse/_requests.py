@@ -20,11 +20,17 @@ _ROW_BYTES = 52
 _BODY_BYTES_MAX = 2**20
 
 
-def bodies_of(updates: pa.Table) -> tuple[tuple[bytes, ...], int]:
-    """The requests for `updates`, and how many rows each has but the last."""
+def bodies_of(updates: pa.Table, row_count: int | None = None) -> tuple[tuple[bytes, ...], int]:
+    """The requests for `updates`, and how many each has but the last.
+
+    The caller's `row_count` is less than theirs if some rows go both ways.
+    """
     texts = [updates[end] for end in ("src", "dst") if end in updates.column_names and updates[end].type == pa.string()]
     more_bytes = sum(max((pc.max(pc.binary_length(column)).as_py() or 0) - 4, 0) for column in texts)
     rows = max(REQUEST_ROWS_MAX * _ROW_BYTES // (_ROW_BYTES + more_bytes), 1)
+    if row_count is not None and row_count <= rows < len(updates):
+        # Long text ids cannot fit twice, and no way of calling would mend that.
+        rows = len(updates) if not texts or len(_encoded(updates)) <= _BODY_BYTES_MAX else rows
     while True:
         bodies = tuple(_encoded(updates.slice(at, rows)) for at in range(0, len(updates), rows))
         if all(len(body) <= _BODY_BYTES_MAX for body in bodies):

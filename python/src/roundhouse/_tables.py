@@ -6,7 +6,7 @@ import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial, reduce
-from typing import TYPE_CHECKING, Any, Literal, Protocol, TypeAlias, cast, get_args
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Protocol, TypeAlias, cast, get_args
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -21,6 +21,7 @@ from ._columns import (
     columns_of_matrix,
     is_a,
     is_symmetric,
+    may_have_padding,
     summed,
 )
 from ._doubts import Doubt, ensure_no_doubt
@@ -99,12 +100,14 @@ class Rows:
     """The rows for a matching with costs, in which the zeros that a sparse array stores count too."""
     zeros_are_weights: bool = False
     """Whether those zeros are given as weights, so that they remove their pairs from a matching that maximises."""
+    may_have_padding: bool = False
+    """Whether a sparse array stores zeros that its format may have added. Nothing tells those from costs of 0."""
     objective: Objective | None = None
     """The caller's word on what the weights are."""
     may_have_twins: bool = False
     """Whether names that look the same are meant to be two vertices."""
-    is_spread: bool = False
-    """Whether the caller's rows have said which ways they go, and there is now one for each direction."""
+    unspread_count: int | None = None
+    """How many rows the caller gave, if those have said which ways they go, and there is now one for each direction."""
     closed: Callable[[Callable[[], Definition]], pa.Table] | None = None
     """The directions that those rows rule out. An earlier write may have saved them."""
     closed_ways: ClosedWays | None = None
@@ -154,9 +157,9 @@ def read_edges(
         has_directions = len(set(matrix.shape)) == 1 and not is_symmetric(matrix)
         is_triangle = has_directions and ((matrix.row <= matrix.col).all() or (matrix.row >= matrix.col).all())
         rows = replace(read(columns_of_matrix(nonzero)), with_zeros=with_zeros, has_directions=has_directions)
-        # The format BSR pads its blocks with zeros.
-        is_padded = getattr(edges, "format", None) == "bsr"
-        rows = replace(rows, zeros_are_weights=op == "insert" and weight is not False and not is_padded)
+        if may_have_padding(edges):
+            rows = replace(rows, with_zeros=None, may_have_padding=True)
+        rows = replace(rows, zeros_are_weights=op == "insert" and weight is not False)
         return replace(rows, doubt="triangle" if is_triangle else None, lone=lone_indices(nonzero), are_cells=True)
     columns = columns_of(edges, ends=(src, dst))
     _drop_ignored(columns, ignore, chosen=(src, dst, weight))
@@ -193,7 +196,7 @@ def read_edges(
     if ways:
         closed = partial(with_graphs_ids, ways.closed(ends), names) if op == "insert" else None
         weights = weights if reverse_weight else ways.weights(weights)
-        rows = replace(rows, weights=weights, has_directions=True, is_spread=True, closed=closed)
+        rows = replace(rows, weights=weights, has_directions=True, unspread_count=len(ends), closed=closed)
     # What a graph has is an edge, whatever its attributes are.
     if _is_view(edges):
         return rows if ways else _as_in_their_network(rows, edges, may_turn)
@@ -300,13 +303,23 @@ def read_mixed(updates: Updates, ignore: Ignored = False) -> Rows:
     return Rows(None, table, weights, "last", unknown=() if ignore is True else unknown_among(spare))
 
 
+class Written(NamedTuple):
+    """What the caller's rows come to."""
+
+    table: pa.Table
+    are_callers_rows: bool
+    """Whether each row is one of those updates, in order."""
+    row_count: int
+    """How many rows there were. A vertex without an edge is one too."""
+
+
 def edge_updates(
     rows: Rows,
     definition: Callable[[], Definition],
     has_claims: Callable[[], bool] = lambda: True,
     ensure_none_saved: Callable[[pa.Table], None] = lambda _: None,
-) -> tuple[pa.Table, bool]:
-    """The updates that `rows` are for one graph, and whether each row is one of them, in order.
+) -> Written:
+    """The updates that `rows` are for one graph.
 
     The graph's `definition`, and whether it `has_claims`, are asked for only if they matter. `ensure_none_saved` gets
     the directions that the rows rule out, unless the caller has said what becomes of them.
@@ -330,10 +343,10 @@ def edge_updates(
                 raise ValueError(f"{rows.weights.names[0]!r} is missing at position {at}, which is an insert")
     ensure_none_unknown(rows.unknown)
     if rows.op is None:
-        return table, True
+        return Written(table, True, len(table))
     if rows.repeats == "sum" and weights is None and len(table) and definition().weighted:
         raise ValueError("repeats='sum' has no weights to add up. To count rows, give each the weight 1")
-    lengths = {len(table)}
+    lengths, row_count = {len(table)}, len(table) if rows.unspread_count is None else rows.unspread_count
     loops = pc.equal(table["src"], table["dst"])
     if (count := pc.sum(loops).as_py()) and definition().measure != "matching":
         warnings.warn(f"self-loops left out, as they are on no shortest path: {count}", stacklevel=4)
@@ -350,14 +363,15 @@ def edge_updates(
         table = _without_edges(table, reduce(pc.or_, masks), has_claims) if masks else table
     # Scores are shares of all pairs of vertices, so those without an edge must be in the graph too.
     if rows.op == "insert" and lone and definition().measure == "betweenness":
-        return _followed_by(table, "insert_vertex", lone(definition)), False
+        vertices = lone(definition)
+        return Written(_followed_by(table, "insert_vertex", vertices), False, row_count + len(vertices))
     if rows.closed and rows.closed_ways != "keep" and len(closed := rows.closed(definition)):
         closed = closed.filter(pc.not_equal(closed["src"], closed["dst"]))
         if rows.closed_ways == "delete":
-            return _followed_by(table, "delete", closed), False
+            return Written(_followed_by(table, "delete", closed), False, row_count)
         ensure_none_saved(closed)
-    are_callers_rows = lengths == {len(table)} and not rows.is_spread and not are_cells
-    return table if rows.op == "insert" else _with_op(rows.op, table), are_callers_rows
+    are_callers_rows = lengths == {len(table)} and rows.unspread_count is None and not are_cells
+    return Written(table if rows.op == "insert" else _with_op(rows.op, table), are_callers_rows, row_count)
 
 
 def _counts_zeros(rows: Rows, graph: Definition) -> bool:
@@ -381,7 +395,12 @@ def _ensure_suits(rows: Rows, definition: Callable[[], Definition]) -> None:
     """Raises if the graph would give the rows another meaning than they seem to have."""
     if rows.is_absent is not None and not (definition().measure == "matching" and definition().weighted):
         raise ValueError("a dense matrix needs a matching with weights or costs. For routes, give a sparse array")
-    if rows.is_spread and not definition().directed:
+    if rows.may_have_padding and definition().objective == "min_cost" and definition().measure == "matching":
+        raise ValueError(
+            "the formats BSR and DIA pad their values with zeros, which look like edges of cost 0. If no cost is 0, "
+            "take tocsr() and call eliminate_zeros() on it. Otherwise build a coo_array of just the edges"
+        )
+    if rows.unspread_count is not None and not definition().directed:
         raise ValueError("one_way and reverse_weight need a graph that is created with directed=True")
     if rows.ignored_ways:
         ensure_none_ignored(rows.ignored_ways, definition())

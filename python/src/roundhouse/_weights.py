@@ -160,7 +160,16 @@ def one_weight_each(edges: pa.Table, rule: Repeats | None, definition: Definitio
             return edges
         merged = merged.cast(pa.string()).cast(pa.float64()) if pa.types.is_decimal(merged.type) else merged
         return pa.table({"src": src, "dst": dst, "weight": merged})
-    spans = groups.aggregate([("weight", "min"), ("weight", "max")])
+    spans = groups.aggregate([("weight", "min"), ("weight", "max"), ("weight", "count")])
+    if is_demand:
+        # Two equal shipments are as likely as one that is listed twice. Only those of nothing come to the same.
+        is_repeated = pc.and_(pc.greater(spans["weight_count"], 1), pc.greater(spans["weight_max"], 0))
+        for pair in spans.filter(is_repeated)[:1].to_pylist():
+            raise ValueError(
+                f"the demand ({pair['src']}, {pair['dst']}) is in {pair['weight_count']} rows. "
+                "Say what counts with repeats='sum', 'min', 'max', 'first' or 'last'"
+            )
+        return edges
     for edge in spans.filter(pc.not_equal(spans["weight_min"], spans["weight_max"]))[:1].to_pylist():
         both = " (the graph is not directed, so both directions are one edge)" * is_undirected
         raise ValueError(

@@ -142,28 +142,20 @@ def test_it_writes_nothing_without_a_right_to_the_second_topic_unless_no_consume
     assert paired(story.broker.read("pairs")) == {2: 40} and connector.metric("retries_total") == 0
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/aborted-result-stays.md")
-def test_an_aborted_pair_is_withdrawn_although_its_note_was_not_valid(client: Client, story: Story) -> None:
-    story.broker.create(DOUBTS)
-    story.broker.denied.add((DOUBTS, "pass validation"))
-    client.matching(after=client.insert("compat", [(2, 40)]))
-    story.break_off()
-    client.matching(after=client.delete("compat", [(2, 40)]))
-    story.write_result()
-    if stray := paired(story.seen + story.broker.read("pairs")):
-        raise LookupError(stray)
-
-
 @pytest.mark.parametrize("knows_creation", [True, False])
-def test_it_warns_and_goes_on_if_no_right_would_help(client: Client, story: Story, knows_creation: bool) -> None:
+def test_it_writes_nothing_that_it_cannot_note_although_no_right_would_help(
+    client: Client, story: Story, knows_creation: bool
+) -> None:
     story.broker.knows_creation = knows_creation
     if knows_creation:
         story.broker.create(DOUBTS)
         story.broker.denied.add((DOUBTS, "pass validation"))
     client.matching(after=client.insert("compat", [(2, 40)]))
-    connector = story.write_result()
-    assert paired(story.broker.read("pairs")) == {2: 40}
-    assert connector.output.count("read_committed") == 1 and connector.metric("retries_total") == 0
+    assert "--committed-only" in story.start().failure()
+    assert not story.read_on()
+    connector = story.start("--committed-only")
+    eventually("a result", lambda: connector.metric("batch"))
+    assert paired(story.broker.read("pairs")) == {2: 40} and connector.metric("retries_total") == 0
 
 
 def test_brokers_that_insist_on_larger_segments_get_the_second_topic_all_the_same(client: Client, story: Story) -> None:

@@ -93,20 +93,6 @@ def test_a_topic_that_is_made_anew_with_fewer_partitions_stops_the_feed(
     assert cluster.saved_updates() == count
 
 
-def test_a_tombstone_deletes_no_reverse_edge_where_keys_have_dst_first(
-    cluster: Cluster, broker: ModelBroker, connect: Connect
-) -> None:
-    broker.create("offers")
-    broker.write("offers", [(f"{dst},{src}", json.dumps({"src": src, "dst": dst})) for src, dst in [(1, 2), (2, 1)]])
-    words = ("from-kafka", *on(broker, "offers"))
-    connector = connect(cluster, *words)
-    eventually("the records", lambda: cluster.saved_updates() == 2)
-    broker.write("offers", [("2,1", None)])
-    assert "dst first" in connector.failure()
-    assert "dst first" in connect(cluster, *words).failure()
-    assert cluster.saved_updates() == 2
-
-
 def test_a_consumer_that_is_handed_nothing_is_replaced(cluster: Cluster, broker: ModelBroker, connect: Connect) -> None:
     broker.create("offers")
     connector = connect(cluster, "from-kafka", *on(broker, "offers"))

@@ -32,6 +32,9 @@ const ATTEMPTS_IN_FLIGHT_MAX: usize = 3;
 /// The copies of a large body share the uplink, and on a slow one each would be dropped before it has arrived. So each drop
 /// doubles the time between attempts, up to what the body takes at this rate, at which the largest takes a minute.
 const SLOW_UPLINK_BYTES_PER_S: f64 = 17_000.;
+/// A body that may take a quarter of the patience cannot share the link at all. After the first drop, one copy goes alone, for as
+/// long as its gateway answers probes, and for at most this many times as long as the call has taken so far.
+const ALONE_FACTOR: u32 = 4;
 /// Each failure after the first adds this to the time between the starts of two attempts.
 const BACKOFF_STEP: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(200);
@@ -98,6 +101,8 @@ pub struct Call {
     pub headers: &'static [(&'static str, &'static str)],
     /// It is set once an attempt has begun while an earlier one may have been applied.
     pub was_repeated: AtomicBool,
+    /// It is set once a proxy has answered 404 or 410 in its own words. A gateway is then asked to send those as 400.
+    pub has_met_page: AtomicBool,
 }
 
 impl Call {
@@ -112,6 +117,7 @@ impl Call {
             after: None,
             headers: &[],
             was_repeated: AtomicBool::new(false),
+has_met_page: AtomicBool::new(false),
         }
     }
 
@@ -245,7 +251,7 @@ impl<I: VertexId> Client<I> {
         let mut standing = Standing::at_first(call, ticket, was_overdue || call.was_sent_before(forgetting()));
         let (mut hedge_after, mut failures, mut last_word) = (self.options.hedge_after, 0, "silence".to_owned());
         let (mut crowded_count, mut sent_count, mut page_count) = (0, 0, 0);
-        let mut probe_at = Some(began + hedge_after / 2);
+        let (mut probe_at, mut goes_alone) = (Some(began + hedge_after / 2), false);
         loop {
             let now = Instant::now();
             if now >= deadline {
@@ -260,16 +266,20 @@ impl<I: VertexId> Client<I> {
                 if attempts.len() == ATTEMPTS_IN_FLIGHT_MAX {
                     standing.in_doubt = true;
                     hedge_after = call.slow_upload_time().clamp(hedge_after, 2 * hedge_after);
+                    goes_alone = call.slow_upload_time() > self.options.patience / 4;
                 }
                 let gateway = rotation.pick(now, self.options.sticky);
                 drop(rotation);
                 self.probe_gateways(false);
                 call.was_repeated.fetch_or(standing.in_doubt || !attempts.is_empty(), Relaxed);
-                attempts.truncate(ATTEMPTS_IN_FLIGHT_MAX - 1);
-                let outcome = self.attempt(gateway, call, standing.header(), finish).boxed();
+                standing.in_doubt |= goes_alone && !attempts.is_empty();
+                attempts.truncate(if goes_alone { 0 } else { ATTEMPTS_IN_FLIGHT_MAX - 1 });
+                let is_watched = goes_alone || call.repeat == Repeat::Lengthy;
+                let outcome = self.attempt(gateway, call, standing.header(), is_watched, finish).boxed();
                 sent_count += 1;
                 attempts.push_front(Attempt { gateway, started: now, outcome });
                 next_start = match call.repeat {
+_ if goes_alone => now + (now - began) * ALONE_FACTOR,
                     Repeat::Safe | Repeat::Owed | Repeat::TakingOver => now + hedge_after * attempts.len() as u32,
                     Repeat::InTurn => now + TURN,
                     Repeat::Lengthy | Repeat::Unsafe => deadline,
@@ -349,7 +359,7 @@ impl<I: VertexId> Client<I> {
     /// Fails as a gateway would if the cluster's list, which no proxy hides, lacks the graph that `call` needs.
     async fn ensure_listed(&self, gateway: usize, call: &Call) -> Result<(), Error> {
         let Some(graph) = call.needed_graph() else { return Ok(()) };
-        let body = self.attempt(gateway, &Call::get("/v1/graphs".into()), None, Response::bytes).await;
+        let body = self.attempt(gateway, &Call::get("/v1/graphs".into()), None, false, Response::bytes).await;
         let list: serde_json::Value = serde_json::from_slice(&body.unwrap_or_default()).unwrap_or_default();
         if list["graphs"].as_array().is_some_and(|graphs| graphs.iter().all(|each| each["name"] != graph)) {
             let message = format!("there is no graph {graph}");
@@ -402,6 +412,7 @@ impl<I: VertexId> Client<I> {
         gateway: usize,
         call: &Call,
         ticket: Option<String>,
+is_watched: bool,
         finish: fn(Response) -> F,
     ) -> Result<T, Setback>
     where
@@ -418,6 +429,9 @@ impl<I: VertexId> Client<I> {
         for &(name, value) in call.headers {
             request = request.header(name, value);
         }
+        if call.has_met_page.load(Relaxed) {
+request = request.header("roundhouse-avoid-404", "true");
+}
         if let Some(ticket) = ticket {
             request = request.header(TICKET, ticket);
         }
@@ -426,7 +440,7 @@ impl<I: VertexId> Client<I> {
         {
             request = request.header(BOOKMARK, bookmark);
         }
-        let is_watched = call.repeat == Repeat::Lengthy && self.shared.base_urls.len() > 1;
+        let is_watched = is_watched && self.shared.base_urls.len() > 1;
         let response = tokio::select! {
             response = request.send() => response?,
             () = self.silence_of(gateway), if is_watched => return Err(Setback::Unknown("silence".into())),
@@ -453,6 +467,7 @@ impl<I: VertexId> Client<I> {
         {
             return Err(Setback::Refused(self.shared.seen.lock().contradict(message)));
         }
+        call.has_met_page.fetch_or(!is_signed && matches!(status, StatusCode::NOT_FOUND | StatusCode::GONE), Relaxed);
         let is_write = call.method != Method::GET && call.repeat != Repeat::Lengthy;
         Err(match status {
             StatusCode::TOO_MANY_REQUESTS => {
@@ -505,5 +520,11 @@ fn refusal(status: StatusCode, body: &[u8]) -> (Error, bool) {
     let plain = || Details { code: FOREIGN.into(), message: String::from_utf8_lossy(body).into_owned(), from: None };
     let details = serde_json::from_slice(body).ok().map(|body: Envelope| body.error);
     let Details { code, message, from } = details.filter(|it| CODES.contains(&it.code.as_str())).unwrap_or_else(plain);
-    (Error::Refused { status: status.as_u16(), code, message }, from.is_some_and(|from| from == "roundhouse"))
+    let is_signed = from.is_some_and(|from| from == "roundhouse");
+    let status = match (status.as_u16(), code.as_str()) {
+        (400, "not_found" | "no_source") if is_signed => 404,
+        (400, "gone") if is_signed => 410,
+        (status, _) => status,
+    };
+    (Error::Refused { status, code, message }, is_signed)
 }

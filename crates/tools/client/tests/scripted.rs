@@ -477,25 +477,37 @@ async fn a_call_on_a_missing_graph_ends_although_a_proxy_has_a_page_of_its_own_f
     assert_eq!(producer.send(Graph::Compat, ONE_EDGE).await.unwrap(), RECEIPT, "it was in doubt");
 }
 
-/// See docs/known-issues.md.
 #[tokio::test]
-#[should_panic = "its copies have shared the link"]
 async fn a_write_gets_through_whose_upload_takes_half_the_patience() {
     let link = Arc::new(tokio::sync::Mutex::new(()));
     let upload = async move |_: String| {
         for _ in 0..100 {
             let _turn = link.lock().await;
-            tokio::time::sleep(Duration::from_millis(15)).await;
+            tokio::time::sleep(Duration::from_millis(60)).await;
         }
         r#"{"batch": 41, "position": 7}"#
     };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let options =
-        Options { hedge_after: Duration::from_millis(25), patience: Duration::from_secs(3), ..Options::default() };
+        Options { hedge_after: Duration::from_millis(100), patience: Duration::from_secs(12), ..Options::default() };
     let client = Client::new([listener.local_addr().unwrap().to_string()]).unwrap().with_options(options);
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(upload)).into_future());
     let updates = vec![Update::insert(u64::MAX, u64::MAX); Body::UPDATES_MAX];
     let outcome = client.producer().send(Graph::Compat, &updates).await;
     assert!(!matches!(outcome, Err(Error::Unavailable(_))), "its copies have shared the link");
     assert_eq!(outcome.unwrap(), RECEIPT);
+}
+
+#[tokio::test]
+async fn a_read_of_a_batch_that_is_gone_ends_although_a_proxy_has_a_page_of_its_own_for_that() {
+    use axum::http::{HeaderMap, StatusCode};
+    let answer = async |headers: HeaderMap| match headers.contains_key("roundhouse-avoid-404") {
+        true => (StatusCode::BAD_REQUEST, r#"{"error": {"from": "roundhouse", "code": "gone", "message": "m"}}"#),
+        false => (StatusCode::GONE, "<h1>Not here</h1>"),
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new([listener.local_addr().unwrap().to_string()]).unwrap();
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    let outcome = client.matching(At::Exactly(Batch(3))).await;
+    assert!(matches!(outcome, Err(Error::Refused { status: 410, .. })), "{outcome:?}");
 }

@@ -138,7 +138,7 @@ async fn around(
     request: Request,
     next: Next,
 ) -> Response {
-    let began = Instant::now();
+    let (began, avoids_404) = (Instant::now(), request.headers().contains_key("roundhouse-avoid-404"));
     let mut response = match refuse_unknown(State(known), path.clone(), request).await {
         Ok(request) => fingerprints::identify(&gateway, request, next).await.into_response(),
         Err(error) => error.into_response(),
@@ -149,6 +149,10 @@ async fn around(
         if let Some(time_ms) = gateway.graphs.time_without_setback_ms() {
             response.headers_mut().insert(fingerprints::TIME, time_ms.into());
         }
+    }
+    // A client asks for this once a proxy has put a page of its own in place of such an answer. The body keeps its code.
+    if avoids_404 && matches!(response.status(), StatusCode::NOT_FOUND | StatusCode::GONE) {
+        *response.status_mut() = StatusCode::BAD_REQUEST;
     }
     metrics::observe(gateway, path, began, response)
 }

@@ -245,7 +245,7 @@ impl Decoder {
             (Format::Json, Some(value)) => self.json(key, value, None, updates)?,
             (Format::Csv, Some(value)) => self.csv(value, None, updates)?,
             (_, None) => match key.unwrap_or_default() {
-                bytes if Object::payload(bytes).is_ok() => self.json(key, bytes, Some(Op::Delete), updates)?,
+                bytes if is_json_key(bytes) => self.json(key, bytes, Some(Op::Delete), updates)?,
                 bytes => self.csv(bytes, Some(Op::Delete), updates)?,
             },
         }
@@ -254,14 +254,6 @@ impl Decoder {
             0..=Body::UPDATES_MAX => Ok(()),
             _ => Err(format!("it has over {} updates, or more text than a request takes", Body::UPDATES_MAX).into()),
         }
-    }
-
-    /// Whether a record is a delete whose ends are told apart only by their order in its key.
-    #[cfg(feature = "kafka")]
-    pub fn deletes_by_order(&self, key: Option<&[u8]>, value: Option<&[u8]>) -> bool {
-        self.mapping.format != Format::Debezium
-            && unless_null(value).is_none()
-            && key.is_some_and(|key| Object::payload(key).is_err())
     }
 
     /// Adds to a record's `updates` what it says of the gap in the offsets before it.
@@ -597,8 +589,13 @@ impl Decoder {
 }
 
 /// A record's value. Debezium's transform that unwraps rows, and some converters, write the lack of one as `null`.
-fn unless_null(value: Option<&[u8]>) -> Option<&[u8]> {
+pub fn unless_null(value: Option<&[u8]>) -> Option<&[u8]> {
     value.filter(|value| *value != b"null")
+}
+
+/// Whether a key names its fields. Any other is read as CSV.
+pub fn is_json_key(key: &[u8]) -> bool {
+    key.contains(&b'{') && Object::payload(key).is_ok()
 }
 
 /// Whether a row that Debezium has unwrapped is deleted, if it is such a row.

@@ -46,7 +46,7 @@ pub struct Doubts {
     run: String,
     /// Whether no consumer of the results lacks `read_committed`.
     is_needless: bool,
-    /// There is none while the topic cannot be used.
+    /// There is none if the topic is needless.
     producer: Option<ThreadedProducer<Listener>>,
     last_commit: Option<Commit>,
     /// How many notes this process has sent since it last committed.
@@ -81,15 +81,7 @@ impl Doubts {
             Some(_) => self.read(),
             None => self.create().map(|()| HashSet::new()),
         });
-        let keys = match keys.map_err(stop_if_refused) {
-            Err(error)
-                if matches!(error.downcast_ref(), Some(KafkaError::AdminOp(RDKafkaErrorCode::UnsupportedFeature))) =>
-            {
-                self.do_without(&error);
-                return Ok(HashSet::new());
-            }
-            keys => keys?,
-        };
+        let keys = keys.map_err(stop_if_refused)?;
         self.producer = Some(self.brokers.client(&[], FIXED)?);
         Ok(keys)
     }
@@ -143,17 +135,10 @@ impl Doubts {
         });
         let saved = sent.and_then(|()| flush(producer)).and_then(|()| producer.client().context().delivered());
         let saved = saved.map_err(by_code).with_context(|| format!("cannot write to {}", self.brokers.topic));
-        match saved.map_err(stop_if_refused) {
-            Err(error) if is_refusal_of_write(&error) => self.do_without(&error),
-            saved => saved?,
-        }
-        Ok(())
-    }
-
-    /// For brokers that can create no topic, or take no note. No right that could be granted would change that.
-    fn do_without(&mut self, why: &anyhow::Error) {
-        self.producer = None;
-        tracing::warn!("{why:#}. {RISK}");
+        saved.map_err(stop_if_refused).map_err(|error| match is_refusal_of_write(&error) {
+            true => stop(&error, "Have the brokers take plain records of JSON there"),
+            false => error,
+        })
     }
 
     /// A result of `batch` has been committed, with all keys that were in doubt.
@@ -191,18 +176,22 @@ pub fn has_lost_records_from(brokers: &BrokerFlags, consumer: &Consumer, starts:
     Ok(long.any(|(at, gap)| walker.has_lost_records(brokers, at, gap).unwrap_or(true)))
 }
 
-/// Makes an error [`Fatal`] if it says that this user may not use the topic.
+/// Makes an error [`Fatal`] if it says that this user may not use the topic, or that nobody can create it.
 fn stop_if_refused(error: anyhow::Error) -> anyhow::Error {
     use RDKafkaErrorCode::{ClusterAuthorizationFailed, InvalidTopic, PolicyViolation, TopicAuthorizationFailed};
-    let Some(ClusterAuthorizationFailed | InvalidTopic | PolicyViolation | TopicAuthorizationFailed) =
-        error.downcast_ref()
-    else {
-        return error;
-    };
-    Fatal(format!(
-        "{error:#}. {RISK}. Grant Read, Write and Create on it or, if all consumers have that setting, give --committed-only"
-    ))
-    .into()
+    if let Some(KafkaError::AdminOp(RDKafkaErrorCode::UnsupportedFeature)) = error.downcast_ref() {
+        return stop(&error, "Create it by hand, compacted and with one partition,");
+    }
+    match error.downcast_ref() {
+        Some(ClusterAuthorizationFailed | InvalidTopic | PolicyViolation | TopicAuthorizationFailed) => {
+            stop(&error, "Grant Read, Write and Create on it")
+        }
+        _ => error,
+    }
+}
+
+fn stop(error: &anyhow::Error, remedy: &str) -> anyhow::Error {
+    Fatal(format!("{error:#}. {RISK}. {remedy} or, if all consumers have that setting, give --committed-only")).into()
 }
 
 /// Whether it would not help to write again. A broker's codes are positive, and the library waits out those that pass.

@@ -5,6 +5,7 @@ mod doubts;
 mod expiries;
 mod gaps;
 mod guard;
+mod key_meanings;
 mod moves;
 mod offsets;
 mod partitioner;

@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::expiries::Due;
+use super::key_meanings::Meanings;
 use super::moves::Placing;
 use super::tails::{SavedTails, Tails};
 use super::witness::Witness;
@@ -45,6 +46,8 @@ pub struct Position {
     pub is_overtaken: bool,
     #[serde(default, skip_serializing_if = "Keying::is_unknown")]
     pub keys: Keying,
+    #[serde(default, skip_serializing_if = "Meanings::is_unseen")]
+    pub meanings: Meanings,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub placing: Option<Placing>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

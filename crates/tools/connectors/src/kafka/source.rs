@@ -27,6 +27,7 @@ use super::brokers::{
 };
 use super::expiries::{Due, Expiries};
 use super::guard::{Guard, Reach, UNSOUND_KEYS, place_of, recall_table};
+use super::key_meanings::{KeyReader, Meanings};
 use super::moves::Placing;
 use super::position::{Position, START_AFRESH, VERSION};
 use super::tails::{SavedTails, Tails};
@@ -110,6 +111,7 @@ struct Chunk {
     /// For each partition, an offset that no delete which overtook in an earlier session lies beyond.
     overtakers_ends: Vec<i64>,
     guard: Guard,
+    keys: KeyReader,
     probe: Probe,
     /// How long [`Reader::check_topic`] last took.
     check_time: Duration,
@@ -333,6 +335,7 @@ impl Reader {
                 caught_up_s,
                 is_overtaken: false,
                 keys: Keying::default(),
+meanings: Meanings::default(),
                 placing,
                 table: None,
                 due: Due::default(),
@@ -461,6 +464,7 @@ impl Reader {
                 saved.iter().map(|saved| saved.placing(watermarks.len())).reduce(Placing::and).unwrap_or_default(),
                 table,
             ),
+keys: KeyReader::new(saved.iter().map(|saved| saved.meanings).fold(Meanings::default(), Meanings::and)),
             probe,
             check_time: Duration::ZERO,
             watched: Arc::new(Mutex::new(Watched {
@@ -561,7 +565,12 @@ impl Reader {
             self.check_gap(chunk, partition, chunk.offsets[partition]..offset)?;
         }
         let place = || place_of(record);
-        if let Err(flaw) = self.decoder.decode(record.key(), record.payload(), routed) {
+        let mut flaw = self.decoder.decode(record.key(), record.payload(), routed).err();
+        // Debezium's keys have the names of the table's columns, and are checked by those.
+        if flaw.is_none() && chunk.guard.table.is_none() {
+            flaw = chunk.keys.flaw(&self.brokers, &mut self.decoder, record, routed)?.map(Flaw::Bad);
+        }
+        if let Some(flaw) = flaw {
             let why = match flaw {
                 // Compaction may take the record away, and the edges would still be there.
                 Flaw::Gap(why) => lost!("{} {why}. {START_AFRESH}", place()),
@@ -678,6 +687,7 @@ impl Reader {
             caught_up_s,
             is_overtaken,
             keys: chunk.guard.keying,
+meanings: chunk.keys.meanings,
             placing: (!self.trusts_keys).then_some(chunk.guard.moves.placing),
             table,
             due: Due::default(),
