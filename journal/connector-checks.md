@@ -26,7 +26,7 @@ A table with weights may then be copied again. That keeps the claims, but result
 - the table gets a new file while an end or the weight is altered, as by `ALTER COLUMN … TYPE`;
 - a partition that has rows is exchanged, or was unlogged;
 - a change in the stream has another weight than its row, or its columns in other places, as after two columns have traded names;
-- after a restart the slot is past the table's last commit, and [the rows' versions leave a doubt](bugs/restart-applies-rows-again.md). Only weights that differ from the graph's are then saved.
+- after a restart the slot is past the table's last commit, and [the rows' versions leave a doubt](bugs/restart-applies-rows-again.md).
 
 Such upkeep [holds the connector up](bugs/altered-table-starves-the-feed.md) if it comes more often than the table can be read.
 

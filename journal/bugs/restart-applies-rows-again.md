@@ -11,10 +11,16 @@ They cannot if the last changes were deletes or were made under a savepoint, or 
 
 **Tried.** The position had the last 64 places that the slot had been told, and a slot at one of them led to no copy. That [let a lost weight go unnoticed](restored-slot-meets-an-old-place.md), so it was undone. [The options](../second-copies.md).
 
-**Fix.** The doubt stays, and its remedy does no harm. The audit has shown that the table has the rows which the stream implies, so only weights can be wrong. Each row is looked up in the graph, and is saved only if the edge is there with another weight.
+**Tried next.** The doubt stayed, and each row was looked up in the graph, and saved only if its edge was there with another weight (b72221aa). An outside test of the connectors found three bugs in that:
 
-**Cost.** A request for each `src`, eight at a time, during which the changes wait.
+- The table was read ahead of the stream, so results under load showed halves of transactions.
+- One request for each `src` held the changes up for 129 s at 200,000 rows.
+- A measure that shows no edges stopped the feed for good.
 
-**What is left.** Rows are still inserted if the graph cannot tell: if a row has ever been rejected, or [may have been](upgraded-feed-forgets-its-rejects.md), if no result shows the graph's last updates in 30 s, or if their `src` has over 10,000 edges.
+**Fix.** The comparison is gone. [A seal](../second-copies.md#a-seal) proves that the server has lost nothing, whatever the last changes were.
 
-**Test.** `test_a_restart_of_the_server_brings_no_edge_back_that_a_client_has_deleted` in `python/tests/packaged/test_postgres_copies.py`. Its case with a rejected row is expected to fail.
+**Cost.** 25 transaction ids and four rollbacks whenever a table with weights falls idle, so at most once a second. The slot stays at its last commit until then. The position is up to 350 bytes longer.
+
+**What is left.** The seal does not show what was changed after a restore, before the slot was made again. The rows' versions do. So the table is still copied if the user may read only single columns, or if over 50,000 rows are newer than the seal.
+
+**Test.** `test_a_restart_of_the_server_brings_no_edge_back_that_a_client_has_deleted` and `test_restarts_under_load_are_not_held_up_and_apply_no_row_again` in `python/tests/packaged/test_postgres_copies.py`. The first one's case with a grant on columns is expected to fail.

@@ -12,8 +12,8 @@ not deleted, and the server must have no older version of any. If all have been 
 version, or any row is newer than all saved changes, unless the stream has a change to that row. The lost transaction may have begun before the row was made, and
 a weight may have been changed between the restore and the new slot.
 
-**Cost.** After a restart of Postgres, the changes may wait until the table has been read once, or twice if it has weights. Such a table is
-[often compared with the graph for nothing](restart-applies-rows-again.md). Its position is up to 480 bytes longer.
+**Cost.** After a restart of Postgres, the changes may wait until the table has been read once, or twice if it has weights. Such a table was
+[often copied for nothing](restart-applies-rows-again.md). Its position is up to 480 bytes longer.
 
 **Test.** `test_it_notices_a_restore_after_which_the_slot_was_made_by_hand` in `python/tests/packaged/test_postgres_stops.py`, and
 `test_a_restore_that_loses_only_a_weight_behind_a_slot_made_by_hand` and `test_weights_that_a_restored_server_has_and_its_new_slot_lacks` in `test_postgres_audits.py` beside it.

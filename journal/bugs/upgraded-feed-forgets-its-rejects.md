@@ -8,8 +8,8 @@
 
 **Cause.** The comparison takes a missing edge for deleted by a client, unless the position says that a row was rejected. An older position says nothing, which was read as no.
 
-**Fix.** If the position does not say, rows count as rejected when `--rejects` is given.
+**Fix.** That comparison is gone, and a restored server's table is copied.
 
-**Cost.** Such a feed is copied again after a restart, as in 0.4.0. One that has dropped the flag since its last reject is still taken to have had none.
+**Cost.** None.
 
-**Test.** `test_a_row_that_an_earlier_release_rejected_gets_its_edge_if_no_slot_sees_it_mended` in `python/tests/packaged/test_postgres_copies.py`.
+**Test.** `test_a_rejected_row_gets_its_edge_if_no_slot_sees_it_mended` in `python/tests/packaged/test_postgres_copies.py`.

@@ -1,11 +1,12 @@
 """from-postgres copies a table again only if it must, and no copy leaves the edge of a row that has gone."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from conftest import Cluster, eventually
-from services import Connect, Postgres, edit_position, save_with_position, saved_position
+from services import Connect, Postgres, edit_position
 from services import connect as connect
 from test_postgres import EDGES, await_table, feeding
 from test_postgres import postgres as postgres
@@ -48,14 +49,16 @@ def test_a_delete_that_waits_for_a_replica_during_the_copy_takes_its_edge(
     [
         "DELETE FROM edges WHERE src = 2",
         "BEGIN; SAVEPOINT inner_; UPDATE edges SET weight = 7 WHERE src = 2; COMMIT",
+        "INSERT INTO edges VALUES (3, 3, -1); DELETE FROM edges WHERE src > 1",
         pytest.param(
-            "INSERT INTO edges VALUES (3, 3, -1); DELETE FROM edges WHERE src > 1",
+            "UPDATE edges SET weight = 7 WHERE src = 2; REVOKE SELECT ON edges FROM feed; "
+            "GRANT SELECT (src, dst, weight) ON edges TO feed",
             marks=pytest.mark.xfail(
-                strict=True, raises=LookupError, reason="journal/bugs/restart-applies-rows-again.md"
+                strict=True, raises=AssertionError, reason="journal/bugs/restart-applies-rows-again.md"
             ),
         ),
     ],
-    ids=["a delete", "in a savepoint", "a rejected row"],
+    ids=["a delete", "in a savepoint", "a rejected row", "a grant on columns"],
 )
 def test_a_restart_of_the_server_brings_no_edge_back_that_a_client_has_deleted(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, tmp_path: Path, last_change: str
@@ -81,15 +84,38 @@ def test_a_restart_of_the_server_brings_no_edge_back_that_a_client_has_deleted(
     connector = connect(cluster, *words)
     postgres.sql("INSERT INTO edges VALUES (9, 9, 9)")
     eventually("the next row", lambda: client.edges("left", 9, graph="berlin").degree)
-    eventually("the comparison", lambda: "the snapshot of" in connector.output)
+    await_slot(postgres)
     client.matching(graph="berlin", after=client.delete("berlin", [(998, 999)]))
-    assert "comparing" in connector.output
-    if "copied again" in connector.output:
-        raise LookupError(connector.output)
+    assert "comparing" in connector.output and "copied again" not in connector.output
     assert not client.claim(1, 1, owner=7, graph="berlin").granted
 
 
-def test_a_row_that_an_earlier_release_rejected_gets_its_edge_if_no_slot_sees_it_mended(
+@pytest.mark.parametrize("pause_s", [0.01, 1.5])
+def test_restarts_under_load_are_not_held_up_and_apply_no_row_again(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, pause_s: float
+) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{WEIGHTED}; INSERT INTO edges SELECT n, n, 1 FROM generate_series(1, 100) n")
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    await_slot(postgres)
+    for is_crash in [False, True, False]:
+        for _ in range(2):
+            time.sleep(pause_s)
+            postgres.sql("BEGIN; SAVEPOINT inner_; UPDATE edges SET weight = weight + 1 WHERE src = 1; COMMIT")
+        await_weights(client, postgres)
+        began = time.monotonic()
+        if is_crash:
+            postgres.crash()
+            postgres.start()
+        else:
+            postgres.restart()
+        # A server waits for its streams for up to a minute.
+        assert time.monotonic() - began < 20
+    await_slot(postgres)
+    assert "copied again" not in connector.output and cluster.status()["saved_updates"]["berlin"] == 106
+
+
+def test_a_rejected_row_gets_its_edge_if_no_slot_sees_it_mended(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, tmp_path: Path
 ) -> None:
     client.create_graph("berlin", "matching", weighted=True)
@@ -102,13 +128,6 @@ def test_a_row_that_an_earlier_release_rejected_gets_its_edge_if_no_slot_sees_it
     postgres.sql(filler(1_000_000))
     await_slot(postgres)
     connector.kill()
-
-    def forget_rejects() -> bool:
-        version, position = saved_position(cluster, "berlin", "roundhouse_berlin")
-        position.pop("has_rejected", None)
-        return save_with_position(cluster, "berlin", "roundhouse_berlin", version, position)
-
-    eventually("a position as 0.4.0 saved it", forget_rejects)
     postgres.go_back()
     postgres.sql("UPDATE edges SET weight = 6 WHERE src = 1")
     new_slot = "SELECT pg_create_logical_replication_slot('roundhouse_berlin', 'pgoutput')"

@@ -58,6 +58,14 @@ def test_a_weight_keeps_its_digits(cluster: Cluster, client: Client, postgres: P
     await_routes(client, (1, 2, 234))
 
 
+def test_it_starts_where_backslashes_are_escapes(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.sql(f"{EDGES}; {rows(1, 1)}")
+    connect(cluster, *feeding_with(postgres, "standard_conforming_strings=off"))
+    await_table(client, postgres)
+
+
 def test_an_id_may_be_widened_though_all_names_are_quoted(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:

@@ -55,11 +55,6 @@ fn is_torn(file: &File, path: &Path) -> bool {
 }
 
 impl Rejects {
-    /// Whether bad records are set aside.
-    pub fn has_file(&self) -> bool {
-        self.file.is_some()
-    }
-
     /// Notes the bad `record` at `position`, or fails for good if there is no file for that.
     pub fn reject(&mut self, position: &str, why: &str, record: Value) -> Result<()> {
         if self.file.is_none() {

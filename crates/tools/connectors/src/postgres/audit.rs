@@ -9,12 +9,13 @@
 //! - Does one whose last change is an insert lack a row? If so, that change was made while the table had other rows.
 //! - Has its row another weight than that insert? If so, the weight's column had traded names with another.
 //! - Had a change its columns in other places than the table has? If so, they may have traded names, and it was of another row.
-//! - Is a row that was written lately older than that change? If so, the server is a copy that has lost it.
+//! - Does the server lack the position's [seal](super::seal), and is a row that was written lately older than that change? If so,
+//!   the server is a copy that has lost it.
 //! - Is a row newer than the saved changes, and not in the stream? If so, its weight may have changed before the slot was made.
 //!
 //! Weights are in no checksum, as an old row is seldom logged with its weight. If they may have been rewritten, the table is
 //! copied again. That keeps every claim. But it splits transactions, and brings back edges that clients have deleted, so
-//! nothing that leaves the weights as they are may lead to it. What a restart leaves in doubt is [compared with the graph](super::weights).
+//! nothing that leaves the weights as they are may lead to it, if the rows can tell.
 
 use std::cmp::Ordering;
 use std::collections::{HashMap, HashSet};
@@ -130,12 +131,21 @@ impl Suspects {
     /// Compares the versions of the rows with those that were saved. It says whether that leaves too much unknown.
     async fn check_versions(&mut self, sql: &Client, table: &Table, position: &Position) -> Result<bool> {
         let History { written, newest_xid, last, .. } = &position.history;
-        if !table.has_weights() || last.micros.is_none() {
-            return Ok(false);
-        }
-        // With no row to tell by, it may have lost a change of a weight. A grant on single columns hides their versions.
+        let is_intact = match position.seal() {
+            Some(seal) => seal.is_intact(sql).await?,
+            None => None,
+        };
+        // A grant on single columns hides their versions.
         let may_read: bool =
             sql.query_one("SELECT has_table_privilege($1::oid, 'SELECT')", &[&table.oid]).await?.get(0);
+        if let Some(seal) = position.seal().filter(|_| may_read && is_intact == Some(true)) {
+            return self.note_newer(sql, table, seal.xid()).await;
+        }
+        let is_broken = is_intact == Some(false);
+        if !table.has_weights() || last.micros.is_none() {
+            return Ok(is_broken);
+        }
+        // With no row to tell by, it may have lost a change of a weight.
         let Some(newest_xid) = newest_xid.filter(|_| may_read && !written.is_empty()) else { return Ok(true) };
         let written: HashMap<Ends, u32> =
             written.iter().map(|(ids, xid)| (table.texts(ids, position.signs), *xid)).collect();
@@ -151,6 +161,11 @@ impl Suspects {
                 _ => self.unexplained.insert(ends),
             };
         }
+        Ok(self.note_newer(sql, table, newest_xid).await? || is_broken)
+    }
+
+    /// Notes the rows that are newer than the transaction `newest_xid`. It says whether they are too many.
+    async fn note_newer(&mut self, sql: &Client, table: &Table, newest_xid: u32) -> Result<bool> {
         let (name, [src, dst]) = (&table.name, [0, 1].map(|end| table.as_streamed(end)));
         let query = format!(
             "SELECT {src}, {dst} FROM {name} t \
@@ -258,12 +273,7 @@ impl Reader {
                 position.audited_lsn = found.lsn;
             }
             if doubts.has_new_weights || found.has_misread_weight || found.has_unexplained_row {
-                let may_have_rejected = position.has_rejected.unwrap_or(self.rejects.has_file());
-                let has_its_rows = !doubts.has_new_weights && !found.has_misread_weight && !may_have_rejected;
-                position.is_for_weights =
-                    has_its_rows && (position.snapshot == Snapshot::Done || position.is_for_weights);
-                let remedy = if position.is_for_weights { "compared with the graph" } else { "copied again" };
-                tracing::info!("the weights of {name} may have been rewritten, so it will be {remedy}");
+                tracing::info!("the weights of {name} may have been rewritten, so it will be copied again");
                 position.snapshot = Snapshot::DueAt(found.lsn);
             }
         }

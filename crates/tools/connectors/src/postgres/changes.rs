@@ -11,13 +11,14 @@ use pg_walstream::protocol::{ColumnInfo, LogicalReplicationMessage as Message, L
 use pgwire_replication::{Lsn, ReplicationEvent};
 use roundhouse_client::{Body, NamedUpdate, Op};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_postgres::Client;
 
 use super::audit::Suspects;
 use super::history::{Commit, History, ensure_same_past};
 use super::origin::Origin;
 use super::raw::Alphabet;
+use super::seal::Seal;
 use super::stamp::{Doubts, Stamp};
 use super::table::{Row, Signs, Table};
 use super::tally::{Tally, term};
@@ -33,12 +34,6 @@ pub struct Position {
     /// With any other, the rest would mean nothing.
     pub origin: Origin,
     pub snapshot: Snapshot,
-    /// Whether the copy that is due or under way is [only for the weights](super::weights).
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_for_weights: bool,
-    /// Whether a row has ever been rejected, so that the graph may lack its edge for that reason. Release 0.4.0 did not say.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub has_rejected: Option<bool>,
     /// Every transaction that committed before this place in the WAL is saved, or left to the snapshot.
     pub lsn: u64,
     /// For a transaction of which a part is saved: the place of its commit, and how many changes that part has.
@@ -56,6 +51,11 @@ pub struct Position {
 }
 
 impl Position {
+    /// Its seal, if that proves all of it.
+    pub fn seal(&self) -> Option<&Seal> {
+        self.history.seal.as_ref().filter(|seal| seal.covers(self.history.last.lsn, self.lsn))
+    }
+
     pub fn is_copy_due(&self) -> bool {
         matches!(self.snapshot, Snapshot::DueAt(due) if due <= self.lsn) && self.part.is_none() && !self.is_overtaken()
     }
@@ -107,6 +107,12 @@ pub struct Changes<'a> {
     awaited: Option<Commit>,
     /// How far the stream has got, which at first is less than the position.
     reached_lsn: u64,
+    /// Where the slot was when it began.
+    slot_lsn: u64,
+    /// When the table's last commit came, or else the stream began.
+    committed_at: Instant,
+    /// Whether the position's seal is of this stream. A migration since an earlier one may have given the rows newer versions.
+    has_sealed: bool,
     /// The table, and those of its partitions, that have been described since the stamp was renewed. Postgres does that
     /// before the first change that follows one to the table's definition.
     /// Each has the last transaction that it was described in.
@@ -157,6 +163,9 @@ impl<'a> Changes<'a> {
             open: None,
             awaited,
             reached_lsn: slot_lsn,
+            slot_lsn,
+            committed_at: Instant::now(),
+            has_sealed: false,
             described: BTreeMap::new(),
             stamped_lsn: None,
             writers: BTreeSet::new(),
@@ -211,6 +220,23 @@ impl<'a> Changes<'a> {
         self.awaited.is_none() && self.reached_lsn >= self.position.lsn
     }
 
+    /// Gives the position a [seal](super::seal) if it needs one, and the table is idle.
+    pub async fn seal_if_idle(&mut self, sql: &Client) -> Result<()> {
+        let Position { history, lsn, .. } = &self.position;
+        let is_fresh = self.has_sealed && history.seal.as_ref().is_some_and(|it| it.is_fresh(history.last.lsn, *lsn));
+        if self.table.has_weights() && !is_fresh && self.is_past_proved() && self.committed_at.elapsed() >= IDLE_TICK {
+            self.position.history.seal = Some(Seal::make(sql, history.last.lsn).await?);
+            self.has_sealed = true;
+        }
+        Ok(())
+    }
+
+    /// How far the slot may go once `saved` is. Without a seal, the last commit must come again after a restart.
+    pub fn next_slot_lsn(&self, saved: &Position) -> u64 {
+        let is_free = !self.table.has_weights() || saved.seal().is_some();
+        if is_free { saved.lsn } else { saved.history.last.lsn.max(self.slot_lsn).min(saved.lsn) }
+    }
+
     /// Makes a request of the transactions that have ended, even if there are none.
     pub fn flush(&mut self) {
         self.ready.push_back((take(&mut self.committed), self.position.clone()));
@@ -243,6 +269,7 @@ impl<'a> Changes<'a> {
                     self.note_rows(&open.updates, open.xid);
                     self.committed.push(open.updates);
                     self.position.history.commit(open.commit);
+                    self.committed_at = Instant::now();
                     self.tally.commit(&mut self.position.sum, open.xid, open.terms);
                 }
                 self.reach(end_lsn.as_u64())?;
@@ -411,10 +438,7 @@ impl<'a> Changes<'a> {
         if let Some(new) = come {
             match self.table.update(Op::Insert, &new, &mut self.position.signs) {
                 Ok(update) => insert = Some(update),
-                Err(why) => {
-                    rejects.reject(&place(), &why, self.table.describe(&new))?;
-                    self.position.has_rejected = Some(true);
-                }
+                Err(why) => rejects.reject(&place(), &why, self.table.describe(&new))?,
             }
         }
         self.push(delete, insert);

@@ -17,6 +17,7 @@ use roundhouse_client::{Id, NamedUpdate, Op};
 use serde::{Deserialize, Serialize};
 
 use super::changes::START_AFRESH;
+use super::seal::Seal;
 use crate::sessions::Lost;
 
 /// A snapshot that is broken off more often forgets its oldest marks, so that the position stays short.
@@ -42,6 +43,9 @@ pub struct History {
     /// Of all that have written such a row, the transaction that began last.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub newest_xid: Option<u32>,
+    /// In a table with weights, the slot passes the last commit only once this is later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seal: Option<Seal>,
     /// The marks of scans that the stream has not reached yet.
     marks: Vec<Mark>,
 }

@@ -7,6 +7,7 @@ mod login;
 mod origin;
 mod policies;
 mod raw;
+mod seal;
 mod seams;
 mod server;
 mod settings;
@@ -18,7 +19,6 @@ mod table;
 mod tally;
 mod tls;
 mod tunnel;
-mod weights;
 
 pub use sink::ToPostgres;
 pub use source::FromPostgres;

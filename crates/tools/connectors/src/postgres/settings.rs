@@ -20,6 +20,8 @@ pub const OF_A_FEED: &Settings = &[
     ("row_security", "off"),
     // Types are known by the names of their functions.
     ("quote_all_identifiers", "off"),
+    // Some queries have backslashes.
+    ("standard_conforming_strings", "on"),
     // With less, a `real` is rounded to six digits.
     ("extra_float_digits", "1"),
 ];

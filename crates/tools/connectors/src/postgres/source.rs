@@ -33,7 +33,6 @@ use super::survivors::spare_edges;
 use super::table::{Row, Signs, Table, TableFlags};
 use super::tally::Tally;
 use super::tunnel::{BAD_TEXT_CODES, is_bad_text};
-use super::weights;
 use crate::graphs::Graph;
 use crate::inward::{Feed, Groups, IDLE_TICK, RejectFlags, Rejects, STOP_EVERY};
 use crate::sessions::{Retries, fatal, lost};
@@ -71,12 +70,11 @@ pub struct FromPostgres {
 /// The half of the connector that talks to Postgres.
 pub(super) struct Reader {
     pub server: ServerFlags,
-    cluster: roundhouse_client::Client,
     flags: TableFlags,
     pub table: Table,
     pub slot: String,
     publication: String,
-    pub rejects: Rejects,
+    rejects: Rejects,
     pub metrics: Metrics,
     /// Whether the stream has had a change of a partition that is gone, and no audit has followed.
     pub has_lost_part: bool,
@@ -100,19 +98,9 @@ impl FromPostgres {
             );
         }
         let publication = self.publication.unwrap_or_else(|| slot.clone());
-        let (server, cluster, flags) = (self.server, context.client.clone(), self.table);
-        let mut reader = Reader {
-            server,
-            cluster,
-            flags,
-            table,
-            slot,
-            publication,
-            rejects,
-            metrics,
-            has_lost_part: false,
-            is_raw: false,
-        };
+        let (server, flags) = (self.server, self.table);
+        let mut reader =
+            Reader { server, flags, table, slot, publication, rejects, metrics, has_lost_part: false, is_raw: false };
 
         // The edges are counted first, so that none is from a second connector that has begun meanwhile.
         let may_have_edges = graph.may_have_edges(&context.client).await?;
@@ -214,8 +202,6 @@ impl Reader {
         Ok(Position {
             origin,
             snapshot: Snapshot::After(None),
-            is_for_weights: false,
-            has_rejected: Some(false),
             lsn,
             part: None,
             signs: Signs::default(),
@@ -308,6 +294,7 @@ impl Reader {
             position.snapshot = Snapshot::After(None);
             // The copy's rows may be other and older ones.
             position.history.written.clear();
+            position.history.seal = None;
         }
         let (lag, lagging) = (self.metrics.lag.clone(), saved.clone());
         let measuring = async {
@@ -381,8 +368,6 @@ impl Reader {
         if after.is_none() && position.history.last.micros.is_some() {
             self.table.await_writers(control).await?;
         }
-        position.is_for_weights =
-            position.is_for_weights && weights::can_compare(&self.cluster, &self.table.graph).await?;
         let sql = self.connect_for_rows().await?;
         let scanning = async { Ok(sql.query_raw(&self.table.scan(after.as_ref()), [0; 0]).await?) };
         let mut rows = pin!(with_all_rows(&sql, &self.table, scanning).await?);
@@ -414,7 +399,6 @@ impl Reader {
                         position.snapshot = last.as_ref().map_or(position.snapshot.clone(), after);
                         break Err(error);
                     }
-                    position.has_rejected = Some(true);
                     // If only its weight is bad, an earlier copy may have had a good one.
                     group.extend(self.table.update(Op::Delete, &row, &mut position.signs.clone()));
                 }
@@ -424,29 +408,19 @@ impl Reader {
             }
             if group.len() >= STOP_EVERY {
                 position.snapshot = after(&found);
-                updates.push(self.needed(std::mem::take(&mut group), position).await?);
-                if !position.is_for_weights || updates.wants_stop() {
-                    updates.stop_at(position.clone());
-                }
+                updates.push(group.drain(..));
+                updates.stop_at(position.clone());
             }
             last = Some(found);
             if updates.size() + STOP_EVERY * self.table.size_max() > Body::UPDATES_MAX {
                 self.send_copied((std::mem::take(&mut updates), position.clone()), requests).await?;
             }
         };
-        updates.push(self.needed(group, position).await?);
+        updates.push(group);
         self.send_copied((updates, position.clone()), requests).await?;
         outcome?;
         tracing::info!("the snapshot of {} is read", self.table.name);
         Ok(true)
-    }
-
-    /// Those of the copy's `updates` that the graph needs.
-    async fn needed(&self, mut updates: Vec<NamedUpdate>, position: &Position) -> Result<Vec<NamedUpdate>> {
-        if position.is_for_weights {
-            weights::keep_differing(&self.cluster, &self.table.graph, &mut updates).await?;
-        }
-        Ok(updates)
     }
 
     /// Sends a part of the copy. Its deletes are of rows with a bad weight, whose reverse rows may be good.
@@ -493,7 +467,7 @@ impl Reader {
                 let position = saved.borrow().clone();
                 (stream, _) = self.replicate(sql, &position, seam).await?;
                 if first_told.is_some() {
-                    stream.update_applied_lsn(Lsn::from_u64(position.lsn));
+                    stream.update_applied_lsn(Lsn::from_u64(changes.next_slot_lsn(&position)));
                     first_told = Some(Instant::now());
                 }
                 continue;
@@ -556,8 +530,9 @@ impl Reader {
                     return taken;
                 }
                 if taken.is_ok() && changes.is_past_proved() {
-                    stream.update_applied_lsn(Lsn::from_u64(saved.borrow().lsn));
+                    stream.update_applied_lsn(Lsn::from_u64(changes.next_slot_lsn(&saved.borrow())));
                     first_told.get_or_insert_with(Instant::now);
+                    changes.seal_if_idle(sql).await?;
                 }
                 tick = Instant::now() + IDLE_TICK;
             }

@@ -77,8 +77,6 @@ fn first() -> Position {
     Position {
         origin: Origin::default(),
         snapshot: Snapshot::Done,
-        is_for_weights: false,
-        has_rejected: Some(false),
         lsn: 0,
         part: None,
         signs: Signs::default(),

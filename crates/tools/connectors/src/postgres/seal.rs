@@ -1,0 +1,71 @@
+//! A proof that a restarted server has not gone back, for a slot that is past the table's last commit.
+//!
+//! The stream cannot [show that](super::history) any more, and no checksum covers weights. But anyone may ask whether a
+//! transaction has committed. So once a table with weights is idle, the connector runs some empty transactions, and rolls a random
+//! few of them back. A server that has lost these has given their ids to others, which did not end in the same way.
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tokio_postgres::{Client, SimpleQueryMessage};
+
+/// Whatever share of its transactions another past has rolled back, it has the same outcomes once in 50,000 times at most.
+const COUNT: usize = 24;
+const ABORTED_COUNT: usize = 4;
+/// A server forgets old outcomes, so a seal is renewed after this much WAL.
+const RENEWAL_BYTES: u64 = 1 << 30;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    /// The place of the table's last commit before it.
+    commit_lsn: u64,
+    /// Its transactions had ended by this place.
+    end_lsn: u64,
+    committed: Vec<i64>,
+    aborted: Vec<i64>,
+}
+
+impl Seal {
+    /// A new one, for a table whose last commit is at `commit_lsn`.
+    pub async fn make(sql: &Client, commit_lsn: u64) -> Result<Self> {
+        let mut aborts: [bool; COUNT] = std::array::from_fn(|at| at < ABORTED_COUNT);
+        fastrand::shuffle(&mut aborts);
+        let ending = |&is_aborted: &bool| if is_aborted { "ROLLBACK" } else { "COMMIT" };
+        let script =
+            String::from_iter(aborts.iter().map(|it| format!("BEGIN; SELECT txid_current(); {};", ending(it))));
+        // This one's commit takes the WAL past that place.
+        let script = script + "SELECT pg_current_wal_insert_lsn() - '0/0', txid_current()";
+        let number = |message: &SimpleQueryMessage| match message {
+            SimpleQueryMessage::Row(row) => row.get(0)?.parse::<i64>().ok(),
+            _ => None,
+        };
+        let numbers = Vec::from_iter(sql.simple_query(&script).await?.iter().filter_map(number));
+        let end_lsn = *numbers.get(COUNT).context("Postgres did not name its transactions")? as u64;
+        let [committed, aborted] = [false, true]
+            .map(|wanted| numbers.iter().zip(aborts).filter(|it| it.1 == wanted).map(|it| *it.0).collect());
+        Ok(Self { commit_lsn, end_lsn, committed, aborted })
+    }
+
+    /// Whether it is later than the commit at `commit_lsn`, and on the disk of a server that has streamed up to `lsn`.
+    pub fn covers(&self, commit_lsn: u64, lsn: u64) -> bool {
+        self.commit_lsn == commit_lsn && self.end_lsn <= lsn
+    }
+
+    /// Whether a stream that has got so far needs no newer one.
+    pub fn is_fresh(&self, commit_lsn: u64, lsn: u64) -> bool {
+        self.commit_lsn == commit_lsn && lsn < self.end_lsn + RENEWAL_BYTES
+    }
+
+    /// An id that is later than those of all that had committed before it, savepoints included.
+    pub fn xid(&self) -> u32 {
+        self.committed[0] as u32
+    }
+
+    /// Whether this server has run it. Nothing if it no longer knows.
+    pub async fn is_intact(&self, sql: &Client) -> Result<Option<bool>> {
+        let query = "SELECT NOT (false = ANY (array_agg(is_same))) FROM ( \
+            SELECT CASE WHEN xid >= txid_snapshot_xmax(txid_current_snapshot()) THEN false \
+                ELSE txid_status(xid) = CASE WHEN xid = ANY ($1) THEN 'committed' ELSE 'aborted' END END \
+            FROM unnest($1::int8[] || $2::int8[]) xid) outcomes (is_same)";
+        Ok(sql.query_one(query, &[&self.committed, &self.aborted]).await?.get(0))
+    }
+}
