@@ -195,6 +195,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [tombstone-deletes-the-reverse-edge](tombstone-deletes-the-reverse-edge.md) | A tombstone deleted the reverse edge on a topic whose keys had dst first. **Fixed in part** |
 | [traded-ends-leave-a-weight](traded-ends-leave-a-weight.md) | From-postgres kept an old weight after the two ends had traded names for one update |
 | [upgraded-feed-forgets-its-rejects](upgraded-feed-forgets-its-rejects.md) | After an upgrade, from-postgres left the edges of mended rows out |
+| [backslashes-stop-the-feed](backslashes-stop-the-feed.md) | from-postgres did not start where backslashes are escapes |
 
 | backups, the commands and Python | |
 |---|---|
