@@ -117,7 +117,7 @@ The table has one row for each edge. `PRIMARY KEY (load, carrier)` is all that i
 two ends, and a replica identity that has them; the connector checks, and names the statement to run. Each partition has a replica identity
 of its own, so give a new one the same as the others before it has rows. For an undirected graph, keep each edge in one direction only, as with `CHECK (a < b)`. While it has a row for each, it has the weight of either, and it goes with the last.
 Neither an end nor the weight may be a generated column, since Postgres does not replicate those. Nor may it be of a composite type, or of one such as `regclass`.
-From Postgres 18, a published table with `REPLICA IDENTITY FULL` refuses updates and deletes if it has any generated column. So there the connector asks for an index as the identity, and never for `FULL`. If a table that had `FULL` gains such a column, it logs the statements that mend that.
+From Postgres 18, a published table with `REPLICA IDENTITY FULL` refuses updates and deletes if it has any generated column. So there the connector asks for an index as the identity, and never for `FULL`. It begins no feed of a table that has `FULL`, unless another publication has that table too. A feed that has begun logs the statements that mend it.
 Other columns may hold bytes that are no text in the database's encoding. In an end, those stop a copy or an audit, also with `--rejects`.
 
 ## All that stops `from-postgres` for good

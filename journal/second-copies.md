@@ -19,6 +19,9 @@ Only the first and the last three options were built. The others fell on paper.
 
 The first version of the withdrawn fix for restarts read the rows' versions where the copy had made that needless, which a user with a grant on single columns may not. An old test caught that.
 
+After a migration that rewrites weights, the copy stays. The stream has no trace of which rows changed, and the connector keeps no weights, so it must send them all or compare them, which failed as above.
+`test_a_migration_that_rewrites_the_weights_brings_no_edge_back_that_a_client_has_deleted` is expected to fail.
+
 ## A seal
 
 Two cures for restarts had broken, so the third removes the doubt. It needs something that a feed may write without any table, that lasts through a restart, and that a restore takes away.

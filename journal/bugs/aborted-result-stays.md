@@ -1,6 +1,6 @@
 # After a kill of to-kafka, consumers without read_committed had a carrier twice for good
 
-> Area: connectors and the chart. Status: fixed in part.
+> Area: connectors and the chart. Status: fixed.
 
 **How it showed.** The connector was killed before a commit that had the pair (2, 40), and the matching moved on to (3, 40). Such a
 consumer, which is Java's default, was left with both.
@@ -40,7 +40,7 @@ But the manual has asked for those rights since 0.4.0, and a false pair is worse
 
 The manual also said that only a summary or a ranking can come twice. It names the repeated pair again.
 
-**What is left.** If the brokers have no way to create a topic, or find the notes themselves invalid, the connector still warns and goes on. The first version tried the former again for good, and wrote nothing. `test_an_aborted_pair_is_withdrawn_although_its_note_was_not_valid` is expected to fail.
+The same goes if the brokers have no way to create a topic, or find the notes themselves invalid. There it had still warned and gone on. `test_it_writes_nothing_that_it_cannot_note_although_no_right_would_help` shows the stop.
 
 | option | why not |
 |---|---|

@@ -17,6 +17,9 @@ are only visiting, which no later audit would notice once they were copied. Hold
 that upkeep, and every writer behind it, wait for both. For the like reason the changes still wait if the ends were rewritten both before and during an audit,
 or [if partitions with rows move during each](partition-moves-during-an-audit.md).
 
+That lock was tried in SQL, on Postgres 15. One connection held it, the upkeep waited for it, and the census then waited behind the upkeep, as it has a connection of its own. Postgres saw no deadlock.
+The census and an insert of the application both hung until their timeouts of 8 s. So the lock would stop the user's own database, for the sake of a feed that loses nothing by waiting.
+
 **Cost.** An audit may begin up to a second later.
 
 **Test.** `test_it_keeps_up_with_a_table_that_is_altered_all_the_time` and `test_it_copies_a_table_that_is_altered_all_the_time` in `python/tests/packaged/test_postgres_ddl.py`.

@@ -11,7 +11,6 @@ was as before afterwards.
 **Fix.** A change or a `TRUNCATE` of an ancestor stops the connector, as does another table's change that Postgres has described by this one. The
 table's own `TRUNCATE` is not sent at all in that time, so a table that is a partition now has its rows summed, like a partitioned one.
 
-**Cost.** Such a table is read whole at each connection, and when it gets a new file. The connector also stops if only another partition was written
-meanwhile.
+**Cost.** Such a table is read whole at each connection, and when it gets a new file. An ancestor's change [now calls for an audit](former-parent-stops-the-feed.md) instead.
 
 **Test.** `test_changes_that_were_published_as_a_parents_stop_it` in `python/tests/packaged/test_postgres_partitions.py`.

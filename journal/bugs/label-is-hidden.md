@@ -10,6 +10,11 @@
 
 **Fix.** The label is in the first `roundhouse_results` on the path again, unless the table has a namesake. Each start deletes the table's rows from the others on the path.
 
-**Cost.** With namesakes, the query can still give no rows: if another `roundhouse_results` comes before the table's own on the path, or until the connector of a table whose label is now hidden starts again.
+**With namesakes,** the query could still give no rows. Now a label always goes where the connector's path finds it. A namesake gets a `roundhouse_results` of its own only if that would come first.
+Otherwise it takes the first, and is refused if that labels its name with another graph. A running connector looks every second whether its labels have been hidden, and then moves its own.
 
-**Test.** `test_a_label_is_where_a_reader_with_the_connectors_path_finds_it` in `python/tests/packaged/test_destinations.py`.
+**Cost.** One more query a second. Namesakes of one graph behind one `roundhouse_results` still share a row.
+
+**What is left.** A stopped connector's label stays hidden until it starts. To copy the hidden rows would be worse: no row says which path its connector has, and the copy for one with another path would stand still and give a wrong batch.
+
+**Test.** `test_a_label_is_where_a_reader_with_the_connectors_path_finds_it` in `python/tests/packaged/test_destinations.py`, and the two after it. The case of a stopped connector is expected to fail.

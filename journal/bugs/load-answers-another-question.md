@@ -16,7 +16,11 @@
 **Cost.** `load --check` of two million rows of names took 3.1 s of CPU with the comparison, and 2.2 to 2.3 s once the latest names were known by their hash. 0.3.0 took 1.0 to 1.5 s.
 That compares a dev build with a release build on busy cores, where rows of numbers took 1.4 s against 1.2 s. `--verbatim-ids` leaves the comparison out.
 
-**What is left.** A weight whose name is in no list, or has no name, goes by the graph's objective, which `load` prints. A name is not compared with those of earlier loads.
+**What is left.** A weight whose name is in no list, or has no name, goes by the graph's objective, which `load` prints.
 Case and a last full stop are overlooked only in names with four ASCII letters in a row and no capital after a small letter, since codes differ in just their case.
+
+**Across writes.** A name that is not in the form NFC is now refused, unless the ids are verbatim. So two writes cannot have the two forms of an accent. It costs a flag for those whose names are all decomposed.
+Other twins have no usual form, as `ACME` is no less right than `Acme`. A client could find those only by reading all of the graph's names, which no route lists, and the contract forbids the cluster to take two texts for one vertex.
+That case of `test_a_name_that_only_looks_like_one_of_an_earlier_write_is_refused` is expected to fail.
 
 **Tests.** The cases in `python/tests/readings.txt`, which both programs run, and the rest of `test_readings.py`.

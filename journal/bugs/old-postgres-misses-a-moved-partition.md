@@ -16,6 +16,9 @@ An audit at each move would not have done: the next stream begins at the last sa
 **What is left.** The connector stops for good, and says so, if such a table is written before its move is noticed, and the move was a detach, was made in a savepoint,
 or lay between two writes of one transaction. The catalogue does not name the commit of the first two, and no stream can begin within a transaction.
 
+To copy again and go on would be wrong. The audit learns only that two checksums differ. That is the same if the stream has left out an insert, which a copy mends, as if it has left out a delete or sent a detached table's row, which it does not:
+a copy only inserts, and no route lists the graph's edges. The stop is what keeps those edges from being booked. The three cases of the second test are expected to fail.
+
 **Cost.** Only before version 15, and for a partitioned table: one more connection for each stream, up to two more for each attach, and a new session at each move.
 At first a partition that was created as one counted as attached. A tester of the fixes found that 30 of those then stalled a feed for 80 s, as each opening decodes all kept WAL.
 They are now left out (`test_an_old_servers_stream_is_not_opened_anew_…`). Many real attaches still cost that much.

@@ -1,6 +1,6 @@
 # A proxy's own 404 made the clients call a saved write refused, and a graph dropped that was not
 
-> Area: backups, the commands and Python. Status: fixed in part.
+> Area: backups, the commands and Python. Status: fixed.
 
 **How it showed.** A proxy passed a write on, answered 502, and then had no route for a second. Python and `load` said that no row was
 saved, and a claim that was held counted as refused. `drop_graph` returned although the graph was still there. A tester found it, on real
@@ -24,7 +24,8 @@ Now a 404 or 410 without the word is always a proxy's (`test_a_proxy_with_a_gate
 And a proxy must pass error bodies on, as a tester found. Behind one that puts its own page in place of a gateway's 404, a write to a missing
 graph stayed in doubt, and a Python client took no other write until that graph existed. After three such pages, both clients now ask for the list of graphs,
 which is a 200, and refuse a call that is not in doubt if that lacks its graph (`test_a_write_to_a_missing_graph_ends_…` and the one after it, `a_call_on_a_missing_graph_ends_…`).
-A call for a missing batch or source still fails as unavailable (`test_a_read_of_a_batch_that_is_gone_ends_…` is expected to fail). No data is wrong.
+A call for a missing batch or source still failed as unavailable. To ask for the newest batch would not tell a hidden answer from a route that comes and goes. So after a page, a call sends `Roundhouse-Avoid-404`, and the gateway's own 404 or 410 comes as 400 (`test_a_read_of_a_batch_that_is_gone_ends_…`, and its twin in Rust).
+The list of graphs stays for older gateways, and for a proxy that replaces every error's body.
 
 **Test.** `test_a_proxys_own_refusal_ends_no_doubt` and the two after it in `python/tests/test_retries.py`.
 `a_proxys_own_refusal_ends_a_write_only_if_no_attempt_is_in_doubt` and `only_a_gateway_can_say_that_there_is_no_such_graph` in

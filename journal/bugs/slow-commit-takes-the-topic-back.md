@@ -23,3 +23,5 @@ the library takes `60000ms`. A tester found that the error did not name the sett
 **Other new sessions.** An outage of the cluster, or a new partition, took the topic back in the same way. Such a session now keeps the last one's producer, and so learns that it is fenced. That costs a few more questions to the brokers.
 A failed transaction, or a topic that has lost records, still needs a new producer. So does a broker that understates its partitions' ends.
 `test_a_connector_that_connects_anew_leaves_the_topic_to_one_that_has_yet_to_write` has both kinds, and the second is expected to fail. A connector that is fenced before its first commit could try again, but would then end a true successor.
+
+A lease in the second topic would only narrow this, and was not built. Reading it and `InitProducerId` are two requests, and a successor can begin between them. Kafka makes neither depend on the other.

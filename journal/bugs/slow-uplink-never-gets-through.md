@@ -11,11 +11,11 @@ timeout only if that ran out while it read, not while it sent.
 **Fix.** In Rust, each dropped attempt doubles the time between attempts, up to what the body takes at 17 kB/s. With 1 Mbit/s for that, slower links still starved. Python doubles on both kinds of
 timeout.
 
-**What is left.** A call still gives up after a minute, and three copies still share the link. So a request in Rust
-fails if it alone takes over about 15 s. `a_write_gets_through_whose_upload_takes_half_the_patience` is expected to fail.
-One copy alone would get through, but would wait as long on a paused gateway, which is the commoner fault.
+**A request that took over 15 s** still failed, as three copies shared the link. Now, once three copies of a body of over 250 kB have been silent, one goes alone for as long as its gateway answers probes.
+Behind a balancer a probe may reach another gateway, so a copy also gets only four times as long as the call has taken. That lets an upload take about 45 s of the minute. `a_write_gets_through_whose_upload_takes_half_the_patience` shows it.
+Going by progress was not built: the kernel takes much of a body at once, from a paused gateway's client too.
 
-**Cost.** After three silent attempts, a write of over 8 kB tries further gateways more slowly. Smaller ones are as before.
+**Cost.** After three silent attempts, a write of over 8 kB tries further gateways more slowly. Smaller ones are as before. A lone copy leaves a paused gateway after 3.5 s, or behind a balancer after 12 s at first.
 
 **Test.** `a_large_write_is_given_the_time_that_a_slow_uplink_needs` and `a_write_gets_through_an_uplink_of_…` in `crates/tools/client/tests/scripted.rs`, and
 `test_a_body_that_is_slow_to_send_is_given_more_time` in `python/tests/test_retries.py`.

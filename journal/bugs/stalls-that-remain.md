@@ -53,8 +53,6 @@ These bugs are open. They can delay a result, refuse a request, end a connector 
 
 | what can happen | what to do | test |
 |---|---|---|
-| Behind a proxy that puts its own page in place of a gateway's 404 or 410, a call for anything missing but a graph fails only after a minute, as unavailable. | Have the proxy pass the bodies of errors on. | `test_a_read_of_a_batch_that_is_gone_ends_…`. [What is left](proxys-refusal-taken-for-the-clusters.md) |
-| `load` and the Rust client give up on a request that takes over about 15 s to upload, which is a quarter of their patience. Its rows are then in doubt. | Raise `--patience`, or run `load` nearer to the cluster. | `a_write_gets_through_whose_upload_takes_half_the_patience`. [What is left](slow-uplink-never-gets-through.md) |
 
 ## Connectors
 
@@ -66,4 +64,3 @@ These bugs are open. They can delay a result, refuse a request, end a connector 
 | If a topic is deleted under a connector on Tansu, that broker's answer can crash the connector, by a bug in librdkafka. Nothing is lost. | Run it under something that starts it again. | `test_it_outlives_a_fetch_of_a_topic_that_tansu_no_longer_has`. [The cause](tansu-crashes-the-kafka-library.md) |
 | If a write of `to-kafka` fails, or its topic loses records, just as a second one starts, it takes the topic back, and the second ends with an error. One also ends if an earlier request to begin writing reaches the brokers late. The topic stays right. | Run one at a time, under something that starts it again. | `test_a_connector_that_connects_anew_…[True]`. [What is left](slow-commit-takes-the-topic-back.md) |
 | `from-postgres` makes no progress while upkeep changes the table faster than it can be read once. Its first copy waits while the table is rewritten or loses partitions that often. Later changes wait while the id columns are rewritten, or partitions with rows come and go, that often. | Pause that upkeep until the connector has caught up. | `test_it_copies_a_table_that_is_altered_all_the_time[partition]`. [Why it stays](altered-table-starves-the-feed.md) |
-| If the table that `from-postgres` follows is detached, and its former parent is published and written within about two seconds, the connector stops and says to drop the graph. So it does if it was down while the table was attached to one that had just left the publication. Nothing is lost. | In the first case, just start the connector again. In the second, do as it says. | `test_a_former_parent_may_join_in_the_transaction_that_detaches_the_table`. [What is left](former-parent-stops-the-feed.md) |

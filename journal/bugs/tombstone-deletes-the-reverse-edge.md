@@ -8,8 +8,9 @@
 
 **Cause.** [A plain key is read in any format](tombstone-with-the-other-key.md), as `SRC,DST`. The order of earlier keys was noted, but counted only on a compacted topic.
 
-**Fix.** If an earlier key had `dst` first, the connector ends before such a tombstone.
+**Fix.** At first the connector ended before such a tombstone if an earlier key had `dst` first. That also hit sound topics whose inserts have keys of JSON, so `--trust-keys` had to skip it.
+[The check that replaced it](tombstone-with-text-ids-is-lost.md) is exact, and always made.
 
-**Cost.** `--trust-keys` skips the check. A topic whose inserts have keys of JSON and whose tombstones have plain ones may need it.
+**What is left, and why no fix is possible.** If no record with a value has a plain key, a topic whose tombstones mean `DST,SRC` has the same bytes as one whose tombstones mean `SRC,DST`, which the manual allows. The connector logs how it reads the first.
 
-**Test.** `test_a_tombstone_deletes_no_reverse_edge_where_keys_have_dst_first` in `python/tests/packaged/test_kafka_troubles.py`.
+**Test.** `python/tests/packaged/test_kafka_tombstones.py`. Its last test is expected to fail.

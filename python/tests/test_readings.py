@@ -303,7 +303,9 @@ def test_rows_that_go_both_ways_are_still_one_request(cluster: Cluster, kind: st
     writes: list[str] = []
     ends = {"src": range(0, 40_000, 2), "dst": range(1, 40_000, 2)}
     rows = pandas.DataFrame(ends).assign(length=2.5, back=3.5, oneway=kind == "closed_ways")
-    cluster.client().create_graph("g", "betweenness", directed=True, decimals=1, ids="text" if kind == "names" else "numbers")
+    cluster.client().create_graph(
+        "g", "betweenness", directed=True, decimals=1, ids="text" if kind == "names" else None
+    )
     with proxied(cluster.nodes[0]["http"], count) as url, Client([url]) as client:
         if kind == "network":
             client.insert("g", networkx.path_graph(20_001))
@@ -398,3 +400,22 @@ def test_demand_has_the_checks_of_edges(cluster: Cluster, client: Client, tmp_pa
 def test_a_row_that_a_note_cancels_in_another_language_is_refused(client: Client) -> None:
     with pytest.raises(ValueError, match="note"):
         client.insert("compat", {"load": [1, 2], "carrier": [40, 41], "note": ["neu", "storniert"]})
+
+
+@pytest.mark.parametrize(
+    "twin",
+    [
+        "Fre\u0300t",
+        pytest.param(
+            "Fr\u00e8t\u200b",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="journal/bugs/load-answers-another-question.md"
+            ),
+        ),
+    ],
+    ids=["another form", "another spelling"],
+)
+def test_a_name_that_only_looks_like_one_of_an_earlier_write_is_refused(client: Client, twin: str) -> None:
+    client.insert("g", [("steel", "Fr\u00e8t")], create="matching")
+    with pytest.raises(ValueError, match="verbatim_ids"):
+        client.insert("g", [("grain", twin)])

@@ -11,10 +11,17 @@ _INVISIBLE = dict.fromkeys(int(code, 16) for code in listed("invisible"))
 
 
 def ensure_no_twins(edges: pa.Table, has_sides: bool) -> None:
-    """Raises if two such names are on one side."""
+    """Raises if two such names are on one side, or if one has a form that another write's is unlikely to have."""
     ends = [edges[end] for end in ("src", "dst") if edges[end].type == pa.string()]
     for side in ends if has_sides else [pa.chunked_array([it for end in ends for it in end.chunks], pa.string())]:
         names = pc.unique(side)
+        for name in names.filter(pc.invert(pc.string_is_ascii(names))).to_pylist():
+            if not unicodedata.is_normalized("NFC", name):
+                raise ValueError(
+                    f"{name!a} is not in Unicode's usual form, so it would be another vertex than the same name from "
+                    "most other sources. Convert it with unicodedata.normalize('NFC', name). "
+                    "If the graph has its names in this form, add verbatim_ids=True"
+                )
         looks = _without_case(_looks_of(names))
         if pc.count_distinct(looks).as_py() == len(names):
             continue

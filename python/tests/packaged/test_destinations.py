@@ -106,6 +106,56 @@ def test_a_label_is_where_a_reader_with_the_connectors_path_finds_it(
     assert not postgres.sql("SELECT 1 FROM public.roundhouse_results WHERE table_name IN ('p', 'east.q')")
 
 
+def on_path(postgres: Postgres, path: str, table: str, graph: str = "compat") -> tuple[str, ...]:
+    url = f"{postgres.url}?options=-csearch_path%3D{path}"
+    return ("to-postgres", "--postgres", url, "--table", table, "--graph", graph)
+
+
+def label(postgres: Postgres, path: str, table: str) -> object:
+    """The graph that a reader finds for a table."""
+    with postgres.connect() as reader:
+        reader.execute(f"SET search_path = {path}")
+        return reader.execute("SELECT graph FROM roundhouse_results WHERE table_name = %s", [table]).fetchone()
+
+
+def test_a_namesakes_label_is_not_put_behind_another_table_of_labels(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    first = connect(cluster, *on_path(postgres, "public", "p"))
+    eventually("the first table of labels", lambda: first.metric("progress_timestamp_seconds"))
+    for name in ("east", "west"):
+        client.create_graph(name)
+        client.matching(graph=name, after=client.insert(name, [(1, 2)]))
+        postgres.sql(f"CREATE SCHEMA {name}; CREATE TABLE {name}.pairs (LIKE p INCLUDING ALL)")
+    connector = connect(cluster, *on_path(postgres, "public,east", "pairs", "east"))
+    eventually("a result", lambda: connector.metric("batch"))
+    assert label(postgres, "public,east", "pairs") == ("east",)
+    # The readers of both would find one row.
+    assert "with its schema" in connect(cluster, *on_path(postgres, "public,west", "pairs", "west")).failure()
+
+
+HIDDEN = pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/label-is-hidden.md")
+
+
+@pytest.mark.parametrize("is_running", [True, pytest.param(False, marks=HIDDEN)])
+def test_a_label_that_a_namesakes_table_of_labels_hides_moves_there(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, is_running: bool
+) -> None:
+    client.matching(after=client.insert("compat", [(1, 2)]))
+    postgres.sql("CREATE SCHEMA east; CREATE TABLE public.pairs ()")
+    for path in ("public", "east,public"):
+        first = connect(cluster, *on_path(postgres, path, "p"))
+        eventually("a result", lambda: first.metric("batch"))  # noqa: B023
+        if path == "public" or not is_running:
+            first.kill()
+    postgres.sql("CREATE TABLE east.pairs (LIKE p INCLUDING ALL)")
+    second = connect(cluster, *on_path(postgres, "east,public", "pairs"))
+    eventually("the namesake's result", lambda: second.metric("batch"))
+    if not is_running and not label(postgres, "east,public", "p"):
+        raise LookupError
+    eventually("the label", lambda: label(postgres, "east,public", "p"))
+
+
 def test_a_write_outlasts_the_roles_timeouts(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:

@@ -92,3 +92,14 @@ def test_a_plain_key_deletes_its_edge_and_says_so_unless_an_earlier_one_confirms
     broker.write("offers", [("steel,Acme", None)])
     eventually("its delete", lambda: not edge_count(client))
     assert ("the edge from `steel` to `Acme`" in connector.output) == (key != "steel,Acme")
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/tombstone-deletes-the-reverse-edge.md")
+def test_it_deletes_no_reverse_edge_although_only_its_own_key_has_dst_first(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, words: tuple[str, ...]
+) -> None:
+    broker.write("offers", [(None, offer("a", "b")), (None, offer("b", "a")), ("b,a", None)])
+    connect(cluster, *words)
+    eventually("the delete", lambda: cluster.status()["saved_updates"]["names"] == 3 and edge_count(client) == 1)
+    if client.edges("left", "a", graph="names").degree:
+        raise LookupError

@@ -181,3 +181,19 @@ def test_upkeep_of_several_columns_applies_no_row_again(
     await_weights(client, postgres)
     assert "comparing" in connector.output and "copied again" not in connector.output
     assert cluster.status()["saved_updates"]["berlin"] == 4
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/second-copies.md")
+def test_a_migration_that_rewrites_the_weights_brings_no_edge_back_that_a_client_has_deleted(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{WEIGHTED}; INSERT INTO edges VALUES (1, 1, 5), (2, 2, 6)")
+    connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    await_weights(client, postgres)
+    await_slot(postgres)
+    client.delete("berlin", [(1, 1)])
+    postgres.sql("ALTER TABLE edges ALTER weight TYPE bigint USING CASE src WHEN 2 THEN 100 ELSE weight END")
+    eventually("the new weight", lambda: client.matching(graph="berlin").weight >= 100)
+    if client.edges("left", 1, graph="berlin").degree:
+        raise LookupError("its row is copied again")

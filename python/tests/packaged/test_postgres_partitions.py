@@ -159,7 +159,6 @@ def test_a_former_parent_may_join_the_publication(
     assert connector.is_running, connector.output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
 def test_a_former_parent_may_join_in_the_transaction_that_detaches_the_table(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:
@@ -174,6 +173,25 @@ def test_a_former_parent_may_join_in_the_transaction_that_detaches_the_table(
     postgres.sql("INSERT INTO edges VALUES (3, 3)")
     eventually("it to stop or go on", lambda: not connector.is_running or client.matching().edges == 2)
     assert client.matching().edges == 2, connector.output
+
+
+def test_it_may_be_attached_while_it_is_down_to_a_table_that_was_published_meanwhile(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.sql(f"{EDGES}; {EDGES.replace('edges', 'parent')} PARTITION BY RANGE (src)")
+    postgres.sql(
+        "CREATE TABLE other PARTITION OF parent FOR VALUES FROM (100) TO (200); INSERT INTO edges VALUES (1, 1)"
+    )
+    first = connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+    stop(first, postgres)
+    attach = "ALTER TABLE parent ATTACH PARTITION edges DEFAULT"
+    for statement in [JOIN, "INSERT INTO parent VALUES (100, 100)", LEAVE, attach, "INSERT INTO edges VALUES (3, 3)"]:
+        postgres.sql(statement)
+    second = connect(cluster, *feeding(postgres))
+    eventually("it to stop or go on", lambda: not second.is_running or client.matching().edges == 2)
+    assert second.is_running, second.output
+    await_table(client, postgres)
 
 
 def test_it_may_be_attached_to_a_table_that_has_just_left_the_publication(

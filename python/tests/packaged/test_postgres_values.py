@@ -208,6 +208,7 @@ def test_on_version_18_a_later_generated_column_is_noticed(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:
     postgres.sql(f"{SEEM_18}; CREATE TABLE edges (src bigint, dst bigint, UNIQUE (src, dst))")
+    postgres.sql("CREATE PUBLICATION of_others FOR TABLE edges")
     for load, change in enumerate(["REPLICA IDENTITY FULL", "ADD twice bigint GENERATED ALWAYS AS (2 * src) STORED"]):
         postgres.sql(f"ALTER TABLE edges {change}; INSERT INTO edges VALUES ({load}, 1)")
         connector = connect(cluster, *feeding(postgres))

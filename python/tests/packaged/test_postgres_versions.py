@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 from conftest import Cluster, eventually
+from psycopg.errors import InvalidColumnReference
 from services import Connect, Postgres
 from services import connect as connect
 from test_postgres import EDGES, await_table, feeding
@@ -135,10 +136,12 @@ def test_no_transaction_timeout_ends_the_stream(
     assert "transaction timeout" not in (newest.folder / "log.txt").read_text()
 
 
+@pytest.mark.parametrize("identity", ["DEFAULT", "FULL"])
 def test_a_table_that_is_set_up_as_it_asks_may_gain_a_generated_column(
-    cluster: Cluster, client: Client, newest: Postgres, connect: Connect
+    cluster: Cluster, client: Client, newest: Postgres, connect: Connect, identity: str
 ) -> None:
     newest.sql("CREATE TABLE edges (id serial PRIMARY KEY, src bigint, dst bigint, UNIQUE (src, dst))")
+    newest.sql(f"ALTER TABLE edges REPLICA IDENTITY {identity}")
     newest.sql(connect(cluster, *feeding(newest)).failure().partition("Run: ")[2])
     connect(cluster, *feeding(newest))
     await_slot(newest)
@@ -146,3 +149,14 @@ def test_a_table_that_is_set_up_as_it_asks_may_gain_a_generated_column(
     newest.sql("ALTER TABLE edges ADD twice bigint GENERATED ALWAYS AS (2 * src)")
     newest.sql("UPDATE edges SET dst = 2")
     await_table(client, newest)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidColumnReference, reason="See docs/known-issues.md.")
+def test_a_table_that_gets_the_full_identity_later_may_gain_a_generated_column(
+    cluster: Cluster, client: Client, newest: Postgres, connect: Connect
+) -> None:
+    newest.sql(f"{EDGES}; {rows(1, 1)}")
+    connect(cluster, *feeding(newest))
+    await_table(client, newest)
+    newest.sql("ALTER TABLE edges REPLICA IDENTITY FULL, ADD twice bigint GENERATED ALWAYS AS (2 * src)")
+    newest.sql("UPDATE edges SET dst = 2")

@@ -117,7 +117,7 @@ impl Call {
             after: None,
             headers: &[],
             was_repeated: AtomicBool::new(false),
-has_met_page: AtomicBool::new(false),
+            has_met_page: AtomicBool::new(false),
         }
     }
 
@@ -279,7 +279,7 @@ impl<I: VertexId> Client<I> {
                 sent_count += 1;
                 attempts.push_front(Attempt { gateway, started: now, outcome });
                 next_start = match call.repeat {
-_ if goes_alone => now + (now - began) * ALONE_FACTOR,
+                    _ if goes_alone => now + (now - began) * ALONE_FACTOR,
                     Repeat::Safe | Repeat::Owed | Repeat::TakingOver => now + hedge_after * attempts.len() as u32,
                     Repeat::InTurn => now + TURN,
                     Repeat::Lengthy | Repeat::Unsafe => deadline,
@@ -412,7 +412,7 @@ _ if goes_alone => now + (now - began) * ALONE_FACTOR,
         gateway: usize,
         call: &Call,
         ticket: Option<String>,
-is_watched: bool,
+        is_watched: bool,
         finish: fn(Response) -> F,
     ) -> Result<T, Setback>
     where
@@ -430,8 +430,8 @@ is_watched: bool,
             request = request.header(name, value);
         }
         if call.has_met_page.load(Relaxed) {
-request = request.header("roundhouse-avoid-404", "true");
-}
+            request = request.header("roundhouse-avoid-404", "true");
+        }
         if let Some(ticket) = ticket {
             request = request.header(TICKET, ticket);
         }

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use anyhow::{Result, ensure};
 use roundhouse_client::{NamedUpdate, Op};
-use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::{UnicodeNormalization, is_nfc};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::input::{Place, Table};
@@ -75,6 +75,12 @@ impl Twins {
                 None if self.first.len() < NAMES_MAX => drop(self.first.insert(key, (hash as u32, number as u32))),
                 None => {}
             }
+            // No other write is at hand to compare it with, so all must have one form.
+            ensure!(
+                name.is_ascii() || is_nfc(name),
+                "`{name}` is not in Unicode's usual form NFC, so it would be another vertex than the same name from most other \
+                 sources. Convert the file, as by `uconv -x nfc`. If the graph has its names in this form, add --verbatim-ids"
+            );
             *recent = hash;
         }
         Ok(())

@@ -311,10 +311,7 @@ impl<'a> Changes<'a> {
     }
 
     fn take_message(&mut self, message: Message, rejects: &mut Rejects) -> Result<()> {
-        let Table { oid, ancestors, name, .. } = self.table;
-        // A commit that is sent again has been judged already, by the ancestors of its time.
-        let is_new = self.open.as_ref().is_none_or(|open| open.commit.lsn >= self.position.lsn);
-        let is_ancestor = |id: &u32| is_new && ancestors.contains(id);
+        let Table { oid, name, .. } = self.table;
         let is_partition = !matches!(message, Message::Type { .. }) && take(&mut self.is_partition_next);
         match message {
             Message::Relation { relation_id, columns, replica_identity, .. } if relation_id == *oid || is_partition => {
@@ -333,15 +330,30 @@ impl<'a> Changes<'a> {
                 fatal!("{name} was truncated, which does not say which edges went. {START_AFRESH}")
             }
             // If the table has just been described, this is a change of its own, even if it is no partition any more.
-            Message::Insert { relation_id, .. }
-            | Message::Update { relation_id, .. }
-            | Message::Delete { relation_id, .. }
-                if is_partition || is_ancestor(&relation_id) =>
-            {
+            Message::Insert { .. } | Message::Update { .. } | Message::Delete { .. } if is_partition => {
                 published_as_parent(name)
             }
-            Message::Truncate { relation_ids, .. } if relation_ids.iter().any(is_ancestor) => published_as_parent(name),
+            Message::Insert { relation_id, .. }
+            | Message::Update { relation_id, .. }
+            | Message::Delete { relation_id, .. } => {
+                self.doubt_ancestors(&[relation_id]);
+                Ok(())
+            }
+            Message::Truncate { relation_ids, .. } => {
+                self.doubt_ancestors(&relation_ids);
+                Ok(())
+            }
             _ => Ok(()),
+        }
+    }
+
+    /// A change of an ancestor may be one of the table, or of a time when it was none. It counts as one of a lost part, so the
+    /// rows decide.
+    fn doubt_ancestors(&mut self, changed: &[u32]) {
+        let known_lsn = self.position.lsn.max(self.position.audited_lsn);
+        if let Some(open) = self.open.as_ref().filter(|open| open.commit.lsn >= known_lsn) {
+            let ancestors = changed.iter().filter(|oid| self.table.ancestors.contains(oid));
+            self.described.extend(ancestors.map(|&oid| (oid, open.xid)));
         }
     }
 

@@ -35,6 +35,11 @@ const HAS_NAMESAKE: &str = "EXISTS (SELECT FROM pg_class namesake
 /// The `roundhouse_results` in the schema of the table `$1`, if that is named without its schema.
 const HOME_LABELS: &str = "SELECT format('%s.roundhouse_results', relnamespace::regnamespace)
     FROM pg_class c WHERE oid = to_regclass($1) AND cardinality(parse_ident($1)) = 1";
+/// Whether the user would find another `roundhouse_results` before one in the schema of the table `c`.
+const IS_HIDDEN: &str =
+    "EXISTS (SELECT FROM pg_class first JOIN pg_namespace n ON n.oid = first.relnamespace, pg_namespace home
+    WHERE first.oid = to_regclass('roundhouse_results') AND home.oid = c.relnamespace
+        AND array_position(current_schemas(true), n.nspname) < array_position(current_schemas(true), home.nspname))";
 /// Each `roundhouse_results` on the user's path but `$2`, unless the name `$1` means another table in its schema.
 const FORMER_LABELS: &str = "SELECT format('%s.roundhouse_results', relnamespace::regnamespace)
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
@@ -161,17 +166,30 @@ async fn create(sql: &Transaction<'_>, name: &str, columns: &str) -> Result<()> 
 
 /// The name of the `roundhouse_results` for `table`, which is created if need be.
 ///
-/// That is the one that the user finds first, as a reader's query does. Only namesakes, whose rows would clash there, have one each.
+/// That is the one that the user finds first, as a reader's query does. A namesake, whose row would clash there, gets one in its
+/// own schema, if that then comes first.
 async fn find_labels(sql: &Transaction<'_>, table: &str, graph: &str) -> Result<String> {
-    let labels: String =
-        if let Some(home) = sql.query_opt(&format!("{HOME_LABELS} AND {HAS_NAMESAKE}"), &[&table]).await? {
+    let namesakes_home = format!(
+        "SELECT labels, {IS_HIDDEN} FROM pg_class c, ({HOME_LABELS}) home (labels) WHERE oid = to_regclass($1) AND {HAS_NAMESAKE}"
+    );
+    let home: Option<(String, bool)> =
+        sql.query_opt(&namesakes_home, &[&table]).await?.map(|row| (row.get(0), row.get(1)));
+    match &home {
+        Some((home, false)) => {
             let remedy = "give --table with its schema, or let this user create a table there";
-            create(sql, home.get(0), LABELS).await.context(remedy)?;
-            home.get(0)
-        } else {
-            create(sql, "roundhouse_results", LABELS).await?;
-            sql.query_one(FIRST_LABELS, &[]).await?.get(0)
-        };
+            create(sql, home, LABELS).await.context(remedy)?;
+        }
+        _ => create(sql, "roundhouse_results", LABELS).await?,
+    }
+    let labels: String = sql.query_one(FIRST_LABELS, &[]).await?.get(0);
+    if let Some((_, true)) = home {
+        let others = format!("SELECT FROM {labels} WHERE table_name = $1 AND graph <> $2");
+        ensure!(
+            sql.query(&others, &[&table, &graph]).await?.is_empty(),
+            "{labels} labels a table {table} with another graph, and that may be in another schema. \
+             Give --table with its schema, or delete that row"
+        );
+    }
     // A label that it has had elsewhere would stand still.
     for former in sql.query(FORMER_LABELS, &[&table, &labels]).await? {
         let former: &str = former.get(0);
@@ -289,6 +307,8 @@ impl Sink for TableSink {
     /// A server that was restored, or has failed over, has lost this connection. A table that is restored from a dump has not.
     async fn check(&mut self) -> Result<()> {
         let Target { table, graph, labels, batch, .. } = &self.target;
+        let first = self.sql.query_opt(FIRST_LABELS, &[]).await?;
+        ensure!(first.is_some_and(|row| row.get::<_, &str>(0) == labels), "{labels} has gone, or another hides it");
         if let Some(batch) = batch {
             let is_kept = self.target.label(&self.sql).await? == Some((graph.clone(), batch.0 as i64));
             ensure!(is_kept, "{labels} has lost the row of {table}, or somebody else has changed it");

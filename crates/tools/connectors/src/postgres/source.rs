@@ -159,12 +159,14 @@ impl Reader {
         ensure!(row.get::<_, bool>(0), "the server needs wal_level = logical");
         ensure!(row.get::<_, bool>(1), "this user needs: GRANT SELECT ON {}", self.table.name);
         ensure_no_standby(sql).await?;
+        let risk = self.table.risk(sql, &self.publication).await?;
         if let Some(position) = &saved {
             // A connector with wrong flags must not take over from one with the right ones.
             Origin::of(sql, &self.table, &self.publication).await?.must_be(&position.origin, &self.slot)?;
+            risk.inspect(|risk| tracing::warn!("{risk}"));
             return Ok(None);
         }
-        if let Some(flaw) = self.table.flaw(sql).await? {
+        if let Some(flaw) = self.table.flaw(sql).await?.or(risk) {
             bail!(flaw);
         }
         check_policies(sql, &self.table).await?;
@@ -288,6 +290,10 @@ impl Reader {
         let check_table = self.table_check(&sql, &position);
         check_table().await?;
         self.table.report_refusals(&sql).await?;
+        if self.has_lost_part {
+            // The audit covers all that the former ones have changed.
+            self.table.ancestors = self.flags.find(&sql, &self.table.graph).await?.ancestors;
+        }
         self.check_wal(&sql, &mut position).await?;
         self.check_slot(&sql, &position).await?;
         if position.is_copy_due() {

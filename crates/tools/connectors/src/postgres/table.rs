@@ -51,6 +51,7 @@ const ANCESTORS: &str = "
 ///
 /// From version 18, a published table with the full identity refuses every `UPDATE` and `DELETE` once it has a generated column. So
 /// there it is given an index instead. With `$3`, that also goes for one that has both the full identity and such a column.
+/// With a publication as `$4`, it goes for any that has the full identity, unless another publication brings that risk already.
 const TO_LOG_OLD_ENDS: &str = "
     SELECT string_agg(format(CASE WHEN needs_index
             THEN 'CREATE UNIQUE INDEX %2$I ON %1$s (%3$I, %4$I); ALTER TABLE %1$s ALTER %3$I SET NOT NULL, ALTER %4$I SET NOT NULL; '
@@ -59,7 +60,11 @@ const TO_LOG_OLD_ENDS: &str = "
         oid::regclass, 'roundhouse_ends_' || oid, ($2::text[])[1], $2[2]), '; ' ORDER BY needs_index AND oid = $1, oid)
     FROM pg_class c JOIN tree USING (oid), LATERAL (SELECT current_setting('server_version_num')::int >= 180000,
         EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped)) g (needs_index, generates)
-    WHERE (relkind = 'r' OR oid = $1) AND (relreplident <> 'f' OR needs_index AND generates AND $3) AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid
+    WHERE (relkind = 'r' OR oid = $1) AND (relreplident <> 'f' OR needs_index AND (generates AND $3 OR $4::text IS NOT NULL AND NOT EXISTS (
+            SELECT FROM pg_publication_tables JOIN pg_publication USING (pubname) JOIN pg_namespace n ON nspname = schemaname
+                JOIN pg_class p ON p.relnamespace = n.oid AND p.relname = tablename
+            WHERE pubname <> $4 AND (pubupdate OR pubdelete) AND p.oid IN (c.oid, $1))))
+        AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid
         AND (relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident)
         AND NOT (needs_index AND $3 AND indkey::int2[] && ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> ''))
         AND (indkey::int2[])[0:indnkeyatts - 1] @>
@@ -270,7 +275,7 @@ impl Table {
 
     /// Fails unless old rows are logged with their ends. The stream will show whether any harm has been done by then.
     pub async fn check_identity(&self, sql: &Client) -> Result<()> {
-        match self.to_log_old_ends(sql, false).await? {
+        match self.to_log_old_ends(sql, false, None).await? {
             Some(statements) => fatal!("a delete from {} would not say which edge it is. Run: {statements}", self.name),
             None => Ok(()),
         }
@@ -278,7 +283,7 @@ impl Table {
 
     /// Says what to do if the table refuses its own updates and deletes because it is published.
     pub async fn report_refusals(&self, sql: &Client) -> Result<()> {
-        if let Some(statements) = self.to_log_old_ends(sql, true).await? {
+        if let Some(statements) = self.to_log_old_ends(sql, true, None).await? {
             tracing::error!(
                 "{} refuses updates and deletes, as it has a generated column. Run: {statements}",
                 self.name
@@ -287,9 +292,27 @@ impl Table {
         Ok(())
     }
 
-    async fn to_log_old_ends(&self, sql: &Client, is_unpublished: bool) -> Result<Option<String>> {
+    /// Says what to do if `publication` alone could make the table refuse its own updates and deletes one day.
+    pub async fn risk(&self, sql: &Client, publication: &str) -> Result<Option<String>> {
+        if self.to_log_old_ends(sql, false, None).await?.is_some() {
+            return Ok(None);
+        }
+        Ok(self.to_log_old_ends(sql, true, Some(publication)).await?.map(|statements| {
+            format!(
+                "while it is published, {} refuses updates and deletes if it has or gains a generated column. Run: {statements}",
+                self.name
+            )
+        }))
+    }
+
+    async fn to_log_old_ends(
+        &self,
+        sql: &Client,
+        is_unpublished: bool,
+        publication: Option<&str>,
+    ) -> Result<Option<String>> {
         let query = format!("{TREE} {TO_LOG_OLD_ENDS}");
-        Ok(sql.query_one(&query, &[&self.oid, &&self.columns[..2], &is_unpublished]).await?.get(0))
+        Ok(sql.query_one(&query, &[&self.oid, &&self.columns[..2], &is_unpublished, &publication]).await?.get(0))
     }
 
     /// Makes sure that `publication` has this table, and creates it if there is none.
@@ -299,7 +322,7 @@ impl Table {
             Some(row) if row.get(0) => Ok(()),
             Some(_) => bail!("the publication {publication} does not have every change to every row of {name}"),
             None => {
-                if let Some(statements) = self.to_log_old_ends(sql, true).await? {
+                if let Some(statements) = self.to_log_old_ends(sql, true, None).await? {
                     bail!(
                         "once published, {name} would refuse updates and deletes, as it has a generated column. Run: {statements}"
                     );
