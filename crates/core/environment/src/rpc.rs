@@ -62,6 +62,10 @@ pub(crate) struct Switchboard {
     next_call: AtomicU64,
     /// Whether a message has come in a format that this program lacks.
     is_outdated: AtomicBool,
+    /// The nodes that are [shunned](Host::shun), each with the one kind of call that still passes.
+    shunned: RwLock<BTreeMap<NodeId, u8>>,
+    /// Whether there are any. It spares each frame the lock.
+    has_shunned: AtomicBool,
 }
 
 impl Switchboard {
@@ -72,7 +76,13 @@ impl Switchboard {
             waiting: Mutex::default(),
             next_call: AtomicU64::new(incarnation),
             is_outdated: AtomicBool::default(),
+            shunned: RwLock::default(),
+            has_shunned: AtomicBool::default(),
         }
+    }
+
+    fn passes(&self, node: NodeId, kind: u8) -> bool {
+        !self.has_shunned.load(Ordering::Relaxed) || self.shunned.read().get(&node).is_none_or(|&open| open == kind)
     }
 }
 
@@ -177,19 +187,22 @@ impl Host {
     /// Takes a frame from the network. One that makes no sense, or that no part of this node wants, is dropped.
     pub fn deliver(&self, from: NodeId, frame: &[u8]) {
         let Ok(((format, head), body)) = postcard::take_from_bytes::<(FormatVersion, Head)>(frame) else { return };
+        let (Head::Request { kind, .. } | Head::Reply { kind, .. }) = head;
+        if !self.0.rpc.passes(from, kind) {
+            return;
+        }
+        if from != self.id() {
+            self.0.meter.count_received(from, kind, frame.len());
+        }
         if format <= FormatVersion::NEWEST {
             self.learn_format(format);
-            format.applying_to(|| self.dispatch(from, head, body, frame.len()));
+            format.applying_to(|| self.dispatch(from, head, body));
         } else if !self.0.rpc.is_outdated.swap(true, Ordering::Relaxed) {
             tracing::error!("node {from} sends format {format}, so this node cannot take part without a later program");
         }
     }
 
-    fn dispatch(&self, from: NodeId, head: Head, body: &[u8], frame_bytes: usize) {
-        if from != self.id() {
-            let (Head::Request { kind, .. } | Head::Reply { kind, .. }) = head;
-            self.0.meter.count_received(from, kind, frame_bytes);
-        }
+    fn dispatch(&self, from: NodeId, head: Head, body: &[u8]) {
         match head {
             Head::Request { kind, call } => {
                 let handler = self.0.rpc.handlers.read().get(&kind).cloned();
@@ -204,6 +217,17 @@ impl Host {
                 }
             }
         }
+    }
+
+    /// From now on drops every message from `node` and to it, except the calls `C` and their answers.
+    pub fn shun<C: Call>(&self, node: NodeId) {
+        self.0.rpc.shunned.write().insert(node, C::KIND);
+        self.0.rpc.has_shunned.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether it does so.
+    pub fn shuns(&self, node: NodeId) -> bool {
+        self.0.rpc.has_shunned.load(Ordering::Relaxed) && self.0.rpc.shunned.read().contains_key(&node)
     }
 
     /// Fails the calls that wait on `node`. The network says this when it knows, to spare them their timeouts.
@@ -261,8 +285,10 @@ impl Host {
         if to == self.id() {
             return payload::sharing(frame, || self.deliver(to, frame));
         }
-        self.0.meter.count_sent(to, kind, frame.len());
-        self.net().send_on(channel, to, frame);
+        if self.0.rpc.passes(to, kind) {
+            self.0.meter.count_sent(to, kind, frame.len());
+            self.net().send_on(channel, to, frame);
+        }
     }
 
     /// Measures first, because a buffer that doubles its way to a large frame holds up to three times as much.

@@ -40,7 +40,7 @@ pub struct Listing {
     pub others: Vec<NodeId>,
     /// Whether leaders give votes to such nodes. If not, none is waited for.
     pub has_standbys: bool,
-    /// How many of the log's disks may be lost while all its nodes vote. As many are feared while fewer do.
+    /// How many of the log's disks may be lost while all its nodes vote. As many are feared while one of the `present` has no vote.
     pub losses_max: usize,
     /// The nodes that are told how far the log has come: see [`keep_sightings`](crate::keep_sightings).
     pub witnesses: Vec<NodeId>,

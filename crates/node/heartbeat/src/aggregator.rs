@@ -108,6 +108,10 @@ impl Aggregator {
         if matches!(&placement.nodes[..], [only] if only.id < self.host.id()) {
             return;
         }
+        // So would it by a second log of the nodes that have been replaced.
+        if placement.nodes.iter().any(|node| node.roles.log && self.host.shuns(node.id)) {
+            return;
+        }
         if known.is_none_or(|known| known.members_version != placement.members_version) {
             placement.nodes.iter().for_each(|node| self.host.net().assume(node.id, &node.address));
             self.log.set_log_nodes(placement.nodes.iter().filter(|node| node.roles.log).map(|node| node.id).collect());

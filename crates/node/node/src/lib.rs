@@ -20,6 +20,7 @@ mod departure;
 mod kinds;
 mod memory;
 mod place;
+mod retired;
 mod stale_placement;
 
 use std::sync::Arc;
@@ -75,8 +76,9 @@ impl Node {
         let Self { host, plan, kinds } = self;
         let (cluster, roles) = (plan.cluster(), plan.roles(host.id()));
         cluster.nodes.iter().for_each(|node| host.net().learn(node.id, &node.address));
-        let log = LogClient::start(host.clone(), plan.log_contacts());
         let (placement_sender, placement) = watch::channel(None);
+        retired::shun(&host, &plan, &placement);
+        let log = LogClient::start(host.clone(), plan.log_contacts());
         let (rest_sender, is_at_rest) = watch::channel(false);
 
         let sequencer =

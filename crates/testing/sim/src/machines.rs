@@ -36,8 +36,6 @@ pub struct Machines {
     effort: Effort,
     /// Whether plain requests say that they are a restore's.
     pub says_restore: bool,
-    /// Whether a node is [marked](Self::mark_left) as soon as it has left, as the commands do. Otherwise the configuration stays stale.
-    pub(crate) marks_at_once: bool,
     routes: BTreeMap<NodeId, Router>,
     sequencers: BTreeMap<NodeId, Sequencer>,
     departures: BTreeMap<NodeId, Departure>,
@@ -64,7 +62,6 @@ impl Machines {
             slowness_ms: 1,
             effort,
             says_restore: false,
-            marks_at_once: false,
             routes: BTreeMap::new(),
             sequencers: BTreeMap::new(),
             departures: BTreeMap::new(),

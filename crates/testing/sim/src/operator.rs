@@ -75,9 +75,6 @@ impl Operation {
                 tracing::info!(ms = now.as_millis(), "END {:?}", self.call);
                 if let Admin::Drain(old) | Admin::ReplaceLogNode { old, .. } = self.call {
                     machines.destroy(old);
-                    if machines.marks_at_once {
-                        machines.mark_left();
-                    }
                 }
                 return true;
             }

@@ -305,7 +305,6 @@ impl Scenario {
         let (first_name, eager) = (self.producer_count + 2, Load { rest_ms_max: 200, ..self.load });
         (first_name..).take(self.dispatcher_count).for_each(|name| sim.clients.add(Producer::dispatcher(name, eager)));
         // Only the configuration tells a starting node not to follow those that come back.
-        sim.machines.marks_at_once = self.mischief.faults.contains(&Fault::RetiredReturn);
         let mut nemesis = Nemesis::new(sim.clients.shared.rng.fork(), self.mischief.clone());
         let mut added = Vec::new();
         while sim.machines.world.now() < self.length {

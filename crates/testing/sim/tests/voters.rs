@@ -380,9 +380,7 @@ fn the_status_warns_of_a_zone_with_two_of_four_log_nodes() {
     assert!(warnings.contains("has 2 of the log's 4 nodes"), "{warnings}");
 }
 
-/// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic = "nothing is saved"]
 fn four_voters_that_were_six_restart_without_one() {
     let mut sim = started(&Cluster { memory_bytes: 1 << 30, ..Cluster::of_size(6) });
     sim.machines.world.cut_power(NodeId(3));

@@ -25,7 +25,9 @@ pub struct Absence {
     pub recovered: BTreeSet<NodeId>,
     /// The members that an operator has called lost. Each is one of the minority that may lose their disks.
     pub given_up: BTreeSet<NodeId>,
-    /// How many disks may be lost, if that is more than a minority of the voters. It is while dead nodes are without their votes.
+    /// The nodes that vote whenever the group is healthy.
+    pub owners: BTreeSet<NodeId>,
+    /// How many disks may be lost while one of those is without its vote, if that is more than a minority of the voters.
     pub losses_max: usize,
 }
 
@@ -59,7 +61,8 @@ impl Absence {
         let suspects = voters.difference(&self.recovered).filter_map(|voter| reports.get(voter));
         let seen_count = suspects.clone().filter(|it| it.is_empty() || it.held_before_damage.is_some()).count();
         let given_up_count = absent.iter().filter(|voter| self.given_up.contains(voter)).count();
-        let losses_max = self.losses_max.max(voters.len().saturating_sub(1) / 2).saturating_sub(given_up_count);
+        let feared_count = if self.owners.is_subset(voters) { 0 } else { self.losses_max };
+        let losses_max = feared_count.max(voters.len().saturating_sub(1) / 2).saturating_sub(given_up_count);
         let lost_count = suspects.count().min(losses_max).max(seen_count);
         voters.len() >= VOTERS_MIN && 2 * (absent.len() + lost_count) <= voters.len()
     }

@@ -139,7 +139,8 @@ impl Recovery<'_> {
 
     /// What is known before any answer.
     fn absence(&self) -> Absence {
-        let (given_up, losses_max) = (self.node.given_up.lock().clone(), self.node.settings.listing.losses_max);
-        Absence { given_up, losses_max, ..Absence::default() }
+        let (given_up, listing) = (self.node.given_up.lock().clone(), &self.node.settings.listing);
+        let owners = listing.present.iter().copied().collect();
+        Absence { given_up, owners, losses_max: listing.losses_max, ..Absence::default() }
     }
 }

@@ -178,28 +178,58 @@ fn replaced_nodes_that_boot_again_found_no_second_log_with_a_wiped_one() {
     sim.finish().unwrap();
 }
 
-/// Expected to fail: see journal/bugs/all-founders-return.md.
-#[test]
-#[should_panic = "the log has been put aside"]
-fn nodes_with_a_stale_configuration_keep_their_log_if_all_founders_boot_again_empty() {
-    let mut sim = Simulation::start(&Cluster::of_size(3), 1);
-    let (first_plan, retired) = (sim.machines.plan.clone(), [0, 1, 2].map(NodeId));
+/// The `retired` founders are replaced, and no configuration says so. All nodes stop, and all founders boot again empty.
+fn beside_a_second_log_of_the_founders(node_count: u32, retired: Range<u32>) -> Simulation {
+    let mut sim = Simulation::start(&Cluster::of_size(node_count), 1);
+    let first_plan = sim.machines.plan.clone();
     publish(&mut sim, 0..2);
-    for node in retired {
+    for node in retired.map(NodeId) {
         sim.begin(Change::ReplaceLogNode(node));
         sim.run_for(30 * SECOND);
         sim.await_health();
     }
-    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
-    for node in retired {
+    stop_all(&mut sim);
+    for node in first_plan.log_nodes() {
         sim.machines.world.disk(node).wipe();
         sim.machines.start_retired(node, first_plan.clone());
     }
     sim.run_for(10 * SECOND);
-    sim.machines.start(NodeId(3));
+    sim
+}
+
+/// Starts `node` alone, and checks that it keeps its files, and that it neither saves nor shows anything.
+fn assert_stays_apart(sim: &mut Simulation, node: NodeId) {
+    let DiskCopy(before) = sim.machines.world.disk(node).copy();
+    sim.machines.start(node);
     sim.run_for(10 * SECOND);
-    let DiskCopy(files) = sim.machines.world.disk(NodeId(3)).copy();
+    let DiskCopy(files) = sim.machines.world.disk(node).copy();
     assert!(!files.keys().any(|name| name.contains("quarantine")), "the log has been put aside");
+    assert!(before.iter().all(|(name, file)| !name.ends_with(".checkpoint") || files.get(name) == Some(file)));
+    if sim.machines.gateways().contains(&node) {
+        let write = sim.draft(vec![Update::insert(9999, 9999)]);
+        for ask in [write, Ask::Read(What::Summary, When::Newest)] {
+            let answer = sim.ask(node, ask);
+            assert!(!matches!(answer, Answer::Saved(_) | Answer::Result(..)), "{answer:?}");
+        }
+    }
+}
+
+#[test]
+fn nodes_with_a_stale_configuration_keep_their_log_if_all_founders_boot_again_empty() {
+    side_by_side([3, 4, 5], |node_count| {
+        let mut sim = beside_a_second_log_of_the_founders(node_count, 0..3);
+        assert_stays_apart(&mut sim, NodeId(3));
+        sim.machines.start_all();
+        sim.change_producer();
+        publish(&mut sim, 2..3);
+        sim.finish().unwrap();
+    });
+}
+
+#[test]
+fn no_node_follows_the_second_log_of_two_replaced_founders_and_a_wiped_one() {
+    let mut sim = beside_a_second_log_of_the_founders(3, 1..3);
+    assert_stays_apart(&mut sim, NodeId(3));
 }
 
 /// Log nodes 0 and 1 come back from old copies, and node 2 has been down since those were made. Returns the last batch
