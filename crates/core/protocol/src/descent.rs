@@ -94,6 +94,11 @@ impl Inventory {
     /// Leaves out the files that say where they come from, and that `keeps` refuses.
     pub fn retain(&mut self, keeps: impl Fn(Holding, Birth) -> bool) {
         let gone = Vec::from_iter(self.births.extract_if(.., |(file, birth)| !keeps(*file, *birth)).map(|it| it.0));
+        self.remove(&gone);
+    }
+
+    /// Leaves out the files that are `gone`, of which none has a birth.
+    pub fn remove(&mut self, gone: &[Holding]) {
         for files in [&mut self.checkpoints, &mut self.exports, &mut self.damaged] {
             files.retain(|file| !gone.contains(file));
         }

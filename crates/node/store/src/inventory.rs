@@ -83,6 +83,16 @@ pub fn birth_on(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Opt
     read_birth(&*disk.open(&file_name(history, which))?, which)
 }
 
+/// The same, or for an export where the log has stood that its node has last served. That is noted anew for each export.
+pub fn origin_on(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Option<Birth>> {
+    let file = disk.open(&file_name(history, which))?;
+    if !export::is_export(&*file)? {
+        return read_birth(&*file, which);
+    }
+    let served = layouts::read_served(disk, history)?;
+    Ok(served.and_then(|it| Some(Birth { position: it.ancestry.last()?, recovery: it.recovery })))
+}
+
 /// What `disk` has of `history`. It reads only the ends of the files, and so lists none as damaged.
 pub fn take(disk: &dyn Disk, history: u64) -> io::Result<Inventory> {
     let (checkpoints, open) = (list(disk, history)?, |which| disk.open(&file_name(history, which)));

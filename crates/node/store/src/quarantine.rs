@@ -36,7 +36,7 @@ pub fn sort_after_recovery(disk: &dyn Disk, placement: &Placement, recovery: u16
     for which in inventory::list(disk, history)? {
         // Releases before 0.3.0 note nothing, so their files may be from long after the recovery.
         let is_named = is_accounted_for(placement, which) || (sorted == 0 && is_made_since(recovery, which.batch));
-        let birth = inventory::birth_on(disk, history, which).unwrap_or_default();
+        let birth = inventory::origin_on(disk, history, which).unwrap_or_default();
         if !is_named || birth.is_some_and(|birth| placement.order(which, birth.position).is_lacking()) {
             given_up.push(which);
         }

@@ -64,7 +64,12 @@ impl ClusterState {
 
     /// Notes that a cell of `measure` keeps failing, if anything still waits for it.
     pub(crate) fn halt(&mut self, measure: LayoutId) {
-        self.layout_state_mut(measure).is_halted = self.is_awaited(measure);
+        self.layout_state_mut(measure).is_halted = self.can_halt(measure);
+    }
+
+    /// Whether anything waits for the cells of `measure`, if only its neighbours to hear what an adopted checkpoint takes.
+    pub(crate) fn can_halt(&self, measure: LayoutId) -> bool {
+        self.is_awaited(measure) || (self.format() >= FormatVersion(18) && self.layout_state(measure).needs.is_guess)
     }
 
     /// Whether `measure` is in the catalogue, and has [halted](crate::Command::Halt).

@@ -207,7 +207,7 @@ impl<'a> Survey<'a> {
             // An import waits for the old cells' last jobs, and then for their exports.
             let importer =
                 cluster_state.placement().migration_from(measure).filter(|it| !it.is_imported).map(|it| it.to);
-            let waiting = Some(importer.unwrap_or(measure)).filter(|&id| cluster_state.is_awaited(id))?;
+            let waiting = Some(importer.unwrap_or(measure)).filter(|&id| cluster_state.can_halt(id))?;
             (!cluster_state.layout_state(waiting).is_halted
                 && cluster_state.placement_state.holders(assignment).iter().all(is_hopeless))
             .then_some(waiting)

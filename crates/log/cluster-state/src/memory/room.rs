@@ -213,7 +213,10 @@ impl ClusterState {
         let runs = |member: &Member, id| member.tenants(Task::Run).any(|assignment| assignment.measure == id);
         let is_beside =
             |id| self.placement_state.members.values().any(|member| runs(member, id) && runs(member, measure));
-        self.layout_state(measure).needs.is_guess || (self.totals().has_unweighed && self.unweighed().any(is_beside))
+        // Its cells cannot say anything until all have nodes. Those that have one were measured before they got it.
+        let can_say = |&id: &LayoutId| self.format() < FormatVersion(18) || !self.lacks_nodes(id);
+        self.layout_state(measure).needs.is_guess
+            || (self.totals().has_unweighed && self.unweighed().filter(can_say).any(is_beside))
     }
 
     /// Whether `request` would take room that `first`, the request with [precedence](Precedence), needs once the jobs

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roundhouse_model::{Order, Position};
+use roundhouse_model::{Order, Position, Timeline};
 use roundhouse_protocol::{Birth, Holding, Inventory};
 
 use crate::ClusterState;
@@ -12,8 +12,20 @@ use crate::ClusterState;
 /// Takes out of the `inventories` all that cannot go with `log`, or with each other. Says of each whether its node was on another side.
 pub fn keep_one_side(log: Option<&ClusterState>, inventories: &mut [&mut Inventory]) -> Vec<bool> {
     let is_own = |file, birth: Birth| log.is_some_and(|log| log.has_made(file, birth.position));
-    let mut other_sides = Vec::new();
+    let (mut other_sides, mut outdated) = (Vec::new(), BTreeSet::new());
+    // This history has had positions by then, so a checkpoint without one is of a side that was never upgraded.
+    for (file, provenance) in inventories.iter().flat_map(|inventory| &inventory.provenances) {
+        if provenance.position.is_none()
+            && log.is_some_and(|it| it.placement().format_at(file.batch) >= Timeline::FORMAT)
+        {
+            outdated.insert((file.measure, file.batch));
+        }
+    }
     for inventory in &mut *inventories {
+        let is_outdated = |file: &Holding| {
+            outdated.contains(&(file.measure, file.batch)) && inventory.births.iter().all(|(born, _)| born != file)
+        };
+        inventory.remove(&Vec::from_iter(inventory.checkpoints.iter().copied().filter(is_outdated)));
         let is_other_side = log.is_some_and(|log| log.is_other_side(inventory));
         let is_stable = |file: Holding| {
             let part = log.and_then(|log| log.placement().measures.get(&file.measure));

@@ -4,11 +4,14 @@ use std::sync::Arc;
 
 use roundhouse_cluster_state::{
     AdoptedNeed, Answer, Assignment, Closing, Command, Mark, MigrationPlan, Move, Obstacle, Remains, Task,
+    keep_one_side,
 };
 use roundhouse_model::{Batch, CellId, Grid, LayoutId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
-use roundhouse_protocol::{Holding, Inventory, LayoutPlacement, NotedLayout, Receipt, Refusal, Request, Ticket};
+use roundhouse_protocol::{
+    Holding, Inventory, LayoutPlacement, NotedLayout, Provenance, Receipt, Refusal, Request, Ticket,
+};
 use roundhouse_rounds::Need;
 
 use crate::bench::{Bench, delete, from, insert, report};
@@ -254,6 +257,54 @@ fn in_an_open_manual_batch_the_cells_are_asked_what_it_has_taken() {
     let need = Need { cell_bytes: 3 * MIB, ..Need::default() };
     bench.commit(Command::Weighed(MATCHING, bench.cluster_state.usage_probe(MATCHING).unwrap(), need));
     assert_eq!([3 * MIB, MIB / 8].map(|bytes| bench.status(insert(BETWEENNESS, bytes))), [507, 200]);
+}
+
+#[test]
+fn no_graph_waits_in_an_open_manual_batch_for_an_adopted_checkpoint_that_keeps_failing() {
+    let mut bench = Bench::upgraded(Cluster { manual_batches: true, ..Cluster::of_size(1) });
+    bench.save(delete(BETWEENNESS)).unwrap();
+    bench.adopt(LOST_BATCH, None, 1);
+    assert_eq!(bench.status(insert(BETWEENNESS, 100)), 429);
+    bench.commit(Command::Halt(MATCHING));
+    assert_eq!(bench.status(insert(BETWEENNESS, 100)), 200);
+}
+
+#[test]
+fn no_graph_waits_in_an_open_manual_batch_for_an_adopted_checkpoint_that_finds_no_room() {
+    let cluster = Cluster { manual_batches: true, quota_bytes_max: Some(4 * MIB), ..Cluster::of_size(3) };
+    let mut bench = Bench::upgraded(cluster);
+    bench.save(insert(BETWEENNESS, 3 * MIB)).unwrap();
+    bench.run(false, [0, 3 * MIB]);
+    bench.save(delete(BETWEENNESS)).unwrap();
+    let mut draft = bench.adopting(MATCHING, LOST_BATCH, None);
+    draft.fit(1, &measured(Some(3 * MIB)));
+    bench.commit(draft.finish(1));
+    let parts = &bench.cluster_state.placement().measures;
+    eprintln!("{:?} {:?}", parts[&MATCHING].replica_nodes, parts[&BETWEENNESS].replica_nodes);
+    assert!(parts[&MATCHING].replica_nodes.iter().any(Vec::is_empty));
+    assert_eq!(bench.status(insert(BETWEENNESS, 100)), 200);
+}
+
+/// Whether a recovery may take a file that names no position, of a batch after the log's end, which `is_upgraded` or not.
+fn takes_a_file_without_a_position(is_upgraded: bool) -> bool {
+    let bench = if is_upgraded { Bench::upgraded } else { Bench::new }(Cluster::of_size(1));
+    let file = Holding { measure: MATCHING, cell: CellId(0), batch: LOST_BATCH };
+    let provenances = vec![(file, Provenance::default())];
+    let mut inventory = Inventory { checkpoints: vec![file], provenances, ..Inventory::default() };
+    keep_one_side(Some(&bench.cluster_state), &mut [&mut inventory]);
+    !inventory.checkpoints.is_empty()
+}
+
+#[test]
+fn a_file_of_an_older_release_is_of_another_history_if_its_batch_is_after_the_upgrade() {
+    assert!(!takes_a_file_without_a_position(true));
+}
+
+/// Expected to fail: see docs/known-issues.md. This file has the same bytes whether or not the log leads to it.
+#[test]
+#[should_panic = "the other side's file is taken"]
+fn a_file_of_another_history_is_left_out_although_neither_has_positions() {
+    assert!(!takes_a_file_without_a_position(false), "the other side's file is taken");
 }
 
 /// A node of 4 MiB, of which betweenness has 3, on which the matching has adopted a checkpoint with that `need`.

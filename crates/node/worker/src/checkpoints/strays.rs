@@ -13,7 +13,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roundhouse_environment::quarantine::Reason;
 use roundhouse_environment::{Crew, File, is_damage};
-use roundhouse_model::{Lineage, Order, Position, Timeline};
+use roundhouse_model::{LayoutId, Lineage, Order, Position, Timeline};
 use roundhouse_protocol::{Birth, Holding, Placement, Served, ShowPosition, Shown};
 use roundhouse_store::{inventory, layouts, quarantine};
 use tokio::time::sleep;
@@ -31,8 +31,8 @@ pub(crate) struct Strays {
     births: Mutex<BTreeMap<Key, Option<Birth>>>,
     /// What the leader has said of positions. The files of a second log have been copied by then.
     shown: Mutex<BTreeMap<Position, Shown>>,
-    /// The timelines that the disk has a note of.
-    noted: Mutex<Arc<Lineage>>,
+    /// The timelines that the disk has a note of, and the last move by way of the disks that had begun by then.
+    noted: Mutex<(Arc<Lineage>, Option<LayoutId>)>,
 }
 
 /// Reads where the files come from that are new on the disk.
@@ -44,7 +44,7 @@ pub(super) async fn survey(shared: &Shared, history: u64) {
     let new = Vec::from_iter(keys.into_iter().filter(|key| !births.lock().contains_key(key)));
     if !new.is_empty() {
         let disk = shared.host.disk().clone();
-        let read = move |key: Key| match inventory::birth_on(&*disk, history, key.0) {
+        let read = move |key: Key| match inventory::origin_on(&*disk, history, key.0) {
             Err(error) if !is_damage(&error) => None,
             read => Some((key, read.unwrap_or_default())),
         };
@@ -94,8 +94,10 @@ pub(super) fn is_stray(placement: Option<&Placement>, file: &dyn File, which: Ho
 /// Notes on the disk which way the log has gone. A forced recovery so knows this node's side, however far its files are from the fork.
 pub(super) async fn note_served(shared: &Shared, placement: &Placement) {
     let (ancestry, disk, history) = (placement.descent.ancestry.clone(), shared.host.disk().clone(), placement.history);
+    let (timelines, noted_move) = shared.strays.noted.lock().clone();
+    let last_move = placement.migrations.iter().filter_map(|it| it.saved_as.and(Some(it.to))).max().max(noted_move);
     if placement.format() < Timeline::FORMAT
-        || ancestry.timelines == *shared.strays.noted.lock()
+        || (ancestry.timelines == timelines && last_move == noted_move)
         || shared.strays.births.lock().is_empty()
         || unsettled(shared, placement).iter().any(|&((_, is_held), ..)| !is_held)
     {
@@ -103,7 +105,7 @@ pub(super) async fn note_served(shared: &Shared, placement: &Placement) {
     }
     let (timelines, served) = (ancestry.timelines.clone(), Served { recovery: shared.recovery, ancestry });
     if shared.host.blocking_on(Crew::Syncs, move || layouts::write_served(&*disk, history, served)).await.is_ok() {
-        *shared.strays.noted.lock() = timelines;
+        *shared.strays.noted.lock() = (timelines, last_move);
     }
 }
 

@@ -262,6 +262,26 @@ fn with_most_of_its_disks_put_back_from_old_copies_the_log_waits_for_a_forced_re
     }
 }
 
+#[test]
+fn with_all_voters_but_one_that_was_down_put_back_from_old_copies_the_log_waits_for_a_forced_recovery() {
+    side_by_side([(5, true), (5, false), (9, true)], |(node_count, is_all_stopped)| {
+        let mut sim = Simulation::start(&Cluster::of_size(node_count), 1);
+        publish(&mut sim, 0..2);
+        sim.machines.world.cut_power(NodeId(2));
+        let (old, voters) = (sim.machines.snapshot(), sim.machines.voters());
+        let last = publish(&mut sim, 2..6);
+        is_all_stopped.then(|| stop_all(&mut sim));
+        voters.into_iter().for_each(|node| sim.machines.put_back(node, &old));
+        sim.machines.start_all();
+        assert_waits(&mut sim);
+
+        sim.machines.force_recovery(&[]);
+        sim.change_producer();
+        assert!(publish(&mut sim, 6..7) > last);
+        sim.await_health();
+    });
+}
+
 /// The log has written nothing while it waited, so that the old copies do not outrank it.
 #[test]
 fn one_newer_disk_brings_everything_back_to_a_log_that_waits_on_old_copies() {

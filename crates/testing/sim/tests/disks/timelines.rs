@@ -257,3 +257,32 @@ fn a_graph_whose_own_checkpoint_is_lost_never_goes_on_from_the_other_sides_of_th
     let pairs = sim.ask(NodeId(0), Ask::Read(What::Pairs, When::Newest));
     assert!(!matches!(pairs, Answer::Result(..)), "it shows the other side's: {pairs:?}");
 }
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "sides are mixed"]
+fn a_worker_that_runs_on_while_all_others_go_back_mixes_nothing_into_their_results() {
+    for runner in (11..16).map(NodeId) {
+        let cluster = Cluster { manual_batches: true, spread_from_bytes: Some(1), ..Cluster::of_size(16) };
+        let (mut sim, mut ids) = (Simulation::start(&cluster, 1), Vec::new());
+        sim.hold_batch_open();
+        sim.await_health();
+        save_batches(&mut sim, 0, 2, &mut ids);
+        let common = sim.machines.snapshot();
+        save_batches(&mut sim, 1000, 1, &mut Vec::new());
+        common.disks.keys().filter(|&&node| node != runner).for_each(|&node| sim.machines.put_back(node, &common));
+        sim.machines.world.lose_frames_in_flight();
+        sim.machines.start_all();
+        sim.run_for(5 * SECOND);
+        sim.change_producer();
+        let write = sim.draft((2000..2050).map(|id| Update::insert(id, id)).collect());
+        let Answer::Saved(receipt) = sim.ask(NodeId(0), write) else { continue };
+        sim.ask(NodeId(0), Ask::CloseBatch);
+        sim.run_for(5 * SECOND);
+        let expected = Vec::from_iter(ids.into_iter().chain(2000..2050).map(|id| (id, id)));
+        for gateway in sim.machines.gateways() {
+            let pairs = sim.ask(gateway, Ask::Read(What::Pairs, When::AtLeast(receipt.batch)));
+            assert!(!matches!(&pairs, Answer::Result(_, Content::Pairs(it)) if *it != expected), "sides are mixed");
+        }
+    }
+}

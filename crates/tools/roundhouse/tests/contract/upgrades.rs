@@ -549,7 +549,7 @@ fn recover_from_released_log<T>(
 
 #[test]
 fn a_forced_recovery_from_a_released_log_adopts_checkpoints_from_after_the_upgrade() {
-    for (story, dropped) in [("0.1.0/single", &[][..]), ("0.3.0/single", &["2", "3"])] {
+    for (story, dropped) in [("0.1.0/single", &[][..]), ("0.1.0/grid", &[]), ("0.3.0/single", &["2", "3"])] {
         let (mut cluster, record) = stopped_cluster(story);
         let write = |cluster: &Cluster| record.graphs.keys().for_each(|name| send(cluster, name, "delete,0,999"));
         let before = recover_from_released_log(&mut cluster, dropped, write, |cluster| contents(cluster, &record));
