@@ -40,11 +40,7 @@ pub fn choose_standbys<'a>(
 
 /// Whether a vote takes little of the memory of `node`, and does not share the other voters' disk as it would on loopback.
 fn votes_cheaply(node: &NodeEntry) -> bool {
-    match std::env::var("SIX").as_deref() {
-        Ok("all") => true,
-        Ok("small") => !node.address.starts_with("127."),
-        _ => node.memory_bytes >= LARGE_NODE_BYTES && !node.address.starts_with("127."),
-    }
+    node.memory_bytes >= LARGE_NODE_BYTES && !node.address.starts_with("127.")
 }
 
 /// The nodes that voters are chosen from.

@@ -67,7 +67,7 @@ fn note(disk: &dyn Disk, generation: u16) -> io::Result<()> {
 /// The witnesses among `nodes`, each of which comes with whether it holds the log.
 fn witnesses(nodes: impl Iterator<Item = (NodeId, bool)>) -> Vec<NodeId> {
     let (log_nodes, others): (Vec<_>, Vec<_>) = nodes.partition(|&(_, holds_log)| holds_log);
-    log_nodes.into_iter().chain(others.into_iter().take(if std::env::var("ALL_WITNESS").is_ok() { usize::MAX } else { WITNESSES_MAX })).map(|(node, _)| node).collect()
+    log_nodes.into_iter().chain(others.into_iter().take(WITNESSES_MAX)).map(|(node, _)| node).collect()
 }
 
 /// The witnesses by the configuration.

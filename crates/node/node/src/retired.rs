@@ -20,9 +20,6 @@ type Placements = watch::Receiver<Option<Arc<Placement>>>;
 
 /// Shuns those that have left, and from then on those that leave. No other part of the node may have started.
 pub(crate) fn shun(host: &Host, plan: &Plan, placements: &Placements) {
-    if std::env::var("NO_FIX").is_ok() {
-        return;
-    }
     let founders = plan.log_nodes();
     // No log is founded without all founders, so a note on the disk of one could only be from another start of the cluster.
     let names = if founders.contains(&host.id()) { Vec::new() } else { host.disk().list().unwrap_or_default() };

@@ -86,7 +86,7 @@ pub fn birth_on(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Opt
 /// The same, or for an export where the log has stood that its node has last served. That is noted anew for each export.
 pub fn origin_on(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Option<Birth>> {
     let file = disk.open(&file_name(history, which))?;
-    if !export::is_export(&*file)? || std::env::var("NO_FIX").is_ok() {
+    if !export::is_export(&*file)? {
         return read_birth(&*file, which);
     }
     let served = layouts::read_served(disk, history)?;

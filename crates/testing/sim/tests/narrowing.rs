@@ -11,7 +11,7 @@ const WIDE_SIZE: u32 = 35;
 
 /// A standby has less room than the other workers, and the graph would leave it out.
 fn wide() -> Cluster {
-    std::env::var("WIDE").map_or(Cluster { log_standbys: Some(false), ..Cluster::of_size(WIDE_SIZE) }, |it| Cluster::of_size(it.parse().unwrap()))
+    Cluster { log_standbys: Some(false), ..Cluster::of_size(WIDE_SIZE) }
 }
 
 /// Saves an edge every second, and returns the cells of each grid that `compat` has moved to.

@@ -87,7 +87,6 @@ impl ClusterState {
         if self.has_format_16() {
             let latest = Latest::new(producer, receipt, self.now_ms);
             let count_max = (ALL_MAX / self.states.graphs.len()).clamp(1, PER_GRAPH_MAX);
-            let count_max = if std::env::var("ALL_WRITERS").is_ok() { 1 << 20 } else { count_max };
             let mut writers = std::mem::take(&mut self.graph_mut(request.measure).writers);
             writers.note(latest, request.job_share > 0, count_max, |it| self.is_adopted(request.measure, it));
             self.graph_mut(request.measure).writers = writers;

@@ -69,7 +69,7 @@ impl ClusterState {
 
     /// Whether anything waits for the cells of `measure`, if only its neighbours to hear what an adopted checkpoint takes.
     pub(crate) fn can_halt(&self, measure: LayoutId) -> bool {
-        self.is_awaited(measure) || (std::env::var("NO_FIX").is_err() && self.format() >= FormatVersion(18) && self.layout_state(measure).needs.is_guess)
+        self.is_awaited(measure) || (self.format() >= FormatVersion(18) && self.layout_state(measure).needs.is_guess)
     }
 
     /// Whether `measure` is in the catalogue, and has [halted](crate::Command::Halt).

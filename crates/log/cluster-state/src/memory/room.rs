@@ -214,7 +214,7 @@ impl ClusterState {
         let is_beside =
             |id| self.placement_state.members.values().any(|member| runs(member, id) && runs(member, measure));
         // Its cells cannot say anything until all have nodes. Those that have one were measured before they got it.
-        let can_say = |&id: &LayoutId| std::env::var("NO_FIX").is_ok() || self.format() < FormatVersion(18) || !self.lacks_nodes(id);
+        let can_say = |&id: &LayoutId| self.format() < FormatVersion(18) || !self.lacks_nodes(id);
         self.layout_state(measure).needs.is_guess
             || (self.totals().has_unweighed && self.unweighed().filter(can_say).any(is_beside))
     }

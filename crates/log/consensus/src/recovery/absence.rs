@@ -48,9 +48,6 @@ impl Absence {
     /// Whether some members are missing from `reports`, and `asker` can do without them.
     pub fn allows(&self, asker: NodeId, reports: &BTreeMap<NodeId, Report>) -> bool {
         let missing = Self::missing(reports);
-        if std::env::var("EMPTY_WAITS").is_ok() && reports.get(&asker).is_some_and(Report::is_empty) {
-            return false;
-        }
         let is_covered = |log: &Report| {
             let is_running = log.has_beginning && log.members.contains(&asker) && !log.voters.is_empty();
             is_running && log.voters.iter().all(|voters| self.meets_every_majority(voters, reports))

@@ -89,7 +89,6 @@ impl RunningCell<'_> {
         };
         let begun = self.compute_on(Crew::Step, "checkpoint", save).await;
         let (shared, state, position) = (self.shared.clone(), self.state.clone(), self.closed_at);
-        assert!(position.is_some() || self.format < FormatVersion(17), "NO POSITION");
         let format = self.format.max(FormatVersion::OLDEST);
         match begun {
             Ok(None) => {}

@@ -30,7 +30,7 @@ pub fn cutting(node_count: u32) -> Cluster {
 
 /// `cluster` with the log on its log nodes alone, so that the other nodes are only witnesses.
 pub fn without_standbys(cluster: Cluster) -> Cluster {
-    Cluster { log_standbys: Some(std::env::var("DEFAULTS").is_ok()), ..cluster }
+    Cluster { log_standbys: Some(false), ..cluster }
 }
 
 pub fn stop_all(sim: &mut Simulation) {
