@@ -62,6 +62,14 @@ impl ClusterState {
         }
     }
 
+    /// Applies the second half of a [`Command::RecoverAndUpgrade`].
+    pub(crate) fn upgrade_after_recovery(&mut self) {
+        match self.format() {
+            FormatVersion::FIRST => self.apply_upgrade(FormatVersion(17)),
+            _ => self.rebuild(FormatVersion(17)),
+        }
+    }
+
     /// Applies a [`Command::Rebuild`].
     ///
     /// Edges, claims and deadlines never depend on the pairs. So the cells load their stable checkpoints, and run the jobs since

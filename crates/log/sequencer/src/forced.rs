@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
 use roundhouse_cluster_state::{ClusterState, Command, Draft, Membership, Remains, keep_one_side};
-use roundhouse_model::{Grid, NodeId};
+use roundhouse_model::{FormatVersion, Grid, NodeId};
 use roundhouse_plan::REPLICAS;
 use roundhouse_protocol::{Holding, Inventory, ListCheckpoints};
 
@@ -78,7 +78,13 @@ impl LogNode {
         match obstacle {
             Some(_) => Vec::new(),
             None if !purges.is_empty() => purges,
-            None => self.recovery(&answers, cut, index).await.into_iter().collect(),
+            None => match self.recovery(&answers, cut, index).await {
+                Some(Command::Recover(recovery)) if self.read(ClusterState::format) < FormatVersion::OLDEST => {
+                    // The entry after it is the first whose format has a place for the time.
+                    vec![Command::RecoverAndUpgrade(recovery), Command::Tick]
+                }
+                recovery => recovery.into_iter().collect(),
+            },
         }
     }
 

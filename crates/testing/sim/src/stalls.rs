@@ -59,7 +59,7 @@ pub fn run_with_gap_limit(seed: u64) -> Result<Report, Broken> {
     run_with_gap_limit_and(seed, true)
 }
 
-/// The same, with or without standbys. No two of three or four voters fail together, so on four or five nodes more pairs may without them.
+/// The same, with or without standbys. No two voters fail together, so without them more pairs of nodes may.
 pub fn run_with_gap_limit_and(seed: u64, has_standbys: bool) -> Result<Report, Broken> {
     let rng = &mut Rng::with_seed(mix(seed));
     let cluster = Cluster {
@@ -93,8 +93,7 @@ impl Episode {
         let fault = if rng.bool() { pick(rng, &CRASHES) } else { pick(rng, &[Terminate, SlowDisk, Throttle]) };
         let at = sim.machines.world.now() + Duration::from_millis(rng.u64(500..5000));
         let mut blows = vec![(at, fault, first)];
-        let would_stop_the_log = |node| voters.len() < 5 && voters.contains(&node) && voters.contains(&first);
-        nodes.retain(|&node| node != first && !would_stop_the_log(node));
+        nodes.retain(|node| *node != first && !(voters.contains(node) && voters.contains(&first)));
         if let Some(second) = rng.choice(nodes).filter(|_| CRASHES.contains(&fault)) {
             let apart_ms_max = pick(rng, &[0, 500, 2000]);
             blows.push((at + Duration::from_millis(rng.u64(..=apart_ms_max)), pick(rng, &CRASHES), second));

@@ -6,12 +6,11 @@ use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::Cluster;
 use roundhouse_sim::Simulation;
 
-/// The fewest that have a grid of 16 cells.
-const WIDE_SIZE: u32 = 35;
+/// The fewest that have a grid of 16 cells. The graph leaves out the standby, which has less room than the other workers.
+const WIDE_SIZE: u32 = 36;
 
-/// A standby has less room than the other workers, and the graph would leave it out.
 fn wide() -> Cluster {
-    Cluster { log_standbys: Some(false), ..Cluster::of_size(WIDE_SIZE) }
+    Cluster::of_size(WIDE_SIZE)
 }
 
 /// Saves an edge every second, and returns the cells of each grid that `compat` has moved to.

@@ -71,6 +71,15 @@ fn on_six_large_machines_any_two_voters_may_fail_together_and_all_restart_withou
     });
 }
 
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "nothing is saved"]
+fn on_six_small_machines_a_log_node_and_the_standby_may_fail_together() {
+    let mut sim = started(&Cluster::of_size(6));
+    [0, 3].into_iter().for_each(|node| sim.machines.world.cut_power(NodeId(node)));
+    assert!(gap_after_restart(&mut sim, &[]) < GAP_MAX);
+}
+
 #[test]
 fn without_a_zone_any_voter_restarts_within_five_seconds_and_all_do_after_a_minute() {
     let mut sim = started(&Cluster::of_size(9).in_zones(3));

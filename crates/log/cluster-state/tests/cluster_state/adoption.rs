@@ -271,18 +271,19 @@ fn no_graph_waits_in_an_open_manual_batch_for_an_adopted_checkpoint_that_keeps_f
 
 #[test]
 fn no_graph_waits_in_an_open_manual_batch_for_an_adopted_checkpoint_that_finds_no_room() {
-    let cluster = Cluster { manual_batches: true, quota_bytes_max: Some(4 * MIB), ..Cluster::of_size(3) };
-    let mut bench = Bench::upgraded(cluster);
-    bench.save(insert(BETWEENNESS, 3 * MIB)).unwrap();
-    bench.run(false, [0, 3 * MIB]);
-    bench.save(delete(BETWEENNESS)).unwrap();
-    let mut draft = bench.adopting(MATCHING, LOST_BATCH, None);
-    draft.fit(1, &measured(Some(3 * MIB)));
-    bench.commit(draft.finish(1));
-    let parts = &bench.cluster_state.placement().measures;
-    eprintln!("{:?} {:?}", parts[&MATCHING].replica_nodes, parts[&BETWEENNESS].replica_nodes);
-    assert!(parts[&MATCHING].replica_nodes.iter().any(Vec::is_empty));
-    assert_eq!(bench.status(insert(BETWEENNESS, 100)), 200);
+    let status = |start: fn(Cluster) -> Bench| {
+        let mut cluster = Cluster { manual_batches: true, ..Cluster::of_size(3) };
+        cluster.nodes[0].memory_bytes = Some(256 * MIB);
+        let mut bench = start(cluster);
+        bench.save(delete(BETWEENNESS)).unwrap();
+        let mut draft = bench.adopting(MATCHING, LOST_BATCH, None);
+        draft.fit(1, &measured(Some(60 * MIB)));
+        bench.commit(draft.finish(1));
+        let nodes = bench.cluster_state.placement().measures[&MATCHING].replica_nodes.concat();
+        assert_eq!(nodes, [NodeId(0)], "just one of its three cells fits");
+        bench.status(insert(BETWEENNESS, 100))
+    };
+    assert_eq!([status(Bench::new), status(Bench::upgraded)], [429, 200], "older formats replay as they ran");
 }
 
 /// Whether a recovery may take a file that names no position, of a batch after the log's end, which `is_upgraded` or not.

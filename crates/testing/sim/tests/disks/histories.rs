@@ -328,7 +328,7 @@ fn a_log_on_old_disks_waits_for_a_forced_recovery_if_all_that_know_better_start_
     assert_not_behind(&mut sim, last);
 }
 
-/// Expected to fail: see docs/known-issues.md.
+/// Expected to fail: see docs/known-issues.md. Two voters are old copies, one had been down, and the fourth is away.
 #[test]
 #[should_panic = "the cluster has gone back"]
 fn a_log_on_old_disks_shows_nothing_while_all_that_know_better_are_down() {
@@ -376,7 +376,7 @@ fn a_node_that_knows_better_stops_a_cluster_that_has_long_run_on_old_disks() {
 
 /// The log nodes run on old copies. The others are down, and one has a whole checkpoint of what has been lost.
 fn on_old_copies_without_the_workers(earlier_count: u64) -> Simulation {
-    let (mut sim, log_nodes) = (Simulation::start(&without_standbys(cutting(5)), 1), [0, 1, 2].map(NodeId));
+    let (mut sim, log_nodes) = (Simulation::start(&cutting(5), 1), [0, 1, 2].map(NodeId));
     publish(&mut sim, 0..2);
     let old_disks = log_nodes.map(|node| (node, sim.machines.world.disk(node).copy()));
     publish(&mut sim, 2..2 + earlier_count);

@@ -260,7 +260,7 @@ fn a_graph_whose_own_checkpoint_is_lost_never_goes_on_from_the_other_sides_of_th
 
 /// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic = "sides are mixed"]
+#[should_panic = "disagree at"]
 fn a_worker_that_runs_on_while_all_others_go_back_mixes_nothing_into_their_results() {
     for runner in (11..16).map(NodeId) {
         let cluster = Cluster { manual_batches: true, spread_from_bytes: Some(1), ..Cluster::of_size(16) };

@@ -549,13 +549,31 @@ fn recover_from_released_log<T>(
 
 #[test]
 fn a_forced_recovery_from_a_released_log_adopts_checkpoints_from_after_the_upgrade() {
-    for (story, dropped) in [("0.1.0/single", &[][..]), ("0.1.0/grid", &[]), ("0.3.0/single", &["2", "3"])] {
+    for (story, dropped) in [("0.1.0/single", &[][..]), ("0.3.0/single", &["2", "3"])] {
         let (mut cluster, record) = stopped_cluster(story);
         let write = |cluster: &Cluster| record.graphs.keys().for_each(|name| send(cluster, name, "delete,0,999"));
         let before = recover_from_released_log(&mut cluster, dropped, write, |cluster| contents(cluster, &record));
         assert_eq!(contents(&cluster, &record), before);
         cluster.await_health();
     }
+}
+
+#[test]
+fn a_forced_recovery_from_a_released_log_adopts_a_graph_that_has_since_moved_to_the_exact_method() {
+    let (mut cluster, record) = stopped_cluster("0.1.0/grid");
+    let write = |cluster: &Cluster| record.graphs.keys().for_each(|name| send(cluster, name, "delete,0,999"));
+    let look = |cluster: &Cluster| {
+        let folders = || (0..9).flat_map(|id| cluster.dir.path().join(format!("node-{id}/files")).read_dir().unwrap());
+        let has_moved = || folders().all(|file| !file.unwrap().file_name().to_string_lossy().starts_with("4-"));
+        eventually("the move of `offers`", || {
+            write(cluster);
+            has_moved().then_some(())
+        });
+        contents(cluster, &record)
+    };
+    let before = recover_from_released_log(&mut cluster, &[], write, look);
+    assert_eq!(contents(&cluster, &record), before);
+    cluster.await_health();
 }
 
 fn send(cluster: &Cluster, graph: &str, lines: &str) {
