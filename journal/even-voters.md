@@ -60,7 +60,7 @@ The checks are bounded: one campaign, one or two restarts, and among six voters 
 The lending of votes was not deleted, but made one case of a single comparison: the leader works out who should vote, and changes to that in one joint step. Without it, four voters with one dead
 would have no slack left until an operator came, and four machines in three zones cannot have a fourth voter at all.
 
-While a zone is down its votes go after 10 and 45 s. The four that remain still fear two lost disks, as the configuration says so.
+While a zone is down its votes go after 10 and 45 s. The four that remain still fear two lost disks, as the configuration says so. Four with all log nodes among them [fear one](bugs/four-voters-fear-two-disks.md).
 
 Emptied log nodes know of no standby, and at first elected a leader among themselves, whose empty log then outranked the standby's. A log without a beginning now waits 5 s for the standbys.
 
@@ -82,7 +82,8 @@ On five real nodes under the checker's load, the longest gap between results was
 - **Old copies of most disks.** If three of four are put back while the fourth is away, the log starts, as it did when all three were. So it does if two are put back and the third had been down, where three voters waited for the absent one.
   The fourth is [outvoted when it returns](bugs/running-voter-meets-the-other-side.md), and stops the cluster.
 
-The test `a_voter_that_was_down_while_the_rest_ran_on_old_copies_…` shows what remains of this among [the known issues](../docs/known-issues.md).
+That cannot be mended while four voters restart without one. In one run, A, B and S save an entry while C is down, and A and B are then put back. In the other nothing is saved, and no disk is touched.
+A, B and C hold the same bytes in both, and must start without S in the second. `a_log_on_old_disks_shows_nothing_while_all_that_know_better_are_down` is that case, and is expected to fail.
 
 The test `while_a_log_node_and_the_standby_are_lost_…` shows what remains of this among [the known issues](../docs/known-issues.md).
 
@@ -104,6 +105,12 @@ In that second history they are to start, so they start in the first too, and th
 
 Six voters need no new rule, as three zones have had them all along. They cost two more standbys 6 MiB each, which is an eighth of a small worker's room, so small nodes keep four.
 So does a cluster on loopback, whose one disk would take two more syncs for every commit, and whose nodes fail together anyway. That cost was not measured.
+
+**Six voters on small nodes too** were tried (3b61c100). Of the first 162 tests of the simulation, 11 then failed, and the run was ended there. Some only count voters, but three show a real loss:
+`the_log_starts_again_although_no_other_node_does`, `a_leader_stays_if_the_workers_are_lost_to_all` and `all_plain_workers_die_just_after_a_restart_…`. Three log nodes are no majority of six, so the loss of the workers stops the log.
+
+No rule avoids that and keeps the promise about a minority of disks. If the three log nodes can save an entry by themselves, two of them may be old copies while the third is away, so no restart can do without a log node.
+Large nodes make that trade already. For small ones it was left, as it would take changes to fault tests that pass today. `on_six_small_machines_a_log_node_and_the_standby_may_fail_together` is expected to fail.
 
 On twelve real nodes without zones, the leader and a standby were cut off together, and the longest gap was 0.66 s (one run).
 

@@ -81,7 +81,7 @@ So it would close [one known issue](bugs/repeat-after-a-recovery.md), and delete
 
 - Messages between cells carry no position. A worker that was only cut off can reach the other side's cells in the moment before its report stops the cluster.
   If it is no witness, it reports only once that side's placement has a higher version than its own.
-- A saved export has no position. An import is checked against the log's digest, so one of the other side is refused, but a worker may remove it.
+- A saved export has no position, so its worker [goes by its own note](bugs/export-of-another-history-is-removed.md). An import is checked against the log's digest, so one of the other side is refused.
 - A salvage that is given the logs of both sides takes the one with the higher term, and warns.
 - The witnesses' sightings are still compared by their ids alone. A fork that those miss is found by their bookmarks once the log runs.
 - A damaged log of a node that was once alone is mended only if its end has a timeline. Otherwise it is set aside once the others can do without it.

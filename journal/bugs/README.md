@@ -443,7 +443,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [a-move-after-a-forced-recovery-never-ends](a-move-after-a-forced-recovery-never-ends.md) | A move that began just after a forced recovery could never end |
 | [absent-node-never-finds-new-leader](absent-node-never-finds-new-leader.md) | A worker that was paused during a `replace` stayed silent for good |
 | [adopted-checkpoint-passes-the-cap](adopted-checkpoint-passes-the-cap.md) | An adopted checkpoint could take its nodes over their memory cap |
-| [adopted-checkpoint-takes-unknown-room](adopted-checkpoint-takes-unknown-room.md) | Right after a forced recovery, a full cluster took inserts for which it had no room. **Fixed in part** |
+| [adopted-checkpoint-takes-unknown-room](adopted-checkpoint-takes-unknown-room.md) | Right after a forced recovery, a full cluster took inserts for which it had no room |
 | [adopted-graph-is-taken-for-empty](adopted-graph-is-taken-for-empty.md) | After a forced recovery, a drain moved a full graph to cells that could not hold it |
 | [adoption-leaves-sources-behind](adoption-leaves-sources-behind.md) | After a forced recovery, a connector applied records that its graph already had |
 | [adoption-panics-in-the-ledger](adoption-panics-in-the-ledger.md) | A forced recovery could make every log node panic at every start |
@@ -586,7 +586,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [overwritten-checkpoint-found-late](overwritten-checkpoint-found-late.md) | An overwritten checkpoint is found after 111 s |
 | [own-files-fill-the-disks](own-files-fill-the-disks.md) | A cluster fills its own disks for good |
 | [plain-read-older-than-a-stale-one](plain-read-older-than-a-stale-one.md) | A plain read was older than a stale read before it |
-| [recovery-across-the-first-upgrade](recovery-across-the-first-upgrade.md) | A forced recovery on log disks from before the upgrade from 0.1.0 strands a graph. **Open** |
+| [recovery-across-the-first-upgrade](recovery-across-the-first-upgrade.md) | A forced recovery on log disks from before the upgrade from 0.1.0 stranded a graph |
 | [recovery-ignores-the-chosen-standby](recovery-ignores-the-chosen-standby.md) | A forced recovery never asked the standby that the leader had chosen |
 | [reordered-hosts](reordered-hosts.md) | Another order of `hosts` started an empty cluster beside the real folders |
 | [status-lists-a-successor-as-lost](status-lists-a-successor-as-lost.md) | The status listed a sound node beside the lost one whose checkpoints it was taking over |
@@ -603,9 +603,11 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [checkpoint-remembers-the-deletes](checkpoint-remembers-the-deletes.md) | A checkpoint just after a mass deletion never fitted |
 | [heartbeat-outlives-its-log](heartbeat-outlives-its-log.md) | A heartbeat of a log that had been put aside deposed the real leader |
 | [reset-ousts-a-live-leader](reset-ousts-a-live-leader.md) | A reset of its connections ousted a live leader |
-| [all-founders-return](all-founders-return.md) | Founders that all boot again empty can displace the log. **Open** |
+| [all-founders-return](all-founders-return.md) | Founders that all booted again empty displaced the log |
 | [inserts-wait-for-a-long-checkpoint](inserts-wait-for-a-long-checkpoint.md) | On half-full disks, a stream waited 14 s. **Open** |
 | [slices-ignore-the-format](slices-ignore-the-format.md) | A checkpoint's slices were written in the wrong format during an upgrade |
+| [export-of-another-history-is-removed](export-of-another-history-is-removed.md) | A worker removed a saved export of another history |
+| [four-voters-fear-two-disks](four-voters-fear-two-disks.md) | Four voters that had been six could not restart without one |
 
 | moves, growth and room | |
 |---|---|

@@ -18,7 +18,8 @@ refuse a folder that does not list their cluster. Putting `copy` into the finger
 | set a folder without a list aside if most others have one | the last node of every rolling upgrade from 0.2.0 is just that, and would lose its log and checkpoints |
 | do so only once the others have left format 15 | the copy's log wins while there is no leader, and the logs' reports have no format. It also passes once it has been started, as that writes its list |
 
-[Timelines](../facts-and-timelines.md) will tell such a log by its entries.
+By reading, [timelines](../timelines.md) now have such a log outvoted once the original has run under 0.4.0 or later. What is left is a mix of folders that all last ran under 0.2.0. None of those has a list, so neither rule above would apply.
+Their logs could be compared by the checksums of their entries, as far as they overlap. That has not been tried.
 
 **Test.** `the_folder_of_a_copy_that_has_run_is_refused_by_the_original_and_by_its_salvage` in `crates/tools/roundhouse/tests/operate/members.rs`.
 

@@ -24,6 +24,7 @@ The mark follows from the placement and not from the node's configuration, so th
 **Left.** If no node that answers has seen the restore, the numbers are still lower than the lost ones. No fix exists: the disks are then those of a cluster that
 was never restored, whose recovery is promised to add 10¹², and a restore may skip any number of generations.
 The clients know, though. So `force-recovery --above BATCH` makes the recovery count from that batch's generation, and the manual asks for it after any restore.
+To demand that flag would only make operators type a number that they may not know, and break the documented command. Generations from the clock would break the promise of 10¹², and 16 bits of them do not hold a date.
 
 **Cost.** One small file, synced on each worker at a restore or a recovery, and a byte in a checkpoint.
 

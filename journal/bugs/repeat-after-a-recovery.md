@@ -32,6 +32,9 @@ even one that was never applied. Only a client knows which of its requests is a 
 To tell those from new requests takes a record of each. The whole table takes up to 2.7 MB. Every checkpoint of every graph would hold it, and so would the cluster state for each pending one,
 where the log's share of memory is used up already.
 
+That was then tried (3b61c100), with no limit on a graph's records. The failing test passed. But a cluster state at every cap grew from 5.6 MB to 8.3 MB in memory, against a share of 6 MiB for the whole log, and from 4.9 MB to 6.8 MB saved.
+A forced recovery must also put all adopted records into one entry of at most 3 MiB. Records beside the checkpoint, which the cluster state never holds, would need a lookup on the workers' disks for each write after a recovery.
+
 **Cost.** The first cell of a graph with producers asks a log node once for each checkpoint, as it did for sources. Up to 6 kB in a checkpoint, and 16 kB a graph in the cluster state.
 
 **Test.** `test_a_write_that_only_a_checkpoint_has_kept_is_not_applied_twice` in `python/tests/test_whole_restores.py`, and `a_request_that_only_the_adopted_checkpoint_has_is_not_applied_again`

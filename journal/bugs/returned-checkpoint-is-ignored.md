@@ -11,7 +11,7 @@ The status advised a drop, although `salvage` gave all 60,000 edges.
 
 **Fix.** A stranded graph has saved and published nothing since, so a second recovery may take it. The status and the manual name that and a salvage before the drop.
 
-**What is left.** It takes that second recovery, as a graph can change its checkpoint only before any cell runs. The files of
+**What is left.** It takes that second recovery, as a graph can change its checkpoint only before any cell runs. To adopt one later has not been tried. The files of
 layouts that the log never knew [go to the quarantine](lost-workers-delete-the-only-copy.md).
 
 **Test.** `a_second_recovery_takes_a_stranded_graph_on_…` in `sim`.
