@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roundhouse_model::{Order, Position, Timeline};
+use roundhouse_model::{Batch, Order, Position, Timeline};
 use roundhouse_protocol::{Birth, Holding, Inventory};
 
 use crate::ClusterState;
@@ -15,9 +15,7 @@ pub fn keep_one_side(log: Option<&ClusterState>, inventories: &mut [&mut Invento
     let (mut other_sides, mut outdated) = (Vec::new(), BTreeSet::new());
     // This history has had positions by then, so a checkpoint without one is of a side that was never upgraded.
     for (file, provenance) in inventories.iter().flat_map(|inventory| &inventory.provenances) {
-        if provenance.position.is_none()
-            && log.is_some_and(|it| it.placement().format_at(file.batch) >= Timeline::FORMAT)
-        {
+        if provenance.position.is_none() && log.is_some_and(|log| log.had_positions_before(file.batch)) {
             outdated.insert((file.measure, file.batch));
         }
     }
@@ -52,6 +50,11 @@ pub fn keep_one_side(log: Option<&ClusterState>, inventories: &mut [&mut Invento
 }
 
 impl ClusterState {
+    /// Whether this history had positions before `batch` opened. A dropped graph may have a checkpoint of the batch that an upgrade finds open.
+    fn had_positions_before(&self, batch: Batch) -> bool {
+        self.placement().formats.iter().any(|&(first, format)| first < batch && format >= Timeline::FORMAT)
+    }
+
     /// Whether this history has made the `file` that comes from `position`, or has gone on from it.
     fn has_made(&self, file: Holding, position: Position) -> bool {
         !self.placement().order_in(&self.ancestry(), file, position).is_lacking()

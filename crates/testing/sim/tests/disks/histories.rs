@@ -493,6 +493,28 @@ fn a_node_that_knows_only_of_a_lost_drop_stops_the_cluster() {
     assert_waits(&mut sim);
 }
 
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "it goes on as if nothing were lost"]
+fn a_node_that_knows_only_of_a_lost_close_stops_the_cluster() {
+    let mut sim = Simulation::start(&without_standbys(Cluster { manual_batches: true, ..Cluster::of_size(4) }), 1);
+    sim.hold_batch_open();
+    sim.save(vec![Update::insert(1, 1)]);
+    let old = sim.machines.snapshot();
+    assert!(matches!(sim.ask(NodeId(0), Ask::CloseBatch), Answer::Closed(_)));
+    sim.run_for(5 * SECOND);
+    stop_all(&mut sim);
+    for node in [0, 1, 2].map(NodeId) {
+        sim.machines.put_back(node, &old);
+        sim.machines.start(node);
+    }
+    sim.run_for(30 * SECOND);
+    sim.machines.start_all();
+    sim.run_for(10 * SECOND);
+    let (_, status) = crate::members::get(&mut sim, 0, "/v1/status");
+    assert!(status.contains("old copies"), "it goes on as if nothing were lost");
+}
+
 #[test]
 fn a_log_in_copied_folders_waits_minutes_for_the_nodes_that_may_know_better() {
     side_by_side([true, false], |is_old| {

@@ -10,13 +10,15 @@ use crate::graphs::SECOND;
 
 const KEPT: NodeId = NodeId(0);
 
+type Edge = ((u64, u64), u32);
+
 /// Loses the log once the move `has_come` far enough. The one that survives names a checkpoint that has been replaced.
 fn recover_when(has_come: impl Fn(&mut Story, Migration) -> bool) {
     recover(false, has_come);
 }
 
 /// A story with the edges that leave no room for two layouts, none of which is written yet.
-fn begin(node_count: u32) -> (Story, Vec<((u64, u64), u32)>) {
+fn begin(node_count: u32) -> (Story, Vec<Edge>) {
     let cluster = Cluster {
         seed: Some(1),
         manual_batches: true,
@@ -29,7 +31,7 @@ fn begin(node_count: u32) -> (Story, Vec<((u64, u64), u32)>) {
     (Story::new(&cluster, 1, "matching"), Vec::from_iter((0..300_000).map(|id| ((mix(id), mix(!id)), 1))))
 }
 
-fn load(story: &mut Story, edges: &[((u64, u64), u32)]) {
+fn load(story: &mut Story, edges: &[Edge]) {
     for batch in edges.chunks(100_000) {
         batch.chunks(4000).for_each(|request| assert!(story.write(request)));
         story.publish();
