@@ -604,8 +604,9 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [heartbeat-outlives-its-log](heartbeat-outlives-its-log.md) | A heartbeat of a log that had been put aside deposed the real leader |
 | [reset-ousts-a-live-leader](reset-ousts-a-live-leader.md) | A reset of its connections ousted a live leader |
 | [all-founders-return](all-founders-return.md) | Founders that all booted again empty displaced the log |
-| [inserts-wait-for-a-long-checkpoint](inserts-wait-for-a-long-checkpoint.md) | On half-full disks, a stream waited 14 s. **Open** |
+| [inserts-wait-for-a-long-checkpoint](inserts-wait-for-a-long-checkpoint.md) | On half-full disks, a stream waited 14 s |
 | [slices-ignore-the-format](slices-ignore-the-format.md) | A checkpoint's slices were written in the wrong format during an upgrade |
+| [hung-leader-waits-for-its-proposals](hung-leader-waits-for-its-proposals.md) | A leader whose disk hung kept the lead for 15 s |
 | [export-of-another-history-is-removed](export-of-another-history-is-removed.md) | A worker removed a saved export of another history |
 | [four-voters-fear-two-disks](four-voters-fear-two-disks.md) | Four voters that had been six could not restart without one |
 
@@ -715,6 +716,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [unopened-message-released-twice](unopened-message-released-twice.md) | A message that no cell opened gave its room back twice |
 | [what-if-passes-the-cap](what-if-passes-the-cap.md) | A long what-if, or a malformed list of claims, took a small node over its cap. **Fixed in part** |
 | [code-outruns-the-last-margin](code-outruns-the-last-margin.md) | A node of 24 MiB passed its cap with a heap of 8. **Open** |
+| [status-hides-too-little-memory](status-hides-too-little-memory.md) | The status did not say that nodes had too little memory |
 
 | requests and claims | |
 |---|---|
