@@ -21,6 +21,8 @@ The note is void after a forced recovery, which may go on from an older log. The
 
 **Left.** The empty founders themselves know nothing, so their own gateways take writes if no witness is in reach. That is the case of [all disks being old](old-majority-goes-back.md).
 
-**Cost.** One empty file for each founder that has left, and one atomic load for each message. A worker with a folder from an earlier start of the same cluster, in which a founder was replaced, ignores that founder. Its messages say so, and an empty folder ends it.
+On real processes, a node of the old program acknowledged a write into the second log and put its own aside. With the fix it answered 503, and the real log came back whole.
+
+**Cost.** A start on an old configuration waits 10 s for the founders as witnesses, as it does if they are dead. One empty file for each founder that has left, and one atomic load for each message. A worker with a folder from an earlier start of the same cluster, in which a founder was replaced, ignores that founder. Its messages say so, and an empty folder ends it.
 
 **Test.** `nodes_with_a_stale_configuration_keep_their_log_if_all_founders_boot_again_empty` and `no_node_follows_the_second_log_of_two_replaced_founders_and_a_wiped_one` in `sim`.

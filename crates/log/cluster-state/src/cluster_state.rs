@@ -340,10 +340,9 @@ impl ClusterState {
             Command::Recover(recovery) => {
                 answer = if self.recover(recovery, last_index) { Answer::Noted } else { Answer::Declined }
             }
-            Command::RecoverAndUpgrade(recovery) => match self.recover(recovery, last_index) {
-                true => self.upgrade_after_recovery(),
-                false => answer = Answer::Declined,
-            },
+            Command::RecoverAndUpgrade(recovery) => {
+                answer = if self.recover_and_upgrade(recovery, last_index) { Answer::Noted } else { Answer::Declined }
+            }
             Command::Strand(measure) => self.layout_state_mut(*measure).is_stranded = true,
             Command::FitAdopted(generation, found) => self.fit_adopted(*generation, found, &[]),
             step @ (Command::Adopt(..) | Command::AdoptMoved(..) | Command::Revive(_) | Command::Vacate(..)) => {

@@ -144,23 +144,8 @@ pub enum Command {
     SaveDropped(LayoutId, FirstPlacement),
     /// As [`Command::Recover`] and the [first upgrade](crate::ClusterState::first_upgrade) in one, for a log of a format that this
     /// program cannot run. That format has no place for all that the graphs of adopted checkpoints may have, such as their method.
-    RecoverAndUpgrade(#[serde(with = "in_format_17")] Box<Recovery>),
-}
-
-/// For `#[serde(with)]`: the field has format 17, whatever that of its entry.
-mod in_format_17 {
-    use roundhouse_model::FormatVersion;
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-    const FORMAT: FormatVersion = FormatVersion(17);
-
-    pub fn serialize<T: Serialize, S: Serializer>(field: &T, out: S) -> Result<S::Ok, S::Error> {
-        FORMAT.applying_to(|| field.serialize(out))
-    }
-
-    pub fn deserialize<'de, T: Deserialize<'de>, D: Deserializer<'de>>(bytes: D) -> Result<T, D::Error> {
-        FORMAT.applying_to(|| T::deserialize(bytes))
-    }
+    /// So these are the bytes of a [`Recovery`] in format 17.
+    RecoverAndUpgrade(Vec<u8>),
 }
 
 /// What goes with the end of a batch.

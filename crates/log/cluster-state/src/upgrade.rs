@@ -62,12 +62,15 @@ impl ClusterState {
         }
     }
 
-    /// Applies the second half of a [`Command::RecoverAndUpgrade`].
-    pub(crate) fn upgrade_after_recovery(&mut self) {
+    /// Applies a [`Command::RecoverAndUpgrade`], and says whether it was still due.
+    pub(crate) fn recover_and_upgrade(&mut self, recovery: &[u8], last_index: u64) -> bool {
+        let is_due = FormatVersion::decode(recovery).is_ok_and(|recovery| self.recover(&recovery, last_index));
         match self.format() {
+            _ if !is_due => {}
             FormatVersion::FIRST => self.apply_upgrade(FormatVersion(17)),
             _ => self.rebuild(FormatVersion(17)),
         }
+        is_due
     }
 
     /// Applies a [`Command::Rebuild`].

@@ -81,7 +81,7 @@ impl LogNode {
             None => match self.recovery(&answers, cut, index).await {
                 Some(Command::Recover(recovery)) if self.read(ClusterState::format) < FormatVersion::OLDEST => {
                     // The entry after it is the first whose format has a place for the time.
-                    vec![Command::RecoverAndUpgrade(recovery), Command::Tick]
+                    vec![Command::RecoverAndUpgrade(FormatVersion(17).encode(&recovery)), Command::Tick]
                 }
                 recovery => recovery.into_iter().collect(),
             },
