@@ -57,7 +57,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 
 | connectors and the chart | |
 |---|---|
-| [aborted-result-stays](aborted-result-stays.md) | After a kill of to-kafka, consumers without read_committed had a carrier twice for good. **Fixed in part** |
+| [aborted-result-stays](aborted-result-stays.md) | After a kill of to-kafka, consumers without read_committed had a carrier twice for good |
 | [advanced-slot-unnoticed](advanced-slot-unnoticed.md) | On Postgres from before August 2025, from-postgres ran on past a slot that somebody had advanced |
 | [alteration-streamed-before-it-shows](alteration-streamed-before-it-shows.md) | From-postgres saved edges that the table never had, if one transaction altered it and wrote to it |
 | [altered-table-starves-the-feed](altered-table-starves-the-feed.md) | From-postgres applied nothing for as long as its table was altered more often than it could be audited. **Fixed in part** |
@@ -98,7 +98,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [expiries-in-a-full-cluster](expiries-in-a-full-cluster.md) | In a full cluster, an expiry from Kafka took later offers along, and made no room |
 | [feed-stuck-at-a-quota](feed-stuck-at-a-quota.md) | A feed stayed stuck at a quota, although its source fitted |
 | [feeds-stop-without-reason](feeds-stop-without-reason.md) | Feeds stopped without a reason, or too early |
-| [former-parent-stops-the-feed](former-parent-stops-the-feed.md) | From-postgres stopped, and said to drop the graph, when a former parent of its table was written. **Fixed in part** |
+| [former-parent-stops-the-feed](former-parent-stops-the-feed.md) | From-postgres stopped, and said to drop the graph, when a former parent of its table was written |
 | [full-cluster-blocks-deletes](full-cluster-blocks-deletes.md) | Once the cluster was full, a connector was stuck even after its table was emptied |
 | [generated-weight-ignored](generated-weight-ignored.md) | From-postgres gave every edge the weight 1 if the column `weight` was generated |
 | [harmless-kafka-errors](harmless-kafka-errors.md) | A missing right to a consumer group, or one dead broker, stopped both Kafka connectors |
@@ -196,6 +196,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [traded-ends-leave-a-weight](traded-ends-leave-a-weight.md) | From-postgres kept an old weight after the two ends had traded names for one update |
 | [upgraded-feed-forgets-its-rejects](upgraded-feed-forgets-its-rejects.md) | After an upgrade, from-postgres left the edges of mended rows out |
 | [backslashes-stop-the-feed](backslashes-stop-the-feed.md) | from-postgres did not start where backslashes are escapes |
+| [tombstone-with-text-ids-is-lost](tombstone-with-text-ids-is-lost.md) | From-kafka lost a tombstone without a word if its key had text around the ids |
 
 | backups, the commands and Python | |
 |---|---|
@@ -254,7 +255,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [marks-that-only-later-rows-show](marks-that-only-later-rows-show.md) | Flags of deletes, headers of numbers and matrices were saved as edges. **Fixed in part** |
 | [one-way-arcs-go-both-ways](one-way-arcs-go-both-ways.md) | `load` made one-way streets two-way |
 | [ops-seen-only-in-the-first-row](ops-seen-only-in-the-first-row.md) | A column of ops was noticed only by its name or its first row |
-| [proxys-refusal-taken-for-the-clusters](proxys-refusal-taken-for-the-clusters.md) | A proxy's own 404 made the clients call a saved write refused, and a graph dropped that was not. **Fixed in part** |
+| [proxys-refusal-taken-for-the-clusters](proxys-refusal-taken-for-the-clusters.md) | A proxy's own 404 made the clients call a saved write refused, and a graph dropped that was not |
 | [python-drops-weights](python-drops-weights.md) | Python saved weights of 1 in a graph that had just been made again with weights |
 | [python-fork](python-fork.md) | A forked Python process was told that its write was saved, and it was not |
 | [python-generators](python-generators.md) | Python's `insert` returned a receipt and saved nothing |
@@ -338,6 +339,9 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [upgrade-cuts-the-follower-off](upgrade-cuts-the-follower-off.md) | A rolling upgrade cut off a follower that still ran 0.4.0 |
 | [what-if-stays-with-a-paused-gateway](what-if-stays-with-a-paused-gateway.md) | A what-if waited out its patience on a paused gateway |
 | [numbered-street-is-overlooked](numbered-street-is-overlooked.md) | Python overlooked a closed way if numbers went into a graph with text ids |
+| [equal-shipments-become-one](equal-shipments-become-one.md) | Python's set_demand dropped a second shipment of the same amount |
+| [sparse-padding-becomes-edges](sparse-padding-becomes-edges.md) | Python saved the padding of a sparse array as edges of cost 0 |
+| [two-way-rows-are-not-atomic](two-way-rows-are-not-atomic.md) | In Python, 15,000 rows that go both ways were not one atomic write |
 
 | betweenness, and graphs that fail | |
 |---|---|
