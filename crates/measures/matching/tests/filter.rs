@@ -271,9 +271,7 @@ fn a_ring_that_is_longer_than_a_pass_keeps_the_switch_cost() {
     assert_eq!(switch_cost(&report), 5);
 }
 
-/// Expected to fail, as the passes of a wide grid of small cells cannot keep up with the auction: see journal/filter.md.
 #[test]
-#[should_panic = "readers have fallen behind"]
 fn readers_keep_up_with_an_auction_that_undoes_more_pairs_than_a_pass_can_judge() {
     let [filtered, plain] = [true, false].map(|is_filtered| {
         let plain = Checked::with_weights(setup(1, (6, 6), 1 << 20), true);

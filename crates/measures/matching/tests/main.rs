@@ -67,12 +67,17 @@ suite! { auction, Stream, Auction:
 }
 
 suite! { manual_filtered, Manual, Filter:
+    mod promises;
     mod expiry;
+    mod room;
     mod ticks;
+    mod weight_limit;
 }
 
 suite! { filtered, Stream, Filter:
+    mod promises;
     mod expiry;
+    mod room;
     mod ticks;
     mod weight_limit;
 }

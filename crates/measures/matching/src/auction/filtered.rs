@@ -19,7 +19,7 @@ use crate::weight::Weight;
 use crate::{Batching, Exactness, Matching, Summary};
 
 fn limits<W: Weight>(measure: &Matching, carried: &Carried, inserted: u64) -> Limits {
-    let quotas = Quotas::beside_filter(&measure.layout, measure.budget.working_bytes(carried.items, inserted));
+    let quotas = Quotas::beside_filter(&measure.layout, measure.budget.working_bytes(carried.items, inserted), false);
     Limits::new::<W>(&measure.layout, quotas, carried.pairs.count)
 }
 
@@ -128,10 +128,13 @@ impl<W: Weight> Progress<W> {
         if self.may_dangle {
             self.may_dangle = !course.tell_broken(market, outbox);
         }
+        if course.widen((market, kept), step, inbox, outbox) {
+            return;
+        }
         if !step.is_multiple_of(2) {
             course.cross((market, kept), self.early.take_column(), inbox, outbox);
         } else if !matches!(self.job.phase, Phase::Retreating | Phase::Announcing | Phase::Filling) {
-            course.survey((market, kept), step, (self.may_dangle, self.may_rush), bidders, outbox);
+            course.survey((market, kept), step, [self.may_dangle, self.may_rush, self.job.phase == Phase::Telling], bidders, outbox);
         } else {
             course.pause(market, outbox);
         }

@@ -43,9 +43,10 @@ impl Quotas {
         }
     }
 
-    /// The same beside a filter, whose lists take a sixth of the memory while the auction trades.
-    pub fn beside_filter(layout: &Layout, working_bytes: u64) -> Self {
-        Self { working_bytes: working_bytes as usize, ..Self::new(layout, working_bytes - working_bytes / 6) }
+    /// The same beside a filter, whose lists take a sixth of the memory while the auction trades, and half if its pass `is_double`.
+    pub fn beside_filter(layout: &Layout, working_bytes: u64, is_double: bool) -> Self {
+        let own_bytes = working_bytes - working_bytes / if is_double { 2 } else { 6 };
+        Self { working_bytes: working_bytes as usize, ..Self::new(layout, own_bytes) }
     }
 
     /// The same, with the calls and the bids cut as the `coins` of the row and the column say.

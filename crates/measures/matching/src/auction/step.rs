@@ -147,10 +147,11 @@ impl<W: Weight> Progress<W> {
             self.job.show(filled.sums.pairs);
             (order, *totals) = (None, filled);
         }
-        let (quotas, outbox) = (self.quotas(state), Outbox::new(inbox.peers));
+        let (quotas, outbox) = (self.quotas(state, step), Outbox::new(inbox.peers));
         if step >= 2 {
             order = self.filter_order(state, step, (order, totals), &inbox, view);
         }
+        if state.market.here == [0, 0] && std::env::var("STEPS").is_ok() { eprintln!("step {step} {:?} {order:?} {} {:?}", self.job.phase, totals.sums.pairs.weight, totals.counts); } // TRACE
         state.market.method.skims_hubs = self.job.skims_hubs(&state.measure, &state.carried);
         #[cfg(feature = "planted-bugs")]
         let quotas = quotas.scrambled(crate::planted::line_coins(last_rules.coin, state.market.here));
@@ -185,10 +186,13 @@ impl<W: Weight> Progress<W> {
         turn.send(heard)
     }
 
-    fn quotas(&self, state: &State<W>) -> Quotas {
+    fn quotas(&self, state: &State<W>, step: u32) -> Quotas {
         let working_bytes = state.measure.budget.working_bytes(state.carried.items, self.job.inserted);
-        let is_beside = state.filter.is_some() && !self.is_import;
-        (if is_beside { Quotas::beside_filter } else { Quotas::new })(&state.market.layout, working_bytes)
+        let is_double = self.course.as_ref().is_some_and(|course| course.is_doubled(step));
+        match state.filter.is_some() && !self.is_import {
+            true => Quotas::beside_filter(&state.market.layout, working_bytes, is_double),
+            false => Quotas::new(&state.market.layout, working_bytes),
+        }
     }
 
     fn rules(&self, state: &State<W>, at: Moment) -> Rules {
@@ -241,7 +245,7 @@ impl<W: Weight> Turn<'_, W> {
 
     /// Hears an exchange. Places come back before any are given out, and claims take theirs last, from whoever has them then.
     fn hear(&mut self, rules: &Rules, is_last: bool, view: &mut dyn View) {
-        let (progress, inbox, State { market, agenda, claims, measure, applied, .. }) =
+        let (progress, inbox, State { market, agenda, claims, measure, applied, filter, .. }) =
             (&mut *self.progress, &self.inbox, &mut *self.state);
         let is_hurried = applied.imported > 0 && measure.has_hurried_import;
         let answered = Side::BOTH.map(|side| market.hear_answers(side, &mut progress.joins[side], is_hurried, inbox));
@@ -278,7 +282,9 @@ impl<W: Weight> Turn<'_, W> {
         progress.peak_stored_bytes = progress.peak_stored_bytes.max(measure.budget.stored_bytes(market.contents()));
         let names_slots = self.joined.iter().any(|it| !it.is_empty()) || progress.joins.iter().any(|it| !it.is_empty());
         if !names_slots && !progress.may_dangle && progress.told.is_empty() {
-            market.tidy(measure.batching == Batching::Manual || applied.updates == 0, applied.inserted);
+            // The next job may be the last, and reports the room of its first step.
+            let is_emptied = filter.is_some() && market.sums.edges.count == 0;
+            market.tidy(measure.batching == Batching::Manual || applied.updates == 0 || is_emptied, applied.inserted);
         }
     }
 
@@ -364,7 +370,9 @@ impl<W: Weight> Turn<'_, W> {
         let known = (&self.naming.loads[..], self.was_gathering);
         self.progress.send_filtered(self.state, step, known, &self.inbox, &mut self.outbox);
         let State { market, measure, .. } = &mut *self.state;
-        if !self.progress.may_dangle && !self.progress.job.is_gathering_alone() {
+        // A message to one peer would have a wide pass's broadcasts copied for it.
+        let is_widening = self.progress.course.as_ref().is_some_and(|course| course.is_widening());
+        if !self.progress.may_dangle && !self.progress.job.is_gathering_alone() && !is_widening {
             for side in Side::BOTH {
                 let bytes = self.quotas.rest(side, &self.outbox).max(self.quotas.share(side, 5));
                 self.counts.idle += market.leave(side, bytes / u64::BYTES, &mut self.outbox);

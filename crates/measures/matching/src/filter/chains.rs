@@ -33,6 +33,11 @@ pub struct Link {
 }
 
 impl Link {
+    fn new(load: Move) -> Self {
+        let (has_previous, is_withheld, stays_awake, is_probed, is_put_off) = Default::default();
+        Self { load, next: NONE, has_previous, is_withheld, stays_awake, is_probed, is_put_off }
+    }
+
     pub fn has_next(&self) -> bool {
         self.next != NONE
     }
@@ -57,6 +62,16 @@ pub struct Terms {
 }
 
 impl Terms {
+    /// Ties are published only without a switch cost.
+    pub fn new(switch_cost_hundredths: u64, may_take_ties: bool) -> Self {
+        let takes_ties = may_take_ties && switch_cost_hundredths == 0;
+        #[cfg(feature = "planted-bugs")]
+        if crate::planted::is_planted(crate::planted::Bug::SwitchCostIgnored) {
+            return Self { switch_cost_hundredths: 0, takes_ties };
+        }
+        Self { switch_cost_hundredths, takes_ties }
+    }
+
     fn value(self, it: Difference) -> i128 {
         let weight = 100 * i128::from(it.pair.weight);
         // The lowest bits break ties.
@@ -91,15 +106,12 @@ impl Chains {
     pub fn hear(inbox: &Inbox) -> Self {
         let (moves, handovers) = (|| inbox.read(Side::Right, MOVES), || inbox.read(Side::Left, HANDOVERS));
         let counts = [moves().count(), handovers().count()];
-        let (mut links, mut index) = (Vec::<Link>::with_capacity(counts[0]), Index::new(counts[0] + counts[1]));
+        // An index has room for twice the ids that it is made for.
+        let (mut links, mut index) = (Vec::<Link>::with_capacity(counts[0]), Index::new(counts[0].max(counts[1])));
         let mut place = |links: &mut Vec<Link>, load: Move| {
             let at = index.find_or_add(load.left, links.len(), |at| links[at].load.left);
             if at == links.len() {
-                let (has_previous, is_withheld, stays_awake, is_probed, is_put_off) = Default::default();
-                crate::lists::push(
-                    links,
-                    Link { load, next: NONE, has_previous, is_withheld, stays_awake, is_probed, is_put_off },
-                );
+                crate::lists::push(links, Link::new(load));
             }
             at
         };
@@ -113,7 +125,24 @@ impl Chains {
                 (links[at].next, links[next].has_previous) = (next as u32, true);
             }
         });
-        let mut chains = Self { links, index, starts: Vec::new(), joint_count: counts[0].max(counts[1]) };
+        Self::linked(links, index, counts[0].max(counts[1]))
+    }
+
+    /// Those of some `loads`, each with the load whose place it takes. It is blocked if that is not among them.
+    pub fn of<I: Iterator<Item = Move>>(loads: impl Fn() -> I, leavers: impl Iterator<Item = Option<u64>>) -> Self {
+        let mut links = crate::lists::collect(|| loads().map(Link::new));
+        let index = Index::of(&links, |it| it.load.left);
+        for (at, leaver) in leavers.enumerate().filter_map(|(at, leaver)| Some((at, leaver?))) {
+            match index.find(leaver, |at| links[at].load.left) {
+                Some(next) => (links[at].next, links[next].has_previous) = (next as u32, true),
+                None => links[at].load.flags[1] |= BLOCKED,
+            }
+        }
+        Self::linked(links, index, 0)
+    }
+
+    fn linked(links: Vec<Link>, index: Index, joint_count: usize) -> Self {
+        let mut chains = Self { links, index, starts: Vec::new(), joint_count };
         let mut is_seen = vec![false; chains.links.len()];
         // Paths are walked from their starts. What is left then are rings.
         for is_ring in [false, true] {

@@ -9,6 +9,8 @@ use crate::word::Word;
 
 /// What the working memory has for each undone pair that all cells judge. Its move, its handover and its link take 125.
 const BYTES_PER_JUDGED: usize = 400;
+/// What it has for each link of a cell in a wide pass, unless the lists of its lines take more. A judge may get twice its share.
+const BYTES_PER_WIDELY_JUDGED: usize = 330;
 /// A shorter list would cut too many chains.
 const JUDGED_MIN: usize = 8;
 /// The four sets of sleeping vertices have this part of the working memory each, at most.
@@ -25,10 +27,14 @@ pub struct Limits {
     pub told: usize,
     /// The sleepers that it names to them.
     pub named: usize,
+    /// Its undone pairs in a wide pass, and its made ones.
+    pub widely: usize,
     /// The changes that a cell tells one home of each line.
     pub at_home: [usize; 2],
     /// The words of one set of sleeping vertices, on each side.
     pub set_words: [usize; 2],
+    /// The blocked made pairs that a line may tell of for each of its cells.
+    blocked: usize,
     quotas: Quotas,
     lens: [usize; 2],
 }
@@ -38,8 +44,10 @@ impl Limits {
     pub fn new<W: Weight>(layout: &Layout, quotas: Quotas, pairs: u64) -> Self {
         let told = Side::BOTH.map(|side| quotas.share(side, 40)).into_iter().min().unwrap_or(0) / Difference::BYTES;
         let judged = (quotas.working_bytes / BYTES_PER_JUDGED / layout.grid.cell_count()).min(told / 2).max(JUDGED_MIN);
+        let [columns, rows] = Side::BOTH.map(|side| layout.line_len(side));
         Self {
             judged,
+            widely: quotas.working_bytes * 3 / 5 / (20 * columns + 25 * rows + 120).max(BYTES_PER_WIDELY_JUDGED),
             told: told.max(2 * judged),
             named: (told * 3 / 2).max(4 * judged),
             at_home: Side::BOTH.map(|side| (quotas.share(side, 40) / PairChange::<W>::BYTES).max(2)),
@@ -47,9 +55,16 @@ impl Limits {
                 let wanted = pairs as usize * BITS_PER_PAIR / 64 / layout.line_len(side.other());
                 wanted.max(SET_WORDS_MIN).min(quotas.working_bytes / SET_SHARE / 8)
             }),
+            blocked: judged / 2,
             quotas,
             lens: Side::BOTH.map(|side| layout.line_len(side)),
         }
+    }
+
+    /// Those of a pass that may be a *double* one, which takes the memory for that from the auction.
+    pub fn doubled_if(self, is_double: bool) -> Self {
+        let [judged, told] = [self.judged, self.told].map(|it| it << u32::from(is_double));
+        Self { judged, told, ..self }
     }
 
     /// The differences that a cell may add to an `outbox`.
@@ -60,14 +75,33 @@ impl Limits {
 
     /// The made pairs that a cell tells its lines. Each may be blocked, and only a `caution` of [`Self::CAUTION_MAX`] is sure to fit.
     pub fn made(&self, caution: u8) -> usize {
-        if caution < Self::CAUTION_MAX { (self.told >> caution).max(self.judged) } else { self.judged / 2 }
+        if caution < Self::CAUTION_MAX { (self.told >> caution).max(self.judged) } else { self.blocked }
     }
 
     pub const CAUTION_MAX: u8 = 5;
 
     /// The moves of a row, or the handovers of a column.
     pub fn joints(&self, side: Side) -> usize {
-        (self.judged + self.judged / 2) * self.lens[side]
+        (self.judged + self.blocked) * self.lens[side]
+    }
+
+    pub fn line_len(&self, side: Side) -> usize {
+        self.lens[side]
+    }
+
+    /// The moves or the handovers of all lines.
+    pub fn all_joints(&self) -> usize {
+        self.joints(Side::Left) * self.lens[1]
+    }
+
+    /// The links of all cells in a wide pass.
+    pub fn all_widely(&self) -> usize {
+        self.widely * self.lens[0] * self.lens[1]
+    }
+
+    /// The hops that a cell sends.
+    pub fn hops(&self) -> usize {
+        self.widely + self.widely / 4
     }
 
     /// The undone pairs of all cells that a pass judges.

@@ -33,6 +33,18 @@ pub const SLEEPING: Topic<u32> = Topic::new(18);
 /// To the column: what the pass leaves out at a crowded carrier.
 pub const CROWDS: Topic<Crowd> = Topic::new(19);
 
+/// In a wide pass, to each line: the ends of the undone pairs, and of the made ones.
+pub const UNDONE_LOADS: Topic<UndoneLoad> = Topic::new(6);
+pub const UNDONE_CARRIERS: Topic<u64> = Topic::new(6);
+pub const MADE_ENDS: Topic<u64> = Topic::new(7);
+/// A bit for each of the line's made pairs.
+pub const OBJECTIONS: Topic<u8> = Topic::new(8);
+pub const HOPS: Topic<Hop> = Topic::new(9);
+pub const LINKS: Topic<Shipped> = Topic::new(10);
+pub const RULINGS: Topic<Ruling> = Topic::new(11);
+/// The hash of an end of an undone pair that it leaves asleep.
+pub const WIDELY_SLEEPING: Topic<u32> = Topic::new(12);
+
 /// To a home: a pair's edge has gone or has another weight. It takes that at once.
 pub const fn broken<W>() -> Topic<PairChange<W>> {
     Topic::new(30)
@@ -106,6 +118,24 @@ impl Move {
 packed! {
     /// A made pair takes the place of this load's undone one, unless it is [`BLOCKED`].
     Handover { made: Difference, leaver: u64 }
+}
+
+packed! {
+    UndoneLoad { left: u64, weight: u32 }
+}
+
+packed! {
+    /// From one link to a later one of its chain, with the least label on the way.
+    Hop { from: u32, to: u32, label: u32 }
+}
+
+packed! {
+    /// A link of a wide pass, with the weights of its undone pair and its made one, and the latter's flags.
+    Shipped { name: u32, next: u32, label: u32, weights: [u32; 2], flags: u8 }
+}
+
+packed! {
+    Ruling { name: u32, flags: u8 }
 }
 
 packed! {

@@ -26,6 +26,7 @@
 
 mod chains;
 mod index;
+mod lag;
 mod limits;
 mod lines;
 mod messages;
@@ -34,6 +35,7 @@ mod rush;
 mod sleep;
 mod survey;
 mod updates;
+mod wide;
 
 use std::io::{self, Read, Write};
 
@@ -48,6 +50,7 @@ use crate::switch_cost::ChosenSwitchCost;
 use crate::weight::Weight;
 use crate::{Batching, Matching};
 use chains::Terms;
+use lag::{Lag, Remedy};
 pub use limits::Limits;
 use messages::{SHRUNK, Sums};
 use pass::{Findings, Pass};
@@ -55,12 +58,18 @@ use rush::Rush;
 use sleep::Sleepers;
 use survey::Survey;
 use updates::Effects;
+use wide::Wide;
+
+pub fn knob(name: &str, usual: u64) -> u64 { std::env::var(name).map_or(usual, |it| it.parse().unwrap()) } // TRACE
 
 pub const FORMAT: Format = *b"filter02";
 /// Jobs of earlier formats publish the auction's own pairs.
 pub const FILTERED_FROM: FormatVersion = FormatVersion(18);
 /// The differences have no more to give after so many passes without progress.
 const BARREN_MAX: u8 = 24;
+/// After so many, or if more are needed than a wide pass takes time, it is time for one.
+const BARREN_TO_WIDEN: u8 = 2;
+const PASSES_PER_WIDE: usize = 4;
 /// A bulk load leaves its backlog to later jobs after so many passes beside its last.
 const BULK_PASSES_MAX: u32 = 1;
 
@@ -73,6 +82,9 @@ pub struct Kept {
     caution: u8,
     /// Passes since the last that has published anything.
     barren: u8,
+    /// Whether the last pass was so full that the next job's is a double one.
+    is_loaded: bool,
+    lag: Lag,
 }
 
 impl Kept {
@@ -84,16 +96,17 @@ impl Kept {
     pub fn save(&self, out: &mut dyn Write) -> io::Result<()> {
         let mut saver = Saver::new(out, FORMAT)?;
         saver.record(self.switch_cost)?;
-        saver.record([self.caution, self.barren])?;
+        saver.record([self.caution, self.barren, self.is_loaded.into()])?;
+        saver.record(self.lag)?;
         self.sleepers.save(&mut saver)?;
         saver.finish()
     }
 
     pub fn load(saved: &mut dyn Read) -> io::Result<Self> {
         let mut loader = Loader::new(saved, FORMAT)?;
-        let (switch_cost, [caution, barren]) = (loader.record()?, loader.record()?);
+        let (switch_cost, [caution, barren, is_loaded], lag) = (loader.record()?, loader.record()?, loader.record()?);
         let sleepers = Sleepers::load(&mut loader)?;
-        loader.finish().map(|()| Self { sleepers, switch_cost, caution, barren })
+        loader.finish().map(|()| Self { sleepers, switch_cost, caution, barren, is_loaded: is_loaded == 1, lag })
     }
 }
 
@@ -135,11 +148,20 @@ pub enum Verdict {
 pub struct Course<W> {
     /// All cells must have the same.
     pub limits: Limits,
+    /// The step of the last survey, if that was for a double pass.
+    doubled_at: Option<u32>,
     effects: Effects,
     /// See [`Effects::new`].
     overbooked: Vec<u64>,
     pass: Option<Pass<W>>,
     rush: Rush<W>,
+    wide: Option<Wide>,
+    /// Whether readers have fallen so far behind that a wide pass is due, once a pass has ended.
+    is_behind: Option<bool>,
+    /// The digest of their pairs when the last one began.
+    widened_from: Option<u64>,
+    /// Their weight before the job's first pass.
+    first_weight: Option<u64>,
     /// The readers' pairs, but for those that the job has broken.
     pairs: Sum,
     is_revised: bool,
@@ -172,10 +194,15 @@ impl<W: Weight> Course<W> {
         let records = (u32::MAX, 0);
         Self {
             limits,
+            doubled_at: None,
             effects,
             overbooked,
             pass,
             rush,
+            wide: None,
+            is_behind: None,
+            widened_from: None,
+            first_weight: None,
             pairs,
             is_revised,
             switch_cost,
@@ -192,6 +219,16 @@ impl<W: Weight> Course<W> {
         self.switch_cost.unwrap_or(0)
     }
 
+    /// Whether a double pass needs memory of the auction's in this `step`.
+    pub fn is_doubled(&self, step: u32) -> bool {
+        self.doubled_at.is_some_and(|at| step <= at + 2)
+    }
+
+    /// Those of the pass under way.
+    fn pass_limits(&self) -> Limits {
+        self.limits.doubled_if(self.doubled_at.is_some())
+    }
+
     /// Hears what every exchange may bring.
     pub fn hear(&mut self, (market, kept): (&mut Market<W>, &mut Kept), inbox: &Inbox, view: &mut dyn View) {
         kept.sleepers.hear(&self.limits, inbox);
@@ -203,16 +240,34 @@ impl<W: Weight> Course<W> {
         self.effects.tell_broken(market, &self.limits, outbox)
     }
 
+    /// Takes a wide pass one `step` further, if there is one. Returns whether it goes on, so that no other may begin.
+    pub fn widen(&mut self, (market, kept): (&mut Market<W>, &mut Kept), step: u32, inbox: &Inbox, outbox: &mut Outbox) -> bool {
+        let change = |pair: messages::Pair, has_begun| {
+            pair.add_to(&mut self.effects.broken, has_begun);
+            crate::lists::push(&mut self.rush.ruled, pair.change(has_begun));
+        };
+        let (cell, at) = ((&mut *market, &mut kept.sleepers), (step, &self.limits));
+        self.wide.take_if(|wide| wide.step(cell, at, inbox, outbox, change));
+        self.rush.send_ruled(market, &self.limits, outbox);
+        self.wide.is_some()
+    }
+
+    pub fn is_widening(&self) -> bool {
+        self.wide.is_some()
+    }
+
     /// Begins a pass on the cut of this `step`, unless the cell `has_broken` pairs yet to tell. The `bidders` may be in early changes.
     pub fn survey(
         &mut self,
         (market, kept): (&mut Market<W>, &Kept),
         step: u32,
-        (has_broken, may_rush): (bool, bool),
+        [has_broken, may_rush, is_still]: [bool; 3],
         bidders: &[u64],
         outbox: &mut Outbox,
     ) {
-        let limits = self.limits;
+        // A job that goes on needs the auction's full quotas more.
+        self.doubled_at = (is_still || (step == 0 && kept.is_loaded)).then_some(step);
+        let (limits, has_broken) = (self.pass_limits(), has_broken || !self.rush.ruled.is_empty());
         market.sides[Side::Left].keep_standing();
         self.rush.clearances.take_if(|_| !may_rush || has_broken);
         let has_broken = !self.rush.send(market, &kept.sleepers, &mut self.effects, &limits, outbox) || has_broken;
@@ -242,9 +297,9 @@ impl<W: Weight> Course<W> {
         outbox: &mut Outbox,
     ) {
         self.rush.send_rest(market, outbox);
+        let limits = self.pass_limits();
         if let Some(pass) = &mut self.pass {
             early.retain(|it| it.has_begun == 1 || self.effects.has_shrunk(it.right));
-            let limits = self.limits;
             self.rush.clearances = Some(pass.cross(market, &kept.sleepers, &early, &limits, inbox, outbox));
         }
     }
@@ -282,10 +337,11 @@ impl<W: Weight> Course<W> {
         if self.pass.as_ref().is_none_or(|pass| pass.cut + 2 != step) {
             return if std::mem::replace(&mut self.has_waited, true) { Verdict::Stop } else { Verdict::Wait };
         }
-        let (limits, mut findings) = (self.limits, Findings::hear(inbox, ending.grants));
+        let (limits, mut findings) = (self.pass_limits(), Findings::hear(inbox, ending.grants));
         let (sums, is_void, measure) = (findings.sums, findings.is_void(), ending.measure);
         let is_manual = measure.batching == Batching::Manual;
         kept.follow_load(&findings, &limits);
+        kept.is_loaded = is_void || findings.chains.joint_count > self.limits.all_judged() * 2 / 3;
         let before = self.pairs.plus(sums.broken);
         let is_whole = !is_void && sums.unjudged + sums.put_off + sums.backlog + sums.owed == 0;
         let is_near = |pairs: Sum| measure.is_near_enough(pairs.weight, ending.bound);
@@ -294,12 +350,7 @@ impl<W: Weight> Course<W> {
         self.has_cheapened |= kept.switch_cost.cost() < old_cost;
         let mut takes_ties = true;
         let (withheld, after) = loop {
-            let terms = Terms { switch_cost_hundredths: switch_cost, takes_ties: takes_ties && switch_cost == 0 };
-            #[cfg(feature = "planted-bugs")]
-            let terms = match crate::planted::is_planted(crate::planted::Bug::SwitchCostIgnored) {
-                true => Terms { switch_cost_hundredths: 0, ..terms },
-                false => terms,
-            };
+            let terms = Terms::new(switch_cost, takes_ties);
             let withheld = findings.chains.judge(terms);
             let after = before.plus(sums.change).plus(withheld.sum);
             if terms.takes_ties && !ending.has_changed_graph && after.weight <= before.weight {
@@ -312,20 +363,40 @@ impl<W: Weight> Course<W> {
         };
         let may_linger = ending.has_changed_graph && !ending.is_still;
         // A blind line blocks all chains that end in it, until its backlog has fallen asleep.
-        let room = limits.all_judged() * 2 / if sums.blind > 0 { 24 } else { 3 };
+        let next = self.limits.doubled_if(kept.is_loaded || ending.is_still);
+        let room = next.all_judged() * knob("ROOM", 9) as usize / if sums.blind > 0 { 96 } else { 12 };
         let growing = findings.chains.keep_awake(room, is_whole, may_linger);
         let is_owing = sums.owed > 0 || withheld.has_claim;
         let is_put_off = growing.is_put_off || sums.put_off > 0;
         let has_more = is_void || is_put_off || sums.backlog > 0 || growing.longest > 0;
         let has_progress = after.digest != before.digest
-            || is_void
+            || sums.unready > 0
             || (ending.is_still && (sums.backlog < self.records.0 || growing.longest > self.records.1));
         let barren = if has_progress { 0 } else { kept.barren.saturating_add(1) };
-        let is_exhausted =
-            barren >= BARREN_MAX || (!has_more && (is_whole || sums.sweeping == 0 && !self.has_cheapened));
         let is_astray = after.digest != ending.pairs.digest;
         let is_good = !is_owing && is_near(after);
+        let has_widened = self.widened_from.is_some();
+        let lag = ending.pairs.weight.saturating_sub(after.weight);
+        // A manual batch's job must retreat in the end, and does not wait for the last few chains.
+        let first_weight = *self.first_weight.get_or_insert(before.weight);
+        let has_dwindled = is_manual
+            && is_good
+            && !(is_void || is_put_off || sums.backlog > 0)
+            && Lag::is_slight(lag, after.weight)
+            && after.weight.saturating_sub(before.weight) <= after.weight.saturating_sub(first_weight) / 8;
+        let is_exhausted = has_dwindled || barren >= if is_good && has_widened { BARREN_TO_WIDEN } else { BARREN_MAX }
+            || (!has_more && (is_whole || sums.sweeping == 0 && !self.has_cheapened));
+        let is_overrun = sums.overflows + sums.blind > 0 || is_put_off;
+        let is_behind = !is_whole && *self.is_behind.get_or_insert_with(|| {
+            let remedy = kept.lag.follow(lag, ending.pairs.weight, is_overrun);
+            self.has_cheapened |= remedy == Some(Remedy::Sweep);
+            remedy == Some(Remedy::WidePass)
+        });
+        if is_whole || (has_widened && !is_void) {
+            kept.lag.accept(lag);
+        }
         let is_enough = is_good
+            && !is_behind
             && match is_manual {
                 true => !is_astray,
                 false => {
@@ -335,7 +406,8 @@ impl<W: Weight> Course<W> {
                         || (!is_void && sums.backlog == 0)
                 }
             };
-        let may_retreat = is_good && is_astray && is_exhausted && !self.has_retreated;
+        if market.here == [0, 0] && std::env::var("TRACE").is_ok() { eprintln!("  pass {step} S {switch_cost} before {} after {} auction {} bound {} good {is_good} enough {is_enough} exh {is_exhausted} barren {barren} whole {is_whole} astray {is_astray} joints {} putoff {} longest {} {:?}", before.weight, after.weight, ending.pairs.weight, ending.bound, findings.chains.joint_count, growing.is_put_off, growing.longest, [sums.owed, sums.claimed, sums.backlog, sums.blind, sums.unjudged, sums.sweeping, sums.put_off, sums.overflows, sums.unready]); } // TRACE
+        let may_retreat = is_good && !is_behind && is_astray && is_exhausted && !self.has_retreated;
         if may_retreat && ending.is_over && !is_manual && after.digest == before.digest && !self.is_draining {
             return self.retreat(market, kept);
         }
@@ -349,7 +421,7 @@ impl<W: Weight> Course<W> {
         } else {
             pass.publish(market, &findings, inbox, view);
             let freed = std::mem::take(&mut self.effects.freed);
-            pass.settle(market, &mut kept.sleepers, &findings, freed, &limits);
+            pass.settle(market, &mut kept.sleepers, &findings, freed, &next);
             if sums.stale == 0 {
                 kept.sleepers.turn(market);
             }
@@ -360,8 +432,23 @@ impl<W: Weight> Course<W> {
             self.records = (self.records.0.min(sums.backlog), self.records.1.max(growing.longest));
         }
         (kept.barren, self.is_draining, self.published_count) = (barren, true, self.published_count + 1);
+        let pending = sums.put_off + sums.backlog * sums.blind.min(1) + sums.unjudged * sums.sweeping.min(1);
+        let is_slow = (pending as usize).min(limits.all_widely()) > PASSES_PER_WIDE * limits.all_judged()
+            || (barren >= BARREN_TO_WIDEN && !(has_widened && is_good));
+        let may_widen = sums.owed + sums.unready == 0 && self.widened_from != Some(after.digest);
         match is_exhausted {
             _ if is_enough => Verdict::Publish(after),
+            _ if may_widen && (is_behind || (is_slow && !is_exhausted)) => {
+                market.unready();
+                self.wide = Some(Wide::new(step, Terms::new(switch_cost, ending.has_changed_graph)));
+                (self.is_behind, self.widened_from, self.rush.clearances) = (Some(false), Some(after.digest), None);
+                kept.barren = 0;
+                Verdict::Stop
+            }
+            _ if is_behind => {
+                self.is_behind = Some(!has_widened && barren < BARREN_TO_WIDEN);
+                Verdict::Stop
+            }
             _ if may_retreat => self.retreat(market, kept),
             true if is_good => Verdict::Publish(after),
             true if switch_cost > 0 && !is_owing => {
@@ -406,8 +493,8 @@ impl Kept {
         self.caution = match findings.chains.joint_count {
             _ if findings.sums.unready > 0 => self.caution,
             _ if findings.is_void() => (self.caution + 3).min(Limits::CAUTION_MAX),
-            count if count > limits.all_judged() * 5 / 4 => (self.caution + 1).min(Limits::CAUTION_MAX),
-            count if count < limits.all_judged() => self.caution.saturating_sub(1),
+            count if count > limits.all_joints() * 5 / 6 => (self.caution + 1).min(Limits::CAUTION_MAX),
+            count if count < limits.all_joints() * 3 / 4 => self.caution.saturating_sub(1),
             _ => self.caution,
         };
     }

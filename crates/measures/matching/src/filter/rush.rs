@@ -24,6 +24,8 @@ pub struct Rush<W> {
     pub clearances: Option<[Clearance; 2]>,
     /// The pairs that the homes are told of in the next exchange.
     untold: Vec<PairChange<W>>,
+    /// The changes of a wide pass that they are told of as the limits allow.
+    pub ruled: Vec<PairChange<W>>,
 }
 
 impl<W: Weight> Market<W> {
@@ -127,6 +129,17 @@ impl<W: Weight> Rush<W> {
             return true;
         }
         next.take(market, pair, 1).then(|| push(&mut self.untold, pair.change(has_begun))).is_some()
+    }
+
+    /// Tells the homes of as many of a wide pass's changes as there is room for.
+    pub fn send_ruled(&mut self, market: &Market<W>, limits: &Limits, outbox: &mut Outbox) {
+        if self.ruled.is_empty() {
+            return;
+        }
+        let mut homes = Homes::new(market, limits);
+        let fits = |it: &mut PairChange<W>| homes.take(market, Pair { left: it.left, right: it.right, weight: 0 }, 1);
+        self.ruled.extract_if(.., fits).for_each(|change| market.tell_homes(broken(), &[change], outbox));
+        self.ruled.shrink_to_fit();
     }
 
     /// Tells the homes of the rest.

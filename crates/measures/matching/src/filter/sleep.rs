@@ -11,7 +11,7 @@ use roundhouse_model::mix;
 use roundhouse_rounds::{Loader, Saver};
 
 use super::limits::Limits;
-use super::messages::{DOZING, PROBED, SLEEPING};
+use super::messages::{DOZING, PROBED, SLEEPING, WIDELY_SLEEPING};
 use crate::auction::Market;
 use crate::layout::Side;
 use crate::lists::push;
@@ -78,11 +78,27 @@ impl Sleepers {
     /// Hears of the lines' sleepers. Any that has just fallen asleep may be at a vertex that was probed.
     pub fn hear(&mut self, limits: &Limits, inbox: &Inbox) {
         for side in Side::BOTH {
-            inbox.read(side, DOZING).chain(inbox.read(side, SLEEPING)).for_each(|hash| self.hold(side, hash, limits));
+            for topic in [DOZING, SLEEPING, WIDELY_SLEEPING] {
+                inbox.read(side, topic).for_each(|hash| self.hold(side, hash, limits));
+            }
             if inbox.read(side, DOZING).next().is_some() {
                 self.awake.iter_mut().for_each(|it| it.flags &= !PROBED[side]);
                 self.crowded.retain(|_| side == Side::Left);
             }
+        }
+    }
+
+    /// Empties the sets of a line, all of whose sleepers are about to be named.
+    pub fn forget(&mut self, side: Side) {
+        self.sets.iter_mut().for_each(|lap| lap[side] = Vec::new());
+    }
+
+    /// Puts the loads that are awake into the queue of changes.
+    pub fn stir_awake<W: Weight>(&mut self, market: &mut Market<W>) {
+        let loads = &mut market.sides[Side::Left];
+        self.crowded = Vec::new();
+        for awake in std::mem::take(&mut self.awake) {
+            loads.ids.find(awake.left).inspect(|&load| loads.queues.changed.set(load));
         }
     }
 

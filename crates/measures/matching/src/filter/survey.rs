@@ -169,8 +169,8 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
 
     /// Has some sleepers judged again, from where the `sweep` has come to. They leave room for what has changed.
     fn follow_sweep(&mut self, mut sweep: Sweep) {
-        let is_busy = self.market.sides[Side::Left].queues.changed.count() > self.limits.judged as u64 / 2;
-        let (taken, mut count) = (self.offered_loads(), (self.judged / if is_busy { 8 } else { 2 }).max(1));
+        let changed_count = self.market.sides[Side::Left].queues.changed.count() as usize;
+        let (taken, mut count) = (self.offered_loads(), self.judged.saturating_sub(changed_count).div_ceil(2));
         while count > 0 && sweep.laps > 0 {
             let standing = &self.market.sides[Side::Left].queues.standing;
             match standing.iter().filter_map(|marks| marks.first_from(sweep.from)).min() {
