@@ -72,6 +72,7 @@ impl<W: Weight> Progress<W> {
                 is_still: job.phase == Phase::Telling && job.since + 2 <= step,
                 has_changed_graph: carried.has_other_graph(totals),
                 has_claims: totals.sums.claims.count > 0,
+                is_quiet: !has_updates && carried.is_quiet(),
                 needs_no_switch_cost: super::job::is_small(totals)
                     || job.is_resting(totals, carried)
                     || (measure.batching == Batching::Manual && !has_updates),
@@ -80,7 +81,7 @@ impl<W: Weight> Progress<W> {
             };
             course.conclude((market, kept), step, &ending, inbox, view)
         });
-        if step.is_multiple_of(2) {
+        if !course.crosses(step) {
             course.give_up(market);
         }
         match verdict {
@@ -131,7 +132,7 @@ impl<W: Weight> Progress<W> {
         if course.widen((market, kept), step, inbox, outbox) {
             return;
         }
-        if !step.is_multiple_of(2) {
+        if course.crosses(step) {
             course.cross((market, kept), self.early.take_column(), inbox, outbox);
         } else if !matches!(self.job.phase, Phase::Retreating | Phase::Announcing | Phase::Filling) {
             course.survey((market, kept), step, [self.may_dangle, self.may_rush, self.job.phase == Phase::Telling], bidders, outbox);

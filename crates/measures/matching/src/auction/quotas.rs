@@ -26,11 +26,15 @@ pub struct Quotas {
     pub working_bytes: usize,
 }
 
+fn totals_bytes(layout: &Layout) -> u64 {
+    let len: usize = Side::BOTH.map(|side| layout.line_len(side)).iter().sum();
+    (2 * len * (Totals::BYTES + 8 * len)) as u64
+}
+
 impl Quotas {
     pub fn new(layout: &Layout, working_bytes: u64) -> Self {
         let lens @ [columns, rows] = Side::BOTH.map(|side| layout.line_len(side));
-        let totals_bytes = 2 * (rows + columns) * (Totals::BYTES + 8 * (rows + columns));
-        let bytes = working_bytes as usize - totals_bytes;
+        let bytes = (working_bytes - totals_bytes(layout)) as usize;
         Self {
             // For each line an inbox, an outbox, and the broadcasts before they are copied.
             allowance: lens.map(|len| bytes * 35 / 100 / (2 * len + 1)),
@@ -43,9 +47,9 @@ impl Quotas {
         }
     }
 
-    /// The same beside a filter, whose lists take a sixth of the memory while the auction trades, and half if its pass `is_double`.
-    pub fn beside_filter(layout: &Layout, working_bytes: u64, is_double: bool) -> Self {
-        let own_bytes = working_bytes - working_bytes / if is_double { 2 } else { 6 };
+    /// The same beside a filter, whose lists take a sixth of the memory while the auction trades, and three fifths if its pass `is_large`.
+    pub fn beside_filter(layout: &Layout, working_bytes: u64, is_large: bool) -> Self {
+        let own_bytes = working_bytes - if is_large { (working_bytes - totals_bytes(layout)) * 3 / 5 } else { working_bytes / 6 };
         Self { working_bytes: working_bytes as usize, ..Self::new(layout, own_bytes) }
     }
 

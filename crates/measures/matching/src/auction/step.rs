@@ -188,9 +188,9 @@ impl<W: Weight> Progress<W> {
 
     fn quotas(&self, state: &State<W>, step: u32) -> Quotas {
         let working_bytes = state.measure.budget.working_bytes(state.carried.items, self.job.inserted);
-        let is_double = self.course.as_ref().is_some_and(|course| course.is_doubled(step));
+        let is_large = self.course.as_ref().is_some_and(|course| course.is_large(step));
         match state.filter.is_some() && !self.is_import {
-            true => Quotas::beside_filter(&state.market.layout, working_bytes, is_double),
+            true => Quotas::beside_filter(&state.market.layout, working_bytes, is_large),
             false => Quotas::new(&state.market.layout, working_bytes),
         }
     }

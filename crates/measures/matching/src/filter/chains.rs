@@ -4,7 +4,7 @@
 //! the heaviest pairs that fit, where an old one counts the switch cost more. Any connected part of that change could be left
 //! out, so it gains that much. This also publishes the beginning of an unfinished chain, if that pays by itself.
 
-use super::index::Index;
+use super::index::{IdSet, Index};
 use super::messages::{BLOCKED, CLAIMED, Difference, HANDOVERS, MOVES, Move, Pair, SEEN, UNDONE};
 use crate::layout::Side;
 use crate::mail::Inbox;
@@ -106,12 +106,15 @@ impl Chains {
     pub fn hear(inbox: &Inbox) -> Self {
         let (moves, handovers) = (|| inbox.read(Side::Right, MOVES), || inbox.read(Side::Left, HANDOVERS));
         let counts = [moves().count(), handovers().count()];
-        // An index has room for twice the ids that it is made for.
-        let (mut links, mut index) = (Vec::<Link>::with_capacity(counts[0]), Index::new(counts[0].max(counts[1])));
+        // A list that grew would be in memory twice.
+        let moved = IdSet::new(crate::lists::collect(|| moves().map(|it| it.left)));
+        let count = counts[0] + handovers().filter(|it| !moved.has(it.made.pair.left)).count();
+        drop(moved);
+        let (mut links, mut index) = (Vec::<Link>::with_capacity(count), Index::new(count));
         let mut place = |links: &mut Vec<Link>, load: Move| {
             let at = index.find_or_add(load.left, links.len(), |at| links[at].load.left);
             if at == links.len() {
-                crate::lists::push(links, Link::new(load));
+                links.push(Link::new(load));
             }
             at
         };

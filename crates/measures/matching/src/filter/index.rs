@@ -54,11 +54,6 @@ impl IdSet {
         Self(ids, index)
     }
 
-    /// Of ids that have an index already.
-    pub fn from_parts(ids: Vec<u64>, index: Index) -> Self {
-        Self(ids, index)
-    }
-
     pub fn has(&self, id: u64) -> bool {
         self.1.find(id, |at| self.0[at]).is_some()
     }

@@ -19,6 +19,15 @@ const SET_SHARE: usize = 48;
 const BITS_PER_PAIR: usize = 16;
 const SET_WORDS_MIN: usize = 64;
 
+/// All but a usual pass take some of the auction's memory.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Size {
+    Usual,
+    Large,
+    /// The auction stands still, and leaves it the lines too.
+    Still,
+}
+
 #[derive(Clone, Copy)]
 pub struct Limits {
     /// The undone pairs of one cell that a pass judges.
@@ -61,10 +70,24 @@ impl Limits {
         }
     }
 
-    /// Those of a pass that may be a *double* one, which takes the memory for that from the auction.
-    pub fn doubled_if(self, is_double: bool) -> Self {
-        let [judged, told] = [self.judged, self.told].map(|it| it << u32::from(is_double));
-        Self { judged, told, ..self }
+    /// Those of a pass of this `size`.
+    pub fn of(self, size: Size) -> Self {
+        let [judged, told] = [self.judged, self.told].map(|it| it * 7 / 4);
+        match size {
+            Size::Usual => self,
+            Size::Large => Self { judged: judged.min(self.told / 2), ..self },
+            Size::Still => Self { judged, told, ..self },
+        }
+    }
+
+    /// The size of a pass beside an auction that `is_still` or not, which is expected to be full if it `is_loaded`.
+    pub fn size(&self, is_still: bool, is_loaded: bool) -> Size {
+        match is_still {
+            true => Size::Still,
+            // On a small grid, what the lines can carry leaves little to gain.
+            false if is_loaded && self.told >= 5 * self.judged / 2 => Size::Large,
+            false => Size::Usual,
+        }
     }
 
     /// The differences that a cell may add to an `outbox`.

@@ -45,13 +45,18 @@ impl Doubts {
 
 /// Which vertices of a line had no undone pair in a cut.
 pub struct Clearance {
-    undone: IdSet,
-    doubts: Doubts,
+    side: Side,
+    is_blind: bool,
+    has_sleepers: bool,
+    /// The hashes of those that the line has heard of, in order. It outlasts the step, and so must be small.
+    undone: Vec<u32>,
 }
 
 impl Clearance {
     pub fn is_clear(&self, id: u64, sleepers: &Sleepers) -> bool {
-        !self.undone.has(id) && self.doubts.spare(id, false, sleepers)
+        let hash = hash_of(id);
+        let may_sleep = self.has_sleepers && sleepers.may_hold(self.side, hash);
+        !(self.is_blind || may_sleep || self.undone.binary_search(&hash).is_ok())
     }
 }
 
@@ -87,9 +92,12 @@ impl<'a> Line<'a> {
 
     /// The same knowledge, for use after this step. Pairs that have lost their places go only if the pass is published.
     pub fn into_clearance(self) -> Clearance {
-        let undone = IdSet::from_parts(self.undone.iter().map(|it| it.pair.ends()[self.side]).collect(), self.index);
+        let (side, inbox) = (self.side, self.inbox);
+        let named = || inbox.read(side, DOZING).chain(inbox.read(side, SLEEPING));
+        let mut undone = collect(|| self.undone.iter().map(|it| hash_of(it.pair.ends()[side])).chain(named()));
+        undone.sort_unstable();
         let is_blind = self.doubts.is_blind || self.sums.owed + self.sums.evicted > 0;
-        Clearance { undone, doubts: Doubts { is_blind, ..self.doubts } }
+        Clearance { side, is_blind, has_sleepers: self.doubts.has_sleepers, undone }
     }
 
     /// Visits a row's moves. A made pair whose load is free needs none.

@@ -7,10 +7,10 @@
 //!
 //! | step | along | what travels | |
 //! |---|---|---|---|
-//! | even | both lines | the differences that have changed or are awake | `survey` |
-//! | odd | the column | the row's *moves*: each undone pair, with the carrier that its load has now | `lines` |
-//! | odd | the row | the column's *handovers*: which load takes the place of each undone pair | `lines` |
-//! | even | | all cells withhold the same differences, and the homes show the others | `chains`, `pass` |
+//! | first | both lines | the differences that have changed or are awake | `survey` |
+//! | second | the column | the row's *moves*: each undone pair, with the carrier that its load has now | `lines` |
+//! | second | the row | the column's *handovers*: which load takes the place of each undone pair | `lines` |
+//! | third | | all cells withhold the same differences, and the homes show the others | `chains`, `pass` |
 //!
 //! A new pair that touches no undone one never leaves its lines. One between two places that the batch has just vacated in its
 //! own cell goes only to its homes, as do the pairs that the batch has broken (`updates`).
@@ -52,6 +52,7 @@ use crate::{Batching, Matching};
 use chains::Terms;
 use lag::{Lag, Remedy};
 pub use limits::Limits;
+use limits::Size;
 use messages::{SHRUNK, Sums};
 use pass::{Findings, Pass};
 use rush::Rush;
@@ -59,8 +60,6 @@ use sleep::Sleepers;
 use survey::Survey;
 use updates::Effects;
 use wide::Wide;
-
-pub fn knob(name: &str, usual: u64) -> u64 { std::env::var(name).map_or(usual, |it| it.parse().unwrap()) } // TRACE
 
 pub const FORMAT: Format = *b"filter02";
 /// Jobs of earlier formats publish the auction's own pairs.
@@ -70,7 +69,7 @@ const BARREN_MAX: u8 = 24;
 /// After so many, or if more are needed than a wide pass takes time, it is time for one.
 const BARREN_TO_WIDEN: u8 = 2;
 const PASSES_PER_WIDE: usize = 4;
-/// A bulk load leaves its backlog to later jobs after so many passes beside its last.
+/// A bulk load, or a job with a great lag, leaves its backlog to later jobs after so many passes beside its last.
 const BULK_PASSES_MAX: u32 = 1;
 
 /// What every cell keeps from one job to the next. All but the sleepers is the same in all of them.
@@ -82,7 +81,7 @@ pub struct Kept {
     caution: u8,
     /// Passes since the last that has published anything.
     barren: u8,
-    /// Whether the last pass was so full that the next job's is a double one.
+    /// Whether the last pass was so full that the next job's is a large one.
     is_loaded: bool,
     lag: Lag,
 }
@@ -122,6 +121,8 @@ pub struct Ending<'a> {
     pub is_still: bool,
     pub has_changed_graph: bool,
     pub has_claims: bool,
+    /// Whether neither this job nor the last has had an update.
+    pub is_quiet: bool,
     /// Whether the graph goes without a switch cost of the engine's choosing, as it is small or has been left alone.
     pub needs_no_switch_cost: bool,
     /// Whether the result should not leave pairs to later jobs.
@@ -148,8 +149,8 @@ pub enum Verdict {
 pub struct Course<W> {
     /// All cells must have the same.
     pub limits: Limits,
-    /// The step of the last survey, if that was for a double pass.
-    doubled_at: Option<u32>,
+    /// The size of the last pass, and the step of its survey.
+    size: (Size, u32),
     effects: Effects,
     /// See [`Effects::new`].
     overbooked: Vec<u64>,
@@ -160,8 +161,6 @@ pub struct Course<W> {
     is_behind: Option<bool>,
     /// The digest of their pairs when the last one began.
     widened_from: Option<u64>,
-    /// Their weight before the job's first pass.
-    first_weight: Option<u64>,
     /// The readers' pairs, but for those that the job has broken.
     pairs: Sum,
     is_revised: bool,
@@ -194,7 +193,7 @@ impl<W: Weight> Course<W> {
         let records = (u32::MAX, 0);
         Self {
             limits,
-            doubled_at: None,
+            size: (Size::Usual, 0),
             effects,
             overbooked,
             pass,
@@ -202,7 +201,6 @@ impl<W: Weight> Course<W> {
             wide: None,
             is_behind: None,
             widened_from: None,
-            first_weight: None,
             pairs,
             is_revised,
             switch_cost,
@@ -219,14 +217,9 @@ impl<W: Weight> Course<W> {
         self.switch_cost.unwrap_or(0)
     }
 
-    /// Whether a double pass needs memory of the auction's in this `step`.
-    pub fn is_doubled(&self, step: u32) -> bool {
-        self.doubled_at.is_some_and(|at| step <= at + 2)
-    }
-
-    /// Those of the pass under way.
-    fn pass_limits(&self) -> Limits {
-        self.limits.doubled_if(self.doubled_at.is_some())
+    /// Whether a pass needs memory of the auction's in this `step`.
+    pub fn is_large(&self, step: u32) -> bool {
+        self.size.0 != Size::Usual && step <= self.size.1 + 2
     }
 
     /// Hears what every exchange may bring.
@@ -266,8 +259,8 @@ impl<W: Weight> Course<W> {
         outbox: &mut Outbox,
     ) {
         // A job that goes on needs the auction's full quotas more.
-        self.doubled_at = (is_still || (step == 0 && kept.is_loaded)).then_some(step);
-        let (limits, has_broken) = (self.pass_limits(), has_broken || !self.rush.ruled.is_empty());
+        self.size = (self.limits.size(is_still, step == 0 && kept.is_loaded), step);
+        let (limits, has_broken) = (self.limits.of(self.size.0), has_broken || !self.rush.ruled.is_empty());
         market.sides[Side::Left].keep_standing();
         self.rush.clearances.take_if(|_| !may_rush || has_broken);
         let has_broken = !self.rush.send(market, &kept.sleepers, &mut self.effects, &limits, outbox) || has_broken;
@@ -288,7 +281,12 @@ impl<W: Weight> Course<W> {
         (self.effects.named, self.effects.vacated) = Default::default();
     }
 
-    /// Takes the pass through its second step, if one has begun. The column has made these `early` changes.
+    /// Whether a pass has begun in the step before this one.
+    pub fn crosses(&self, step: u32) -> bool {
+        self.pass.as_ref().is_some_and(|pass| pass.cut + 1 == step)
+    }
+
+    /// Takes the pass through its second step. The column has made these `early` changes.
     pub fn cross(
         &mut self,
         (market, kept): (&Market<W>, &Kept),
@@ -297,7 +295,7 @@ impl<W: Weight> Course<W> {
         outbox: &mut Outbox,
     ) {
         self.rush.send_rest(market, outbox);
-        let limits = self.pass_limits();
+        let limits = self.limits.of(self.size.0);
         if let Some(pass) = &mut self.pass {
             early.retain(|it| it.has_begun == 1 || self.effects.has_shrunk(it.right));
             self.rush.clearances = Some(pass.cross(market, &kept.sleepers, &early, &limits, inbox, outbox));
@@ -337,7 +335,7 @@ impl<W: Weight> Course<W> {
         if self.pass.as_ref().is_none_or(|pass| pass.cut + 2 != step) {
             return if std::mem::replace(&mut self.has_waited, true) { Verdict::Stop } else { Verdict::Wait };
         }
-        let (limits, mut findings) = (self.pass_limits(), Findings::hear(inbox, ending.grants));
+        let (limits, mut findings) = (self.limits.of(self.size.0), Findings::hear(inbox, ending.grants));
         let (sums, is_void, measure) = (findings.sums, findings.is_void(), ending.measure);
         let is_manual = measure.batching == Batching::Manual;
         kept.follow_load(&findings, &limits);
@@ -363,8 +361,8 @@ impl<W: Weight> Course<W> {
         };
         let may_linger = ending.has_changed_graph && !ending.is_still;
         // A blind line blocks all chains that end in it, until its backlog has fallen asleep.
-        let next = self.limits.doubled_if(kept.is_loaded || ending.is_still);
-        let room = next.all_judged() * knob("ROOM", 9) as usize / if sums.blind > 0 { 96 } else { 12 };
+        let next = self.limits.of(self.limits.size(ending.is_still, kept.is_loaded));
+        let room = next.all_judged() * 11 / if sums.blind > 0 { 96 } else { 12 };
         let growing = findings.chains.keep_awake(room, is_whole, may_linger);
         let is_owing = sums.owed > 0 || withheld.has_claim;
         let is_put_off = growing.is_put_off || sums.put_off > 0;
@@ -378,17 +376,12 @@ impl<W: Weight> Course<W> {
         let has_widened = self.widened_from.is_some();
         let lag = ending.pairs.weight.saturating_sub(after.weight);
         // A manual batch's job must retreat in the end, and does not wait for the last few chains.
-        let first_weight = *self.first_weight.get_or_insert(before.weight);
-        let has_dwindled = is_manual
-            && is_good
-            && !(is_void || is_put_off || sums.backlog > 0)
-            && Lag::is_slight(lag, after.weight)
-            && after.weight.saturating_sub(before.weight) <= after.weight.saturating_sub(first_weight) / 8;
-        let is_exhausted = has_dwindled || barren >= if is_good && has_widened { BARREN_TO_WIDEN } else { BARREN_MAX }
+        let has_caught_up = !(is_void || is_put_off || sums.backlog > 0) && Lag::is_slight(lag, after.weight);
+        let is_exhausted = (is_manual && is_good && has_caught_up) || barren >= if is_good && has_widened { BARREN_TO_WIDEN } else { BARREN_MAX }
             || (!has_more && (is_whole || sums.sweeping == 0 && !self.has_cheapened));
         let is_overrun = sums.overflows + sums.blind > 0 || is_put_off;
         let is_behind = !is_whole && *self.is_behind.get_or_insert_with(|| {
-            let remedy = kept.lag.follow(lag, ending.pairs.weight, is_overrun);
+            let remedy = kept.lag.follow(lag, ending.pairs.weight, is_overrun, ending.is_quiet);
             self.has_cheapened |= remedy == Some(Remedy::Sweep);
             remedy == Some(Remedy::WidePass)
         });
@@ -400,7 +393,7 @@ impl<W: Weight> Course<W> {
             && match is_manual {
                 true => !is_astray,
                 false => {
-                    !ending.is_bulk_load
+                    !(ending.is_bulk_load || (!ending.is_still && kept.lag.is_great(lag, ending.pairs.weight)))
                         || is_exhausted
                         || self.published_count >= BULK_PASSES_MAX
                         || (!is_void && sums.backlog == 0)
@@ -433,7 +426,9 @@ impl<W: Weight> Course<W> {
         }
         (kept.barren, self.is_draining, self.published_count) = (barren, true, self.published_count + 1);
         let pending = sums.put_off + sums.backlog * sums.blind.min(1) + sums.unjudged * sums.sweeping.min(1);
-        let is_slow = (pending as usize).min(limits.all_widely()) > PASSES_PER_WIDE * limits.all_judged()
+        // A stream's job needs only so much as proves it, which the next few passes may bring.
+        let is_slow = ((pending as usize).min(limits.all_widely()) > PASSES_PER_WIDE * limits.all_judged()
+            && (is_manual || self.published_count as usize >= PASSES_PER_WIDE))
             || (barren >= BARREN_TO_WIDEN && !(has_widened && is_good));
         let may_widen = sums.owed + sums.unready == 0 && self.widened_from != Some(after.digest);
         match is_exhausted {

@@ -29,8 +29,8 @@ use crate::mail::{Inbox, Outbox};
 use crate::store::{Marks, Slot};
 use crate::weight::Weight;
 
-/// A chain of up to two to this power of links is judged whole. A longer one gains too little for a usual switch cost.
-static DOUBLINGS: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| super::knob("K", 6) as u32);
+/// A chain of up to two to this power of links is judged whole. Two more gained nothing: see journal/filter.md.
+const DOUBLINGS: u32 = 4;
 /// A name has a row, a column, and a place in that cell's list.
 const PLACE_BITS: u32 = 20;
 const POSITION_BITS: u32 = 6;
@@ -74,7 +74,7 @@ impl Wide {
         outbox: &mut Outbox,
         changes: impl FnMut(Pair, bool),
     ) -> bool {
-        let (step, shipping) = (step - self.since, 2 + *DOUBLINGS);
+        let (step, shipping) = (step - self.since, 2 + DOUBLINGS);
         if step == 2 {
             self.hear_objections(inbox);
         }
