@@ -1,6 +1,6 @@
 # A filter before the auction's results
 
-> Area: the matching. Status: current. Summary: P10 in bounded memory, which is still off, as it falls behind on large grids
+> Area: the matching. Status: current. Summary: P10 in bounded memory, with a wide pass for when readers fall behind
 
 ## The problem
 
@@ -67,9 +67,9 @@ At full size, with `NODES_FROM=PROGRAM peers/rows.py ROW --filter`, on a machine
 | with this one | 59 | 38.4 | 5 | **0.677, 0.702** |
 | `storm` with this one | 48 | 20.7 | 9 | **0.546, 0.790** |
 
-## It falls behind on large grids
+## It fell behind on large grids
 
-**This is why it is off,** also for graphs that have a `switch_cost`. The runs on few cells hid it, as there a pass holds all that stands. On 8×8 cells it holds a twenty-fifth of the pairs.
+The figures above are from before the cures of this section. The runs on few cells hid it, as there a pass holds all that stands. On 8×8 cells it holds a twenty-fifth of the pairs.
 
     study weighted-dense --edges 3000000 --grid 8x8 --cell-mib 3 --rate 30000 --gate=method --gate-delays-ms 150 --filter
 
@@ -79,11 +79,35 @@ A chain that sleeps wakes by one pair at each end in a pass, and holds its room 
 **Holding the auction back failed** (commit abe92e8f). While a pass had put anything off, the auction made no evictions. Quality was 0.87, but the bound loosened to twice the weight, and jobs took up to 44 rounds.
 A backlog of 5,000 loads took over a hundred passes of 1,500 links to drain.
 
-So a bounded pass must judge *whole* chains. None of these has been tried:
+So a bounded pass must judge *whole* chains, and as many as the auction makes. That is up to 13 times what a pass holds on 8×8 cells, as its quotas grow with the grid's side.
 
-1. **Wake a chain at once.** The first filter named each sleeping chain by a hash. A byte beside the mate would let a probe and a sweep take whole chains.
-2. **Let a pass take more exchanges when it is behind,** and gather all differences through the disk. The first filter's one pass over all of them had more weight than the auction at this size.
-3. **Give each row a part of the chains** in two further exchanges, so that a pass grows with the grid.
+### The wide pass
+
+`filter/wide.rs` judges each chain in one cell. The hard part is to learn which links form a chain. A made pair lies in the row of the undone pair before it and in the column of the one after it.
+So the links are a sparse matrix that is laid out on the grid, and one exchange along both lines squares it. After four, every link knows the least label of the next sixteen, which names its judge.
+Labels decide nothing: a judge blocks whatever lacks its neighbour. So quotas may drop any message. On 8×8 cells it holds 30 times an ordinary pass, and takes 12 exchanges.
+
+Entries are of the run above, with three checks 8 s apart. The auction has 0.982 with checks 2 s apart.
+
+| attempt | quality | rounds a job, mean and most |
+|---|--:|--:|
+| a wide pass whenever the lag has added up to a sixteenth of the weight | 0.964 | 3.2, 18 |
+| and no sweeps after a full pass | 0.966 | 2.8, 18 |
+| and nothing lingers | 0.963 | 3.0, 18 |
+| or 5/12 of a pass stay awake, in place of 8/12 | 0.958 | 2.9, 18 |
+| or 11/12 | 0.970 | 2.7, 18 |
+| or ordinary passes of 1.5, 2 and 3 times the size | 0.971, 0.977, 0.979 | 2.0, 2 |
+| **a pass that follows a full one is larger, and 11/12 stay awake** | 0.979 | 2.0, 2 |
+
+So the wide pass mends a load, but the stream itself needed more than a pass held: 7% of the pairs, where it had 4.5%. The wrong guess was that sleep saves room. A touched sleeper keeps its chain awake for a pass a link.
+A *large* pass takes its memory from the auction's second step, whose quotas a calm stream does not use. Labels of 16 links did as well as those of 64 (0.984 both, at 2 s).
+
+- **Twice the size for all lists** passed the cells' room by up to a third of the working memory. Much of that was a list that grew, and so was in memory twice. It is now 7/4, and the lines carry more only while the auction stands still.
+- **A wide pass as soon as the lag was a sixteenth** gave the jobs after storms 18 exchanges, although ordinary passes were catching up. It now waits for eight jobs of a lag that does not shrink, unless no update is waiting.
+- **Readers had 60% of the auction's pairs for many jobs** after storms on 3×1 cells. A job with a great lag now takes two more exchanges, in which its new pairs are rushed.
+- **Returning the auction to the readers' pairs after a wide pass** never ended, as a retreat needs an auction with no bid under way. It was not pursued: the auction would keep its prices, and so make the same chains again.
+
+Weighed and not built: compact records for the ordinary pass save a quarter at most, as every cell needs each withheld pair's digest. Walkers that follow each chain over several jobs, with a veto for those that an update breaks, would keep two rounds at any size, but are another filter.
 
 ## What went wrong on the way
 
@@ -99,9 +123,7 @@ Figures are the exchanges of the worst storm in `deleting_pairs_again_and_again_
 
 ## What else keeps it from being the default
 
-The files `room` and `promises` are not yet in the suite `filtered`, as one test of each fails there, and neither has been looked into.
-In `no_shape_outgrows_its_room`, a grid that has been emptied rests without all of its room back. In `p4_and_p9_hold_with_weights_capacities_and_claims`, seed 84 rests at 0.932 of the optimum.
-Under manual batches, the test in `weight_limit` had not ended after 40 s behind the filter, and may hang.
+The files `room`, `promises` and `weight_limit` now run behind it too. They found [three bugs](bugs/filter-never-ends-a-manual-job.md).
 
 One seed of a stream with fleets ends at 0.948, where the first filter kept 0.95, and has a test that is expected to fail.
 

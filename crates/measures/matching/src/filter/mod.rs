@@ -1,6 +1,6 @@
 //! What readers get of the auction's pairs: only changes that pay their switch cost (P10).
 //!
-//! It gains P10 and less churn. It is off because it falls behind on large grids: turn it on only to measure or test it. See journal/filter.md.
+//! It gains P10 and less churn, and costs CPU and, after great batches, rounds. See journal/filter.md.
 //!
 //! A load's *mate* is the pair that readers have, and the auction's is a flag on the edge. So a *difference* between the two takes
 //! no memory, and may *stand* for as long as it does not pay. A *pass* judges the differences of one cut, and rides on the auction's messages:
@@ -20,6 +20,7 @@
 //! - **Steady.** A pass is published only when the auction would end its job at that cut, and any connected part of it pays.
 //! - **Bounded.** A pass may leave any difference out, which then stays as it is. So everything that it carries has a limit (`limits`).
 //! - **Cheap.** A chain that has stopped changing falls asleep, until a change touches it (`sleep`).
+//! - **Near the auction.** If readers fall behind for all that (`lag`), a longer pass shares the chains out among the cells (`wide`).
 //! - **Within 2+ε.** If one pass is not enough, the auction stands still while further ones follow. All lead towards the same pairs,
 //!   so none takes another's change back, and their gains add up. The switch cost falls if they must go further.
 //! - **At rest,** and after a manual batch, the auction returns to the readers' pairs, and fills the places that those leave spare.
@@ -399,7 +400,6 @@ impl<W: Weight> Course<W> {
                         || (!is_void && sums.backlog == 0)
                 }
             };
-        if market.here == [0, 0] && std::env::var("TRACE").is_ok() { eprintln!("  pass {step} S {switch_cost} before {} after {} auction {} bound {} good {is_good} enough {is_enough} exh {is_exhausted} barren {barren} whole {is_whole} astray {is_astray} joints {} putoff {} longest {} {:?}", before.weight, after.weight, ending.pairs.weight, ending.bound, findings.chains.joint_count, growing.is_put_off, growing.longest, [sums.owed, sums.claimed, sums.backlog, sums.blind, sums.unjudged, sums.sweeping, sums.put_off, sums.overflows, sums.unready]); } // TRACE
         let may_retreat = is_good && !is_behind && is_astray && is_exhausted && !self.has_retreated;
         if may_retreat && ending.is_over && !is_manual && after.digest == before.digest && !self.is_draining {
             return self.retreat(market, kept);
