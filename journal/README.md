@@ -33,7 +33,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [freight](freight.md) | closures, demand, all scores and what-ifs |
 | [exact-solver](exact-solver.md) | an exact method for a graph in one cell, and when a graph has it |
 | [blocks](blocks.md) | the exact solver on a grid, for steady pairs at any size, and why it is off by default |
-| [filter](filter.md) | P10 in bounded memory, which is still off, as it falls behind on large grids |
+| [filter](filter.md) | P10 in bounded memory, with a wide pass for when readers fall behind |
 | [prices-that-prove](prices-that-prove.md) | how readers get the prices that prove a bound, though the auction has moved on |
 | [one-method](one-method.md) | making the auction the only method: what failed, and where each old test went |
 | [auction-first-exchange](auction-first-exchange.md) | getting a batch's first repairs into its own result |

@@ -54,6 +54,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [switch-cost-is-lowered-without-need](switch-cost-is-lowered-without-need.md) | The exact method went by a bound that had the switch cost in it |
 | [tied-fleets-take-quadratic-time](tied-fleets-take-quadratic-time.md) | The exact solver visited every load of a fleet for each load that it moved |
 | [free-pairs-wait-at-rest](free-pairs-wait-at-rest.md) | With costs, loads stay beside free carriers for hundreds of results. **Open** |
+| [filter-never-ends-a-manual-job](filter-never-ends-a-manual-job.md) | Three faults of the unreleased filter, which the auction's own tests found |
 
 | connectors and the chart | |
 |---|---|

@@ -135,7 +135,13 @@ impl<W: Weight> Progress<W> {
         if course.crosses(step) {
             course.cross((market, kept), self.early.take_column(), inbox, outbox);
         } else if !matches!(self.job.phase, Phase::Retreating | Phase::Announcing | Phase::Filling) {
-            course.survey((market, kept), step, [self.may_dangle, self.may_rush, self.job.phase == Phase::Telling], bidders, outbox);
+            course.survey(
+                (market, kept),
+                step,
+                [self.may_dangle, self.may_rush, self.job.phase == Phase::Telling],
+                bidders,
+                outbox,
+            );
         } else {
             course.pause(market, outbox);
         }

@@ -49,7 +49,8 @@ impl Quotas {
 
     /// The same beside a filter, whose lists take a sixth of the memory while the auction trades, and three fifths if its pass `is_large`.
     pub fn beside_filter(layout: &Layout, working_bytes: u64, is_large: bool) -> Self {
-        let own_bytes = working_bytes - if is_large { (working_bytes - totals_bytes(layout)) * 3 / 5 } else { working_bytes / 6 };
+        let own_bytes =
+            working_bytes - if is_large { (working_bytes - totals_bytes(layout)) * 3 / 5 } else { working_bytes / 6 };
         Self { working_bytes: working_bytes as usize, ..Self::new(layout, own_bytes) }
     }
 

@@ -34,7 +34,8 @@ impl Lag {
         let (debt_max, healing) = (weight / DEBT_SHARE, self.last.saturating_sub(lag).saturating_mul(JOBS_PER_WIDE));
         let (excess, credit) = (lag - self.usual, healing.saturating_add(weight / TOLERATED_SHARE));
         let added = excess.saturating_sub(credit);
-        let added = if is_quiet { added.saturating_mul(JOBS_PER_WIDE) } else { added.min(debt_max / JOBS_PER_WIDE + 1) };
+        let added =
+            if is_quiet { added.saturating_mul(JOBS_PER_WIDE) } else { added.min(debt_max / JOBS_PER_WIDE + 1) };
         (self.debt, self.last) = (self.debt.saturating_add(added).saturating_sub(credit.saturating_sub(excess)), lag);
         self.is_overrun |= u8::from(is_overrun);
         match (self.debt > debt_max, self.is_overrun) {

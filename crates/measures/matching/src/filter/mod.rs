@@ -235,7 +235,13 @@ impl<W: Weight> Course<W> {
     }
 
     /// Takes a wide pass one `step` further, if there is one. Returns whether it goes on, so that no other may begin.
-    pub fn widen(&mut self, (market, kept): (&mut Market<W>, &mut Kept), step: u32, inbox: &Inbox, outbox: &mut Outbox) -> bool {
+    pub fn widen(
+        &mut self,
+        (market, kept): (&mut Market<W>, &mut Kept),
+        step: u32,
+        inbox: &Inbox,
+        outbox: &mut Outbox,
+    ) -> bool {
         let change = |pair: messages::Pair, has_begun| {
             pair.add_to(&mut self.effects.broken, has_begun);
             crate::lists::push(&mut self.rush.ruled, pair.change(has_begun));
@@ -378,14 +384,16 @@ impl<W: Weight> Course<W> {
         let lag = ending.pairs.weight.saturating_sub(after.weight);
         // A manual batch's job must retreat in the end, and does not wait for the last few chains.
         let has_caught_up = !(is_void || is_put_off || sums.backlog > 0) && Lag::is_slight(lag, after.weight);
-        let is_exhausted = (is_manual && is_good && has_caught_up) || barren >= if is_good && has_widened { BARREN_TO_WIDEN } else { BARREN_MAX }
+        let is_exhausted = (is_manual && is_good && has_caught_up)
+            || barren >= if is_good && has_widened { BARREN_TO_WIDEN } else { BARREN_MAX }
             || (!has_more && (is_whole || sums.sweeping == 0 && !self.has_cheapened));
         let is_overrun = sums.overflows + sums.blind > 0 || is_put_off;
-        let is_behind = !is_whole && *self.is_behind.get_or_insert_with(|| {
-            let remedy = kept.lag.follow(lag, ending.pairs.weight, is_overrun, ending.is_quiet);
-            self.has_cheapened |= remedy == Some(Remedy::Sweep);
-            remedy == Some(Remedy::WidePass)
-        });
+        let is_behind = !is_whole
+            && *self.is_behind.get_or_insert_with(|| {
+                let remedy = kept.lag.follow(lag, ending.pairs.weight, is_overrun, ending.is_quiet);
+                self.has_cheapened |= remedy == Some(Remedy::Sweep);
+                remedy == Some(Remedy::WidePass)
+            });
         if is_whole || (has_widened && !is_void) {
             kept.lag.accept(lag);
         }

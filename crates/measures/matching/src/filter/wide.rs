@@ -98,7 +98,13 @@ impl Wide {
     }
 
     /// Takes as many differences as the `limits` allow out of their queues, first those that have changed, and tells the lines.
-    fn list<W: Weight>(&mut self, market: &mut Market<W>, sleepers: &mut Sleepers, limits: &Limits, outbox: &mut Outbox) {
+    fn list<W: Weight>(
+        &mut self,
+        market: &mut Market<W>,
+        sleepers: &mut Sleepers,
+        limits: &Limits,
+        outbox: &mut Outbox,
+    ) {
         sleepers.stir_awake(market);
         let (mut pairs, mut is_all) = ([Vec::new(), Vec::new()], true);
         for queue in 0..3 {
@@ -133,7 +139,8 @@ impl Wide {
     fn link<W: Weight>(&mut self, market: &Market<W>, limits: &Limits, inbox: &Inbox, outbox: &mut Outbox) {
         let (here, [undone, made]) = (market.here, &self.loads);
         let slot = |left| market.sides[Side::Left].ids.find(left).expect("it has an edge here");
-        let link = |place, weights, flags| Shipped { name: name_of(here, place), next: NONE, label: NONE, weights, flags };
+        let link =
+            |place, weights, flags| Shipped { name: name_of(here, place), next: NONE, label: NONE, weights, flags };
         self.links = collect(|| {
             made.iter().zip(undone.len()..).map(|(&left, place)| {
                 let weight = market.current(slot(left)).map_or(0, |it| it.1);
@@ -177,7 +184,8 @@ impl Wide {
             let (mut place, mut last) = (0, None);
             for (sender, byte) in inbox.with_senders(side, OBJECTIONS) {
                 place = if last.replace(sender) == Some(sender) { place + 8 } else { 0 };
-                let own = crate::lists::bits(byte.into()).filter_map(|bit| (place + bit).checked_sub(self.offsets[side]));
+                let own =
+                    crate::lists::bits(byte.into()).filter_map(|bit| (place + bit).checked_sub(self.offsets[side]));
                 for at in own.filter(|&at| at < self.names.len()) {
                     let link = &mut self.links[at];
                     link.flags |= BLOCKED * u8::from([{ link.weights }[0] == 0, link.next == NONE][side]);
@@ -320,7 +328,8 @@ fn ship(side: Side, links: impl Iterator<Item = Shipped>, limits: &Limits, outbo
 
 /// Judges the links that have come, and sends each one's row the ruling.
 fn judge(terms: Terms, inbox: &Inbox, outbox: &mut Outbox) {
-    let load = |it: Shipped| Move { left: it.name.into(), rights: [0; 2], weights: it.weights, flags: [UNDONE, it.flags] };
+    let load =
+        |it: Shipped| Move { left: it.name.into(), rights: [0; 2], weights: it.weights, flags: [UNDONE, it.flags] };
     let links = || inbox.read(Side::Right, LINKS);
     let mut chains = Chains::of(|| links().map(load), links().map(|it| (it.next != NONE).then_some(it.next.into())));
     chains.judge(terms);
