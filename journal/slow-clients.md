@@ -80,7 +80,7 @@ These caps are for a gateway of 64 MiB that is also a worker, in a cluster witho
 
 - A gateway that is no worker has four times these caps.
 - On a node of over 256 MiB, further subscribers take the places of followers, up to half of those: about 5,000 with 512 MiB and 20,000 open files.
-  They are sent every batch, but several at once, with a pause of 50 ms for each thousand of them. One that stalls while others wait to fetch is dropped with `unavailable`.
+  They are sent every batch, but several at once, with a pause of 50 ms for each thousand of them.
 - A node of 1 GiB or more, with several cores, answers lookups and writes of up to 1 KiB on up to eight further threads while it is busy. That needs connections that are kept alive.
   TLS is still handled by one thread.
 - With keys, half of a gateway's memory goes to [TLS](../docs/security.md#proxies-browsers-and-many-clients). A worker then has half these caps, and another gateway two or three times them.

@@ -69,8 +69,7 @@ impl Gateway {
             edges: EdgeReader::new(cells.clone(), names.clone(), status.clone(), limits.edges_bytes),
             names,
             status,
-            backlogs: Backlogs::new(host.disk().clone(), limits.backlog_bytes, limits.fetching_bytes)
-                .with_wide_streams(limits.wide_streams_max),
+            backlogs: Backlogs::new(host.disk().clone(), limits.backlog_bytes, limits.wide_streams_max),
             writer: Writer::new(host.clone(), log.clone(), graphs.clone(), limits.packing_bytes),
             graphs,
             claims: WaitingClaims::within(limits),

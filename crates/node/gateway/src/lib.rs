@@ -42,6 +42,7 @@ mod rough_edges;
 mod routes;
 #[cfg_attr(not(test), expect(clippy::disallowed_types, reason = "it has the real sockets, and is not simulated"))]
 mod server;
+mod stash;
 mod write;
 
 use std::sync::Arc;

@@ -31,9 +31,9 @@ pub struct Limits {
     pub waiting_max: usize,
     /// Large bodies on their way in (256 of 2 KiB, with a file each). At the cap the one stalled longest gets 503.
     pub uploads_max: usize,
-    /// Answers of a known length that wait for their client (128 of 3 KiB, with a file each). At the cap the one stalled longest is cut off.
+    /// Answers of a known length that wait for their client (128 of 3 KiB). At the cap the one stalled longest is cut off.
     pub downloads_max: usize,
-    /// Streams (160 of 3 KiB, with a file each). At the cap a new one gets 429, unless another's client has stalled or gone.
+    /// Streams (160 of 3 KiB). At the cap a new one gets 429, unless another's client has stalled or gone.
     pub streams_max: usize,
     /// How many of those may be subscriptions (128), with the same rule.
     pub subscriptions_max: usize,
@@ -70,7 +70,7 @@ pub struct Limits {
     pub names_bytes: usize,
     /// Streams of a whole result that look up thousands of text ids at a time, and not hundreds. Only large nodes have any.
     pub wide_streams_max: usize,
-    /// Pages that wait in memory for their streams (256 KiB). The rest wait on disk, in up to three files a stream.
+    /// Pages that wait in memory for their streams (256 KiB). The rest wait on disk.
     pub backlog_bytes: usize,
     /// The one what-if at a time (2 MiB, and a sixty-fourth of what the node has beyond 64 MiB). The rest of its graph is on disk.
     pub what_if_bytes: usize,

@@ -44,6 +44,8 @@ fn start_within(limits: Limits) -> SocketAddr {
         .route("/hello", get("hello"))
         .route("/echo", post(|body: Bytes| async { body }))
         .route("/v1/graphs/g/updates", post(std::future::pending::<()>))
+        .route("/v1/graphs/g/matching/claims", post("judged"))
+        .route("/v1/graphs/other/updates", post("saved"))
         .route("/v1/graphs/g/matching", get(async || format!("<{}>", std::thread::current().name().unwrap_or(""))))
         .route("/whole", get(pieces(|| Ok("two"))))
         .route("/broken", get(pieces(|| Err(io::Error::other("lost")))))
@@ -288,6 +290,24 @@ fn p7_a_write_without_a_body_takes_no_turn_of_a_read() {
     let _crowd = Vec::from_iter((0..limits().reads_max).map(|_| open(address, write)));
     for _ in 0..10 {
         assert!(rest(open(address, CLOSE)).unwrap().ends_with("hello"));
+    }
+}
+
+#[test]
+fn a_flood_of_writes_that_wait_holds_up_neither_claims_nor_another_graph() {
+    let post = |route: &str, bytes| {
+        format!(
+            "POST /v1/graphs/{route} HTTP/1.1\r\nConnection: close\r\nContent-Length: {bytes}\r\n\r\n{}",
+            "x".repeat(bytes)
+        )
+    };
+    for flood_bytes in [4_000, 100_000] {
+        let address = start_within(Limits { writes_max: 24, ..Limits::within(8 << 20) });
+        let _flood = [(); 50].map(|()| open(address, post("g/updates", flood_bytes)));
+        for bytes in [50, 4_000, 20_000, 100_000].repeat(5) {
+            assert!(rest(open(address, post("g/matching/claims", bytes))).unwrap().ends_with("judged"));
+            assert!(rest(open(address, post("other/updates", bytes))).unwrap().ends_with("saved"));
+        }
     }
 }
 

@@ -32,6 +32,8 @@ const NAMED_HANDFUL_BYTES: usize = 4 << 10;
 const PAGE_CHANGES_MIN: usize = 256;
 /// A longer backlog asks for no more, however small its pages are.
 const BACKLOG_PAGES_MAX: usize = 256;
+/// A frugal stream asks no more cells at a time.
+const FRUGAL_CALLS_MAX: usize = 4;
 /// How often a fetcher that waits looks whether the graph has moved.
 const MOVE_LOOK_PAUSE: Duration = Duration::from_millis(250);
 
@@ -57,6 +59,7 @@ struct Flow {
     handful_bytes: usize,
     /// With this, changes that will get names are handed on in ordinary handfuls. Each takes a call to every cell.
     wide_place: Option<OwnedSemaphorePermit>,
+    is_frugal: bool,
     backlog: Backlog,
     /// How the fetcher ended, once it has.
     end: Option<Result<(), Error>>,
@@ -80,13 +83,19 @@ impl Pages {
         let handful_bytes = if span.is_named { NAMED_HANDFUL_BYTES } else { HANDFUL_BYTES };
         let wide_place = (span.is_named && span.since == Batch(0)).then(|| shared.wide_place()).flatten();
         let turns = shared.turns.clone();
-        let flow = watch::Sender::new(Flow { handful_bytes, wide_place, backlog: Backlog::new(shared), end: None });
+        let backlog = Backlog::new(shared);
+        let flow = watch::Sender::new(Flow { handful_bytes, wide_place, is_frugal: false, backlog, end: None });
         let mut fetcher = Fetcher { graph, span, formers: Vec::new(), flow: flow.clone() };
         let fetching = async move {
             let end = fetcher.run().await;
             fetcher.flow.send_modify(|flow| flow.end = Some(end));
         };
         Self { turns, flow, fetcher: tokio::spawn(fetching) }
+    }
+
+    /// Has it fetch only a handful ahead of its client, as it may be one of thousands.
+    pub fn be_frugal(&self) {
+        self.flow.send_modify(|flow| (flow.is_frugal, flow.wide_place) = (true, None));
     }
 
     /// Waits until the next changes have come. It fails if nothing comes for a while.
@@ -167,10 +176,14 @@ impl Fetcher {
         let changes_max = if self.span.is_named { PAGE_CHANGES_MIN } else { ScanPage::CHANGES_MAX };
         let changes_max = pager.changes_for_each(idle.len(), since).clamp(PAGE_CHANGES_MIN, changes_max) as u16;
         // Replies come in bursts of all that was asked for, and the next calls must not wait for the client to take those.
-        let ahead_bytes = pager.memory_bytes().max(HANDFUL_BYTES);
+        let (ahead_bytes, calls_max) = match &*self.flow.borrow() {
+            flow if flow.is_frugal => (flow.handful_bytes, FRUGAL_CALLS_MAX),
+            _ => (pager.memory_bytes().max(HANDFUL_BYTES), usize::MAX),
+        };
         while !unread.is_empty() && self.successor().is_none() {
             let view = |cell| Holding { measure: self.graph.id, cell, batch };
             let next = idle.front().map(|&cell| Scan { view: view(cell), since, start: unread[&cell], changes_max });
+            let next = next.filter(|_| calls.len() < calls_max);
             // A stream waits for one turn at a time, so that streams take turns with each other.
             let turn = async {
                 let scan = next?;

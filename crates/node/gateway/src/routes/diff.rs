@@ -109,6 +109,11 @@ impl Diff {
         }
     }
 
+    /// See [`Pages::be_frugal`].
+    pub fn be_frugal(&self) {
+        self.pages.be_frugal();
+    }
+
     pub fn is_finished(&self) -> bool {
         self.is_finished
     }

@@ -9,15 +9,15 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::channel::mpsc;
-use futures::{SinkExt, Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use roundhouse_model::{Batch, LayoutId};
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::{OnceCell, Semaphore, watch};
 use tokio::time::timeout;
 
 use crate::Limits;
 use crate::error::Error;
+use crate::lines::Lines;
 
 /// No text takes more than one part in so many of the memory, and no more than so many are being made.
 const PARTS: usize = 4;
@@ -25,11 +25,13 @@ const PARTS: usize = 4;
 const OVERHEAD_BYTES: usize = 256;
 /// The crowd is written to no more often than once in this time for each member. Those who have waited get several batches at once.
 const WRITE_TIME: Duration = Duration::from_micros(50);
-/// A member that takes nothing for this long loses its turn to fetch, if there is no other to be had.
-const STALL: Duration = Duration::from_secs(5);
+/// How often it is looked whether a member that has a turn is waiting for its client.
+const LOOK_PAUSE: Duration = Duration::from_millis(100);
 
 /// The graph's layout and life, the two results, and whether claims and bookmarks are wanted.
 pub(super) type Which = (LayoutId, roundhouse_protocol::Life, [Batch; 2], [bool; 2]);
+/// A text, piece by piece.
+pub(super) type Pieces = stream::BoxStream<'static, Result<Vec<u8>, Error>>;
 /// It has `None` if the text is too long.
 type Edition = Arc<OnceCell<Result<Option<Bytes>, Error>>>;
 
@@ -41,8 +43,10 @@ pub(crate) struct Editions {
     seated: Arc<AtomicUsize>,
     crowd: Arc<AtomicUsize>,
     limits: Limits,
-    /// For the members of the crowd that fetch for themselves.
-    turns: Arc<Semaphore>,
+    /// For the members of the crowd that fetch changes for themselves, and apart from that for snapshots.
+    turns: [Arc<Semaphore>; 2],
+    /// For those that make a piece of a text of their own.
+    makers: Arc<Lines>,
 }
 
 #[derive(Default)]
@@ -68,8 +72,10 @@ impl Drop for Admission {
 impl Editions {
     pub fn within(limits: Limits) -> Self {
         let (shelf, seated, crowd) = Default::default();
-        let (presses, turns) = (Semaphore::new(PARTS), Arc::new(Semaphore::new(limits.subscriptions_max.div_ceil(4))));
-        Self { shelf, bytes_max: limits.editions_bytes, presses, seated, crowd, limits, turns }
+        let (presses, turn_count) = (Semaphore::new(PARTS), limits.subscriptions_max.div_ceil(4));
+        let (turns, makers) =
+            ([turn_count; 2].map(|count| Arc::new(Semaphore::new(count))), Arc::new(Lines::new(turn_count)));
+        Self { shelf, bytes_max: limits.editions_bytes, presses, seated, crowd, limits, turns, makers }
     }
 
     /// The server may still refuse it. The crowd's turns take a quarter of the memory for subscriptions.
@@ -135,31 +141,45 @@ impl Editions {
         Ok(Some(text.into_boxed_slice().into()))
     }
 
-    /// The pieces that `fetch` gives, for a member of the crowd. It is called only in a turn, and they end in `None` unless that is lost.
-    pub(super) fn in_turn<S, T>(&self, fetch: impl FnOnce() -> S + Send + 'static) -> mpsc::Receiver<Option<T>>
+    /// The same `fetch` for a member of the crowd. Making a piece takes memory, so only a few are made at once.
+    pub(super) fn piecewise<F>(&self, graph: LayoutId, fetch: F) -> impl FnOnce() -> Pieces + use<F>
     where
-        S: Stream<Item = T> + Send,
-        T: Send + 'static,
+        F: FnOnce() -> Pieces,
     {
-        let ((mut sender, receiver), turns) = (mpsc::channel(0), self.turns.clone());
-        tokio::spawn(async move {
-            let _turn = turns.acquire().await;
-            if sender.is_closed() {
-                return;
-            }
-            let mut pieces = Box::pin(fetch().map(Some).chain(futures::stream::iter([None])));
-            while let Some(piece) = pieces.next().await {
-                let mut sending = sender.send(piece);
-                loop {
-                    match timeout(STALL, &mut sending).await {
-                        Ok(Ok(())) => break,
-                        Err(_) if turns.available_permits() > 0 => {}
-                        _ => return,
-                    }
-                }
-            }
-        });
-        receiver
+        let next = move |(mut pieces, makers): (Pieces, Arc<Lines>)| async move {
+            let maker = makers.take(Some(graph), 1).await;
+            let piece = pieces.next().await?;
+            drop(maker);
+            Some((piece, (pieces, makers)))
+        };
+        let makers = self.makers.clone();
+        move || stream::unfold((fetch(), makers), next).boxed()
+    }
+
+    /// The pieces that `fetch` gives, for a member of the crowd. It is called only in a turn.
+    ///
+    /// If thousands shared the gateway evenly, none would have its text before that expired. But a member that is found to wait for
+    /// its client gives its turn up, and goes on without one.
+    pub(super) fn in_turn<S, F>(&self, is_snapshot: bool, fetch: F) -> impl Stream<Item = S::Item> + use<S, F>
+    where
+        S: Stream + Unpin,
+        F: FnOnce() -> S,
+    {
+        let turns = self.turns[usize::from(is_snapshot)].clone();
+        let begin = async move {
+            let turn = turns.acquire_owned().await;
+            let ((is_fetching, mut news), mut pieces) = (watch::channel(true), fetch());
+            tokio::spawn(async move {
+                while timeout(LOOK_PAUSE, news.wait_for(|_| false)).await.is_err() && *news.borrow() {}
+                drop(turn);
+            });
+            stream::poll_fn(move |context| {
+                let piece = pieces.poll_next_unpin(context);
+                is_fetching.send_replace(piece.is_pending());
+                piece
+            })
+        };
+        begin.flatten_stream()
     }
 }
 
@@ -179,7 +199,6 @@ impl Shelf {
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
-    use futures::stream;
 
     use super::*;
 
@@ -217,11 +236,30 @@ mod tests {
         assert_eq!([get(5, 900).await, get(1, 900).await], [(Some(901), 5), (Some(901), 6)]);
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_member_that_takes_nothing_loses_its_turn_and_can_tell() {
+    /// Expected to fail: see journal/bugs/slow-subscribers-stop-a-fast-one.md.
+    #[tokio::test]
+    #[should_panic = "each must fetch it"]
+    async fn subscribers_share_one_fetch_of_a_long_text() {
         let editions = editions();
-        let [stalled, reading] = [(); 2].map(|()| editions.in_turn(|| stream::iter([1, 2, 3])));
-        assert_eq!(reading.collect::<Vec<_>>().await, [Some(1), Some(2), Some(3), None]);
-        assert_eq!(stalled.collect::<Vec<_>>().await, [Some(1)]);
+        let _admissions = [(); 2].map(|()| editions.admit());
+        let which = (LayoutId(0), Default::default(), [1, 2].map(Batch), [false; 2]);
+        let text = editions.get(which, || stream::iter([Ok(vec![0; 5_000])])).await;
+        assert!(text.ok().flatten().is_some(), "each must fetch it for itself");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn members_take_turns_for_long_texts_but_a_slow_one_holds_nobody_up_and_loses_nothing() {
+        let (editions, began) = (editions(), tokio::time::Instant::now());
+        let second = || tokio::time::sleep(Duration::from_secs(1));
+        let read = async |is_slow: bool| {
+            let pieces = editions.in_turn(true, || stream::iter(0..10).then(|it| second().map(move |()| it)).boxed());
+            let (mut pieces, mut count) = (pieces.boxed(), 0);
+            while pieces.next().await.is_some() {
+                count += 1;
+                join_all(is_slow.then(second)).await;
+            }
+            (count, began.elapsed().as_secs())
+        };
+        assert_eq!(join_all([true, false, false].map(read)).await, [(10, 20), (10, 11), (10, 21)]);
     }
 }

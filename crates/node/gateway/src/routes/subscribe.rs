@@ -13,8 +13,7 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::Response;
-use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, stream};
 use roundhouse_matching::Side;
 use roundhouse_model::Batch;
 use roundhouse_protocol::Published;
@@ -23,7 +22,7 @@ use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
 
 use super::diff::{Diff, Subject};
-use super::editions::Admission;
+use super::editions::{Admission, Pieces};
 use super::extract::{GraphName, Params, ReadErrors, Sought, Which};
 use super::follow::Interest;
 use super::matching::{MatchingSummary, figures};
@@ -133,7 +132,7 @@ struct Subscriber {
 
 enum Step {
     Snapshot,
-    Send(BoxStream<'static, Result<Vec<u8>, Error>>),
+    Send(Pieces),
     Conclude,
     Rest,
     Wait,
@@ -141,13 +140,14 @@ enum Step {
 
 impl Subscriber {
     /// What begins to fetch the events that lead from `older` to its result, with their conclusion. Some of them may be empty.
-    fn fetch(&self, older: Option<Published>) -> impl FnOnce() -> BoxStream<'static, Result<Vec<u8>, Error>> + use<> {
+    fn fetch(&self, older: Option<Published>, is_frugal: bool) -> impl FnOnce() -> Pieces + use<> {
         let (gateway, graph, newer) = (self.gateway.clone(), self.graph.clone(), self.result.clone());
         let subjects = [(Subject::Pairs, "event: changes\n"), (Subject::Claims, "event: claims\n")];
         let subjects = subjects.into_iter().take(1 + usize::from(self.wants_claims));
         let conclude = self.conclusion();
         let events = move |(subject, head): (Subject, &'static str)| {
             let diff = Diff::between(&gateway, &graph, subject, older.as_ref(), &newer);
+            diff.iter().filter(|_| is_frugal).for_each(Diff::be_frugal);
             stream::try_unfold(diff.map(Some), move |diff| async move {
                 let Some(mut diff) = diff? else { return Ok(None) };
                 let lines = diff.fetch_lines(Patience::LONG, MARKS).await?;
@@ -160,11 +160,11 @@ impl Subscriber {
 
     fn fetch_alone(&self, older: Option<Published>) -> Step {
         if !self.admission.is_in_crowd {
-            return Step::Send(self.fetch(older)());
+            return Step::Send(self.fetch(older, false)());
         }
-        let lost = || Some(Err(Error::unavailable("too slow for a gateway with so many subscribers: subscribe again")));
-        let pieces = self.gateway.editions.in_turn(self.fetch(older)).chain(stream::repeat_with(lost));
-        Step::Send(pieces.scan((), |(), piece| std::future::ready(piece)).boxed())
+        let (editions, is_snapshot) = (&self.gateway.editions, older.is_none());
+        let fetch = editions.piecewise(self.graph.id, self.fetch(older, true));
+        Step::Send(editions.in_turn(is_snapshot, fetch).boxed())
     }
 
     /// What makes the events that end those of its result.
@@ -211,7 +211,7 @@ impl Subscriber {
         loop {
             let which = (self.graph.id, self.graph.entry.life, [self.result.batch, next.batch], wants);
             let older = Some(std::mem::replace(&mut self.result, next));
-            match self.gateway.editions.get(which, self.fetch(older.clone())).await {
+            match self.gateway.editions.get(which, self.fetch(older.clone(), false)).await {
                 Ok(Some(changes)) => text.extend_from_slice(&changes),
                 shared => {
                     self.step = match shared {

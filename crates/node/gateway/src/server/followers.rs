@@ -11,14 +11,17 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::coop::consume_budget;
+use tokio::time::timeout;
 
 use super::head::Manners;
 use super::lazy::Socket;
-use super::socket::Client;
+use super::socket::{Client, STALL_TIMEOUT};
 use super::{Server, send};
 use crate::error::Error;
 use crate::later::OfOneVertex;
 use crate::places::Trust;
+use crate::stash::Stashed;
 
 /// The cap on those streams.
 pub(super) struct FollowerSlots {
@@ -63,7 +66,7 @@ pub(super) fn start(
         loop {
             Client::new(&socket, Trust::Trusted, &server.downloads).try_write(&mut bytes)?;
             if !bytes.is_empty() {
-                Box::pin(send_slowly(&server, &socket, std::mem::take(&mut bytes))).await?;
+                Box::pin(send_slowly(&socket, server.spooler.stash.keep(std::mem::take(&mut bytes))?)).await?;
             }
             if is_last {
                 return io::Result::Ok(());
@@ -83,9 +86,14 @@ fn chunk(data: &[u8]) -> Bytes {
     [format!("{:x}\r\n", data.len()).as_bytes(), data, b"\r\n"].concat().into()
 }
 
-/// A follower whose socket is full counts as any slow reader, of whom there may be only a few.
-async fn send_slowly(server: &Server, socket: &Socket, bytes: Bytes) -> io::Result<()> {
-    send::send(&mut Client::new(socket, Trust::Trusted, &server.downloads), &server.spooler, bytes).await
+/// A follower whose socket is full needs no open file and little memory, so all may be so at once.
+async fn send_slowly(socket: &Socket, mut rest: Stashed) -> io::Result<()> {
+    while !rest.is_empty() {
+        consume_budget().await;
+        timeout(STALL_TIMEOUT, poll_fn(|context| socket.poll_write_ready(context))).await??;
+        send::write_some(socket, &mut rest)?;
+    }
+    Ok(())
 }
 
 /// It fails as soon as the client has closed its end, so that its slot is free for the next.
@@ -97,4 +105,52 @@ fn next_data(socket: &Socket, body: &mut Body) -> impl Future<Output = io::Resul
             Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
         }),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::Extension;
+    use axum::routing::get;
+    use futures::future::join_all;
+    use futures::stream;
+    use roundhouse_sim_machine::SimDisk;
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+    use crate::server::socket::try_read;
+    use crate::{Limits, serve};
+
+    /// More than the kernel takes for a client that does not read.
+    const PIECE_COUNT: usize = 200;
+    static PIECE: [u8; 40_000] = [b'x'; _];
+
+    async fn count_bytes(client: TcpStream) -> usize {
+        let mut count = 0;
+        loop {
+            client.readable().await.unwrap();
+            let read = || try_read(&client, usize::MAX, |bytes| bytes.iter().filter(|&&byte| byte == b'x').count());
+            match client.try_io(tokio::io::Interest::READABLE, read) {
+                Ok(more) => count += more,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                Err(_) => return count,
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn all_followers_may_stop_reading_at_once_and_none_is_cut_off() {
+        let limits = Limits { followers_max: 24, downloads_max: 4, ..Limits::within(1 << 20) };
+        let pieces = || Body::from_stream(stream::iter((0..PIECE_COUNT).map(|_| io::Result::Ok(&PIECE[..]))));
+        let router = axum::Router::new().route("/", get(async move || (Extension(OfOneVertex), pieces())));
+        let (listener, mut clients) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Vec::new());
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(serve(listener, router, None, limits, SimDisk::new(0).mount()));
+        for _ in 0..limits.followers_max {
+            let client = TcpStream::connect(address).await.unwrap();
+            rustix::io::write(&client, b"GET / HTTP/1.0\r\n\r\n").unwrap();
+            client.readable().await.unwrap();
+            clients.push(client);
+        }
+        assert_eq!(join_all(clients.into_iter().map(count_bytes)).await, [PIECE_COUNT * PIECE.len(); 24]);
+    }
 }

@@ -6,6 +6,7 @@ use httparse::{EMPTY_HEADER, Status};
 use roundhouse_protocol::SOURCE_POSITION_BYTES_MAX;
 
 use super::chunks::ends_lines_with_crlf;
+use super::turns::Line;
 use crate::BODY_BYTES_MAX;
 use crate::error::Error;
 use crate::write::decimal;
@@ -31,6 +32,7 @@ pub(super) struct Framing {
     pub is_write: bool,
     /// Whether it may be answered in a [lane](super::lanes).
     pub suits_lane: bool,
+    pub line: Line,
     pub manners: Manners,
 }
 
@@ -143,15 +145,17 @@ fn frame(head: &httparse::Request, head_bytes: usize, is_for_updates: bool) -> R
     let expects_continue = is_current && says("expect", b"100-continue");
     let is_what_if = head.path.and_then(|target| target.split('?').next()).is_some_and(crate::routes::is_what_if);
     let is_read = is_what_if || matches!(head.method, Some("GET" | "HEAD"));
-    Ok(Framing {
+    let framing = Framing {
         head_bytes: head_bytes as u32,
         header_count: head.headers.len() as u8,
         body_bytes,
         expects_continue,
         is_write: is_for_updates || (!is_read && body_bytes != Some(0)),
         suits_lane: false,
+        line: Line::default(),
         manners,
-    })
+    };
+    Ok(Framing { line: Line::of(head.path.unwrap_or_default(), framing), ..framing })
 }
 
 /// The request with a head that has been framed.

@@ -63,7 +63,7 @@ impl Lanes {
         let (loops, places) = (vec![OnceLock::new(); limits.lanes], Arc::new(Semaphore::new(places_max)));
         // Long polls have their memory under a cap of their own, and must not hold up lookups.
         let turns = [limits.long_polls_max, 0]
-            .map(|more| Turns::new(more + limits.lanes * TURNS_PER_LANE, limits.lanes * HEADS_BYTES_PER_LANE));
+            .map(|more| Turns::new(more + limits.lanes * TURNS_PER_LANE, limits.lanes * HEADS_BYTES_PER_LANE).0);
         Self { loops, home: Handle::current(), next: AtomicUsize::new(0), places, places_max, turns }
     }
 

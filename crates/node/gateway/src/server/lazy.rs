@@ -52,6 +52,10 @@ impl Socket {
         self.watch()?.poll_read_ready(context).map_ok(drop)
     }
 
+    pub fn poll_write_ready(&self, context: &mut Context) -> Poll<io::Result<()>> {
+        self.watch()?.poll_write_ready(context).map_ok(drop)
+    }
+
     pub fn try_io<T>(&self, interest: Interest, attempt: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
         match self.watched.get() {
             Some(watched) => watched.try_io(interest, |_| attempt()),

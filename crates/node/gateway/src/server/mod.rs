@@ -49,7 +49,7 @@ pub(crate) use self::spool::LongAnswer;
 use self::spool::Spooler;
 use self::streams::Streams;
 pub use self::tls::serve_tls;
-use self::turns::Turns;
+use self::turns::{Parked, Place, Turns};
 use crate::Limits;
 use crate::guard::{guarded, trust_after};
 use crate::later::{Later, MayAnswerLater};
@@ -119,6 +119,12 @@ async fn serve_behind(
 ) -> io::Result<()> {
     rustix::net::listen(&listener, BACKLOG)?;
     let (to_lobby, mut entrants) = mpsc::unbounded_channel();
+    let mut calls = Vec::new();
+    let turns = [limits.reads_max, limits.writes_max, ANONYMOUS_TURNS].map(|count| {
+        let (turns, called) = Turns::new(count, limits.heads_bytes);
+        calls.push(called);
+        turns
+    });
     let server = Arc::new(Server {
         router: tokens.clone().into_iter().fold(router, guarded),
         spooler: Spooler::new(disk, limits.spool_bytes),
@@ -129,26 +135,23 @@ async fn serve_behind(
         streams: Streams::within(limits),
         followers: FollowerSlots::new(limits.followers_max),
         lanes: Lanes::within(limits),
-        turns: [limits.reads_max, limits.writes_max, ANONYMOUS_TURNS]
-            .map(|count| Turns::new(count, limits.heads_bytes)),
+        turns,
         collecting: has_tls.then(|| Semaphore::new(COLLECTING_TURNS)),
         newcomers: Newcomers::default(),
         to_lobby,
     });
     tokio::spawn(server.clone().accept(listener, trust_after(Trust::Anonymous, tokens.as_deref(), &[])));
     let waiting_max = limits.waiting_max;
-    let queue_lengths = [waiting_max, waiting_max, waiting_max.div_ceil(ANONYMOUS_SHARE)];
-    let queues: [_; 3] = std::array::from_fn(|kind| {
-        let (queue, queued) = mpsc::channel(queue_lengths[kind]);
-        tokio::spawn(server.clone().call_in_turn(queued, kind));
-        queue
-    });
+    let parked_counts_max = [waiting_max, waiting_max, waiting_max.div_ceil(ANONYMOUS_SHARE)];
+    for (kind, called) in calls.into_iter().enumerate() {
+        tokio::spawn(server.clone().call_in_turn(called, kind));
+    }
     let (mut lobby, mut sockets) = (Lobby::new(tokens)?, Vec::new());
     loop {
         tokio::select! {
             biased;
             _ = entrants.recv_many(&mut sockets, usize::MAX) => {
-                let queued: usize = queues[..2].iter().map(|queue| waiting_max - queue.capacity()).sum();
+                let queued: usize = server.turns[..2].iter().map(Turns::parked_count).sum();
                 let count_max = waiting_max.saturating_sub(queued + server.followers.taken_count() + server.lanes.taken_count());
                 sockets.drain(..).for_each(|(socket, trust)| lobby.admit(socket, trust, count_max));
             }
@@ -156,7 +159,12 @@ async fn serve_behind(
                 let now = Instant::now();
                 for Arrival { socket, trust, framing } in arrivals? {
                     match framing.ok().filter(Framing::is_small) {
-                        Some(framing) => drop(queues[kind(trust, framing)].try_send((socket, trust, framing, now))),
+                        Some(framing) => {
+                            let kind = kind(trust, framing);
+                            if server.turns[kind].parked_count() < parked_counts_max[kind] {
+                                server.turns[kind].park((socket, trust, framing, now));
+                            }
+                        }
                         None => drop(tokio::spawn(server.clone().attend(socket, trust, Stage::Asking(Start::Head(framing), now)))),
                     }
                 }
@@ -182,14 +190,10 @@ impl Server {
         }
     }
 
-    /// Small requests wait for their turn in a queue, while their bytes are still the kernel's.
-    async fn call_in_turn(
-        self: Arc<Self>,
-        mut queued: mpsc::Receiver<(IdleSocket, Trust, Framing, Instant)>,
-        kind: usize,
-    ) {
-        while let Some((socket, trust, framing, arrival)) = queued.recv().await
-            && let Ok(turn) = self.turns[kind].take(framing).await
+    /// Gives each small request its task once its turn has come.
+    async fn call_in_turn(self: Arc<Self>, mut called: mpsc::UnboundedReceiver<(Parked, Place)>, kind: usize) {
+        while let Some(((socket, trust, framing, arrival), place)) = called.recv().await
+            && let Ok(turn) = self.turns[kind].with_head(place, framing).await
         {
             tokio::spawn(self.clone().attend(socket, trust, Stage::Asking(Start::Whole(framing, turn), arrival)));
         }

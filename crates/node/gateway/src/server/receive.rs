@@ -144,7 +144,10 @@ impl Server {
             copy_chunks(&mut client, &mut spool).await?;
         }
         let turns = &self.turns[kind(client.trust, framing)];
-        let turn = client.wait(turns.take(framing)).await?;
+        let turn = client.wait(turns.take(framing)).await.map_err(|error| match error.kind() {
+            ErrorKind::TimedOut => Failure::Refused(Error::unavailable("too many bodies wait at this gateway")),
+            _ => error.into(),
+        })?;
         let head = spool.take(head_bytes).map_err(cannot_spool)?;
         Ok(Received { request: head::request(&head, Body::new(spool))?, manners: framing.manners, turn })
     }

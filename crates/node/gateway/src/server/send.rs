@@ -14,9 +14,11 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::coop::consume_budget;
 
 use super::head::Manners;
+use super::lazy::Socket;
 use super::socket::Client;
 use super::spool::Spooler;
 use super::streams::Kind;
+use crate::stash::Stashed;
 
 /// An answer that is collected takes one of a few turns once it is larger than this, so that such files cannot fill the disk.
 const FREELY_COLLECTED_BYTES_MAX: usize = 1 << 20;
@@ -119,28 +121,30 @@ pub(super) fn head(mut parts: Parts, body_bytes: Option<u64>, manners: Manners) 
     head
 }
 
-/// Sends `bytes`, and moves what the client does not take at once to a spool before it waits.
+/// Sends `bytes`, and moves what the client does not take at once to the stash before it waits.
 pub(super) async fn send(client: &mut Client<'_>, spooler: &Spooler, mut bytes: impl Buf) -> io::Result<()> {
     client.try_write(&mut bytes)?;
     if !bytes.has_remaining() {
         return Ok(());
     }
-    let mut spool = spooler.spool(bytes.remaining())?;
-    while bytes.has_remaining() {
-        spool.append(bytes.chunk())?;
-        bytes.advance(bytes.chunk().len());
-    }
-    drop(bytes);
-    while spool.unread_bytes() > 0 {
+    let mut rest = spooler.stash.keep(bytes)?;
+    while !rest.is_empty() {
         consume_budget().await;
         client.writable().await?;
-        let piece = spool.peek(usize::MAX)?;
-        match client.socket.try_io(Interest::WRITABLE, || Ok(rustix::io::write(client.socket, &piece)?)) {
-            Ok(count) => spool.advance(count),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => continue,
-            Err(error) => return Err(error),
+        if write_some(client.socket, &mut rest)? {
+            client.renew();
         }
-        client.renew();
     }
     Ok(())
+}
+
+/// Writes some of `rest` to a socket that has been ready, and says whether that still was.
+pub(super) fn write_some(socket: &Socket, rest: &mut Stashed) -> io::Result<bool> {
+    let piece = rest.peek()?;
+    match socket.try_io(Interest::WRITABLE, || Ok(rustix::io::write(socket, &piece)?)) {
+        Ok(count) => rest.advance(count),
+        Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+        Err(error) => return Err(error),
+    }
+    Ok(true)
 }

@@ -26,7 +26,7 @@ use crate::places::{Place, Places, Trust};
 pub(super) const PEEK_BYTES: usize = HEAD_BYTES_MAX + SMALL_BODY_BYTES_MAX;
 const READ_BYTES: usize = 64 << 10;
 /// A client that neither sends nor takes anything for this long, in the middle of a message, is dropped.
-const STALL_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 const HEAR_OUT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What `parse` makes of the bytes that have arrived, which stay in the kernel. It would block if `parse` needs more.

@@ -14,6 +14,7 @@ use roundhouse_environment::{Disk, File};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::error::Error;
+use crate::stash::Stash;
 
 const PIECE_BYTES: usize = 64 << 10;
 /// Enough for the usual thousand ranks, so that those need no disk.
@@ -23,6 +24,8 @@ const IN_MEMORY_BYTES_MAX: usize = 384 << 10;
 pub(super) struct Spooler {
     disk: Arc<dyn Disk>,
     allowance: Arc<Semaphore>,
+    /// For answers, within the same allowance.
+    pub stash: Stash,
 }
 
 /// Bytes that are written once, and then read once.
@@ -74,7 +77,8 @@ impl Checked {
 
 impl Spooler {
     pub fn new(disk: Arc<dyn Disk>, allowance_bytes: usize) -> Self {
-        Self { disk, allowance: Arc::new(Semaphore::new(allowance_bytes)) }
+        let allowance = Arc::new(Semaphore::new(allowance_bytes));
+        Self { stash: Stash::new(disk.clone(), allowance.clone()), disk, allowance }
     }
 
     /// An empty spool for up to `bytes_max`.

@@ -1,39 +1,43 @@
 //! The order in which requests get the memory to be packed and sent.
 //!
-//! Small ones, such as claims, have a part of their own, so they never wait behind a large one. For the rest the graphs take turns.
+//! Small ones, such as lists of claims, have a part of their own, so they never wait behind a large one. In both parts the graphs take turns.
 
 use roundhouse_model::LayoutId;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::SemaphorePermit;
 
 use crate::lines::Lines;
 
-/// The small requests have one part in so many, and none of them takes more than one in so many of that.
+/// The small requests have one part in so many.
 const SMALL_PARTS: usize = 16;
-const SMALL_COUNT_MIN: usize = 8;
+/// That part holds at least so many writes.
+const SMALL_WRITES_MIN: usize = 3;
 
 pub(super) struct Queue {
     large: Lines,
     large_bytes: usize,
-    small: Semaphore,
-    small_bytes_max: usize,
+    small: Lines,
+    small_bytes: usize,
 }
 
 impl Queue {
     pub fn new(memory_bytes: usize) -> Self {
         let small_bytes = memory_bytes / SMALL_PARTS;
         let large_bytes = memory_bytes - small_bytes;
-        let (large, small) = (Lines::new(large_bytes), Semaphore::new(small_bytes));
-        Self { large, large_bytes, small, small_bytes_max: small_bytes / SMALL_COUNT_MIN }
+        Self { large: Lines::new(large_bytes), large_bytes, small: Lines::new(small_bytes), small_bytes }
     }
 
     /// Waits for `bytes`, or for all that large requests have. It is safe to cancel.
+    ///
+    /// Claims come without a `graph`. Unlike them, a write may keep its memory for seconds, so it gets less of the small part.
     pub async fn take(&self, graph: Option<LayoutId>, bytes: usize) -> SemaphorePermit<'_> {
-        if bytes > self.small_bytes_max {
-            return self.large.take(graph, bytes.min(self.large_bytes)).await;
+        let large = self.large.take(graph, bytes.min(self.large_bytes));
+        if bytes > self.small_bytes / if graph.is_some() { SMALL_WRITES_MIN } else { 1 } {
+            return large.await;
         }
-        match self.large.try_take(bytes) {
-            Some(at_once) => at_once,
-            None => self.small.acquire_many(bytes as u32).await.expect("it is never closed"),
+        tokio::select! {
+            biased;
+            memory = large => memory,
+            memory = self.small.take(graph, bytes) => memory,
         }
     }
 }
@@ -55,7 +59,8 @@ mod tests {
             tokio::task::yield_now().await;
         })));
         assert!(large.as_mut().now_or_never().is_none());
-        assert!(queue.take(Some(LayoutId(0)), 8 << 10).now_or_never().is_some());
+        assert!(queue.take(Some(LayoutId(0)), 16 << 10).now_or_never().is_some());
+        assert!(queue.take(None, 60 << 10).now_or_never().is_some());
         drop(all);
         large.await;
         assert_eq!(order.into_inner(), [0, 1, 0, 0, 0, 0, 0]);

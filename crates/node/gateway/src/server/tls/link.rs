@@ -131,7 +131,7 @@ impl Link {
     }
 
     fn party<'a>(&'a self, socket: &'a Socket) -> Client<'a> {
-        Client::new(socket, self.standing.lock().trust, &self.front.stalled)
+        Client::new(socket, self.standing.lock().trust, &self.front.behind)
     }
 }
 

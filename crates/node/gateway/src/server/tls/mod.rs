@@ -47,7 +47,10 @@ struct Front {
     spooler: Spooler,
     /// For the first parts of records. It is apart so that slow readers do not send every upload's to the disk.
     record_spooler: Spooler,
+    /// For those who have sent such a part.
     stalled: Places,
+    /// For those whose socket is full. They need no file, so all may have one.
+    behind: Places,
     turns_to_read: Semaphore,
     clients: Places,
     /// For those who keep their place because they are being answered. A quarter of the places stays open to newcomers.
@@ -82,6 +85,7 @@ pub async fn serve_tls(
         spooler: Spooler::new(disk.clone(), limits.spool_bytes),
         record_spooler: Spooler::new(disk.clone(), limits.uploads_max / 4 * session::UNOPENED_BYTES_MAX),
         stalled: Places::new(admitted_max + limits.waiting_max - DESCRIPTORS_PER_CLIENT * clients_max),
+        behind: Places::new(clients_max),
         turns_to_read: Semaphore::new(TURNS_TO_READ),
         clients: Places::new(clients_max),
         reprieves: Semaphore::new(clients_max * 3 / 4),
