@@ -24,10 +24,16 @@ const BUSY_CELLS_PER_WORKER_MAX: usize = 16;
 const BUSY_CELLS_MAX: usize = 64;
 /// A move is for this many times the capacity if that can be had, so that moves are rare. It leads to at most as many times the cells.
 const STEP: usize = 4;
+/// No more of a graph's targets are tried. Each takes a count.
+const TARGETS_MAX: usize = 3;
+/// A grid that no estimate speaks for must be at most this many times as full as the present one.
+const COUNTED_SHARE_MAX: f64 = 0.9;
 /// Capacities within this ratio count as equal.
 const TOLERANCE: f64 = 1.05;
 /// Capacities are looked for between 2 to the power of these.
 const CAPACITY_DOUBLINGS: [f64; 2] = [-16.0, 24.0];
+/// And numbers of edges between 2 to the power of these.
+const EDGES_DOUBLINGS: [f64; 2] = [0.0, 46.0];
 const BISECTIONS: usize = 14;
 
 /// A graph, as far as that decides what it needs on any grid.
@@ -54,6 +60,17 @@ impl<'a> Demand<'a> {
         let doublings = [first.edges.log2() / 2.0, first.edges.log2() + 1.0];
         let demand = with(greatest(doublings, |count| with(count).cell_bytes(&*measure) <= cell_bytes as f64));
         Self { excess: (cell_bytes as f64 / demand.cell_bytes(&*measure)).max(1.0), ..demand }
+    }
+
+    /// That of a graph of lone edges which would need as much on `layout`. No graph gains more from further cells.
+    ///
+    /// Each of a hub's cells is like such a graph's, and so is a cell that is full of deadlines. Their graph's edges do not show that.
+    pub fn sparsest(&self, layout: &Layout) -> Self {
+        let measure = self.kind.build(self.definition, layout);
+        let with = |edges: f64| Self { edges, vertices: [edges; 2], excess: 1.0, ..*self };
+        let bytes = self.cell_bytes(&*measure);
+        let roughly = with(greatest(EDGES_DOUBLINGS, |edges| with(edges).cell_bytes(&*measure) <= bytes));
+        roughly.grown(greatest([0.0, 1.0], |times| roughly.grown(times).cell_bytes(&*measure) <= bytes))
     }
 
     /// About what its fullest cell would need on `layout`.
@@ -193,7 +210,25 @@ impl Plan {
             ((enough - it.capacity).max(0.0), count < wanted_count, count.abs_diff(wanted_count))
         };
         targets.sort_by(|a, b| order(a).partial_cmp(&order(b)).expect("capacities are numbers"));
+        targets.truncate(TARGETS_MAX);
         targets
+    }
+
+    /// The grids to try for a graph that is full in its `present` shape.
+    ///
+    /// A `demand` that is only [seen](Demand::seen) may be wrong, and no graph must be refused on an estimate. So its targets are followed by those of
+    /// the [sparsest](Demand::sparsest) graph that it may be. Their allowances are cut, so that only a count which shows a clear gain fits.
+    pub fn roomier_targets(&self, demand: &Demand, room: &Room, present: (Layout, Policy)) -> Vec<Target> {
+        let (cell_count, allowance_bytes) = (present.1.grid.cell_count(), room.allowance_bytes(present));
+        let targets = |it: &Demand| self.targets(it, room, cell_count, it.capacity_on(&present.0, allowance_bytes));
+        let (mut likely, mut possible) = (targets(demand), targets(&demand.sparsest(&present.0)));
+        let filled = (demand.cell_bytes_on(&present.0) as f64 / allowance_bytes as f64).min(1.0);
+        possible.retain(|it| likely.iter().all(|known| known.grid != it.grid));
+        likely.extend(possible.into_iter().map(|it| Target {
+            allowance_bytes: (it.allowance_bytes as f64 * filled * COUNTED_SHARE_MAX) as u64,
+            ..it
+        }));
+        likely
     }
 
     /// What `grid` would give `demand` in `room`.

@@ -4,7 +4,7 @@ use std::num::NonZero;
 
 use roundhouse_model::Grid;
 use roundhouse_node::kinds;
-use roundhouse_plan::{Cluster, Demand, Plan, Room};
+use roundhouse_plan::{Cluster, Demand, Plan, Room, Target};
 use roundhouse_rounds::{Definition, Layout, Setup};
 
 const GIB: u64 = 1 << 30;
@@ -78,5 +78,28 @@ fn what_a_cell_needs_tells_how_many_vertices_its_graph_has() {
             let ratio = seen.cell_bytes_on(&next) as f64 / real.cell_bytes_on(&next) as f64;
             assert!((0.97..1.03).contains(&ratio), "{ratio} with {vertices} a side");
         }
+    }
+}
+
+#[test]
+fn a_graph_whose_cells_are_short_of_slots_has_more_cells_to_try_whatever_its_edges_say() {
+    // One carrier's edges on two rows, and deadlines without any edge. The fullest cell has the given number of vertices.
+    for (nodes, gib, grid, edges, slots) in
+        [(3, 4, Grid::new(2, 3), 25 * MILLION, 13 * MILLION), (1, 6, Grid::new(1, 1), 0, 16 * MILLION)]
+    {
+        let cluster = Cluster { memory_bytes: gib * GIB, cores: NonZero::new(1), ..Cluster::of_size(nodes) };
+        let (plan, definition) = (Plan::new(&cluster).unwrap(), Definition::new("matching", false));
+        let (kinds, present) = (kinds(&cluster), plan.bounded_shape(grid));
+        let room = Room { free_bytes: vec![gib * GIB / 10 * 8; nodes as usize], is_sparing: nodes > 1 };
+        let (kind, allowance_bytes) = (&**kinds.get("matching").unwrap(), room.allowance_bytes(present));
+        let seen = Demand::seen(kind, &definition, edges, &present.0, allowance_bytes);
+        let targets = plan.roomier_targets(&seen, &room, present);
+        // A vertex takes under 45 bytes while slots are not scarce.
+        let fits = |it: &Target| 45 * slots * u64::from(grid.rows) / u64::from(it.grid.rows) < it.allowance_bytes;
+        assert!(targets.iter().any(|it| it.grid.rows > grid.rows && fits(it)), "{nodes} nodes: {targets:?}");
+        // A graph that really fills its cells must not fit another grid just as badly.
+        let is_cut =
+            |it: &Target| it.allowance_bytes < plan.target_on(it.grid, &seen, &room).allowance_bytes / 100 * 91;
+        assert!(targets.iter().all(is_cut), "{nodes} nodes: {targets:?}");
     }
 }

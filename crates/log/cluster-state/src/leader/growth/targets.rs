@@ -20,8 +20,6 @@ const UPDATE_BYTES: u64 = 16;
 pub(super) const BUSY_PERCENT_MAX: u64 = 50;
 /// A move for the sake of room must leave a tenth of it free, or free a tenth. So no graph moves to and fro.
 const ROOMIER_PERCENT_MAX: u64 = 90;
-/// No more of a graph's targets are tried. Each takes a count.
-const TARGETS_MAX: usize = 3;
 /// A move of cells with so many edges stops results for about half a second.
 const BRIEF_EDGES_MAX: u64 = 250_000;
 /// A graph that has long been swamped, and whose jobs all take this long, misses its deadlines anyway, so more cores are worth a pause.
@@ -72,12 +70,12 @@ impl Layouts<'_> {
         };
         let (demand, policy) = (self.demand(graph), cluster_state.layout_state(graph.id).policy);
         let present = (graph.layout, Policy { copies: self.lasting_copies(graph.id), ..policy });
-        let capacity = match reason {
-            Reason::Full => demand.capacity_on(&graph.layout, room.allowance_bytes(present)),
-            _ => 0.0,
+        let targets = match reason {
+            Reason::Full => self.plan.roomier_targets(&demand, &room, present),
+            _ => self.plan.targets(&demand, &room, grid.cell_count(), 0.0),
         };
-        let targets = self.plan.targets(&demand, &room, grid.cell_count(), capacity).into_iter().take(TARGETS_MAX);
-        let prospects = targets.map(|it| self.prospect(graph, reason, self.shape(graph, it.grid), it.allowance_bytes));
+        let prospects =
+            targets.iter().map(|it| self.prospect(graph, reason, self.shape(graph, it.grid), it.allowance_bytes));
         // An operator is not refused on an estimate.
         Some(Vec::from_iter(prospects)).filter(|all| reason == Reason::Full || !all.is_empty())
     }
