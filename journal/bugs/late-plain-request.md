@@ -25,6 +25,12 @@ These ways around that were weighed, and each fails:
 
 `a_plain_drop_that_a_proxy_has_held_back_spares_a_newer_graph` is expected to fail.
 
+**Nor for a drop by id after an undrop by id.** Take two programs without tickets. Each drops the graph by its id, and brings it back by that id. For the first, a proxy then passes on a held copy of the drop.
+The second drops the graph again by the same id, as 0.4.0 allows, and as the outside recorder does in a loop. The bytes are the same once more.
+A new id at every undrop would answer the second with 404, which a program takes for "dropped" while the graph goes on taking writes. So one of the two is told something false.
+We keep the one that can be undone: the late copy drops a graph that is kept for a day. A drop that purges leaves nothing to undrop, and so has no such case.
+`a_late_drop_spares_a_graph_that_a_program_without_tickets_has_brought_back_by_its_id` is expected to fail.
+
 **Cost.** For a second after a pause, a fresh plain request may get 503 too, if its graph's name has been dropped or created since the pause
 began.
 

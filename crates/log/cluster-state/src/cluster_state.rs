@@ -250,7 +250,7 @@ impl ClusterState {
         if self.producers.sweep(self.now_ms) {
             self.tickets.void_all();
         }
-        let stamp = Timestamp { at_ms: self.now_ms, ..entry.stamp };
+        let (stamp, ticket_before) = (Timestamp { at_ms: self.now_ms, ..entry.stamp }, self.tickets.newest);
         if !is_quick {
             self.states.graphs.values_mut().for_each(|graph| graph.results.age(stamp, index));
         }
@@ -360,6 +360,9 @@ impl ClusterState {
             Command::Adopt(..) | Command::AdoptMoved(..) | Command::Revive(_) | Command::FitAdopted(..)
         ) {
             self.close_if_owed();
+        }
+        if self.tickets.newest > ticket_before {
+            self.note_change_of_graphs(&entry.command, stamp.mark);
         }
         if self.tickets.newest > last_ticket && self.has_format_16() {
             lineage::note(&mut self.ticket_lineage, last_ticket + 1, stamp.mark);

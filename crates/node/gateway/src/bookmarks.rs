@@ -77,7 +77,7 @@ impl Bookmarks {
         }
         let patience = if is_read { SILENCE_MAX - silence } else { WRITE_PATIENCE };
         let why =
-            "the cluster has gone back and lost updates that this client has seen, or another cluster answers here";
+            "the cluster has gone back and lost changes that this client has seen, or another cluster answers here";
         match Box::pin(self.log.ask(&HasLost(seen), patience)).await {
             Ok(false) => Ok(true),
             Ok(true) => Err(Error::new(StatusCode::CONFLICT, "history_changed", why)),

@@ -12,7 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roundhouse_matching::Matching;
 use roundhouse_model::{LayoutId, NodeId, Rules};
-use roundhouse_protocol::{FormerGraph, GraphEntry, LogClient, Watch, WatchStale, Watched};
+use roundhouse_protocol::{FormerGraph, GraphEntry, LogClient, Ticket, VoidTicket, Watch, WatchStale, Watched};
 use roundhouse_rounds::{Kind, Kinds, Measure, Named};
 use tokio::time::{Instant, sleep};
 
@@ -260,8 +260,17 @@ impl Graphs {
         }
     }
 
+    /// Has `ask` put a change of the catalogue to the log, as [`Lender::with_ticket`] does, and learns a bookmark that stands for it.
+    pub async fn change<T, F>(&self, shown: Option<Ticket>, ask: impl Fn(u64) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<Result<T, VoidTicket>, Error>>,
+    {
+        let answer = self.lender.with_ticket(shown, ask).await?;
+        self.confirm().await.map(|()| answer)
+    }
+
     /// Fails if a request that acts on all graphs has `shown` a ticket that is void for any. Every ticket but the newest is.
-    pub async fn check_for_all(&self, shown: Option<roundhouse_protocol::Ticket>) -> Result<(), Error> {
+    pub async fn check_for_all(&self, shown: Option<Ticket>) -> Result<(), Error> {
         let Some(shown) = shown else { return Ok(()) };
         self.confirm().await?;
         self.lender.check_newest(shown)

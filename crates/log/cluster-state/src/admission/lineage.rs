@@ -1,9 +1,12 @@
 //! Which leader has saved which requests, so that a client's [`Bookmark`] can be held against this history.
 
-use roundhouse_model::{Lineage, NodeId, Order, Position, Timeline};
+use roundhouse_model::{FormatVersion, Lineage, NodeId, Order, Position, Timeline};
 use roundhouse_protocol::{Bookmark, KeptBookmark};
 
-use crate::ClusterState;
+use crate::{ClusterState, Command};
+
+/// From this format on, a creation, a quota, a drop and an undrop each take a position, as a request does.
+const CHANGES_TAKE_POSITIONS: FormatVersion = FormatVersion(18);
 
 /// Notes that the leader with `mark` has given out `index`.
 pub(crate) fn note(lineage: &mut Lineage, index: u64, mark: u32) {
@@ -20,6 +23,25 @@ fn has_lost(lineage: &Lineage, seen: Bookmark, newest: Bookmark) -> bool {
 }
 
 impl ClusterState {
+    /// Has the bookmarks from now on stand for a `command` that has taken effect, if it is a client's change of the catalogue.
+    pub(crate) fn note_change_of_graphs(&mut self, command: &Command, mark: u32) {
+        use Command::{Create, CreateWithin, Drop, DropAndKeep, DropFollowed, SetQuotaWithTicket, Undrop};
+        let is_change = matches!(
+            command,
+            Create(..)
+                | CreateWithin(..)
+                | SetQuotaWithTicket(..)
+                | Drop(_)
+                | DropFollowed(..)
+                | DropAndKeep(_)
+                | Undrop(..)
+        );
+        if is_change && self.format() >= CHANGES_TAKE_POSITIONS {
+            self.position += 1;
+            note(&mut self.lineage, self.position, mark);
+        }
+    }
+
     /// Stands for all requests so far.
     pub fn bookmark(&self) -> Bookmark {
         bookmark(&self.lineage, self.recovery_number(), self.position)

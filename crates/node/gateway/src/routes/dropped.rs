@@ -120,7 +120,7 @@ pub(super) async fn undrop(
             answer => Ok(answer),
         })
     };
-    let batch = gateway.graphs.lender.with_ticket(ticket, ask).await?.map_err(|error| match error {
+    let batch = gateway.graphs.change(ticket, ask).await?.map_err(|error| match error {
         UndropError::Missing => not_kept(name),
         UndropError::Busy if gateway.plan.cluster().manual_batches => Error::unavailable(format!(
             "{name} is waiting for room, or for the open batch to be closed with POST /v1/batches: send it again"
@@ -170,7 +170,7 @@ pub(super) async fn purge(
     let (gateway, call) = (&gateway, &Purge { name: name.clone(), id: graph_id });
     let ask =
         |ticket| async move { Ok(gateway.log.ask_once(&PurgeWithTicket(call.clone(), ticket), LOG_TIMEOUT).await?) };
-    match gateway.graphs.lender.with_ticket(ticket, ask).await? {
+    match gateway.graphs.change(ticket, ask).await? {
         0 => Err(not_kept(&name)),
         count => Ok(Json(Purged { count })),
     }

@@ -158,7 +158,7 @@ pub(super) async fn create_graph(
             created => Ok(created),
         })
     };
-    let created = gateway.graphs.lender.with_ticket(ticket, ask).await?;
+    let created = gateway.graphs.change(ticket, ask).await?;
     let created = created.map_err(|error| {
         let (status, code) = match error {
             CreateError::Taken(_) | CreateError::OtherQuota => (StatusCode::CONFLICT, "conflict"),
@@ -233,7 +233,7 @@ pub(super) async fn drop_graph(
             }
         }
     };
-    gateway.graphs.lender.with_ticket(ticket, ask).await
+    gateway.graphs.change(ticket, ask).await
 }
 
 /// The catalogue.

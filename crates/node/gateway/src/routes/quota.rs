@@ -85,7 +85,7 @@ async fn change(
     let call = &SetQuota(name.clone(), max_bytes);
     let ask =
         |ticket| async move { Ok(gateway.log.ask_once(&SetQuotaWithTicket(call.clone(), ticket), LOG_TIMEOUT).await?) };
-    match is_graph_name(&name) && gateway.graphs.lender.with_ticket(ticket, ask).await? {
+    match is_graph_name(&name) && gateway.graphs.change(ticket, ask).await? {
         true => Ok(Json(Quota { max_bytes })),
         false => Err(Error::no_graph(&name)),
     }

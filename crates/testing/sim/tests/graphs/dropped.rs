@@ -369,6 +369,28 @@ fn a_program_that_brings_a_graph_back_by_its_id_can_drop_it_by_that_again() {
     assert_eq!(late_drop_after(by_id).2, 200);
 }
 
+/// Expected to fail, as the cluster gets the same bytes as in the last test: see journal/bugs/late-plain-request.md.
+#[test]
+#[should_panic = "the late copy has dropped it again"]
+fn a_late_drop_spares_a_graph_that_a_program_without_tickets_has_brought_back_by_its_id() {
+    let by_id = |story: &mut Story, id: &Value| drop(story.write(&format!("graphs/berlin/undrop?graph_id={id}"), ""));
+    assert_eq!(late_drop_after(by_id).2, 404, "the late copy has dropped it again");
+}
+
+/// Expected to fail: see journal/bugs/changes-across-a-replaced-graph.md.
+#[test]
+#[should_panic = "the old graph's pairs stay in the mirror"]
+fn changes_from_the_last_manual_batch_of_a_replaced_graph_are_refused() {
+    let mut story = Story::of_three(true);
+    let from = story.read("graphs/berlin/matching")["batch"].clone();
+    story.insist(Method::DELETE, "graphs/berlin", "");
+    story.create_with("insert,9,40,5");
+    let path = format!("/v1/graphs/berlin/matching/changes?from={from}");
+    let mut task = story.sim.machines.read_whole(NodeId(0), &path).unwrap();
+    let reply = story.sim.machines.world.run_until(30 * SECOND, |_| task.poll()).flatten().flatten().unwrap();
+    assert_eq!(reply.0, 410, "the old graph's pairs stay in the mirror");
+}
+
 /// See docs/known-issues.md.
 #[test]
 #[should_panic = "the late copy has dropped the new graph"]
@@ -589,16 +611,22 @@ fn the_batch_of_a_request_that_only_moves_a_source_is_published() {
 }
 
 #[test]
-fn every_change_of_a_graph_is_answered_with_a_bookmark() {
-    let mut story = Story::of_three(false);
+fn every_change_of_a_graph_is_answered_with_a_bookmark_that_stands_for_it() {
+    let (mut story, gateway) = with_a_follower();
+    let mut last = None;
     for (method, path, body) in [
+        (Method::GET, "/v1/graphs/berlin/matching", ""),
         (Method::PUT, "/v1/graphs/paris", r#"{"measure": "matching"}"#),
         (Method::PUT, "/v1/graphs/berlin/quota?max_bytes=9999999", ""),
         (Method::DELETE, "/v1/graphs/berlin", ""),
         (Method::POST, "/v1/graphs/berlin/undrop?as=old", ""),
+        (Method::DELETE, "/v1/graphs/paris?purge=true", ""),
     ] {
-        let mut task = story.sim.machines.send_whole(None, NodeId(0), method, path, body.into()).unwrap();
+        let mut task = story.sim.machines.send_whole(None, gateway, method, path, body.into()).unwrap();
         let reply = story.sim.machines.world.run_until(30 * SECOND, |_| task.poll()).flatten().flatten().unwrap();
-        assert!(reply.1.contains_key("roundhouse-bookmark"), "{path}");
+        let bookmark = Some(reply.1["roundhouse-bookmark"].clone());
+        // A history that lacks the change ends before that bookmark.
+        assert!(bookmark > last, "{path}");
+        last = bookmark;
     }
 }
