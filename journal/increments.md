@@ -47,6 +47,7 @@ The benchmark found every answer correct. Bytes are those of one copy of one cel
 | the simulation, where 10 of 30,000 loads move between checkpoints | under a tenth of a whole one | | | |
 
 A takeover is now 0.7 s to notice the loss, 0.75 s to load a chain of 200 to 450 MB, and the replay. In all these runs the node that took over had the chain already.
+`results_go_on_within_two_seconds_when_both_replicas_of_a_busy_cell_are_lost` is expected to fail, with 4.3 s.
 The nodes' folders took 5.6 to 6.6 GB at most, where they had taken 4.6.
 
 ## Wrong guesses

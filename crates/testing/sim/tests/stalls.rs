@@ -84,6 +84,38 @@ fn a_cell_that_restarts_while_another_replays_delays_results_by_under_two_second
     });
 }
 
+/// Expected to fail: see journal/increments.md.
+#[test]
+#[should_panic = "for the replay"]
+fn results_go_on_within_two_seconds_when_both_replicas_of_a_busy_cell_are_lost() {
+    let mut sim = Simulation::start(&Cluster { memory_bytes: 1 << 30, ..Cluster::of_size(7) }, 1);
+    sim.await_health();
+    // Each step of a cell then takes some time, as a large one's does.
+    sim.run_for(5 * SECOND);
+    sim.machines
+        .nodes()
+        .into_iter()
+        .skip(3)
+        .chain(replica_nodes(&sim).concat())
+        .for_each(|node| sim.machines.world.set_slowness(node, 100));
+    let stable = |sim: &Simulation| sim.machines.layouts.placement().unwrap().measures[&MATCHING].stable;
+    // The worst moment is just before a checkpoint.
+    let periods = [(); 3].map(|()| {
+        let (began, last) = (sim.machines.world.now(), stable(&sim));
+        while stable(&sim) == last {
+            publish(&mut sim);
+        }
+        sim.machines.world.now() - began
+    });
+    assert!(work(&mut sim, periods[2] * 9 / 10) < 2 * SECOND, "the cell is too slow without a fault");
+    let replicas = replica_nodes(&sim).remove(0);
+    assert_eq!(replicas.len(), 2);
+    restart(&mut sim, &replicas);
+    replicas.into_iter().for_each(|node| sim.machines.world.set_slowness(node, 100));
+    let waited = work(&mut sim, 10 * SECOND);
+    assert!(waited < 2 * SECOND, "an update waits {waited:?} for the replay, with checkpoints after {periods:?}");
+}
+
 #[test]
 fn a_replay_serves_another_although_it_has_heard_its_dead_peer_replica_far_ahead() {
     let mut sim = start(16, true);
@@ -186,6 +218,31 @@ fn a_rolling_restart_delays_no_result_by_half_a_second() {
             sim.machines.start(node);
             longest = longest.max(work(&mut sim, 2 * SECOND));
             assert!(longest < SECOND / 2, "an update waited for {longest:?} while node {node} restarted");
+        }
+        sim.finish().unwrap();
+    });
+}
+
+#[test]
+fn a_rolling_restart_delays_no_read_of_a_small_graphs_ranking_by_half_a_second() {
+    side_by_side([(3, 64), (5, 1024)], |(node_count, memory_mib)| {
+        let mut sim = Simulation::start(&Cluster { memory_bytes: memory_mib << 20, ..Cluster::of_size(node_count) }, 1);
+        let routes = sim.draft_routes((0..50).map(|depot| Update::insert(depot, depot + 1)).collect());
+        sim.resend(routes);
+        work(&mut sim, 3 * SECOND);
+        for node in sim.machines.nodes() {
+            let (gateway, end) = (NodeId(u32::from(node.0 == 0)), sim.machines.world.now() + 4 * SECOND);
+            sim.machines.terminate(node);
+            while sim.machines.world.now() < end {
+                let path = "/v1/graphs/routes/betweenness?k=3";
+                let mut read = sim.machines.send_plain(gateway, Method::GET, path, String::new()).unwrap();
+                let answer = sim.machines.world.run_until(SECOND / 2, |_| read.poll()).flatten().flatten();
+                assert_eq!(answer.map(|it| it.0), Some(200), "while node {node} of {node_count} stops");
+                sim.run_for(SECOND / 20);
+            }
+            assert!(!sim.machines.world.is_up(node), "node {node} is slow to stop");
+            sim.machines.start(node);
+            work(&mut sim, 4 * SECOND);
         }
         sim.finish().unwrap();
     });

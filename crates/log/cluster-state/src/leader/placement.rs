@@ -26,6 +26,8 @@ use crate::{Assignment, Command, FirstPlacement, Move, NewGraph, Task};
 
 /// The most moves in one entry, which also bounds how many rebuilds start at once.
 const MOVES_MAX: usize = 64;
+/// A planned stop waits for the replay of a graph that skips batches only if its jobs take no longer than this.
+const HANDED_OVER_JOB_MS_MAX: u64 = 1_000;
 
 impl Survey<'_> {
     /// The moves that restart stopped work. Cheap when there are none, and meant to be asked for often.
@@ -222,7 +224,7 @@ impl Survey<'_> {
         planner.unsettled.is_empty() && left.peek().is_some() && !left.any(has_place)
     }
 
-    /// Whether `node`, which is stopping, has no more work that results would wait for and that another could take over.
+    /// Whether `node`, which is stopping, has no more work that clients would wait for and that another could take over.
     pub fn may_stop(&self, node: NodeId) -> bool {
         let Some(member) = self.cluster_state.placement_state.members.get(&node) else { return true };
         let planner = LazyCell::new(|| Planner::new(self));
@@ -231,8 +233,8 @@ impl Survey<'_> {
                 && self.roll.is_complete(self.now_ms)
                 && planner.best(assignment, &[], Need::Pressing).is_none()
         };
-        let mut urgent = member.assignments.iter().copied().filter(|&assignment| self.is_urgent(assignment));
-        urgent.all(|assignment| !self.dependable(assignment).is_empty() || is_stuck(assignment))
+        let mut awaited = member.assignments.iter().copied().filter(|&assignment| self.is_handed_over(assignment));
+        awaited.all(|assignment| !self.dependable(assignment).is_empty() || is_stuck(assignment))
     }
 
     /// The nodes that should hear of `step` at once: one that is to start work and, if results wait for that, all who send to it.
@@ -262,12 +264,26 @@ impl Survey<'_> {
             && self.cluster_state.is_graph(assignment.measure)
     }
 
-    /// Whether results will wait for `assignment` once the nodes that are stopping have gone.
+    /// Whether a node that is told to stop first hands `assignment` over. Readers need a cell too, but the stop waits for no long job.
+    fn is_handed_over(&self, assignment @ Assignment { measure, task, .. }: Assignment) -> bool {
+        let cluster_state = self.cluster_state;
+        let has_short_jobs = || {
+            let running_ms =
+                cluster_state.running_since_ms(measure).map(|since_ms| self.now_ms.saturating_sub(since_ms));
+            let ran_ms = cluster_state.graph(measure).timings.iter().map(|timing| timing.busy_ms);
+            ran_ms.chain(running_ms).all(|ms| ms <= HANDED_OVER_JOB_MS_MAX)
+        };
+        let is_read =
+            task != Task::Keep && cluster_state.is_graph(measure) && !cluster_state.layout_state(measure).is_halted;
+        self.is_urgent(assignment) || (is_read && has_short_jobs())
+    }
+
+    /// Whether clients will wait for `assignment` once the nodes that are stopping have gone.
     fn needs_successor(&self, assignment: Assignment) -> bool {
         let holders = self.cluster_state.placement_state.holders(assignment);
         holders.iter().any(|&node| self.roll.is_stopping(node))
             && !holders.iter().any(|&node| self.is_reliable(node, assignment.task))
-            && self.is_urgent(assignment)
+            && self.is_handed_over(assignment)
     }
 
     /// Whether nothing speaks against leaving `assignment` to `node` for good.
