@@ -348,6 +348,7 @@ impl ClusterState {
             (request.job_share > 0 && !self.has_place_for_claims(request.measure)).then_some(Obstacle::Jobs),
             (can_wait && self.has_filled_its_log(request.measure)).then_some(Obstacle::LogShare),
             (awaits_checkpoint && self.has_taken_of_its_share(request.measure, 1)).then_some(Obstacle::OwnLog),
+            (awaits_checkpoint && self.is_among_too_many_stuck(request.measure)).then_some(Obstacle::OwnLog),
             ((is_long && can_wait) || is_out_of_memory).then_some(Obstacle::Log),
         ]
         .into_iter()

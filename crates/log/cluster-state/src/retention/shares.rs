@@ -3,10 +3,13 @@
 //! Its own requests may take two thirds of what the others leave, so some of the log is always left for them. And once the log is
 //! long, the updates of whichever graph keeps it from being cut are [carried](super::carry). See journal/carried-updates.md.
 
-use roundhouse_model::LayoutId;
+use roundhouse_model::{FormatVersion, LayoutId};
 
 use crate::ClusterState;
 use crate::limits::ENTRIES_MAX;
+
+/// From this format on, the graphs that are stuck have one share of the log among them.
+const STUCK_GRAPHS_SHARE: FormatVersion = FormatVersion(18);
 
 impl ClusterState {
     /// Whether the requests of `measure` take more than one part in so many of its share of the log. Only its checkpoint ends that.
@@ -20,6 +23,16 @@ impl ClusterState {
         self.has_format_17()
             && self.passes_log_limit(is_over)
             && (needs_log(measure) || needs_log(self.oldest_layout(measure)))
+    }
+
+    /// Whether `measure` is in a long job, and all graphs that are have taken as much of the log as one alone may.
+    pub(crate) fn is_among_too_many_stuck(&self, measure: LayoutId) -> bool {
+        let is_stuck = |id| self.has_long_job(id) && self.running_since_ms(self.oldest_layout(id)).is_some();
+        let stuck_bytes =
+            || self.states.graphs.iter().filter(|it| is_stuck(*it.0)).map(|it| it.1.log_bytes()).sum::<u64>();
+        self.format() >= STUCK_GRAPHS_SHARE
+            && is_stuck(measure)
+            && self.passes_log_limit(|bytes_max| stuck_bytes() > bytes_max / 3 * 2)
     }
 
     /// Whether `is_over` holds of the most that the log may take. It must not begin to hold for a higher limit.

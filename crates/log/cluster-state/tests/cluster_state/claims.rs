@@ -15,7 +15,7 @@ fn claim() -> Request {
     Request { job_share: 1, ..delete(MATCHING) }
 }
 
-fn create(bench: &mut Bench, name: &str) {
+pub fn create(bench: &mut Bench, name: &str) {
     let (layout, policy) = bench.cluster_state.first_shape(&bench.plan, true, roundhouse_rounds::Method::Distributed);
     let definition = Definition::new("matching", false);
     let new = empty_graph(name, definition, (layout, policy));
