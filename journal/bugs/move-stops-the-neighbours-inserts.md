@@ -1,6 +1,6 @@
 # One graph's move stopped the inserts of all others
 
-> Area: moves, growth and room. Status: fixed in part.
+> Area: moves, growth and room. Status: fixed.
 
 **Found by** an outside test of the limits.
 
@@ -15,6 +15,7 @@ An export is measured unless the disks can spare twice its bound.
 
 **Cost.** During a move, a neighbour's load can take room that a lost node's cells would need before its end. More moves are held up by a measurement.
 
-**What is left.** A move that begins above 99.6% still stops the others.
+**The second fix.** A move that began above 99.6% still stopped the others. Now new cells lie beside the old ones only if that leaves the reserve, and otherwise the move goes by the disks, which pauses its graph for longer.
+So neighbours always have over 1% of each node.
 
-**Tests.** `a_move_that_fills_a_node_leaves_room_for_a_neighbours_inserts_but_lets_none_overflow_it` and `a_move_that_merely_fits_would_stop_inserts_…` in the cluster state.
+**Tests.** `no_move_begins_on_a_node_so_full_…`, `a_move_that_fills_a_node_leaves_room_for_a_neighbours_inserts_but_lets_none_overflow_it` and `a_move_that_merely_fits_would_stop_inserts_…` in the cluster state.

@@ -20,7 +20,7 @@ use roundhouse_rounds::{Layout, Method, Need};
 use serde::{Deserialize, Serialize};
 
 use crate::placement::member::Member;
-use crate::{Assignment, Closing, ClusterState, FirstPlacement, Move, Standing};
+use crate::{Assignment, Closing, ClusterState, FirstPlacement, Move, Standing, Task};
 
 /// A graph whose import has been refused this often has halted, although it goes on trying.
 const REFUSED_IMPORTS_MAX: usize = 3;
@@ -105,7 +105,11 @@ impl ClusterState {
             return false;
         }
         let reservations = self.reservations().with(to, need.reservation_bytes(0));
-        let fits_beside = self.can_place(assignments.clone(), &reservations, &mut self.placement_state.members.clone());
+        let mut members = self.placement_state.members.clone();
+        let fits_beside = self.can_place(assignments.clone(), &reservations, &mut members)
+            && assignments
+                .clone()
+                .all(|(node, it)| it.task != Task::Run || self.leaves_room_in_a_move(&members[&node], &reservations));
         if !fits_beside && !self.can_place(assignments.clone(), &reservations, &mut self.members_without(from)) {
             return false;
         }

@@ -27,6 +27,8 @@ use crate::{ClusterState, Command, NewGraph, Obstacle, Precedence, Task};
 const CROWDING_EXCUSE_MS: u64 = 60_000;
 /// After a move for the sake of balance, the excuse ends with the moves. This is time enough for the next to begin.
 const BALANCE_EXCUSE_MS: u64 = 5_000;
+/// The [reserve](ClusterState::reserve_of) is one part in so many.
+const RESERVE_PARTS: u64 = 64;
 /// From this format on, another graph's inserts may take of the margin and the spare room what a move will give back.
 const MOVES_LEND_ROOM: FormatVersion = FormatVersion(18);
 
@@ -57,7 +59,7 @@ impl ClusterState {
             _ if request.is_restore() || !self.knows_time() => 0,
             Durations::Claims => 0,
             Durations::Retirements => bytes / 256,
-            Durations::None | Durations::Others => bytes / 64,
+            Durations::None | Durations::Others => bytes / RESERVE_PARTS,
         }
     }
 
@@ -153,6 +155,12 @@ impl ClusterState {
         let reserve_bytes = reserve_bytes.saturating_sub(lent_bytes).max(reserve_bytes / 4);
         let excess_bytes = after_bytes.saturating_sub(quota_bytes - reserve_bytes);
         excess_bytes.max(before_bytes.saturating_sub(lent_bytes).saturating_sub(taken_bytes_max(request, member)))
+    }
+
+    /// Whether other graphs could still insert on `member`, if a move took it to `reservations`. They get most of the reserve.
+    pub(crate) fn leaves_room_in_a_move(&self, member: &Member, reservations: &Reservations) -> bool {
+        let quota_bytes = member.quota_bytes();
+        self.format() < MOVES_LEND_ROOM || reservations.on(member) + quota_bytes / RESERVE_PARTS <= quota_bytes
     }
 
     /// `reservations` without the layout that another graph than that of `request` is leaving, if one is.

@@ -171,6 +171,22 @@ fn a_move_that_fills_a_node_leaves_room_for_a_neighbours_inserts_but_lets_none_o
 }
 
 #[test]
+fn no_move_begins_on_a_node_so_full_that_a_neighbours_small_insert_finds_no_room() {
+    let fullness_in_a_move = |cell_bytes| {
+        let mut bench = crate::migration::bench(8 * MIB, false);
+        bench.commit(Command::Upgrade(roundhouse_model::FormatVersion::NEWEST));
+        bench.commit(Command::KeepSpareRoom(false));
+        assert_eq!(crate::migration::migration_plan(&mut bench, cell_bytes), Answer::Noted);
+        let (fullness, migration) = (bench.cluster_state.fullness(), bench.cluster_state.placement().migrations[0]);
+        assert_eq!(bench.status(insert(BETWEENNESS, 10_000)), 200, "at {fullness}");
+        migration.saved_as.is_none().then_some(fullness)
+    };
+    // Ever larger cells lie beside the old ones, until they go by the disks.
+    let fullest = (1..).map_while(|step| fullness_in_a_move(step << 15)).last();
+    assert!(fullest > Some(0.98), "{fullest:?}");
+}
+
+#[test]
 fn room_that_is_about_to_come_back_calls_for_no_move_to_fit_less_memory() {
     let mut bench = crate::migration::bench(12 * MIB, false);
     let smaller = |bench: &Bench| {
