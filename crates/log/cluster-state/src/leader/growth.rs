@@ -240,7 +240,7 @@ impl<'a> Layouts<'a> {
         }
     }
 
-    /// The layouts that the exact graph `id` would go to if all workers were up, as its manual batch has outgrown that method.
+    /// The layouts that the matching `id` would go to if all workers were up, as its manual batch has taken it past its mark.
     ///
     /// No fault decides which those are, so the batch's close need not wait for nodes that come and go.
     pub fn before_close(mut self, id: LayoutId) -> Option<Prospect> {
@@ -433,9 +433,13 @@ impl<'a> Layouts<'a> {
                 self.prospect(&graph, reason(full), self.shape(&graph, grid), allowance_bytes)
             }))
         };
-        // Without spare room, a graph gives back only what it has gained by moving.
-        let may_shrink =
-            |id| self.keeps_spare_room || !cluster_state.placement().measures[&id].graph.former_ids.is_empty();
+        // Without spare room, a graph gives back only what it has gained by moving, unless it is unused and no run depends on its grid.
+        let is_grid_free = !cluster_state.is_manual && self.plan.cluster().matching_grid.is_none();
+        let may_shrink = |id| {
+            self.keeps_spare_room
+                || (is_grid_free && cluster_state.graph(id).saved.updates == 0)
+                || !cluster_state.placement().measures[&id].graph.former_ids.is_empty()
+        };
         cluster_state
             .graphs()
             .filter(|&id| id != full && may_shrink(id))
@@ -545,6 +549,12 @@ impl<'a> Layouts<'a> {
             let has_grown = layout_state.needs.settled_bytes() >= full_bytes + full_bytes / HEADROOM_PARTS;
             let is_large = match graph.is_exact() {
                 true => self.has_outgrown_solver(graph),
+                false
+                    if self.survey.cluster_state.spreads_at_mark(graph.id)
+                        && self.plan.cluster().spread_from_bytes.is_none() =>
+                {
+                    self.survey.cluster_state.is_past_mark(graph.id, Depth::Settled)
+                }
                 false => (has_grown && self.stored_bytes(graph) >= self.large_bytes(graph)) || self.is_strained(graph),
             };
             (is_large && !self.stays_put(graph) && !self.survey.cluster_state.has_promises()).then_some(Reason::Large)

@@ -210,3 +210,43 @@ fn a_cluster_holds_about_as_many_middling_graphs_as_without_the_exact_method() {
         assert!(10 * from_exact >= 9 * from_distributed, "{from_exact} of {from_distributed} on {node_count} nodes");
     });
 }
+
+/// Checks that a graph which starts on one cell has the same grid for each manual batch, whether or not its client pauses.
+fn assert_spreads_alike(measure: &'static str) {
+    let results = |pause| {
+        let cluster = Cluster { manual_batches: true, quota_bytes_max: Some(8 * MIB), ..Cluster::of_size(5) };
+        let mut story = Story::new(&cluster, 1, measure);
+        // Only the first few graphs start on the widest grid.
+        for name in ["a", "b", "c", "d"] {
+            story.insist(Verb::PUT, &format!("graphs/{name}"), r#"{"measure": "matching"}"#);
+        }
+        story.insist(Verb::DELETE, "graphs/g", "");
+        story.insist(Verb::PUT, "graphs/g", &format!(r#"{{"measure": "{measure}", "weighted": true}}"#));
+        let results = Vec::from_iter((0..16).map(|batch| {
+            let edge = |at: u64| match measure {
+                "matching" => ((mix(at) % 10_000, mix(!at) % 10_000), 1 + (mix(at + 7) % 1000) as u32),
+                _ => ((2 * at, 2 * at + 1), 1),
+            };
+            assert!(story.write(&Vec::from_iter((4_000 * batch..4_000 * (batch + 1)).map(edge))));
+            story.publish();
+            let cell_count = story.layout().1.replica_nodes.len();
+            story.sim.run_for(pause);
+            (cell_count, story.insist(Verb::GET, &format!("graphs/g/{measure}"), "").1["matching_digest"].take())
+        }));
+        assert!(results[0].0 < results[15].0, "it never spreads");
+        results
+    };
+    assert_eq!(results(3 * SECOND), results(std::time::Duration::ZERO), "the time has decided a result");
+}
+
+#[test]
+fn p6_a_matching_under_manual_batches_spreads_alike_however_long_its_client_pauses() {
+    assert_spreads_alike("matching");
+}
+
+/// Expected to fail: see journal/bugs/time-decides-a-manual-move.md.
+#[test]
+#[should_panic = "the time has decided a result"]
+fn p6_betweenness_under_manual_batches_spreads_alike_however_long_its_client_pauses() {
+    assert_spreads_alike("betweenness");
+}

@@ -78,9 +78,7 @@ fn no_graph_is_full_while_empty_ones_have_cells_to_give_up() {
     assert_eq!(Vec::from_iter(empty.map(|part| part.replica_nodes.len())), [1, 1]);
 }
 
-/// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic = "the empty graphs leave room for only"]
 fn without_spare_room_no_graph_is_full_while_the_empty_first_ones_have_cells_to_give_up() {
     let count = |remade: &[(&str, &str)]| {
         let cluster = Cluster { spare_room: Some(false), quota_bytes_max: Some(u64::MAX), ..Cluster::of_size(3) };
@@ -208,4 +206,46 @@ fn a_batch_of_a_wide_grid_takes_a_thousand_claims() {
     let setup = Setup { seed: 1, grid: Grid::new(15, 15), cell_bytes_max: 48 * MIB, epsilon_thousandths: 100 };
     let count = Matching::new(setup).claims_per_job_max();
     assert!(count >= 1_000, "it takes only {count}");
+}
+
+/// Expected to fail: see journal/bugs/graph-spreads-into-deleted-edges.md.
+#[test]
+#[should_panic = "do not fit"]
+fn a_full_cluster_takes_its_deleted_edges_again_in_larger_requests() {
+    const STEP: u64 = 2_000;
+    side_by_side([3, 5, 7], |node_count| {
+        let mut story = Story::of_graphs(Cluster::of_size(node_count), THREE);
+        let counts = story.fill_all(THREE.len());
+        for op in ["delete", "insert"] {
+            for (graph, count) in counts.iter().enumerate() {
+                let refused = (0..count * 9 / 20 / STEP).find(|at| !story.takes(graph, op, at * STEP..(at + 1) * STEP));
+                assert_eq!(
+                    refused, None,
+                    "the deleted edges of g{graph} of {counts:?} do not fit {node_count} nodes again"
+                );
+            }
+            story.sim.run_for(10 * SECOND);
+        }
+    });
+}
+
+/// Expected to fail: see journal/ticks.md.
+#[test]
+#[should_panic = "the hub's edges get"]
+fn the_open_edges_of_a_hub_are_read_within_a_second_under_a_stream() {
+    let mut story = Story::new(&Cluster { memory_bytes: 256 * MIB, ..Cluster::of_size(3) }, 1, "matching");
+    let edges = Vec::from_iter((0..400_000).map(|left| ((left, 0), 1)));
+    assert!(edges.chunks(40_000).all(|request| story.write(request)));
+    story.publish();
+    story.sim.run_for(10 * SECOND);
+    let path = "/v1/graphs/g/edges?right=0&open=true";
+    let (mut read, began) = (story.sim.machines.read_whole(NodeId(0), path).unwrap(), story.sim.machines.world.now());
+    let (status, _, body) = loop {
+        assert!(story.write(&[((1, 1), 1 + story.seq as u32)]));
+        if let Some(answer) = read.poll() {
+            break answer.flatten().unwrap();
+        }
+    };
+    let taken = story.sim.machines.world.now() - began;
+    assert!(status == 200 && taken < SECOND, "the hub's edges get {status} after {taken:?}: {}", &body[..100]);
 }
