@@ -51,8 +51,3 @@ pub use placement::{Membership, Move};
 pub use recovery::{AdoptedNeed, Base, Draft, Fit, Form, Recovery, Remains, Revival, Salvageable, keep_one_side};
 pub use retention::carry::{Carrier, Carriers, CarryPlan, CarryRead};
 pub use retention::trail::{Mark, Stretch};
-
-/// TRIAL
-pub fn trial(name: &str) -> bool {
-    std::env::var("TRIAL").is_ok_and(|it| it.contains(name))
-}

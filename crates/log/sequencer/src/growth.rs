@@ -69,7 +69,7 @@ pub(crate) async fn makes_room(log_node: &LogNode, refused: Refused) -> FromLead
         other => other.is_none(),
     };
     let outlook = |cluster_state: &ClusterState, tenure: &mut Tenure| {
-        let is_moving = (cluster_state.is_moving() && !roundhouse_cluster_state::trial("k53")) || tenure.roll.is_repacking(tenure.now_ms());
+        let is_moving = cluster_state.is_moving() || tenure.roll.is_repacking(tenure.now_ms());
         let may_get_room = !refused.is_by_quota && (tenure.age_ms() < NEW_LEADER_MS || is_moving);
         if may_get_room || !(cluster_state.is_graph(measure) || measure == cluster_state.placement().next_measure) {
             return Some(true);
@@ -205,7 +205,6 @@ async fn try_each(log_node: &LogNode, prospects: impl Iterator<Item = Prospect>)
         let hindrance = match counted {
             Ok(candidate) => match aside(log_node, move |survey| survey.place_candidate(candidate)).await? {
                 Some(migration_plan) => match begin(log_node, migration_plan).await? {
-                    Ok(()) if roundhouse_cluster_state::trial("k53") && log_node.read(|it| it.placement().migrations.len()) < 4 && matches!(prospect.reason, Reason::Full | Reason::ShrinksFor(_) | Reason::HuddlesFor(_)) => continue,
                     Ok(()) => return Ok(true),
                     Err(hindrance) => hindrance,
                 },
@@ -213,7 +212,6 @@ async fn try_each(log_node: &LogNode, prospects: impl Iterator<Item = Prospect>)
             },
             Err(hindrance) => hindrance,
         };
-        if roundhouse_cluster_state::trial("dbg") { eprintln!("DBH {:?} {hindrance:?} full={}", prospect.from, prospect.reason == Reason::Full); }
         put_off = (hindrance == Hindrance::NotYet).then_some(prospect.from);
         log_node.lead(|cluster_state, tenure| {
             let times_ms = [began.elapsed().as_millis() as u64, tenure.now_ms()];
@@ -236,13 +234,31 @@ pub(crate) async fn resize(log_node: &LogNode, nodes: &[NodeEntry]) -> FromLeade
         let (moves, is_refused) = earlier.map(|it| (it.moves, it.is_refused)).unwrap_or_default();
         // Once the operator has been told that the graphs do not fit, no graph may move for this change.
         tenure.growth.resizing = (!is_refused).then(|| Resizing { nodes: nodes.to_vec(), asked_ms, moves, is_refused });
-        (cluster_state.can_resize(&resized), is_refused)
+        let can_resize = cluster_state.can_resize(&resized);
+        if let [node] = nodes
+            && !can_resize
+        {
+            tenure.growth.too_small.insert(node.id, asked_ms);
+        }
+        (can_resize, is_refused)
     })?;
     if can_resize {
         let is_done = log_node.propose(Command::Resize(resized)).await? == Answer::Noted;
         return Ok(Ok(if is_done { Progress::Done } else { Progress::Moving(1) }));
     }
     Ok(if is_refused { Err(AdminError::TooLittleMemory) } else { Ok(Progress::Moving(1)) })
+}
+
+/// The nodes that wait for a change of memory which the graphs do not allow, in words for an operator.
+pub(crate) fn too_small(tenure: &Tenure) -> Option<String> {
+    let asking = tenure.growth.too_small.iter().filter(|&(_, asked_ms)| tenure.now_ms() < asked_ms + RESIZING_MS);
+    let nodes = Vec::from_iter(asking.map(|(node, _)| node.0));
+    (!nodes.is_empty()).then(|| {
+        format!(
+            "nodes {nodes:?} have less memory than their cells need, and run none until others have taken them: start \
+             them with their former memory, and then delete edges, drop a graph or add nodes"
+        )
+    })
 }
 
 fn resized(log_node: &LogNode, nodes: &[NodeEntry]) -> Vec<Resized> {

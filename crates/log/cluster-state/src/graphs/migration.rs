@@ -93,7 +93,7 @@ impl ClusterState {
     /// Begins a migration in the entry that is being applied, and says whether that was still possible.
     pub(crate) fn begin_migration(&mut self, migration_plan: &MigrationPlan) -> bool {
         let (from, to) = (migration_plan.from, self.placement().next_measure);
-        if !self.is_graph(from) || (self.is_moving() && !crate::trial("k53")) || !self.can_export(from) {
+        if !self.is_graph(from) || self.is_moving() || !self.can_export(from) {
             return false;
         }
         let assignments = migration_plan

@@ -146,7 +146,7 @@ impl EdgeReader {
         of: EdgesOf<'_>,
         [number, degree]: [u64; 2],
     ) -> Result<Walk<'_>, Error> {
-        let (layout, limit) = (self.layout_of(graph), (degree + 1).min(if std::env::var("TRIAL").is_ok_and(|it| it.contains("k92")) { 10_000 } else { PAGE_EDGES_MAX.into() }) as u16);
+        let (layout, limit) = (self.layout_of(graph), (degree + 1).min(PAGE_EDGES_MAX.into()) as u16);
         let call = |cell| {
             let view = Holding { measure: layout.id, cell, batch };
             ReadEdges { view, side: of.side, vertex: number, limit, wants_terms: true, page_after: Some(None) }

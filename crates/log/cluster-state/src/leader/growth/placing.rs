@@ -22,14 +22,6 @@ impl Survey<'_> {
     /// Finds nodes for a new layout, if there is room. It tries for those that leave each cell most of its allowance.
     pub fn place_candidate(&self, candidate: Candidate) -> Option<MigrationPlan> {
         let cluster_state = self.cluster_state;
-        let from = candidate.migration_plan.from;
-        if crate::trial("k90") && cluster_state.has(from) && cluster_state.layout_state(from).policy.copies == 2 && candidate.migration_plan.policy.copies == 1 && self.is_half_empty() {
-            let mut twice = Candidate { allowance_bytes: 0, ..candidate.clone() };
-            twice.migration_plan.policy.copies = 2;
-            if let Some(plan) = self.place_candidate(twice) {
-                return Some(plan);
-            }
-        }
         let (from, to) = (
             Some(candidate.migration_plan.from).filter(|&id| cluster_state.has(id))?,
             cluster_state.placement().next_measure,

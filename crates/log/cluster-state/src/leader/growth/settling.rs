@@ -39,6 +39,6 @@ impl Survey<'_> {
 
     /// Whether no graph is moving or being repacked.
     pub fn is_still(&self) -> bool {
-        (crate::trial("k53") || !self.cluster_state.is_moving()) && self.roll.repacking.next().is_none()
+        !self.cluster_state.is_moving() && self.roll.repacking.next().is_none()
     }
 }
