@@ -54,6 +54,9 @@ up to 7.7 s. Its other six gaps were 0.06 to 0.77 s. We take the disk for the ca
 - We expected a replica to return as soon as deletes had made room. It needs the room of a replay from the stable checkpoint, so it returns after the next one.
   A graph that takes no further updates makes none, and stays with one replica until it does.
 - A backup notes what all replicas take, and a restore starts with one. It would have been promised twice its room, so the leader halves that.
+- We tried to give a move's new cells both replicas at once (b2dfc8a3, with `TRIAL` set to `k90`). That works for a small graph in the simulation, whose cells otherwise have one for 0.75 s.
+  But a real graph moves when it has become large. With 3M lone edges on three nodes of 1 GiB, the trial's new cells still began with one replica, so it was taken out. We take want of room beside the two old ones for the cause.
+  `a_graph_with_two_replicas_keeps_two_through_a_move` is expected to fail.
 
 ## Rescues
 

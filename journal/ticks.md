@@ -65,4 +65,6 @@ Both need each neighbour's capacity and claims as of one batch. Claims are in th
 
 The gateway pages through the vertex's edges and looks each neighbour up at its home. A cell goes through all its edges of a hub for each page of 4,096, so 10,000 edges took 0.02 s, 100,000 took 0.2 s, and 400,000 took 3.6 s.
 The undo log goes back 32 to 64 jobs, so under a stream a walk of over a second can end in 503.
+Pages of 10,000 (b2dfc8a3, with `TRIAL` set to `k92`) brought 400,000 edges under a second in the simulation, from 1.3. But they take 2.4 times a small gateway's memory for edges, and the time stays quadratic, so they were taken out.
+An index of a hub's edges by weight would end it, and was not tried. `the_open_edges_of_a_hub_are_read_within_a_second_under_a_stream` is expected to fail.
 `pairs?claimed=false` looks up each pair's load in the same way. Reading all claims first would be faster, but a gateway's memory would then depend on the graph.

@@ -384,6 +384,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [lone-vertices-make-a-job-quadratic](lone-vertices-make-a-job-quadratic.md) | Vertices without open edges made a job of betweenness quadratic |
 | [small-what-if-is-sampled](small-what-if-is-sampled.md) | A what-if between two graphs of 4,096 vertices was sampled |
 | [outage-lengthens-the-wait-for-a-checkpoint](outage-lengthens-the-wait-for-a-checkpoint.md) | After an outage, betweenness waited 15 s for a checkpoint that saved nothing |
+| [planned-stop-holds-up-rankings](planned-stop-holds-up-rankings.md) | A planned stop held up reads of betweenness, which the checker took for a gap in the matching |
 
 | the gateway and keys | |
 |---|---|
@@ -425,7 +426,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [wait-cut-short](wait-cut-short.md) | A read with `min_batch` got its 503 long before its `wait_ms` |
 | [waiting-heads-memory](waiting-heads-memory.md) | Waiting reads with large heads took a gateway over its cap |
 | [bad-token-file-stops-revocation](bad-token-file-stops-revocation.md) | One unusable token file kept all old tokens in force |
-| [changes-of-graphs-have-no-bookmark](changes-of-graphs-have-no-bookmark.md) | Creations, quotas, drops and undrops were answered without a bookmark. **Fixed in part** |
+| [changes-of-graphs-have-no-bookmark](changes-of-graphs-have-no-bookmark.md) | Creations, quotas, drops and undrops were answered without a bookmark |
 | [console-guesses-what-the-gateway-knows](console-guesses-what-the-gateway-knows.md) | The console showed a dropped graph's what-if, and guessed what the gateway had said |
 | [receipt-of-a-position-is-never-published](receipt-of-a-position-is-never-published.md) | The batch of a request that only moved a source was never published |
 | [routes-miss-rights-and-tickets](routes-miss-rights-and-tickets.md) | A writer could renumber all batches, and three routes ignored void tickets |
@@ -437,6 +438,8 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [keys-ignores-a-host](keys-ignores-a-host.md) | `keys --host` did nothing, and succeeded, without the issuer's key |
 | [ranking-needs-the-disk](ranking-needs-the-disk.md) | A long ranking got 503 from a gateway whose disk was full |
 | [unread-tokens-are-refused](unread-tokens-are-refused.md) | A gateway that could not read its tokens refused valid ones for good |
+| [claims-wait-behind-bulk-writes](claims-wait-behind-bulk-writes.md) | Lists of claims and small writes waited behind another graph's bulk writes |
+| [slow-subscribers-stop-a-fast-one](slow-subscribers-stop-a-fast-one.md) | Slow subscribers stopped a fast one, and a short pause cut half of them off. **Fixed in part** |
 
 | the log, disks and recovery | |
 |---|---|
@@ -644,7 +647,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [fullness-without-a-warning](fullness-without-a-warning.md) | The status gave a fullness of 1.00 without a warning |
 | [gateways-miss-a-replacement](gateways-miss-a-replacement.md) | After a `replace`, the new gateway had no address |
 | [graph-moved-onto-a-lost-node](graph-moved-onto-a-lost-node.md) | With one worker or one zone lost, a growing graph stopped publishing for good |
-| [graph-spreads-into-deleted-edges](graph-spreads-into-deleted-edges.md) | After deletes in a full cluster, a graph spread, and the deleted edges did not fit again |
+| [graph-spreads-into-deleted-edges](graph-spreads-into-deleted-edges.md) | After deletes in a full cluster, a graph spread, and the deleted edges did not fit again. **Fixed in part** |
 | [graphs-that-fit-are-refused](graphs-that-fit-are-refused.md) | `up --memory` and `drain` refused graphs that fit, and a fourth node gave a full cluster no room |
 | [grown-node-forgets-replicas](grown-node-forgets-replicas.md) | One node with `--replicas 2` kept one replica after it had grown |
 | [hubs-meet-in-a-move](hubs-meet-in-a-move.md) | Nodes passed their memory cap when a graph with hubs moved to another grid |
@@ -686,8 +689,11 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [warning-advises-useless-memory](warning-advises-useless-memory.md) | The status advised more memory where that gave a sparse graph no more room |
 | [worker-lost-during-a-move](worker-lost-during-a-move.md) | One of nine workers was lost as a move began, and a graph that had fitted on three stopped for good |
 | [many-matchings-load-slowly](many-matchings-load-slowly.md) | Many middling matchings loaded over 20 times slower than in 0.3.0. **Fixed in part** |
-| [move-stops-the-neighbours-inserts](move-stops-the-neighbours-inserts.md) | One graph's move stopped the inserts of all others. **Fixed in part** |
+| [move-stops-the-neighbours-inserts](move-stops-the-neighbours-inserts.md) | One graph's move stopped the inserts of all others |
 | [full-cluster-is-noted-too-early](full-cluster-is-noted-too-early.md) | A graph spread into the room that deleted edges needed again |
+| [hub-is-refused-on-large-nodes](hub-is-refused-on-large-nodes.md) | A graph with a hub got 507 on large nodes that were three quarters empty |
+| [setbacks-erase-each-other](setbacks-erase-each-other.md) | A full cluster answered 429 for ever, as two reasons for one move erased each other's setbacks |
+| [time-decides-a-manual-move](time-decides-a-manual-move.md) | Under manual batches, the time decided at which batch a graph spread. **Fixed in part** |
 
 | memory | |
 |---|---|
@@ -720,7 +726,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 |---|---|
 | [archive-misses-a-graphs-end](archive-misses-a-graphs-end.md) | The archive missed the end of a dropped graph. **Fixed in part** |
 | [batch-has-two-times](batch-has-two-times.md) | A drop or a usage probe gave a batch a second time |
-| [carrying-starts-over](carrying-starts-over.md) | Carrying started over again and again, and filled the log |
+| [carrying-starts-over](carrying-starts-over.md) | Carrying started over again and again, and filled the log. **Fixed in part** |
 | [claim-in-another-history](claim-in-another-history.md) | A claim was granted in a history that had gone back |
 | [claim-judged-late](claim-judged-late.md) | A release that was sent after a claim had been saved did not end it |
 | [claims-batch-skipped](claims-batch-skipped.md) | A claim's batch was never published, and it was answered for a later one |

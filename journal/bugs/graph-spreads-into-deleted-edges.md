@@ -1,6 +1,6 @@
 # After deletes in a full cluster, a graph spread, and the deleted edges did not fit again
 
-> Area: moves, growth and room. Status: fixed.
+> Area: moves, growth and room. Status: fixed in part.
 
 **How it showed.** `what_fits_five_nodes_depends_on_neither_restarts_nor_deletes` failed once [another fix](spare-room-stays-lost.md) had changed its timing. Three graphs had lost half of their edges,
 and one got 507 with 17,500 of its 62,250 back. One of four other seeds failed too.
@@ -19,4 +19,8 @@ and one got 507 with 17,500 of its 62,250 back. One of four other seeds failed t
 
 **Test.** That test, unchanged.
 
-**What is left.** A tester of the fixes deleted half of each graph of a full cluster, and inserted the same edges again, several times. In 5 of 8 runs one graph still spread, and a neighbour got 507 at half its former size. By reading, an insert that is refused just below the old size asks for the move. No fix was tried.
+**What is left.** A tester of the fixes deleted half of each graph of a full cluster, and inserted the same edges again, several times. In 5 of 8 runs one graph still spread, and a neighbour got 507 at half its former size. By reading, an insert that is refused just below the old size asks for the move.
+In the simulation, larger requests than those that filled the cluster show it at once: on seven nodes the last graph got back 58,000 of 116,000 edges. `a_full_cluster_takes_its_deleted_edges_again_in_larger_requests` is expected to fail.
+
+That move cannot be denied. At the refusal, the leader sees the same whether or not the neighbour's edges will ever come back, and P13 allows 507 only if no other grid would make room.
+What could be mended is the way back, by a search over several moves. That was not tried.

@@ -32,11 +32,11 @@ Before, graph 88 got 507 under manual batches if all were created first. Why no 
 |---|---|
 | Give up replicas down to 60% of a node, and not 80% | 8.4 s and 12.8 to 13.0 s, against 10.5 s and 11.6 to 11.7 s. That is no gain for fewer replicas |
 | Move graphs off the method early (on paper) | A graph is loaded in 40 ms, so the moves would still fall behind |
-| Move several at once (on paper) | Admission and recovery count on one move at a time |
+| Move up to four at once (b2dfc8a3, with `TRIAL` set to `k53`) | In the simulation, 24 exact graphs that all grew waited 8.4 s in all, and not 9.6, with three more moves. Each refusal still waits for a whole move and its checkpoint. And admission and recovery count on one at a time |
 
 **Cost.** A later graph of many has the auction for its first ten calm seconds, and keeps it while the cluster is over half full. Under manual batches it keeps it for good.
 Of 40 such graphs, 10 were passed over, and all were exact within 25 s.
 
 **What is left.** A write can wait about 2 s while second replicas go. Graphs that became exact in ample room and then all grow still leave one at a time, though none returns meanwhile.
 
-**Tests.** `sim/tests/graphs/moves/many.rs`.
+**Tests.** `sim/tests/graphs/moves/many.rs`, where `exact_matchings_that_all_grow_together_…` is expected to fail.

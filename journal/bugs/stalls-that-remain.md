@@ -10,6 +10,7 @@ These bugs are open. They can delay a result, refuse a request, end a connector 
 | what can happen | what to do | test |
 |---|---|---|
 | If all nodes are starved of CPU, results can pause for over 2 s around a planned stop. | Give each node a core. | None, as it is a missed time on busy cores. [What is mended](../stalls.md) |
+| On a small log, two graphs that fill their shares within 30 s of getting stuck hold eight ninths of it, and busy others get 429. | Bring their workers back, or drop them. | `graphs_that_fill_their_shares_before_…`. [Why it stays](carrying-starts-over.md) |
 
 ## Text ids
 
@@ -36,7 +37,7 @@ These bugs are open. They can delay a result, refuse a request, end a connector 
 | what can happen | what to do | test |
 |---|---|---|
 | Under the auction, a matching of up to a few hundred thousand edges is solved whole when one batch nearly doubles it or, with costs, changes a quarter of it. That can hold results up for a second, or 4 s where nodes share cores. | Give each node a core. | None. [What is left](whole-solves-stall-a-stream.md) |
-| `edges?open=true` and a load's `reason` go through all of a vertex's edges. With hundreds of thousands that takes seconds, and may get 503 under a stream. | Read such a vertex's edges without `open`. | None. [Why](../ticks.md) |
+| `edges?open=true` and a load's `reason` go through all of a vertex's edges. With hundreds of thousands that takes seconds, and may get 503 under a stream. | Read such a vertex's edges without `open`. | `the_open_edges_of_a_hub_are_read_…`. [Why](../ticks.md) |
 | Betweenness has no new result while its workers fail more often than one job takes. The last result stays readable, and nothing is lost. | In a rolling restart, wait for a result between two nodes. | `betweenness_has_a_result_although_no_worker_lives_…`. [Why](failing-workers-outrun-a-job.md) |
 | Under the auction, on a grid of under nine [cells](../../docs/growing.md), one very large change can hold the next matching up for over 10 rounds of messages, and up to 50 on three full nodes. It takes several hundred thousand pairs deleted or edges added at once, or tens of thousands of new edges that outweigh present pairs. On any grid, a batch that more than doubles its graph may take as long. So may one that deletes all pairs of a dense block whose loads all like the same carriers, and loading such a block in one batch has taken 120. A large change of a fleet's capacity takes many too: lowering that of one which fills three nodes has taken 200, and 600 on nodes of 28 MiB. The result is still right. | Use more nodes, or spread such changes over time. | `deleting_pairs_again_and_again_never_…`, `deleting_the_pairs_of_a_block_…`, `a_full_small_grid_takes_few_exchanges_when_one_batch_takes_all_its_pairs_or_brings_them_back` |
 
@@ -44,7 +45,7 @@ These bugs are open. They can delay a result, refuse a request, end a connector 
 
 | what can happen | what to do | test |
 |---|---|---|
-| With several graphs, an insert may get 507 (full) although all would fit on other grids. Another graph makes way only if one move is enough, and it is not under heavy writes. Without spare room, a graph that has never moved makes way only if it loses no room by that, so an empty `compat` and `routes` can cost a quarter of the edges on the smallest nodes. In a full cluster, a graph may also spread into the room of a neighbour's deleted edges, which then no longer fit. Nothing is lost. | Drop unused graphs, or add nodes or memory. | `without_spare_room_no_graph_is_full_while_…`. [What is left](neighbour-does-not-make-way.md) |
+| With several graphs, an insert may get 507 (full) although all would fit on other grids. Another graph makes way only if one move is enough, and it is not under heavy writes. With manual batches and no spare room, a graph that has never moved makes way only if it loses no room by that, so an empty `compat` and `routes` can cost a quarter of the edges on the smallest nodes. In a full cluster, a graph may also spread into the room of a neighbour's deleted edges, which then no longer fit. Nothing is lost. | Drop unused graphs, or add nodes or memory. | `a_full_cluster_takes_its_deleted_edges_again_in_larger_requests`. [What is left](neighbour-does-not-make-way.md) |
 | From 15 rows of cells up, a batch takes under 1,000 claims on nodes of 64 MiB. An import of 256 gets 413 where [a batch takes fewer](../../docs/limits.md): on wide grids of the smallest nodes, or in a graph that 0.2.0 has filled, restored or not, until it moves. Nodes of 256 MiB have none of this, once a graph of 0.3.0 has moved. | Send fewer at once, as `load` and `restore` do by themselves. | `a_batch_of_a_wide_grid_takes_a_thousand_claims`. [Why](lean-graphs-judge-few-claims.md) |
 | Some memory has no share of the cap: TLS between nodes, followers of single vertices, and the views that a move keeps for running downloads. A full node with much of it could pass its cap. None was seen to, with keys and 900 followers. | With thousands of followers, keep the cluster from filling up. | `a_worker_with_keys_has_more_memory_for_its_connections`, `the_followers_of_a_gateway_that_is_a_worker_fit_…`, `the_views_that_a_move_keeps_for_a_download_take_room`. [Why it stays](memory-without-a-share.md) |
 | With `replicas` set in a cluster of under 16 nodes, a full node could pass its memory cap by a little, if the cluster is also near its limits of 110,000 producers and 128 sources. The log's state can take 5.4 MiB where 5 are set aside. No node was seen to pass: at both limits, full ones took 61 MiB of 64. | With that many producers and sources, keep the cluster from filling up. | `a_cluster_state_at_every_cap_fits_the_logs_share_beside_…`. [What was tried](ledger-has-no-share.md) |

@@ -90,3 +90,30 @@ fn many_second_replicas_give_their_room_back_together() {
         assert!(waited < 3 * SECOND, "graph {number} waits {waited:?}");
     }
 }
+
+/// Expected to fail: see journal/bugs/many-matchings-load-slowly.md.
+#[test]
+#[should_panic = "the inserts wait"]
+fn exact_matchings_that_all_grow_together_wait_little_for_their_room() {
+    let mut story = story(false);
+    for number in 0..24 {
+        story.create_numbered(number);
+        story.load_numbered(number);
+    }
+    story.sim.run_for(40 * SECOND);
+    let exact_count = (0..24).filter(|&number| story.is_exact(number)).count();
+    let mut waits = Vec::new();
+    for (step, number) in (1..3).flat_map(|step| (0..24).map(move |number| (step, number))) {
+        let ids = step * EDGE_COUNT..(step + 1) * EDGE_COUNT;
+        let (body, began) =
+            (String::from_iter(ids.map(|id| format!("insert,{id},{id}\n"))), story.sim.machines.world.now());
+        assert_eq!(story.insist(Verb::POST, &format!("graphs/g{number}/updates"), &body).0, 200, "{step} of {number}");
+        waits.push(story.sim.machines.world.now() - began);
+    }
+    let (waited, longest) = (waits.iter().sum::<std::time::Duration>(), waits.iter().max().unwrap());
+    assert!(
+        waited < 5 * SECOND,
+        "the inserts wait {waited:?}, and one {longest:?}, for {} moves of {exact_count} exact graphs",
+        story.move_count()
+    );
+}

@@ -192,3 +192,18 @@ fn a_graph_with_a_second_replica_is_restored_into_the_room_of_one() {
         target.fullness()
     );
 }
+
+/// Expected to fail: see journal/second-replica.md.
+#[test]
+#[should_panic = "its new cells have one replica"]
+fn a_graph_with_two_replicas_keeps_two_through_a_move() {
+    let mut story = Story::new(&Cluster { spread_from_bytes: Some(1 << 20), ..large(3) }, 1, "matching");
+    assert!(story.write(&lone_edges(0..100)));
+    story.await_replicas(2);
+    assert!(story.write(&lone_edges(100..20_000)));
+    story.await_that("it moves", |story| story.migration().is_some());
+    let began = story.sim.machines.world.now();
+    story.await_that("each cell has two", |story| story.layout().1.replica_nodes.iter().all(|nodes| nodes.len() == 2));
+    let waited = story.sim.machines.world.now() - began;
+    assert!(waited.is_zero(), "its new cells have one replica for {waited:?}");
+}
