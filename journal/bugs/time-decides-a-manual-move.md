@@ -12,7 +12,7 @@
 
 **Cost.** It spreads at about twice the size: at 41% of a cell's room or 28 MiB with its working memory, and not at a sixth or 8 MiB without. Near the mark a close waits for the cells to weigh its batch, and then for the move.
 
-**What is left.** Betweenness spreads as before, and so later if a worker restarts. A mark needs the cells' answer before each close near it, which they give only between jobs, so closes for all graphs would wait minutes.
+**What is left.** Betweenness still spreads by the leader's look. A mark needs the cells' answer before each close near it, which they give only between jobs, so closes for all graphs would wait minutes.
 A move for want of room follows the first refusal, and so depends on how batches are cut into requests and on which workers are up. To make it follow from the batches, it would have to wait for every absent worker.
 
-**Tests.** `p6_a_matching_under_manual_batches_spreads_alike_however_long_its_client_pauses`. `p6_betweenness_under_manual_batches_spreads_alike_…` is expected to fail.
+**Tests.** `p6_a_matching_under_manual_batches_spreads_alike_however_long_its_client_pauses`. What is left has no test: with pauses, and with a worker that restarts, a graph of betweenness still spread at the same batch.

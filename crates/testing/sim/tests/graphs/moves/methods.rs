@@ -211,42 +211,27 @@ fn a_cluster_holds_about_as_many_middling_graphs_as_without_the_exact_method() {
     });
 }
 
-/// Checks that a graph which starts on one cell has the same grid for each manual batch, whether its client pauses after each or `hurries`.
-fn assert_spreads_alike(measure: &'static str, batch_len: u64, hurries: fn(&mut Story)) {
-    let results = |between: fn(&mut Story)| {
+#[test]
+fn p6_a_matching_under_manual_batches_spreads_alike_however_long_its_client_pauses() {
+    let results = |pause| {
         let cluster = Cluster { manual_batches: true, quota_bytes_max: Some(8 * MIB), ..Cluster::of_size(5) };
-        let mut story = Story::new(&cluster, 1, measure);
+        let mut story = Story::new(&cluster, 1, "matching");
         // Only the first few graphs start on the widest grid.
         for name in ["a", "b", "c", "d"] {
             story.insist(Verb::PUT, &format!("graphs/{name}"), r#"{"measure": "matching"}"#);
         }
         story.insist(Verb::DELETE, "graphs/g", "");
-        story.insist(Verb::PUT, "graphs/g", &format!(r#"{{"measure": "{measure}", "weighted": true}}"#));
+        story.insist(Verb::PUT, "graphs/g", r#"{"measure": "matching", "weighted": true}"#);
         Vec::from_iter((0..16).map(|batch| {
-            let edge = |at: u64| match measure {
-                "matching" => ((mix(at) % 15_000, mix(!at) % 15_000), 1 + (mix(at + 7) % 1000) as u32),
-                _ => ((2 * at, 2 * at + 1), 1),
-            };
-            assert!(story.write(&Vec::from_iter((batch_len * batch..batch_len * (batch + 1)).map(edge))));
+            let edge = |at: u64| ((mix(at) % 15_000, mix(!at) % 15_000), 1 + (mix(at + 7) % 1000) as u32);
+            assert!(story.write(&Vec::from_iter((10_000 * batch..10_000 * (batch + 1)).map(edge))));
             story.publish();
             let cell_count = story.layout().1.replica_nodes.len();
-            between(&mut story);
-            (cell_count, story.insist(Verb::GET, &format!("graphs/g/{measure}"), "").1["matching_digest"].take())
+            story.sim.run_for(pause);
+            (cell_count, story.summary()["matching_digest"].take())
         }))
     };
-    let paused = results(|story| story.sim.run_for(3 * SECOND));
+    let paused = results(3 * SECOND);
     assert!(paused[0].0 < paused[14].0, "it never spreads");
-    assert_eq!(paused, results(hurries), "the time has decided a result");
-}
-
-#[test]
-fn p6_a_matching_under_manual_batches_spreads_alike_however_long_its_client_pauses() {
-    assert_spreads_alike("matching", 10_000, |_| ());
-}
-
-/// Expected to fail: see journal/bugs/time-decides-a-manual-move.md.
-#[test]
-#[should_panic = "the time has decided a result"]
-fn p6_betweenness_under_manual_batches_spreads_alike_although_a_worker_restarts() {
-    assert_spreads_alike("betweenness", 4_000, |story| story.restart(NodeId(4)));
+    assert_eq!(paused, results(std::time::Duration::ZERO), "the time has decided a result");
 }
