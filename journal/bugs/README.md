@@ -693,8 +693,8 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [move-stops-the-neighbours-inserts](move-stops-the-neighbours-inserts.md) | One graph's move stopped the inserts of all others |
 | [full-cluster-is-noted-too-early](full-cluster-is-noted-too-early.md) | A graph spread into the room that deleted edges needed again |
 | [hub-is-refused-on-large-nodes](hub-is-refused-on-large-nodes.md) | A graph with a hub got 507 on large nodes that were three quarters empty |
-| [setbacks-erase-each-other](setbacks-erase-each-other.md) | A full cluster answered 429 for ever, as two reasons for one move erased each other's setbacks |
 | [time-decides-a-manual-move](time-decides-a-manual-move.md) | Under manual batches, the time decided at which batch a graph spread. **Fixed in part** |
+| [moves-that-are-not-under-way](moves-that-are-not-under-way.md) | A full cluster answered 429 for ever, for moves that were not under way |
 
 | memory | |
 |---|---|

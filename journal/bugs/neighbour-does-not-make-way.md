@@ -29,10 +29,10 @@ Three rules keep the two from taking turns:
 The first try let any graph give capacity up. Then a graph that filled the cluster changed the layouts of the empty ones that it began with,
 which `a_drop_gives_back_all_the_room_of_a_full_cluster` caught.
 
-Later the empty ones were let shrink after all, as they cost a quarter of the edges on the smallest nodes, and a restore has since learned to shrink them too. That test now allows the first drop to leave more room than there was, as it did with spare room.
-`without_spare_room_no_graph_is_full_while_the_empty_first_ones_have_cells_to_give_up` shows the gain.
+A second try let only graphs shrink that had never been written to (515ccfae). That won back the quarter of the edges which they cost on the smallest nodes.
+But the same test showed that one of them shrank only when the cluster was filled a second time, so its room depended on its past. It was taken out.
 
-**What is left.** The leader looks one move ahead, and finds no room that takes two. Without spare room, a graph on its first layout gives up no capacity, unless it has never been written to and batches are not manual. Nor does the leader hold up the other graph's writers
+**What is left.** The leader looks one move ahead, and finds no room that takes two. A graph on its first layout gives up no capacity. Nor does the leader hold up the other graph's writers
 to count it, so under a heavy load on that graph the 507 may still come early.
 
 **Cost.** A graph's results may pause for a count and a move because another graph is full. The refused insert gets 429 for that long. No format has changed.

@@ -45,7 +45,7 @@ These bugs are open. They can delay a result, refuse a request, end a connector 
 
 | what can happen | what to do | test |
 |---|---|---|
-| With several graphs, an insert may get 507 (full) although all would fit on other grids. Another graph makes way only if one move is enough, and it is not under heavy writes. With manual batches and no spare room, a graph that has never moved makes way only if it loses no room by that, so an empty `compat` and `routes` can cost a quarter of the edges on the smallest nodes. In a full cluster, a graph may also spread into the room of a neighbour's deleted edges, which then no longer fit. Nothing is lost. | Drop unused graphs, or add nodes or memory. | `a_full_cluster_takes_its_deleted_edges_again_in_larger_requests`. [What is left](neighbour-does-not-make-way.md) |
+| With several graphs, an insert may get 507 (full) although all would fit on other grids. Another graph makes way only if one move is enough, and it is not under heavy writes. Without spare room, a graph that has never moved makes way only if it loses no room by that, so an empty `compat` and `routes` can cost a quarter of the edges on the smallest nodes. In a full cluster, a graph may also spread into the room of a neighbour's deleted edges, which then no longer fit. Nothing is lost. | Drop unused graphs, or add nodes or memory. | `without_spare_room_no_graph_is_full_while_…`, `a_full_cluster_takes_its_deleted_edges_again_in_larger_requests`. [What is left](neighbour-does-not-make-way.md) |
 | From 15 rows of cells up, a batch takes under 1,000 claims on nodes of 64 MiB. An import of 256 gets 413 where [a batch takes fewer](../../docs/limits.md): on wide grids of the smallest nodes, or in a graph that 0.2.0 has filled, restored or not, until it moves. Nodes of 256 MiB have none of this, once a graph of 0.3.0 has moved. | Send fewer at once, as `load` and `restore` do by themselves. | `a_batch_of_a_wide_grid_takes_a_thousand_claims`. [Why](lean-graphs-judge-few-claims.md) |
 | Some memory has no share of the cap: TLS between nodes, followers of single vertices, and the views that a move keeps for running downloads. A full node with much of it could pass its cap. None was seen to, with keys and 900 followers. | With thousands of followers, keep the cluster from filling up. | `a_worker_with_keys_has_more_memory_for_its_connections`, `the_followers_of_a_gateway_that_is_a_worker_fit_…`, `the_views_that_a_move_keeps_for_a_download_take_room`. [Why it stays](memory-without-a-share.md) |
 | With `replicas` set in a cluster of under 16 nodes, a full node could pass its memory cap by a little, if the cluster is also near its limits of 110,000 producers and 128 sources. The log's state can take 5.4 MiB where 5 are set aside. No node was seen to pass: at both limits, full ones took 61 MiB of 64. | With that many producers and sources, keep the cluster from filling up. | `a_cluster_state_at_every_cap_fits_the_logs_share_beside_…`. [What was tried](ledger-has-no-share.md) |

@@ -17,10 +17,20 @@ use crate::log_node::LogNode;
 
 /// A search in vain answers for requests that are no smaller for this long.
 const VAIN_FOR: Duration = Duration::from_secs(1);
+/// A request that needs no shifts waits this long for the moves that are under way, unless a cell is among them. There may be none.
+const SETTLING_MAX: Duration = Duration::from_secs(10);
 
-/// For each graph, when the last search in vain ended and how many bytes it was for. Searches take turns by the lock.
+/// What searches have lately found for each graph. They take turns by the lock.
 #[derive(Clone, Default)]
-pub(crate) struct Searches(Arc<Mutex<BTreeMap<LayoutId, (Instant, u64)>>>);
+pub(crate) struct Searches(Arc<Mutex<Findings>>);
+
+#[derive(Default)]
+struct Findings {
+    /// When the last search in vain ended, and how many bytes it was for.
+    vain: BTreeMap<LayoutId, (Instant, u64)>,
+    /// When the first and the last of some searches in a row found that no shifts are needed.
+    settling: BTreeMap<LayoutId, [Instant; 2]>,
+}
 
 /// Whether cells or relays are about to move, after which `request` may fit.
 pub(crate) async fn makes_room(log_node: &LogNode, request: &Request) -> FromLeader<bool> {
@@ -71,7 +81,8 @@ async fn repack(
     search: impl FnOnce(&Survey) -> Option<Vec<Shift>> + Send + 'static,
 ) -> FromLeader<bool> {
     let searches = log_node.lead(|_, tenure| tenure.growth.searches.clone())?;
-    let mut vain = searches.0.lock().await;
+    let Findings { vain, settling } = &mut *searches.0.lock().await;
+    settling.retain(|_, [_, last]| last.elapsed() < SETTLING_MAX);
     vain.retain(|_, (at, _)| at.elapsed() < VAIN_FOR);
     let (is_repacking, has_turn) = log_node.lead(|cluster_state, tenure| {
         (tenure.roll.is_repacking(tenure.now_ms()), tenure.roll.may_repack_for(cluster_state, measure, tenure.now_ms()))
@@ -84,8 +95,11 @@ async fn repack(
         return Ok(false);
     };
     if shifts.is_empty() {
-        return Ok(true);
+        let [first, last] = settling.entry(measure).or_insert([Instant::now(); 2]);
+        *last = Instant::now();
+        return Ok(first.elapsed() < SETTLING_MAX || log_node.read(ClusterState::is_cell_in_transit));
     }
+    settling.remove(&measure);
     tracing::info!(%measure, ?shifts, "making room by moving work");
     ask_for_checkpoints(log_node)?;
     log_node.lead(|cluster_state, tenure| {

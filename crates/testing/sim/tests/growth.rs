@@ -301,8 +301,8 @@ fn a_drop_gives_back_all_the_room_of_a_full_cluster() {
             assert_eq!(insist(&mut sim, Method::DELETE, "graphs/g", "").0, 200);
             sim.run_for(5 * SECOND);
             let left = ask(&mut sim, Method::GET, "status", "").1["fullness"].clone();
-            // The two empty graphs give up cells the first time.
-            let has_gained = turn == 0 && left.as_f64() < empty.as_f64();
+            // To leave spare room, the two empty graphs give up cells the first time.
+            let has_gained = spare_room && turn == 0 && left.as_f64() < empty.as_f64();
             assert!(left == empty || has_gained, "{left} is left of {empty}");
             count
         });

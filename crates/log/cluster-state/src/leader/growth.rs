@@ -433,13 +433,9 @@ impl<'a> Layouts<'a> {
                 self.prospect(&graph, reason(full), self.shape(&graph, grid), allowance_bytes)
             }))
         };
-        // Without spare room, a graph gives back only what it has gained by moving, unless it is unused and no run depends on its grid.
-        let is_grid_free = !cluster_state.is_manual && self.plan.cluster().matching_grid.is_none();
-        let may_shrink = |id| {
-            self.keeps_spare_room
-                || (is_grid_free && cluster_state.graph(id).saved.updates == 0)
-                || !cluster_state.placement().measures[&id].graph.former_ids.is_empty()
-        };
+        // Without spare room, a graph gives back only what it has gained by moving.
+        let may_shrink =
+            |id| self.keeps_spare_room || !cluster_state.placement().measures[&id].graph.former_ids.is_empty();
         cluster_state
             .graphs()
             .filter(|&id| id != full && may_shrink(id))

@@ -233,16 +233,6 @@ impl Setback {
         self.outline == prospect.outline()
             && (self.hindrance != Hindrance::NoNodes || self.reason.beneficiary() == prospect.reason.beneficiary())
     }
-
-    fn hinders(&self, prospect: &Prospect, now_ms: u64) -> bool {
-        // A graph that is full may have nodes that it was denied while it was not.
-        let asks_less = self.hindrance == Hindrance::NoNodes
-            && matches!(self.reason, Reason::Large | Reason::Busy | Reason::Light)
-            && prospect.reason == Reason::Full;
-        let has_more_room = asks_less || prospect.allowance_bytes > self.allowance_bytes + self.allowance_bytes / 64;
-        let is_unchanged = self.hindrance == Hindrance::TooLarge && self.marks == prospect.marks;
-        !has_more_room && (is_unchanged || now_ms < self.until_ms)
-    }
 }
 
 impl Setbacks {
@@ -259,12 +249,7 @@ impl Setbacks {
         [took_ms, now_ms]: [u64; 2],
     ) {
         let is_of_use = |it: &Setback| it.hindrance != Hindrance::NoNodes || now_ms < it.until_ms;
-        // Two reasons for one layout must not erase each other's setbacks, or one of them would always seem worth a try.
-        let is_outdated = |it: &Setback| {
-            it.bears_on(prospect)
-                && (it.reason == prospect.reason || it.hindrance == Hindrance::NotYet || it.until_ms <= now_ms)
-        };
-        self.0.retain(|it| !is_outdated(it) && is_of_use(it) && cluster_state.has(it.outline.0));
+        self.0.retain(|it| !it.bears_on(prospect) && is_of_use(it) && cluster_state.has(it.outline.0));
         let rest_ms = match hindrance {
             Hindrance::NotYet => (Self::REST_PER_MS * took_ms).min(Self::REST_MS_MIN),
             _ => (Self::REST_PER_MS * took_ms).max(Self::REST_MS_MIN),
@@ -275,7 +260,15 @@ impl Setbacks {
 
     /// What has hindered `prospect`, if it is too soon to try again.
     pub fn of(&self, prospect: &Prospect, now_ms: u64) -> Option<Hindrance> {
-        self.0.iter().rfind(|it| it.bears_on(prospect) && it.hinders(prospect, now_ms)).map(|it| it.hindrance)
+        let setback = self.0.iter().find(|it| it.bears_on(prospect))?;
+        // A graph that is full may have nodes that it was denied while it was not.
+        let asks_less = setback.hindrance == Hindrance::NoNodes
+            && matches!(setback.reason, Reason::Large | Reason::Busy | Reason::Light)
+            && prospect.reason == Reason::Full;
+        let has_more_room =
+            asks_less || prospect.allowance_bytes > setback.allowance_bytes + setback.allowance_bytes / 64;
+        let is_unchanged = setback.hindrance == Hindrance::TooLarge && setback.marks == prospect.marks;
+        (!has_more_room && (is_unchanged || now_ms < setback.until_ms)).then_some(setback.hindrance)
     }
 }
 

@@ -420,7 +420,7 @@ impl ClusterState {
     }
 
     /// Whether some cell takes room both on the node that it is leaving and on another.
-    pub(crate) fn is_cell_in_transit(&self) -> bool {
+    pub fn is_cell_in_transit(&self) -> bool {
         let has_spare = |(&id, part): (_, &LayoutPlacement)| {
             part.replica_nodes.iter().any(|replica_nodes| replica_nodes.len() > self.layout_state(id).policy.copies)
         };
