@@ -142,6 +142,10 @@ pub enum Command {
     ForgetArchive,
     /// Runs the cells of a dropped graph once more, on these nodes, for the last checkpoint that they did not make. From format 18.
     SaveDropped(LayoutId, FirstPlacement),
+    /// As [`Command::Recover`] and the [first upgrade](crate::ClusterState::first_upgrade) in one, for a log of a format that this
+    /// program cannot run. That format has no place for all that the graphs of adopted checkpoints may have, such as their method.
+    /// So these are the bytes of a [`Recovery`] in format 17.
+    RecoverAndUpgrade(Vec<u8>),
 }
 
 /// What goes with the end of a batch.
