@@ -250,7 +250,7 @@ impl ClusterState {
         if self.producers.sweep(self.now_ms) {
             self.tickets.void_all();
         }
-        let stamp = Timestamp { at_ms: self.now_ms, ..entry.stamp };
+        let (stamp, ticket_before) = (Timestamp { at_ms: self.now_ms, ..entry.stamp }, self.tickets.newest);
         if !is_quick {
             self.states.graphs.values_mut().for_each(|graph| graph.results.age(stamp, index));
         }
@@ -340,6 +340,9 @@ impl ClusterState {
             Command::Recover(recovery) => {
                 answer = if self.recover(recovery, last_index) { Answer::Noted } else { Answer::Declined }
             }
+            Command::RecoverAndUpgrade(recovery) => {
+                answer = if self.recover_and_upgrade(recovery, last_index) { Answer::Noted } else { Answer::Declined }
+            }
             Command::Strand(measure) => self.layout_state_mut(*measure).is_stranded = true,
             Command::FitAdopted(generation, found) => self.fit_adopted(*generation, found, &[]),
             step @ (Command::Adopt(..) | Command::AdoptMoved(..) | Command::Revive(_) | Command::Vacate(..)) => {
@@ -360,6 +363,9 @@ impl ClusterState {
             Command::Adopt(..) | Command::AdoptMoved(..) | Command::Revive(_) | Command::FitAdopted(..)
         ) {
             self.close_if_owed();
+        }
+        if self.tickets.newest > ticket_before {
+            self.note_change_of_graphs(&entry.command, stamp.mark);
         }
         if self.tickets.newest > last_ticket && self.has_format_16() {
             lineage::note(&mut self.ticket_lineage, last_ticket + 1, stamp.mark);
