@@ -12,7 +12,17 @@ timeout only if that ran out while it read, not while it sent.
 timeout.
 
 **A request that took over 15 s** still failed, as three copies shared the link. Now, once three copies of a body of over 250 kB have been silent, one goes alone for as long as its gateway answers probes.
-Behind a balancer a probe may reach another gateway, so a copy also gets only four times as long as the call has taken. That lets an upload take about 45 s of the minute. `a_write_gets_through_whose_upload_takes_half_the_patience` shows it.
+Behind a balancer a probe may reach another gateway, so a copy also gets only four times as long as the call has taken. `a_write_gets_through_whose_upload_takes_half_the_patience` shows it.
+That passed its test and failed on a real link, which was loopback under `tc tbf`, with 20,000 rows of 800 kB. The HTTP library went on sending the dropped copies. So a large body is now handed over in pieces, and fails once its attempt is dropped (`upload.rs`).
+
+| kbit/s, one run each | before | one copy alone | and in pieces |
+|--:|---|---|---|
+| 600 | not run | not run | 49 s |
+| 400 | fails | fails | 71 s |
+| 320 | fails | fails | 88 s |
+| 240 | fails | fails | fails |
+
+At 240 the patience is too short, as a client's first request is sent twice to get a ticket, and the kernel still sends what it has of dropped copies. Raise `--patience` there.
 Going by progress was not built: the kernel takes much of a body at once, from a paused gateway's client too.
 
 **Cost.** After three silent attempts, a write of over 8 kB tries further gateways more slowly. Smaller ones are as before. A lone copy leaves a paused gateway after 3.5 s, or behind a balancer after 12 s at first.

@@ -8,6 +8,7 @@
 //! copy can do no harm. When it says that the ticket is void, no attempt that showed it is in doubt any more.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
@@ -25,7 +26,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::age::Moment;
 use crate::error::with_causes;
 use crate::seen::BOOKMARK;
-use crate::{Batch, Client, Error, VertexId};
+use crate::{Batch, Client, Error, VertexId, upload};
 
 /// To start one more, the oldest is dropped, and its outcome stays unknown.
 const ATTEMPTS_IN_FLIGHT_MAX: usize = 3;
@@ -266,7 +267,7 @@ impl<I: VertexId> Client<I> {
                 if attempts.len() == ATTEMPTS_IN_FLIGHT_MAX {
                     standing.in_doubt = true;
                     hedge_after = call.slow_upload_time().clamp(hedge_after, 2 * hedge_after);
-                    goes_alone = call.slow_upload_time() > self.options.patience / 4;
+                    goes_alone = self.is_large(call);
                 }
                 let gateway = rotation.pick(now, self.options.sticky);
                 drop(rotation);
@@ -403,6 +404,10 @@ impl<I: VertexId> Client<I> {
         }
     }
 
+    fn is_large(&self, call: &Call) -> bool {
+        call.slow_upload_time() > self.options.patience / 4
+    }
+
     fn is_hopeless_after(&self, waited: Duration) -> bool {
         waited >= self.options.first_contact_patience && !self.shared.has_made_contact.load(Relaxed)
     }
@@ -420,8 +425,10 @@ impl<I: VertexId> Client<I> {
     {
         let url = format!("{}{}", self.shared.base_urls[gateway], call.target);
         let mut request = self.shared.http.request(call.method.clone(), url);
+        let life = Arc::new(());
         if let Some(body) = &call.body {
-            request = request.header(CONTENT_TYPE, media_type(body)).body(body.clone());
+            let sent = if self.is_large(call) { upload::lasting_as(&life, body.clone()) } else { body.clone().into() };
+            request = request.header(CONTENT_TYPE, media_type(body)).body(sent);
         }
         if let Some(Batch(batch)) = call.after {
             request = request.header("roundhouse-after", batch);

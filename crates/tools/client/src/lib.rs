@@ -48,6 +48,7 @@ mod rows;
 mod seen;
 mod sources;
 mod ticks;
+mod upload;
 
 pub use access::{Access, is_loopback};
 pub use answers::{
