@@ -17,8 +17,8 @@ use roundhouse_protocol::{LogClient, NotServed};
 use crate::security::Security;
 use crate::{config, local};
 
-/// No member has an id this high. There are several, so that two operators rarely take the same one.
-const GUEST_IDS: u32 = 64;
+/// No member has an id this high. There are many, since a command shuts out an earlier one that has drawn the same.
+const GUEST_IDS: u32 = 1 << 30;
 const NETWORK_BYTES: usize = 8 << 20;
 
 /// Which cluster to speak to.
@@ -63,8 +63,7 @@ impl Target {
 /// Does `work` with a host that has a temporary folder for its disk. `plan` was read from `config_path`.
 pub fn as_guest<T>(plan: &Plan, config_path: &Path, work: impl AsyncFnOnce(Host, LogClient) -> Result<T>) -> Result<T> {
     let (folder, security) = (tempfile::tempdir()?, Security::of(plan.cluster(), config_path));
-    let node = NodeId(u32::MAX - roundhouse_linux::random() as u32 % GUEST_IDS);
-    let identity = config::identity_on_the_network(plan, node);
+    let identity = config::identity_on_the_network(plan, guest_id());
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let port = Port::bind(if security.is_local() { "127.0.0.1:0" } else { "0.0.0.0:0" }).await?;
         let port = security.for_nodes(port)?;
@@ -74,6 +73,10 @@ pub fn as_guest<T>(plan: &Plan, config_path: &Path, work: impl AsyncFnOnce(Host,
     })
 }
 
+fn guest_id() -> NodeId {
+    NodeId(u32::MAX - roundhouse_linux::random() as u32 % GUEST_IDS)
+}
+
 fn explain(error: anyhow::Error) -> anyhow::Error {
     match error.downcast_ref() {
         Some(NotServed::NotLeader(_)) if error.chain().count() == 1 => anyhow!(
@@ -81,5 +84,14 @@ fn explain(error: anyhow::Error) -> anyhow::Error {
              newer configuration than this one"
         ),
         _ => error,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn none_of_a_months_hourly_commands_draws_the_followers_id() {
+        let follower = super::guest_id();
+        assert!((0..31 * 24).all(|_| super::guest_id() != follower));
     }
 }

@@ -178,6 +178,8 @@ impl Peers {
 
     /// Ends the open connections with `node`, unless they are with its process of `start`. Says whether there were any.
     pub(super) fn keep_only(&mut self, node: NodeId, start: Option<Start>) -> bool {
+        // Each command of an operator's comes under a new id, and without an address.
+        self.peers.retain(|id, peer| self.addresses.contains_key(id) || peer.slots().iter().any(|it| it.is_some()));
         let peer = self.peers.entry(node).or_default();
         peer.probed_at = None;
         std::mem::replace(&mut peer.start, start) != start
@@ -252,5 +254,18 @@ impl Peers {
     fn slot(&mut self, id: LinkId) -> Option<&mut Option<Box<Link>>> {
         let mut slots = self.peers.get_mut(&id.node)?.slots().into_iter();
         slots.find(|slot| slot.as_ref().is_some_and(|link| link.number == id.number))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_guest_is_forgotten_once_it_has_no_connection_and_a_member_is_not() {
+        let mut peers = Peers::new(NodeId(0), Pools::new(1 << 20));
+        peers.learn(NodeId(1), "member:7400");
+        (1..1_000).for_each(|node| assert!(peers.welcome(NodeId(node), None) == Welcome::Alone));
+        assert!(peers.peers.len() == 2 && peers.peers.contains_key(&NodeId(1)));
     }
 }

@@ -29,7 +29,9 @@ impl Tcp {
     pub(super) fn note_process(&self, hello: &Hello) {
         if self.0.hello.has_sides {
             let node = hello.identity.node;
-            self.0.processes.write().insert(node, (hello.start, hello.has_sides));
+            if hello.has_sides || self.0.processes.read().contains_key(&node) {
+                self.0.processes.write().insert(node, (hello.start, hello.has_sides));
+            }
             for (side, channel) in self.0.ends.iter().zip(Channel::ALL).skip(1) {
                 let has_ended_any = side.peers.lock().keep_only(node, hello.start);
                 if has_ended_any {
