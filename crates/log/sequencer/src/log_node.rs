@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roundhouse_cluster_state::leader::{FreeingWaits, Intake, Roll, Waiters, Waits};
-use roundhouse_cluster_state::{Answer, ClusterState, Command, Entry, Obstacle, Timestamp};
+use roundhouse_cluster_state::{Answer, ClusterState, Command, Entry, Timestamp};
 use roundhouse_consensus::{Failure, Log, StateMachine, Status};
 use roundhouse_environment::{Call, Host};
 use roundhouse_model::{Batch, FormatVersion, LayoutId, Lineage, NodeId, Position, Timeline};
@@ -91,8 +91,8 @@ pub(crate) struct LogNode {
     pub kinds: Kinds,
     pub log: Log<Replicated>,
     pub status: watch::Receiver<Status>,
-    /// The latest obstacle that a request has met, and that the cluster state has [remedies](ClusterState::remedies) for.
-    pub unmet: watch::Sender<Option<Obstacle>>,
+    /// The [remedies](ClusterState::remedies) for the latest obstacle that has any.
+    pub remedies: watch::Sender<Vec<Command>>,
     /// Wakes the loop that closes batches, once [`Tenure::asked_batch`] is set.
     pub close_asked: Notify,
     pub archives: crate::archive::Archives,
@@ -193,7 +193,7 @@ impl Tenure {
 
 impl LogNode {
     pub fn new(host: Host, plan: Arc<Plan>, kinds: Kinds, log: Log<Replicated>) -> Self {
-        let (status, unmet) = (log.status(), watch::Sender::new(None));
+        let (status, remedies) = (log.status(), watch::Sender::default());
         Self {
             calendar: Mutex::new(Calendar::new(Look::at(&host))),
             host,
@@ -201,7 +201,7 @@ impl LogNode {
             kinds,
             status,
             log,
-            unmet,
+            remedies,
             close_asked: Notify::new(),
             archives: Default::default(),
             readings: watch::Sender::default(),

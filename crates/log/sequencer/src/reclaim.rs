@@ -30,10 +30,10 @@ pub(crate) fn start(log_node: &Arc<LogNode>) {
 }
 
 async fn commit_remedies(log_node: Arc<LogNode>) {
-    let mut unmet = log_node.unmet.subscribe();
-    while unmet.changed().await.is_ok() {
-        let Some(obstacle) = *unmet.borrow_and_update() else { continue };
-        for remedy in log_node.lead(|cluster_state, _| cluster_state.remedies(obstacle)).unwrap_or_default() {
+    let mut wanted = log_node.remedies.subscribe();
+    while wanted.changed().await.is_ok() {
+        let remedies = wanted.borrow_and_update().clone();
+        for remedy in remedies {
             // If it fails, the request's next try asks for it again.
             let _ = log_node.propose(remedy).await;
         }

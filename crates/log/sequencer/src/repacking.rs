@@ -97,6 +97,6 @@ async fn repack(
 
 /// A cell takes the room for its replay along, until a checkpoint frees that.
 fn ask_for_checkpoints(log_node: &LogNode) -> FromLeader<()> {
-    log_node.unmet.send_replace(Some(Obstacle::Past));
+    log_node.remedies.send_replace(log_node.read(|cluster_state| cluster_state.remedies(Obstacle::Past)));
     log_node.lead(|_, tenure| tenure.wanted_room_ms = Some(tenure.now_ms()))
 }

@@ -315,8 +315,9 @@ fn judge(
             tenure.wanted_room_ms = Some(tenure.now_ms());
             tenure.roll.log_holds.clear();
         }
-        if !cluster_state.remedies(obstacle).is_empty() {
-            log_node.unmet.send_replace(Some(obstacle));
+        let remedies = cluster_state.remedies_for(request, obstacle);
+        if !remedies.is_empty() {
+            log_node.remedies.send_replace(remedies);
         }
     }
     verdict

@@ -9,7 +9,7 @@
 //!   it by a replay, as they would if its files were lost.
 
 use roundhouse_model::LayoutId;
-use roundhouse_protocol::{LogIndex, Positions};
+use roundhouse_protocol::{LogIndex, Positions, Request};
 
 use crate::batches::clock::ONE_TIME_PER_BATCH;
 use crate::batches::deadlines::BatchTimes;
@@ -30,6 +30,19 @@ impl ClusterState {
             _ => None,
         };
         self.graphs().filter_map(remedy).collect()
+    }
+
+    /// The same for `request`, whose obstacle may be only its graph's quota.
+    ///
+    /// A few inserts can fill that, so it is no reason to fix the open batch's time for all graphs. Such a one waits for the close.
+    pub fn remedies_for(&self, request: &Request, obstacle: Obstacle) -> Vec<Command> {
+        let measure = request.measure;
+        if obstacle != Obstacle::Reservations || self.quota_obstacle(request, false) != Some(obstacle) {
+            return self.remedies(obstacle);
+        }
+        let layout_state = self.layout_state(measure);
+        let can_weigh = self.is_manual && layout_state.needs.can_weigh() && !layout_state.batch_times.is_holding();
+        Vec::from_iter(can_weigh.then_some(Command::Weigh(measure)))
     }
 
     /// Whether a probe of `measure` would fix the open batch's time, while one of another graph would not and may free more.

@@ -192,6 +192,24 @@ fn what_happens_to_another_graph_leaves_the_time_of_a_manual_batch_to_its_close(
 }
 
 #[test]
+fn a_quota_is_no_reason_to_date_a_manual_batch() {
+    for (measure, is_weighed) in [(MATCHING, false), (BETWEENNESS, true)] {
+        let mut bench = with_open_duration();
+        bench.save(insert(MATCHING, 2 << 20)).unwrap();
+        bench.commit(Command::SetQuota(bench.cluster_state.name(measure).into(), Some(24 << 20)));
+        let request = insert(measure, 50_000);
+        let obstacle = (0..1_000).find_map(|_| bench.save(request.clone()).err());
+        assert!(obstacle.is_some() && bench.cluster_state.fullness() < 0.5);
+        let remedies = bench.cluster_state.remedies_for(&request, Obstacle::Reservations);
+        assert_eq!(remedies.len(), usize::from(is_weighed));
+        remedies.into_iter().for_each(|remedy| drop(bench.commit(remedy)));
+        tick(&mut bench, 5_000);
+        let batch = bench.try_close(false).unwrap();
+        assert_eq!(bench.cluster_state.batch_time(batch), BatchTime::Known(START_MS + 5_000));
+    }
+}
+
+#[test]
 fn a_batchs_time_is_told_once_despite_a_usage_probe() {
     let mut bench = with_open_duration();
     bench.commit(Command::Weigh(MATCHING));
