@@ -32,7 +32,7 @@ Two cases were left, in which a graph was purged at once although its follower w
 - Log nodes that had restarted knew of no archive until its follower reached them. The log now notes whether one follows. A leader that has heard of none then waits for it for 30 s, with its cuts too.
 - While writers had lately wanted room, a follower over 2 s behind did not count. But those may have been the dropped graph's own. Now only writers that want room after the drop end the wait.
 
-**What is left.** A follower that is 30 s behind is given up, and so is one that is 2 s behind while writers want room. To wait longer would stop the cluster's writes, which the archive must never do. That loss is named.
+**What is left.** A follower that is 30 s behind is given up, and so is one that is 5 s behind while writers want room. To wait longer would stop the cluster's writes, which the archive must never do. That loss is named.
 
 **Tests.** `test_a_graph_that_is_purged_just_after_a_restart_waits_for_the_archive`, and `a_dropped_graph_waits_for_a_lagging_archive_…` in `sequencer`.
 `test_an_end_that_the_cluster_could_not_keep_is_named` had used the first case to cause a loss, and now waits for a lag of 30 s.

@@ -60,6 +60,28 @@ def test_a_dead_archive_is_warned_of_after_restarts_until_it_is_given_up(cluster
     assert cluster.status()["archive_lag_ms"] is None and not warnings(cluster)
 
 
+@pytest.mark.parametrize(
+    "is_restarted",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, reason="journal/bugs/live-archive-hides-a-dead-one.md")
+        ),
+    ],
+)
+def test_the_dead_one_of_two_archives_is_warned_of(cluster: Cluster, tmp_path: Path, is_restarted: bool) -> None:
+    with following(cluster, tmp_path / "live"):
+        with following(cluster, tmp_path / "dead"):
+            time.sleep(2)
+        if is_restarted:
+            cluster.run("down")
+            cluster.run("up")
+        time.sleep(8)
+        assert warnings(cluster)
+        cluster.run("backup", "--unfollow")
+        eventually("the live one", lambda: cluster.status()["archive_lag_ms"] is not None and not warnings(cluster))
+
+
 def test_an_archive_without_a_base_is_behind(cluster: Cluster, tmp_path: Path) -> None:
     cluster.client().matching(after=cluster.client().insert("compat", [(1, 1)]))
     (place := tmp_path / "archive").mkdir()

@@ -19,9 +19,9 @@ use crate::sources::read_confirmed;
 
 /// The log is kept for an archive that is up to so far behind. That is time enough to restart its follower.
 const LAG_MS_MAX: u64 = 30_000;
-/// The same while writers may be waiting for a checkpoint.
-const PRESSED_LAG_MS_MAX: u64 = 2_000;
-/// The status warns of a longer lag.
+/// Writers count as waiting for a checkpoint for this long. A follower that is silent for as long is then not waited for.
+const PRESSED_MS: u64 = 2_000;
+/// Nor is one with a longer lag than this, of which the status warns.
 const PROMISED_LAG_MS: u64 = 5_000;
 const ARCHIVES_MAX: usize = 8;
 
@@ -33,6 +33,7 @@ pub(crate) struct Archives(Mutex<BTreeMap<u64, Heard>>);
 struct Heard {
     note: NoteArchived,
     at: Instant,
+    first_at: Instant,
     /// See [`ClusterState::forgotten_archives`].
     forgotten_count: u64,
     /// The later format that its follower has offered, and when.
@@ -66,8 +67,9 @@ impl Archives {
 
     fn hear(&self, note: NoteArchived, forgotten_count: u64) {
         let mut all = self.0.lock();
-        let offer = all.get(&note.archive).and_then(|heard| heard.offer);
-        all.insert(note.archive, Heard { note, at: Instant::now(), forgotten_count, offer });
+        let (at, earlier) = (Instant::now(), all.get(&note.archive));
+        let (offer, first_at) = earlier.map_or((None, at), |heard| (heard.offer, heard.first_at));
+        all.insert(note.archive, Heard { note, at, first_at, forgotten_count, offer });
         let stalest = all.values().min_by_key(|heard| heard.at).map(|heard| heard.note.archive);
         if let Some(stalest) = stalest.filter(|_| all.len() > ARCHIVES_MAX) {
             all.remove(&stalest);
@@ -76,12 +78,14 @@ impl Archives {
 
     /// Tells the leader's roll how far the archives have come that are waited for.
     pub fn report_to(&self, cluster_state: &ClusterState, tenure: &mut Tenure) {
-        let is_recent = |at_ms: Option<u64>| at_ms.is_some_and(|at_ms| tenure.now_ms() < at_ms + PRESSED_LAG_MS_MAX);
-        let is_pressed = is_recent(tenure.wanted_room_ms);
+        let is_recent = |at_ms: Option<u64>| at_ms.is_some_and(|at_ms| tenure.now_ms() < at_ms + PRESSED_MS);
+        let wants_room = is_recent(tenure.wanted_room_ms);
+        let is_pressed = wants_room || tenure.roll.disks.is_pressed();
         // A load that was waiting for room before a drop may have been the dropped graph's own.
-        let is_end_pressed = is_pressed && tenure.wanted_room_ms > tenure.dropped_ms;
-        let [lag_ms_max, end_lag_ms_max, silence_ms_max] = [is_pressed, is_end_pressed, is_recent(tenure.log_wait_ms)]
-            .map(|is_pressed| if is_pressed { PRESSED_LAG_MS_MAX } else { LAG_MS_MAX });
+        let is_end_pressed = wants_room && tenure.wanted_room_ms > tenure.dropped_ms;
+        let [lag_ms_max, end_lag_ms_max] =
+            [is_pressed, is_end_pressed].map(|is_pressed| if is_pressed { PROMISED_LAG_MS } else { LAG_MS_MAX });
+        let silence_ms_max = if is_recent(tenure.log_wait_ms) { PRESSED_MS } else { LAG_MS_MAX };
         // A standby hears nothing while it does not lead, so that is no silence of an archive which the log has noted.
         let heard_for_ms = if cluster_state.is_followed() { tenure.age_ms() } else { u64::MAX };
         let figures = |heard: &Heard| {
@@ -108,11 +112,18 @@ impl Archives {
         tenure.roll.archive_format = formats.min();
     }
 
-    /// How far a restore from the freshest archive would be behind, and a warning if that is too far.
+    /// How far a restore from the stalest archive would be behind, and a warning if that is too far.
     pub fn report(&self, cluster_state: &ClusterState, tenure: &Tenure) -> (Option<u64>, Option<String>) {
         // Beyond that the log knows better, as a standby hears nothing while it does not lead.
         let is_recent = |heard: &Heard| heard.silence_ms() < LAG_MS_MAX || !cluster_state.remembers_archives();
-        let heard_ms = self.current(cluster_state).into_iter().filter(is_recent).map(Heard::lag_ms).min();
+        let current = self.current(cluster_state);
+        // One that began after another had stopped has taken its place.
+        let counts = |heard: &&Heard| current.iter().all(|other| other.first_at <= heard.at);
+        let lag_ms = |heard: &Heard| match is_recent(heard) {
+            true => heard.lag_ms(),
+            false => heard.lag_ms().min(tenure.age_ms()),
+        };
+        let heard_ms = current.iter().filter(counts).map(lag_ms).max().filter(|_| current.iter().any(is_recent));
         let lost_ms = cluster_state.archive_lost_ms().map(|at_ms| LAG_MS_MAX + tenure.now_ms().saturating_sub(at_ms));
         let unheard_ms = cluster_state.is_followed().then(|| tenure.age_ms().min(LAG_MS_MAX));
         let lag_ms = heard_ms.or(lost_ms).or(unheard_ms);
@@ -199,6 +210,36 @@ mod tests {
             let roll = &tenure.roll;
             assert_eq!((roll.is_followed, roll.archived, roll.archived_ends), (true, None, awaited));
         }
+    }
+
+    fn level(archive: u64, lag_ms: u64) -> NoteArchived {
+        NoteArchived { archive, through: Batch(5), ended_through: Batch(5), lag_ms, unbased_ms: 0 }
+    }
+
+    #[test]
+    fn writers_that_lack_room_wait_for_an_archive_that_keeps_its_promise() {
+        let state =
+            ClusterState::new(&Plan::new(&Cluster::of_size(1)).unwrap(), &[Default::default(), Default::default()]);
+        for (lag_ms, archived) in [(4_000, Some(Batch(5))), (6_000, None)] {
+            let (archives, mut tenure) = (Archives::default(), Tenure::new(1, None, 10_000));
+            archives.hear(level(1, lag_ms), 0);
+            tenure.roll.disks.press(10_000);
+            archives.report_to(&state, &mut tenure);
+            assert_eq!(tenure.roll.archived, archived);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_live_archive_hides_no_dead_one_unless_it_has_taken_its_place() {
+        let state =
+            ClusterState::new(&Plan::new(&Cluster::of_size(1)).unwrap(), &[Default::default(), Default::default()]);
+        let (archives, tenure) = (Archives::default(), Tenure::new(1, None, 10_000));
+        [1, 2].into_iter().for_each(|archive| archives.hear(level(archive, 0), 0));
+        tokio::time::advance(std::time::Duration::from_secs(40)).await;
+        archives.hear(level(2, 0), 0);
+        assert_eq!(archives.report(&state, &tenure).0, Some(40_000));
+        archives.hear(level(3, 0), 0);
+        assert_eq!(archives.report(&state, &tenure), (Some(0), None));
     }
 
     #[test]

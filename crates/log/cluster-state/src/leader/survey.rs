@@ -140,7 +140,6 @@ impl<'a> Survey<'a> {
             cluster_state.log_bytes() < cluster_state.limits.log_bytes_max(cluster_state.state_bytes()) / 2
                 && !cluster_state.is_short_of_entries()
                 && !cluster_state.is_short_of_jobs(measure)
-                && !self.roll.disks.is_pressed()
         };
         // No archive can come to a batch that is still open.
         let closed = cluster_state.pending(measure).filter(|&batch| batch < cluster_state.open_batch());
@@ -151,7 +150,9 @@ impl<'a> Survey<'a> {
         };
         let is_copied = self.roll.log_holds.get(&measure).is_some_and(|&until_ms| self.now_ms < until_ms)
             && cluster_state.is_graph(measure);
-        (is_copied && cluster_state.is_carried(measure)) || ((is_copied || is_unarchived) && has_room())
+        // Writers that lack disk space wait for an archive, which is seconds behind, and not for a whole copy.
+        let is_awaited = is_unarchived || (is_copied && !self.roll.disks.is_pressed());
+        (is_copied && cluster_state.is_carried(measure)) || (is_awaited && has_room())
     }
 
     /// The cells that live nodes have given up and are still meant to run, each with its node.

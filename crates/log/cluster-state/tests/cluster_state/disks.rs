@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use roundhouse_cluster_state::leader::{Hindrance, Pace, Survey, Turn};
 use roundhouse_cluster_state::{Answer, Closing, Command, Membership, Move, Task};
-use roundhouse_model::{CellId, Grid, NodeId};
+use roundhouse_model::{Batch, CellId, Grid, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, MATCHING, Plan};
 use roundhouse_protocol::{FileSizes, Finished, Request};
@@ -334,4 +334,15 @@ fn temporary_files_that_grow_without_updates_bring_a_checkpoint_while_inserts_st
     let Answer::Closed(Ok(batch)) = crew.bench.commit(Command::Close(closing)) else { panic!() };
     crew.bench.commit(Command::Publish(report(MATCHING, batch, GIB)));
     assert_eq!([2_000, 2_100, 2_500].map(|mib| is_wanted_with(&mut crew, mib)), [false, false, true]);
+}
+
+#[test]
+fn a_checkpoint_waits_for_the_archive_although_a_write_lacks_disk_space() {
+    let mut crew = crew_of_one_cell([9_000; 3]);
+    crew.roll.archived = Some(Batch(0));
+    crew.roll.disks.press(crew.bench.now_ms);
+    assert!(!stabilizes(&mut crew, 1_000));
+    crew.roll.archived = None;
+    crew.run_ms(1_000);
+    assert_eq!(crew.bench.cluster_state.placement().measures[&MATCHING].pending, None);
 }
