@@ -178,28 +178,58 @@ fn replaced_nodes_that_boot_again_found_no_second_log_with_a_wiped_one() {
     sim.finish().unwrap();
 }
 
-/// Expected to fail: see journal/bugs/all-founders-return.md.
-#[test]
-#[should_panic = "the log has been put aside"]
-fn nodes_with_a_stale_configuration_keep_their_log_if_all_founders_boot_again_empty() {
-    let mut sim = Simulation::start(&Cluster::of_size(3), 1);
-    let (first_plan, retired) = (sim.machines.plan.clone(), [0, 1, 2].map(NodeId));
+/// The `retired` founders are replaced, and no configuration says so. All nodes stop, and all founders boot again empty.
+fn beside_a_second_log_of_the_founders(node_count: u32, retired: Range<u32>) -> Simulation {
+    let mut sim = Simulation::start(&Cluster::of_size(node_count), 1);
+    let first_plan = sim.machines.plan.clone();
     publish(&mut sim, 0..2);
-    for node in retired {
+    for node in retired.map(NodeId) {
         sim.begin(Change::ReplaceLogNode(node));
         sim.run_for(30 * SECOND);
         sim.await_health();
     }
-    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
-    for node in retired {
+    stop_all(&mut sim);
+    for node in first_plan.log_nodes() {
         sim.machines.world.disk(node).wipe();
         sim.machines.start_retired(node, first_plan.clone());
     }
     sim.run_for(10 * SECOND);
-    sim.machines.start(NodeId(3));
+    sim
+}
+
+/// Starts `node` alone, and checks that it keeps its files, and that it neither saves nor shows anything.
+fn assert_stays_apart(sim: &mut Simulation, node: NodeId) {
+    let DiskCopy(before) = sim.machines.world.disk(node).copy();
+    sim.machines.start(node);
     sim.run_for(10 * SECOND);
-    let DiskCopy(files) = sim.machines.world.disk(NodeId(3)).copy();
+    let DiskCopy(files) = sim.machines.world.disk(node).copy();
     assert!(!files.keys().any(|name| name.contains("quarantine")), "the log has been put aside");
+    assert!(before.iter().all(|(name, file)| !name.ends_with(".checkpoint") || files.get(name) == Some(file)));
+    if sim.machines.gateways().contains(&node) {
+        let write = sim.draft(vec![Update::insert(9999, 9999)]);
+        for ask in [write, Ask::Read(What::Summary, When::Newest)] {
+            let answer = sim.ask(node, ask);
+            assert!(!matches!(answer, Answer::Saved(_) | Answer::Result(..)), "{answer:?}");
+        }
+    }
+}
+
+#[test]
+fn nodes_with_a_stale_configuration_keep_their_log_if_all_founders_boot_again_empty() {
+    side_by_side([3, 4, 5], |node_count| {
+        let mut sim = beside_a_second_log_of_the_founders(node_count, 0..3);
+        assert_stays_apart(&mut sim, NodeId(3));
+        sim.machines.start_all();
+        sim.change_producer();
+        publish(&mut sim, 2..3);
+        sim.finish().unwrap();
+    });
+}
+
+#[test]
+fn no_node_follows_the_second_log_of_two_replaced_founders_and_a_wiped_one() {
+    let mut sim = beside_a_second_log_of_the_founders(3, 1..3);
+    assert_stays_apart(&mut sim, NodeId(3));
 }
 
 /// Log nodes 0 and 1 come back from old copies, and node 2 has been down since those were made. Returns the last batch
@@ -230,6 +260,26 @@ fn with_most_of_its_disks_put_back_from_old_copies_the_log_waits_for_a_forced_re
         assert!(publish(&mut sim, 6..7) > last);
         sim.await_health();
     }
+}
+
+#[test]
+fn with_all_voters_but_one_that_was_down_put_back_from_old_copies_the_log_waits_for_a_forced_recovery() {
+    side_by_side([(5, true), (5, false), (9, true)], |(node_count, is_all_stopped)| {
+        let mut sim = Simulation::start(&Cluster::of_size(node_count), 1);
+        publish(&mut sim, 0..2);
+        sim.machines.world.cut_power(NodeId(2));
+        let (old, voters) = (sim.machines.snapshot(), sim.machines.voters());
+        let last = publish(&mut sim, 2..6);
+        is_all_stopped.then(|| stop_all(&mut sim));
+        voters.into_iter().for_each(|node| sim.machines.put_back(node, &old));
+        sim.machines.start_all();
+        assert_waits(&mut sim);
+
+        sim.machines.force_recovery(&[]);
+        sim.change_producer();
+        assert!(publish(&mut sim, 6..7) > last);
+        sim.await_health();
+    });
 }
 
 /// The log has written nothing while it waited, so that the old copies do not outrank it.
@@ -278,7 +328,7 @@ fn a_log_on_old_disks_waits_for_a_forced_recovery_if_all_that_know_better_start_
     assert_not_behind(&mut sim, last);
 }
 
-/// Expected to fail: see docs/known-issues.md.
+/// Expected to fail: see docs/known-issues.md. Two voters are old copies, one had been down, and the fourth is away.
 #[test]
 #[should_panic = "the cluster has gone back"]
 fn a_log_on_old_disks_shows_nothing_while_all_that_know_better_are_down() {
@@ -326,7 +376,7 @@ fn a_node_that_knows_better_stops_a_cluster_that_has_long_run_on_old_disks() {
 
 /// The log nodes run on old copies. The others are down, and one has a whole checkpoint of what has been lost.
 fn on_old_copies_without_the_workers(earlier_count: u64) -> Simulation {
-    let (mut sim, log_nodes) = (Simulation::start(&without_standbys(cutting(5)), 1), [0, 1, 2].map(NodeId));
+    let (mut sim, log_nodes) = (Simulation::start(&cutting(5), 1), [0, 1, 2].map(NodeId));
     publish(&mut sim, 0..2);
     let old_disks = log_nodes.map(|node| (node, sim.machines.world.disk(node).copy()));
     publish(&mut sim, 2..2 + earlier_count);
@@ -441,6 +491,28 @@ fn a_node_that_knows_only_of_a_lost_drop_stops_the_cluster() {
     sim.machines.start_all();
     sim.run_for(10 * SECOND);
     assert_waits(&mut sim);
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "it goes on as if nothing were lost"]
+fn a_node_that_knows_only_of_a_lost_close_stops_the_cluster() {
+    let mut sim = Simulation::start(&without_standbys(Cluster { manual_batches: true, ..Cluster::of_size(4) }), 1);
+    sim.hold_batch_open();
+    sim.save(vec![Update::insert(1, 1)]);
+    let old = sim.machines.snapshot();
+    assert!(matches!(sim.ask(NodeId(0), Ask::CloseBatch), Answer::Closed(_)));
+    sim.run_for(5 * SECOND);
+    stop_all(&mut sim);
+    for node in [0, 1, 2].map(NodeId) {
+        sim.machines.put_back(node, &old);
+        sim.machines.start(node);
+    }
+    sim.run_for(30 * SECOND);
+    sim.machines.start_all();
+    sim.run_for(10 * SECOND);
+    let (_, status) = crate::members::get(&mut sim, 0, "/v1/status");
+    assert!(status.contains("old copies"), "it goes on as if nothing were lost");
 }
 
 #[test]
