@@ -338,6 +338,9 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [upgrade-cuts-the-follower-off](upgrade-cuts-the-follower-off.md) | A rolling upgrade cut off a follower that still ran 0.4.0 |
 | [what-if-stays-with-a-paused-gateway](what-if-stays-with-a-paused-gateway.md) | A what-if waited out its patience on a paused gateway |
 | [numbered-street-is-overlooked](numbered-street-is-overlooked.md) | Python overlooked a closed way if numbers went into a graph with text ids |
+| [command-shuts-the-follower-out](command-shuts-the-follower-out.md) | One command in 64 shut the archive's follower out |
+| [live-archive-hides-a-dead-one](live-archive-hides-a-dead-one.md) | A live archive hid a dead one. **Fixed in part** |
+| [short-disks-outrun-the-follower](short-disks-outrun-the-follower.md) | On short disks, the log was cut under a follower that kept its promise |
 
 | betweenness, and graphs that fail | |
 |---|---|
@@ -791,6 +794,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [retried-claim-gives-an-ended-grant](retried-claim-gives-an-ended-grant.md) | A claim that the client repeated by itself returned an ended grant, or half a group |
 | [standbys-clock-holds-time-back](standbys-clock-holds-time-back.md) | A standby's slow clock held batch time back |
 | [tables-of-claims-are-misread](tables-of-claims-are-misread.md) | Tables of claims booked and declined pairs that nobody had named |
+| [quota-dates-a-manual-batch](quota-dates-a-manual-batch.md) | A graph near its quota dated the manual batch of all |
 
 | the sampled matching, which is gone | |
 |---|---|
