@@ -210,3 +210,28 @@ fn a_cluster_holds_about_as_many_middling_graphs_as_without_the_exact_method() {
         assert!(10 * from_exact >= 9 * from_distributed, "{from_exact} of {from_distributed} on {node_count} nodes");
     });
 }
+
+#[test]
+fn p6_a_matching_under_manual_batches_spreads_alike_however_long_its_client_pauses() {
+    let results = |pause| {
+        let cluster = Cluster { manual_batches: true, quota_bytes_max: Some(8 * MIB), ..Cluster::of_size(5) };
+        let mut story = Story::new(&cluster, 1, "matching");
+        // Only the first few graphs start on the widest grid.
+        for name in ["a", "b", "c", "d"] {
+            story.insist(Verb::PUT, &format!("graphs/{name}"), r#"{"measure": "matching"}"#);
+        }
+        story.insist(Verb::DELETE, "graphs/g", "");
+        story.insist(Verb::PUT, "graphs/g", r#"{"measure": "matching", "weighted": true}"#);
+        Vec::from_iter((0..16).map(|batch| {
+            let edge = |at: u64| ((mix(at) % 15_000, mix(!at) % 15_000), 1 + (mix(at + 7) % 1000) as u32);
+            assert!(story.write(&Vec::from_iter((10_000 * batch..10_000 * (batch + 1)).map(edge))));
+            story.publish();
+            let cell_count = story.layout().1.replica_nodes.len();
+            story.sim.run_for(pause);
+            (cell_count, story.summary()["matching_digest"].take())
+        }))
+    };
+    let paused = results(3 * SECOND);
+    assert!(paused[0].0 < paused[14].0, "it never spreads");
+    assert_eq!(paused, results(std::time::Duration::ZERO), "the time has decided a result");
+}
