@@ -343,6 +343,9 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [equal-shipments-become-one](equal-shipments-become-one.md) | Python's set_demand dropped a second shipment of the same amount |
 | [sparse-padding-becomes-edges](sparse-padding-becomes-edges.md) | Python saved the padding of a sparse array as edges of cost 0 |
 | [two-way-rows-are-not-atomic](two-way-rows-are-not-atomic.md) | In Python, 15,000 rows that go both ways were not one atomic write |
+| [command-shuts-the-follower-out](command-shuts-the-follower-out.md) | One command in 64 shut the archive's follower out |
+| [live-archive-hides-a-dead-one](live-archive-hides-a-dead-one.md) | A live archive hid a dead one. **Fixed in part** |
+| [short-disks-outrun-the-follower](short-disks-outrun-the-follower.md) | On short disks, the log was cut under a follower that kept its promise |
 
 | betweenness, and graphs that fail | |
 |---|---|
@@ -802,6 +805,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [retried-claim-gives-an-ended-grant](retried-claim-gives-an-ended-grant.md) | A claim that the client repeated by itself returned an ended grant, or half a group |
 | [standbys-clock-holds-time-back](standbys-clock-holds-time-back.md) | A standby's slow clock held batch time back |
 | [tables-of-claims-are-misread](tables-of-claims-are-misread.md) | Tables of claims booked and declined pairs that nobody had named |
+| [quota-dates-a-manual-batch](quota-dates-a-manual-batch.md) | A graph near its quota dated the manual batch of all |
 
 | the sampled matching, which is gone | |
 |---|---|
