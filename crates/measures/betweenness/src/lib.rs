@@ -32,7 +32,6 @@
 //! | `plain`, `paged` | graphs that are searched as they are, and arrays that overflow to the disk |
 //! | `estimate`, `ranking`, `margin`, `scores`, `summary` | the result |
 //! | `room`, `weight`, `allowance`, `effort` | the limits of memory and of work |
-//! | `format` | which jobs must run as an earlier release ran them |
 //! | `count`, `fold`, `queue`, `table`, `way` | small structures whose size is known |
 //!
 //! ```
@@ -89,7 +88,7 @@ mod weight;
 
 pub use effort::Effort;
 pub use measure::Betweenness;
-pub use plain::{Comparison, Shift, Version, WhatIf};
+pub use plain::{AllNames, Comparison, Shift, SomeNames, Version, WhatIf};
 pub use ranking::{RANKING_CELL, RANKING_TABLE, RANKS_MAX, Rank, Ranked, RankedEdge};
 pub use scores::{EDGE_SCORE_TABLES, SCORE_TABLES, score_key};
 pub use store::{CLOSED_TABLE, DEMAND_TABLE};

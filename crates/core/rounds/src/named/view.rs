@@ -19,7 +19,7 @@ pub fn names_key(side: Side, id: u64) -> Key {
 
 /// Records that a name has come or gone.
 pub(super) fn record(view: &mut dyn View, side: Side, entry: Entry, is_present: bool) {
-    let (text, mut words) = (entry.text(), [[0; 8]; 17]);
+    let (text, mut words) = (entry.text(), [[0; 8]; ViewedNames::WORDS_MAX]);
     let bytes = words.as_flattened_mut();
     bytes[0] = (text.len() - 1) as u8 | (IS_ALIAS * u8::from(entry.is_alias()));
     bytes[1..=text.len()].copy_from_slice(text);
@@ -42,6 +42,14 @@ pub fn may_hide_a_change(Change { key, old, new }: Change) -> bool {
 pub struct ViewedNames(Vec<u8>);
 
 impl ViewedNames {
+    /// The most entries of one name.
+    pub const WORDS_MAX: usize = 17;
+
+    /// The id whose name has an entry at `key`, and which of its words that is.
+    pub fn place_of(key: Key) -> (u64, usize) {
+        (key.id | (key.second >> 8 << 32), usize::from(key.second as u8))
+    }
+
     /// The `second` of the key at which the name of `id` begins.
     pub fn first_word_of(id: u64) -> u64 {
         id >> 32 << 8
@@ -54,6 +62,6 @@ impl ViewedNames {
         }
         self.0.extend(word.to_le_bytes());
         let text = self.0.get(1..usize::from(self.0[0] & !IS_ALIAS) + 2)?;
-        Some((key.id | (key.second >> 8 << 32), text))
+        Some((Self::place_of(key).0, text))
     }
 }

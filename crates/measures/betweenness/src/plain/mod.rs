@@ -47,7 +47,7 @@ use self::retained::{Pair, StandIns};
 pub(crate) use self::revision::CHANGE_BYTES;
 use self::scaling::Scaling;
 use self::sources::Search;
-pub use self::what_if::{Comparison, Shift, Version, WhatIf};
+pub use self::what_if::{AllNames, Comparison, Shift, SomeNames, Version, WhatIf};
 use crate::allowance::Allowance;
 use crate::census::Censuses;
 use crate::directory::Ends;

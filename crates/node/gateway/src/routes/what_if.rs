@@ -2,9 +2,10 @@
 //!
 //! It is a read. The gateway fetches the graph of one result from the views, and searches it on a background thread, within its
 //! own memory and with the help of its disk. So it holds up no job, and needs no batch to close.
+//! Text ids are fetched with the graph, as the search may outlast its batch.
 
 use std::any::Any;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -13,11 +14,11 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
 use futures::future::try_join_all;
-use roundhouse_betweenness::{Betweenness, Comparison, Freight, Shift, Version, WhatIf};
+use roundhouse_betweenness::{AllNames, Betweenness, Comparison, Freight, Shift, SomeNames, Version, WhatIf};
 use roundhouse_environment::Crew;
 use roundhouse_model::{Batch, NameReader, Op, Update, mix};
 use roundhouse_protocol::Refusal;
-use roundhouse_rounds::{Named, ScratchFailed, Side};
+use roundhouse_rounds::{Change, Named, ScratchFailed, Side};
 use roundhouse_store::DiskScratch;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -30,7 +31,7 @@ use super::{Shared, labelled};
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graph;
 use crate::id::Id;
-use crate::read::{Holder, NamesAt, Pages, Patience, Span, Wanted};
+use crate::read::{NamesAt, Pages, Patience, Span, Wanted};
 use crate::server::LongAnswer;
 use crate::{BODY_BYTES_MAX, Format, Gateway};
 
@@ -143,7 +144,7 @@ pub(super) async fn what_if(
         let newcomers = number(&mut updates, texts, names).await?;
         // The cells of a new graph may not run yet.
         let is_empty = summary.vertices == 0 && demand.unwrap_or(0) == 0;
-        let comparison = work.compare(&graph, Some(batch).filter(|_| !is_empty), updates, count).await?;
+        let (comparison, names) = work.compare(&graph, Some(batch).filter(|_| !is_empty), updates, count).await?;
         let Comparison { versions: versions @ [before, _], method, shifts: [gains, losses] } = comparison;
         if (before.edges, before.freight.map(|it| it.demand)) != (summary.edges, demand) {
             tracing::error!(graph = graph.entry.name, %batch, "the views do not have the graph of their result");
@@ -159,11 +160,13 @@ pub(super) async fn what_if(
         let mut head = serde_json::to_vec(&head).expect("it is plain data");
         head.truncate(head.len() - LIST_ENDS.concat().len());
         let mut answer = LongAnswer::new(gateway.host.disk(), head);
+        let mut labels = Labels { names, newcomers, is_directed: graph.entry.definition.is_directed };
         for (shifts, end) in [gains, losses].into_iter().zip(LIST_ENDS) {
-            for (number, some) in shifts.chunks(SHIFTS_AT_ONCE).enumerate() {
-                let name_count = if graph.has_text_ids() { 2 * some.len() } else { 0 };
-                let _turn = gateway.names.turn(Holder::List, name_count).await?;
-                for (place, edge) in shown(some, &graph, names, &newcomers).await?.iter().enumerate() {
+            for (number, some) in shifts.chunks(SHIFTS_AT_ONCE).map(<[_]>::to_vec).enumerate() {
+                let edges;
+                (edges, labels) = work.step(move || Ok((labels.shown(&some)?, labels))).await?;
+                let edges = edges.ok_or_else(|| Error::unavailable("the cells have not given all names"))?;
+                for (place, edge) in edges.iter().enumerate() {
                     answer.add(|text| {
                         text.extend((number + place > 0).then_some(b','));
                         serde_json::to_writer(text, edge).expect("it is plain data");
@@ -224,26 +227,33 @@ async fn number(updates: &mut [Update], texts: Vec<Id>, names: NamesAt<'_>) -> R
     Ok(newcomers)
 }
 
-/// `shifts` with the ids that clients know.
-async fn shown(
-    shifts: &[Shift],
-    graph: &Graph,
-    names: NamesAt<'_>,
-    newcomers: &BTreeMap<u64, Id>,
-) -> Result<Vec<ShiftedEdge>, Error> {
-    let known = BTreeSet::from_iter(shifts.iter().flat_map(|it| it.ends).filter(|end| !newcomers.contains_key(end)));
-    let known = Vec::from_iter(known);
-    let ids = names.ids(Side::Left, &known).await?;
-    let edge = |&Shift { ends, scores: [before, after] }: &Shift| {
-        let mut ends =
-            ends.map(|end| known.binary_search(&end).map_or_else(|_| &newcomers[&end], |at| &ids[at]).clone());
-        if !graph.entry.definition.is_directed {
-            ends.sort_unstable();
-        }
-        let [src, dst] = ends;
-        ShiftedEdge { src, dst, before, after }
-    };
-    Ok(shifts.iter().map(edge).collect())
+/// How the ends of edges get the ids that clients know.
+struct Labels {
+    /// With text ids.
+    names: Option<SomeNames>,
+    newcomers: BTreeMap<u64, Id>,
+    is_directed: bool,
+}
+
+impl Labels {
+    fn id(&mut self, number: u64) -> Result<Option<Id>, ScratchFailed> {
+        Ok(match (self.newcomers.get(&number), &mut self.names) {
+            (Some(id), _) => Some(id.clone()),
+            (None, Some(names)) => names.get(number)?.map(|text| Id::Text(text.into())),
+            (None, None) => Some(Id::Number(number)),
+        })
+    }
+
+    /// All of `shifts`, unless a name is missing.
+    fn shown(&mut self, shifts: &[Shift]) -> Result<Option<Vec<ShiftedEdge>>, ScratchFailed> {
+        let edge = |&Shift { ends: [a, b], scores: [before, after] }: &Shift| {
+            Ok(self.id(a)?.zip(self.id(b)?).map(|(a, b)| {
+                let (src, dst) = if self.is_directed || a < b { (a, b) } else { (b, a) };
+                ShiftedEdge { src, dst, before, after }
+            }))
+        };
+        shifts.iter().map(edge).collect()
+    }
 }
 
 /// The computation of one what-if. If its client hangs up, the thread ends soon, and only then gives the turn back.
@@ -276,27 +286,50 @@ impl<'a> Work<'a> {
         })
     }
 
-    /// For the graph of `batch`, or else the empty one.
+    /// Hands all entries of a `table` as of `batch` to `taker`.
+    async fn fetch<T: Send + 'static>(
+        &self,
+        (graph, batch, table): (&Arc<Graph>, Batch, u8),
+        mut taker: T,
+        take: fn(&mut T, &[Change]) -> Result<(), ScratchFailed>,
+    ) -> Result<T, Error> {
+        let span = Span { table, since: Batch(0), batch, is_named: false };
+        let (mut pages, mut is_last) = (Pages::start(graph.clone(), self.gateway.backlogs.clone(), span), false);
+        while !is_last {
+            let mut entries = Vec::new();
+            is_last = pages.take(Patience::LONG, |entry| entries.push(entry)).await?;
+            taker = self.step(move || take(&mut taker, &entries).map(|()| taker)).await?;
+        }
+        Ok(taker)
+    }
+
+    /// For the graph of `batch`, or else the empty one. With text ids it also gives the names of the answer.
     async fn compare(
         &self,
         graph: &Arc<Graph>,
         batch: Option<Batch>,
         updates: Vec<Update>,
         count: usize,
-    ) -> Result<Comparison, Error> {
+    ) -> Result<(Comparison, Option<SomeNames>), Error> {
         let measure = (Named::unwrapped(&*graph.measure) as &dyn Any).downcast_ref::<Betweenness>().cloned();
         let measure = measure.ok_or_else(|| graph.has_other_measure())?;
         let (scratch, bytes) = (Arc::new(self.scratch.clone()), self.gateway.what_ifs.memory_bytes);
-        let mut question = self.step(move || WhatIf::new(&measure, updates, scratch, bytes)).await?;
-        for (batch, table) in batch.into_iter().flat_map(|batch| WhatIf::TABLES.map(|table| (batch, table))) {
-            let span = Span { table, since: Batch(0), batch, is_named: false };
-            let (mut pages, mut is_last) = (Pages::start(graph.clone(), self.gateway.backlogs.clone(), span), false);
-            while !is_last {
-                let mut entries = Vec::new();
-                is_last = pages.take(Patience::LONG, |entry| entries.push(entry)).await?;
-                question = self.step(move || question.take(&entries).map(|()| question)).await?;
+        let begin = move || Ok((AllNames::new(scratch.clone())?, WhatIf::new(&measure, updates, scratch, bytes)?));
+        let ((mut names, mut question), has_names) = (self.step(begin).await?, graph.has_text_ids());
+        if let Some(batch) = batch {
+            for table in WhatIf::TABLES {
+                question = self.fetch((graph, batch, table), question, WhatIf::take).await?;
+            }
+            if has_names {
+                names = self.fetch((graph, batch, AllNames::TABLE), names, AllNames::take).await?;
             }
         }
-        self.step(move || question.compare(count)).await
+        self.step(move || {
+            let comparison = question.compare(count)?;
+            let ends = || comparison.shifts.iter().flatten().flat_map(|shift| shift.ends).collect();
+            let names = has_names.then(|| names.narrow(ends())).transpose()?;
+            Ok((comparison, names))
+        })
+        .await
     }
 }

@@ -4,6 +4,7 @@
 //! All that grows with the graph is [paged](crate::paged), so less memory only makes it slower. With enough,
 //! a demand goes over a [hierarchy](crate::hierarchy).
 
+mod names;
 mod sides;
 
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use roundhouse_model::{Coin, Update};
 use roundhouse_rounds::{Change, EDGES_TABLE, Scratch};
 
+pub use self::names::{AllNames, SomeNames};
 use self::sides::{Intake, Row, Sides};
 use super::evenly_spread;
 use super::lists::{EDGE, Sorter};

@@ -2,6 +2,7 @@
 
 mod offers;
 mod race;
+mod what_if;
 
 use std::time::Duration;
 
