@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_model::{Batch, CellId, Op, Update};
 use roundhouse_protocol::{CellEdges, Holding, Migration, Placement, Published, ReadEdges, Status, Terms};
 use roundhouse_rounds::{EdgeSource, Neighbour, Side};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 
 use super::{Cells, Holder, Names, Patience, Wanted};
@@ -52,7 +52,7 @@ pub(crate) struct Edges<'a> {
     /// If they were asked for: those of the best of the neighbours, and the vertex's own.
     pub terms: Vec<(u64, Terms)>,
     pub own_terms: Terms,
-    _memory: (SemaphorePermit<'a>, Option<SemaphorePermit<'a>>),
+    _memory: (SemaphorePermit<'a>, Option<OwnedSemaphorePermit>),
 }
 
 impl Edges<'_> {

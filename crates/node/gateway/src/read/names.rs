@@ -11,7 +11,7 @@ use roundhouse_environment::Call;
 use roundhouse_model::{Batch, CellId, NAME_BYTES_MAX, NodeId, fnv};
 use roundhouse_protocol::{FindNames, Holding, ReadError, ReadNames};
 use roundhouse_rounds::{Named, Side};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::cells::{CALLS_AT_ONCE, calls_for};
@@ -41,7 +41,7 @@ pub(crate) enum Holder {
 /// The way to the names of all graphs.
 pub(crate) struct Names {
     cells: Arc<Cells>,
-    memory: [Semaphore; 2],
+    memory: [Arc<Semaphore>; 2],
     memory_bytes: usize,
     /// By view and side.
     numbers: Pool<(Holding, u8, Patience), Box<str>, Found<u64>>,
@@ -83,7 +83,7 @@ impl Names {
     pub fn new(cells: Arc<Cells>, memory_bytes: usize) -> Self {
         Self {
             cells,
-            memory: [(); 2].map(|()| Semaphore::new(memory_bytes)),
+            memory: [(); 2].map(|()| Arc::new(Semaphore::new(memory_bytes))),
             memory_bytes,
             numbers: Pool::new(POOLED_NAMES_MAX, Duration::ZERO),
             texts: Pool::new(POOLED_NAMES_MAX, Duration::ZERO),
@@ -91,8 +91,9 @@ impl Names {
     }
 
     /// Waits until there is memory for `count` names.
-    pub async fn turn(&self, holder: Holder, count: usize) -> Result<SemaphorePermit<'_>, Error> {
-        let turn = self.memory[holder as usize].acquire_many((count * NAME_BYTES).min(self.memory_bytes) as u32);
+    pub async fn turn(&self, holder: Holder, count: usize) -> Result<OwnedSemaphorePermit, Error> {
+        let turn =
+            self.memory[holder as usize].clone().acquire_many_owned((count * NAME_BYTES).min(self.memory_bytes) as u32);
         let turn = timeout(TURN_TIMEOUT, turn).await.ok().and_then(Result::ok);
         turn.ok_or_else(|| Error::unavailable("this gateway has too many names in hand"))
     }

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
 
+use super::by_name::ByName;
 use super::extract::{GraphName, InQuery, Params, ReadErrors, Sought, VertexSegment, Which};
 use super::{Shared, hex, labelled};
 use crate::Gateway;
@@ -269,8 +270,8 @@ pub(super) async fn vertex(
 
 /// [`with_ranking`] for the result of betweenness that has this `summary`.
 async fn with_own_ranking<T: Listed, A: Serialize>(
-    gateway: &Gateway,
-    graph: &Graph,
+    gateway: &Arc<Gateway>,
+    graph: &Arc<Graph>,
     (batch, summary): (Batch, &Summary),
     answer: impl FnOnce(f64) -> A,
     ranks: usize,
@@ -289,8 +290,8 @@ pub(super) async fn choose(graph: &Graph, wanted: Wanted) -> Result<(Published, 
 /// Sends the first `ranks` of one of the graph's rankings. They go in the last field of the `answer` for their best score,
 /// which is an empty list. The scores of a result that has an `error_bound` get their margins.
 pub(super) async fn with_ranking<T: Listed, A: Serialize>(
-    gateway: &Gateway,
-    graph: &Graph,
+    gateway: &Arc<Gateway>,
+    graph: &Arc<Graph>,
     (batch, error_bound): (Batch, Option<f64>),
     answer: impl FnOnce(f64) -> A,
     ranks: usize,
@@ -305,7 +306,7 @@ pub(super) async fn with_ranking<T: Listed, A: Serialize>(
     let mut ranking =
         Ranking { pager: graph.pager.clone(), scan, head, values, error_bound, listed: 0, ranks: Some(ranks) };
     let answer = async {
-        let _turn = match graph.has_text_ids() {
+        let turn = match graph.has_text_ids() {
             true => Some(gateway.names.turn(Holder::List, 2 * ranks + ScanPage::CHANGES_MAX / 2).await?),
             false => None,
         };
@@ -313,10 +314,12 @@ pub(super) async fn with_ranking<T: Listed, A: Serialize>(
         let best_score = T::from_view(&ranking.values).next().map_or(0.0, |best| best.parts().0);
         ranking.head = serde_json::to_vec(&answer(best_score)).expect("it is plain data");
         ranking.head.truncate(ranking.head.len() - END.len());
-        match graph.has_text_ids() {
-            true => Box::pin(ranking.respond_by_name::<T>(gateway, graph, batch, ranks)).await,
-            false => ranking.respond::<T>(batch).await,
-        }
+        let Some(turn) = turn else { return ranking.respond::<T>(batch).await };
+        let all = ranking.with_ties::<T>(ranks).await?;
+        let pieces = ByName::new((gateway.clone(), graph.clone(), batch), all, ranks, turn).into_pieces();
+        let pieces = pieces.chain(stream::iter([Ok(END.to_vec())]));
+        let body = Box::pin(LongAnswer::new(gateway.host.disk(), ranking.head).ending_with(pieces)).await?;
+        Ok(labelled(batch, ([(CONTENT_TYPE, "application/json")], body)))
     };
     answer.await.map_err(|error| graph.results.explain(batch, error))
 }
@@ -355,48 +358,21 @@ impl Ranking {
         Ok(labelled(label, ([(CONTENT_TYPE, "application/json")], body)))
     }
 
-    /// The view has equal scores by number. So all that tie with the last are fetched, and the whole list is sorted.
-    async fn respond_by_name<T: Listed>(
-        mut self,
-        gateway: &Gateway,
-        graph: &Graph,
-        label: Batch,
-        ranks: usize,
-    ) -> Result<Response, Error> {
-        let (names, mut best) =
-            (gateway.names.at(graph, label, Patience::USUAL), Vec::<((T, Option<f64>), [Id; 2])>::new());
+    /// The first so many `ranks`, and all that tie with the last.
+    async fn with_ties<T: Listed>(&mut self, ranks: usize) -> Result<Vec<(T, Option<f64>)>, Error> {
+        let mut best = Vec::new();
         while self.scan.is_some() || self.values.len() >= T::ENTRIES {
             self.fetch::<T>(Patience::USUAL).await?;
-            let mut page = Vec::from_iter(ranked::<T>(&self.values, self.error_bound));
-            self.values.drain(..page.len() * T::ENTRIES);
-            let last = best.iter().map(|(ranked, _)| ranked).chain(&page).nth(ranks - 1).map(|it| it.0.parts().0);
-            let wanted_count = page.partition_point(|(ranked, _)| Some(ranked.parts().0) >= last);
-            self.scan.take_if(|_| wanted_count < page.len());
-            page.truncate(wanted_count);
-            let numbers = Vec::from_iter(page.iter().flat_map(|it| it.0.parts().1.into_iter().take(T::ENTRIES - 1)));
-            let mut ids = names.ids(Side::Left, &numbers).await?.into_iter();
-            for ranked in page {
-                let mut ends =
-                    [0, 1].map(|at| (at + 1 < T::ENTRIES).then(|| ids.next()).flatten().unwrap_or(Id::Number(0)));
-                if T::ENTRIES > 2 && !graph.entry.definition.is_directed {
-                    ends.sort_unstable();
-                }
-                best.push((ranked, ends));
-            }
-            best.sort_by(|((a, _), one), ((b, _), other)| {
-                b.parts().0.total_cmp(&a.parts().0).then_with(|| one.cmp(other))
-            });
-            best.truncate(ranks);
+            let count = self.values.len() / T::ENTRIES;
+            best.reserve_exact(count);
+            best.extend(ranked::<T>(&self.values, self.error_bound));
+            self.values.drain(..count * T::ENTRIES);
+            let last = best.get(ranks - 1).map(|it| it.0.parts().0);
+            let wanted_count = best.partition_point(|(ranked, _)| Some(ranked.parts().0) >= last);
+            self.scan.take_if(|_| wanted_count < best.len());
+            best.truncate(wanted_count);
         }
-        let mut answer = LongAnswer::new(gateway.host.disk(), self.head).or_in_memory();
-        for (place, ((ranked, margin), ids)) in best.into_iter().enumerate() {
-            answer.add(|text| {
-                text.extend((place > 0).then_some(b','));
-                serde_json::to_writer(text, &ranked.shown(ids, margin)).expect("it is plain data");
-            })?;
-        }
-        answer.add(|text| text.extend(END))?;
-        Ok(labelled(label, ([(CONTENT_TYPE, "application/json")], answer.into_body()?)))
+        Ok(best)
     }
 
     /// Gets the next page, unless the last has yet to be listed.

@@ -3,6 +3,7 @@
 mod asks;
 mod batches;
 mod betweenness;
+mod by_name;
 mod claims;
 mod console;
 mod diff;

@@ -14,7 +14,7 @@ use roundhouse_model::Batch;
 use roundhouse_protocol::{Holding, Lookup, Published, ScanPage};
 use roundhouse_rounds::{Key, Measure};
 use serde::Serialize;
-use tokio::sync::SemaphorePermit;
+use tokio::sync::OwnedSemaphorePermit;
 use utoipa::ToSchema;
 
 use super::labelled;
@@ -187,13 +187,13 @@ async fn right_vertex(
 }
 
 /// Adds the partners from `start` on, and keeps the first by name. The view has them by number, so it must go through all.
-async fn add_by_name<'a>(
-    gateway: &'a Gateway,
+async fn add_by_name(
+    gateway: &Gateway,
     graph: &Graph,
     view: Holding,
     start: Key,
     lefts: &mut Vec<Id>,
-) -> Result<SemaphorePermit<'a>, Error> {
+) -> Result<OwnedSemaphorePermit, Error> {
     let (turn, mut next) = (gateway.names.turn(Holder::List, LEFTS_MAX).await?, Some(start));
     while let Some(start) = next {
         let lookup = Lookup { view, starts: vec![start], entries_max: ScanPage::CHANGES_MAX as u16 };

@@ -9,6 +9,7 @@ use std::task::{Context, Poll};
 
 use axum::body::Body;
 use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use http_body::{Frame, SizeHint};
 use roundhouse_environment::{Disk, File};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -125,24 +126,17 @@ pub(crate) struct LongAnswer {
     disk: Arc<dyn Disk>,
     start: Option<Spool>,
     rest: Vec<u8>,
-    rest_bytes_max: usize,
-    needs_disk: bool,
 }
 
 impl LongAnswer {
     pub fn new(disk: &Arc<dyn Disk>, start: Vec<u8>) -> Self {
-        Self { disk: disk.clone(), start: None, rest: start, rest_bytes_max: IN_MEMORY_BYTES_MAX, needs_disk: true }
-    }
-
-    /// Lets it stay in memory if the disk cannot hold it. That is for a route which has held as much already.
-    pub fn or_in_memory(self) -> Self {
-        Self { needs_disk: false, ..self }
+        Self { disk: disk.clone(), start: None, rest: start }
     }
 
     /// Adds what `write` appends, which should be short.
     pub fn add(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Result<(), Error> {
         write(&mut self.rest);
-        if self.rest.len() > self.rest_bytes_max { self.spill() } else { Ok(()) }
+        if self.rest.len() > IN_MEMORY_BYTES_MAX { self.spill() } else { Ok(()) }
     }
 
     /// All of it, with its length.
@@ -153,25 +147,27 @@ impl LongAnswer {
         Ok(self.start.map_or_else(|| self.rest.into(), Body::new))
     }
 
-    fn spill(&mut self) -> Result<(), Error> {
-        let spool = self.start.take().map_or_else(|| Spooler::new(self.disk.clone(), 0).spool(1), Ok);
-        let spilt = spool.and_then(|spool| self.start.insert(spool).append(&self.rest));
-        let kept = match spilt {
-            Err(_) if !self.needs_disk => self.take_back(),
-            spilt => spilt.map(|()| self.rest.clear()),
-        };
-        kept.map_err(|error| Error::unavailable(format!("this node's disk cannot hold the answer: {error}")))
+    /// All of it, and then the `pieces`. Those that the disk cannot hold are made only as the client takes them.
+    pub async fn ending_with(
+        mut self,
+        pieces: impl Stream<Item = Result<Vec<u8>, Error>> + Send + 'static,
+    ) -> Result<Body, Error> {
+        let (mut pieces, mut is_kept) = (Box::pin(pieces.fuse()), true);
+        while is_kept && let Some(piece) = pieces.try_next().await? {
+            is_kept = self.add(|text| text.extend(piece)).is_ok();
+        }
+        if is_kept && (self.start.is_none() || self.spill().is_ok()) {
+            return Ok(self.start.map_or_else(|| self.rest.into(), Body::new));
+        }
+        let start = self.start.map_or_else(Body::empty, Body::new).into_data_stream();
+        let rest = stream::iter([Ok(self.rest)]).chain(pieces).map_ok(Bytes::from).map_err(axum::Error::new);
+        Ok(Body::from_stream(start.chain(rest)))
     }
 
-    /// Goes on without the file.
-    fn take_back(&mut self) -> io::Result<()> {
-        let mut all = Vec::new();
-        while let Some(spool) = self.start.as_mut().filter(|spool| spool.unread_bytes() > 0) {
-            all.extend(spool.take(PIECE_BYTES)?);
-        }
-        all.append(&mut self.rest);
-        (self.start, self.rest, self.rest_bytes_max) = (None, all, usize::MAX);
-        Ok(())
+    fn spill(&mut self) -> Result<(), Error> {
+        let spool = self.start.take().map_or_else(|| Spooler::new(self.disk.clone(), 0).spool(1), Ok);
+        let spilt = spool.and_then(|spool| self.start.insert(spool).append(&self.rest)).map(|()| self.rest.clear());
+        spilt.map_err(|error| Error::unavailable(format!("this node's disk cannot hold the answer: {error}")))
     }
 }
 
@@ -207,14 +203,17 @@ mod tests {
     use crate::error::Error;
 
     #[test]
-    fn a_long_answer_that_may_stay_in_memory_is_whole_wherever_the_disk_fills() {
+    fn a_long_answer_of_pieces_is_whole_wherever_the_disk_fills_and_little_of_it_waits_in_memory() {
         let sent = Vec::from_iter((0..3 * IN_MEMORY_BYTES_MAX).map(|at| (at % 251) as u8));
         for size_bytes in [0, 3 * IN_MEMORY_BYTES_MAX / 2, sent.len() - 1, 2 * sent.len()] {
             let disk = SimDisk::new(0);
             disk.set_size(size_bytes as u64);
-            let mut answer = LongAnswer::new(&disk.mount(), Vec::new()).or_in_memory();
-            assert!(sent.chunks(1000).all(|chunk| answer.add(|text| text.extend(chunk)).is_ok()));
-            assert!(block_on(to_bytes(answer.into_body().ok().unwrap(), sent.len())).unwrap() == sent);
+            let (pieces, made) = (Vec::from_iter(sent.chunks(1000).map(<[u8]>::to_vec)), Arc::new(Semaphore::new(0)));
+            let counted = made.clone();
+            let pieces = stream::iter(pieces).inspect(move |piece| counted.add_permits(piece.len())).map(Ok);
+            let body = block_on(LongAnswer::new(&disk.mount(), Vec::new()).ending_with(pieces)).ok().unwrap();
+            assert!(made.available_permits() <= size_bytes + IN_MEMORY_BYTES_MAX + 1000);
+            assert!(block_on(to_bytes(body, sent.len())).unwrap() == sent);
         }
     }
 

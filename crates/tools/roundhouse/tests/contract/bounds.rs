@@ -93,6 +93,36 @@ fn the_longest_what_if_with_the_longest_names_takes_less_memory_than_its_answer_
 }
 
 #[test]
+fn the_longest_ranking_of_ties_with_the_longest_names_is_in_order_and_takes_less_memory_than_its_answer_has() {
+    let cluster = Cluster::new(1, "");
+    let (gateway, city) = (cluster.gateway(0), "/v1/graphs/city");
+    gateway.put(city, r#"{"measure": "betweenness", "ids": "text", "directed": true}"#);
+    // Each edge is the only path between its ends, and a few also lie on the paths of two more vertices.
+    let ends = (0..9_900).map(|at| [at / 99, 100 + at % 99]).chain([[300, 0], [100, 301]]);
+    let ends = Vec::from_iter(ends.map(|ends| ends.map(|end| format!("{end:x<128}"))));
+    let mut batch = 0;
+    for some in ends.chunks(500) {
+        let lines = String::from_iter(some.iter().map(|[src, dst]| format!("insert,{src},{dst}\n")));
+        let save = || Some(gateway.post(&format!("{city}/updates"), "text/csv", &lines)).filter(|it| it.status == 200);
+        batch = eventually("room", save).number("batch");
+    }
+    let ask = |count: usize| {
+        let path = format!("{city}/betweenness/edges?k={count}&min_batch={batch}&wait_ms=30000");
+        std::fs::write(format!("/proc/{}/clear_refs", cluster.nodes[0].pid), "5").unwrap();
+        let answer = eventually("an answer", || Some(gateway.get(&path)).filter(|it| it.status == 200));
+        let key = |edge: &serde_json::Value| {
+            (-edge["score"].as_f64().unwrap(), ["src", "dst"].map(|end| edge[end].as_str().unwrap().to_owned()))
+        };
+        let top = Vec::from_iter(answer.json()["top"].as_array().unwrap().iter().map(key));
+        assert!(top.len() == count.min(ends.len()) && top.is_sorted_by(|one, next| one < next));
+        (top, cluster.peak_kib(0), answer.body.len() as u64 >> 10)
+    };
+    let [_, (first, usual_kib, _), (all, peak_kib, answer_kib), (most, ..)] = [1, 1_000, 10_000, 7_000].map(ask);
+    println!("{usual_kib} KiB, and {peak_kib} for an answer of {answer_kib}");
+    assert!(all.starts_with(&first) && all.starts_with(&most) && peak_kib < usual_kib + answer_kib / 2);
+}
+
+#[test]
 fn a_crowd_that_downloads_the_unclaimed_pairs_takes_little_more_memory_than_one_that_downloads_all() {
     let (cluster, mut model) = (Cluster::new(3, ""), Model::default());
     let gateway = cluster.gateway(0);
