@@ -1,6 +1,7 @@
 //! The flows between the samples by way of a [`Hierarchy`] of the core. They equal those of a search from each source.
 
 use bytemuck::{Pod, Zeroable};
+use roundhouse_model::FormatVersion;
 
 use super::Core;
 use super::brandes::Flows;
@@ -15,6 +16,11 @@ use crate::paged::{Memory, Result};
 /// Every cell that takes part builds the whole hierarchy. So another does only for so many more pairs, which take about a second.
 const PAIRS_PER_CELL: u64 = 48_000_000;
 
+/// From so many cells on, each is done with its share of the searches as soon as it would be with a hierarchy. Fewer must share
+/// the pairs to be as quick: one cell does for each so many of their square. See journal/betweenness-hierarchy.md.
+const SEARCHING_CELLS_MIN: usize = 16;
+const SQUARED_CELLS_PER_CELL: usize = 12;
+
 /// What a cell says when it has tried.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -23,9 +29,13 @@ pub(super) struct Verdict {
     pub spread: Spread,
 }
 
-/// How many cells share the pairs between about so many `samples`.
-pub(super) fn cell_count(samples: u64, layout: Layout) -> usize {
-    ((samples * samples / 4 * layout.ways.count() as u64).div_ceil(PAIRS_PER_CELL) as usize).clamp(1, layout.cells)
+/// How many cells share the pairs between about so many `samples`, unless searches are quicker.
+pub(super) fn cell_count(samples: u64, Layout { cells, ways, .. }: Layout) -> Option<usize> {
+    let count = (samples * samples / 4 * ways.count() as u64).div_ceil(PAIRS_PER_CELL) as usize;
+    if FormatVersion::in_use() < FormatVersion(18) {
+        return Some(count.clamp(1, cells));
+    }
+    (cells < SEARCHING_CELLS_MIN).then(|| count.max((cells * cells).div_ceil(SQUARED_CELLS_PER_CELL)).min(cells))
 }
 
 /// What a core of so many `vertices` and `edges` takes beside its hierarchy.

@@ -1,7 +1,7 @@
 //! Round compression for shortest paths: every cell gathers the whole core, and follows its share of the sources across
 //! thousands of hops without a word to the others. Three rounds: the core out, the flows back, the best to one cell.
 //!
-//! A hierarchy of the core gives the same flows for a tenth of the work, so that is [tried first](lifted), by few cells.
+//! A hierarchy of the core gives the same flows for a third of the work or less, so that is [tried first](lifted), unless the cells are many.
 
 mod brandes;
 mod graph;
@@ -202,9 +202,9 @@ impl Gathering {
         regions: &mut Regions,
         listed: &[Listed],
     ) -> Result<Option<(Vec<Flow>, Spread)>> {
-        let Some(bytes) = windows.hierarchy_bytes else { return Ok(None) };
-        let memory = Memory::new(scratch.clone(), usize::MAX / 100);
         let cells = lifted::cell_count(u64::from(regions.cut.strata) * self.layout.cells as u64, self.layout);
+        let Some((bytes, cells)) = windows.hierarchy_bytes.zip(cells) else { return Ok(None) };
+        let memory = Memory::new(scratch.clone(), usize::MAX / 100);
         link.set_window(windows.core_bytes);
         let mut core = self.gather(link, cells, listed, regions.core_edges(), &memory).await?;
         let (mut verdict, mut flows, mut parking) = (Verdict::zeroed(), None, None);
