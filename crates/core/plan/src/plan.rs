@@ -239,6 +239,7 @@ impl Plan {
             has_blocks: self.cluster.blocks,
             has_real_charges: false,
             has_hurried_import: false,
+            has_room_for_demand: false,
         }
     }
 

@@ -33,6 +33,11 @@ pub trait Kind: Send + Sync {
         false
     }
 
+    /// Up to what need the cells of `layout` are quicker than more of them would be.
+    fn unspread_bytes_max(&self, _definition: &Definition, _layout: &Layout) -> u64 {
+        0
+    }
+
     /// Whether it has a method for [`Method::Exact`].
     fn has_exact_method(&self) -> bool {
         false
@@ -127,6 +132,9 @@ pub struct Layout {
     /// The log has another in the [forecast](Measure::forecast_need), and gives the cells a further job in any case.
     #[serde(with = "Since::<18>")]
     pub has_hurried_import: bool,
+    /// Whether each cell of a graph with demand may take the memory to route all of it alone.
+    #[serde(with = "Since::<18>")]
+    pub has_room_for_demand: bool,
 }
 
 impl Layout {
@@ -144,6 +152,7 @@ impl Layout {
             has_blocks: false,
             has_real_charges: false,
             has_hurried_import: false,
+            has_room_for_demand: false,
         }
     }
 }

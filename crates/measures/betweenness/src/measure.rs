@@ -63,6 +63,17 @@ impl Betweenness {
         }
     }
 
+    /// The same measure, in which each cell may take the memory to route all demand alone. This comes after all other choices.
+    pub fn with_room_for_demand(self) -> Self {
+        let room = if self.layout.has_demand { self.layout.room.for_routing() } else { self.layout.room };
+        Self { layout: Layout { room, ..self.layout }, ..self }
+    }
+
+    /// Up to what need more cells would make it slower: one cell routes all demand, and has less room among several.
+    pub fn unspread_bytes_max(&self) -> u64 {
+        if self.layout.has_demand && self.layout.cells == 1 { self.layout.room.comfortable_bytes_max() } else { 0 }
+    }
+
     /// Any cell may have edges of a vertex, so its deletion goes to all.
     fn lane_of_all(&self) -> Lane {
         Lane(self.layout.cells as u16)

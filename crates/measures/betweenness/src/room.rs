@@ -45,6 +45,8 @@ const EDGE_BYTES: u64 = NEEDED_EDGE_BYTES + 2 * NEEDED_VERTEX_BYTES;
 /// enough on each to gather a grid.
 const FEW_CELLS_SPREAD_BYTES: u64 = 400;
 const FEW_CELLS_GATHERED_BYTES: u64 = 48;
+/// What the hierarchy of a whole graph with demand takes for an edge, in one cell. A map needs half of it, and a lattice all.
+const ROUTING_EDGE_BYTES: u64 = 400;
 /// What the core of a large road network takes on each cell, for an edge of the graph. `EDGE_BYTES` covers twenty cells.
 const CORE_BYTES: u64 = 3;
 /// What an empty cell promises: its empty tables, the top vertices, and a search of a small graph. Among fewer cells
@@ -141,6 +143,12 @@ impl Room {
         Self { is_alone: true, ..self }
     }
 
+    /// A cell that has its node to itself has as much on its ramp.
+    pub fn for_routing(self) -> Self {
+        let routing_bytes = if self.is_alone { 0 } else { self.cells * ROUTING_EDGE_BYTES };
+        Self { edge_bytes: self.edge_bytes.max(routing_bytes), ..self }
+    }
+
     /// A lone cell has no working memory to give up.
     pub fn lean(self) -> Self {
         Self { load_percent: if self.cells > 1 { LEAN_PERCENT } else { 100 }, ..self }
@@ -171,8 +179,8 @@ impl Room {
         if self.is_alone { self.node_bytes / 8 * 5 } else { 0 }
     }
 
-    /// Where it ends.
-    fn comfortable_bytes_max(&self) -> u64 {
+    /// Where comfort ends.
+    pub fn comfortable_bytes_max(&self) -> u64 {
         let left_bytes = SPARE_BYTES.min(self.node_bytes / 4).max(self.others_bytes);
         (self.node_bytes.saturating_sub(left_bytes) * self.load_percent / 100).max(self.base_bytes)
     }
@@ -270,8 +278,8 @@ mod tests {
             let counts = || std::iter::successors(Some(0), |count| Some(count * 5 / 4 + 100)).take(50);
             let dense = |edges| Shape { edges, vertices: 0, load_bytes_max: Shape::load_bytes(edges, 0) / room.cells };
             let lone = |edges| Shape::default().after(edges, room.cells);
-            for (room, edges) in
-                counts().flat_map(|edges| [room, room.on_own_nodes(), room.lean()].map(|it| (it, edges)))
+            for (room, edges) in counts()
+                .flat_map(|edges| [room, room.on_own_nodes(), room.lean(), room.for_routing()].map(|it| (it, edges)))
             {
                 for (shape, inserts) in counts().flat_map(|inserts| [(dense(edges), inserts), (lone(edges), inserts)]) {
                     let (outcome, reserved) = (room.outcome(&Summary::default(), shape), room.growth_bytes(inserts));

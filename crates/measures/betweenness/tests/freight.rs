@@ -361,3 +361,35 @@ fn a_sampled_what_if_moves_nothing_without_a_change_and_finds_a_closure() {
     let worst = closure.shifts[1][0];
     assert!(worst.ends == ends && worst.scores[1] == 0.0 && (worst.scores[0] / score - 1.0).abs() < 0.15, "{worst:?}");
 }
+
+/// A search from each origin would ask whether it is wanted once for each. A hierarchy takes sixteen at a time.
+#[test]
+fn the_demand_of_a_map_or_of_hubs_goes_over_a_hierarchy_in_the_room_of_any_grid() {
+    let hubs = Vec::from_iter((1..60_000).map(|id| (id, id.min(3) - 1 - if id > 2 { id % 3 } else { 0 }, 5)));
+    let graphs = [routes::roads(40_000, 1), routes::grid(20_000, 100, 1), hubs];
+    let cases = graphs.iter().flat_map(|routes| [(1, 1), (1, 3), (3, 3)].map(|grid| (routes, grid)));
+    side_by_side(cases, |(routes, (rows, columns))| {
+        let measure = measure(rows, columns, 1).on_shared_nodes(1 << 30, 0).with_demand().with_room_for_demand();
+        let depot = |at: u64| routes[mix(at % 2_000) as usize % routes.len()].0;
+        let demand = (0..2_000).map(|at| Update::demand(depot(at), depot(at + 1), 7)).filter(|it| it.src != it.dst);
+        let mut rig = Rig::new(measure);
+        rig.run(&inserts(routes.clone()).into_iter().chain(demand).collect::<Vec<_>>());
+        let polls = rig.meter.polls.load(std::sync::atomic::Ordering::Relaxed);
+        assert!(polls < 1_000, "{polls} for {} edges in {rows} rows of {columns}", routes.len());
+    });
+}
+
+/// Such searches clear only what they have touched.
+#[test]
+fn demand_between_neighbours_and_to_islands_is_exact_without_a_hierarchy() {
+    let routes = routes::roads(6_000, 1);
+    let near = routes.iter().step_by(7).flat_map(|&(a, b, _)| {
+        [Update::demand(a, b, 3), Update::insert(!a, !a - 9_000), Update::demand(!a, b, 1), Update::demand(!a, !b, 2)]
+    });
+    let updates = Vec::from_iter(inserts(routes.clone()).into_iter().chain(near));
+    let (mut reference, mut rig) = (Reference::new(false, true), Rig::new(cramped(2, 2, 1).with_demand()));
+    reference.apply(&updates);
+    let result = rig.run(&updates);
+    assert!(rig.meter.polls.load(std::sync::atomic::Ordering::Relaxed) > 1_000);
+    reference.judge(&rig, &result);
+}

@@ -121,7 +121,7 @@ impl ClusterState {
         let plan = plan.for_members(self.staying_members());
         let (mut layout, policy) = match self.is_manual && self.graphs().count() < WIDE_GRAPHS_MAX {
             _ if method == Method::Exact => plan.exact_shape(),
-            true => plan.widest_shape(is_urgent),
+            true => self.with_room_for_demand(&plan, is_urgent, plan.widest_shape(is_urgent)),
             false => self.shape_on(&plan, is_urgent, Grid::new(1, 1)),
         };
         (layout.setup.seed, layout.claims_min) = (self.seed(), self.claims_min());
@@ -135,7 +135,20 @@ impl ClusterState {
 
     /// A new layout on `grid`, and its policy.
     pub(crate) fn shape_on(&self, plan: &Plan, is_urgent: bool, grid: Grid) -> (Layout, Policy) {
-        if self.bounds_cells(plan, is_urgent) { plan.bounded_shape(grid) } else { plan.shape(is_urgent, grid) }
+        let shape =
+            if self.bounds_cells(plan, is_urgent) { plan.bounded_shape(grid) } else { plan.shape(is_urgent, grid) };
+        self.with_room_for_demand(plan, is_urgent, shape)
+    }
+
+    /// A graph with demand spreads only once it has outgrown that room, unless manual batches have it start wide.
+    fn with_room_for_demand(
+        &self,
+        plan: &Plan,
+        is_urgent: bool,
+        (layout, policy): (Layout, Policy),
+    ) -> (Layout, Policy) {
+        let may_fit = policy.grid.cell_count() == 1 || (self.is_manual && plan.has_large_nodes());
+        (Layout { has_room_for_demand: !is_urgent && may_fit && self.format() >= FormatVersion(18), ..layout }, policy)
     }
 
     /// The method that a new graph of this kind starts with, in a cluster that was founded by `plan`.

@@ -545,7 +545,7 @@ impl<'a> Layouts<'a> {
             let has_grown = layout_state.needs.settled_bytes() >= full_bytes + full_bytes / HEADROOM_PARTS;
             let is_large = match graph.is_exact() {
                 true => self.has_outgrown_solver(graph),
-                false => (has_grown && self.stored_bytes(graph) >= self.large_bytes(graph)) || self.is_strained(graph),
+                false => (has_grown && self.has_large_cells(graph)) || self.is_strained(graph),
             };
             (is_large && !self.stays_put(graph) && !self.survey.cluster_state.has_promises()).then_some(Reason::Large)
         }
@@ -555,6 +555,13 @@ impl<'a> Layouts<'a> {
     fn stored_bytes(&self, graph: &Subject) -> u64 {
         let needs = &self.survey.cluster_state.layout_state(graph.id).needs;
         needs.need(Depth::Settled).stored_bytes(graph.measure.empty().need())
+    }
+
+    fn has_large_cells(&self, graph: &Subject) -> bool {
+        let need_bytes = self.survey.cluster_state.layout_state(graph.id).needs.settled_bytes();
+        self.stored_bytes(graph) >= self.large_bytes(graph)
+            && (self.plan.cluster().spread_from_bytes.is_some()
+                || need_bytes > graph.kind.unspread_bytes_max(graph.definition, &graph.layout))
     }
 
     fn large_bytes(&self, graph: &Subject) -> u64 {

@@ -22,6 +22,8 @@ mod tests;
 
 use std::ops::Range;
 
+use roundhouse_model::FormatVersion;
+
 use self::climb::Climber;
 use self::convoy::Convoy;
 use self::convoy::LANES;
@@ -90,6 +92,8 @@ pub(crate) struct Limits {
     pub bytes: usize,
     /// Entries of lists that the order may look at. Each later stage looks at about as many.
     pub steps: u64,
+    /// The list of a vertex with more neighbours is not gone through for each one that is eliminated.
+    pub tidy_degree_max: u32,
 }
 
 impl Limits {
@@ -98,7 +102,8 @@ impl Limits {
 
     /// For a graph of so many `edges`.
     pub fn of(edges: usize, bytes: usize) -> Self {
-        Self { bytes, steps: edges as u64 * Self::STEPS_PER_EDGE }
+        let tidy_degree_max = if FormatVersion::in_use() >= FormatVersion(18) { order::HUB_DEGREE } else { u32::MAX };
+        Self { bytes, steps: edges as u64 * Self::STEPS_PER_EDGE, tidy_degree_max }
     }
 }
 

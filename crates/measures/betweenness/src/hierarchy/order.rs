@@ -1,8 +1,12 @@
 //! The order of elimination, and the arcs that it makes. It ignores lengths and directions.
 //!
 //! The vertex with the fewest neighbours goes next, unless many have gone below it, which keeps the tree low.
+//!
+//! A hub's list is too long to be gone through for each neighbour. So it may have repeats, and vertices that have gone.
 
 use std::ops::Range;
+
+use roundhouse_model::mix;
 
 use super::{Limits, Node};
 
@@ -13,6 +17,15 @@ const LEVELS_PER_NEIGHBOUR: u32 = 4;
 
 /// Vertices with greater keys than this go in any order.
 const KEY_MAX: u32 = 4_095;
+
+/// From so many neighbours on, the key says nothing more.
+pub(super) const HUB_DEGREE: u32 = KEY_MAX / LEVELS_PER_NEIGHBOUR + 1;
+
+/// While all its neighbours go, a hub is tidied about so often at random. So one that has become small is seen to be.
+const TIDYINGS_PER_HUB: u64 = 4;
+
+/// The mark of a vertex that has been eliminated.
+const GONE: u32 = u32::MAX;
 
 /// The lists of neighbours move to the end of one array as they grow. It has at most so many places for an edge.
 const PLACES_PER_EDGE_MAX: usize = 256;
@@ -101,29 +114,41 @@ impl Elimination {
             (neighbours[vertex.places().end], vertex.degree) = (to, vertex.degree + 1);
         }
         let mut all = Self { vertices, neighbours, marks: vec![0; count], mark: 0 };
-        (0..count).for_each(|vertex| all.mark_all_but(vertex, NONE));
+        (0..count).for_each(|vertex| all.tidy(vertex));
         Some(all)
     }
 
-    /// Marks the neighbours of `vertex`, from which it drops repeats and the one that has `gone`.
+    /// Marks the neighbours of `vertex`, from which it drops repeats and those that have gone.
     #[inline]
-    fn mark_all_but(&mut self, vertex: usize, gone: u32) {
+    fn tidy(&mut self, vertex: usize) {
         self.mark += 1;
         let (list, mut degree) = (&mut self.neighbours[self.vertices[vertex].places()], 0);
         for at in 0..list.len() {
             let neighbour = list[at];
             list[degree] = neighbour;
-            let is_repeat = std::mem::replace(&mut self.marks[neighbour as usize], self.mark) == self.mark;
-            degree += usize::from(!is_repeat & (neighbour != gone));
+            let mark = &mut self.marks[neighbour as usize];
+            degree += usize::from(*mark < self.mark);
+            *mark = self.mark.max(*mark);
         }
         self.vertices[vertex].degree = degree as u32;
     }
 
-    /// Gives `vertex` the other neighbours of the one that has `gone`, in its place.
+    /// Gives `vertex` the other neighbours of the one that has `gone`, in its place. Returns the steps that this took.
     #[inline]
-    fn inherit(&mut self, vertex: u32, gone: u32) -> Option<()> {
-        self.mark_all_but(vertex as usize, gone);
-        let (old, mut own) = (self.vertices[gone as usize], self.vertices[vertex as usize]);
+    fn inherit(&mut self, vertex: u32, gone: u32, tidy_degree_max: u32) -> Option<u32> {
+        let (old, Vertex { degree, capacity, .. }) = (self.vertices[gone as usize], self.vertices[vertex as usize]);
+        let is_hub = degree > tidy_degree_max && degree / 2 > old.degree;
+        let is_due = || mix(self.mark.into()) % u64::from(degree) < TIDYINGS_PER_HUB;
+        let is_tidied = !is_hub || degree + old.degree - 1 > capacity || is_due();
+        if is_tidied {
+            self.tidy(vertex as usize)
+        } else {
+            self.mark += 1
+        }
+        let mut own = self.vertices[vertex as usize];
+        if is_hub && is_tidied && own.degree + own.degree / 4 > own.capacity {
+            own = self.grow(own)?;
+        }
         self.marks[vertex as usize] = self.mark;
         for place in old.places() {
             let neighbour = self.neighbours[place];
@@ -131,30 +156,38 @@ impl Elimination {
                 continue;
             }
             if own.degree == own.capacity {
-                let (start, capacity) = (self.neighbours.len(), own.degree + own.degree / 2 + 2);
-                (start + capacity as usize <= self.neighbours.capacity()).then_some(())?;
-                self.neighbours.extend_from_within(own.places());
-                self.neighbours.resize(start + capacity as usize, 0);
-                (own.start, own.capacity) = (start as u32, capacity);
+                own = self.grow(own)?;
             }
             (self.neighbours[own.places().end], own.degree) = (neighbour, own.degree + 1);
         }
         self.vertices[vertex as usize] = Vertex { level: own.level.max(old.level + 1), ..own };
-        Some(())
+        Some(old.degree + if is_tidied { degree } else { 0 })
+    }
+
+    /// Moves the list of a `vertex` to where it has more places.
+    fn grow(&mut self, vertex: Vertex) -> Option<Vertex> {
+        let (start, capacity) = (self.neighbours.len(), vertex.degree + vertex.degree / 2 + 2);
+        (start + capacity as usize <= self.neighbours.capacity()).then_some(())?;
+        self.neighbours.extend_from_within(vertex.places());
+        self.neighbours.resize(start + capacity as usize, 0);
+        Some(Vertex { start: start as u32, capacity, ..vertex })
     }
 
     /// Eliminates all vertices, and returns them in that order.
-    fn run(&mut self, mut steps: u64) -> Option<Vec<u32>> {
+    fn run(&mut self, Limits { mut steps, tidy_degree_max, .. }: Limits) -> Option<Vec<u32>> {
         let count = self.vertices.len();
         let (mut buckets, mut order) = (Buckets::new(count as u32), Vec::with_capacity(count));
         self.vertices.iter().zip(0..).for_each(|(vertex, number)| buckets.put(number, vertex.key()));
         while let Some(gone) = buckets.pop() {
             order.push(gone);
+            if self.vertices[gone as usize].degree > tidy_degree_max {
+                self.tidy(gone as usize);
+            }
+            self.marks[gone as usize] = GONE;
             let old = self.vertices[gone as usize];
             for place in old.places() {
                 let vertex = self.neighbours[place];
-                steps = steps.checked_sub(u64::from(old.degree + self.vertices[vertex as usize].degree))?;
-                self.inherit(vertex, gone)?;
+                steps = steps.checked_sub(self.inherit(vertex, gone, tidy_degree_max)?.into())?;
                 buckets.put(vertex, self.vertices[vertex as usize].key());
             }
         }
@@ -171,7 +204,7 @@ impl Skeleton {
         let bytes = limits.bytes.checked_sub(count * Self::VERTEX_BYTES + Self::RINGS_BYTES)?;
         // The rest is for the heads, each of which has mostly had three or four places among the neighbours.
         let mut elimination = Elimination::new(count, edges, bytes / 4 * 3)?;
-        let order = elimination.run(limits.steps)?;
+        let order = elimination.run(limits)?;
         let Elimination { vertices, neighbours, marks: mut ranks, .. } = elimination;
         let higher = |vertex: u32| neighbours[vertices[vertex as usize].places()].iter().map(|&it| it as usize);
 

@@ -4,7 +4,7 @@ use roundhouse_model::Coin;
 
 use super::*;
 
-const AMPLE: Limits = Limits { bytes: 64 << 20, steps: u64::MAX };
+const AMPLE: Limits = Limits { bytes: 64 << 20, steps: u64::MAX, tidy_degree_max: order::HUB_DEGREE };
 
 /// The distance and the number of shortest paths between each two vertices, by Floyd and Warshall.
 fn table(count: usize, hops: &[Edge]) -> Vec<Vec<(u64, f64)>> {
@@ -44,7 +44,8 @@ fn flows_and_costs_are_exact_with_ties_directions_parallel_edges_and_several_com
 
         let (vertices, mut cost) = (Vec::from_iter(0..count as u32), 0);
         let amount = |from: u32, to: u32| 1 + coin.with(from.into()).below(to.into(), 4) as u32;
-        let mut hierarchy = Hierarchy::<f64>::new(vertices.len(), edges.iter().copied(), ways, AMPLE).unwrap();
+        let limits = Limits { tidy_degree_max: [u32::MAX, 0, 5][seed as usize % 3], ..AMPLE };
+        let mut hierarchy = Hierarchy::<f64>::new(vertices.len(), edges.iter().copied(), ways, limits).unwrap();
         for group in vertices.chunks(7) {
             let mut destinations = hierarchy.aim(group, way).unwrap();
             let mut rest = &vertices[..];
@@ -120,4 +121,14 @@ fn it_gives_up_on_too_many_paths_or_too_much_work() {
             .is_some()
     };
     assert_eq!([is_made(1.0, u64::MAX), is_made(1e30, u64::MAX), is_made(1.0, 10_000)], [true, false, false]);
+}
+
+#[test]
+fn the_customers_of_a_few_hubs_take_a_few_steps_each() {
+    let spoke = |customer, hub| Edge { ends: [customer, hub], length: 1, paths: 1.0 };
+    for hubs_per_customer in 1..=3 {
+        let edges = (3..60_000).flat_map(|at| (at..at + hubs_per_customer).map(move |hub| spoke(at, hub % 3)));
+        let limits = Limits { steps: 100 * 60_000, ..Limits::of(0, AMPLE.bytes) };
+        assert!(Hierarchy::<f64>::new(60_000, edges, Ways::Undirected, limits).is_some());
+    }
 }

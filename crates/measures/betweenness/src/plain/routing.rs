@@ -12,6 +12,10 @@ use crate::count::Count;
 use crate::paged::{Access, Memory, Paged, Result};
 use crate::way::Way;
 
+/// A search is small if it settles one vertex in so many, for no more destinations than the second number.
+const VERTICES_PER_SMALL_SEARCH: usize = 64;
+const SMALL_DESTINATIONS_MAX: usize = 256;
+
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed(4))]
 struct Label {
@@ -31,7 +35,9 @@ pub(super) struct Router {
     /// The vertices as they were settled.
     tape: Paged<u32>,
     memory: Memory,
-    /// How many destinations the coming search has, and their amounts together.
+    /// The first few destinations of the coming search.
+    destinations: Vec<u32>,
+    /// How many it has, and their amounts together.
     destination_count: usize,
     demand: u64,
 }
@@ -46,18 +52,29 @@ impl Router {
         graph.refit(60)?;
         graph.vias.refit(40)?;
         let tape = Paged::new(count, Access::Sequential, memory, 30)?;
-        Ok(Self { graph, reaches, labels, tape, memory: memory.clone(), destination_count: 0, demand: 0 })
+        Ok(Self {
+            graph,
+            reaches,
+            labels,
+            tape,
+            memory: memory.clone(),
+            destinations: Vec::new(),
+            destination_count: 0,
+            demand: 0,
+        })
     }
 
     /// Gives the coming search a destination that it does not have yet. The `amount` is not zero.
     pub fn aim(&mut self, destination: u32, amount: u32) -> Result<()> {
         (self.destination_count, self.demand) = (self.destination_count + 1, self.demand + u64::from(amount));
+        self.destinations.extend((self.destination_count <= SMALL_DESTINATIONS_MAX).then_some(destination));
         self.labels.get_mut(destination as usize).map(|label| label.amount = amount)
     }
 
     /// Sends their amounts from `origin` to the destinations. It credits each vertex and each edge, by its number, with what passes.
     pub fn run(&mut self, origin: u32, mut credit: impl FnMut(u32, f64) -> Result<()>) -> Result<Freight> {
         self.memory.ensure_wanted()?;
+        let has_few_destinations = self.destination_count == self.destinations.len();
         let (settled_count, freight) = self.descend(origin)?;
         let Self { graph, reaches, labels, tape, .. } = self;
         for at in (1..settled_count).rev() {
@@ -80,9 +97,25 @@ impl Router {
                 }
             }
         }
-        reaches.clear();
-        labels.clear();
+        if has_few_destinations && settled_count * VERTICES_PER_SMALL_SEARCH < reaches.len() {
+            self.retrace(settled_count)?;
+        } else {
+            reaches.clear();
+            labels.clear();
+        }
+        self.destinations.clear();
         Ok(freight)
+    }
+
+    /// Clears only what a search has touched that settled so many vertices.
+    fn retrace(&mut self, settled_count: usize) -> Result<()> {
+        let Self { graph, reaches, labels, tape, destinations, .. } = self;
+        let mut clear = |vertex: u32| {
+            (*reaches.get_mut(vertex as usize)?, *labels.get_mut(vertex as usize)?) = Zeroable::zeroed();
+            Ok(())
+        };
+        destinations.iter().chain([tape.get(0)?]).try_for_each(|&vertex| clear(vertex))?;
+        (0..settled_count).try_for_each(|at| graph.for_each(*tape.get(at)?, Way::Forward, |hop| clear(hop.to)))
     }
 
     /// Dijkstra's algorithm, counting paths. Returns how many vertices it has settled, and what the amounts come to.

@@ -9,6 +9,25 @@ use roundhouse_rounds::{Definition, Figures, Kind, Layout, Measure, Setup};
 /// `{"measure": "betweenness"}`, with what its jobs may spend.
 pub struct BetweennessKind(pub Effort);
 
+impl BetweennessKind {
+    /// The measure, but for text ids.
+    fn unnamed(&self, definition: &Definition, layout: &Layout) -> Betweenness {
+        // Its optional work takes all the memory that it is told of, and names need some too.
+        let own = |bytes: u64| if definition.has_text_ids { bytes / 2 } else { bytes };
+        let betweenness = Betweenness::new(Setup { cell_bytes_max: own(layout.setup.cell_bytes_max), ..layout.setup })
+            .with_effort(self.0);
+        let betweenness = if definition.is_directed { betweenness.directed() } else { betweenness };
+        let betweenness = if definition.has_demand { betweenness.with_demand() } else { betweenness };
+        let betweenness = if layout.is_lean { betweenness.lean() } else { betweenness };
+        let matching = Matching::new(Setup { grid: layout.urgent_grid, ..layout.setup });
+        let betweenness = match layout.shared_quota_bytes {
+            Some(quota_bytes) => betweenness.on_shared_nodes(own(quota_bytes), own(kept_bytes(&matching, quota_bytes))),
+            None => betweenness.on_own_nodes(),
+        };
+        if layout.has_room_for_demand { betweenness.with_room_for_demand() } else { betweenness }
+    }
+}
+
 impl Kind for BetweennessKind {
     fn name(&self) -> &'static str {
         "betweenness"
@@ -34,19 +53,14 @@ impl Kind for BetweennessKind {
         setup.grid.cell_count() > 1
     }
 
+    fn unspread_bytes_max(&self, definition: &Definition, layout: &Layout) -> u64 {
+        let bytes = self.unnamed(definition, layout).unspread_bytes_max();
+        // A cell's need includes its names.
+        bytes + if definition.has_text_ids { bytes / 2 } else { 0 }
+    }
+
     fn build(&self, definition: &Definition, layout: &Layout) -> Arc<dyn Measure> {
-        // Its optional work takes all the memory that it is told of, and names need some too.
-        let own = |bytes: u64| if definition.has_text_ids { bytes / 2 } else { bytes };
-        let betweenness = Betweenness::new(Setup { cell_bytes_max: own(layout.setup.cell_bytes_max), ..layout.setup })
-            .with_effort(self.0);
-        let betweenness = if definition.is_directed { betweenness.directed() } else { betweenness };
-        let betweenness = if definition.has_demand { betweenness.with_demand() } else { betweenness };
-        let betweenness = if layout.is_lean { betweenness.lean() } else { betweenness };
-        let matching = Matching::new(Setup { grid: layout.urgent_grid, ..layout.setup });
-        let betweenness = match layout.shared_quota_bytes {
-            Some(quota_bytes) => betweenness.on_shared_nodes(own(quota_bytes), own(kept_bytes(&matching, quota_bytes))),
-            None => betweenness.on_own_nodes(),
-        };
+        let betweenness = self.unnamed(definition, layout);
         if definition.has_text_ids { Arc::new(betweenness.named(layout.setup)) } else { Arc::new(betweenness) }
     }
 

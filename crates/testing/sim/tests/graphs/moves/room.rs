@@ -1,5 +1,6 @@
 //! A graph moves to a layout if it fits there, and only then.
 
+use axum::http::Method;
 use std::collections::BTreeMap;
 
 use roundhouse_model::{Grid, NodeId, Update};
@@ -489,4 +490,24 @@ fn equal_clusters_move_to_equal_layouts_whatever_the_timing_and_others_do_not() 
     };
     let [one, same, other] = [[1, 1], [1, 2], [2, 1]].map(moved);
     assert!(one == same && one.setup.seed != other.setup.seed && one.setup.seed != 1, "{one:?} and {same:?}");
+}
+
+/// One cell routes all demand, and would have less room for that among several.
+#[test]
+fn a_graph_with_demand_spreads_only_once_it_has_outgrown_the_comfort_of_one_cell() {
+    let mut story = Story::new(&Cluster::of_size(3), 1, "betweenness");
+    story.insist(Method::DELETE, "graphs/g", "");
+    assert_eq!(story.insist(Method::PUT, "graphs/g", r#"{"measure": "betweenness", "demand": true}"#).0, 201);
+    let grow = |story: &mut Story, ids: std::ops::Range<u64>| {
+        for part in Vec::from_iter(ids.map(|id| ((id, id + 1), 1))).chunks(20_000) {
+            assert!(story.write(part));
+            story.publish();
+        }
+        story.sim.run_for(20 * SECOND);
+        story.layout().1.graph.layout
+    };
+    let layout = grow(&mut story, 0..100_000);
+    assert!(layout.setup.grid.cell_count() == 1 && layout.has_room_for_demand, "{layout:?}");
+    let layout = grow(&mut story, 100_000..260_000);
+    assert!(layout.setup.grid.cell_count() > 1 && !layout.has_room_for_demand, "{layout:?}");
 }
