@@ -65,6 +65,10 @@ const AWAITED_PAUSE_MS: u64 = 100;
 const JOBS_PER_REFRESH: u64 = 10;
 /// A checkpoint may be held up for as long as a node is down, and results must go on.
 const CHECKPOINT_WAIT_MS_MAX: u64 = 15_000;
+/// Where a close and its report travel for this long, a checkpoint takes about as long as a job of ten or twenty seconds.
+const SLOW_TRAVEL_MS: u64 = 50;
+/// After a fault, three jobs that are shorter than this still end within the 90 s in which a cluster must heal.
+const THRICE_AFFORDABLE_JOB_MS: u64 = 25_000;
 /// A cell of this size or more makes a cheap checkpoint after so much work. See journal/increments.md.
 const EARLY_CELL_BYTES_MIN: u64 = 32 << 20;
 const EARLY_WORK_MS: u64 = 500;
@@ -453,13 +457,17 @@ fn free_ms(cluster_state: &ClusterState, measure: LayoutId, pause_ms: u64) -> u6
 ///
 /// If the last job had to be done again, the wait counts from `redone_ms`, as the next could not have begun before. It
 /// still ends when updates become overdue, in case that replay never does.
+///
+/// On a slow network the wait would halve the number of results. So there it is only for very long jobs, and just after a fault.
 fn checkpoint_awaited_ms(cluster_state: &ClusterState, measure: LayoutId, redone_ms: u64) -> u64 {
     let (graph, layout_state) = (cluster_state.graph(measure), cluster_state.layout_state(measure));
     let (ran_ms, published_ms) = (graph.typical(|timing| timing.ran_ms), graph.results.newest_ms());
     let ended_ms = redone_ms.clamp(published_ms, published_ms + layout_state.policy.overdue_ms);
     let is_long = ran_ms >= checkpoint_every_work_ms(layout_state.needs.settled_bytes(), layout_state.policy);
+    let is_calm = redone_ms + 2 * ran_ms < published_ms;
+    let is_too_dear = graph.travel_ms >= SLOW_TRAVEL_MS && ran_ms < THRICE_AFFORDABLE_JOB_MS && is_calm;
     // The wait can save only a job's work, and not the time for which its nodes were down.
-    if is_long { ended_ms + graph.typical(|timing| timing.busy_ms).min(CHECKPOINT_WAIT_MS_MAX) } else { 0 }
+    if is_long && !is_too_dear { ended_ms + graph.typical(|timing| timing.busy_ms).min(CHECKPOINT_WAIT_MS_MAX) } else { 0 }
 }
 
 /// Whether `measure` should get a job that has to queue, as that is better than to turn requests away.

@@ -369,6 +369,32 @@ fn a_long_job_waits_a_while_for_the_last_checkpoint_so_that_it_has_one_too() {
     }
 }
 
+/// Whether the job after four with this timing closes at once, although the last one's checkpoint is pending.
+fn follows_at_once(busy_ms: u32, travel_ms: u64) -> bool {
+    let mut bench = Bench::new(Cluster::of_size(1));
+    for is_last in [false, false, false, true] {
+        bench.save(delete(BETWEENNESS)).unwrap();
+        let batch = bench.try_close(false).unwrap();
+        bench.commit(Command::Publish(report(MATCHING, batch, 0)));
+        bench.commit(Command::Stabilize(MATCHING, batch));
+        bench.pass_ms(u64::from(busy_ms) + travel_ms);
+        bench.commit(Command::Publish(Finished { busy_ms, idle_ms: 1, ..report(BETWEENNESS, batch, 0) }));
+        if !is_last {
+            bench.commit(Command::Stabilize(BETWEENNESS, batch));
+        }
+    }
+    bench.save(delete(BETWEENNESS)).unwrap();
+    assert!(bench.cluster_state.placement().measures[&BETWEENNESS].pending.is_some());
+    let turn = Pace::default().turn(&bench.cluster_state, bench.now_ms);
+    matches!(turn, Turn::Close(closing) if closing.joining.contains(&BETWEENNESS))
+}
+
+#[test]
+fn on_a_slow_network_only_very_long_jobs_wait_for_a_checkpoint() {
+    let found = [(14_000, 150), (14_000, 5), (40_000, 150)].map(|(busy_ms, travel_ms)| follows_at_once(busy_ms, travel_ms));
+    assert_eq!(found, [true, false, false]);
+}
+
 #[test]
 fn jobs_that_only_an_outage_has_made_long_wait_for_no_checkpoint() {
     let mut bench = Bench::new(Cluster::of_size(1));
