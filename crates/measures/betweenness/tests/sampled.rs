@@ -1,5 +1,7 @@
 //! Graphs that contract: the error bound is honest, changes are followed, and a replay is the same to the bit.
 
+use std::sync::atomic::Ordering;
+
 use roundhouse_betweenness::{Effort, Method};
 use roundhouse_workload::reference::{Network, recall};
 use roundhouse_workload::routes::{self, Tiers, Traffic};
@@ -147,5 +149,17 @@ fn the_hub_of_a_star_scores_no_more_than_one() {
         let effort = Effort { visits_per_cell: 100_000, ..Effort::of_samples(256 + 8 * seed) };
         let result = Rig::new(measure(2, 2, seed).with_effort(effort)).run(&updates);
         assert!(result.summary.method() == Method::Contraction && result.top[0].score <= 1.0, "{:?}", result.top[0]);
+    }
+}
+
+/// While one cell joins all pairs, the others only wait.
+#[test]
+fn the_busiest_of_many_cells_has_a_small_part_of_the_work_on_the_core() {
+    let updates = inserts(routes::roads(40_000, 1));
+    for (rows, columns) in [(3, 3), (4, 5)] {
+        let mut rig = Rig::new(measure(rows, columns, 1).on_own_nodes().with_effort(Effort::of_samples(2_048)));
+        assert_eq!(rig.run(&updates).summary.method(), Method::Contraction);
+        let [all, most] = [&rig.meter.polls, &rig.meter.step_polls_max].map(|it| it.load(Ordering::Relaxed));
+        assert!(5 * most < all, "one of {rows} rows of {columns} cells has started {most} of {all} searches");
     }
 }

@@ -26,6 +26,8 @@ pub struct Meter {
     pub disk_bytes: Arc<[AtomicU64; 2]>,
     /// How often the cells have asked whether their job is still wanted, as each search does once.
     pub polls: AtomicU64,
+    /// The most of those in one step of one cell.
+    pub step_polls_max: AtomicU64,
 }
 
 /// Real files, so that they take no heap and cost what they do on a node.
@@ -140,8 +142,10 @@ impl Cell for MeteredCell {
     fn step(&mut self, at: Moment, inbox: Vec<Bytes>, view: &mut dyn View) -> Step {
         let (what, inbox_bytes) = (format!("{at:?}"), inbox.iter().map(Bytes::len).sum::<usize>() as i64);
         self.check(&format!("the exchange before {what}"), self.held_bytes + self.outbox_bytes + inbox_bytes);
+        let polls = self.meter.polls.load(Ordering::Relaxed);
         // Messages are copied across the meter's edge, so that each is charged to the cell that holds it.
         let step = self.run(&what, |cell| cell.as_mut().unwrap().step(at, copy(&inbox), &mut Unmetered(view)));
+        self.meter.step_polls_max.fetch_max(self.meter.polls.load(Ordering::Relaxed) - polls, Ordering::Relaxed);
         let copied = match &step {
             Step::Send(outbox) => {
                 assert!(outbox.iter().all(|message| message.len() <= MESSAGE_BYTES_MAX));
