@@ -388,12 +388,11 @@ impl Pace<'_> {
                 let rest_ms = if is_pressing { 0 } else { self.rest_ms(cluster_state, measure) };
                 let least_ms = self.skipping_pause_ms(cluster_state, measure);
                 let paced_ms = since_ms.map_or(0, |since_ms| since_ms + least_ms.max(pause_ms).max(rest_ms));
-                let redone_ms = self.roll.map_or(0, |roll| roll.redone_ms(measure));
                 Some(
                     paced_ms.max(
                         cluster_state
                             .pending(measure)
-                            .map_or(0, |_| checkpoint_awaited_ms(cluster_state, measure, redone_ms)),
+                            .map_or(0, |_| checkpoint_awaited_ms(cluster_state, measure, self.roll)),
                     ),
                 )
             }
@@ -458,16 +457,23 @@ fn free_ms(cluster_state: &ClusterState, measure: LayoutId, pause_ms: u64) -> u6
 /// If the last job had to be done again, the wait counts from `redone_ms`, as the next could not have begun before. It
 /// still ends when updates become overdue, in case that replay never does.
 ///
-/// On a slow network the wait would halve the number of results. So there it is only for very long jobs, and just after a fault.
-fn checkpoint_awaited_ms(cluster_state: &ClusterState, measure: LayoutId, redone_ms: u64) -> u64 {
+/// On a slow network the wait would halve the number of results. So there it is only for very long jobs, and soon after a node's restart.
+fn checkpoint_awaited_ms(cluster_state: &ClusterState, measure: LayoutId, roll: Option<&Roll>) -> u64 {
+    let redone_ms = roll.map_or(0, |roll| roll.redone_ms(measure));
     let (graph, layout_state) = (cluster_state.graph(measure), cluster_state.layout_state(measure));
     let (ran_ms, published_ms) = (graph.typical(|timing| timing.ran_ms), graph.results.newest_ms());
     let ended_ms = redone_ms.clamp(published_ms, published_ms + layout_state.policy.overdue_ms);
     let is_long = ran_ms >= checkpoint_every_work_ms(layout_state.needs.settled_bytes(), layout_state.policy);
-    let is_calm = redone_ms + 2 * ran_ms < published_ms;
-    let is_too_dear = graph.travel_ms >= SLOW_TRAVEL_MS && ran_ms < THRICE_AFFORDABLE_JOB_MS && is_calm;
+    let restarted_ms =
+        || cluster_state.placement().nodes.iter().filter_map(|it| roll?.heard(it.id)?.restarted_ms[1]).max();
+    let is_calm = || restarted_ms().is_none_or(|at_ms| at_ms + 3 * ran_ms < published_ms);
+    let is_too_dear = graph.travel_ms >= SLOW_TRAVEL_MS && ran_ms < THRICE_AFFORDABLE_JOB_MS && is_calm();
     // The wait can save only a job's work, and not the time for which its nodes were down.
-    if is_long && !is_too_dear { ended_ms + graph.typical(|timing| timing.busy_ms).min(CHECKPOINT_WAIT_MS_MAX) } else { 0 }
+    if is_long && !is_too_dear {
+        ended_ms + graph.typical(|timing| timing.busy_ms).min(CHECKPOINT_WAIT_MS_MAX)
+    } else {
+        0
+    }
 }
 
 /// Whether `measure` should get a job that has to queue, as that is better than to turn requests away.

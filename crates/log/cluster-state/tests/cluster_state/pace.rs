@@ -391,7 +391,8 @@ fn follows_at_once(busy_ms: u32, travel_ms: u64) -> bool {
 
 #[test]
 fn on_a_slow_network_only_very_long_jobs_wait_for_a_checkpoint() {
-    let found = [(14_000, 150), (14_000, 5), (40_000, 150)].map(|(busy_ms, travel_ms)| follows_at_once(busy_ms, travel_ms));
+    let found =
+        [(14_000, 150), (14_000, 5), (40_000, 150)].map(|(busy_ms, travel_ms)| follows_at_once(busy_ms, travel_ms));
     assert_eq!(found, [true, false, false]);
 }
 
