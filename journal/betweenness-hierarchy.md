@@ -6,7 +6,7 @@
 A graph with demand made a whole search from each origin, which took minutes for 5,000 of them.
 
 **The design.** A customizable contraction hierarchy is built anew in every job, by one cell. The same samples and the same noise go over it as went through the searches, so the ranking, its recall and its bound are as they were.
-Nothing new is kept between jobs, and a job of a format before 17 searches as its release did.
+Since then [more cells share it, and many do without](bugs/large-roads-are-ranked-half-as-often.md). Nothing new is kept between jobs, and a job of a format before 17 searches as its release did.
 
 All times are CPU-seconds of `accuracy`, from single runs on a machine with two or three times as many busy threads as cores. Trust only large ratios.
 
@@ -56,7 +56,7 @@ AequilibraE 1.7.2 took 155 for an all-or-nothing assignment of the same demand o
 A what-if takes the same way on its gateway, if that has the memory. A gateway of 1 GiB has not: it gives a what-if 17 MB, and we gave one on Moscow up after about a minute.
 
 **What is left.** A cell without the room for a whole graph still searches from every origin. Keeping the depots in the core of the regions would mend that, and save the ordering too.
-It needs regions that ignore the demand's records, and shares on their tapes that are finer than `f32`.
+It needs regions that ignore the demand's records, and shares on their tapes that are finer than `f32`. That has not been tried. `the_demand_of_a_map_goes_over_a_hierarchy_in_the_least_room` is expected to fail.
 
 ## What a result writes
 

@@ -16,3 +16,5 @@
 | the same for a lone cell, and as much again for its view | 507 at 90,000 edges, with 31 MiB free. Amid the deletes the cell failed on one node after another, in a replay of the jobs since its checkpoint. |
 
 The second is probably [the scores of old results](old-scores-outgrow-temporary-files.md), which grow with the number of jobs and not with the edges. A fix would have to count both.
+
+**Test.** None. A story in the simulation loaded a lattice of 40,000 vertices onto three nodes of 24 MiB with disks of 4 to 24 MiB, and then deleted it. It had not ended after 24 minutes on a busy machine, and was not kept.

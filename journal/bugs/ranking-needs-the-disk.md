@@ -6,8 +6,8 @@
 
 **Cause.** An answer of over 384 KiB had to go to a file.
 
-**Fix.** A ranking stays in memory if the file fails, at whatever point. It has held all its names to sort them anyway, which a what-if has not.
+**Fix.** If the file fails, at whatever point, the rest of a ranking is made only as its client takes it. At first it stayed in memory, which had no share of the cap.
 
-**Cost.** On a full disk such a ranking takes as much memory as in 0.4.0.
+**Cost.** On a full disk such a ranking keeps its gateway's turn for lists of names until it is sent, and may be cut off as any stream may.
 
-**Tests.** `a_long_answer_that_may_stay_in_memory_is_whole_wherever_the_disk_fills` in `node/gateway`.
+**Tests.** `a_long_answer_of_pieces_is_whole_wherever_the_disk_fills_and_little_of_it_waits_in_memory` in `node/gateway`.

@@ -393,3 +393,14 @@ fn demand_between_neighbours_and_to_islands_is_exact_without_a_hierarchy() {
     assert!(rig.meter.polls.load(std::sync::atomic::Ordering::Relaxed) > 1_000);
     reference.judge(&rig, &result);
 }
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "a search from each origin"]
+fn the_demand_of_a_map_goes_over_a_hierarchy_in_the_least_room() {
+    let routes = routes::roads(20_000, 1);
+    let demand = routes.iter().step_by(10).map(|&(a, b, _)| Update::demand(a, b, 7));
+    let mut rig = Rig::new(cramped(2, 2, 1).with_demand().with_room_for_demand());
+    rig.run(&Vec::from_iter(inserts(routes.clone()).into_iter().chain(demand)));
+    assert!(rig.meter.polls.load(std::sync::atomic::Ordering::Relaxed) < 1_000, "a search from each origin");
+}
