@@ -17,4 +17,5 @@
 
 The second is probably [the scores of old results](old-scores-outgrow-temporary-files.md), which grow with the number of jobs and not with the edges. A fix would have to count both.
 
-**Test.** None. A story in the simulation loaded a lattice of 40,000 vertices onto three nodes of 24 MiB with disks of 4 to 24 MiB, and then deleted it. It had not ended after 24 minutes on a busy machine, and was not kept.
+**Test.** `a_lattice_of_betweenness_that_has_filled_the_disks_can_be_deleted`, in the simulation, is expected to fail. It is slow, and so ignored.
+On disks of 4 to 12 MiB the load gets 507 at 10,000 to 28,000 edges and is published on one cell, but the deletes then have no result. On 24 MiB they have. So it takes no move.

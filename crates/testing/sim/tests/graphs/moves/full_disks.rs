@@ -178,3 +178,17 @@ fn a_replaced_checkpoint_goes_as_soon_as_nobody_fetches_it() {
     let (layout, part) = story.layout();
     assert_eq!(saved_batches(&mut story, layout), [(); 3].map(|()| [part.stable.batch.0].into()));
 }
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[ignore = "the job that fails is repeated for minutes"]
+#[should_panic = "this node has no result of batch"]
+fn a_lattice_of_betweenness_that_has_filled_the_disks_can_be_deleted() {
+    let mut sim = Simulation::start(&Cluster { memory_bytes: 24 * MIB, ..Cluster::of_size(3) }, 1);
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.disk(node).set_size(4 * MIB));
+    let (mut story, lattice) = (Story::within(sim, "betweenness"), roundhouse_workload::routes::grid(40_000, 100, 1));
+    let lattice = Vec::from_iter(lattice.into_iter().map(|(a, b, weight)| ((a, b), weight)));
+    assert!(!lattice.chunks(REQUEST_EDGES as usize).all(|request| story.write(request)));
+    story.publish();
+    story.delete_all();
+}
