@@ -385,6 +385,9 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [lone-vertices-make-a-job-quadratic](lone-vertices-make-a-job-quadratic.md) | Vertices without open edges made a job of betweenness quadratic |
 | [small-what-if-is-sampled](small-what-if-is-sampled.md) | A what-if between two graphs of 4,096 vertices was sampled |
 | [outage-lengthens-the-wait-for-a-checkpoint](outage-lengthens-the-wait-for-a-checkpoint.md) | After an outage, betweenness waited 15 s for a checkpoint that saved nothing |
+| [large-roads-are-ranked-half-as-often](large-roads-are-ranked-half-as-often.md) | A large road network was ranked half as often as by 0.3.0 |
+| [long-what-if-loses-its-names](long-what-if-loses-its-names.md) | A long what-if on text ids ended in 410 |
+| [small-demand-ignores-the-memory](small-demand-ignores-the-memory.md) | Demand took minutes on nodes with many times the promised memory |
 
 | the gateway and keys | |
 |---|---|
@@ -715,7 +718,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [steady-stream-passes-cap](steady-stream-passes-cap.md) | A steady stream and two abandoned downloads took a node of 64 MiB past its cap |
 | [temporary-files-unchecked](temporary-files-unchecked.md) | A byte that changed in a gateway's temporary file would have been saved as another edge |
 | [unopened-message-released-twice](unopened-message-released-twice.md) | A message that no cell opened gave its room back twice |
-| [what-if-passes-the-cap](what-if-passes-the-cap.md) | A long what-if, or a malformed list of claims, took a small node over its cap. **Fixed in part** |
+| [what-if-passes-the-cap](what-if-passes-the-cap.md) | A long what-if, or a malformed list of claims, took a small node over its cap |
 | [code-outruns-the-last-margin](code-outruns-the-last-margin.md) | A node of 24 MiB passed its cap with a heap of 8. **Open** |
 | [status-hides-too-little-memory](status-hides-too-little-memory.md) | The status did not say that nodes had too little memory |
 
