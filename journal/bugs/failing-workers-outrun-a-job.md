@@ -14,3 +14,4 @@ That was not tried. [A long job waits for the last one's checkpoint](../betweenn
 **Cost.** None.
 
 **Test.** `betweenness_has_a_result_although_no_worker_lives_for_a_whole_job`, in the simulation, is expected to fail.
+For the same reason, healing takes two jobs. With 800,000 routes on busy cores that [can miss the checker's 90 s](three-jobs-after-a-restart.md), in a test that is ignored.

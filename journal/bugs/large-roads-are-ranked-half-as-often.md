@@ -29,9 +29,11 @@ On a slow network, jobs of under 25 s wait for no checkpoint, unless a node has 
 | `tiered`, 0.3.0, once | 13.3 | 29.0 |
 | `tiered`, before this change, once | 13.8 | 28.5 |
 | `tiered`, 5d9d80a8, once | 17.4 | **30.2** |
+| `tiered`, 0cab5389, once, on a host that took 476 CPU-s from it | 18.0 | 18.7 |
 | `hubs`, before this change, once | 3.0 | 7.5 |
 
 **A first try failed.** In 5d9d80a8 the wait stayed if a job had lately been done again. But each job with a checkpoint probably seems so for a moment, until all its cells have been heard from. So the rule goes by restarts.
+Whether the jobs of `tiered` now take 17 to 18 s because of the host, or because a checkpoint runs beside them, is not known. They took 13 to 16 s.
 
 **Cost.** On twenty cells a job takes about 15 CPU-seconds more, as in 0.3.0. On a slow network the first fault may leave three jobs to run, and not two.
 Why such a checkpoint takes so long was not looked into.
