@@ -54,10 +54,11 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [switch-cost-is-lowered-without-need](switch-cost-is-lowered-without-need.md) | The exact method went by a bound that had the switch cost in it |
 | [tied-fleets-take-quadratic-time](tied-fleets-take-quadratic-time.md) | The exact solver visited every load of a fleet for each load that it moved |
 | [free-pairs-wait-at-rest](free-pairs-wait-at-rest.md) | With costs, loads stay beside free carriers for hundreds of results. **Open** |
+| [filter-never-ends-a-manual-job](filter-never-ends-a-manual-job.md) | Three faults of the unreleased filter, which the auction's own tests found |
 
 | connectors and the chart | |
 |---|---|
-| [aborted-result-stays](aborted-result-stays.md) | After a kill of to-kafka, consumers without read_committed had a carrier twice for good. **Fixed in part** |
+| [aborted-result-stays](aborted-result-stays.md) | After a kill of to-kafka, consumers without read_committed had a carrier twice for good |
 | [advanced-slot-unnoticed](advanced-slot-unnoticed.md) | On Postgres from before August 2025, from-postgres ran on past a slot that somebody had advanced |
 | [alteration-streamed-before-it-shows](alteration-streamed-before-it-shows.md) | From-postgres saved edges that the table never had, if one transaction altered it and wrote to it |
 | [altered-table-starves-the-feed](altered-table-starves-the-feed.md) | From-postgres applied nothing for as long as its table was altered more often than it could be audited. **Fixed in part** |
@@ -98,7 +99,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [expiries-in-a-full-cluster](expiries-in-a-full-cluster.md) | In a full cluster, an expiry from Kafka took later offers along, and made no room |
 | [feed-stuck-at-a-quota](feed-stuck-at-a-quota.md) | A feed stayed stuck at a quota, although its source fitted |
 | [feeds-stop-without-reason](feeds-stop-without-reason.md) | Feeds stopped without a reason, or too early |
-| [former-parent-stops-the-feed](former-parent-stops-the-feed.md) | From-postgres stopped, and said to drop the graph, when a former parent of its table was written. **Fixed in part** |
+| [former-parent-stops-the-feed](former-parent-stops-the-feed.md) | From-postgres stopped, and said to drop the graph, when a former parent of its table was written |
 | [full-cluster-blocks-deletes](full-cluster-blocks-deletes.md) | Once the cluster was full, a connector was stuck even after its table was emptied |
 | [generated-weight-ignored](generated-weight-ignored.md) | From-postgres gave every edge the weight 1 if the column `weight` was generated |
 | [harmless-kafka-errors](harmless-kafka-errors.md) | A missing right to a consumer group, or one dead broker, stopped both Kafka connectors |
@@ -196,6 +197,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [traded-ends-leave-a-weight](traded-ends-leave-a-weight.md) | From-postgres kept an old weight after the two ends had traded names for one update |
 | [upgraded-feed-forgets-its-rejects](upgraded-feed-forgets-its-rejects.md) | After an upgrade, from-postgres left the edges of mended rows out |
 | [backslashes-stop-the-feed](backslashes-stop-the-feed.md) | from-postgres did not start where backslashes are escapes |
+| [tombstone-with-text-ids-is-lost](tombstone-with-text-ids-is-lost.md) | From-kafka lost a tombstone without a word if its key had text around the ids |
 
 | backups, the commands and Python | |
 |---|---|
@@ -254,7 +256,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [marks-that-only-later-rows-show](marks-that-only-later-rows-show.md) | Flags of deletes, headers of numbers and matrices were saved as edges. **Fixed in part** |
 | [one-way-arcs-go-both-ways](one-way-arcs-go-both-ways.md) | `load` made one-way streets two-way |
 | [ops-seen-only-in-the-first-row](ops-seen-only-in-the-first-row.md) | A column of ops was noticed only by its name or its first row |
-| [proxys-refusal-taken-for-the-clusters](proxys-refusal-taken-for-the-clusters.md) | A proxy's own 404 made the clients call a saved write refused, and a graph dropped that was not. **Fixed in part** |
+| [proxys-refusal-taken-for-the-clusters](proxys-refusal-taken-for-the-clusters.md) | A proxy's own 404 made the clients call a saved write refused, and a graph dropped that was not |
 | [python-drops-weights](python-drops-weights.md) | Python saved weights of 1 in a graph that had just been made again with weights |
 | [python-fork](python-fork.md) | A forked Python process was told that its write was saved, and it was not |
 | [python-generators](python-generators.md) | Python's `insert` returned a receipt and saved nothing |
@@ -338,6 +340,12 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [upgrade-cuts-the-follower-off](upgrade-cuts-the-follower-off.md) | A rolling upgrade cut off a follower that still ran 0.4.0 |
 | [what-if-stays-with-a-paused-gateway](what-if-stays-with-a-paused-gateway.md) | A what-if waited out its patience on a paused gateway |
 | [numbered-street-is-overlooked](numbered-street-is-overlooked.md) | Python overlooked a closed way if numbers went into a graph with text ids |
+| [equal-shipments-become-one](equal-shipments-become-one.md) | Python's set_demand dropped a second shipment of the same amount |
+| [sparse-padding-becomes-edges](sparse-padding-becomes-edges.md) | Python saved the padding of a sparse array as edges of cost 0 |
+| [two-way-rows-are-not-atomic](two-way-rows-are-not-atomic.md) | In Python, 15,000 rows that go both ways were not one atomic write |
+| [command-shuts-the-follower-out](command-shuts-the-follower-out.md) | One command in 64 shut the archive's follower out |
+| [live-archive-hides-a-dead-one](live-archive-hides-a-dead-one.md) | A live archive hid a dead one. **Fixed in part** |
+| [short-disks-outrun-the-follower](short-disks-outrun-the-follower.md) | On short disks, the log was cut under a follower that kept its promise |
 
 | betweenness, and graphs that fail | |
 |---|---|
@@ -385,6 +393,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [lone-vertices-make-a-job-quadratic](lone-vertices-make-a-job-quadratic.md) | Vertices without open edges made a job of betweenness quadratic |
 | [small-what-if-is-sampled](small-what-if-is-sampled.md) | A what-if between two graphs of 4,096 vertices was sampled |
 | [outage-lengthens-the-wait-for-a-checkpoint](outage-lengthens-the-wait-for-a-checkpoint.md) | After an outage, betweenness waited 15 s for a checkpoint that saved nothing |
+| [planned-stop-holds-up-rankings](planned-stop-holds-up-rankings.md) | A planned stop held up reads of betweenness, which the checker took for a gap in the matching |
 | [large-roads-are-ranked-half-as-often](large-roads-are-ranked-half-as-often.md) | A large road network was ranked half as often as by 0.3.0 |
 | [long-what-if-loses-its-names](long-what-if-loses-its-names.md) | A long what-if on text ids ended in 410 |
 | [small-demand-ignores-the-memory](small-demand-ignores-the-memory.md) | Demand took minutes on nodes with many times the promised memory |
@@ -429,7 +438,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [wait-cut-short](wait-cut-short.md) | A read with `min_batch` got its 503 long before its `wait_ms` |
 | [waiting-heads-memory](waiting-heads-memory.md) | Waiting reads with large heads took a gateway over its cap |
 | [bad-token-file-stops-revocation](bad-token-file-stops-revocation.md) | One unusable token file kept all old tokens in force |
-| [changes-of-graphs-have-no-bookmark](changes-of-graphs-have-no-bookmark.md) | Creations, quotas, drops and undrops were answered without a bookmark. **Fixed in part** |
+| [changes-of-graphs-have-no-bookmark](changes-of-graphs-have-no-bookmark.md) | Creations, quotas, drops and undrops were answered without a bookmark |
 | [console-guesses-what-the-gateway-knows](console-guesses-what-the-gateway-knows.md) | The console showed a dropped graph's what-if, and guessed what the gateway had said |
 | [receipt-of-a-position-is-never-published](receipt-of-a-position-is-never-published.md) | The batch of a request that only moved a source was never published |
 | [routes-miss-rights-and-tickets](routes-miss-rights-and-tickets.md) | A writer could renumber all batches, and three routes ignored void tickets |
@@ -441,6 +450,8 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [keys-ignores-a-host](keys-ignores-a-host.md) | `keys --host` did nothing, and succeeded, without the issuer's key |
 | [ranking-needs-the-disk](ranking-needs-the-disk.md) | A long ranking got 503 from a gateway whose disk was full |
 | [unread-tokens-are-refused](unread-tokens-are-refused.md) | A gateway that could not read its tokens refused valid ones for good |
+| [claims-wait-behind-bulk-writes](claims-wait-behind-bulk-writes.md) | Lists of claims and small writes waited behind another graph's bulk writes |
+| [slow-subscribers-stop-a-fast-one](slow-subscribers-stop-a-fast-one.md) | Slow subscribers stopped a fast one, and a short pause cut half of them off. **Fixed in part** |
 
 | the log, disks and recovery | |
 |---|---|
@@ -650,7 +661,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [fullness-without-a-warning](fullness-without-a-warning.md) | The status gave a fullness of 1.00 without a warning |
 | [gateways-miss-a-replacement](gateways-miss-a-replacement.md) | After a `replace`, the new gateway had no address |
 | [graph-moved-onto-a-lost-node](graph-moved-onto-a-lost-node.md) | With one worker or one zone lost, a growing graph stopped publishing for good |
-| [graph-spreads-into-deleted-edges](graph-spreads-into-deleted-edges.md) | After deletes in a full cluster, a graph spread, and the deleted edges did not fit again |
+| [graph-spreads-into-deleted-edges](graph-spreads-into-deleted-edges.md) | After deletes in a full cluster, a graph spread, and the deleted edges did not fit again. **Fixed in part** |
 | [graphs-that-fit-are-refused](graphs-that-fit-are-refused.md) | `up --memory` and `drain` refused graphs that fit, and a fourth node gave a full cluster no room |
 | [grown-node-forgets-replicas](grown-node-forgets-replicas.md) | One node with `--replicas 2` kept one replica after it had grown |
 | [hubs-meet-in-a-move](hubs-meet-in-a-move.md) | Nodes passed their memory cap when a graph with hubs moved to another grid |
@@ -692,8 +703,11 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [warning-advises-useless-memory](warning-advises-useless-memory.md) | The status advised more memory where that gave a sparse graph no more room |
 | [worker-lost-during-a-move](worker-lost-during-a-move.md) | One of nine workers was lost as a move began, and a graph that had fitted on three stopped for good |
 | [many-matchings-load-slowly](many-matchings-load-slowly.md) | Many middling matchings loaded over 20 times slower than in 0.3.0. **Fixed in part** |
-| [move-stops-the-neighbours-inserts](move-stops-the-neighbours-inserts.md) | One graph's move stopped the inserts of all others. **Fixed in part** |
+| [move-stops-the-neighbours-inserts](move-stops-the-neighbours-inserts.md) | One graph's move stopped the inserts of all others |
 | [full-cluster-is-noted-too-early](full-cluster-is-noted-too-early.md) | A graph spread into the room that deleted edges needed again |
+| [hub-is-refused-on-large-nodes](hub-is-refused-on-large-nodes.md) | A graph with a hub got 507 on large nodes that were three quarters empty |
+| [time-decides-a-manual-move](time-decides-a-manual-move.md) | Under manual batches, the time decided at which batch a graph spread. **Fixed in part** |
+| [moves-that-are-not-under-way](moves-that-are-not-under-way.md) | A full cluster answered 429 for ever, for moves that were not under way |
 
 | memory | |
 |---|---|
@@ -726,7 +740,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 |---|---|
 | [archive-misses-a-graphs-end](archive-misses-a-graphs-end.md) | The archive missed the end of a dropped graph. **Fixed in part** |
 | [batch-has-two-times](batch-has-two-times.md) | A drop or a usage probe gave a batch a second time |
-| [carrying-starts-over](carrying-starts-over.md) | Carrying started over again and again, and filled the log |
+| [carrying-starts-over](carrying-starts-over.md) | Carrying started over again and again, and filled the log. **Fixed in part** |
 | [claim-in-another-history](claim-in-another-history.md) | A claim was granted in a history that had gone back |
 | [claim-judged-late](claim-judged-late.md) | A release that was sent after a claim had been saved did not end it |
 | [claims-batch-skipped](claims-batch-skipped.md) | A claim's batch was never published, and it was answered for a later one |
@@ -794,6 +808,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [retried-claim-gives-an-ended-grant](retried-claim-gives-an-ended-grant.md) | A claim that the client repeated by itself returned an ended grant, or half a group |
 | [standbys-clock-holds-time-back](standbys-clock-holds-time-back.md) | A standby's slow clock held batch time back |
 | [tables-of-claims-are-misread](tables-of-claims-are-misread.md) | Tables of claims booked and declined pairs that nobody had named |
+| [quota-dates-a-manual-batch](quota-dates-a-manual-batch.md) | A graph near its quota dated the manual batch of all |
 
 | the sampled matching, which is gone | |
 |---|---|

@@ -1,16 +1,16 @@
 //! What readers get of the auction's pairs: only changes that pay their switch cost (P10).
 //!
-//! It gains P10 and less churn. It is off because it falls behind on large grids: turn it on only to measure or test it. See journal/filter.md.
+//! It gains P10 and less churn, and costs CPU and, after great batches, rounds. See journal/filter.md.
 //!
 //! A load's *mate* is the pair that readers have, and the auction's is a flag on the edge. So a *difference* between the two takes
 //! no memory, and may *stand* for as long as it does not pay. A *pass* judges the differences of one cut, and rides on the auction's messages:
 //!
 //! | step | along | what travels | |
 //! |---|---|---|---|
-//! | even | both lines | the differences that have changed or are awake | `survey` |
-//! | odd | the column | the row's *moves*: each undone pair, with the carrier that its load has now | `lines` |
-//! | odd | the row | the column's *handovers*: which load takes the place of each undone pair | `lines` |
-//! | even | | all cells withhold the same differences, and the homes show the others | `chains`, `pass` |
+//! | first | both lines | the differences that have changed or are awake | `survey` |
+//! | second | the column | the row's *moves*: each undone pair, with the carrier that its load has now | `lines` |
+//! | second | the row | the column's *handovers*: which load takes the place of each undone pair | `lines` |
+//! | third | | all cells withhold the same differences, and the homes show the others | `chains`, `pass` |
 //!
 //! A new pair that touches no undone one never leaves its lines. One between two places that the batch has just vacated in its
 //! own cell goes only to its homes, as do the pairs that the batch has broken (`updates`).
@@ -20,12 +20,14 @@
 //! - **Steady.** A pass is published only when the auction would end its job at that cut, and any connected part of it pays.
 //! - **Bounded.** A pass may leave any difference out, which then stays as it is. So everything that it carries has a limit (`limits`).
 //! - **Cheap.** A chain that has stopped changing falls asleep, until a change touches it (`sleep`).
+//! - **Near the auction.** If readers fall behind for all that (`lag`), a longer pass shares the chains out among the cells (`wide`).
 //! - **Within 2+ε.** If one pass is not enough, the auction stands still while further ones follow. All lead towards the same pairs,
 //!   so none takes another's change back, and their gains add up. The switch cost falls if they must go further.
 //! - **At rest,** and after a manual batch, the auction returns to the readers' pairs, and fills the places that those leave spare.
 
 mod chains;
 mod index;
+mod lag;
 mod limits;
 mod lines;
 mod messages;
@@ -34,6 +36,7 @@ mod rush;
 mod sleep;
 mod survey;
 mod updates;
+mod wide;
 
 use std::io::{self, Read, Write};
 
@@ -48,20 +51,26 @@ use crate::switch_cost::ChosenSwitchCost;
 use crate::weight::Weight;
 use crate::{Batching, Matching};
 use chains::Terms;
+use lag::{Lag, Remedy};
 pub use limits::Limits;
+use limits::Size;
 use messages::{SHRUNK, Sums};
 use pass::{Findings, Pass};
 use rush::Rush;
 use sleep::Sleepers;
 use survey::Survey;
 use updates::Effects;
+use wide::Wide;
 
 pub const FORMAT: Format = *b"filter02";
 /// Jobs of earlier formats publish the auction's own pairs.
 pub const FILTERED_FROM: FormatVersion = FormatVersion(18);
 /// The differences have no more to give after so many passes without progress.
 const BARREN_MAX: u8 = 24;
-/// A bulk load leaves its backlog to later jobs after so many passes beside its last.
+/// After so many, or if more are needed than a wide pass takes time, it is time for one.
+const BARREN_TO_WIDEN: u8 = 2;
+const PASSES_PER_WIDE: usize = 4;
+/// A bulk load, or a job with a great lag, leaves its backlog to later jobs after so many passes beside its last.
 const BULK_PASSES_MAX: u32 = 1;
 
 /// What every cell keeps from one job to the next. All but the sleepers is the same in all of them.
@@ -73,6 +82,9 @@ pub struct Kept {
     caution: u8,
     /// Passes since the last that has published anything.
     barren: u8,
+    /// Whether the last pass was so full that the next job's is a large one.
+    is_loaded: bool,
+    lag: Lag,
 }
 
 impl Kept {
@@ -84,16 +96,17 @@ impl Kept {
     pub fn save(&self, out: &mut dyn Write) -> io::Result<()> {
         let mut saver = Saver::new(out, FORMAT)?;
         saver.record(self.switch_cost)?;
-        saver.record([self.caution, self.barren])?;
+        saver.record([self.caution, self.barren, self.is_loaded.into()])?;
+        saver.record(self.lag)?;
         self.sleepers.save(&mut saver)?;
         saver.finish()
     }
 
     pub fn load(saved: &mut dyn Read) -> io::Result<Self> {
         let mut loader = Loader::new(saved, FORMAT)?;
-        let (switch_cost, [caution, barren]) = (loader.record()?, loader.record()?);
+        let (switch_cost, [caution, barren, is_loaded], lag) = (loader.record()?, loader.record()?, loader.record()?);
         let sleepers = Sleepers::load(&mut loader)?;
-        loader.finish().map(|()| Self { sleepers, switch_cost, caution, barren })
+        loader.finish().map(|()| Self { sleepers, switch_cost, caution, barren, is_loaded: is_loaded == 1, lag })
     }
 }
 
@@ -109,6 +122,8 @@ pub struct Ending<'a> {
     pub is_still: bool,
     pub has_changed_graph: bool,
     pub has_claims: bool,
+    /// Whether neither this job nor the last has had an update.
+    pub is_quiet: bool,
     /// Whether the graph goes without a switch cost of the engine's choosing, as it is small or has been left alone.
     pub needs_no_switch_cost: bool,
     /// Whether the result should not leave pairs to later jobs.
@@ -135,11 +150,18 @@ pub enum Verdict {
 pub struct Course<W> {
     /// All cells must have the same.
     pub limits: Limits,
+    /// The size of the last pass, and the step of its survey.
+    size: (Size, u32),
     effects: Effects,
     /// See [`Effects::new`].
     overbooked: Vec<u64>,
     pass: Option<Pass<W>>,
     rush: Rush<W>,
+    wide: Option<Wide>,
+    /// Whether readers have fallen so far behind that a wide pass is due, once a pass has ended.
+    is_behind: Option<bool>,
+    /// The digest of their pairs when the last one began.
+    widened_from: Option<u64>,
     /// The readers' pairs, but for those that the job has broken.
     pairs: Sum,
     is_revised: bool,
@@ -172,10 +194,14 @@ impl<W: Weight> Course<W> {
         let records = (u32::MAX, 0);
         Self {
             limits,
+            size: (Size::Usual, 0),
             effects,
             overbooked,
             pass,
             rush,
+            wide: None,
+            is_behind: None,
+            widened_from: None,
             pairs,
             is_revised,
             switch_cost,
@@ -192,6 +218,11 @@ impl<W: Weight> Course<W> {
         self.switch_cost.unwrap_or(0)
     }
 
+    /// Whether a pass needs memory of the auction's in this `step`.
+    pub fn is_large(&self, step: u32) -> bool {
+        self.size.0 != Size::Usual && step <= self.size.1 + 2
+    }
+
     /// Hears what every exchange may bring.
     pub fn hear(&mut self, (market, kept): (&mut Market<W>, &mut Kept), inbox: &Inbox, view: &mut dyn View) {
         kept.sleepers.hear(&self.limits, inbox);
@@ -203,16 +234,40 @@ impl<W: Weight> Course<W> {
         self.effects.tell_broken(market, &self.limits, outbox)
     }
 
+    /// Takes a wide pass one `step` further, if there is one. Returns whether it goes on, so that no other may begin.
+    pub fn widen(
+        &mut self,
+        (market, kept): (&mut Market<W>, &mut Kept),
+        step: u32,
+        inbox: &Inbox,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let change = |pair: messages::Pair, has_begun| {
+            pair.add_to(&mut self.effects.broken, has_begun);
+            crate::lists::push(&mut self.rush.ruled, pair.change(has_begun));
+        };
+        let (cell, at) = ((&mut *market, &mut kept.sleepers), (step, &self.limits));
+        self.wide.take_if(|wide| wide.step(cell, at, inbox, outbox, change));
+        self.rush.send_ruled(market, &self.limits, outbox);
+        self.wide.is_some()
+    }
+
+    pub fn is_widening(&self) -> bool {
+        self.wide.is_some()
+    }
+
     /// Begins a pass on the cut of this `step`, unless the cell `has_broken` pairs yet to tell. The `bidders` may be in early changes.
     pub fn survey(
         &mut self,
         (market, kept): (&mut Market<W>, &Kept),
         step: u32,
-        (has_broken, may_rush): (bool, bool),
+        [has_broken, may_rush, is_still]: [bool; 3],
         bidders: &[u64],
         outbox: &mut Outbox,
     ) {
-        let limits = self.limits;
+        // A job that goes on needs the auction's full quotas more.
+        self.size = (self.limits.size(is_still, step == 0 && kept.is_loaded), step);
+        let (limits, has_broken) = (self.limits.of(self.size.0), has_broken || !self.rush.ruled.is_empty());
         market.sides[Side::Left].keep_standing();
         self.rush.clearances.take_if(|_| !may_rush || has_broken);
         let has_broken = !self.rush.send(market, &kept.sleepers, &mut self.effects, &limits, outbox) || has_broken;
@@ -233,7 +288,12 @@ impl<W: Weight> Course<W> {
         (self.effects.named, self.effects.vacated) = Default::default();
     }
 
-    /// Takes the pass through its second step, if one has begun. The column has made these `early` changes.
+    /// Whether a pass has begun in the step before this one.
+    pub fn crosses(&self, step: u32) -> bool {
+        self.pass.as_ref().is_some_and(|pass| pass.cut + 1 == step)
+    }
+
+    /// Takes the pass through its second step. The column has made these `early` changes.
     pub fn cross(
         &mut self,
         (market, kept): (&Market<W>, &Kept),
@@ -242,9 +302,9 @@ impl<W: Weight> Course<W> {
         outbox: &mut Outbox,
     ) {
         self.rush.send_rest(market, outbox);
+        let limits = self.limits.of(self.size.0);
         if let Some(pass) = &mut self.pass {
             early.retain(|it| it.has_begun == 1 || self.effects.has_shrunk(it.right));
-            let limits = self.limits;
             self.rush.clearances = Some(pass.cross(market, &kept.sleepers, &early, &limits, inbox, outbox));
         }
     }
@@ -282,10 +342,11 @@ impl<W: Weight> Course<W> {
         if self.pass.as_ref().is_none_or(|pass| pass.cut + 2 != step) {
             return if std::mem::replace(&mut self.has_waited, true) { Verdict::Stop } else { Verdict::Wait };
         }
-        let (limits, mut findings) = (self.limits, Findings::hear(inbox, ending.grants));
+        let (limits, mut findings) = (self.limits.of(self.size.0), Findings::hear(inbox, ending.grants));
         let (sums, is_void, measure) = (findings.sums, findings.is_void(), ending.measure);
         let is_manual = measure.batching == Batching::Manual;
         kept.follow_load(&findings, &limits);
+        kept.is_loaded = is_void || findings.chains.joint_count > self.limits.all_judged() * 2 / 3;
         let before = self.pairs.plus(sums.broken);
         let is_whole = !is_void && sums.unjudged + sums.put_off + sums.backlog + sums.owed == 0;
         let is_near = |pairs: Sum| measure.is_near_enough(pairs.weight, ending.bound);
@@ -294,12 +355,7 @@ impl<W: Weight> Course<W> {
         self.has_cheapened |= kept.switch_cost.cost() < old_cost;
         let mut takes_ties = true;
         let (withheld, after) = loop {
-            let terms = Terms { switch_cost_hundredths: switch_cost, takes_ties: takes_ties && switch_cost == 0 };
-            #[cfg(feature = "planted-bugs")]
-            let terms = match crate::planted::is_planted(crate::planted::Bug::SwitchCostIgnored) {
-                true => Terms { switch_cost_hundredths: 0, ..terms },
-                false => terms,
-            };
+            let terms = Terms::new(switch_cost, takes_ties);
             let withheld = findings.chains.judge(terms);
             let after = before.plus(sums.change).plus(withheld.sum);
             if terms.takes_ties && !ending.has_changed_graph && after.weight <= before.weight {
@@ -312,30 +368,47 @@ impl<W: Weight> Course<W> {
         };
         let may_linger = ending.has_changed_graph && !ending.is_still;
         // A blind line blocks all chains that end in it, until its backlog has fallen asleep.
-        let room = limits.all_judged() * 2 / if sums.blind > 0 { 24 } else { 3 };
+        let next = self.limits.of(self.limits.size(ending.is_still, kept.is_loaded));
+        let room = next.all_judged() * 11 / if sums.blind > 0 { 96 } else { 12 };
         let growing = findings.chains.keep_awake(room, is_whole, may_linger);
         let is_owing = sums.owed > 0 || withheld.has_claim;
         let is_put_off = growing.is_put_off || sums.put_off > 0;
         let has_more = is_void || is_put_off || sums.backlog > 0 || growing.longest > 0;
         let has_progress = after.digest != before.digest
-            || is_void
+            || sums.unready > 0
             || (ending.is_still && (sums.backlog < self.records.0 || growing.longest > self.records.1));
         let barren = if has_progress { 0 } else { kept.barren.saturating_add(1) };
-        let is_exhausted =
-            barren >= BARREN_MAX || (!has_more && (is_whole || sums.sweeping == 0 && !self.has_cheapened));
         let is_astray = after.digest != ending.pairs.digest;
         let is_good = !is_owing && is_near(after);
+        let has_widened = self.widened_from.is_some();
+        let lag = ending.pairs.weight.saturating_sub(after.weight);
+        // A manual batch's job must retreat in the end, and does not wait for the last few chains.
+        let has_caught_up = !(is_void || is_put_off || sums.backlog > 0) && Lag::is_slight(lag, after.weight);
+        let is_exhausted = (is_manual && is_good && has_caught_up)
+            || barren >= if is_good && has_widened { BARREN_TO_WIDEN } else { BARREN_MAX }
+            || (!has_more && (is_whole || sums.sweeping == 0 && !self.has_cheapened));
+        let is_overrun = sums.overflows + sums.blind > 0 || is_put_off;
+        let is_behind = !is_whole
+            && *self.is_behind.get_or_insert_with(|| {
+                let remedy = kept.lag.follow(lag, ending.pairs.weight, is_overrun, ending.is_quiet);
+                self.has_cheapened |= remedy == Some(Remedy::Sweep);
+                remedy == Some(Remedy::WidePass)
+            });
+        if is_whole || (has_widened && !is_void) {
+            kept.lag.accept(lag);
+        }
         let is_enough = is_good
+            && !is_behind
             && match is_manual {
                 true => !is_astray,
                 false => {
-                    !ending.is_bulk_load
+                    !(ending.is_bulk_load || (!ending.is_still && kept.lag.is_great(lag, ending.pairs.weight)))
                         || is_exhausted
                         || self.published_count >= BULK_PASSES_MAX
                         || (!is_void && sums.backlog == 0)
                 }
             };
-        let may_retreat = is_good && is_astray && is_exhausted && !self.has_retreated;
+        let may_retreat = is_good && !is_behind && is_astray && is_exhausted && !self.has_retreated;
         if may_retreat && ending.is_over && !is_manual && after.digest == before.digest && !self.is_draining {
             return self.retreat(market, kept);
         }
@@ -349,7 +422,7 @@ impl<W: Weight> Course<W> {
         } else {
             pass.publish(market, &findings, inbox, view);
             let freed = std::mem::take(&mut self.effects.freed);
-            pass.settle(market, &mut kept.sleepers, &findings, freed, &limits);
+            pass.settle(market, &mut kept.sleepers, &findings, freed, &next);
             if sums.stale == 0 {
                 kept.sleepers.turn(market);
             }
@@ -360,8 +433,25 @@ impl<W: Weight> Course<W> {
             self.records = (self.records.0.min(sums.backlog), self.records.1.max(growing.longest));
         }
         (kept.barren, self.is_draining, self.published_count) = (barren, true, self.published_count + 1);
+        let pending = sums.put_off + sums.backlog * sums.blind.min(1) + sums.unjudged * sums.sweeping.min(1);
+        // A stream's job needs only so much as proves it, which the next few passes may bring.
+        let is_slow = ((pending as usize).min(limits.all_widely()) > PASSES_PER_WIDE * limits.all_judged()
+            && (is_manual || self.published_count as usize >= PASSES_PER_WIDE))
+            || (barren >= BARREN_TO_WIDEN && !(has_widened && is_good));
+        let may_widen = sums.owed + sums.unready == 0 && self.widened_from != Some(after.digest);
         match is_exhausted {
             _ if is_enough => Verdict::Publish(after),
+            _ if may_widen && (is_behind || (is_slow && !is_exhausted)) => {
+                market.unready();
+                self.wide = Some(Wide::new(step, Terms::new(switch_cost, ending.has_changed_graph)));
+                (self.is_behind, self.widened_from, self.rush.clearances) = (Some(false), Some(after.digest), None);
+                kept.barren = 0;
+                Verdict::Stop
+            }
+            _ if is_behind => {
+                self.is_behind = Some(!has_widened && barren < BARREN_TO_WIDEN);
+                Verdict::Stop
+            }
             _ if may_retreat => self.retreat(market, kept),
             true if is_good => Verdict::Publish(after),
             true if switch_cost > 0 && !is_owing => {
@@ -406,8 +496,8 @@ impl Kept {
         self.caution = match findings.chains.joint_count {
             _ if findings.sums.unready > 0 => self.caution,
             _ if findings.is_void() => (self.caution + 3).min(Limits::CAUTION_MAX),
-            count if count > limits.all_judged() * 5 / 4 => (self.caution + 1).min(Limits::CAUTION_MAX),
-            count if count < limits.all_judged() => self.caution.saturating_sub(1),
+            count if count > limits.all_joints() * 5 / 6 => (self.caution + 1).min(Limits::CAUTION_MAX),
+            count if count < limits.all_joints() * 3 / 4 => self.caution.saturating_sub(1),
             _ => self.caution,
         };
     }
