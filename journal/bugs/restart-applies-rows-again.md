@@ -19,8 +19,11 @@ They cannot if the last changes were deletes or were made under a savepoint, or 
 
 **Fix.** The comparison is gone. [A seal](../second-copies.md#a-seal) proves that the server has lost nothing, whatever the last changes were.
 
-**Cost.** 25 transaction ids and four rollbacks whenever a table with weights falls idle, so at most once a second. The slot stays at its last commit until then. The position is up to 350 bytes longer.
+An outside test of that fix found two holes. A transaction that was prepared before the seal, and committed on a restored server, left a wrong weight. So where transactions can be prepared, a seal, and so the slot, waits for all older ones to end.
+And a harmless rewrite made every row newer than the seal, which now is renewed then.
+
+**Cost.** 26 transaction ids and four rollbacks whenever a table with weights falls idle, so at most once a second. The slot stays at its last commit until then. The position is up to 350 bytes longer.
 
 **What is left.** The seal does not show what was changed after a restore, before the slot was made again. The rows' versions do. So the table is still copied if the user may read only single columns, or if over 50,000 rows are newer than the seal.
 
-**Test.** `test_a_restart_of_the_server_brings_no_edge_back_that_a_client_has_deleted` and `test_restarts_under_load_are_not_held_up_and_apply_no_row_again` in `python/tests/packaged/test_postgres_copies.py`. The first one's case with a grant on columns is expected to fail.
+**Test.** `test_a_restart_of_the_server_brings_no_edge_back_that_a_client_has_deleted` and `test_restarts_are_not_held_up_and_apply_no_row_again` in `python/tests/packaged/test_postgres_copies.py`. The first one's case with a grant on columns is expected to fail.

@@ -50,15 +50,16 @@ def test_a_delete_that_waits_for_a_replica_during_the_copy_takes_its_edge(
         "DELETE FROM edges WHERE src = 2",
         "BEGIN; SAVEPOINT inner_; UPDATE edges SET weight = 7 WHERE src = 2; COMMIT",
         "INSERT INTO edges VALUES (3, 3, -1); DELETE FROM edges WHERE src > 1",
+        "ALTER TABLE edges ADD COLUMN id bigserial",
         pytest.param(
             "UPDATE edges SET weight = 7 WHERE src = 2; REVOKE SELECT ON edges FROM feed; "
             "GRANT SELECT (src, dst, weight) ON edges TO feed",
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bugs/restart-applies-rows-again.md"
+                strict=True, raises=LookupError, reason="journal/bugs/restart-applies-rows-again.md"
             ),
         ),
     ],
-    ids=["a delete", "in a savepoint", "a rejected row", "a grant on columns"],
+    ids=["a delete", "in a savepoint", "a rejected row", "a rewrite", "a grant on columns"],
 )
 def test_a_restart_of_the_server_brings_no_edge_back_that_a_client_has_deleted(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, tmp_path: Path, last_change: str
@@ -86,13 +87,15 @@ def test_a_restart_of_the_server_brings_no_edge_back_that_a_client_has_deleted(
     eventually("the next row", lambda: client.edges("left", 9, graph="berlin").degree)
     await_slot(postgres)
     client.matching(graph="berlin", after=client.delete("berlin", [(998, 999)]))
-    assert "comparing" in connector.output and "copied again" not in connector.output
+    assert "comparing" in connector.output
+    if "copied again" in connector.output:
+        raise LookupError(connector.output)
     assert not client.claim(1, 1, owner=7, graph="berlin").granted
 
 
-@pytest.mark.parametrize("pause_s", [0.01, 1.5])
-def test_restarts_under_load_are_not_held_up_and_apply_no_row_again(
-    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, pause_s: float
+@pytest.mark.parametrize("is_idle", [False, True])
+def test_restarts_are_not_held_up_and_apply_no_row_again(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, is_idle: bool
 ) -> None:
     client.create_graph("berlin", "matching", weighted=True)
     postgres.sql(f"{WEIGHTED}; INSERT INTO edges SELECT n, n, 1 FROM generate_series(1, 100) n")
@@ -100,9 +103,10 @@ def test_restarts_under_load_are_not_held_up_and_apply_no_row_again(
     await_slot(postgres)
     for is_crash in [False, True, False]:
         for _ in range(2):
-            time.sleep(pause_s)
             postgres.sql("BEGIN; SAVEPOINT inner_; UPDATE edges SET weight = weight + 1 WHERE src = 1; COMMIT")
         await_weights(client, postgres)
+        if is_idle:
+            await_slot(postgres)
         began = time.monotonic()
         if is_crash:
             postgres.crash()
@@ -113,6 +117,33 @@ def test_restarts_under_load_are_not_held_up_and_apply_no_row_again(
         assert time.monotonic() - began < 20
     await_slot(postgres)
     assert "copied again" not in connector.output and cluster.status()["saved_updates"]["berlin"] == 106
+
+
+def test_a_weight_that_was_prepared_before_a_backup_and_commits_after_its_restore_is_put_right(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.administer("ALTER SYSTEM SET max_prepared_transactions = 1")
+    postgres.restart()
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{WEIGHTED}; INSERT INTO edges VALUES (1, 1, 5), (2, 2, 6)")
+    words = feeding(postgres, "--graph", "berlin")
+    connector = connect(cluster, *words)
+    await_slot(postgres)
+    postgres.sql("BEGIN; UPDATE edges SET weight = 77 WHERE src = 1; PREPARE TRANSACTION 'late'")
+    postgres.sql("UPDATE edges SET weight = 7 WHERE src = 2")
+    time.sleep(4)
+    postgres.back_up()
+    for statement in ["ROLLBACK PREPARED 'late'", filler(1_000_000)]:
+        postgres.sql(statement)
+    await_slot(postgres)
+    connector.kill()
+
+    postgres.go_back()
+    new_slot = "SELECT pg_create_logical_replication_slot('roundhouse_berlin', 'pgoutput')"
+    for statement in ["COMMIT PREPARED 'late'", new_slot, filler(3_000_000)]:
+        postgres.sql(statement)
+    connect(cluster, *words)
+    await_weights(client, postgres)
 
 
 def test_a_rejected_row_gets_its_edge_if_no_slot_sees_it_mended(

@@ -375,8 +375,9 @@ fn a_node_that_knows_better_stops_a_cluster_that_has_long_run_on_old_disks() {
 }
 
 /// The log nodes run on old copies. The others are down, and one has a whole checkpoint of what has been lost.
-fn on_old_copies_without_the_workers(earlier_count: u64) -> Simulation {
-    let (mut sim, log_nodes) = (Simulation::start(&cutting(5), 1), [0, 1, 2].map(NodeId));
+fn on_old_copies_without_the_workers(earlier_count: u64, has_standbys: bool) -> Simulation {
+    let cluster = Cluster { log_standbys: (!has_standbys).then_some(false), ..cutting(5) };
+    let (mut sim, log_nodes) = (Simulation::start(&cluster, 1), [0, 1, 2].map(NodeId));
     publish(&mut sim, 0..2);
     let old_disks = log_nodes.map(|node| (node, sim.machines.world.disk(node).copy()));
     publish(&mut sim, 2..2 + earlier_count);
@@ -396,8 +397,9 @@ fn on_old_copies_without_the_workers(earlier_count: u64) -> Simulation {
 
 #[test]
 fn a_salvage_of_a_cluster_that_has_run_on_old_copies_says_so_and_has_one_history() {
-    side_by_side([(1, false), (1, true), (15, false), (15, true)], |(count, is_stopped)| {
-        let mut sim = on_old_copies_without_the_workers(10);
+    side_by_side(0..8, |case| {
+        let (count, is_stopped) = ([1, 15][case % 2], case / 2 % 2 == 1);
+        let mut sim = on_old_copies_without_the_workers(10, case < 4);
         // These are too small to call for a checkpoint.
         for id in 0..count {
             let receipt = sim.save(vec![Update::insert(9000 + id, 1)]);
@@ -429,7 +431,10 @@ fn a_recovery_after_that_stop_keeps_the_later_writes_although_both_sides_go_abou
 
 /// The earlier side has so many writes of its own, and the later has one.
 fn keep_the_later_side(earlier_count: u64) {
-    let mut sim = on_old_copies_without_the_workers(earlier_count);
+    side_by_side([false, true], |it| recover_the_later_side(on_old_copies_without_the_workers(earlier_count, it)));
+}
+
+fn recover_the_later_side(mut sim: Simulation) {
     publish(&mut sim, 20..21);
     sim.machines.start_all();
     sim.run_for(10 * SECOND);

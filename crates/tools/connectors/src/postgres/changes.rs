@@ -111,8 +111,10 @@ pub struct Changes<'a> {
     slot_lsn: u64,
     /// When the table's last commit came, or else the stream began.
     committed_at: Instant,
-    /// Whether the position's seal is of this stream. A migration since an earlier one may have given the rows newer versions.
+    /// Whether the position's seal is of this stream, and later than any migration, which gives the rows newer versions.
     has_sealed: bool,
+    /// That of the next seal, while it waits for older transactions.
+    horizon: Option<i64>,
     /// The table, and those of its partitions, that have been described since the stamp was renewed. Postgres does that
     /// before the first change that follows one to the table's definition.
     /// Each has the last transaction that it was described in.
@@ -166,6 +168,7 @@ impl<'a> Changes<'a> {
             slot_lsn,
             committed_at: Instant::now(),
             has_sealed: false,
+            horizon: None,
             described: BTreeMap::new(),
             stamped_lsn: None,
             writers: BTreeSet::new(),
@@ -191,6 +194,9 @@ impl<'a> Changes<'a> {
         let (stamp, doubts) = self.position.stamp.renewed(sql, self.table).await?;
         let is_harmless = doubts == Doubts::default();
         if is_harmless {
+            if !stamp.has_files_of(&self.position.stamp) {
+                (self.has_sealed, self.horizon) = (false, None);
+            }
             self.position.stamp = stamp;
         }
         Ok(is_harmless)
@@ -225,8 +231,11 @@ impl<'a> Changes<'a> {
         let Position { history, lsn, .. } = &self.position;
         let is_fresh = self.has_sealed && history.seal.as_ref().is_some_and(|it| it.is_fresh(history.last.lsn, *lsn));
         if self.table.has_weights() && !is_fresh && self.is_past_proved() && self.committed_at.elapsed() >= IDLE_TICK {
-            self.position.history.seal = Some(Seal::make(sql, history.last.lsn).await?);
-            self.has_sealed = true;
+            let horizon = if let Some(horizon) = self.horizon { horizon } else { Seal::horizon(sql).await? };
+            match Seal::make(sql, history.last.lsn, horizon).await? {
+                Some(seal) => (self.position.history.seal, self.has_sealed, self.horizon) = (Some(seal), true, None),
+                None => self.horizon = Some(horizon),
+            }
         }
         Ok(())
     }
@@ -269,7 +278,7 @@ impl<'a> Changes<'a> {
                     self.note_rows(&open.updates, open.xid);
                     self.committed.push(open.updates);
                     self.position.history.commit(open.commit);
-                    self.committed_at = Instant::now();
+                    (self.committed_at, self.horizon) = (Instant::now(), None);
                     self.tally.commit(&mut self.position.sum, open.xid, open.terms);
                 }
                 self.reach(end_lsn.as_u64())?;

@@ -20,13 +20,27 @@ pub struct Seal {
     commit_lsn: u64,
     /// Its transactions had ended by this place.
     end_lsn: u64,
+    /// See [`Seal::horizon`].
+    horizon: i64,
     committed: Vec<i64>,
     aborted: Vec<i64>,
 }
 
 impl Seal {
-    /// A new one, for a table whose last commit is at `commit_lsn`.
-    pub async fn make(sql: &Client, commit_lsn: u64) -> Result<Self> {
+    /// An id that is later than those of all that has committed so far, savepoints included.
+    pub async fn horizon(sql: &Client) -> Result<i64> {
+        Ok(sql.query_one("SELECT txid_current()", &[]).await?.get(0))
+    }
+
+    /// A new one, for a table whose last commit is at `commit_lsn`, and before `horizon`.
+    ///
+    /// There is none while an older transaction may be prepared. That would outlast a restore, and its rows would not look new.
+    pub async fn make(sql: &Client, commit_lsn: u64, horizon: i64) -> Result<Option<Self>> {
+        let is_early = "SELECT current_setting('max_prepared_transactions')::int > 0 \
+            AND txid_snapshot_xmin(txid_current_snapshot()) < $1";
+        if sql.query_one(is_early, &[&horizon]).await?.get(0) {
+            return Ok(None);
+        }
         let mut aborts: [bool; COUNT] = std::array::from_fn(|at| at < ABORTED_COUNT);
         fastrand::shuffle(&mut aborts);
         let ending = |&is_aborted: &bool| if is_aborted { "ROLLBACK" } else { "COMMIT" };
@@ -42,7 +56,7 @@ impl Seal {
         let end_lsn = *numbers.get(COUNT).context("Postgres did not name its transactions")? as u64;
         let [committed, aborted] = [false, true]
             .map(|wanted| numbers.iter().zip(aborts).filter(|it| it.1 == wanted).map(|it| *it.0).collect());
-        Ok(Self { commit_lsn, end_lsn, committed, aborted })
+        Ok(Some(Self { commit_lsn, end_lsn, horizon, committed, aborted }))
     }
 
     /// Whether it is later than the commit at `commit_lsn`, and on the disk of a server that has streamed up to `lsn`.
@@ -55,9 +69,9 @@ impl Seal {
         self.commit_lsn == commit_lsn && lsn < self.end_lsn + RENEWAL_BYTES
     }
 
-    /// An id that is later than those of all that had committed before it, savepoints included.
+    /// A row with a later version than this is in no change that was saved.
     pub fn xid(&self) -> u32 {
-        self.committed[0] as u32
+        self.horizon as u32
     }
 
     /// Whether this server has run it. Nothing if it no longer knows.

@@ -119,6 +119,11 @@ impl Stamp {
         Ok((now, doubts))
     }
 
+    /// Whether the rows have not been written anew since `earlier`.
+    pub fn has_files_of(&self, earlier: &Self) -> bool {
+        self.files == earlier.files
+    }
+
     /// The versions of the two ends, of the weight, and of all other columns together.
     fn columns(&self) -> impl Iterator<Item = &str> {
         self.ends.split(' ').chain([self.weight.as_str(), &self.others])
