@@ -10,7 +10,10 @@
 
 **Fix.** Each key of a record with a value is also read as a tombstone's would be (`kafka/key_meanings.rs`). If that gives an edge which the record lacks, later tombstones with that kind of key, plain or JSON, are bad records.
 The position keeps the verdict. If there is none yet, as after an upgrade, the 10,000 records before the tombstone are read again. If those say nothing either, the log says how the key was read.
-This replaces the rule about `dst` first, and `--trust-keys` does not turn it off.
+`--trust-keys` does not turn it off.
+
+An outside test of the fix found two faults. It had replaced the rule about `dst` first, which also knows keys such as `2:1` and what 0.4.0 had seen, so that rule is back.
+And one name with a space at its end spoiled all plain tombstones. Keys that CSV would trim or unquote are now a kind of their own.
 
 **Cost.** Each key is parsed once more, which was not timed. One misleading key spoils all later tombstones of its kind. Only `--rejects` gets past them.
 

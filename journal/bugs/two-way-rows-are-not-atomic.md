@@ -1,6 +1,6 @@
 # In Python, 15,000 rows that go both ways were not one atomic write
 
-> Area: backups, the commands and Python. Status: fixed.
+> Area: backups, the commands and Python. Status: fixed in part.
 
 **Found by** a tester of the clients and connectors.
 
@@ -10,7 +10,8 @@
 
 **Fix.** The caller's rows are counted. If they are within the limit, all their updates are one request.
 
-**Cost.** A request has up to 40,000 updates. If over about 30,000 are a mix of ops and have long numbers for ids, they fit 1 MiB in no form, and the call raises before it sends any, as `apply` does.
-Long text ids cannot fit twice either. Those rows still go in two requests, as the manual now says, since to raise would stop programs that load them.
+**Cost.** A request has up to 40,000 updates.
 
-**Test.** `test_rows_that_go_both_ways_are_still_one_request` in `python/tests/test_readings.py`.
+**What is left.** Long ids do not fit twice in the 1 MiB of a request, so those rows still go in two. At first the call raised for numbers instead, and an outside test found that it then refused ordinary networks of 19,000 streets.
+
+**Test.** `test_rows_that_go_both_ways_are_still_one_request` in `python/tests/test_readings.py`. `test_long_rows_that_go_both_ways_are_one_request` is expected to fail.

@@ -29,8 +29,8 @@ def bodies_of(updates: pa.Table, row_count: int | None = None) -> tuple[tuple[by
     more_bytes = sum(max((pc.max(pc.binary_length(column)).as_py() or 0) - 4, 0) for column in texts)
     rows = max(REQUEST_ROWS_MAX * _ROW_BYTES // (_ROW_BYTES + more_bytes), 1)
     if row_count is not None and row_count <= rows < len(updates):
-        # Long text ids cannot fit twice, and no way of calling would mend that.
-        rows = len(updates) if not texts or len(_encoded(updates)) <= _BODY_BYTES_MAX else rows
+        # Long ids cannot fit twice, and no way of calling would mend that.
+        rows = len(updates) if len(_encoded(updates)) <= _BODY_BYTES_MAX else rows
     while True:
         bodies = tuple(_encoded(updates.slice(at, rows)) for at in range(0, len(updates), rows))
         if all(len(body) <= _BODY_BYTES_MAX for body in bodies):

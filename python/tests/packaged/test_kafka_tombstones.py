@@ -70,6 +70,25 @@ def test_it_deletes_no_twin_that_lacks_a_space_and_can_be_set_aside(
     assert json.loads((tmp_path / "rejects").read_text())["record"] == {"key": " a,b", "value": None}
 
 
+@pytest.mark.parametrize("name", ["Bolt ", '"Fast" Freight'])
+def test_one_odd_name_spoils_no_other_delete(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, words: tuple[str, ...], name: str
+) -> None:
+    broker.write("offers", [(f"steel,{it}", offer("steel", it)) for it in ("Acme", name)])
+    connect(cluster, *words)
+    eventually("both edges", lambda: edge_count(client) == 2)
+    broker.write("offers", [("steel,Acme", None)])
+    eventually("the delete", lambda: edge_count(client) == 1)
+
+
+def test_it_deletes_no_reverse_edge_where_keys_that_read_as_no_edge_had_dst_first(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("offers")
+    broker.write("offers", [*((f"{dst}:{src}", offer(src, dst)) for src, dst in [(1, 2), (2, 1)]), ("2,1", None)])
+    assert "dst first" in connect(cluster, "from-kafka", *on(broker, "offers")).failure()
+
+
 def test_keys_are_judged_by_records_that_an_earlier_release_has_read(
     cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, words: tuple[str, ...]
 ) -> None:
@@ -77,7 +96,7 @@ def test_keys_are_judged_by_records_that_an_earlier_release_has_read(
     connector = connect(cluster, *words)
     eventually("the edge", lambda: edge_count(client))
     connector.kill()
-    eventually("its position", lambda: edit_position(cluster, "names", "offers", meanings=["unseen"] * 2))
+    eventually("its position", lambda: edit_position(cluster, "names", "offers", meanings=["unseen"] * 3))
     broker.write("offers", [("offer:steel,Acme", None)])
     assert is_refused(connect(cluster, *words).failure())
 

@@ -228,3 +228,19 @@ def test_a_migration_that_rewrites_the_weights_brings_no_edge_back_that_a_client
     eventually("the new weight", lambda: client.matching(graph="berlin").weight >= 100)
     if client.edges("left", 1, graph="berlin").degree:
         raise LookupError("its row is copied again")
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/attached-table-is-copied-again.md")
+def test_attaching_the_table_itself_applies_no_row_again(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{WEIGHTED}; INSERT INTO edges VALUES (1, 1, 5)")
+    postgres.sql("CREATE TABLE parent (LIKE edges) PARTITION BY RANGE (src)")
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    await_slot(postgres)
+    postgres.sql("ALTER TABLE parent ATTACH PARTITION edges DEFAULT")
+    postgres.sql("INSERT INTO edges VALUES (2, 2, 6)")
+    await_weights(client, postgres)
+    if "copied again" in connector.output:
+        raise LookupError(connector.output)

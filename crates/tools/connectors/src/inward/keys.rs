@@ -225,6 +225,12 @@ impl Keying {
         self.0 & (1 << Scheme::Any as u8) == 0
     }
 
+    /// Whether a key has had its edge's `dst` before its `src`.
+    #[cfg(feature = "kafka")]
+    pub fn has_had_dst_first(self) -> bool {
+        self.2 & other_way(ORDER, false) != 0
+    }
+
     /// Notes whether a record's key was last in another partition, and says whether any has been.
     #[cfg(feature = "kafka")]
     pub fn note_move(&mut self, has_moved: bool) -> bool {

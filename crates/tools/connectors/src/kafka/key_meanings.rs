@@ -26,9 +26,9 @@ enum Meaning {
     Other,
 }
 
-/// That for plain keys, and for those of JSON. It is saved with the offsets.
+/// That for plain keys, for those of JSON, and for those that CSV would trim or unquote. It is saved with the offsets.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub struct Meanings([Meaning; 2]);
+pub struct Meanings([Meaning; 3]);
 
 impl Meanings {
     pub fn is_unseen(&self) -> bool {
@@ -37,11 +37,18 @@ impl Meanings {
 
     /// What both have shown.
     pub fn and(self, other: Self) -> Self {
-        Self([0, 1].map(|kind| self.0[kind].max(other.0[kind])))
+        Self([0, 1, 2].map(|kind| self.0[kind].max(other.0[kind])))
     }
 
     fn of(&mut self, key: &[u8]) -> &mut Meaning {
-        &mut self.0[usize::from(is_json_key(key))]
+        let is_altered = |field: &[u8]| field.trim_ascii() != field || field.contains(&b'"');
+        let is_odd = || key.split(|&byte| byte == b',').any(is_altered);
+        &mut self.0[if is_json_key(key) { 1 } else { 2 * usize::from(is_odd()) }]
+    }
+
+    /// One name with a space at its end says nothing against plain keys, but what those have shown goes for its key too.
+    fn rule_out(&mut self, key: &[u8]) -> bool {
+        *self.of(key) == Meaning::Other || (!is_json_key(key) && self.0[0] == Meaning::Other)
     }
 
     /// Learns from a record that has a value, with these `updates`.
@@ -96,7 +103,7 @@ impl KeyReader {
                 tracing::warn!("{} has no value, and {}. No earlier key confirms that", place_of(record), reading());
             }
         }
-        Ok((*self.meanings.of(key) == Meaning::Other).then(|| {
+        Ok(self.meanings.rule_out(key).then(|| {
             format!(
                 "it has no value, and {}. But an earlier key, read so, was not its own record's edge. Key the records of a \
                  new topic as SRC,DST, with nothing around the ids, or give each delete a value",

@@ -166,7 +166,11 @@ impl Reader {
             risk.inspect(|risk| tracing::warn!("{risk}"));
             return Ok(None);
         }
-        if let Some(flaw) = self.table.flaw(sql).await?.or(risk) {
+        // One that has the table already may serve others, who need that identity.
+        let has_it = "SELECT FROM pg_publication p JOIN pg_publication_tables USING (pubname) \
+            WHERE pubname = $1 AND tablename = (SELECT relname FROM pg_class WHERE oid = $2) LIMIT 1";
+        let is_published = sql.query_opt(has_it, &[&self.publication, &self.table.oid]).await?.is_some();
+        if let Some(flaw) = self.table.flaw(sql).await?.or(risk.filter(|_| !is_published)) {
             bail!(flaw);
         }
         check_policies(sql, &self.table).await?;

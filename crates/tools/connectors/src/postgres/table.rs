@@ -54,7 +54,7 @@ const ANCESTORS: &str = "
 /// With a publication as `$4`, it goes for any that has the full identity, unless another publication brings that risk already.
 const TO_LOG_OLD_ENDS: &str = "
     SELECT string_agg(format(CASE WHEN needs_index
-            THEN 'CREATE UNIQUE INDEX %2$I ON %1$s (%3$I, %4$I); ALTER TABLE %1$s ALTER %3$I SET NOT NULL, ALTER %4$I SET NOT NULL; '
+            THEN 'CREATE UNIQUE INDEX IF NOT EXISTS %2$I ON %1$s (%3$I, %4$I); ALTER TABLE %1$s ALTER %3$I SET NOT NULL, ALTER %4$I SET NOT NULL; '
                 'ALTER TABLE %1$s REPLICA IDENTITY USING INDEX %2$I'
             ELSE 'ALTER TABLE %s REPLICA IDENTITY FULL' END,
         oid::regclass, 'roundhouse_ends_' || oid, ($2::text[])[1], $2[2]), '; ' ORDER BY needs_index AND oid = $1, oid)
