@@ -4,6 +4,7 @@ import shutil
 import time
 from pathlib import Path
 
+import pytest
 import urllib3
 from archives import HOUR_MS, assert_restores, following, other_cluster, rfc_3339, state
 from conftest import Cluster, Start, eventually
@@ -138,3 +139,26 @@ def test_a_backup_of_an_earlier_batch_has_no_graph_that_has_got_its_name_since(
     client.undrop_graph("town", "city")
     assert b"city was not yet undropped" in cluster.run("backup", tmp_path / "a", "--batch", batch, fails=True).stderr
     assert b"city: 2 edges" in cluster.run("backup", tmp_path / "b").stdout
+
+
+@pytest.mark.parametrize("purge", [False, True])
+@pytest.mark.parametrize("flags", [[], ["--manual-batches"]])
+def test_a_backup_of_an_earlier_batch_leaves_out_no_graph_that_was_dropped_since(
+    start: Start, tmp_path: Path, purge: bool, flags: list[str]
+) -> None:
+    cluster = start(1, *flags)
+    client = cluster.client()
+
+    def publish(graph: str) -> int:
+        batch = client.insert(graph, [(1, 1)]).batch
+        return client.matching(graph=graph, min_batch=client.close_batch() if flags else batch).batch
+
+    client.create_graph("city")
+    batch = publish("city")
+    client.drop_graph("city", purge=purge)
+    assert b"after batch" in cluster.run("backup", tmp_path / "a", "--batch", batch, fails=True).stderr
+    client.create_graph("city")
+    cluster.run("backup", tmp_path / "a", "--batch", batch, "--graph", "city", fails=True)
+    cluster.run("backup", tmp_path / "a", "--batch", batch, "--graph", "compat")
+    later = publish("compat")
+    assert b"city: 0 edges" in cluster.run("backup", tmp_path / "b", "--batch", later).stdout

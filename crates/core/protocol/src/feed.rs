@@ -33,6 +33,16 @@ call!(22, Follow => Result<Feed, FeedError>);
 pub struct FollowThrough(pub Follow, pub LogIndex);
 call!(191, FollowThrough => Result<Feed, FeedError>);
 
+/// Asks for one feed after another, as far as the last of these entries or for about 256 KiB. Only an empty one passes any of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FollowEach(pub Follow, pub Vec<LogIndex>);
+call!(193, FollowEach => Result<Vec<Feed>, FeedError>);
+
+impl FollowEach {
+    /// The first format that has it.
+    pub const FORMAT: FormatVersion = FormatVersion(18);
+}
+
 /// Asks the leader which entry has ended a batch, as a graph that has halted has no job to show that. It needs format 16.
 ///
 /// The leader knows that of the batch of the latest [`CloseForAll`](crate::CloseForAll).
@@ -57,6 +67,15 @@ pub struct Feed {
     /// How the requests of these updates have moved their sources. Only a [`FollowThrough`] is told.
     #[serde(with = "Since::<17>")]
     pub moves: Option<SourceMoves>,
+}
+
+impl Feed {
+    /// About how large it is.
+    pub fn len_bytes(&self) -> usize {
+        let updates = self.items.iter().map(|it| if let FeedItem::Updates(it, _) = it { it.as_bytes().len() } else { 0 });
+        let positions = self.moves.iter().flat_map(|it| it.positions.values().flatten().map(String::len));
+        size_of::<Self>() + updates.chain(positions).sum::<usize>()
+    }
 }
 
 /// What some requests with updates have done to the sources of their graph.

@@ -83,7 +83,7 @@ pub use dropped::{
 pub use edges::{CellEdges, ReadEdges, Terms};
 pub use eras::Era;
 pub use feed::{
-    CheckpointOrder, EndOfBatch, Feed, FeedError, FeedItem, Finished, Follow, FollowThrough, GetPublished, Job,
+    CheckpointOrder, EndOfBatch, Feed, FeedError, FeedItem, Finished, Follow, FollowEach, FollowThrough, GetPublished, Job,
     LogIndex, SourceMoves, Weigh,
 };
 pub use forward::Forward;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use roundhouse_cluster_state::{Fences, Mark, Stretch};
 use roundhouse_consensus::Status;
 use roundhouse_model::{Lane, Lineage, RecordsBuilder, Timeline};
-use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, FollowThrough, LogIndex, Placement, SourceMoves};
+use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, FollowEach, FollowThrough, LogIndex, Placement, SourceMoves};
 use roundhouse_rounds::Measure;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
@@ -80,12 +80,33 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let (pipes, bells) = (Pipes::default(), Arc::new(Bells::default()));
     tokio::spawn(bells.clone().ring(log_node.clone()));
     let feeder = Arc::new(Feeder { log_node: log_node.clone(), entries, pipes, bells, reads, cores, sift_bytes });
-    let bounded = feeder.clone();
+    let (bounded, divided) = (feeder.clone(), feeder.clone());
+    log_node.serve_rare(|| Err(FeedError::Unable), move |call| divided.clone().follow_each(call));
     log_node.serve(|| Err(FeedError::Unable), move |call| feeder.clone().follow(call, UNBOUNDED));
     log_node.serve_rare(|| Err(FeedError::Unable), move |FollowThrough(call, last)| bounded.clone().follow(call, last));
 }
 
 impl Feeder {
+    async fn follow_each(self: Arc<Self>, FollowEach(mut call, ends): FollowEach) -> Result<Vec<Feed>, FeedError> {
+        let (began, mut feeds, mut len_bytes) = (Instant::now(), Vec::new(), 0);
+        while let Some(&next) = ends.iter().find(|&&end| end > call.after) {
+            // One empty feed stands for all ends before the next entry that has anything.
+            let stretch = self.log_node.read(|it| it.stretch(call.measure, call.after));
+            let busy = stretch.map_or(next, |it| it.marks.first().map_or(LogIndex(it.through.0 + 1), |mark| mark.0));
+            let bound = ends.iter().rfind(|&&end| end < busy).map_or(next, |&quiet| quiet.max(next));
+            let feed = self.clone().follow(call.clone(), bound).await?;
+            if feed.through <= call.after {
+                break;
+            }
+            (call.after, len_bytes) = (feed.through, len_bytes + feed.len_bytes());
+            feeds.push(feed);
+            if len_bytes >= FEED_BYTES || began.elapsed() >= MOVING_WAIT {
+                break;
+            }
+        }
+        Ok(feeds)
+    }
+
     async fn follow(self: Arc<Self>, mut call: Follow, last: LogIndex) -> Result<Feed, FeedError> {
         let (arrived, cursor) = (Instant::now(), self.pipes.cursor(call.pipe));
         let mut cursor = cursor.lock().await;
@@ -229,13 +250,12 @@ impl Feeder {
         let former = stretch.former_at(index).zip(inherited.clone());
         if let Some(moves) = moves {
             let layout = former.as_ref().map_or(call.measure, |(id, _)| *id);
-            // Nothing says whether a request without updates was refused.
-            let requests = entry.command.saved(skipped).filter(|it| it.measure == layout && !it.only_moves_source());
-            for step in requests.flat_map(|it| &it.source) {
+            let steps = entry.command.steps(index.0, skipped);
+            moves.is_partial |= steps.is_none();
+            for (_, step) in steps.into_iter().flatten().filter(|&(of, _)| of == layout) {
                 moves.positions.insert(step.name.clone(), step.position.clone());
                 moves.created.extend((step.version == 0).then(|| step.name.clone()));
             }
-            moves.is_partial |= holder != index.0;
         }
         let call = call.clone();
         picking.waiting_bytes += entry.command.weight_bytes();

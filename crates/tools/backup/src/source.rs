@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use roundhouse_client::Graph;
 use roundhouse_environment::Host;
 use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId};
-use roundhouse_protocol::{GraphEntry, LayoutPlacement, ListAddresses, LogClient, Placement};
+use roundhouse_protocol::{Bookmark, GraphEntry, LayoutPlacement, ListAddresses, ListBatches, LogClient, Placement};
 use roundhouse_rounds::{Kind, Kinds, Measure};
 
 /// The pause before the cluster is asked again.
@@ -75,8 +75,32 @@ impl Source {
         Ok(chosen)
     }
 
+    /// Fails if a graph that was wanted at `batch` has been dropped since, and so is not among the `chosen`.
+    pub(crate) async fn ensure_none_is_gone(&self, chosen: &[Chosen<'_>], batch: Batch) -> Result<()> {
+        let call = ListBatches { after: None, through: None, seen: Bookmark::default() };
+        let listed = self.log.ask(&call, self.patience).await?;
+        let remedy = "name a later batch, or the other graphs with --graph";
+        for (layout, notes) in &listed.graphs {
+            for (name, first, dropped) in &notes.drops {
+                let was_wanted = self.is_named(name) && *first <= batch.next() && batch < *dropped;
+                ensure!(!was_wanted, "{name} was dropped after batch {batch}: {remedy}");
+            }
+            // The cluster lists only a graph's last few drops.
+            let graph = &listed.placement.measures[layout].graph;
+            let has_lost_name = notes.drops.first().is_some_and(|it| graph.created <= batch && batch.next() < it.1);
+            ensure!(!has_lost_name || !self.only.is_empty(), "a graph was dropped after batch {batch}: {remedy}");
+        }
+        // One that was created just after the batch may have the name of the one that has gone.
+        let may_lack = self.only.is_empty() || chosen.iter().any(|(_, part)| part.graph.created == batch);
+        ensure!(!may_lack || listed.purged_through <= batch, "a graph was purged after batch {batch}: {remedy}");
+        Ok(())
+    }
+
     pub(crate) fn is_wanted(&self, graph: &GraphEntry, batch: Option<Batch>) -> bool {
-        let is_named = self.only.is_empty() || self.only.iter().any(|only| only.name() == graph.name);
-        is_named && !graph.is_dropped() && batch.is_none_or(|batch| graph.created <= batch)
+        self.is_named(&graph.name) && !graph.is_dropped() && batch.is_none_or(|batch| graph.created <= batch)
+    }
+
+    fn is_named(&self, name: &str) -> bool {
+        self.only.is_empty() || self.only.iter().any(|only| only.name() == name)
     }
 }

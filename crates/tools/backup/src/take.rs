@@ -73,6 +73,9 @@ impl Source {
         }
         placement.nodes.iter().for_each(|node| self.host.net().assume(node.id, &node.address));
         let chosen = self.choose(&placement, named.or(closed))?;
+        if let Some(batch) = named {
+            self.ensure_none_is_gone(&chosen, batch).await?;
+        }
         let copying = async {
             // A named batch may be far off, and the log must not be held for so long.
             let holds_log = is_repeat && named.is_none_or(|batch| batch < status.open_batch);

@@ -14,8 +14,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use roundhouse_model::{FormatVersion, LayoutId, Records};
-use roundhouse_protocol::Request;
+use roundhouse_model::{FormatVersion, LayoutId, Records, Since};
+use roundhouse_protocol::{Request, SourceStep};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::ENTRIES_MAX;
@@ -28,6 +28,7 @@ const CARRIER_BYTES: u64 = 128 << 10;
 const CARRIED_ENTRIES_MAX: usize = 2_048;
 /// What a request takes in a carrier beside its records.
 const REQUEST_BYTES: u64 = 16;
+const CARRIES_STEPS: FormatVersion = FormatVersion(18);
 
 /// Copies of the applied requests that were still needed from a range of entries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +37,9 @@ pub struct Carrier {
     through: u64,
     /// In the log's order, each with the entry that saved it.
     requests: Vec<(u64, LayoutId, Records)>,
+    /// How those have moved their sources, unless some were first carried in an older format. Only an archive reads them.
+    #[serde(with = "Since::<18>")]
+    steps: Option<Vec<(u64, LayoutId, SourceStep)>>,
 }
 
 /// What the next carrier is to be made from.
@@ -69,8 +73,13 @@ struct Carried {
 
 impl Carrier {
     pub(crate) fn weight_bytes(&self) -> u64 {
-        self.requests.iter().map(|(_, _, records)| request_bytes(records)).sum()
+        let steps = self.steps.iter().flatten().map(|(_, _, step)| step_bytes(step));
+        self.requests.iter().map(|(_, _, records)| request_bytes(records)).chain(steps).sum()
     }
+}
+
+fn step_bytes(step: &SourceStep) -> u64 {
+    2 * REQUEST_BYTES + (step.name.len() + step.position.as_ref().map_or(0, String::len)) as u64
 }
 
 fn request_bytes(records: &Records) -> u64 {
@@ -88,8 +97,16 @@ impl Command {
         self.saved(skipped).map(|request| (request.measure, &request.records)).chain(carried)
     }
 
-    /// The whole of those requests, if this is the entry that has saved them. A carrier has only their updates.
-    pub fn saved(&self, skipped: u64) -> impl Iterator<Item = &Request> {
+    /// How those of them that have updates have moved their sources, unless a carrier has left that out.
+    pub fn steps(&self, index: u64, skipped: u64) -> Option<impl Iterator<Item = (LayoutId, &SourceStep)>> {
+        let carried = if let Self::Carry(carrier) = self { &carrier.steps.as_ref()?[..] } else { &[] };
+        let carried = carried[carried.partition_point(|it| it.0 < index)..].iter().take_while(move |it| it.0 == index);
+        // Nothing says whether a request without updates was refused.
+        let saved = self.saved(skipped).filter(|it| !it.only_moves_source());
+        Some(saved.filter_map(|it| Some((it.measure, it.source.as_ref()?))).chain(carried.map(|it| (it.1, &it.2))))
+    }
+
+    fn saved(&self, skipped: u64) -> impl Iterator<Item = &Request> {
         let requests = if let Self::Save(requests) = self { &requests[..] } else { &[] };
         requests.iter().enumerate().filter(move |(slot, _)| skipped >> slot & 1 == 0).map(|(_, request)| request)
     }
@@ -99,7 +116,10 @@ impl CarryPlan {
     /// Adds what `read` wants from the command of its holder. If that does not fit, the carrier ends before it.
     pub fn take(&mut self, read: &CarryRead, holder: &Command) -> bool {
         let wanted = || holder.applied(read.index, read.skipped).filter(|(layout, _)| read.layouts.contains(layout));
+        let steps = holder.steps(read.index, read.skipped).filter(|_| self.carrier.steps.is_some());
+        let steps = steps.map(|steps| Vec::from_iter(steps.filter(|(layout, _)| read.layouts.contains(layout))));
         self.len_bytes += wanted().map(|(_, records)| request_bytes(records)).sum::<u64>();
+        self.len_bytes += steps.iter().flatten().map(|(_, step)| step_bytes(step)).sum::<u64>();
         if self.len_bytes > CARRIER_BYTES && !self.carrier.requests.is_empty() {
             self.carrier.through = read.index - 1;
             return false;
@@ -107,6 +127,10 @@ impl CarryPlan {
         // The records share their entry's memory, which must not be kept for them.
         let copy = |records: &Records| Bytes::copy_from_slice(records.as_bytes()).into();
         self.carrier.requests.extend(wanted().map(|(layout, records)| (read.index, layout, copy(records))));
+        self.carrier.steps = self.carrier.steps.take().zip(steps).map(|(mut all, steps)| {
+            all.extend(steps.into_iter().map(|(layout, step)| (read.index, layout, step.clone())));
+            all
+        });
         true
     }
 
@@ -223,7 +247,8 @@ impl ClusterState {
             layouts,
         };
         let reads = wanted.into_iter().map(read).collect();
-        CarryPlan { carrier: Carrier { after, through, requests: Vec::new() }, len_bytes: 0, reads }
+        let steps = (self.format() >= CARRIES_STEPS).then(Vec::new);
+        CarryPlan { carrier: Carrier { after, through, requests: Vec::new(), steps }, len_bytes: 0, reads }
     }
 
     /// Notes that the entry which is being applied is `carrier`. It is declined if others have changed the ranges since.

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures::future::try_join_all;
+use roundhouse_environment::Call;
 use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{
-    BatchEnd, Feed, FeedError, FeedItem, Follow, FollowThrough, LogIndex, Placement, SourceMoves,
+    BatchEnd, FeedError, FeedItem, Follow, FollowEach, FollowThrough, LogIndex, Placement, SourceMoves,
 };
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
@@ -20,7 +21,7 @@ const CALL_TRIES: u32 = 6;
 const RETRY_PAUSE: Duration = Duration::from_millis(30);
 /// A log node serves 64 at once.
 pub(super) const CALLS_AT_ONCE: usize = 48;
-/// A feed ends at each job. So a busy graph's batches are copied in so many stretches side by side, or each would cost a round trip.
+/// What one call does not bring of a graph's batches is copied in so many stretches side by side.
 const STRETCHES: usize = 16;
 
 /// The log no longer has all that was asked for.
@@ -60,7 +61,7 @@ impl Round<'_> {
         ends: &[BatchEnd],
         items: &mut Vec<(Batch, Item)>,
     ) -> Result<()> {
-        // One feed has all of an idle graph.
+        // One call brings all of most graphs.
         let (first, after) = self.copy_stretch(measure, after, ends, 1).await?;
         let ends = &ends[ends.partition_point(|end| end.index <= after)..];
         let stretches = ends.chunks(ends.len().div_ceil(STRETCHES).max(1));
@@ -70,44 +71,54 @@ impl Round<'_> {
         Ok(())
     }
 
-    /// Copies up to so many feeds, and says how far they go.
+    /// Makes up to so many calls, and says how far they go.
     ///
-    /// A feed does not say where a batch has ended that gave its graph no job. One that has updates on both sides of such an end, as far
+    /// Before [`FollowEach`], a feed does not say where a batch has ended that gave its graph no job. One that has updates on both sides of such an end, as far
     /// as can be told, is asked for again batch by batch.
     async fn copy_stretch(
         &self,
         measure: LayoutId,
         after: LogIndex,
         ends: &[BatchEnd],
-        feeds_max: usize,
+        calls_max: usize,
     ) -> Result<(Vec<(Batch, Item)>, LogIndex)> {
         let Some(last) = ends.last() else { return Ok((Vec::new(), after)) };
         let rules = self.source.measure(&self.placement.measures[&measure].graph)?;
         let lanes = rules.setup().grid.cells().flat_map(|cell| rules.lanes_of(cell)).collect();
         let (mut call, mut mixed_through) = (Follow { measure, lanes, after, pipe: None }, after);
         let mut items = Vec::new();
-        for _ in 0..feeds_max {
-            let Some(next) = ends.get(ends.partition_point(|end| end.index <= call.after)) else { break };
-            let bound = if call.after < mixed_through { next } else { last };
-            let feed = self.feed(FollowThrough(call.clone(), bound.index)).await?;
-            let moves = feed.moves.filter(|moves| *moves != SourceMoves::default());
-            let has_updates = feed.items.iter().any(|item| matches!(item, FeedItem::Updates(..)));
-            if feed.through > next.index && (has_updates || moves.is_some()) {
-                mixed_through = feed.through;
-                continue;
+        let next_after = |index| ends.get(ends.partition_point(|end| end.index <= index));
+        for _ in 0..calls_max {
+            let Some(next) = next_after(call.after) else { break };
+            let feeds = if self.source.host.format() >= FollowEach::FORMAT {
+                let each = FollowEach(call.clone(), ends.iter().map(|end| end.index).collect());
+                self.ask(each, |feeds| !feeds.is_empty()).await?
+            } else {
+                let bound = if call.after < mixed_through { next } else { last };
+                vec![self.ask(FollowThrough(call.clone(), bound.index), |feed| feed.through > call.after).await?]
+            };
+            for feed in feeds {
+                let Some(next) = next_after(call.after) else { break };
+                let moves = feed.moves.filter(|moves| *moves != SourceMoves::default());
+                let has_updates = feed.items.iter().any(|item| matches!(item, FeedItem::Updates(..)));
+                if feed.through > next.index && (has_updates || moves.is_some()) {
+                    mixed_through = feed.through;
+                    break;
+                }
+                items.extend(feed.items.into_iter().filter_map(|item| match item {
+                    FeedItem::Updates(records, _) => Some((next.batch, Item::Updates(records))),
+                    FeedItem::Close(job, format) => Some((job.batch.max(next.batch), Item::JobEnd(format))),
+                    FeedItem::Weigh(_) => None,
+                }));
+                items.extend(moves.map(|moves| (next.batch, Item::Moves(moves))));
+                call.after = feed.through;
             }
-            items.extend(feed.items.into_iter().filter_map(|item| match item {
-                FeedItem::Updates(records, _) => Some((next.batch, Item::Updates(records))),
-                FeedItem::Close(job, format) => Some((job.batch.max(next.batch), Item::JobEnd(format))),
-                FeedItem::Weigh(_) => None,
-            }));
-            items.extend(moves.map(|moves| (next.batch, Item::Moves(moves))));
-            call.after = feed.through;
         }
         Ok((items, call.after))
     }
 
-    async fn feed(&self, call: FollowThrough) -> Result<Feed> {
+    /// Asks one log node after another until an answer `goes_on`.
+    async fn ask<T>(&self, call: impl Call<Reply = Result<T, FeedError>>, goes_on: impl Fn(&T) -> bool) -> Result<T> {
         // The leader comes last, as it has every write to take.
         let nodes = self.source.with_leader(self.source.log.log_nodes());
         let _turn = self.calls.acquire().await?;
@@ -116,7 +127,7 @@ impl Round<'_> {
             // A slow link may need longer.
             let timeout = CALL_TIMEOUT * (1 << (attempt / 2));
             match self.source.host.call(nodes[turn % nodes.len()], &call, timeout).await {
-                Ok(Ok(feed)) if feed.through > call.0.after => return Ok(feed),
+                Ok(Ok(answer)) if goes_on(&answer) => return Ok(answer),
                 Ok(Err(FeedError::Cut)) => bail!(Cut),
                 _ => self.turn.set(self.turn.get().max(turn + 1)),
             }
