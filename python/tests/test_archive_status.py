@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from archives import Follower, following
+from archives import Follower, assert_restores, following, state
 from conftest import PATIENCE_S, PROGRAM, Cluster, Start, eventually
 from proxy import delayed
 from test_keys import HOST
@@ -170,3 +170,27 @@ def test_the_next_leader_has_forgotten_an_archive_that_was_given_up(start: Start
     cluster.signal(signal.SIGKILL, leader)
     eventually("another leader", lambda: cluster.status()["leader"] != leader)
     assert cluster.status()["archive_lag_ms"] is None
+
+
+def test_a_far_follower_keeps_up_with_many_busy_graphs(start: Start, tmp_path: Path) -> None:
+    cluster, place, far = start(1, "--memory", "512MiB", "--manual-batches"), tmp_path / "archive", tmp_path / "far"
+    client, graphs, delay_s = cluster.client(), [f"g{at}" for at in range(48)], 0.5
+    for graph in graphs:
+        client.create_graph(graph)
+    client.close_batch()
+    with following(cluster, place) as near:
+        near.stop()
+    for load in range(40):
+        for graph in graphs:
+            client.insert(graph, [(load, load)])
+        batch = client.close_batch()
+    config = json.loads((cluster.folder / "config.json").read_text())
+    with delayed(config["nodes"][0]["address"], delay_s) as config["nodes"][0]["address"]:
+        far.mkdir()
+        (far / "config.json").write_text(json.dumps(config))
+        began, follower = time.monotonic(), Follower(Cluster(far), place)
+        try:
+            assert len(near.reach(batch)) == 1 and time.monotonic() - began < delay_s * 40 * 3 / 4
+        finally:
+            follower.kill()
+    assert_restores(cluster, place, "g7", state(client, "g7", batch=batch - 9), "--batch", batch - 9)

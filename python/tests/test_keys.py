@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 import urllib3
-from conftest import PATIENCE_S, PROGRAM, Start, eventually
+from conftest import PATIENCE_S, PROGRAM, Cluster, Start, eventually
 
 from roundhouse import Client, Refused, Unavailable
 
@@ -174,3 +174,28 @@ def test_a_tenants_tokens_share_its_producers_and_no_other_token_meets_them(gate
     assert [send(stranger, "routes", seq).status for seq in (2, 1, 2, 3)] == [409, 200, 200, 200]
     attempts = [(own, 2), (wider, 3), (own, 2), (own, 4), (shared, 2)]
     assert [send(it, "compat", seq).status for it, seq in attempts] == [200, 200, 409, 200, 200]
+
+
+def test_a_restore_goes_through_the_only_name_that_the_certificate_has(gateway: str, cluster: Cluster) -> None:
+    """The chart's configuration has the pods' names, and its certificate that of their Service."""
+    cluster.client().matching(after=cluster.client().insert("compat", [(1, 2)]))
+    cluster.run("backup", Path("backup").absolute())
+    Path("pods.json").write_text(json.dumps({"keys": "keys", "hosts": [HOST.replace("127.14.", "127.15.")]}))
+    words = [str(PROGRAM), "restore", "backup", "--config=pods.json", "--patience=20s", f"--gateways={gateway}"]
+    subprocess.run(words, check=True, timeout=PATIENCE_S)
+    assert Client(gateway, token=Path("keys/read.token").read_text(), ca_file="keys/ca.pem").matching().edges == 1
+
+
+def test_a_repeat_is_known_after_a_line_without_a_tenant_has_got_another_graph(gateway: str) -> None:
+    token, pool = "the-token-of-one-firm", urllib3.PoolManager(ca_certs="keys/ca.pem")
+    headers = {"Authorization": f"Bearer {token}", "Content-Type": "text/csv"}
+
+    def write_with(graphs: str, summary: str) -> object:
+        Path("keys/limited.tokens").write_text(f"{token} write {graphs}\n")
+        url = f"https://{gateway}/v1/graphs"
+        eventually("the token", lambda: pool.request("GET", f"{url}/{summary}", headers=headers).status == 200)
+        answer = pool.request("POST", f"{url}/compat/updates?producer=feed&seq=1", headers=headers, body="insert,1,2")
+        assert answer.status == 200
+        return answer.json()
+
+    assert write_with("compat", "compat/matching") == write_with("compat,routes", "routes/betweenness")

@@ -10,6 +10,7 @@ use roundhouse_protocol::{AdminError, FeedError, Finished, GraphEntry, LogIndex,
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
+use crate::archives::Archives;
 use crate::admission::lineage;
 use crate::admission::producers::{MINUTE_MS, Producers};
 use crate::admission::tickets::Tickets;
@@ -96,6 +97,8 @@ pub struct ClusterState {
     /// How often an operator has said so.
     #[serde(with = "Since::<18>")]
     pub(crate) forgotten_archives: u64,
+    #[serde(with = "Since::<18>")]
+    pub(crate) archives: Archives,
     #[serde(skip)]
     pub(crate) memo: Memo,
 }
@@ -149,6 +152,7 @@ impl ClusterState {
             is_followed: false,
             archive_lost_ms: None,
             forgotten_archives: 0,
+            archives: Archives::default(),
             refused_groups: RefusedGroups::default(),
             memo: Memo::default(),
             clock: Clock::default(),
@@ -284,6 +288,7 @@ impl ClusterState {
             Command::PurgeOnceArchived(measure) => self.purge_once_archived(*measure),
             Command::NoteFollowed(is_followed) => self.note_followed(*is_followed),
             Command::ForgetArchive => self.forget_archive(),
+            Command::NoteArchive(id, silent_from_ms) => self.note_archive(*id, *silent_from_ms),
             Command::EndFarewell(measure) => self.end_farewell(*measure),
             Command::DropAndKeep(call) => answer = Answer::Dropped(self.drop_and_keep(call)),
             Command::WindDown(measure) => self.wind_down(*measure),

@@ -142,6 +142,8 @@ pub enum Command {
     ForgetArchive,
     /// Runs the cells of a dropped graph once more, on these nodes, for the last checkpoint that they did not make. From format 18.
     SaveDropped(LayoutId, FirstPlacement),
+    /// Lists an archive whose follower is heard, or notes from when on it has been silent. From format 18.
+    NoteArchive(u64, Option<u64>),
 }
 
 /// What goes with the end of a batch.

@@ -22,6 +22,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod admission;
+mod archives;
 mod batches;
 mod cluster_state;
 mod entry;
@@ -35,6 +36,7 @@ mod retention;
 mod totals;
 mod upgrade;
 
+pub use archives::ARCHIVES_MAX;
 pub use admission::precedence::{Precedence, key as retry_key};
 pub use admission::{Obstacle, Verdict};
 pub use cluster_state::{ClusterState, Standing};

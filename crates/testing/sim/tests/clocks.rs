@@ -325,3 +325,41 @@ fn a_leader_whose_clock_runs_fast_keeps_results_readable_for_their_minute() {
         assert_eq!(body.contains("graph_digest"), is_readable, "{body}");
     }
 }
+
+/// Expected to fail: see journal/clock-steps.md.
+#[test]
+#[should_panic = "the offer has ended early"]
+fn an_offer_keeps_its_duration_when_a_jump_of_all_calendars_outlasts_its_hold() {
+    let (mut sim, _) = healthy();
+    sim.run_for(Duration::from_secs(1));
+    let since = offer(&mut sim, 55_000);
+    set_all_clocks(&mut sim, 3, 40_000);
+    assert!(ends_after_ms(&mut sim, since) > 54_000, "the offer has ended early");
+}
+
+/// Expected to fail: see journal/clock-steps.md.
+#[test]
+#[should_panic = "the offer has ended early"]
+fn an_offer_keeps_its_duration_when_all_log_nodes_start_during_a_jump() {
+    let (mut sim, _) = healthy();
+    let since = offer(&mut sim, 50_000);
+    (0..3).for_each(|node| sim.machines.world.cut_power(NodeId(node)));
+    set_all_clocks(&mut sim, 3, DAY_MS);
+    sim.machines.start_all();
+    sim.await_health();
+    assert!(ends_after_ms(&mut sim, since) > 49_000, "the offer has ended early");
+}
+
+/// Expected to fail: see journal/bugs/undone-setback-ends-offers.md.
+#[test]
+#[should_panic = "the offer has ended early"]
+fn a_setback_of_all_calendars_that_is_undone_after_its_hold_ends_no_offer_that_was_made_meanwhile() {
+    let (mut sim, _) = healthy();
+    ahead_ms_after(&mut sim, 1);
+    set_all_clocks(&mut sim, 3, -25_000);
+    ahead_ms_after(&mut sim, 1);
+    ahead_ms_after(&mut sim, 60);
+    let since = offer(&mut sim, 15_000);
+    set_all_clocks(&mut sim, 3, 0);
+    assert!(ends_after_ms(&mut sim, since) > 14_000, "the offer has ended early");
+}

@@ -23,13 +23,21 @@ pub fn keys(cluster: &Cluster, path: &Path) -> Option<Keys> {
 ///
 /// Unless they are `given`, it takes the strongest token that it can read among the cluster's keys, and their issuer.
 pub fn client(path: &Path, given: Access) -> Result<Client> {
+    client_through(&[], path, given)
+}
+
+/// The same, but it calls the gateways at `addresses` if there are any.
+pub fn client_through(addresses: &[String], path: &Path, given: Access) -> Result<Client> {
     let folder = std::path::absolute(path)?.with_file_name("");
     if let Some(original) = ClusterFile::original_of(&folder).filter(|_| path.ends_with("config.json")) {
         bail!("this is a copy of {}, and still has that cluster's addresses: start it with `up`", original.display());
     }
     let plan = Plan::new(&read(path)?)?;
     let gateways = plan.cluster().present().filter(|node| plan.roles(node.id).gateway);
-    let gateways = Vec::from_iter(gateways.map(NodeConfig::http_address));
+    let gateways = match addresses {
+        [] => Vec::from_iter(gateways.map(NodeConfig::http_address)),
+        named => named.to_vec(),
+    };
     let Some(keys) = keys(plan.cluster(), path) else {
         // Its gateways would not look at a token, which may be another cluster's.
         return Ok(Client::with_access(gateways, &Access { token: None, ..given })?);

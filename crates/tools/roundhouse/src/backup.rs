@@ -54,6 +54,9 @@ pub struct Restore {
     from: String,
     #[command(flatten)]
     target: Target,
+    /// Calls these addresses in place of the configuration's, as for a certificate that names only a load balancer.
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT")]
+    gateways: Vec<String>,
     /// Takes up a restore of the same backup that was interrupted.
     // It saves restoring the graphs that are whole, by an amount that was not measured. It is off because a restore must
     // otherwise refuse a graph that has edges, which may be somebody's data. Give it only after an interrupted restore of this
@@ -192,7 +195,7 @@ impl Restore {
     /// Returns once the cluster gives the backup's digests.
     pub fn run(self) -> Result<()> {
         let path = self.target.config_path()?;
-        let client = config::client(&path, Access::from_environment())?;
+        let client = config::client_through(&self.gateways, &path, Access::from_environment())?;
         let client = client.with_options(Options { patience: self.target.patience, ..Options::default() });
         ensure!(self.copy.is_none() || self.graphs.len() == 1, "--as takes just one --graph");
         let cluster = config::read(&path)?;

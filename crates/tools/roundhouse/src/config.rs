@@ -1,6 +1,6 @@
 //! Reading the configuration file, and telling one cluster from another by it.
 
-pub use roundhouse_cli::config::{client, keys, read};
+pub use roundhouse_cli::config::{client_through, keys, read};
 use roundhouse_linux::Identity;
 use roundhouse_model::{NodeId, mix};
 use roundhouse_plan::Plan;

@@ -54,6 +54,7 @@ impl ClusterState {
 
     pub(crate) fn forget_archive(&mut self) {
         (self.is_followed, self.archive_lost_ms, self.forgotten_archives) = (false, None, self.forgotten_archives + 1);
+        self.archives = Default::default();
     }
 
     pub(crate) fn note_followed(&mut self, is_followed: bool) {

@@ -64,6 +64,8 @@ pub struct Roll {
     pub archived_ends: Option<Batch>,
     /// Whether there is an archive that a dropped graph would wait for.
     pub is_followed: bool,
+    /// What the log has yet to [note](crate::Command::NoteArchive) of some archive.
+    pub archive_news: Option<(u64, Option<u64>)>,
     /// The newest format that the followers of those archives know.
     pub archive_format: Option<FormatVersion>,
     /// The latest batch that a reader of each graph has waited for.
@@ -167,6 +169,7 @@ impl Roll {
             archived: None,
             archived_ends: None,
             is_followed: false,
+            archive_news: None,
             archive_format: None,
             awaited: BTreeMap::new(),
         }

@@ -96,6 +96,7 @@ impl<'a> Survey<'a> {
             .or_else(|| cluster_state.graphs().find(|&measure| self.cannot_load(measure)).map(Command::Strand))
             .or_else(|| self.newly_halted().map(Command::Halt))
             .or_else(|| cluster_state.following_chore(self.roll.is_followed))
+            .or_else(|| self.roll.archive_news.map(|(id, silent_from_ms)| Command::NoteArchive(id, silent_from_ms)))
             .or_else(|| cluster_state.farewell_chore(self.roll.archived_ends, self.now_ms))
             .or_else(|| cluster_state.dropped_chore(self.now_ms))
             .or_else(|| self.late_save())

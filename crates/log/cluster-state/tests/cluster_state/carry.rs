@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use roundhouse_cluster_state::{Answer, Closing, Command, Mark, MigrationPlan};
 use roundhouse_model::{Batch, Grid, LayoutId, Records};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
-use roundhouse_protocol::{LogIndex, Request};
+use roundhouse_protocol::{LogIndex, Request, SourceStep};
 
 use crate::bench::{Bench, delete, from, report};
 
@@ -169,4 +169,22 @@ fn a_slow_graph_that_is_moving_may_fill_a_whole_quarter_of_the_log() {
     stuck.bench.pass_ms(31_000);
     let taken_count = (0..100).take_while(|_| stuck.write(32 << 10, 0)).count() as u64;
     assert_eq!(6 + taken_count, LOG_BYTES_MAX / 4 / (32 << 10));
+}
+
+#[test]
+fn a_carrier_keeps_how_its_requests_have_moved_their_sources() {
+    let mut stuck = Stuck::new();
+    let (name, position) = ("feed".into(), Some("7".into()));
+    let step = SourceStep { name, version: 0, position, fingerprint: 7, is_unawaited: false };
+    let [taken, refused] = [step.clone(), SourceStep { version: 99, ..step.clone() }]
+        .map(|step| Request { source: Some(step), ..delete(BETWEENNESS) });
+    stuck.commit(Command::Save(vec![taken, refused]));
+    let index = stuck.bench.cluster_state.stamp().committed;
+    for _ in 0..2 {
+        let cut = stuck.bench.cluster_state.stamp().committed;
+        stuck.flood_matching();
+        let holder = stuck.bench.cluster_state.carriers().holder(index);
+        assert!(holder > cut);
+        assert_eq!(Vec::from_iter(stuck.entry(holder).steps(index, 0).unwrap()), [(BETWEENNESS, &step)]);
+    }
 }
