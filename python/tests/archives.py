@@ -1,6 +1,7 @@
 """What the tests of the archive share: a follower, traffic of every kind, and what a cluster has published."""
 
 import random
+import signal
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -60,6 +61,31 @@ def other_cluster(folder: Path, *flags: str) -> Iterator[Cluster]:
         yield cluster
     finally:
         cluster.run("down")
+
+
+def log_nodes(cluster: Cluster) -> list[int]:
+    return [it["id"] for it in cluster.nodes if "log" in it["roles"] and not it.get("standby")]
+
+
+def have_a_standby_lead(cluster: Cluster) -> None:
+    """The other log nodes miss more of the leader's entries than their sockets hold, and so cannot win."""
+
+    def hand_over() -> bool:
+        eventually("health", lambda: cluster.status()["healthy"])
+        if (leader := cluster.status()["leader"]) not in log_nodes(cluster):
+            return True
+        others = [it for it in log_nodes(cluster) if it != leader]
+        cluster.signal(signal.SIGSTOP, *others)
+        with Client([cluster.nodes[leader]["http"]], **cluster.access) as client:
+            for _ in range(40):
+                client.delete("compat", [(random.getrandbits(60), random.getrandbits(60)) for _ in range(20_000)])
+        cluster.signal(signal.SIGKILL, leader)
+        cluster.signal(signal.SIGCONT, *others)
+        eventually("another leader", lambda: cluster.status()["leader"] != leader)
+        cluster.restart(leader)
+        return False
+
+    eventually("a standby to lead", hand_over)
 
 
 def rfc_3339(time_ms: int) -> str:

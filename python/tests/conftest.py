@@ -45,6 +45,7 @@ def is_still(pid: int) -> bool:
 class Cluster:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
+        self.access: dict[str, Any] = {}
         self._restarted: dict[int, subprocess.Popen[bytes]] = {}
 
     def words(self, *words: object) -> list[str]:
@@ -66,7 +67,16 @@ class Cluster:
         return json.loads((self.folder / "cluster.json").read_text())["nodes"]
 
     def client(self, **options: Any) -> Client:
-        return Client.from_dir(self.folder, **options)
+        return Client.from_dir(self.folder, **self.access | options)
+
+    def add_keys(self) -> None:
+        """Restarts it with TLS and tokens."""
+        self.run("down")
+        config, keys = self.folder / "config.json", self.folder / "keys"
+        config.write_text(json.dumps(json.loads(config.read_text()) | {"keys": "keys"}))
+        subprocess.run([PROGRAM, "keys", "--config", config], check=True, capture_output=True)
+        self.access = {"token": (keys / "admin.token").read_text(), "ca_file": keys / "ca.pem"}
+        self.run("up")
 
     def signal(self, number: int, *nodes: int) -> None:
         """Returns once it has taken effect. On busy cores, a node's threads may run on for a while."""

@@ -1,7 +1,6 @@
 """The cluster waits for its archive whoever leads, and its status says how far a restore would get."""
 
 import json
-import random
 import shutil
 import signal
 import subprocess
@@ -9,12 +8,12 @@ import time
 from pathlib import Path
 
 import pytest
-from archives import Follower, assert_restores, following, state
+from archives import Follower, assert_restores, following, have_a_standby_lead, log_nodes, state
 from conftest import PATIENCE_S, PROGRAM, Cluster, Start, eventually
 from proxy import delayed
 from test_keys import HOST
 
-from roundhouse import Client, Refused
+from roundhouse import Refused
 
 
 def warnings(cluster: Cluster) -> list[str]:
@@ -23,29 +22,11 @@ def warnings(cluster: Cluster) -> list[str]:
 
 def test_a_standby_that_leads_hears_of_the_archive(start: Start, tmp_path: Path) -> None:
     cluster = start(6, "--zones", "3", "--memory", "1GiB")
-    log_nodes = [it["id"] for it in cluster.nodes if "log" in it["roles"] and not it.get("standby")]
-
-    def hand_over() -> bool:
-        """The other log nodes miss more of the leader's entries than their sockets hold, and so cannot win."""
-        eventually("health", lambda: cluster.status()["healthy"])
-        if (leader := cluster.status()["leader"]) not in log_nodes:
-            return True
-        others = [it for it in log_nodes if it != leader]
-        cluster.signal(signal.SIGSTOP, *others)
-        with Client([cluster.nodes[leader]["http"]]) as client:
-            for _ in range(40):
-                client.delete("compat", [(random.getrandbits(60), random.getrandbits(60)) for _ in range(20_000)])
-        cluster.signal(signal.SIGKILL, leader)
-        cluster.signal(signal.SIGCONT, *others)
-        eventually("another leader", lambda: cluster.status()["leader"] != leader)
-        cluster.restart(leader)
-        return False
-
     with following(cluster, tmp_path / "archive"):
-        eventually("a standby to lead", hand_over)
+        have_a_standby_lead(cluster)
         time.sleep(6)
         eventually("a level archive", lambda: (cluster.status()["archive_lag_ms"] or 9_000) < 5_000)
-        assert cluster.status()["leader"] not in log_nodes
+        assert cluster.status()["leader"] not in log_nodes(cluster)
 
 
 def test_a_dead_archive_is_warned_of_after_restarts_until_it_is_given_up(cluster: Cluster, tmp_path: Path) -> None:
@@ -60,15 +41,7 @@ def test_a_dead_archive_is_warned_of_after_restarts_until_it_is_given_up(cluster
     assert cluster.status()["archive_lag_ms"] is None and not warnings(cluster)
 
 
-@pytest.mark.parametrize(
-    "is_restarted",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, reason="journal/bugs/live-archive-hides-a-dead-one.md")
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_restarted", [False, True])
 def test_the_dead_one_of_two_archives_is_warned_of(cluster: Cluster, tmp_path: Path, is_restarted: bool) -> None:
     with following(cluster, tmp_path / "live"):
         with following(cluster, tmp_path / "dead"):
@@ -216,3 +189,14 @@ def test_a_far_follower_keeps_up_with_many_busy_graphs(start: Start, tmp_path: P
         finally:
             follower.kill()
     assert_restores(cluster, place, "g7", state(client, "g7", batch=batch - 9), "--batch", batch - 9)
+
+
+def test_an_archive_that_begins_after_a_dead_one_takes_its_place_for_good(cluster: Cluster, tmp_path: Path) -> None:
+    with following(cluster, tmp_path / "old"):
+        time.sleep(2)
+    with following(cluster, tmp_path / "new"):
+        time.sleep(7)
+        cluster.run("down")
+        cluster.run("up")
+        time.sleep(8)
+        eventually("a level archive", lambda: not warnings(cluster))

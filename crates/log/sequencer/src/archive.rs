@@ -1,13 +1,13 @@
 //! Serves the backups that follow the log, and keeps it for them.
 //!
 //! The leader and every log node hear how far each archive has come, so that a new leader knows that before it cuts anything.
-//! The log itself notes only that there is one, so that a new leader waits to hear of it, and warns if it does not.
+//! The log itself notes only which there are, so that a new leader waits to hear of each, and warns if it does not.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use roundhouse_cluster_state::{ClusterState, Command};
+use roundhouse_cluster_state::{ARCHIVES_MAX, ClusterState, Command};
 use roundhouse_model::{Batch, FormatVersion};
 use roundhouse_protocol::{
     ForgetArchive, FromLeader, ListAddresses, ListBatches, ListResults, NoteArchived, OfferFormat,
@@ -23,7 +23,6 @@ const LAG_MS_MAX: u64 = 30_000;
 const PRESSED_MS: u64 = 2_000;
 /// Nor is one with a longer lag than this, of which the status warns.
 const PROMISED_LAG_MS: u64 = 5_000;
-const ARCHIVES_MAX: usize = 8;
 
 /// What each archive has last said, and when.
 #[derive(Default)]
@@ -95,7 +94,11 @@ impl Archives {
         let current = self.current(cluster_state);
         let mut all = Vec::from_iter(current.iter().map(figures));
         let is_unheard = all.is_empty();
-        if is_unheard && cluster_state.is_followed() {
+        let is_awaited = |(id, silent_from_ms): (u64, Option<u64>)| {
+            current.iter().all(|it| it.note.archive != id)
+                && silent_from_ms.is_none_or(|from_ms| tenure.now_ms() < from_ms + LAG_MS_MAX)
+        };
+        if (is_unheard || cluster_state.archives().any(is_awaited)) && cluster_state.is_followed() {
             // This node has restarted, so the archive may lack anything.
             all.push((NoteArchived::default(), tenure.age_ms(), tenure.age_ms()));
         }
@@ -110,6 +113,7 @@ impl Archives {
         let known = |archive| current.iter().find(|it| it.note.archive == archive).and_then(|it| it.offered());
         let formats = within(LAG_MS_MAX).map(|it| known(it.0.archive).unwrap_or(cluster_state.format()));
         tenure.roll.archive_format = formats.min();
+        tenure.roll.archive_news = news(&current, cluster_state, tenure).filter(|_| cluster_state.remembers_archives());
     }
 
     /// How far a restore from the stalest archive would be behind, and a warning if that is too far.
@@ -126,7 +130,8 @@ impl Archives {
         let heard_ms = current.iter().filter(counts).map(lag_ms).max().filter(|_| current.iter().any(is_recent));
         let lost_ms = cluster_state.archive_lost_ms().map(|at_ms| LAG_MS_MAX + tenure.now_ms().saturating_sub(at_ms));
         let unheard_ms = cluster_state.is_followed().then(|| tenure.age_ms().min(LAG_MS_MAX));
-        let lag_ms = heard_ms.or(lost_ms).or(unheard_ms);
+        let silences = cluster_state.archives().filter_map(|(_, from_ms)| Some(tenure.now_ms().saturating_sub(from_ms?)));
+        let lag_ms = heard_ms.or(lost_ms).or(unheard_ms).max(silences.max());
         let words = |lag_ms| {
             let remedy =
                 "see to `roundhouse backup --follow`, or if it is to stay stopped, run `roundhouse backup --unfollow`";
@@ -137,6 +142,19 @@ impl Archives {
             .then(|| "`roundhouse backup --follow` runs an older program, so the cluster keeps its data format".into());
         (lag_ms, lag_ms.filter(|&lag_ms| lag_ms > PROMISED_LAG_MS).map(words).or(of_age))
     }
+}
+
+/// An archive that the log's list has wrong or lacks, and from when on that has been silent.
+fn news(current: &[Heard], cluster_state: &ClusterState, tenure: &Tenure) -> Option<(u64, Option<u64>)> {
+    let listed = BTreeMap::from_iter(cluster_state.archives());
+    let has_place = listed.values().filter(|silent_from_ms| silent_from_ms.is_none()).count() < ARCHIVES_MAX;
+    let silence_ms = |id| current.iter().find(|it| it.note.archive == id).map_or(u64::MAX, |it| it.silence_ms());
+    let has_come = |id: &u64| silence_ms(*id) < PROMISED_LAG_MS && listed.get(id).map_or(has_place, Option::is_some);
+    let come = current.iter().map(|it| it.note.archive).find(has_come).map(|id| (id, None));
+    // A standby hears nothing while it does not lead.
+    let silences = listed.iter().filter(|it| it.1.is_none()).map(|(&id, _)| (id, silence_ms(id).min(tenure.age_ms())));
+    let mut gone = silences.filter(|&(_, silence_ms)| silence_ms >= PROMISED_LAG_MS);
+    come.or_else(|| gone.next().map(|(id, silence_ms)| (id, Some(tenure.now_ms().saturating_sub(silence_ms)))))
 }
 
 async fn forget(log_node: Arc<LogNode>) -> FromLeader<()> {
