@@ -162,3 +162,43 @@ def test_a_backup_of_an_earlier_batch_leaves_out_no_graph_that_was_dropped_since
     cluster.run("backup", tmp_path / "a", "--batch", batch, "--graph", "compat")
     later = publish("compat")
     assert b"city: 0 edges" in cluster.run("backup", tmp_path / "b", "--batch", later).stdout
+
+
+FORGOTTEN = pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/moment-lacks-positions.md")
+
+
+@pytest.mark.parametrize("other_count", [0, pytest.param(9, marks=FORGOTTEN)])
+def test_every_batch_has_the_sources_that_come_and_go_without_updates(
+    cluster: Cluster, tmp_path: Path, other_count: int
+) -> None:
+    client, place, url = cluster.client(), tmp_path / "archive", f"http://{cluster.nodes[0]['http']}/v1/graphs"
+    expected = {}
+
+    def write(name: str, version: int, position: str, body: str = "") -> int:
+        target = f"{url}/compat/updates?source={name}&source_version={version}&source_position={position}"
+        return int(urllib3.request("POST", target, body=body, headers={"content-type": "text/csv"}).json()["position"])
+
+    def expect(position: str | None) -> int:
+        batch = client.matching(after=client.insert("compat", [(len(expected), 1)])).batch
+        expected[batch] = position
+        return batch
+
+    with following(cluster, place) as follower:
+        follower.stop()
+        expect(None)
+        version = write("feed", 0, "one")
+        expect("one")
+        write("feed", version, "two", "insert,99,1")
+        expect("two")
+        assert urllib3.request("DELETE", f"{url}/compat/sources/feed").status == 200
+        expect(None)
+        for other in range(other_count):
+            write(f"other-{other}", 0, "p" * 4_000)
+        last = expect(None)
+        follower.start()
+        follower.reach(last)
+    for batch, position in expected.items():
+        if b"lack" in cluster.run("restore", place, "--graph=compat", "--as=copy", "--batch", batch).stderr:
+            raise LookupError(batch)
+        assert urllib3.request("GET", f"{url}/copy/sources/feed").json().get("position") == position
+        client.drop_graph("copy", purge=True)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId, Since};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bookmark, FromLeader, LogIndex, Placement, Positions, Published};
+use crate::{Bookmark, FromLeader, LogIndex, Placement, Positions, Published, SourceMoves};
 
 /// Asks the leader where some batches have ended.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -79,6 +79,9 @@ pub struct GraphNotes {
     pub drops: Vec<(String, Batch, Batch)>,
     /// Where its sources stood at the end of the last listed batch, or else their names.
     pub positions: Result<Positions, Vec<String>>,
+    /// The sources that the listed batches have created or deleted without updates, as at each batch's end. Some may be forgotten.
+    #[serde(with = "Since::<18>")]
+    pub turns: Vec<(Batch, SourceMoves)>,
 }
 
 impl GraphNotes {

@@ -10,6 +10,7 @@ use roundhouse_protocol::{AdminError, FeedError, Finished, GraphEntry, LogIndex,
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
+use crate::admission::turns::Turns;
 use crate::archives::Archives;
 use crate::admission::lineage;
 use crate::admission::producers::{MINUTE_MS, Producers};
@@ -99,6 +100,8 @@ pub struct ClusterState {
     pub(crate) forgotten_archives: u64,
     #[serde(with = "Since::<18>")]
     pub(crate) archives: Archives,
+    #[serde(with = "Since::<18>")]
+    pub(crate) turns: Turns,
     #[serde(skip)]
     pub(crate) memo: Memo,
 }
@@ -153,6 +156,7 @@ impl ClusterState {
             archive_lost_ms: None,
             forgotten_archives: 0,
             archives: Archives::default(),
+            turns: Turns::default(),
             refused_groups: RefusedGroups::default(),
             memo: Memo::default(),
             clock: Clock::default(),
@@ -201,6 +205,8 @@ impl ClusterState {
     pub fn without_producers(&self) -> Self {
         Self {
             clock: self.clock.clone(),
+            archives: Archives::default(),
+            turns: Turns::default(),
             refused_groups: RefusedGroups::default(),
             lineage: Lineage::default(),
             ticket_lineage: Lineage::default(),

@@ -12,6 +12,7 @@ pub(crate) mod producers;
 pub(crate) mod sources;
 mod takers;
 pub(crate) mod tickets;
+pub(crate) mod turns;
 pub(crate) mod writers;
 
 use roundhouse_model::{FormatVersion, LayoutId};
@@ -270,6 +271,7 @@ impl ClusterState {
         if request.is_restore() {
             self.yield_spare_room();
         }
+        self.note_turn(request);
         if let Some(producer) = &request.producer {
             let (count, now_ms) = (self.producers.count(), self.now_ms);
             self.producers.remember(producer, receipt, self.taker_to_keep(request), now_ms);

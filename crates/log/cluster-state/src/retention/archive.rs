@@ -16,7 +16,8 @@ impl ClusterState {
         let last = ends.iter().flatten().next_back().map(|end| end.batch).or(call.after).unwrap_or_default();
         let now_ms = self.clock.open_ms_by(wall_ms);
         let next_ms = later.and_then(|mut later| later.next()).map_or(now_ms, |end| end.time_ms);
-        let graphs = self.graphs().chain(self.dropped()).map(|measure| (measure, self.graph_notes(measure, last)));
+        let notes = |measure| (measure, self.graph_notes(measure, call.after.unwrap_or(last), last));
+        let graphs = self.graphs().chain(self.dropped()).map(notes);
         ListedBatches {
             ends,
             next_ms,
@@ -30,7 +31,7 @@ impl ClusterState {
         }
     }
 
-    fn graph_notes(&self, measure: LayoutId, batch: Batch) -> GraphNotes {
+    fn graph_notes(&self, measure: LayoutId, after: Batch, batch: Batch) -> GraphNotes {
         let lives = self.graph(measure).past_lives.iter().rev();
         GraphNotes {
             published: self.newest(measure),
@@ -41,6 +42,7 @@ impl ClusterState {
             max_bytes: self.max_bytes(measure),
             drops: lives.map(|it| (it.name.clone(), it.receipts.start.batch, it.receipts.end.batch)).collect(),
             positions: self.positions_at(measure, batch).ok_or_else(|| self.source_names(measure)),
+            turns: self.turns_of(measure, after, batch),
         }
     }
 }

@@ -72,4 +72,12 @@ mod tests {
         assert_eq!(lobby.make_place(|_| false, now + TURN), Ok(Some(0)));
         assert_eq!(full(|_| 0, now).make_place(|&number| number == 9, now), Ok(None));
     }
+
+    /// Expected to fail: see journal/bugs/nodes-trust-their-network.md.
+    #[test]
+    #[should_panic = "a node has to wait"]
+    fn a_flood_from_hundreds_of_addresses_makes_way_at_once() {
+        let now = Instant::now();
+        assert!(full(|number| number as u8, now).make_place(|_| false, now).is_ok(), "a node has to wait");
+    }
 }

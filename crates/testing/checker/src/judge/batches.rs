@@ -1,17 +1,34 @@
-//! Where batches may end: an open manual batch takes 200,000 updates, and `--batch-pause` is kept.
+//! Where batches may end: an open manual batch takes 200,000 updates and waits for its close, and `--batch-pause` is kept.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use super::history::{RunningMax, Submission};
 use super::{History, Rule, Verdict};
-use crate::record::{Exchange, GREAT_BATCH_UPDATES, Graph};
+use crate::record::{Exchange, GREAT_BATCH_UPDATES, Graph, Request};
+use crate::answers::Closed;
 use crate::reference::Update;
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     if let Some(closes) = history.closes() {
         check_open_batches(history, &closes, verdict);
+        check_ends(history, verdict);
     } else if let Some(pause_us) = history.settings.batch_pause_us {
         check_pause(history, pause_us, verdict);
+    }
+}
+
+/// A manual batch with updates has not ended until somebody has sent a close that may have been for it.
+fn check_ends(history: &History, verdict: &mut Verdict) {
+    let closes = history.exchanges.iter().filter(|it| matches!(it.request, Request::CloseBatch));
+    let closed = |it: &Exchange| Some(it.success()?.json::<Closed>().ok()?.batch);
+    let reach = RunningMax::new(closes.map(|it| (it.sent_us, closed(it).unwrap_or(u64::MAX))));
+    let receipts = history.submissions.iter().filter(|it| !it.write.updates.is_empty()).flat_map(|it| &it.receipts);
+    let batches = BTreeMap::from_iter(receipts.rev().map(|(attempt, receipt)| (receipt.batch, attempt)));
+    for &batch in batches.keys() {
+        let Some(next) = batches.get(&(batch + 1)) else { continue };
+        if reach.before(next.done_us).is_some_and(|reach| reach < batch) {
+            verdict.breach(Rule::Batches, format!("{next} is saved after batch {batch}, which nobody had closed"));
+        }
     }
 }
 

@@ -43,7 +43,7 @@ pub enum Rule {
     Status,
     /// Under the faults of the story `stalls`, the matching keeps showing new batches.
     Gaps,
-    /// An open manual batch takes 200,000 updates, and other batches keep the pause between them.
+    /// An open manual batch takes 200,000 updates and ends only by a close, and other batches keep the pause between them.
     Batches,
     /// A subscriber gets every published batch, in order, and can resume on any gateway.
     Subscription,

@@ -393,7 +393,7 @@ impl Rounds<'_> {
         let copy = async |(&id, &layout)| (id, layout, round.copy(layout).await);
         let mut copies = stream::iter(layouts).map(copy).buffer_unordered(CALLS_AT_ONCE);
         while let Some((id, layout, items)) = copies.next().await {
-            let items = match items {
+            let mut items = match items {
                 // That is no reason to give up the other graphs.
                 Err(error) if error.is::<Cut>() && placement.measures[&layout].graph.is_dropped() => {
                     span.tracks.iter_mut().filter(|it| it.id == id).for_each(|it| it.end_with(span.last.batch));
@@ -406,6 +406,7 @@ impl Rounds<'_> {
                 span.unbased_bytes +=
                     if let Item::Updates(records) = item { records.as_bytes().len() as u64 } else { 0 };
             }
+            items.extend(listed.graphs[&layout].turns.iter().map(|(batch, it)| (*batch, Item::Moves(it.clone()))));
             let positions = Some(listed.graphs[&layout].positions.clone());
             let positions = positions.filter(|it| !it.as_ref().is_ok_and(BTreeMap::is_empty));
             pieces.insert(id, Piece { items, results: Vec::new(), positions });

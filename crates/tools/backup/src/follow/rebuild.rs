@@ -186,7 +186,7 @@ impl Gathered<'_> {
             match item {
                 Item::Updates(records) => self.push(batch, records.updates())?,
                 Item::JobEnd(format) => self.end_job(batch, format),
-                Item::Moves(moves) => self.moves.push((batch, moves)),
+                Item::Moves(moves) => self.moves.insert(self.moves.partition_point(|it| it.0 <= batch), (batch, moves)),
             }
         }
         self.results.extend(results.into_iter().filter(|result| result.at.batch > after));
@@ -269,12 +269,14 @@ impl Gathered<'_> {
         }
         let names =
             |it: &(Batch, Result<Positions, _>)| it.1.clone().map_or_else(|names| names, |it| it.into_keys().collect());
-        // A request without updates may have created or deleted a source on either side of `batch`.
+        // The archive may have missed a request without updates that created or deleted a source, on either side of `batch`.
         let leads_to = |moved: &Positions, next: &(Batch, _)| {
-            let moves = self.moves.iter().filter(|it| batch < it.0 && it.0 <= next.0);
-            let mut expected = Vec::from_iter(moved.keys().chain(moves.flat_map(|it| &it.1.created)).cloned());
-            expected.sort();
-            expected == names(next)
+            let mut expected = BTreeSet::from_iter(moved.keys());
+            for (_, SourceMoves { created, positions, .. }) in self.moves.iter().filter(|it| batch < it.0 && it.0 <= next.0) {
+                expected.extend(created);
+                expected.retain(|&name| positions.get(name) != Some(&None));
+            }
+            expected.into_iter().eq(&names(next))
         };
         if let Some(moved) = moved.as_ref().filter(|moved| later.first().is_some_and(|next| leads_to(moved, next))) {
             return Ok(moved.clone());
