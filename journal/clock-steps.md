@@ -61,7 +61,14 @@ Batch time gets ahead if a jump outlasts its hold, or if all log nodes start dur
 When clocks that were set back are mended, running durations lose whatever batch time has fallen behind meanwhile.
 A machine's sleep counts as time at once. But a virtual machine that is paused from outside may show the pause as a step, which is then held.
 
-The test `a_time_that_is_ahead_runs_for_each_offer_and_holds_another_jump` shows what remains of this among [the known issues](../docs/known-issues.md).
+## Why a jump that is followed ends offers early
+
+An offer's end is a batch time, which readers are shown as `until_ms`, backups keep, and the contract compares with each batch's time. So while the time makes a step, either every running offer ends that much sooner, or an end that clients have been told is untrue.
+The step cannot be left out, as it may be a correction, after which the contract wants the true time within an hour. It cannot wait for a moment without offers either, as a busy cluster has none, and an offer may last a week.
+
+Nodes that all start during a jump have even less to go by. Their disks, calendars and uptimes are the same as after a power cut of that length, when the offer must end.
+
+Both `an_offer_keeps_its_duration_when_…` are expected to fail.
 
 ## Why a time that is ahead cannot stand still at once
 

@@ -6,10 +6,11 @@
 
 **Cause.** A feed ends at each job, and the follower asked for one after another.
 
-**Fix.** If the first feed does not have all of a graph's batches, the rest are copied in 16 stretches side by side, with up to 48 calls under way. A feed that spans jobs would need fewer calls, but also a new call and new nodes.
+**Fix.** If the first feed does not have all of a graph's batches, the rest are copied in 16 stretches side by side, with up to 48 calls under way.
+A few graphs that each had 50 jobs a second still used those up at 80 ms. So from format 18 one call brings a graph's feeds for all listed batches, up to 256 KiB, and only the rest is copied in stretches.
 
 **Cost.** Up to 48 of a log node's 64 places for such calls.
 
-**What is left.** A few graphs that each have 50 jobs a second use up the 48 calls at 80 ms. Results are still copied four at a time.
+**What is left.** Results are copied four at a time, for eight graphs at once. Updates never wait for them, but those that expire first are missing from `history`, which says so. More at once would take the cells' places for clients' reads, and has not been tried.
 
-**Test.** `test_a_far_follower_takes_no_round_trip_for_each_batch`.
+**Test.** `test_a_far_follower_takes_no_round_trip_for_each_batch` and `test_a_far_follower_keeps_up_with_many_busy_graphs`.

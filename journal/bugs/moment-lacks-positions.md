@@ -14,7 +14,12 @@ To keep each batch's positions in the cluster state would take 4 KiB for each so
 
 **Cost.** One position for each batch in which a source has moved, before compression. A relay's feed has one more byte.
 
-**What is left.** A carrier has only the updates of the requests that it [carries](../carried-updates.md). If the follower is so far behind that it reads one, those batches lack their positions as before, and the restore says so.
-So do the batches of a file within which a source was deleted, or was created without updates.
+**A follower that was far behind** read [carriers](../carried-updates.md), which had only updates. From format 18 they have the requests' positions too, and are larger by those.
 
-**Test.** `test_every_batch_has_the_positions_of_its_sources`, and the one after it.
+**Sources that come and go without updates** are in no feed. From format 18 the cluster state keeps the last 32 KiB of those, each as of its batch's end, and lists them with the batches.
+To put such requests into the feed was weighed on paper. A graph's log is only freed by a checkpoint, which needs a job, so each would have to count as an update, and hold a manual batch open.
+
+**What is left.** If more than that come between two of the follower's rounds, the batches of that file lack their positions, and the restore says so. Any bound leaves this, as a client can create and delete sources without end, and to refuse it would have an archive stop writes.
+
+**Test.** `test_every_batch_has_the_positions_of_its_sources`, and the one after it. `a_carrier_keeps_how_its_requests_have_moved_their_sources`.
+`test_every_batch_has_the_sources_that_come_and_go_without_updates` is expected to fail with 36 KB of positions.
