@@ -66,9 +66,8 @@ impl FromRequestParts<Arc<Gateway>> for Sent {
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Error> {
         let Params(sender) = Params::<Sender>::from_request_parts(parts, gateway).await?;
-        let tenant_of = |it: &Grant| it.tenant.as_deref().map(String::from).or(it.graphs.as_ref().map(|it| it.join(",")));
-        match (sender.checked()?, parts.extensions.get::<Grant>().and_then(tenant_of)) {
-            (Some((name, seq)), Some(tenant)) => Ok(Self(Some((Producer::tenants_name(&name, &tenant), seq)))),
+        match (sender.checked()?, parts.extensions.get::<Grant>().and_then(|grant| grant.tenant.as_ref())) {
+            (Some((name, seq)), Some(tenant)) => Ok(Self(Some((Producer::tenants_name(&name, tenant), seq)))),
             (sender, _) => Ok(Self(sender)),
         }
     }
