@@ -21,3 +21,6 @@ Producers of one name lie in one bucket. Until format 18, a client that had chan
 
 **Tokens without a tenant.** Giving each its list of graphs as a tenant was weighed again, on paper. Gateways are upgraded one by one, so a request that is in doubt at one would be new at the next, and be applied twice.
 That is worse than a refused write. `test_limited_tokens_without_a_tenant_do_not_share_their_producers` is expected to fail.
+
+It was then built, in `faf5fa2c`. That test passed, but a repeat after a graph was added to the token's line got a second receipt, and was applied twice: `test_a_repeat_is_known_after_a_line_without_a_tenant_has_got_another_graph`.
+A record of its own only for a token that meets a stranger's has the same fault, as that record needs a key too. Such a line has just its token and its graphs, and an operator may change either while a request is in doubt.

@@ -155,7 +155,8 @@ def test_a_backup_of_an_earlier_batch_leaves_out_no_graph_that_was_dropped_since
 
     client.create_graph("city")
     batch = publish("city")
-    client.drop_graph("city", purge=purge)
+    url = f"http://{cluster.nodes[0]['http']}/v1/graphs/city?purge={str(purge).lower()}"
+    assert urllib3.request("DELETE", url).status == 200
     assert b"after batch" in cluster.run("backup", tmp_path / "a", "--batch", batch, fails=True).stderr
     client.create_graph("city")
     cluster.run("backup", tmp_path / "a", "--batch", batch, "--graph", "city", fails=True)
@@ -201,4 +202,4 @@ def test_every_batch_has_the_sources_that_come_and_go_without_updates(
         if b"lack" in cluster.run("restore", place, "--graph=compat", "--as=copy", "--batch", batch).stderr:
             raise LookupError(batch)
         assert urllib3.request("GET", f"{url}/copy/sources/feed").json().get("position") == position
-        client.drop_graph("copy", purge=True)
+        client.drop_graph("copy")
