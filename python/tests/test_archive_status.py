@@ -186,6 +186,9 @@ def test_a_far_follower_keeps_up_with_many_busy_graphs(start: Start, tmp_path: P
         began, follower = time.monotonic(), Follower(Cluster(far), place)
         try:
             assert len(near.reach(batch)) == 1 and time.monotonic() - began < delay_s * 40 * 3 / 4
+            history = "history", place, "--graph", graphs[-1], "--left", 39
+            eventually("the results", lambda: b"lacks" not in cluster.run(*history).stderr)
+            assert time.monotonic() - began < delay_s * 55
         finally:
             follower.kill()
     assert_restores(cluster, place, "g7", state(client, "g7", batch=batch - 9), "--batch", batch - 9)

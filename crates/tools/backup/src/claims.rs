@@ -17,7 +17,7 @@ use crate::archive::{Archive, Series};
 use crate::restore::close_batch;
 use crate::{Contents, Missed, Source};
 
-const CELLS_AT_ONCE: usize = 16;
+pub(crate) const CELLS_AT_ONCE: usize = 16;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Source {

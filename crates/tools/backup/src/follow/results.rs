@@ -11,10 +11,12 @@ use roundhouse_rounds::{Change, Figures};
 use super::catalogue::Point;
 use super::segment::{Changed, Outcome};
 use crate::Source;
+use crate::claims::CELLS_AT_ONCE;
 use crate::source::Chosen;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
-const RESULTS_AT_ONCE: usize = 4;
+/// The reads of one graph's cells that are under way.
+const READS_AT_ONCE: usize = 64;
 /// Changes that cannot be read are asked for again for so long, by the times of later results. Their cell may be restarting.
 const RETRY_MS: u64 = 20_000;
 
@@ -35,7 +37,7 @@ impl Source {
         let each = each.map(|(before, result)| self.outcome(chosen, before, result));
         let is_final =
             |it: &Outcome| it.changes.is_some() || it.since == it.at.batch || it.at.time_ms + RETRY_MS < now_ms;
-        let outcomes = stream::iter(each).buffered(RESULTS_AT_ONCE);
+        let outcomes = stream::iter(each).buffered(READS_AT_ONCE / chosen.1.replica_nodes.len().clamp(1, CELLS_AT_ONCE));
         outcomes.try_take_while(|it| std::future::ready(Ok(is_final(it)))).try_collect().await
     }
 
