@@ -2,11 +2,12 @@
 
 import random
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from archives import State, assert_restores, churn, following, have_a_standby_lead, other_cluster, state
-from conftest import Start, eventually
+from conftest import PATIENCE_S, Start, eventually
 
 MEMORY = "--memory", "8GiB"  # It allows 1,024 graphs, which take little of it.
 
@@ -48,6 +49,6 @@ def test_random_moments_come_back(start: Start, tmp_path: Path) -> None:
     whole = first | {graph: expected for graph, at, expected in moments if at <= batch}
     with other_cluster(tmp_path / "other", *MEMORY) as other:
         other.add_keys()
-        other.run("restore", place, "--batch", batch)
+        subprocess.run(other.words("restore", place, "--batch", batch), check=True, timeout=5 * PATIENCE_S)
         with other.client() as restored:
             assert {graph: state(restored, graph) for graph in graphs} == whole
