@@ -29,6 +29,9 @@ Three rules keep the two from taking turns:
 The first try let any graph give capacity up. Then a graph that filled the cluster changed the layouts of the empty ones that it began with,
 which `a_drop_gives_back_all_the_room_of_a_full_cluster` caught.
 
+A second try let only graphs shrink that had never been written to (515ccfae). That won back the quarter of the edges which they cost on the smallest nodes.
+But the same test showed that one of them shrank only when the cluster was filled a second time, so its room depended on its past. It was taken out.
+
 **What is left.** The leader looks one move ahead, and finds no room that takes two. A graph on its first layout gives up no capacity. Nor does the leader hold up the other graph's writers
 to count it, so under a heavy load on that graph the 507 may still come early.
 

@@ -19,7 +19,7 @@ use crate::weight::Weight;
 use crate::{Batching, Exactness, Matching, Summary};
 
 fn limits<W: Weight>(measure: &Matching, carried: &Carried, inserted: u64) -> Limits {
-    let quotas = Quotas::beside_filter(&measure.layout, measure.budget.working_bytes(carried.items, inserted));
+    let quotas = Quotas::beside_filter(&measure.layout, measure.budget.working_bytes(carried.items, inserted), false);
     Limits::new::<W>(&measure.layout, quotas, carried.pairs.count)
 }
 
@@ -72,6 +72,7 @@ impl<W: Weight> Progress<W> {
                 is_still: job.phase == Phase::Telling && job.since + 2 <= step,
                 has_changed_graph: carried.has_other_graph(totals),
                 has_claims: totals.sums.claims.count > 0,
+                is_quiet: !has_updates && carried.is_quiet(),
                 needs_no_switch_cost: super::job::is_small(totals)
                     || job.is_resting(totals, carried)
                     || (measure.batching == Batching::Manual && !has_updates),
@@ -80,7 +81,7 @@ impl<W: Weight> Progress<W> {
             };
             course.conclude((market, kept), step, &ending, inbox, view)
         });
-        if step.is_multiple_of(2) {
+        if !course.crosses(step) {
             course.give_up(market);
         }
         match verdict {
@@ -128,10 +129,19 @@ impl<W: Weight> Progress<W> {
         if self.may_dangle {
             self.may_dangle = !course.tell_broken(market, outbox);
         }
-        if !step.is_multiple_of(2) {
+        if course.widen((market, kept), step, inbox, outbox) {
+            return;
+        }
+        if course.crosses(step) {
             course.cross((market, kept), self.early.take_column(), inbox, outbox);
         } else if !matches!(self.job.phase, Phase::Retreating | Phase::Announcing | Phase::Filling) {
-            course.survey((market, kept), step, (self.may_dangle, self.may_rush), bidders, outbox);
+            course.survey(
+                (market, kept),
+                step,
+                [self.may_dangle, self.may_rush, self.job.phase == Phase::Telling],
+                bidders,
+                outbox,
+            );
         } else {
             course.pause(market, outbox);
         }
