@@ -314,14 +314,14 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [weight-taken-for-an-end](weight-taken-for-an-end.md) | `load --weight` took that column for a vertex too |
 | [write-while-pandas-is-imported](write-while-pandas-is-imported.md) | A Python write failed with "module 'pandas' has no attribute 'DataFrame'" |
 | [any-refusal-ends-the-wait-for-the-archive](any-refusal-ends-the-wait-for-the-archive.md) | Any refused write cut the wait for the archive from 30 s to 2 s |
-| [backup-of-a-batch-before-an-undrop](backup-of-a-batch-before-an-undrop.md) | After an undrop, `backup --batch` gave another graph under the name. **Fixed in part** |
+| [backup-of-a-batch-before-an-undrop](backup-of-a-batch-before-an-undrop.md) | After an undrop, `backup --batch` gave another graph under the name |
 | [backup-of-many-graphs-is-called-damaged](backup-of-many-graphs-is-called-damaged.md) | A backup of 750 graphs succeeded, and could not be restored |
 | [base-goes-to-a-namesake](base-goes-to-a-namesake.md) | Under manual batches, a base was given to the wrong graph of a name |
 | [changes-across-a-replaced-graph](changes-across-a-replaced-graph.md) | A mirror that was kept by `changes` kept a replaced graph's pairs. **Fixed in part** |
 | [clients-round-the-cost](clients-round-the-cost.md) | The commands and Python rounded the cost of freight |
 | [copy-is-refused-by-its-quota](copy-is-refused-by-its-quota.md) | A copy of a graph was refused by the original's quota |
 | [demand-is-read-as-roads](demand-is-read-as-roads.md) | A table of demand became roads, and `set_demand` had none of the checks of `insert` |
-| [far-follower-never-catches-up](far-follower-never-catches-up.md) | A follower 40 ms away could not keep up with 50 updates a second. **Fixed in part** |
+| [far-follower-never-catches-up](far-follower-never-catches-up.md) | A follower 40 ms away could not keep up with 50 updates a second |
 | [follower-drops-an-unnamed-graph](follower-drops-an-unnamed-graph.md) | A follower with a mistyped `--graph` archived nothing |
 | [follower-loses-a-new-leader](follower-loses-a-new-leader.md) | After `replace`, the follower never found the new leader |
 | [fork-beside-a-write-hangs](fork-beside-a-write-hangs.md) | A process that forked while another thread wrote hung at its first write |
@@ -344,8 +344,9 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [sparse-padding-becomes-edges](sparse-padding-becomes-edges.md) | Python saved the padding of a sparse array as edges of cost 0 |
 | [two-way-rows-are-not-atomic](two-way-rows-are-not-atomic.md) | In Python, 15,000 rows that go both ways were not one atomic write |
 | [command-shuts-the-follower-out](command-shuts-the-follower-out.md) | One command in 64 shut the archive's follower out |
-| [live-archive-hides-a-dead-one](live-archive-hides-a-dead-one.md) | A live archive hid a dead one. **Fixed in part** |
+| [live-archive-hides-a-dead-one](live-archive-hides-a-dead-one.md) | A live archive hid a dead one |
 | [short-disks-outrun-the-follower](short-disks-outrun-the-follower.md) | On short disks, the log was cut under a follower that kept its promise |
+| [chart-cannot-restore-with-keys](chart-cannot-restore-with-keys.md) | With keys, the chart's cluster could not be restored |
 
 | betweenness, and graphs that fail | |
 |---|---|
@@ -449,6 +450,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [unread-tokens-are-refused](unread-tokens-are-refused.md) | A gateway that could not read its tokens refused valid ones for good |
 | [claims-wait-behind-bulk-writes](claims-wait-behind-bulk-writes.md) | Lists of claims and small writes waited behind another graph's bulk writes |
 | [slow-subscribers-stop-a-fast-one](slow-subscribers-stop-a-fast-one.md) | Slow subscribers stopped a fast one, and a short pause cut half of them off. **Fixed in part** |
+| [nodes-trust-their-network](nodes-trust-their-network.md) | A flood from many addresses delays connections between nodes. **Open** |
 
 | the log, disks and recovery | |
 |---|---|

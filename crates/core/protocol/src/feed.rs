@@ -72,7 +72,8 @@ pub struct Feed {
 impl Feed {
     /// About how large it is.
     pub fn len_bytes(&self) -> usize {
-        let updates = self.items.iter().map(|it| if let FeedItem::Updates(it, _) = it { it.as_bytes().len() } else { 0 });
+        let updates =
+            self.items.iter().map(|it| if let FeedItem::Updates(it, _) = it { it.as_bytes().len() } else { 0 });
         let positions = self.moves.iter().flat_map(|it| it.positions.values().flatten().map(String::len));
         size_of::<Self>() + updates.chain(positions).sum::<usize>()
     }

@@ -83,8 +83,8 @@ pub use dropped::{
 pub use edges::{CellEdges, ReadEdges, Terms};
 pub use eras::Era;
 pub use feed::{
-    CheckpointOrder, EndOfBatch, Feed, FeedError, FeedItem, Finished, Follow, FollowEach, FollowThrough, GetPublished, Job,
-    LogIndex, SourceMoves, Weigh,
+    CheckpointOrder, EndOfBatch, Feed, FeedError, FeedItem, Finished, Follow, FollowEach, FollowThrough, GetPublished,
+    Job, LogIndex, SourceMoves, Weigh,
 };
 pub use forward::Forward;
 pub use groups::{MEMBER_TAG_BITS, PRODUCER_BUCKET_BITS, WereGranted, producer_hash, producer_tag, tag_of_record};

@@ -10,11 +10,11 @@ use roundhouse_protocol::{AdminError, FeedError, Finished, GraphEntry, LogIndex,
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
-use crate::admission::turns::Turns;
-use crate::archives::Archives;
 use crate::admission::lineage;
 use crate::admission::producers::{MINUTE_MS, Producers};
 use crate::admission::tickets::Tickets;
+use crate::admission::turns::Turns;
+use crate::archives::Archives;
 use crate::batches::clock::Clock;
 use crate::batches::refusals::RefusedGroups;
 use crate::graphs::States;

@@ -36,9 +36,9 @@ mod retention;
 mod totals;
 mod upgrade;
 
-pub use archives::ARCHIVES_MAX;
 pub use admission::precedence::{Precedence, key as retry_key};
 pub use admission::{Obstacle, Verdict};
+pub use archives::ARCHIVES_MAX;
 pub use cluster_state::{ClusterState, Standing};
 pub use entry::{Answer, Closing, Command, Entry, Timestamp};
 pub use graphs::catalogue::{FirstPlacement, NewGraph};

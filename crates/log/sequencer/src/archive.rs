@@ -130,7 +130,8 @@ impl Archives {
         let heard_ms = current.iter().filter(counts).map(lag_ms).max().filter(|_| current.iter().any(is_recent));
         let lost_ms = cluster_state.archive_lost_ms().map(|at_ms| LAG_MS_MAX + tenure.now_ms().saturating_sub(at_ms));
         let unheard_ms = cluster_state.is_followed().then(|| tenure.age_ms().min(LAG_MS_MAX));
-        let silences = cluster_state.archives().filter_map(|(_, from_ms)| Some(tenure.now_ms().saturating_sub(from_ms?)));
+        let silences =
+            cluster_state.archives().filter_map(|(_, from_ms)| Some(tenure.now_ms().saturating_sub(from_ms?)));
         let lag_ms = heard_ms.or(lost_ms).or(unheard_ms).max(silences.max());
         let words = |lag_ms| {
             let remedy =

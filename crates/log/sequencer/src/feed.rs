@@ -9,7 +9,9 @@ use std::time::Duration;
 use roundhouse_cluster_state::{Fences, Mark, Stretch};
 use roundhouse_consensus::Status;
 use roundhouse_model::{Lane, Lineage, RecordsBuilder, Timeline};
-use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, FollowEach, FollowThrough, LogIndex, Placement, SourceMoves};
+use roundhouse_protocol::{
+    Feed, FeedError, FeedItem, Follow, FollowEach, FollowThrough, LogIndex, Placement, SourceMoves,
+};
 use roundhouse_rounds::Measure;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};

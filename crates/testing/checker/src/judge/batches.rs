@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 
 use super::history::{RunningMax, Submission};
 use super::{History, Rule, Verdict};
-use crate::record::{Exchange, GREAT_BATCH_UPDATES, Graph, Request};
 use crate::answers::Closed;
+use crate::record::{Exchange, GREAT_BATCH_UPDATES, Graph, Request};
 use crate::reference::Update;
 
 pub fn check(history: &History, verdict: &mut Verdict) {

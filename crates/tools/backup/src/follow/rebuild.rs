@@ -272,7 +272,9 @@ impl Gathered<'_> {
         // The archive may have missed a request without updates that created or deleted a source, on either side of `batch`.
         let leads_to = |moved: &Positions, next: &(Batch, _)| {
             let mut expected = BTreeSet::from_iter(moved.keys());
-            for (_, SourceMoves { created, positions, .. }) in self.moves.iter().filter(|it| batch < it.0 && it.0 <= next.0) {
+            for (_, SourceMoves { created, positions, .. }) in
+                self.moves.iter().filter(|it| batch < it.0 && it.0 <= next.0)
+            {
                 expected.extend(created);
                 expected.retain(|&name| positions.get(name) != Some(&None));
             }

@@ -37,7 +37,8 @@ impl Source {
         let each = each.map(|(before, result)| self.outcome(chosen, before, result));
         let is_final =
             |it: &Outcome| it.changes.is_some() || it.since == it.at.batch || it.at.time_ms + RETRY_MS < now_ms;
-        let outcomes = stream::iter(each).buffered(READS_AT_ONCE / chosen.1.replica_nodes.len().clamp(1, CELLS_AT_ONCE));
+        let outcomes =
+            stream::iter(each).buffered(READS_AT_ONCE / chosen.1.replica_nodes.len().clamp(1, CELLS_AT_ONCE));
         outcomes.try_take_while(|it| std::future::ready(Ok(is_final(it)))).try_collect().await
     }
 

@@ -56,7 +56,8 @@ fn a_cluster_that_publishes_nothing_is_not_healthy() {
 fn a_manual_batch_that_ends_without_a_close_is_caught() {
     let story = |close_second| {
         let last = shows(30, Route::Summary, At::Plain, summary(4, &SECOND_EDGES, &SECOND_EDGES));
-        let [one, other] = [(10, 3), (13, 4)].map(|(s, batch)| at(s, write(None, &[Delete(8, 8)]), receipt(batch, 10 * batch)));
+        let [one, other] =
+            [(10, 3), (13, 4)].map(|(s, batch)| at(s, write(None, &[Delete(8, 8)]), receipt(batch, 10 * batch)));
         [close(6, 2), one, other, close(close_second, 3), close(15, 4), last]
     };
     assert_breaks(&[], &story(12));
