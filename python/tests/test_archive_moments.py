@@ -173,7 +173,7 @@ def test_every_batch_has_the_sources_that_come_and_go_without_updates(
     cluster: Cluster, tmp_path: Path, other_count: int
 ) -> None:
     client, place, url = cluster.client(), tmp_path / "archive", f"http://{cluster.nodes[0]['http']}/v1/graphs"
-    expected = {}
+    expected: dict[int, str | None] = {}
 
     def write(name: str, version: int, position: str, body: str = "") -> int:
         target = f"{url}/compat/updates?source={name}&source_version={version}&source_position={position}"

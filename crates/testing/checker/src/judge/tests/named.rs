@@ -259,12 +259,14 @@ fn lost_data_has_to_be_noticed() {
 fn a_repeat_that_calls_a_granted_claim_not_held_is_caught() {
     for batch in [2, 3] {
         let repeat = call(11, bid(3, [2, 7, 5]), outcome(2, 3, batch, "not_held"));
-        assert_breaks(&[P9Exclusive], &[save(10, 3, &[Line::Capacity(8, 2)]), repeat]);
+        assert_breaks(&[P9Exclusive], &[save(10, 3, &[Line::Capacity(8, 2)]), sums_up(result(3, &PAIRS, 1)), repeat]);
     }
 }
 
 #[test]
 fn a_write_that_gets_another_producers_receipt_is_caught() {
-    let write = Call::Write { sender: ("stranger".into(), 1), is_json: false, lines: [Line::Capacity(8, 2)].into() };
+    let inserts = EDGES.map(|(left, right, weight)| Line::Edges(Insert(left, right, weight)));
+    let lines = [&inserts[..], &[Line::Capacity(8, 2)]].concat().into();
+    let write = Call::Write { sender: ("stranger".into(), 1), is_json: false, lines };
     assert_breaks(&[P1Saved], &[call(11, write, receipt(2, 2))]);
 }
