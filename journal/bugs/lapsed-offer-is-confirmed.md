@@ -20,3 +20,4 @@ It is now `not_held` with `held` if the pair has a deadline there, which takes o
 
 **Tests.** `a_renewal_is_granted_by_an_earlier_claim_of_its_batch_and_by_no_later_one` and `a_group_with_a_renewal_that_comes_before_its_offer_is_refused`.
 The checker has lost its excuse, and `a_renewal_that_a_later_claim_grants_is_caught` plants the bug.
+The outside recorder's judge still expected the old answer. With a renewal judged at its place in the log, five of its runs held with no rule passed over: two plain, one with manual batches, one with standbys and skewed clocks, and one with renames and backups.

@@ -174,6 +174,7 @@ fn a_slow_graph_that_is_moving_may_fill_a_whole_quarter_of_the_log() {
 #[test]
 fn a_carrier_keeps_how_its_requests_have_moved_their_sources() {
     let mut stuck = Stuck::new();
+    stuck.commit(Command::Upgrade(roundhouse_model::FormatVersion::NEWEST));
     let (name, position) = ("feed".into(), Some("7".into()));
     let step = SourceStep { name, version: 0, position, fingerprint: 7, is_unawaited: false };
     let [taken, refused] = [step.clone(), SourceStep { version: 99, ..step.clone() }]
