@@ -4,6 +4,7 @@ import shutil
 import time
 from pathlib import Path
 
+import pytest
 import urllib3
 from archives import HOUR_MS, assert_restores, following, other_cluster, rfc_3339, state
 from conftest import Cluster, Start, eventually
@@ -138,3 +139,67 @@ def test_a_backup_of_an_earlier_batch_has_no_graph_that_has_got_its_name_since(
     client.undrop_graph("town", "city")
     assert b"city was not yet undropped" in cluster.run("backup", tmp_path / "a", "--batch", batch, fails=True).stderr
     assert b"city: 2 edges" in cluster.run("backup", tmp_path / "b").stdout
+
+
+@pytest.mark.parametrize("purge", [False, True])
+@pytest.mark.parametrize("flags", [[], ["--manual-batches"]])
+def test_a_backup_of_an_earlier_batch_leaves_out_no_graph_that_was_dropped_since(
+    start: Start, tmp_path: Path, purge: bool, flags: list[str]
+) -> None:
+    cluster = start(1, *flags)
+    client = cluster.client()
+
+    def publish(graph: str) -> int:
+        batch = client.insert(graph, [(1, 1)]).batch
+        return client.matching(graph=graph, min_batch=client.close_batch() if flags else batch).batch
+
+    client.create_graph("city")
+    batch = publish("city")
+    url = f"http://{cluster.nodes[0]['http']}/v1/graphs/city?purge={str(purge).lower()}"
+    assert urllib3.request("DELETE", url).status == 200
+    assert b"after batch" in cluster.run("backup", tmp_path / "a", "--batch", batch, fails=True).stderr
+    client.create_graph("city")
+    cluster.run("backup", tmp_path / "a", "--batch", batch, "--graph", "city", fails=True)
+    cluster.run("backup", tmp_path / "a", "--batch", batch, "--graph", "compat")
+    later = publish("compat")
+    assert b"city: 0 edges" in cluster.run("backup", tmp_path / "b", "--batch", later).stdout
+
+
+FORGOTTEN = pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/moment-lacks-positions.md")
+
+
+@pytest.mark.parametrize("other_count", [0, pytest.param(9, marks=FORGOTTEN)])
+def test_every_batch_has_the_sources_that_come_and_go_without_updates(
+    cluster: Cluster, tmp_path: Path, other_count: int
+) -> None:
+    client, place, url = cluster.client(), tmp_path / "archive", f"http://{cluster.nodes[0]['http']}/v1/graphs"
+    expected: dict[int, str | None] = {}
+
+    def write(name: str, version: int, position: str, body: str = "") -> int:
+        target = f"{url}/compat/updates?source={name}&source_version={version}&source_position={position}"
+        return int(urllib3.request("POST", target, body=body, headers={"content-type": "text/csv"}).json()["position"])
+
+    def expect(position: str | None) -> int:
+        batch = client.matching(after=client.insert("compat", [(len(expected), 1)])).batch
+        expected[batch] = position
+        return batch
+
+    with following(cluster, place) as follower:
+        follower.stop()
+        expect(None)
+        version = write("feed", 0, "one")
+        expect("one")
+        write("feed", version, "two", "insert,99,1")
+        expect("two")
+        assert urllib3.request("DELETE", f"{url}/compat/sources/feed").status == 200
+        expect(None)
+        for other in range(other_count):
+            write(f"other-{other}", 0, "p" * 4_000)
+        last = expect(None)
+        follower.start()
+        follower.reach(last)
+    for batch, position in expected.items():
+        if b"lack" in cluster.run("restore", place, "--graph=compat", "--as=copy", "--batch", batch).stderr:
+            raise LookupError(batch)
+        assert urllib3.request("GET", f"{url}/copy/sources/feed").json().get("position") == position
+        client.drop_graph("copy")

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::admission::lineage;
 use crate::admission::producers::{MINUTE_MS, Producers};
 use crate::admission::tickets::Tickets;
+use crate::admission::turns::Turns;
+use crate::archives::Archives;
 use crate::batches::clock::Clock;
 use crate::batches::refusals::RefusedGroups;
 use crate::graphs::States;
@@ -96,6 +98,10 @@ pub struct ClusterState {
     /// How often an operator has said so.
     #[serde(with = "Since::<18>")]
     pub(crate) forgotten_archives: u64,
+    #[serde(with = "Since::<18>")]
+    pub(crate) archives: Archives,
+    #[serde(with = "Since::<18>")]
+    pub(crate) turns: Turns,
     #[serde(skip)]
     pub(crate) memo: Memo,
 }
@@ -149,6 +155,8 @@ impl ClusterState {
             is_followed: false,
             archive_lost_ms: None,
             forgotten_archives: 0,
+            archives: Archives::default(),
+            turns: Turns::default(),
             refused_groups: RefusedGroups::default(),
             memo: Memo::default(),
             clock: Clock::default(),
@@ -197,6 +205,8 @@ impl ClusterState {
     pub fn without_producers(&self) -> Self {
         Self {
             clock: self.clock.clone(),
+            archives: Archives::default(),
+            turns: Turns::default(),
             refused_groups: RefusedGroups::default(),
             lineage: Lineage::default(),
             ticket_lineage: Lineage::default(),
@@ -284,6 +294,7 @@ impl ClusterState {
             Command::PurgeOnceArchived(measure) => self.purge_once_archived(*measure),
             Command::NoteFollowed(is_followed) => self.note_followed(*is_followed),
             Command::ForgetArchive => self.forget_archive(),
+            Command::NoteArchive(id, silent_from_ms) => self.note_archive(*id, *silent_from_ms),
             Command::EndFarewell(measure) => self.end_farewell(*measure),
             Command::DropAndKeep(call) => answer = Answer::Dropped(self.drop_and_keep(call)),
             Command::WindDown(measure) => self.wind_down(*measure),

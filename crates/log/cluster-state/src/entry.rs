@@ -146,6 +146,8 @@ pub enum Command {
     /// program cannot run. That format has no place for all that the graphs of adopted checkpoints may have, such as their method.
     /// So these are the bytes of a [`Recovery`] in format 17.
     RecoverAndUpgrade(Vec<u8>),
+    /// Lists an archive whose follower is heard, or notes from when on it has been silent. From format 18.
+    NoteArchive(u64, Option<u64>),
 }
 
 /// What goes with the end of a batch.

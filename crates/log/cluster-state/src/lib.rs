@@ -22,6 +22,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod admission;
+mod archives;
 mod batches;
 mod cluster_state;
 mod entry;
@@ -37,6 +38,7 @@ mod upgrade;
 
 pub use admission::precedence::{Precedence, key as retry_key};
 pub use admission::{Obstacle, Verdict};
+pub use archives::ARCHIVES_MAX;
 pub use cluster_state::{ClusterState, Standing};
 pub use entry::{Answer, Closing, Command, Entry, Timestamp};
 pub use graphs::catalogue::{FirstPlacement, NewGraph};
